@@ -1,0 +1,45 @@
+package nodeapi
+
+import "github.com/palomar-broadcast/treecast/api"
+
+// ReportPath is the manager endpoint that takes a POSTed Report. Any replica
+// accepts it and forwards it to the leader, which keeps it as soft state.
+const ReportPath = "/node/v1/report"
+
+// Report is a node's current state. A node sends one with Measurements every
+// second, and one without soon after any other field changes.
+type Report struct {
+	// Installed is the position of the table that the forwarding engine uses.
+	Installed Position    `json:"installed"`
+	Links     []LinkState `json:"links"`
+	// Unconfirmed lists the generations at Installed in which this node is a
+	// receiver that no marker from the source has reached yet.
+	Unconfirmed []StreamGeneration `json:"unconfirmed,omitempty"`
+	// DetouredStreams lists the streams for which this node uses its own detour.
+	DetouredStreams []uint32      `json:"detoured_streams,omitempty"`
+	Measurements    *Measurements `json:"measurements,omitempty"`
+}
+
+// StreamGeneration names one plan generation.
+type StreamGeneration struct {
+	Stream     uint32 `json:"stream"`
+	Generation uint32 `json:"generation"`
+}
+
+// LinkState is one end's view of a link session.
+type LinkState struct {
+	Peer string `json:"peer"`
+	Up   bool   `json:"up"`
+	// DownReason is "starting", "timeout", "peer-down", "peer-restart", "mtu" or "loss".
+	DownReason string `json:"down_reason,omitempty"`
+	// DownCount counts transitions from up to down since the process started.
+	DownCount uint64 `json:"down_count,omitempty"`
+}
+
+// Measurements holds a node's rates and counters.
+type Measurements struct {
+	// SentBps is the wire rate to each peer.
+	SentBps   map[string]int64              `json:"sent_bps,omitempty"`
+	Inputs    map[uint32]api.InputStatus    `json:"inputs,omitempty"`
+	Receivers map[uint32]api.ReceiverStatus `json:"receivers,omitempty"`
+}

@@ -1,0 +1,65 @@
+// Package nodeapi defines the protocol between the managers and the relays and
+// gateways. It is not part of the interface for operators' programs.
+package nodeapi
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// Link describes one neighbour of a node. A revoked neighbour has no Link.
+type Link struct {
+	Peer        string        `json:"peer"`
+	Address     string        `json:"address"`
+	CapacityBps int64         `json:"capacity_bps"`
+	Delay       time.Duration `json:"delay_ns"`
+	MTU         int           `json:"mtu"`
+}
+
+// Stream is one node's slice of an admitted stream. It is immutable once built.
+type Stream struct {
+	// Number identifies the stream on the wire. A cluster never reuses one.
+	Number uint32 `json:"number"`
+	ID     string `json:"id"`
+	// RateBps and Burst are the token bucket that the source gateway polices.
+	RateBps int64         `json:"rate_bps"`
+	Burst   time.Duration `json:"burst_ns"`
+	// MTU is the largest IP packet that the stream may put on a link.
+	MTU int `json:"mtu"`
+	// Routes has one element for each generation that includes this node, oldest first.
+	Routes []Route `json:"routes"`
+	// Input is set at the source and Output at each receiver, with or without URLs.
+	Input  *Input  `json:"input,omitempty"`
+	Output *Output `json:"output,omitempty"`
+}
+
+// Route is one node's slice of one plan generation.
+type Route struct {
+	Generation  uint32 `json:"generation"`
+	ReservedBps int64  `json:"reserved_bps"`
+	// Hitless keeps the backup parent subscribed at all times.
+	Hitless         bool     `json:"hitless,omitempty"`
+	PrimaryParent   string   `json:"primary_parent,omitempty"`
+	BackupParent    string   `json:"backup_parent,omitempty"`
+	DetourHops      int      `json:"detour_hops,omitempty"`
+	PrimaryChildren []string `json:"primary_children,omitempty"`
+	BackupChildren  []string `json:"backup_children,omitempty"`
+	// UncoveredChildren is the subset of BackupChildren that gets idle capacity only.
+	UncoveredChildren []string `json:"uncovered_children,omitempty"`
+}
+
+// Input tells the source gateway where messages come from. An empty URL selects the native protocol.
+type Input struct {
+	URL string `json:"url,omitempty"`
+}
+
+// Output tells a receiving gateway how to release messages.
+type Output struct {
+	Mode api.Mode `json:"mode"`
+	URLs []string `json:"urls,omitempty"`
+	// Latency is the playout latency from ingest to release. Zero releases at once.
+	Latency time.Duration `json:"latency_ns,omitempty"`
+	// PathDelay is the planned one-way delay from the source on the primary tree.
+	PathDelay time.Duration `json:"path_delay_ns,omitempty"`
+}

@@ -1,0 +1,80 @@
+// Package api defines the documents of Treecast's HTTP API.
+package api
+
+// Mode selects what a receiver does about a packet that is late.
+type Mode string
+
+// Delivery modes.
+const (
+	ModeReliable   Mode = "reliable"
+	ModeBestEffort Mode = "best-effort"
+)
+
+// Protection selects how a stream's backup tree is reserved.
+type Protection string
+
+// Protection schemes.
+const (
+	ProtectionShared  Protection = "shared"
+	ProtectionHitless Protection = "hitless"
+)
+
+// StreamState tells whether the newest plan generation carries the stream.
+type StreamState string
+
+// Stream states.
+const (
+	StreamInstalling StreamState = "installing"
+	StreamActive     StreamState = "active"
+)
+
+// URLList holds the output URLs of one site. In JSON it is one string or an array.
+type URLList []string
+
+// StreamSpec is the body of a request to create a stream.
+type StreamSpec struct {
+	Source       string             `json:"source"`
+	Receivers    []string           `json:"receivers"`
+	RateMbps     float64            `json:"rate_mbps"`
+	Mode         Mode               `json:"mode,omitempty"`
+	Protection   Protection         `json:"protection,omitempty"`
+	Input        string             `json:"input,omitempty"`
+	Outputs      map[string]URLList `json:"outputs,omitempty"`
+	Labels       map[string]string  `json:"labels,omitempty"`
+	AllowExposed bool               `json:"allow_exposed,omitempty"`
+	BurstMs      *float64           `json:"burst_ms,omitempty"`
+	MaxDelayMs   *float64           `json:"max_delay_ms,omitempty"`
+	LatencyMs    *float64           `json:"latency_ms,omitempty"`
+}
+
+// StreamPatch is the body of a request to change a stream. Absent fields keep their values.
+type StreamPatch struct {
+	AddReceivers    []string           `json:"add_receivers,omitempty"`
+	RemoveReceivers []string           `json:"remove_receivers,omitempty"`
+	RateMbps        *float64           `json:"rate_mbps,omitempty"`
+	Input           *string            `json:"input,omitempty"`
+	Outputs         map[string]URLList `json:"outputs,omitempty"`
+	Protection      *Protection        `json:"protection,omitempty"`
+	Labels          map[string]*string `json:"labels,omitempty"`
+}
+
+// Plan is one generation of a stream's trees. Each map is keyed by node id.
+type Plan struct {
+	Primary    map[string]string `json:"primary"`
+	Backup     map[string]string `json:"backup"`
+	DetourHops map[string]int    `json:"detour_hops"`
+}
+
+// Stream is an admitted stream: its specification with defaults, and its plan.
+type Stream struct {
+	ID string `json:"id"`
+	StreamSpec
+	State StreamState `json:"state"`
+	// ExposedFailures lists the relays and "a:b" links whose failure would now cut off a receiver.
+	ExposedFailures []string `json:"exposed_failures"`
+	ReservedBps     int64    `json:"reserved_bps"`
+	Plan            Plan     `json:"plan"`
+	// InputStatus and ReceiverStatus are the gateways' latest measurements.
+	InputStatus    *InputStatus              `json:"input_status,omitempty"`
+	ReceiverStatus map[string]ReceiverStatus `json:"receiver_status,omitempty"`
+}

@@ -1,0 +1,32 @@
+package plan
+
+import "time"
+
+// The planner and the forwarding engine must agree on these budgets.
+const (
+	// DetectionTime is the silence after which a link is down and its detours
+	// have their guarantee. Detours usually start earlier, on suspicion.
+	DetectionTime = 100 * time.Millisecond
+
+	// OverheadFactor is the link capacity used for each unit of payload rate.
+	OverheadFactor = float64(reservedPerMille) / (1000 - controlPerMille)
+
+	// MinControlBps is the floor of a link's control share. It pays for hellos.
+	MinControlBps = 160_000
+
+	// reservedPerMille covers 6 to 10% of headers. The rest is headroom for repair and catch-up.
+	reservedPerMille = 1175
+	controlPerMille  = 20
+	// minHeadroomBps pays for the markers of a very slow stream.
+	minHeadroomBps = 8_000
+)
+
+// ComputeReservedBps returns the wire rate reserved for a payload rate.
+func ComputeReservedBps(payloadBps int64) int64 {
+	return max((payloadBps*reservedPerMille+999)/1000, payloadBps+minHeadroomBps)
+}
+
+// ComputeControlBps returns the share of an arc that no stream may reserve.
+func ComputeControlBps(capacityBps int64) int64 {
+	return max(capacityBps*controlPerMille/1000, MinControlBps)
+}
