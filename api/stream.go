@@ -28,9 +28,6 @@ const (
 	StreamActive     StreamState = "active"
 )
 
-// URLList holds the output URLs of one site. In JSON it is one string or an array.
-type URLList []string
-
 // StreamSpec is the body of a request to create a stream.
 type StreamSpec struct {
 	Source       string             `json:"source"`
@@ -65,6 +62,18 @@ type Plan struct {
 	DetourHops map[string]int    `json:"detour_hops"`
 }
 
+// LatencyParts holds the terms whose sum is the automatic playout latency.
+type LatencyParts struct {
+	// PathMs is the delay of the longest primary path.
+	PathMs float64 `json:"path_ms"`
+	// FailoverMs is the plan's predicted gap.
+	FailoverMs float64 `json:"failover_ms"`
+	// BurstMs is the time that a full burst needs at the reserved rate.
+	BurstMs float64 `json:"burst_ms"`
+	// SlackMs is the allowance for later plans.
+	SlackMs float64 `json:"slack_ms"`
+}
+
 // Stream is an admitted stream: its specification with defaults, and its plan.
 type Stream struct {
 	ID string `json:"id"`
@@ -73,8 +82,19 @@ type Stream struct {
 	// ExposedFailures lists the relays and "a:b" links whose failure would now cut off a receiver.
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`
-	Plan            Plan     `json:"plan"`
+	Plan            Plan     `json:"plan,omitzero"`
+	// LatencyParts explains the automatic playout latency.
+	LatencyParts LatencyParts `json:"latency_parts,omitzero"`
+	// Warnings describes conditions that need an operator, such as a sender above its rate.
+	Warnings []string `json:"warnings,omitempty"`
 	// InputStatus and ReceiverStatus are the gateways' latest measurements.
 	InputStatus    *InputStatus              `json:"input_status,omitempty"`
 	ReceiverStatus map[string]ReceiverStatus `json:"receiver_status,omitempty"`
+	// OnAirReceiverCount is the number of receivers whose state is EndpointOnAir.
+	OnAirReceiverCount int `json:"on_air_receiver_count"`
+}
+
+// StreamList is the response that lists streams, ordered by id.
+type StreamList struct {
+	Streams []Stream `json:"streams"`
 }

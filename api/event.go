@@ -1,0 +1,49 @@
+package api
+
+import "time"
+
+// EventKind classifies an Event.
+type EventKind string
+
+// Event kinds.
+const (
+	EventStreamCreated   EventKind = "stream-created"
+	EventStreamUpdated   EventKind = "stream-updated"
+	EventStreamDeleted   EventKind = "stream-deleted"
+	EventStreamRefused   EventKind = "stream-refused"
+	EventStreamReplanned EventKind = "stream-replanned"
+	EventChangeAbandoned EventKind = "change-abandoned"
+	EventNodeDown        EventKind = "node-down"
+	EventNodeUp          EventKind = "node-up"
+	EventLinkDown        EventKind = "link-down"
+	EventLinkUp          EventKind = "link-up"
+	EventFailover        EventKind = "failover"
+	EventReversion       EventKind = "reversion"
+	EventDrained         EventKind = "drained"
+	EventUndrained       EventKind = "undrained"
+	EventNodeRevoked     EventKind = "node-revoked"
+	EventTopologyChanged EventKind = "topology-changed"
+	EventTokenCreated    EventKind = "token-created"
+	EventTokenRevoked    EventKind = "token-revoked"
+	EventLeaderElected   EventKind = "leader-elected"
+	EventManagerAdded    EventKind = "manager-added"
+	EventManagerRemoved  EventKind = "manager-removed"
+)
+
+// Event is one entry of the replicated event log.
+type Event struct {
+	// Sequence starts at 1 and has no gaps, so a reader can detect dropped events.
+	Sequence uint64    `json:"sequence"`
+	Time     time.Time `json:"time"`
+	Kind     EventKind `json:"kind"`
+	// Actor is the name of the token that made the request. It is empty for the cluster's own actions.
+	Actor string `json:"actor,omitempty"`
+	// Subject is the id of the stream, node, link or token.
+	Subject string `json:"subject,omitempty"`
+	Message string `json:"message"`
+}
+
+// EventList is the response that lists events, oldest first.
+type EventList struct {
+	Events []Event `json:"events"`
+}

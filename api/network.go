@@ -1,0 +1,121 @@
+package api
+
+import "time"
+
+// Health is the state of a node or a link, as the nodes report it.
+type Health string
+
+// Health states.
+const (
+	HealthUp      Health = "up"
+	HealthDown    Health = "down"
+	HealthUnknown Health = "unknown" // no recent report
+)
+
+// NodeRole is the kind of process that a node runs.
+type NodeRole string
+
+// Node roles.
+const (
+	NodeRelay   NodeRole = "relay"
+	NodeGateway NodeRole = "gateway"
+)
+
+// LinkList is the response that lists links.
+type LinkList struct {
+	Links []Link `json:"links"`
+}
+
+// Link is a link's configuration, health, reservations and measured load.
+type Link struct {
+	// ID is "a:b".
+	ID string `json:"id"`
+	TopologyLink
+	State      Health `json:"state"`
+	DownReason string `json:"down_reason,omitempty"`
+	Drained    bool   `json:"drained"`
+	AToB       Arc    `json:"a_to_b"`
+	BToA       Arc    `json:"b_to_a"`
+}
+
+// Arc is one direction of a link. Every rate is in bit/s on the wire.
+type Arc struct {
+	CapacityBps int64 `json:"capacity_bps"`
+	ControlBps  int64 `json:"control_bps"`
+	PrimaryBps  int64 `json:"primary_bps"`
+	// SpareBps is the capacity reserved for detours under the worst single failure.
+	SpareBps int64 `json:"spare_bps"`
+	// FreeBps is the capacity that remains after the control share and all reservations.
+	FreeBps     int64 `json:"free_bps"`
+	MeasuredBps int64 `json:"measured_bps"`
+}
+
+// NodeList is the response that lists relays and gateways.
+type NodeList struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is a relay's or a gateway's configuration, health and load.
+type Node struct {
+	TopologyNode
+	Role    NodeRole `json:"role"`
+	State   Health   `json:"state"`
+	Drained bool     `json:"drained"`
+	Revoked bool     `json:"revoked"`
+	// StreamCount is the number of streams in the node's table.
+	StreamCount int `json:"stream_count"`
+	// ReservedBps sums the primary and spare reservations of the node's outgoing arcs.
+	ReservedBps int64 `json:"reserved_bps"`
+	// MeasuredBps is the wire rate that the node sends on all its links.
+	MeasuredBps  int64     `json:"measured_bps"`
+	LastReportAt time.Time `json:"last_report_at,omitzero"`
+}
+
+// Drain is the progress, or the preview, of moving every stream off a relay or a link.
+type Drain struct {
+	// Target is a relay id or an "a:b" link.
+	Target  string `json:"target"`
+	Drained bool   `json:"drained"`
+	// SafeToPowerOff is true when the target is drained and no stream depends on it.
+	SafeToPowerOff bool `json:"safe_to_power_off"`
+	// MovingStreams still use the target and have, or would get, a plan that avoids it.
+	MovingStreams []string `json:"moving_streams"`
+	// ExposedStreams have a failure that is not covered without the target.
+	ExposedStreams []string `json:"exposed_streams"`
+	// BlockedStreams have no plan that avoids the target.
+	BlockedStreams []string `json:"blocked_streams"`
+}
+
+// TopologyDiff lists the ids that a topology change adds, removes and modifies.
+type TopologyDiff struct {
+	// Version is the topology's version after the change.
+	Version      uint64   `json:"version"`
+	AddedNodes   []string `json:"added_nodes,omitempty"`
+	RemovedNodes []string `json:"removed_nodes,omitempty"`
+	ChangedNodes []string `json:"changed_nodes,omitempty"`
+	AddedLinks   []string `json:"added_links,omitempty"`
+	RemovedLinks []string `json:"removed_links,omitempty"`
+	ChangedLinks []string `json:"changed_links,omitempty"`
+}
+
+// WhatIf predicts the effect of one failure on the admitted streams.
+type WhatIf struct {
+	// Failure is a relay id or an "a:b" link.
+	Failure string `json:"failure"`
+	// DetouredStreams would switch to reserved detours and keep every receiver.
+	DetouredStreams []string `json:"detoured_streams"`
+	// InterruptedStreams list the failure in exposed_failures.
+	InterruptedStreams []string `json:"interrupted_streams"`
+	// Arcs would carry detours.
+	Arcs []WhatIfArc `json:"arcs"`
+}
+
+// WhatIfArc is the reserved load of one direction of a link under a failure.
+type WhatIfArc struct {
+	Link        string `json:"link"`
+	From        string `json:"from"`
+	To          string `json:"to"`
+	CapacityBps int64  `json:"capacity_bps"`
+	PrimaryBps  int64  `json:"primary_bps"`
+	DetourBps   int64  `json:"detour_bps"`
+}

@@ -1,0 +1,49 @@
+package api
+
+// Status summarizes the cluster.
+type Status struct {
+	// Leader is the id of the Raft leader. It is empty in a stale read on a replica that knows none.
+	Leader string `json:"leader"`
+	// Replica is the id of the manager that built this document.
+	Replica         string            `json:"replica"`
+	Version         string            `json:"version"`
+	Epoch           uint64            `json:"epoch"`
+	Term            uint64            `json:"term"`
+	AppliedIndex    uint64            `json:"applied_index"`
+	TopologyVersion uint64            `json:"topology_version"`
+	Managers        []TopologyManager `json:"managers"`
+
+	StreamCount           int          `json:"stream_count"`
+	InstallingStreamCount int          `json:"installing_stream_count"`
+	ExposedStreamCount    int          `json:"exposed_stream_count"`
+	Relays                HealthCounts `json:"relays"`
+	Gateways              HealthCounts `json:"gateways"`
+	Links                 HealthCounts `json:"links"`
+}
+
+// HealthCounts counts nodes or links by Health.
+type HealthCounts struct {
+	Up      int `json:"up"`
+	Down    int `json:"down"`
+	Unknown int `json:"unknown"`
+}
+
+// Add counts one more node or link.
+func (c *HealthCounts) Add(health Health) {
+	switch health {
+	case HealthUp:
+		c.Up++
+	case HealthDown:
+		c.Down++
+	case HealthUnknown:
+		c.Unknown++
+	}
+}
+
+// ClusterConfig is the content of cluster.json: what a client needs to call the API.
+type ClusterConfig struct {
+	// API maps each manager's id to its base URL.
+	API       map[string]string `json:"api"`
+	CAFile    string            `json:"ca_file"`
+	TokenFile string            `json:"token_file"`
+}
