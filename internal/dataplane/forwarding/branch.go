@@ -1,0 +1,89 @@
+package forwarding
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// branch sends a stream to one peer. It is a cursor into the log, so it queues no
+// packet, and it sends each packet once however many generations the peer subscribes to.
+type branch struct {
+	stream    *Stream
+	peer      *peer
+	hasMarker bool
+	isClosed  bool
+	flow      scheduler.Flow
+	cursor    streamlog.Cursor
+}
+
+func (s *Stream) findBranch(peer *peer) *branch {
+	for _, branch := range s.branches {
+		if branch.peer == peer {
+			return branch
+		}
+	}
+	return nil
+}
+
+// openBranch starts sending at packet from, or at the newest packet if from is of another epoch.
+func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
+	if s.epoch == 0 && from.Epoch != 0 {
+		s.startEpoch(now, from) // the subscription to the parent then starts there too
+	}
+	opened := &branch{stream: s, peer: peer}
+	opened.flow.Sender = opened
+	opened.cursor.MoveTo(s.log.Next())
+	if s.epoch != 0 && from.Epoch == s.epoch {
+		s.fetchFrom(now, peer, from.Sequence)
+		opened.cursor.MoveTo(from.Sequence)
+	}
+	s.branches = append(s.branches, opened)
+	opened.reconfigure()
+	opened.activate(now)
+}
+
+func (b *branch) activate(now monotime.Time) { b.peer.scheduler.Activate(now, &b.flow) }
+
+// listSubscribedArcs yields the peer's active subscriptions in all generations.
+func (b *branch) listSubscribedArcs() iter.Seq2[*route, *child] {
+	return func(yield func(*route, *child) bool) {
+		for _, route := range b.stream.routes {
+			for index := range route.children {
+				if arc := &route.children[index]; arc.peer == b.peer && arc.demand.Active && !yield(route, arc) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// getEntitlement returns the best class and the highest rate among the peer's
+// subscriptions. An uncovered subscription never raises a guaranteed rate.
+func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
+	class = scheduler.Uncovered
+	var guaranteedBps, uncoveredBps int64
+	for route, arc := range b.listSubscribedArcs() {
+		if arcClass := route.getClass(arc); arcClass == scheduler.Uncovered {
+			uncoveredBps = max(uncoveredBps, route.entry.ReservedBps)
+		} else {
+			class, guaranteedBps = min(class, arcClass), max(guaranteedBps, route.entry.ReservedBps)
+		}
+	}
+	return class, cmp.Or(guaranteedBps, uncoveredBps)
+}
+
+// reconfigure follows a change of the peer's subscriptions, and closes the branch after the last.
+func (b *branch) reconfigure() {
+	if class, rateBps := b.getEntitlement(); rateBps > 0 {
+		b.peer.scheduler.Configure(&b.flow, class, rateBps)
+		return
+	}
+	b.isClosed = true
+	b.stream.branches = slices.DeleteFunc(b.stream.branches, func(other *branch) bool { return other == b })
+}

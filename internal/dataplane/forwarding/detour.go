@@ -1,0 +1,132 @@
+package forwarding
+
+import (
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// acknowledgeTimeout is how long a parent that is up may ignore a subscription.
+	acknowledgeTimeout = 500 * time.Millisecond
+	// startupTimeout is how long a new link may take to come up before it counts as failed.
+	startupTimeout = time.Second
+	// detourTimeout is the silence after which a node stops relying on its detour.
+	detourTimeout = 600 * time.Millisecond
+
+	// The primary parent has a trial period in which to reach the log's position.
+	// A failed trial doubles the next one.
+	tentativeTrialTime  = 50 * time.Millisecond
+	guaranteedTrialTime = 300 * time.Millisecond
+	maxTrialTime        = 1200 * time.Millisecond
+)
+
+// detourLevel tells whether a node uses its own detour, and with which entitlement.
+type detourLevel uint8
+
+const (
+	noDetour detourLevel = iota
+	// tentativeDetour runs on idle capacity, so a false suspicion takes nothing from a real failure.
+	tentativeDetour
+	// guaranteedDetour runs on the spare capacity that is reserved for the failure.
+	guaranteedDetour
+)
+
+// detour is the state of a node's own failover in one generation.
+type detour struct {
+	level     detourLevel
+	startedAt monotime.Time
+	// The trial of a recovered primary parent runs while trialTime is positive.
+	trialStartedAt monotime.Time
+	trialTime      time.Duration
+	trialSequence  uint64
+}
+
+// getRequiredLevel returns the detour that the primary parent's health calls for.
+func (r *route) getRequiredLevel(now monotime.Time) detourLevel {
+	switch parent := r.primary.upstream.peer; {
+	case parent.health == link.Down && (parent.counters.DownCount > 0 || now.Sub(parent.addedAt) >= startupTimeout):
+		return guaranteedDetour
+	case parent.health == link.Suspected, r.primary.isIgnored(now):
+		return tentativeDetour
+	}
+	return noDetour
+}
+
+// updateDetour starts, upgrades or drops the detour, and returns the time of its next timer.
+func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Time {
+	// Without dependents, a detour would draw capacity that is reserved for the node's children.
+	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 {
+		r.setDetourLevel(now, noDetour)
+		return monotime.Never
+	}
+	required := r.getRequiredLevel(now)
+	r.setDetourLevel(now, max(r.detour.level, required))
+	if parent := r.primary.upstream.peer; parent.health == link.Down && required == noDetour {
+		return parent.addedAt.Add(startupTimeout)
+	}
+	if r.detour.level == noDetour || required != noDetour || !r.primary.isAccepted {
+		r.detour.trialTime = 0
+		return monotime.Never
+	}
+	return r.runTrial(now)
+}
+
+// runTrial drops the detour once the primary parent keeps up with it.
+func (r *route) runTrial(now monotime.Time) monotime.Time {
+	d, parent := &r.detour, r.primary.upstream
+	switch end := d.trialStartedAt.Add(d.trialTime); {
+	case d.trialTime == 0 && d.level == tentativeDetour:
+		d.trialTime = tentativeTrialTime
+	case d.trialTime == 0:
+		d.trialTime = guaranteedTrialTime
+	case now < end:
+		return end
+	case parent.heardAt > d.trialStartedAt && parent.next >= d.trialSequence:
+		r.setDetourLevel(now, noDetour)
+		return monotime.Never
+	default:
+		d.trialTime = min(2*d.trialTime, maxTrialTime)
+	}
+	d.trialStartedAt, d.trialSequence = now, r.stream.log.Next()
+	return now.Add(d.trialTime)
+}
+
+func (r *route) setDetourLevel(now monotime.Time, level detourLevel) {
+	if (level == noDetour) != (r.detour.level == noDetour) {
+		event := Event{Time: now, Kind: DetourStopped, Peer: r.entry.PrimaryParent, Stream: r.stream.entry.Number}
+		if level != noDetour {
+			event.Kind = DetourStarted
+			r.stream.engine.counters.DetourCount++
+		}
+		r.detour = detour{startedAt: now}
+		r.stream.engine.emit(event)
+	}
+	r.detour.level = level
+}
+
+// isDetourWorking reports whether the node gets the stream around a failed
+// primary parent. Its subscription to that parent is then a reversion subscription.
+func (r *route) isDetourWorking(now monotime.Time) bool {
+	if r.detour.level != guaranteedDetour {
+		return false
+	}
+	parent := r.backup.upstream
+	return parent.peer.health != link.Down && now.Sub(max(parent.heardAt, r.detour.startedAt)) < detourTimeout
+}
+
+// addDetourDemand merges the node's own detour into the demand that it passes on.
+func (r *route) addDetourDemand(demand wire.Demand) wire.Demand {
+	hops := uint8(min(r.entry.DetourHops, math.MaxUint8))
+	if r.detour.level >= tentativeDetour {
+		demand.Hops = max(demand.Hops, hops)
+	}
+	if r.detour.level == guaranteedDetour {
+		demand.GuaranteedHops = max(demand.GuaranteedHops, hops)
+	}
+	demand.Active = demand.Hops > 0
+	return demand
+}

@@ -1,0 +1,162 @@
+// Package forwarding is the engine of a relay or gateway. It subscribes to
+// parents, stores packets, serves children, repairs holes and fails over.
+//
+// The engine does no I/O and reads no clock: datagrams and the time go in,
+// datagrams and the next deadline come out. packet.go follows a packet from
+// one to the other. No method is safe for concurrent use.
+package forwarding
+
+import (
+	"container/heap"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// normalLateness is how far past its deadline a Step can run on a healthy host.
+	normalLateness   = 6 * time.Millisecond
+	poolTrimInterval = 10 * time.Second
+)
+
+// Config describes the node that an Engine runs in.
+type Config struct {
+	NodeID   string
+	Identity link.Identity
+	// Random supplies keys and epochs. Like crypto/rand.Reader, it must never fail.
+	Random io.Reader
+	// OnEvent, if set, is called synchronously. It must not call the engine.
+	OnEvent func(Event)
+}
+
+// PeerIndex identifies a neighbour for the life of an Engine. Indices are dense from zero.
+type PeerIndex int
+
+// Transmitter takes the datagrams of one Step, grouped by peer.
+type Transmitter interface {
+	// Allocate returns a buffer of size bytes for one datagram. The engine fills
+	// it before the next call and before Step returns.
+	Allocate(peer PeerIndex, size int) []byte
+}
+
+// Engine is the forwarding state of one node.
+type Engine struct {
+	config    Config
+	peers     []*peer
+	peersByID map[string]*peer
+	streams   map[uint32]*Stream
+	timers    streamHeap
+	pool      streamlog.Pool
+	counters  Counters
+
+	transmitter     Transmitter // set during Step
+	deadline        monotime.Time
+	poolTrimmedAt   monotime.Time
+	subscribeSerial uint64
+
+	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte
+}
+
+// New returns an engine without links or streams.
+func New(config Config) *Engine {
+	return &Engine{
+		config:    config,
+		peersByID: map[string]*peer{},
+		streams:   map[uint32]*Stream{},
+		deadline:  monotime.Never,
+	}
+}
+
+// Apply installs a snapshot or a delta of the node's table. Links, streams and
+// generations that it keeps are not disturbed.
+func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
+	if update.Snapshot || update.Links != nil {
+		e.setLinks(now, update.Links)
+	}
+	removed := update.RemovedStreams
+	if update.Snapshot {
+		absent := maps.Clone(e.streams)
+		for index := range update.Streams {
+			delete(absent, update.Streams[index].Number)
+		}
+		removed = slices.Sorted(maps.Keys(absent))
+	}
+	for _, number := range removed {
+		e.removeStream(now, number)
+	}
+	for _, entry := range update.Streams {
+		// A cluster that was restored from a backup can give a number to another stream.
+		if stream := e.streams[entry.Number]; stream == nil || stream.entry.ID != entry.ID {
+			e.removeStream(now, entry.Number)
+			e.streams[entry.Number] = newStream(e)
+			heap.Push(&e.timers, e.streams[entry.Number])
+		}
+		e.streams[entry.Number].configure(now, entry)
+	}
+}
+
+func (e *Engine) removeStream(now monotime.Time, number uint32) {
+	if stream := e.streams[number]; stream != nil {
+		stream.close(now)
+		heap.Remove(&e.timers, stream.timerIndex)
+		delete(e.streams, number)
+	}
+}
+
+// FindPeer returns the index of a neighbour that a table has named.
+func (e *Engine) FindPeer(id string) (PeerIndex, bool) {
+	if peer := e.peersByID[id]; peer != nil {
+		return peer.index, true
+	}
+	return 0, false
+}
+
+// FindStream returns a stream of the table, or nil. The result is valid until
+// an update removes the stream or gives its number to another id.
+func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
+
+// Step runs the timers that are due, sends what each link allows, and returns
+// the time of the next Step. Pass every waiting datagram to Receive first, so
+// that a late wake-up is not taken for a neighbour's silence.
+func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
+	e.transmitter = transmitter
+	deadline := now.Add(link.HelloInterval)
+	for _, peer := range e.peers {
+		if peer.session == nil {
+			continue
+		}
+		if now.Add(-normalLateness) > e.deadline {
+			peer.session.DiscountStall(now, now.Sub(e.deadline)-normalLateness)
+		}
+		deadline = min(deadline, peer.session.Judge(now))
+	}
+	for len(e.timers) > 0 && e.timers[0].deadline <= now {
+		stream := e.timers[0]
+		stream.deadline = max(stream.update(now), now+1)
+		heap.Fix(&e.timers, stream.timerIndex)
+	}
+	for _, peer := range e.peers {
+		if peer.session != nil {
+			deadline = min(deadline, peer.transmit(now))
+		}
+	}
+	if now.Sub(e.poolTrimmedAt) >= poolTrimInterval {
+		e.poolTrimmedAt = now
+		e.pool.Trim()
+	}
+	e.transmitter, e.deadline = nil, deadline
+	return deadline
+}
+
+func (e *Engine) emit(event Event) {
+	if e.config.OnEvent != nil {
+		e.config.OnEvent(event)
+	}
+}

@@ -1,0 +1,121 @@
+package forwarding
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// bestEffortTimeout is how long a best-effort output waits for a hole.
+const bestEffortTimeout = 240 * time.Millisecond
+
+// DiscontinuityReason tells why a Sink does not get the next packet.
+type DiscontinuityReason string
+
+// Discontinuity reasons.
+const (
+	// ReasonJoined precedes the first packet of an output that starts in mid-stream:
+	// an added receiver, or a restarted gateway.
+	ReasonJoined DiscontinuityReason = "joined"
+	// ReasonNewEpoch means that the source gateway restarted.
+	ReasonNewEpoch DiscontinuityReason = "new-epoch"
+	// ReasonLost means that packets could not be repaired in time.
+	ReasonLost DiscontinuityReason = "lost"
+)
+
+// Discontinuity is an explicit gap in a stream (I9).
+type Discontinuity struct {
+	Reason DiscontinuityReason
+	// LostCount is the number of packets skipped. It is known for ReasonLost only.
+	LostCount uint64
+}
+
+// Sink takes a stream's packets at a receiving gateway, in order and once each.
+// Its methods must not call the engine.
+type Sink interface {
+	// Deliver passes the next packet. The payload is valid only during the call.
+	Deliver(now monotime.Time, payload []byte)
+	// Skip announces that the next packet does not follow the previous one.
+	Skip(now monotime.Time, discontinuity Discontinuity)
+}
+
+type discardSink struct{}
+
+func (discardSink) Deliver(monotime.Time, []byte)     {}
+func (discardSink) Skip(monotime.Time, Discontinuity) {}
+
+// SetSink directs the packets of a stream that this node receives to sink, or discards them if it is nil.
+func (s *Stream) SetSink(sink Sink) {
+	if sink == nil {
+		sink = discardSink{}
+	}
+	if s.output != nil {
+		s.output.sink = sink
+	}
+}
+
+// output releases packets in order. The log holds only those that wait behind a hole.
+type output struct {
+	stream *Stream
+	sink   Sink
+	next   uint64
+	// advancedAt is when the awaited packet last arrived. While a long hole is
+	// being filled from its start, the wait for its remainder restarts.
+	advancedAt monotime.Time
+}
+
+func (o *output) start(now monotime.Time, sequence uint64, isRestart bool) {
+	o.next = sequence
+	if isRestart {
+		o.sink.Skip(now, Discontinuity{Reason: ReasonNewEpoch})
+	} else if sequence > 0 {
+		o.sink.Skip(now, Discontinuity{Reason: ReasonJoined})
+	}
+}
+
+// deliverNext releases the awaited packet without copying it into the log.
+func (o *output) deliverNext(now monotime.Time, frame []byte) {
+	o.advancedAt = now
+	o.deliver(now, frame)
+	o.release(now)
+}
+
+func (o *output) deliver(now monotime.Time, frame []byte) {
+	o.sink.Deliver(now, frame[wire.DataHeaderSize:])
+	o.next++
+	o.stream.log.DiscardBefore(o.next)
+}
+
+// release delivers stored packets and skips the holes that have timed out. It
+// schedules and returns the timeout of the hole at which it stops.
+func (o *output) release(now monotime.Time) monotime.Time {
+	log := o.stream.log
+	for o.next < log.Next() {
+		if frame := log.Get(o.next); frame != nil {
+			o.deliver(now, frame)
+			continue
+		}
+		end := max(o.next, log.Base())
+		for end < log.Next() && log.Get(end) == nil && (end < o.stream.repair.floor || now >= o.getTimeout(end)) {
+			end++
+		}
+		if end == o.next {
+			o.stream.scheduleUpdate(o.getTimeout(end))
+			return o.getTimeout(end)
+		}
+		o.sink.Skip(now, Discontinuity{Reason: ReasonLost, LostCount: end - o.next})
+		o.next = end
+		log.DiscardBefore(end)
+	}
+	return monotime.Never
+}
+
+func (o *output) getTimeout(hole uint64) monotime.Time {
+	timeout := o.stream.getRetention()
+	if o.stream.entry.Output.Mode == api.ModeBestEffort {
+		timeout = bestEffortTimeout
+	}
+	return max(o.stream.log.SeenAt(hole), o.advancedAt).Add(timeout)
+}

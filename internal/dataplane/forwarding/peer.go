@@ -1,0 +1,111 @@
+package forwarding
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// peer is a neighbour: its link session and the scheduler of the arc to it.
+type peer struct {
+	engine *Engine
+	index  PeerIndex
+	id     string
+	// session is nil while the table has no link to the neighbour.
+	session   *link.Session
+	health    link.Health
+	addedAt   monotime.Time
+	scheduler scheduler.Scheduler
+	control   controlQueue
+	counters  LinkCounters
+}
+
+func (e *Engine) getOrAddPeer(id string) *peer {
+	if e.peersByID[id] == nil {
+		added := &peer{engine: e, index: PeerIndex(len(e.peers)), id: id}
+		added.control.peer, added.control.flow.Sender = added, &added.control
+		e.peers, e.peersByID[id] = append(e.peers, added), added
+	}
+	return e.peersByID[id]
+}
+
+func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
+	for _, peer := range e.peers {
+		if !slices.ContainsFunc(links, func(entry nodeapi.Link) bool { return entry.Peer == peer.id }) {
+			peer.session = nil
+			peer.setHealth(now, link.Down)
+		}
+	}
+	for _, entry := range links {
+		if err := e.getOrAddPeer(entry.Peer).configure(now, entry); err != nil {
+			e.emit(Event{Time: now, Kind: LinkDown, Peer: entry.Peer, Reason: err.Error()})
+		}
+	}
+}
+
+func (p *peer) configure(now monotime.Time, entry nodeapi.Link) error {
+	if p.session == nil {
+		config := &p.engine.config
+		session, err := link.NewSession(link.Config{
+			LocalID: config.NodeID, PeerID: p.id, Identity: config.Identity, Random: config.Random,
+			Delay: entry.Delay, Allocate: p.allocate, OnHealthChange: p.handleHealthChange,
+		})
+		if err != nil {
+			return err
+		}
+		p.session, p.addedAt = session, now
+	}
+	p.session.SetPath(entry.MTU, entry.CapacityBps)
+	p.scheduler.SetCapacity(entry.CapacityBps)
+	p.scheduler.Configure(&p.control.flow, scheduler.Control, plan.ComputeControlBps(entry.CapacityBps))
+	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
+	return nil
+}
+
+func (p *peer) allocate(size int) []byte {
+	p.counters.SentBytes += uint64(size + wire.UDPOverhead)
+	return p.engine.transmitter.Allocate(p.index, size)
+}
+
+// transmit sends hellos, which never wait for the pacer, and then the flows.
+func (p *peer) transmit(now monotime.Time) monotime.Time {
+	sentBytes := p.counters.SentBytes
+	deadline := p.session.Poll(now)
+	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
+	return min(deadline, p.scheduler.Run(now))
+}
+
+func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
+	event := Event{Time: now, Kind: LinkCleared, Peer: p.id, Reason: string(p.session.Reason())}
+	switch health := p.session.Health(); {
+	case health == link.Down:
+		event.Kind = LinkDown
+		p.counters.DownCount++
+	case health == link.Suspected:
+		event.Kind = LinkSuspected
+		p.counters.SuspicionCount++
+	case previous == link.Down:
+		event.Kind = LinkUp
+	}
+	p.engine.emit(event)
+	p.setHealth(now, p.session.Health())
+}
+
+func (p *peer) setHealth(now monotime.Time, health link.Health) {
+	if p.health == health {
+		return
+	}
+	p.health = health
+	if health == link.Down {
+		p.control.clear()
+	}
+	// Scheduling an update reorders the heap.
+	for _, stream := range slices.Clone(p.engine.timers) {
+		stream.handleLinkChange(now, p)
+	}
+}

@@ -1,0 +1,159 @@
+package forwarding
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// A hole of at most smallHoleSize packets whose first repair was lost is
+	// requested fastRetryCount times without waiting a round trip for each.
+	smallHoleSize  = 4
+	fastRetryCount = 8
+	// slowRetryMargin spaces the requests for a hole that no upstream answers.
+	slowRetryMargin = 40 * time.Millisecond
+
+	// A stream may send one repair request for each bitsPerRequest of its reserved
+	// rate, plus minRequestRate a second, so it cannot fill a link's control share (I8).
+	bitsPerRequest = 24_000
+	minRequestRate = 100
+	requestBurst   = 128
+)
+
+// hole is a range of the log that had packets missing when it was last checked.
+type hole struct {
+	bounds       streamlog.Range
+	missingCount uint64
+	attemptCount int
+	dueAt        monotime.Time
+}
+
+// repairState is what a node still asks its upstreams for.
+type repairState struct {
+	holes []hole
+	// floor is the sequence below which an upstream has reported the packets expired.
+	floor    uint64
+	requests scheduler.Bucket
+}
+
+func (r *repairState) setRate(reservedBps int64) {
+	r.requests.Rate = minRequestRate + float64(reservedBps)/bitsPerRequest
+}
+
+func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
+	if !bounds.IsEmpty() {
+		s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt})
+		s.scheduleUpdate(dueAt)
+	}
+}
+
+// requestRepairs asks for the holes that are due, and returns when the next one is.
+func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
+	deadline := monotime.Never
+	s.repair.requests.Refill(now, requestBurst)
+	open := s.repair.holes[:0]
+	for _, current := range s.repair.holes {
+		if now < current.dueAt || s.requestHole(now, &current) {
+			open = append(open, current)
+			deadline = min(deadline, current.dueAt)
+		}
+	}
+	s.repair.holes = open
+	return deadline
+}
+
+// requestHole asks for the packets that a hole still lacks, and reports whether there are any.
+func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
+	current.bounds.From = max(current.bounds.From, s.repair.floor)
+	var missingCount uint64
+	for run := range s.log.Holes(current.bounds) {
+		missingCount += run.To - run.From
+	}
+	if missingCount == 0 {
+		return false
+	}
+	// Asking again while repairs arrive would duplicate those in flight.
+	isFilling := missingCount < current.missingCount
+	current.missingCount, current.dueAt = missingCount, now.Add(retryMargin)
+	preferred := s.findRepairUpstream(current.bounds.From)
+	if isFilling || preferred == nil || s.repair.requests.Tokens <= 0 {
+		return true
+	}
+	for _, upstream := range s.upstreams {
+		// The preferred upstream may itself be cut off, so a retry goes to all of them.
+		if upstream == preferred || (current.attemptCount > 0 && upstream.isSubscribed) {
+			s.sendRepairRequests(now, upstream.peer, current.bounds)
+		}
+	}
+	wait := preferred.peer.session.RoundTrip()
+	if current.attemptCount > fastRetryCount {
+		wait += slowRetryMargin
+	} else if current.attemptCount > 0 && missingCount <= smallHoleSize {
+		wait /= 8
+	}
+	current.attemptCount++
+	current.dueAt = current.dueAt.Add(wait)
+	return true
+}
+
+func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
+	for run := range s.log.Holes(bounds) {
+		s.repair.requests.Tokens--
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From)}
+		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
+	}
+}
+
+// findRepairUpstream prefers an upstream that has passed sequence, then one with
+// a healthy link, then the one that delivered last.
+func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
+	var best *upstream
+	bestScore := -1
+	for _, upstream := range s.upstreams {
+		if !upstream.isSubscribed {
+			continue
+		}
+		score := 0
+		if upstream.next > sequence {
+			score += 2
+		}
+		if upstream.peer.health == link.Up {
+			score++
+		}
+		if score > bestScore || (score == bestScore && upstream.heardAt > best.heardAt) {
+			best, bestScore = upstream, score
+		}
+	}
+	return best
+}
+
+// fetchFrom prepares the log to serve peer from sequence on. It asks further up
+// for what lies before the log's start, and tells peer what is gone.
+func (s *Stream) fetchFrom(now monotime.Time, peer *peer, sequence uint64) {
+	if floor := max(s.log.Floor(), s.repair.floor); sequence < floor && s.log.Get(sequence) == nil {
+		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))
+	}
+	s.addHole(s.log.ExtendFrom(now, sequence), now)
+}
+
+func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wire.RepairRequest) {
+	branch, from := s.findBranch(peer), request.From.Sequence
+	if branch == nil || request.From.Epoch != s.epoch || from > maxSequence {
+		return
+	}
+	s.fetchFrom(now, peer, from)
+	branch.cursor.Repair(s.log, streamlog.Range{From: from, To: from + uint64(request.Count)}, now.Add(-peer.session.RoundTrip()))
+	branch.activate(now)
+}
+
+func (s *Stream) receiveExpired(now monotime.Time, peer *peer, expired wire.Expired) {
+	if s.findUpstream(peer) != nil && expired.Floor.Epoch == s.epoch {
+		s.repair.floor = max(s.repair.floor, expired.Floor.Sequence)
+		s.scheduleUpdate(now)
+	}
+}

@@ -1,0 +1,125 @@
+package forwarding
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// route is the node's state for one plan generation.
+type route struct {
+	stream          *Stream
+	entry           nodeapi.Route
+	installedAt     monotime.Time
+	primary, backup subscription
+	children        []child
+	detour          detour
+	// markerSerial is the newest marker that has crossed the generation to this node.
+	markerSerial uint64
+	isConfirmed  bool
+}
+
+// child is an outgoing arc that the table allows, with the demand of the peer at its end.
+type child struct {
+	peer        *peer
+	tree        wire.Tree
+	isUncovered bool
+	serial      uint64
+	demand      wire.Demand
+	hasMarker   bool
+}
+
+func (r *route) configure(entry nodeapi.Route) {
+	r.entry = entry
+	r.primary.setParent(r.stream.getOrAddUpstream(entry.PrimaryParent), wire.PrimaryTree)
+	r.backup.setParent(r.stream.getOrAddUpstream(entry.BackupParent), wire.BackupTree)
+
+	children := make([]child, 0, len(entry.PrimaryChildren)+len(entry.BackupChildren))
+	for tree, ids := range [...][]string{wire.PrimaryTree: entry.PrimaryChildren, wire.BackupTree: entry.BackupChildren} {
+		for _, id := range ids {
+			arc := child{peer: r.stream.engine.getOrAddPeer(id), tree: wire.Tree(tree)}
+			if existing := r.findChild(arc.peer, arc.tree); existing != nil {
+				arc = *existing
+			}
+			arc.isUncovered = slices.Contains(entry.UncoveredChildren, id)
+			children = append(children, arc)
+		}
+	}
+	r.children = children
+}
+
+func (r *route) findChild(peer *peer, tree wire.Tree) *child {
+	for index := range r.children {
+		if arc := &r.children[index]; arc.peer == peer && arc.tree == tree {
+			return arc
+		}
+	}
+	return nil
+}
+
+// getClass returns the scheduler class that a child's demand is entitled to.
+func (r *route) getClass(arc *child) scheduler.Class {
+	switch {
+	case arc.tree == wire.PrimaryTree || r.entry.Hitless:
+		return scheduler.Primary
+	case arc.demand.GuaranteedHops > 0 && !arc.isUncovered:
+		return scheduler.Backup
+	}
+	return scheduler.Uncovered
+}
+
+func (r *route) listSubscriptions() [2]*subscription {
+	return [...]*subscription{&r.primary, &r.backup}
+}
+
+func (r *route) forgetPeer(peer *peer) {
+	for index := range r.children {
+		if arc := &r.children[index]; arc.peer == peer {
+			arc.serial, arc.demand, arc.hasMarker = 0, wire.Demand{}, false
+		}
+	}
+	for _, parent := range r.listSubscriptions() {
+		if parent.isTo(peer) {
+			*parent = subscription{upstream: parent.upstream, tree: parent.tree}
+		}
+	}
+}
+
+// cancelSubscriptions sends each cancellation once. If it is lost, the parent
+// stops when its own table drops the generation.
+func (r *route) cancelSubscriptions(now monotime.Time) {
+	for _, parent := range r.listSubscriptions() {
+		r.requestDemand(now, parent, wire.Demand{})
+	}
+}
+
+// update derives the demand on both parents from the children and the health of
+// the primary parent. It returns the time of the route's next timer.
+func (r *route) update(now monotime.Time) monotime.Time {
+	primaryDemand, backupDemand := wire.Demand{Active: true, Dependent: true}, wire.Demand{Active: true}
+	deadline := monotime.Never
+	if !r.entry.Hitless {
+		var hasDependents bool
+		hasDependents, backupDemand = r.sumChildDemand()
+		deadline = r.updateDetour(now, hasDependents)
+		primaryDemand.Dependent = hasDependents && !r.isDetourWorking(now)
+		backupDemand = r.addDetourDemand(backupDemand)
+	}
+	return min(deadline, r.requestDemand(now, &r.primary, primaryDemand), r.requestDemand(now, &r.backup, backupDemand))
+}
+
+// sumChildDemand reports whether an output or a child relies on this node's own
+// feed, and returns the detours that pass through to the backup parent.
+func (r *route) sumChildDemand() (hasDependents bool, passed wire.Demand) {
+	hasDependents = r.stream.output != nil
+	for index := range r.children {
+		demand := r.children[index].demand
+		hasDependents = hasDependents || demand.Dependent || demand.Hops == 1 || demand.GuaranteedHops == 1
+		passed.Hops = max(passed.Hops, max(demand.Hops, 1)-1)
+		passed.GuaranteedHops = max(passed.GuaranteedHops, max(demand.GuaranteedHops, 1)-1)
+	}
+	return hasDependents, passed
+}

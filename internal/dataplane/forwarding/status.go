@@ -1,0 +1,168 @@
+package forwarding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// EventKind names a change in an engine.
+type EventKind string
+
+// Event kinds.
+const (
+	LinkUp        EventKind = "link-up"
+	LinkDown      EventKind = "link-down"
+	LinkSuspected EventKind = "link-suspected"
+	// LinkCleared ends a suspicion that turned out to be false.
+	LinkCleared   EventKind = "link-cleared"
+	DetourStarted EventKind = "detour-started"
+	DetourStopped EventKind = "detour-stopped"
+	// GenerationConfirmed means that the first marker of a generation reached this receiver.
+	GenerationConfirmed EventKind = "generation-confirmed"
+)
+
+// Event is a change of a link or a stream. For a detour, Peer is the primary parent.
+type Event struct {
+	Time   monotime.Time
+	Kind   EventKind
+	Peer   string
+	Stream uint32
+	Reason string
+}
+
+// Counters counts what an engine dropped or did since it started.
+type Counters struct {
+	// MalformedCount counts truncated datagrams and those of an unknown type or version.
+	MalformedCount       uint64
+	UnauthenticatedCount uint64
+	ReplayedCount        uint64
+	// DuplicateCount counts packets that the log already had, which is normal with two upstreams.
+	DuplicateCount   uint64
+	ControlDropCount uint64
+	DetourCount      uint64
+}
+
+// Counters returns the engine's counters.
+func (e *Engine) Counters() Counters { return e.counters }
+
+// LinkCounters counts the traffic and the failures of one link.
+type LinkCounters struct {
+	// SentBytes and ReceivedBytes include all headers.
+	SentBytes, ReceivedBytes uint64
+	// SentPayloadBytes counts the payload of packets that were sent in order.
+	SentPayloadBytes uint64
+	// ResentCount counts the packets that were sent again or to fill a hole.
+	ResentCount    uint64
+	DownCount      uint64
+	SuspicionCount uint64
+}
+
+// LinkStatus is the local view of one link.
+type LinkStatus struct {
+	Peer          string
+	Up, Suspected bool
+	// DownReason is a link.Reason while the link is down.
+	DownReason string
+	// HandshakeError is why a link that is down could not be authenticated, or nil.
+	HandshakeError error
+	RoundTrip      time.Duration
+	LinkCounters
+}
+
+// ListLinks returns the status of each link in the table.
+func (e *Engine) ListLinks() []LinkStatus {
+	statuses := make([]LinkStatus, 0, len(e.peers))
+	for _, peer := range e.peers {
+		if peer.session == nil {
+			continue
+		}
+		status := LinkStatus{
+			Peer: peer.id, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected,
+			HandshakeError: peer.session.HandshakeError(), RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
+		}
+		if !status.Up {
+			status.DownReason = string(peer.session.Reason())
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// ListUnconfirmed returns, in order, the generations in which this node is a
+// receiver that no marker has reached.
+func (e *Engine) ListUnconfirmed() []nodeapi.StreamGeneration {
+	var unconfirmed []nodeapi.StreamGeneration
+	for _, stream := range e.timers {
+		for _, route := range stream.routes {
+			if stream.output != nil && !route.isConfirmed {
+				unconfirmed = append(unconfirmed, nodeapi.StreamGeneration{Stream: stream.entry.Number, Generation: route.entry.Generation})
+			}
+		}
+	}
+	slices.SortStableFunc(unconfirmed, func(a, b nodeapi.StreamGeneration) int { return cmp.Compare(a.Stream, b.Stream) })
+	return unconfirmed
+}
+
+// ListDetouredStreams returns, in order, the streams for which this node uses
+// its own detour around a link that went down.
+func (e *Engine) ListDetouredStreams() []uint32 {
+	var numbers []uint32
+	for _, stream := range e.timers {
+		if slices.ContainsFunc(stream.routes, func(r *route) bool { return r.detour.level == guaranteedDetour }) {
+			numbers = append(numbers, stream.entry.Number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// StreamStatus is the local view of one stream.
+type StreamStatus struct {
+	// Path tells which parents serve the node: "primary", "backup", "both" or "none".
+	Path string
+	// RepairCount counts the packets that filled a hole.
+	RepairCount uint64
+	// StoredBytes is the size of the packets in the log.
+	StoredBytes int
+}
+
+// Status returns the local view of the stream.
+func (s *Stream) Status() StreamStatus {
+	treeMask := 0
+	for _, route := range s.routes {
+		for _, parent := range route.listSubscriptions() {
+			if parent.isAccepted {
+				treeMask |= 1 << parent.tree
+			}
+		}
+	}
+	return StreamStatus{
+		Path:        [...]string{"none", "primary", "backup", "both"}[treeMask],
+		RepairCount: s.repairCount,
+		StoredBytes: s.log.ByteCount(),
+	}
+}
+
+// BranchStatus is the share of an outgoing arc that a stream now claims.
+type BranchStatus struct {
+	Stream  uint32
+	Peer    PeerIndex
+	Class   scheduler.Class
+	RateBps int64
+}
+
+// VisitBranches calls visit for each stream and peer that the node sends it to.
+func (e *Engine) VisitBranches(visit func(BranchStatus)) {
+	for _, stream := range e.timers {
+		for _, branch := range stream.branches {
+			class, rateBps := branch.getEntitlement()
+			visit(BranchStatus{Stream: stream.entry.Number, Peer: branch.peer.index, Class: class, RateBps: rateBps})
+		}
+	}
+}

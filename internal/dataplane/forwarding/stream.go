@@ -1,0 +1,160 @@
+package forwarding
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// retentionTime is how much a log holds beyond the stream's burst.
+	retentionTime = 2 * time.Second
+	// minRetentionBytes lets the log of a slow stream hold two messages of the largest size.
+	minRetentionBytes = 144 << 10
+	maxUpdateInterval = time.Second
+)
+
+// Stream is one node's state for one stream. All generations share its log.
+type Stream struct {
+	engine *Engine
+	entry  nodeapi.Stream
+	log    *streamlog.Log
+	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
+	epoch, previousEpoch wire.Epoch
+	// heardAt is when a packet or marker of epoch last arrived.
+	heardAt monotime.Time
+
+	routes []*route
+	// upstreams and branches have one element for each peer, however many routes use it.
+	upstreams []*upstream
+	branches  []*branch
+	repair    repairState
+	source    *source // set at the source gateway
+	output    *output // set at a receiving gateway
+
+	repairCount uint64
+	deadline    monotime.Time
+	timerIndex  int
+}
+
+func newStream(engine *Engine) *Stream {
+	return &Stream{engine: engine, log: streamlog.New(&engine.pool), deadline: monotime.Never}
+}
+
+func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
+	s.entry = entry
+	reservedBps := plan.ComputeReservedBps(entry.RateBps)
+	for _, route := range entry.Routes {
+		reservedBps = max(reservedBps, route.ReservedBps)
+	}
+	maxAge := s.getRetention()
+	s.log.SetLimits(streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
+	s.repair.setRate(reservedBps)
+	s.setRoutes(now, entry.Routes)
+
+	if entry.Input == nil {
+		s.source = nil
+	} else if s.source == nil {
+		s.startSource(now)
+	}
+	if entry.Output == nil {
+		s.output = nil
+	} else if s.output == nil {
+		s.clearEpoch()
+		s.output = &output{stream: s, sink: discardSink{}}
+	}
+	s.scheduleUpdate(now)
+}
+
+// setRoutes replaces the generations. A route that stays keeps its subscriptions.
+func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
+	routes := make([]*route, len(entries))
+	for index, entry := range entries {
+		if routes[index] = s.findRoute(entry.Generation); routes[index] == nil {
+			routes[index] = &route{stream: s, installedAt: now}
+		}
+		routes[index].configure(entry)
+	}
+	for _, old := range s.routes {
+		if !slices.Contains(routes, old) {
+			old.cancelSubscriptions(now)
+		}
+	}
+	s.routes = routes
+	s.upstreams = slices.DeleteFunc(s.upstreams, func(upstream *upstream) bool {
+		return !slices.ContainsFunc(routes, func(r *route) bool { return r.primary.upstream == upstream || r.backup.upstream == upstream })
+	})
+	for _, branch := range slices.Clone(s.branches) {
+		branch.reconfigure()
+	}
+}
+
+func (s *Stream) close(now monotime.Time) {
+	s.setRoutes(now, nil)
+	s.source, s.output = nil, nil
+	s.clearEpoch()
+}
+
+func (s *Stream) findRoute(generation uint32) *route {
+	for _, route := range s.routes {
+		if route.entry.Generation == generation {
+			return route
+		}
+	}
+	return nil
+}
+
+func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retentionTime }
+
+func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
+	return wire.PacketID{Stream: s.entry.Number, Epoch: s.epoch, Sequence: sequence}
+}
+
+// handleLinkChange reacts to a change of peer's health. A link that goes down
+// clears the subscriptions in both directions.
+func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
+	branch := s.findBranch(peer)
+	if branch != nil || s.findUpstream(peer) != nil {
+		s.scheduleUpdate(now)
+	}
+	if peer.health != link.Down {
+		return
+	}
+	for _, route := range s.routes {
+		route.forgetPeer(peer)
+	}
+	if branch != nil {
+		branch.reconfigure()
+	}
+}
+
+// update brings the subscriptions in line with the demand, runs the stream's
+// timers, and returns the time of the next update.
+func (s *Stream) update(now monotime.Time) monotime.Time {
+	deadline := now.Add(maxUpdateInterval)
+	for _, upstream := range s.upstreams {
+		upstream.isSubscribed = false
+	}
+	for _, route := range s.routes {
+		deadline = min(deadline, route.update(now))
+	}
+	switch {
+	case s.source != nil:
+		s.log.EvictExpired(now)
+		return min(deadline, s.sendMarkers(now))
+	case s.output != nil:
+		deadline = min(deadline, s.output.release(now))
+	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):
+		// A relay that is out of the stream must not later ask for all that it missed.
+		s.clearEpoch()
+	default:
+		s.log.EvictExpired(now)
+	}
+	return min(deadline, s.requestRepairs(now))
+}

@@ -1,0 +1,100 @@
+package forwarding
+
+import (
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// epochTimeout is the silence that shows an epoch to have ended. It exceeds idleMarkerInterval.
+	epochTimeout = 400 * time.Millisecond
+	// maxSequence keeps sequence arithmetic clear of overflow. No source reaches it.
+	maxSequence = math.MaxInt64
+)
+
+// upstream is a peer that is the stream's parent in some generation.
+type upstream struct {
+	peer         *peer
+	isSubscribed bool
+	// epoch, next and heardAt describe what the peer has delivered.
+	epoch   wire.Epoch
+	next    uint64
+	heardAt monotime.Time
+}
+
+func (s *Stream) findUpstream(peer *peer) *upstream {
+	for _, upstream := range s.upstreams {
+		if upstream.peer == peer {
+			return upstream
+		}
+	}
+	return nil
+}
+
+// getOrAddUpstream returns nil for the empty id of a node without that parent.
+func (s *Stream) getOrAddUpstream(id string) *upstream {
+	if id == "" {
+		return nil
+	}
+	peer := s.engine.getOrAddPeer(id)
+	if s.findUpstream(peer) == nil {
+		s.upstreams = append(s.upstreams, &upstream{peer: peer})
+	}
+	return s.findUpstream(peer)
+}
+
+// followUpstream records that peer has passed every packet before id, and starts
+// the repair of those that are missing. It returns nil if the frame must be ignored.
+func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID) *upstream {
+	upstream := s.findUpstream(peer)
+	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence {
+		return nil
+	}
+	if id.Epoch != s.epoch {
+		// Epochs are random, so only their order on one upstream, or the silence
+		// of the current one, shows which is newer.
+		isSuccessor := upstream.epoch == s.epoch && id.Epoch != s.previousEpoch
+		if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.heardAt) < epochTimeout) {
+			return nil
+		}
+		s.startEpoch(now, id)
+	}
+	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
+	upstream.heardAt, s.heardAt = now, now
+	if next := s.log.Next(); id.Sequence > next {
+		s.log.ExtendTo(now, id.Sequence)
+		s.addHole(streamlog.Range{From: next, To: id.Sequence}, now.Add(peer.session.ReorderWindow()))
+	}
+	return upstream
+}
+
+// startEpoch restarts the log, the branches and the output at packet first.
+func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
+	isRestart := s.epoch != 0
+	s.clearEpoch()
+	s.epoch = first.Epoch
+	s.log.Reset(first.Sequence)
+	for _, branch := range s.branches {
+		branch.cursor.MoveTo(first.Sequence)
+	}
+	if s.output != nil {
+		s.output.start(now, first.Sequence, isRestart)
+	}
+}
+
+// clearEpoch drops the packets and everything that is known about their epoch.
+func (s *Stream) clearEpoch() {
+	s.previousEpoch, s.epoch, s.heardAt = s.epoch, 0, 0
+	s.log.Reset(0)
+	s.repair.holes, s.repair.floor = nil, 0
+	for _, upstream := range s.upstreams {
+		upstream.next = 0
+	}
+	for _, route := range s.routes {
+		route.markerSerial = 0
+	}
+}

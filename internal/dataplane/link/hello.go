@@ -1,0 +1,82 @@
+package link
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// HelloInterval is the longest time that a healthy end stays silent.
+	HelloInterval = 8 * time.Millisecond
+	// busyHelloInterval spaces the hellos of a link that carries other traffic.
+	// They feed the peer's MTU and round-trip monitors.
+	busyHelloInterval = 24 * time.Millisecond
+	minProbeInterval  = 16 * time.Millisecond
+	// helloAlignment rounds deadlines down, so that one wake-up serves all of a node's links.
+	helloAlignment = monotime.Time(HelloInterval / 2)
+)
+
+// helloTimers is the sending side of liveness.
+type helloTimers struct {
+	sentAt, helloSentAt, probeSentAt monotime.Time
+	largestSent                      int
+	isProbeRequested                 bool
+	probeInterval                    time.Duration
+	// probe is a full-size plaintext: a Hello, then zeros.
+	probe []byte
+}
+
+func (s *Session) getHelloDeadline() monotime.Time {
+	deadline := min(s.sentAt.Add(HelloInterval), s.helloSentAt.Add(busyHelloInterval))
+	return deadline - deadline%helloAlignment
+}
+
+func (s *Session) pollHello(now monotime.Time) monotime.Time {
+	if s.keys.current == nil {
+		return now.Add(HelloInterval)
+	}
+	if now >= s.getHelloDeadline() {
+		s.sendHello(now, false)
+	}
+	isComingUp := s.health == Down && now.Sub(s.heardAt) < plan.DetectionTime
+	if (isComingUp || s.isProbeRequested) && now.Sub(s.probeSentAt) >= s.probeInterval {
+		s.isProbeRequested, s.probeSentAt = false, now
+		s.sendHello(now, true)
+	}
+	return s.getHelloDeadline()
+}
+
+func (s *Session) sendHello(now monotime.Time, isProbe bool) {
+	frame := wire.Hello{
+		State:        s.state,
+		RequestProbe: s.mtu.missingSize > 0,
+		LargestSent:  uint16(s.largestSent),
+		Timestamp:    toTimestamp(now),
+		Echo:         s.roundTrip.getEcho(now),
+	}.Append(s.probe[:0])
+	if isProbe {
+		frame = s.probe
+	}
+	s.Send(now, frame)
+	s.helloSentAt, s.largestSent = now, 0
+}
+
+func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) {
+	if len(frame) >= len(s.probe) {
+		s.probeCount++
+	}
+	if counter < s.helloCounter {
+		return // reordered, so its state is stale
+	}
+	s.helloCounter = counter
+	hello := wire.ParseHello(frame)
+	s.isProbeRequested = hello.RequestProbe
+	s.roundTrip.observe(now, hello)
+	if s.health != Down {
+		s.mtu.compare(now, int(hello.LargestSent))
+	}
+	s.followPeerState(now, hello.State)
+}

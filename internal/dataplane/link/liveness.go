@@ -1,0 +1,168 @@
+package link
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// Health is a session's verdict on its link.
+type Health uint8
+
+const (
+	// Down means that the link carries no frames.
+	Down Health = iota
+	// Suspected means that the link is up but shows the first signs of a failure.
+	Suspected
+	// Up means that the link works in both directions.
+	Up
+)
+
+// Reason tells why a link is down or suspected.
+type Reason string
+
+// Reasons.
+const (
+	ReasonStarting    Reason = "starting"
+	ReasonTimeout     Reason = "timeout"
+	ReasonPeerDown    Reason = "peer-down"
+	ReasonPeerRestart Reason = "peer-restart"
+	ReasonMTU         Reason = "mtu"
+	ReasonLoss        Reason = "loss"
+)
+
+const (
+	// A link is suspected after minSuspicionTime of silence. Each false suspicion
+	// adds suspicionStep, which decays over suspicionDecayTime. A noisy link thus
+	// converges on one false suspicion in that time.
+	minSuspicionTime   = 24 * time.Millisecond
+	suspicionStep      = 4 * time.Millisecond
+	suspicionDecayTime = 2 * time.Second
+
+	requiredProbeCount = 3
+
+	// A link that fails more than freeFlapCount times, without staying up for
+	// stableTime in between, is held down for a time that doubles.
+	freeFlapCount    = 2
+	stableTime       = 10 * time.Second
+	firstHoldDown    = 500 * time.Millisecond
+	maxHoldDownShift = 4
+)
+
+// liveness is the three-way state machine of RFC 5880, with suspicion and flap damping.
+type liveness struct {
+	state        wire.SessionState
+	health       Health
+	reason       Reason
+	heardAt      monotime.Time
+	helloCounter uint64
+	probeCount   int
+
+	// marginExpiresAt is when the margin from false suspicions will have decayed to zero.
+	marginExpiresAt monotime.Time
+
+	upAt          monotime.Time
+	flapCount     int
+	holdDownUntil monotime.Time
+}
+
+// Health returns the current verdict.
+func (s *Session) Health() Health { return s.health }
+
+// Reason returns why the link is not Up, or "".
+func (s *Session) Reason() Reason { return s.reason }
+
+// DiscountStall excludes from the peer's silence a time in which the local
+// process did not run. The peer may share the stalled host.
+func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
+	s.heardAt = min(now, s.heardAt.Add(stall))
+	s.mtu.missingSince = min(now, s.mtu.missingSince.Add(stall))
+}
+
+func (s *Session) getSuspicionTime(now monotime.Time) time.Duration {
+	margin := max(0, s.marginExpiresAt.Sub(now)) / (suspicionDecayTime / suspicionStep)
+	return min(minSuspicionTime+margin, plan.DetectionTime)
+}
+
+// Judge updates Health and returns when silence would next change it. Pass every
+// waiting datagram to Receive first.
+func (s *Session) Judge(now monotime.Time) monotime.Time {
+	if s.state == wire.StateDown {
+		return monotime.Never
+	}
+	if reason := s.findSymptom(now, plan.DetectionTime, s.loss.isSustained); reason != "" {
+		s.goDown(now, reason)
+	}
+	if s.health == Down {
+		return monotime.Never
+	}
+	suspicionTime := s.getSuspicionTime(now)
+	if reason := s.findSymptom(now, suspicionTime, s.loss.isElevated()); reason != "" {
+		s.setHealth(now, Suspected, reason)
+		return s.heardAt.Add(plan.DetectionTime)
+	}
+	if s.reason == ReasonTimeout {
+		s.marginExpiresAt = max(now, s.marginExpiresAt).Add(suspicionDecayTime)
+	}
+	s.setHealth(now, Up, "")
+	return s.heardAt.Add(suspicionTime)
+}
+
+// findSymptom returns the kind of failure that has lasted for timeout, or "".
+func (s *Session) findSymptom(now monotime.Time, timeout time.Duration, isLossy bool) Reason {
+	switch {
+	case now.Sub(s.heardAt) >= timeout:
+		return ReasonTimeout
+	case isLossy:
+		return ReasonLoss
+	case s.mtu.missingSize > 0 && now.Sub(s.mtu.missingSince) >= timeout+s.RoundTrip()+s.probeInterval:
+		return ReasonMTU
+	}
+	return ""
+}
+
+func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState) {
+	if s.state == wire.StateUp && peerState == wire.StateDown {
+		s.goDown(now, ReasonPeerDown)
+	}
+	isPathProven := s.probeCount >= requiredProbeCount && !s.loss.isElevated() && now >= s.holdDownUntil
+	// An end stays down until the peer has left StateUp, so both clear their subscriptions.
+	if s.state == wire.StateDown && peerState != wire.StateUp && isPathProven {
+		s.setState(wire.StateInit)
+	}
+	if s.state == wire.StateInit && peerState != wire.StateDown {
+		s.setState(wire.StateUp)
+		s.upAt = now
+		s.setHealth(now, Up, "")
+	}
+}
+
+func (s *Session) goDown(now monotime.Time, reason Reason) {
+	s.setState(wire.StateDown)
+	s.probeCount, s.mtu, s.handshakeError = 0, mtuMonitor{}, nil
+	if s.health == Down {
+		return
+	}
+	if now.Sub(s.upAt) >= stableTime {
+		s.flapCount = 0
+	}
+	if s.flapCount++; s.flapCount > freeFlapCount {
+		s.holdDownUntil = now.Add(firstHoldDown << min(s.flapCount-freeFlapCount-1, maxHoldDownShift))
+	}
+	s.setHealth(now, Down, reason)
+}
+
+// setState also makes a hello due, so that the peer learns the state at once.
+func (s *Session) setState(state wire.SessionState) {
+	s.state, s.helloSentAt = state, 0
+}
+
+func (s *Session) setHealth(now monotime.Time, health Health, reason Reason) {
+	previous := s.health
+	s.health, s.reason = health, reason
+	if health != previous {
+		s.config.OnHealthChange(now, previous)
+	}
+}

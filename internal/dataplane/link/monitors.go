@@ -1,0 +1,127 @@
+package link
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// tolerableLoss is the loss ratio that the repair headroom of a reservation covers.
+	tolerableLoss = 0.08
+	// maxCountedGap keeps one burst of loss from looking like sustained loss.
+	maxCountedGap      = 6
+	elevatedLossScore  = 8
+	sustainedLossScore = 16
+	maxLossScore       = 24
+	sustainedLossTime  = 250 * time.Millisecond
+)
+
+// lossMonitor is a CUSUM test on the gaps in the peer's counter. The score is the
+// number of datagrams lost in excess of tolerableLoss.
+type lossMonitor struct {
+	score       float64
+	normalAt    monotime.Time
+	isSustained bool
+}
+
+func (m *lossMonitor) isElevated() bool { return m.score > elevatedLossScore }
+
+func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64) {
+	change := -1.0 // a reordered datagram, which was counted as lost
+	if counter > previousHighest {
+		change = float64(min(counter-previousHighest-1, maxCountedGap))*(1-tolerableLoss) - tolerableLoss
+	}
+	m.score = min(max(m.score+change, 0), maxLossScore)
+	if !m.isElevated() {
+		m.normalAt, m.isSustained = now, false
+	} else if change > 0 && m.score > sustainedLossScore && now.Sub(m.normalAt) >= sustainedLossTime {
+		m.isSustained = true
+	}
+}
+
+const (
+	reorderSampleInterval = time.Millisecond
+	reorderSampleCount    = 64
+	maxReorderWindow      = 50 * time.Millisecond
+	// reorderDecayDivisor shrinks the window at each sample, to a third in about 2,000 samples.
+	reorderDecayDivisor = 2000
+)
+
+// reorderMonitor measures how long after its successor a datagram can arrive.
+type reorderMonitor struct {
+	window  time.Duration
+	newest  int
+	samples [reorderSampleCount]struct {
+		counter uint64
+		time    monotime.Time
+	}
+}
+
+func (m *reorderMonitor) observe(now monotime.Time, counter, previousHighest uint64) {
+	if counter < previousHighest {
+		lateness := reorderSampleInterval
+		for _, sample := range &m.samples {
+			if sample.counter > counter {
+				lateness = max(lateness, now.Sub(sample.time)+reorderSampleInterval)
+			}
+		}
+		m.window = min(max(m.window, lateness), maxReorderWindow)
+	} else if now.Sub(m.samples[m.newest].time) >= reorderSampleInterval {
+		m.newest = (m.newest + 1) % reorderSampleCount
+		m.samples[m.newest].counter, m.samples[m.newest].time = counter, now
+		m.window -= m.window / reorderDecayDivisor
+	}
+}
+
+// mtuMonitor detects a path that passes hellos and drops larger datagrams.
+type mtuMonitor struct {
+	largestReceived int
+	// missingSize is the size of a datagram that the peer sent, while nothing that large has arrived since.
+	missingSize  int
+	missingSince monotime.Time
+}
+
+func (m *mtuMonitor) observe(size int) {
+	m.largestReceived = max(m.largestReceived, size)
+	if size >= m.missingSize {
+		m.missingSize = 0
+	}
+}
+
+// compare ends the interval between two hellos.
+func (m *mtuMonitor) compare(now monotime.Time, largestSent int) {
+	if m.missingSize == 0 && largestSent > m.largestReceived {
+		m.missingSize, m.missingSince = largestSent, now
+	}
+	m.largestReceived = 0
+}
+
+// maxRoundTripStep bounds what one sample, delayed by a paused process, adds to the estimate.
+const maxRoundTripStep = 2 * time.Millisecond
+
+// roundTripMonitor estimates the round-trip time from the timestamps in hellos.
+// All timestamp arithmetic is modulo 2^32.
+type roundTripMonitor struct {
+	smoothed time.Duration
+	// peerOffset is the peer's latest timestamp minus the local timestamp at its arrival.
+	peerOffset    uint32
+	hasPeerOffset bool
+}
+
+func toTimestamp(now monotime.Time) uint32 { return uint32(now.Sub(0).Microseconds()) }
+
+func (m *roundTripMonitor) getEcho(now monotime.Time) uint32 {
+	if !m.hasPeerOffset {
+		return 0
+	}
+	return toTimestamp(now) + m.peerOffset
+}
+
+func (m *roundTripMonitor) observe(now monotime.Time, hello wire.Hello) {
+	m.peerOffset, m.hasPeerOffset = hello.Timestamp-toTimestamp(now), true
+	if sample := time.Duration(int32(toTimestamp(now)-hello.Echo)) * time.Microsecond; hello.Echo != 0 && sample >= 0 {
+		m.smoothed += min((sample-m.smoothed)/8, maxRoundTripStep)
+	}
+}

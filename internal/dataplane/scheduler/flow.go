@@ -1,0 +1,69 @@
+package scheduler
+
+import "github.com/palomar-broadcast/treecast/internal/monotime"
+
+// Class orders the guarantees of a link. A lower class is served first.
+type Class uint8
+
+// Classes.
+const (
+	Control Class = iota
+	Primary
+	Backup
+	// Uncovered flows have no guarantee and use idle capacity only.
+	Uncovered
+)
+
+const (
+	// An idle flow keeps idleCreditSeconds of its guarantee, so a burst delays
+	// other flows only briefly. A backlogged flow keeps backlogCreditSeconds, so
+	// waiting for its turn does not cost it any rate.
+	idleCreditSeconds    = 0.005
+	backlogCreditSeconds = 0.25
+	// controlCreditBytes lets the subscriptions of a whole failover leave at once.
+	controlCreditBytes = 128 << 10
+)
+
+// Sender is the queue behind a Flow.
+type Sender interface {
+	// SendNext sends at most one datagram. It returns the bytes used on the wire
+	// and whether more datagrams may be waiting.
+	SendNext(now monotime.Time) (size int, hasBacklog bool)
+}
+
+// Flow is one stream's, or the control traffic's, share of a link. Set Sender
+// and call Scheduler.Configure before the first Scheduler.Activate.
+type Flow struct {
+	Sender    Sender
+	class     Class
+	isActive  bool
+	guarantee Bucket
+	// virtualTime is the idle capacity that the flow has used, in seconds at its rate.
+	virtualTime float64
+}
+
+// Class returns the class that Scheduler.Configure set.
+func (f *Flow) Class() Class { return f.class }
+
+func (f *Flow) refill(now monotime.Time, creditSeconds float64) {
+	depth := f.guarantee.Rate * creditSeconds
+	if f.class == Control {
+		depth = controlCreditBytes
+	}
+	f.guarantee.Refill(now, depth)
+}
+
+// flowHeap orders flows by virtual time. It implements heap.Interface.
+type flowHeap []*Flow
+
+func (h *flowHeap) Len() int           { return len(*h) }
+func (h *flowHeap) Less(i, j int) bool { return (*h)[i].virtualTime < (*h)[j].virtualTime }
+func (h *flowHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *flowHeap) Push(flow any)      { *h = append(*h, flow.(*Flow)) }
+
+func (h *flowHeap) Pop() any {
+	last := len(*h) - 1
+	flow := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return flow
+}

@@ -1,0 +1,157 @@
+// Package scheduler divides one outgoing link among its flows, with the two
+// criteria of H-FSC: guaranteed rates first, class by class, and then idle
+// capacity in proportion to rate. It does no I/O and reads no clock.
+package scheduler
+
+import (
+	"container/heap"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// burstSeconds is the pacer's depth. It covers a late wake-up of the event loop.
+	burstSeconds = 0.010
+	// idleShareLimit is the load at which a link stops lending capacity. The rest
+	// drains the queue that a burst leaves in the network, so greedy flows add no
+	// standing delay to compliant ones.
+	idleShareLimit = 0.98
+)
+
+// Scheduler paces one link. Call SetCapacity before Run.
+type Scheduler struct {
+	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
+	pacer, idlePacer Bucket
+	// active holds each class's flows that may have a backlog, in round-robin order.
+	active      [Uncovered + 1][]*Flow
+	spare       []*Flow
+	borrowers   flowHeap
+	virtualTime float64
+}
+
+// SetCapacity sets the link's wire rate.
+func (s *Scheduler) SetCapacity(capacityBps int64) {
+	s.pacer.Rate = float64(capacityBps) / 8
+	s.idlePacer.Rate = s.pacer.Rate * idleShareLimit
+}
+
+// Configure sets a flow's class and its positive wire rate.
+func (s *Scheduler) Configure(flow *Flow, class Class, rateBps int64) {
+	if flow.isActive && flow.class != class {
+		s.active[flow.class] = slices.DeleteFunc(s.active[flow.class], func(other *Flow) bool { return other == flow })
+		s.active[class] = append(s.active[class], flow)
+	}
+	flow.class, flow.guarantee.Rate = class, float64(rateBps)/8
+}
+
+// Activate tells the scheduler that flow has something to send. The flow stays
+// active until its Sender reports no backlog.
+func (s *Scheduler) Activate(now monotime.Time, flow *Flow) {
+	if flow.isActive {
+		return
+	}
+	flow.isActive = true
+	flow.refill(now, idleCreditSeconds)
+	s.active[flow.class] = append(s.active[flow.class], flow)
+}
+
+// Charge accounts for size bytes that were sent on the link outside any flow.
+func (s *Scheduler) Charge(size int) {
+	s.pacer.Tokens -= float64(size)
+	s.idlePacer.Tokens -= float64(size)
+}
+
+// Run sends what the link's capacity allows, and returns when it can send more.
+func (s *Scheduler) Run(now monotime.Time) monotime.Time {
+	depth := s.pacer.Rate * burstSeconds
+	s.pacer.Refill(now, depth)
+	s.idlePacer.Refill(now, depth)
+	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt.
+	s.idlePacer.Tokens = max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth)
+
+	for class := range Uncovered {
+		for s.serveGuarantees(now, class) {
+			continue
+		}
+	}
+	if s.idlePacer.Tokens > 0 {
+		s.shareIdleCapacity(now)
+	}
+	return s.getDeadline()
+}
+
+// serveGuarantees offers one datagram to each flow of a class that is within
+// its rate, and reports whether another round could send more.
+func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
+	flows := s.active[class]
+	if len(flows) == 0 {
+		return false
+	}
+	visitedCount, keptCount, canSendMore := 0, 0, false
+	for ; visitedCount < len(flows) && s.pacer.Tokens > 0; visitedCount++ {
+		flow := flows[visitedCount]
+		if flow.refill(now, backlogCreditSeconds); flow.guarantee.Tokens > 0 {
+			flow.guarantee.Tokens -= s.send(now, flow)
+		}
+		if flow.isActive {
+			flows[keptCount] = flow
+			keptCount++
+			canSendMore = canSendMore || flow.guarantee.Tokens > 0
+		}
+	}
+	// The flows that the round did not reach go first in the next one.
+	s.active[class] = append(append(s.spare[:0], flows[visitedCount:]...), flows[:keptCount]...)
+	s.spare = flows
+	return canSendMore && s.pacer.Tokens > 0
+}
+
+// shareIdleCapacity is start-time fair queueing over the flows of all classes.
+func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
+	s.borrowers = s.borrowers[:0]
+	for _, flows := range &s.active {
+		for _, flow := range flows {
+			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
+			s.borrowers = append(s.borrowers, flow)
+		}
+	}
+	if len(s.borrowers) == 0 {
+		return
+	}
+	heap.Init(&s.borrowers)
+	for len(s.borrowers) > 0 && s.idlePacer.Tokens > 0 {
+		flow := s.borrowers[0]
+		s.virtualTime = flow.virtualTime
+		if flow.virtualTime += s.send(now, flow) / flow.guarantee.Rate; flow.isActive {
+			heap.Fix(&s.borrowers, 0)
+		} else {
+			heap.Pop(&s.borrowers)
+		}
+	}
+	for class, flows := range &s.active {
+		s.active[class] = slices.DeleteFunc(flows, func(flow *Flow) bool { return !flow.isActive })
+	}
+}
+
+func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
+	var size int
+	size, flow.isActive = flow.Sender.SendNext(now)
+	s.Charge(size)
+	return float64(size)
+}
+
+func (s *Scheduler) getDeadline() monotime.Time {
+	deadline := monotime.Never
+	for class, flows := range &s.active {
+		if len(flows) > 0 {
+			deadline = min(deadline, s.idlePacer.GetReadyTime())
+		}
+		if Class(class) == Uncovered {
+			break
+		}
+		for _, flow := range flows {
+			deadline = min(deadline, flow.guarantee.GetReadyTime())
+		}
+	}
+	return max(deadline, s.pacer.GetReadyTime())
+}

@@ -1,0 +1,94 @@
+// Package wire encodes and decodes the datagrams of an overlay link.
+//
+// A datagram is a Header followed by a handshake message or by sealed frames.
+// Integers are big-endian.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// Version is the wire format version. It is the first byte of each datagram.
+const Version = 1
+
+// Sizes in bytes.
+const (
+	HeaderSize = 12
+	TagSize    = 16
+	// UDPOverhead is the IPv4 and UDP headers, which count against link capacity.
+	UDPOverhead = 28
+	// PacketOverhead is what one stream packet costs on the wire beyond its payload.
+	PacketOverhead = UDPOverhead + HeaderSize + TagSize + DataHeaderSize
+	// MaxDatagramSize is the largest UDP payload on any link.
+	MaxDatagramSize = maxMTU - ipv6UDPOverhead
+	// MaxFramesSize is the largest plaintext of one datagram on any link.
+	MaxFramesSize = MaxDatagramSize - HeaderSize - TagSize
+
+	maxMTU          = 1500
+	ipv6UDPOverhead = 48
+)
+
+// ErrMalformed reports a datagram or frame that is truncated or has an unknown type.
+var ErrMalformed = errors.New("malformed datagram")
+
+// VersionError reports a datagram of another wire format version.
+type VersionError uint8
+
+func (v VersionError) Error() string {
+	return fmt.Sprintf("wire format version is %d, this node supports %d", uint8(v), Version)
+}
+
+// MaxPlaintextSize returns how many bytes of frames fit one IPv4 or IPv6 packet of size mtu.
+func MaxPlaintextSize(mtu int) int {
+	return min(mtu, maxMTU) - ipv6UDPOverhead - HeaderSize - TagSize
+}
+
+// MaxPayloadSize returns the largest stream packet payload for a link MTU.
+func MaxPayloadSize(mtu int) int { return MaxPlaintextSize(mtu) - DataHeaderSize }
+
+// DatagramType tells what follows a Header.
+type DatagramType uint8
+
+// Datagram types.
+const (
+	HandshakeRequest DatagramType = iota + 1
+	HandshakeResponse
+	Transport
+)
+
+// Header is the cleartext start of a datagram. Its encoding is also the AEAD
+// nonce, which authenticates it.
+type Header struct {
+	Type  DatagramType
+	KeyID uint16
+	// Counter numbers a sender's Transport datagrams. It continues across keys.
+	Counter uint64
+}
+
+// Append appends the encoded header to buffer.
+func (h Header) Append(buffer []byte) []byte {
+	buffer = append(buffer, Version, byte(h.Type))
+	buffer = binary.BigEndian.AppendUint16(buffer, h.KeyID)
+	return binary.BigEndian.AppendUint64(buffer, h.Counter)
+}
+
+// ParseHeader decodes the first HeaderSize bytes of datagram.
+func ParseHeader(datagram []byte) (Header, error) {
+	if len(datagram) < HeaderSize+TagSize || len(datagram) > MaxDatagramSize {
+		return Header{}, ErrMalformed
+	}
+	if datagram[0] != Version {
+		return Header{}, VersionError(datagram[0])
+	}
+	header := Header{
+		Type:    DatagramType(datagram[1]),
+		KeyID:   binary.BigEndian.Uint16(datagram[2:]),
+		Counter: binary.BigEndian.Uint64(datagram[4:]),
+	}
+	if header.Type < HandshakeRequest || header.Type > Transport {
+		return Header{}, ErrMalformed
+	}
+	return header, nil
+}

@@ -1,0 +1,47 @@
+package wire
+
+import "encoding/binary"
+
+const helloSize = 13
+
+// SessionState is one end's state in the three-way handshake of RFC 5880.
+type SessionState uint8
+
+// Session states.
+const (
+	StateDown SessionState = iota
+	StateInit
+	StateUp
+)
+
+// Hello carries a link session's liveness state. Padded to the link's MTU, it is a probe.
+type Hello struct {
+	State SessionState
+	// RequestProbe asks the peer for a probe.
+	RequestProbe bool
+	// LargestSent is the size of the largest datagram since the sender's previous Hello.
+	LargestSent uint16
+	// Timestamp is the sender's clock in microseconds, modulo 2^32.
+	Timestamp uint32
+	// Echo is the peer's latest Timestamp plus the time since it arrived, or zero.
+	Echo uint32
+}
+
+// Append appends the encoded frame to buffer.
+func (h Hello) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe))
+	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
+	return binary.BigEndian.AppendUint32(buffer, h.Echo)
+}
+
+// ParseHello decodes a Hello frame and ignores its padding.
+func ParseHello(frame []byte) Hello {
+	return Hello{
+		State:        SessionState(frame[1]),
+		RequestProbe: frame[2] != 0,
+		LargestSent:  binary.BigEndian.Uint16(frame[3:]),
+		Timestamp:    binary.BigEndian.Uint32(frame[5:]),
+		Echo:         binary.BigEndian.Uint32(frame[9:]),
+	}
+}

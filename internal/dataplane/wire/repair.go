@@ -1,0 +1,32 @@
+package wire
+
+import "encoding/binary"
+
+const repairRequestSize = packetIDEnd + 4
+
+// RepairRequest asks an upstream to send Count packets again.
+type RepairRequest struct {
+	From  PacketID
+	Count uint32
+}
+
+// Append appends the encoded frame to buffer.
+func (r RepairRequest) Append(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(r.From.append(buffer, FrameRepairRequest), r.Count)
+}
+
+// ParseRepairRequest decodes a RepairRequest frame.
+func ParseRepairRequest(frame []byte) RepairRequest {
+	return RepairRequest{From: parsePacketID(frame), Count: binary.BigEndian.Uint32(frame[packetIDEnd:])}
+}
+
+// Expired tells a child that the packets before Floor can no longer be repaired.
+type Expired struct {
+	Floor PacketID
+}
+
+// Append appends the encoded frame to buffer.
+func (e Expired) Append(buffer []byte) []byte { return e.Floor.append(buffer, FrameExpired) }
+
+// ParseExpired decodes an Expired frame.
+func ParseExpired(frame []byte) Expired { return Expired{Floor: parsePacketID(frame)} }
