@@ -1,11 +1,14 @@
 package api
 
+// MaxMessageSize is the largest message of a stream in bytes: the largest UDP payload over IPv4.
+const MaxMessageSize = 65507
+
 // EndpointState tells whether messages pass through an input or a receiver.
 type EndpointState string
 
 // Endpoint states.
 const (
-	EndpointWaiting EndpointState = "waiting" // no message yet
+	EndpointWaiting EndpointState = "waiting" // no message yet, or the sender has finished
 	EndpointOnAir   EndpointState = "on-air"
 	EndpointLost    EndpointState = "lost"   // messages have stopped
 	EndpointFailed  EndpointState = "failed" // Error gives the cause
@@ -15,9 +18,21 @@ const (
 type InputStatus struct {
 	State EndpointState `json:"state"`
 	Error string        `json:"error,omitempty"`
+	// Warning describes a condition that loses messages or may do so, such as a sender above its rate.
+	Warning string `json:"warning,omitempty"`
+	// Sender is the remote address of the current sender.
+	Sender string `json:"sender,omitempty"`
 	// OfferedBps is the sender's payload rate, before the policer.
-	OfferedBps       int64  `json:"offered_bps"`
+	OfferedBps int64 `json:"offered_bps"`
+	// ExcessBps is how far the sender is above the stream's rate. It is zero unless the policer has recently dropped.
+	ExcessBps        int64  `json:"excess_bps"`
 	PolicerDropCount uint64 `json:"policer_drop_count"`
+	// SocketDropCount counts messages lost ahead of the policer: in the kernel's socket buffer, or by SRT.
+	SocketDropCount uint64 `json:"socket_drop_count"`
+	// SocketBufferBytes is the receive buffer that the kernel granted to a UDP input.
+	SocketBufferBytes int `json:"socket_buffer_bytes,omitempty"`
+	// RejectedCount counts the datagrams or connections of a second or disallowed sender.
+	RejectedCount uint64 `json:"rejected_count"`
 }
 
 // ReceiverStatus is what a receiving gateway measures for one stream.
@@ -26,8 +41,24 @@ type ReceiverStatus struct {
 	Error   string        `json:"error,omitempty"`
 	RateBps int64         `json:"rate_bps"`
 	// Path is "primary", "backup", "both" or "none".
-	Path               string  `json:"path"`
-	RepairCount        uint64  `json:"repair_count"`
-	DiscontinuityCount uint64  `json:"discontinuity_count"`
-	MaxGapMs           float64 `json:"max_gap_ms"`
+	Path               string `json:"path"`
+	RepairCount        uint64 `json:"repair_count"`
+	DiscontinuityCount uint64 `json:"discontinuity_count"`
+	// MaxGapMs is the longest time between two messages, ahead of the playout buffer.
+	MaxGapMs float64 `json:"max_gap_ms"`
+	// LateCount counts the messages that arrived after their playout time.
+	LateCount uint64         `json:"late_count,omitempty"`
+	Outputs   []OutputStatus `json:"outputs,omitempty"`
+}
+
+// OutputStatus describes one output of a receiver.
+type OutputStatus struct {
+	// URL has its passphrase redacted. It is "native" for the native protocol.
+	URL string `json:"url"`
+	// Error tells why the output cannot be opened, or why its peer does not get messages.
+	Error string `json:"error,omitempty"`
+	// ConnectionCount is the number of connected SRT or native peers.
+	ConnectionCount int `json:"connection_count,omitempty"`
+	// DropCount counts the messages that a slow or unreachable peer did not get.
+	DropCount uint64 `json:"drop_count"`
 }

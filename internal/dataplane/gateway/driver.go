@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// ErrPending is a Driver's answer while it prepares an endpoint in the
+// background, for example during a DNS lookup. The gateway soon asks again.
+var ErrPending = errors.New("endpoint is not ready yet")
+
+// Driver opens the inputs and outputs of one URL scheme. The event loop calls
+// every method of a Driver, an Input and an Output, so none may block. After an
+// error the gateway reports it on the stream and retries periodically.
+type Driver interface {
+	OpenInput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Input, error)
+	OpenOutput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Output, error)
+}
+
+// StreamInfo describes the stream of an input or output. The gateway updates it
+// in place when the stream changes, so only the event loop may read it.
+type StreamInfo struct {
+	Number  uint32
+	ID      string
+	RateBps int64
+	Burst   time.Duration
+	// Mode is set for outputs only.
+	Mode api.Mode
+}
+
+// ComputeBufferSize returns the most payload bytes that the policer admits within duration.
+func (s *StreamInfo) ComputeBufferSize(duration time.Duration) int {
+	return int(float64(s.RateBps) / 8 * (s.Burst + duration).Seconds())
+}
+
+// Input is a source of messages.
+type Input interface {
+	// Poll passes the messages that are ready to ingress. The gateway calls it in
+	// every Step. It returns when it needs the next call, or monotime.Never.
+	Poll(now monotime.Time, ingress Ingress) monotime.Time
+	// FillStatus sets the fields that only the input knows: Error, Warning,
+	// Sender and the socket's and rejected senders' figures.
+	FillStatus(status *api.InputStatus)
+	Close()
+}
+
+// Ingress is where an Input hands its messages to the policer.
+type Ingress interface {
+	// Offer copies a message of 1 to api.MaxMessageSize bytes into the stream.
+	// arrival is when the message reached the gateway, at most the now of Poll.
+	// It returns false if the policer dropped the message.
+	Offer(arrival monotime.Time, message []byte) bool
+	// ComputeAdmissionTime returns the earliest arrival at which the policer
+	// admits size bytes. An input that applies backpressure waits until then.
+	ComputeAdmissionTime(size int) monotime.Time
+	// EndTransmission tells the receivers that the sender has left. isComplete is
+	// false if the sender may have had more to send.
+	EndTransmission(isComplete bool)
+}
+
+// Output is a destination of messages. UDP and SRT outputs get them through the
+// playout buffer, and all others as soon as they are in order.
+type Output interface {
+	// Write takes the next message, which is valid only during the call.
+	Write(now monotime.Time, message []byte)
+	// Notify reports an event at the current position in the sequence of messages.
+	// Outputs behind the playout buffer get none: their protocols cannot express one.
+	Notify(now monotime.Time, event Event)
+	// Flush sends what Write has buffered. The gateway calls it in every Step.
+	Flush(now monotime.Time)
+	// FillStatus sets every field but URL.
+	FillStatus(status *api.OutputStatus)
+	Close()
+}
+
+// Event is a break in a stream's sequence of messages.
+type Event uint8
+
+// Events. All but EventEnd are discontinuities (I9).
+const (
+	// EventEnd follows the last message of a sender that finished normally.
+	EventEnd Event = iota
+	// EventLoss replaces messages that could not be repaired.
+	EventLoss
+	// EventSourceRestart precedes the first message after a restart of the source gateway.
+	EventSourceRestart
+	// EventSenderAbort follows the last message of a native sender whose connection broke.
+	EventSenderAbort
+)

@@ -1,0 +1,188 @@
+// Package endpoint parses the URLs of stream inputs and outputs. The manager
+// uses it to validate requests and to redact answers, and the gateway to open sockets.
+package endpoint
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// MaxURLLength is the longest URL that Parse accepts, in bytes.
+const MaxURLLength = 2048
+
+// Schemes of a parsed Endpoint. Parse maps rtp:// to SchemeUDP.
+const (
+	SchemeUDP = "udp"
+	SchemeSRT = "srt"
+	// SchemeProbe is the traffic generator and verifier of an emulated cluster.
+	SchemeProbe = "probe"
+	// SchemeNative is the native protocol. It has no URL: an empty input URL selects it.
+	SchemeNative = "native"
+)
+
+// Direction tells whether messages enter or leave the overlay at an endpoint.
+type Direction uint8
+
+// Directions.
+const (
+	Input Direction = iota
+	Output
+)
+
+// Endpoint is a validated input or output URL.
+type Endpoint struct {
+	Scheme    string
+	Direction Direction
+	// Host is a DNS name, an IP address, or empty for every local address.
+	Host string
+	// IP is valid when Host is an IP address or "localhost".
+	IP   netip.Addr
+	Port uint16
+	// Sources restricts the remote addresses that a listening endpoint accepts.
+	Sources SourceFilter
+	UDP     UDPOptions
+	SRT     SRTOptions
+	// ProbeOptions holds the query of a probe:// URL, which this package does not interpret.
+	ProbeOptions url.Values
+
+	redactedURL string
+}
+
+// ParseInput parses the input URL of a stream. The empty URL selects the native protocol.
+func ParseInput(rawURL string) (Endpoint, error) {
+	if rawURL == "" {
+		return NewNative(Input), nil
+	}
+	return Parse(rawURL, Input)
+}
+
+// ParseOutput parses one output URL of a stream.
+func ParseOutput(rawURL string) (Endpoint, error) { return Parse(rawURL, Output) }
+
+// NewNative returns the endpoint of the native protocol.
+func NewNative(direction Direction) Endpoint {
+	return Endpoint{Scheme: SchemeNative, Direction: direction, redactedURL: SchemeNative}
+}
+
+// Parse validates rawURL for use in direction. Its errors never contain a passphrase.
+func Parse(rawURL string, direction Direction) (Endpoint, error) {
+	if len(rawURL) > MaxURLLength {
+		return Endpoint{}, fmt.Errorf("URL has %d bytes, the limit is %d", len(rawURL), MaxURLLength)
+	}
+	parsed := Endpoint{Direction: direction, redactedURL: Redact(rawURL)}
+	if err := parsed.parse(rawURL); err != nil {
+		return Endpoint{}, fmt.Errorf("URL %q: %s", parsed.redactedURL, Redact(err.Error()))
+	}
+	return parsed, nil
+}
+
+func (e *Endpoint) parse(rawURL string) error {
+	if strings.ContainsFunc(rawURL, unicode.IsControl) {
+		return errors.New("contains a control character")
+	}
+	// The query bypasses net/url, because an SRT stream id may hold an unescaped "#".
+	base, query, _ := strings.Cut(rawURL, "?")
+	scheme, authority, _ := strings.Cut(base, "://")
+	switch strings.ToLower(scheme) {
+	case SchemeUDP, "rtp":
+		e.Scheme = SchemeUDP
+		return e.parseSocketURL(authority, query, udpOptionParsers, e.validateUDP)
+	case SchemeSRT:
+		e.Scheme = SchemeSRT
+		e.SRT = defaultSRTOptions
+		return e.parseSocketURL(authority, query, srtOptionParsers, e.validateSRT)
+	case SchemeProbe:
+		e.Scheme, e.Host = SchemeProbe, authority
+		var err error
+		e.ProbeOptions, err = url.ParseQuery(query)
+		return err
+	default:
+		return errors.New("must start with udp://, rtp:// or srt://")
+	}
+}
+
+func (e *Endpoint) parseSocketURL(authority, query string, parsers optionParsers, validate func() error) error {
+	if err := e.parseAuthority(authority); err != nil {
+		return err
+	}
+	if err := parsers.apply(e, query); err != nil {
+		return err
+	}
+	if len(e.Sources) > 0 && !e.IsListener() {
+		return errors.New("option sources applies only where the gateway listens")
+	}
+	if !e.IsListener() && e.isWildcard() {
+		return errors.New("needs the host to send to")
+	}
+	return validate()
+}
+
+func (e *Endpoint) parseAuthority(authority string) error {
+	// VLC and ffmpeg users mark a local address with a leading "@".
+	authority = strings.TrimSuffix(strings.TrimPrefix(authority, "@"), "/")
+	host, portText, err := net.SplitHostPort(authority)
+	if err != nil {
+		return errors.New("address must have the form HOST:PORT, with an IPv6 address in brackets")
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		return fmt.Errorf("port is %q, must be 1 to 65535", portText)
+	}
+	e.Host, e.Port = strings.Replace(host, "%25", "%", 1), uint16(port)
+	if strings.EqualFold(host, "localhost") {
+		e.Host = "127.0.0.1"
+	}
+	if ip, err := netip.ParseAddr(e.Host); err == nil {
+		e.IP = ip.Unmap()
+		e.Host = e.IP.String()
+	} else if host != "" && !hostNamePattern.MatchString(host) {
+		return fmt.Errorf("host %q is neither an IP address nor a DNS name", host)
+	}
+	return nil
+}
+
+// String returns the URL with its passphrase redacted.
+func (e Endpoint) String() string { return e.redactedURL }
+
+// IsListener reports whether the gateway binds the endpoint's address.
+func (e Endpoint) IsListener() bool {
+	switch e.Scheme {
+	case SchemeUDP:
+		return e.Direction == Input
+	case SchemeSRT:
+		return e.SRT.mode == modeListener || e.SRT.mode == "" && e.isWildcard()
+	default:
+		return false
+	}
+}
+
+func (e Endpoint) isWildcard() bool { return e.Host == "" || e.IP.IsUnspecified() }
+
+// ConflictsWith reports whether one gateway cannot serve both endpoints,
+// because both listen on the same address. Inputs may share a multicast group,
+// and SRT listeners may share an address when their stream ids differ.
+func (e Endpoint) ConflictsWith(other Endpoint) bool {
+	if !e.IsListener() || !other.IsListener() || e.Port != other.Port {
+		return false
+	}
+	if e.Host != other.Host {
+		return e.overlapsByWildcard(other) || other.overlapsByWildcard(e)
+	}
+	if e.Scheme == SchemeSRT && other.Scheme == SchemeSRT {
+		resource, otherResource := ParseStreamID(e.SRT.StreamID).Resource, ParseStreamID(other.SRT.StreamID).Resource
+		return resource == "" || otherResource == "" || resource == otherResource
+	}
+	return !e.IP.IsMulticast()
+}
+
+// overlapsByWildcard reports whether e is a wildcard address that covers other.
+// The empty host covers both address families, 0.0.0.0 and :: only their own.
+func (e Endpoint) overlapsByWildcard(other Endpoint) bool {
+	return e.Host == "" || e.IP.IsUnspecified() && other.IP.IsValid() && e.IP.Is4() == other.IP.Is4()
+}
