@@ -1,0 +1,63 @@
+// Package plan defines a stream's primary tree, backup tree and detours, and
+// derives their properties: validity (I1), timing (I2) and reservations.
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Node is one node's part of a Plan. An absent parent is topology.NoNode.
+type Node struct {
+	Index         topology.NodeIndex
+	PrimaryParent topology.NodeIndex
+	// BackupParent equals PrimaryParent where both trees must cross the same link.
+	BackupParent topology.NodeIndex
+	// DetourHops is the number of backup arcs that the node activates when it
+	// loses its primary parent. It is 0 off the primary tree and where no detour exists.
+	DetourHops int32
+}
+
+// Plan is one generation of a stream's trees, in the indices of one
+// topology.Graph. It is immutable once built. Methods that take a graph, other
+// than Validate, require a plan that is valid on that graph.
+type Plan struct {
+	Source topology.NodeIndex
+	// Nodes holds every node of either tree, the source included, in order of Index.
+	Nodes []Node
+	// Hitless keeps the whole backup tree live and reserved.
+	Hitless bool
+	// Relaxed waives I1: each detour is disjoint only from what it bypasses,
+	// and the backup parents need not form a tree.
+	Relaxed bool
+}
+
+// FindNode returns the plan's entry for a node.
+func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
+	offset, found := slices.BinarySearchFunc(p.Nodes, index, func(node Node, index topology.NodeIndex) int {
+		return cmp.Compare(node.Index, index)
+	})
+	if !found {
+		return Node{Index: index, PrimaryParent: topology.NoNode, BackupParent: topology.NoNode}, false
+	}
+	return p.Nodes[offset], true
+}
+
+// ListReceivers returns the plan's sites other than the source, in order of index.
+func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
+	var receivers []topology.NodeIndex
+	for _, node := range p.Nodes {
+		if !graph.IsRelay(node.Index) && node.Index != p.Source {
+			receivers = append(receivers, node.Index)
+		}
+	}
+	return receivers
+}
+
+// Equal reports whether two plans have the same trees, detours and protection.
+func (p *Plan) Equal(other *Plan) bool {
+	return p.Source == other.Source && p.Hitless == other.Hitless && p.Relaxed == other.Relaxed &&
+		slices.Equal(p.Nodes, other.Nodes)
+}

@@ -1,0 +1,160 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Generation is a plan with the wire rate that is reserved for it.
+type Generation struct {
+	Plan        *Plan
+	ReservedBps int64
+}
+
+// SpareReservation is the rate that an arc carries under one failure, in addition to its primary rate.
+type SpareReservation struct {
+	Failure topology.FailureIndex
+	Bps     int64
+}
+
+// ArcReservation is what is reserved on one arc.
+type ArcReservation struct {
+	Arc        topology.ArcIndex
+	PrimaryBps int64
+	// Spare holds positive rates in order of Failure.
+	Spare []SpareReservation
+}
+
+// SpareBps returns the spare rate under failure.
+func (r *ArcReservation) SpareBps(failure topology.FailureIndex) int64 {
+	// The planner's inner loop calls this, so the search avoids a comparison callback.
+	low, high := 0, len(r.Spare)
+	for low < high {
+		if middle := (low + high) >> 1; r.Spare[middle].Failure < failure {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	if low < len(r.Spare) && r.Spare[low].Failure == failure {
+		return r.Spare[low].Bps
+	}
+	return 0
+}
+
+// Reservations holds one stream's reservations in order of Arc. It is immutable once built.
+type Reservations []ArcReservation
+
+// FindArc returns the reservation on arc.
+func (r Reservations) FindArc(arc topology.ArcIndex) (ArcReservation, bool) {
+	offset, found := slices.BinarySearchFunc(r, arc, func(reservation ArcReservation, arc topology.ArcIndex) int {
+		return cmp.Compare(reservation.Arc, arc)
+	})
+	if !found {
+		return ArcReservation{Arc: arc}, false
+	}
+	return r[offset], true
+}
+
+// arcUse packs an arc, the failure under which it carries a generation
+// (topology.NoFailure for always) and that generation's offset. It sorts in that order.
+type arcUse uint64
+
+const (
+	arcUseFieldBits = 20
+	arcUseFieldMask = 1<<arcUseFieldBits - 1
+)
+
+func packArcUse(arc topology.ArcIndex, failure topology.FailureIndex, generation int) arcUse {
+	return arcUse(arc)<<(2*arcUseFieldBits) | arcUse(failure+1)<<arcUseFieldBits | arcUse(generation)
+}
+
+func (u arcUse) unpack() (arc topology.ArcIndex, failure topology.FailureIndex, generation int) {
+	return topology.ArcIndex(u >> (2 * arcUseFieldBits)), topology.FailureIndex(u>>arcUseFieldBits&arcUseFieldMask) - 1, int(u & arcUseFieldMask)
+}
+
+// ComputeReservations returns what a stream with the given generations reserves.
+// A stream is sent once on an arc, so under each failure the arc holds the highest
+// rate among the generations that use it. Generations that each fit a ledger
+// therefore also fit it together.
+func ComputeReservations(graph *topology.Graph, generations ...Generation) Reservations {
+	var uses []arcUse
+	for offset, generation := range generations {
+		uses = generation.Plan.expandTrees(graph).appendArcUses(uses, offset)
+	}
+	slices.Sort(uses)
+	uses = slices.Compact(uses)
+
+	arcCount, spareCount := countArcUses(uses)
+	reservations := make(Reservations, 0, arcCount)
+	spare := make([]SpareReservation, spareCount) // one backing array for all arcs
+	for len(uses) > 0 {
+		arc, _, _ := uses[0].unpack()
+		reservation := ArcReservation{Arc: arc, Spare: spare[:0]}
+		for ; len(uses) > 0; uses = uses[1:] {
+			nextArc, failure, generation := uses[0].unpack()
+			if nextArc != arc {
+				break
+			}
+			reservation.raiseRate(failure, generations[generation].ReservedBps)
+		}
+		spare = spare[len(reservation.Spare):]
+		reservation.Spare = slices.Clip(reservation.Spare)
+		reservations = append(reservations, reservation)
+	}
+	return reservations
+}
+
+func countArcUses(uses []arcUse) (arcCount, spareCount int) {
+	previousArc := topology.NoArc
+	for _, use := range uses {
+		arc, failure, _ := use.unpack()
+		if arc != previousArc {
+			arcCount++
+		}
+		if failure != topology.NoFailure {
+			spareCount++
+		}
+		previousArc = arc
+	}
+	return arcCount, spareCount
+}
+
+// raiseRate makes the total rate under failure at least totalBps. Calls must be in order of failure.
+func (r *ArcReservation) raiseRate(failure topology.FailureIndex, totalBps int64) {
+	switch last := len(r.Spare) - 1; {
+	case totalBps <= r.PrimaryBps:
+	case failure == topology.NoFailure:
+		r.PrimaryBps = totalBps
+	case last >= 0 && r.Spare[last].Failure == failure:
+		r.Spare[last].Bps = max(r.Spare[last].Bps, totalBps-r.PrimaryBps)
+	default:
+		r.Spare = append(r.Spare, SpareReservation{Failure: failure, Bps: totalBps - r.PrimaryBps})
+	}
+}
+
+func (t trees) appendArcUses(uses []arcUse, generation int) []arcUse {
+	const typicalUsesPerNode = 6
+	uses = slices.Grow(uses, typicalUsesPerNode*len(t.Nodes))
+	for _, node := range t.Nodes {
+		if arc := t.primary[node.Index]; arc != topology.NoArc {
+			uses = append(uses, packArcUse(arc, topology.NoFailure, generation))
+		}
+		if arc := t.backup[node.Index]; arc != topology.NoArc && t.Hitless {
+			uses = append(uses, packArcUse(arc, topology.NoFailure, generation))
+		}
+	}
+	if t.Hitless {
+		return uses
+	}
+	for _, detour := range t.listDetours() {
+		for _, arc := range detour.Arcs {
+			for _, failure := range detour.Failures {
+				uses = append(uses, packArcUse(arc, failure, generation))
+			}
+		}
+	}
+	return uses
+}

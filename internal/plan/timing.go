@@ -1,0 +1,67 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// MaxGap is the limit that I2 puts on a plan's predicted gap.
+	MaxGap = 300 * time.Millisecond
+
+	gapMargin         = 50 * time.Millisecond
+	nominalPacketBits = 1400 * 8
+	// maxPacketSpacing applies to slow streams, whose packets leave partly filled.
+	maxPacketSpacing = 50 * time.Millisecond
+)
+
+// Timing holds the delays of a plan. All are one way.
+type Timing struct {
+	// PathDelays holds the delay from the source on the primary tree, parallel to Plan.Nodes.
+	PathDelays []time.Duration
+	// MaxPathDelay is the longest primary path to a receiver.
+	MaxPathDelay time.Duration
+	// MaxDetourDelay is the longest detour.
+	MaxDetourDelay time.Duration
+	// MaxDelayIncrease is the most that a detour adds to its node's delay from the source.
+	MaxDelayIncrease time.Duration
+	// PredictedGap is the longest delivery gap expected from a single failure (I2).
+	PredictedGap time.Duration
+}
+
+// ComputeTiming returns the plan's delays, and its predicted gap at the given payload rate.
+func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
+	t := p.expandTrees(graph)
+	timing := Timing{PathDelays: make([]time.Duration, len(p.Nodes))}
+	for offset, node := range p.Nodes {
+		timing.PathDelays[offset] = t.computePathDelay(node.Index)
+		timing.MaxPathDelay = max(timing.MaxPathDelay, timing.PathDelays[offset])
+	}
+	for _, detour := range t.listDetours() {
+		increase := t.computePathDelay(detour.Origin) + detour.Delay - t.computePathDelay(detour.Node)
+		timing.MaxDetourDelay = max(timing.MaxDetourDelay, detour.Delay)
+		timing.MaxDelayIncrease = max(timing.MaxDelayIncrease, increase)
+	}
+	switchover := timing.MaxDelayIncrease
+	if !p.Hitless {
+		switchover = max(switchover, DetectionTime+2*timing.MaxDetourDelay)
+	}
+	timing.PredictedGap = switchover + ComputeGapOverhead(payloadBps)
+	return timing
+}
+
+// ComputeGapOverhead returns the part of the predicted gap that is independent
+// of the trees: the packet spacing and the margin.
+func ComputeGapOverhead(payloadBps int64) time.Duration {
+	spacing := nominalPacketBits * time.Second / time.Duration(max(payloadBps, 1))
+	return min(spacing, maxPacketSpacing) + gapMargin
+}
+
+func (t trees) computePathDelay(node topology.NodeIndex) time.Duration {
+	var delay time.Duration
+	for arc := range t.walkPath(t.primary, node) {
+		delay += t.graph.Arc(arc).Delay
+	}
+	return delay
+}

@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"iter"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// tree holds, for each node of a graph, the arc from its parent or topology.NoArc.
+type tree []topology.ArcIndex
+
+// trees is a plan expanded for constant-time access by node index.
+type trees struct {
+	*Plan
+	graph           *topology.Graph
+	primary, backup tree
+}
+
+// expandTrees requires node indices within the graph. A parent without a link becomes topology.NoArc.
+func (p *Plan) expandTrees(graph *topology.Graph) trees {
+	arcs := make(tree, 2*graph.NodeCount())
+	for index := range arcs {
+		arcs[index] = topology.NoArc
+	}
+	t := trees{Plan: p, graph: graph, primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
+	for _, node := range p.Nodes {
+		t.primary[node.Index], _ = graph.FindArc(node.PrimaryParent, node.Index)
+		t.backup[node.Index], _ = graph.FindArc(node.BackupParent, node.Index)
+	}
+	return t
+}
+
+// walkPath yields each arc from node toward the source, with the arc's upstream end.
+func (t trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topology.ArcIndex, topology.NodeIndex] {
+	return func(yield func(topology.ArcIndex, topology.NodeIndex) bool) {
+		// The bound ends the walk on a cycle.
+		for range t.Nodes {
+			arc := parents[node]
+			if arc == topology.NoArc {
+				return
+			}
+			node = t.graph.Arc(arc).From
+			if !yield(arc, node) {
+				return
+			}
+		}
+	}
+}
+
+// isInSubtree reports whether node is root or one of its descendants in parents.
+func (t trees) isInSubtree(parents tree, node, root topology.NodeIndex) bool {
+	if node == root {
+		return true
+	}
+	for _, ancestor := range t.walkPath(parents, node) {
+		if ancestor == root {
+			return true
+		}
+	}
+	return false
+}
+
+// walkPathFailures yields the links and relays between node and the source.
+func (t trees) walkPathFailures(parents tree, node topology.NodeIndex) iter.Seq[topology.FailureIndex] {
+	return func(yield func(topology.FailureIndex) bool) {
+		for arc, upstream := range t.walkPath(parents, node) {
+			if !yield(t.graph.LinkFailure(arc.Link())) || upstream == t.Source || !yield(t.graph.RelayFailure(upstream)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Validate checks the plan's structure, its detours and I1. It is safe on any
+// value. A receiver's two paths may share only what ListExposedFailures returns,
+// so a valid plan without exposed failures meets I1 in full.
+func (p *Plan) Validate(graph *topology.Graph) error {
+	if err := p.validateIndices(graph); err != nil {
+		return err
+	}
+	t := p.expandTrees(graph)
+	for _, node := range p.Nodes {
+		if err := t.validateNode(node); err != nil {
+			return fmt.Errorf("plan node %s: %w", graph.NodeID(node.Index), err)
+		}
+	}
+	for _, detour := range t.listDetours() {
+		if err := t.validateDetour(detour); err != nil {
+			return fmt.Errorf("detour of %s: %w", graph.NodeID(detour.Node), err)
+		}
+	}
+	if p.Relaxed {
+		return nil
+	}
+	return t.validateDisjointness()
+}
+
+func (p *Plan) validateIndices(graph *topology.Graph) error {
+	nodeCount := topology.NodeIndex(graph.NodeCount())
+	previous := topology.NoNode
+	for _, node := range p.Nodes {
+		if node.Index <= previous {
+			return fmt.Errorf("plan node index %d follows %d, must ascend from 0", node.Index, previous)
+		}
+		if max(node.Index, node.PrimaryParent, node.BackupParent) >= nodeCount || min(node.PrimaryParent, node.BackupParent) < topology.NoNode {
+			return fmt.Errorf("plan node %+v is out of range for %d nodes", node, nodeCount)
+		}
+		previous = node.Index
+	}
+	source, found := p.FindNode(p.Source)
+	if !found || graph.IsRelay(p.Source) || source.PrimaryParent != topology.NoNode || source.BackupParent != topology.NoNode {
+		return fmt.Errorf("plan source index %d must be a site of the plan without parents", p.Source)
+	}
+	return nil
+}
+
+func (t trees) validateNode(node Node) error {
+	if err := t.validateParent(node.PrimaryParent, t.primary[node.Index]); err != nil {
+		return fmt.Errorf("primary %w", err)
+	}
+	if err := t.validateParent(node.BackupParent, t.backup[node.Index]); err != nil {
+		return fmt.Errorf("backup %w", err)
+	}
+	isOnPrimary, isOnBackup := node.PrimaryParent != topology.NoNode, node.BackupParent != topology.NoNode
+	isReceiver := !t.graph.IsRelay(node.Index) && node.Index != t.Source
+	switch {
+	case isReceiver && (!isOnPrimary || !isOnBackup):
+		return errors.New("a receiver must have a primary and a backup parent")
+	case isOnPrimary && !t.isInSubtree(t.primary, node.Index, t.Source):
+		return errors.New("primary path does not reach the source")
+	case isOnBackup && !t.Relaxed && !t.isInSubtree(t.backup, node.Index, t.Source):
+		return errors.New("backup path does not reach the source")
+	case node.DetourHops < 0 || int(node.DetourHops) >= len(t.Nodes):
+		return fmt.Errorf("detour_hops is %d, must be from 0 to %d", node.DetourHops, len(t.Nodes)-1)
+	case node.DetourHops > 0 && !isOnPrimary:
+		return fmt.Errorf("detour_hops is %d, must be 0 off the primary tree", node.DetourHops)
+	}
+	return nil
+}
+
+func (t trees) validateParent(parent topology.NodeIndex, arc topology.ArcIndex) error {
+	switch {
+	case parent == topology.NoNode:
+		return nil
+	case arc == topology.NoArc:
+		return fmt.Errorf("parent %s has no link to the node", t.graph.NodeID(parent))
+	case parent == t.Source:
+		return nil
+	case !t.graph.IsRelay(parent):
+		return fmt.Errorf("parent %s is a site other than the source", t.graph.NodeID(parent))
+	case t.primary[parent] == topology.NoArc && t.backup[parent] == topology.NoArc:
+		return fmt.Errorf("parent %s is on neither tree", t.graph.NodeID(parent))
+	}
+	return nil
+}
+
+func (t trees) validateDetour(detour Detour) error {
+	node, _ := t.FindNode(detour.Node)
+	switch primaryArc := t.primary[detour.Node]; {
+	case len(detour.Arcs) != int(node.DetourHops):
+		return fmt.Errorf("detour_hops is %d, but the backup path has %d arcs", node.DetourHops, len(detour.Arcs))
+	case slices.Contains(detour.Arcs, primaryArc) || slices.Contains(detour.Arcs, primaryArc.Reverse()):
+		return fmt.Errorf("crosses link %s, which it must bypass", t.graph.LinkID(primaryArc.Link()))
+	case detour.Origin != t.Source && t.primary[detour.Origin] == topology.NoArc:
+		return fmt.Errorf("origin %s is not on the primary tree", t.graph.NodeID(detour.Origin))
+	case t.isInSubtree(t.primary, detour.Origin, detour.Node):
+		return fmt.Errorf("origin %s is in the node's own subtree", t.graph.NodeID(detour.Origin))
+	}
+	return nil
+}
+
+func (t trees) validateDisjointness() error {
+	exposed := t.listExposedFailures()
+	// Sites have positive indices, so the zero value matches no receiver.
+	lastReceiver := make([]topology.NodeIndex, t.graph.FailureCount())
+	for _, receiver := range t.ListReceivers(t.graph) {
+		for failure := range t.walkPathFailures(t.primary, receiver) {
+			lastReceiver[failure] = receiver
+		}
+		for failure := range t.walkPathFailures(t.backup, receiver) {
+			if lastReceiver[failure] == receiver && !slices.Contains(exposed, failure) {
+				return fmt.Errorf("receiver %s: primary and backup paths share %s (I1)", t.graph.NodeID(receiver), t.graph.FailureID(failure))
+			}
+		}
+	}
+	return nil
+}
