@@ -1,0 +1,302 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const testDelay = 5 * time.Millisecond
+
+var (
+	errWrongCredential = errors.New("credential names another node")
+	dataFrame          = wire.Data{Payload: make([]byte, 1316)}.Append(nil)
+)
+
+type flight struct {
+	arrival  monotime.Time
+	datagram []byte
+}
+
+// testLink joins two sessions in virtual time. Both send one data frame a millisecond.
+type testLink struct {
+	t        testing.TB
+	now      monotime.Time
+	random   *rand.ChaCha8
+	ends     [2]*Session
+	inFlight [2][]flight
+	// filter can replace or, with nil, drop a datagram that arrives at end 1.
+	filter       func(datagram []byte) []byte
+	frameCounts  [2]int
+	downReasons  [2][]Reason
+	receiveError error
+}
+
+func newTestLink(t testing.TB) *testLink {
+	// The microsecond timestamps of hellos wrap one second after this start.
+	l := &testLink{t: t, now: monotime.Time(math.MaxUint32*time.Microsecond - time.Second), random: rand.NewChaCha8([32]byte{})}
+	l.startEnd(0, "a")
+	l.startEnd(1, "b")
+	l.ends[0].handshake.keyID = math.MaxUint16 - 1
+	l.waitForHealth(Up, 200*time.Millisecond)
+	return l
+}
+
+func (l *testLink) startEnd(index int, credential string) {
+	ids := [...]string{"a", "b"}
+	session, err := NewSession(Config{
+		LocalID: ids[index], PeerID: ids[1-index], Random: l.random,
+		Identity: Identity{
+			PrivateKey: bytes.Repeat([]byte(ids[index]), 32), Credential: []byte(credential),
+			VerifyPeer: func(peerID string, _, credential []byte) error {
+				if peerID != string(credential) {
+					return errWrongCredential
+				}
+				return nil
+			},
+		},
+		Allocate: func(size int) []byte {
+			datagram := make([]byte, size)
+			l.inFlight[1-index] = append(l.inFlight[1-index], flight{l.now.Add(testDelay), datagram})
+			return datagram
+		},
+		OnHealthChange: func(monotime.Time, Health) {
+			if l.ends[index].Health() == Down {
+				l.downReasons[index] = append(l.downReasons[index], l.ends[index].Reason())
+			}
+		},
+	})
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	session.SetPath(1500, 1e9)
+	l.ends[index] = session
+}
+
+func (l *testLink) receive(index int, datagram []byte) error {
+	frames, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
+	if bytes.Equal(frames, dataFrame) {
+		l.frameCounts[index]++
+	}
+	return err
+}
+
+func (l *testLink) run(duration time.Duration) {
+	for end := l.now.Add(duration); l.now < end; l.now = l.now.Add(time.Millisecond) {
+		for index, session := range l.ends {
+			for ; len(l.inFlight[index]) > 0 && l.inFlight[index][0].arrival <= l.now; l.inFlight[index] = l.inFlight[index][1:] {
+				datagram := l.inFlight[index][0].datagram
+				if index == 1 && l.filter != nil {
+					datagram = l.filter(datagram)
+				}
+				if datagram != nil {
+					l.receiveError = l.receive(index, datagram)
+				}
+			}
+			session.Judge(l.now)
+			if session.Poll(l.now); session.Health() != Down {
+				session.Send(l.now, dataFrame)
+			}
+		}
+	}
+}
+
+func (l *testLink) waitForHealth(expected Health, timeout time.Duration) time.Duration {
+	l.t.Helper()
+	start := l.now
+	for l.ends[0].Health() != expected || l.ends[1].Health() != expected {
+		if l.run(time.Millisecond); l.now.Sub(start) > timeout {
+			l.t.Fatalf("health is %d and %d after %v, expected %d", l.ends[0].Health(), l.ends[1].Health(), timeout, expected)
+		}
+	}
+	return l.now.Sub(start)
+}
+
+func dropIf(condition func(datagram []byte) bool) func([]byte) []byte {
+	return func(datagram []byte) []byte {
+		if condition(datagram) {
+			return nil
+		}
+		return datagram
+	}
+}
+
+func dropRandomly(ratio float64) func([]byte) []byte {
+	random := rand.New(rand.NewPCG(1, 2))
+	return dropIf(func([]byte) bool { return random.Float64() < ratio })
+}
+
+func TestOneWayFaultsTakeBothEndsDown(t *testing.T) {
+	var recorded []byte
+	for name, test := range map[string]struct {
+		filter   func([]byte) []byte
+		timeout  time.Duration
+		expected Reason
+	}{
+		"cut":            {dropRandomly(1), 110 * time.Millisecond, ReasonTimeout},
+		"20% loss":       {dropRandomly(0.2), 500 * time.Millisecond, ReasonLoss},
+		"MTU black hole": {dropIf(func(datagram []byte) bool { return len(datagram) > 1200 }), 180 * time.Millisecond, ReasonMTU},
+		"truncation":     {func(datagram []byte) []byte { return datagram[:len(datagram)-1] }, 110 * time.Millisecond, ReasonTimeout},
+		"forged counter": {func(datagram []byte) []byte { datagram[5]++; return datagram }, 110 * time.Millisecond, ReasonTimeout},
+		"replay": {func(datagram []byte) []byte {
+			if recorded == nil {
+				recorded = datagram
+			}
+			return recorded
+		}, 110 * time.Millisecond, ReasonTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTestLink(t)
+			l.filter = test.filter
+			l.waitForHealth(Down, test.timeout)
+			l.run(5 * time.Second)
+			l.waitForHealth(Down, 0)
+			if !slices.Equal(l.downReasons[0], []Reason{ReasonPeerDown}) || !slices.Equal(l.downReasons[1], []Reason{test.expected}) {
+				t.Fatalf("down reasons are %v, expected one peer-down and one %s", l.downReasons, test.expected)
+			}
+			l.filter = nil
+			l.waitForHealth(Up, 2*time.Second)
+		})
+	}
+}
+
+func TestRekeyUnderLossCostsNoDatagram(t *testing.T) {
+	l := newTestLink(t)
+	l.run(time.Second)
+	firstKey, arrivedCount, drop := l.ends[1].keys.current, l.frameCounts[1], dropRandomly(0.02)
+	handshakeDropCount := 3
+	l.filter = func(datagram []byte) []byte {
+		if wire.DatagramType(datagram[1]) == wire.HandshakeRequest && handshakeDropCount > 0 {
+			handshakeDropCount--
+			return nil
+		}
+		if datagram = drop(datagram); len(datagram) == wire.HeaderSize+len(dataFrame)+wire.TagSize {
+			arrivedCount++
+		}
+		return datagram
+	}
+	l.run(rekeyInterval + time.Second)
+	if l.ends[1].keys.current == firstKey || l.frameCounts[1] != arrivedCount || len(l.downReasons[1]) > 0 {
+		t.Fatalf("key id %d to %d: %d of %d frames opened, down for %v", firstKey.id, l.ends[1].keys.current.id, l.frameCounts[1], arrivedCount, l.downReasons)
+	}
+	if actual := l.ends[0].RoundTrip(); (actual - 2*testDelay).Abs() > time.Millisecond {
+		t.Fatalf("round trip is %v, expected %v", actual, 2*testDelay)
+	}
+}
+
+func TestRestartIsNoticed(t *testing.T) {
+	for index, id := range []string{"a", "b"} {
+		l := newTestLink(t)
+		l.startEnd(index, id)
+		l.waitForHealth(Up, 300*time.Millisecond)
+		if len(l.downReasons[1-index]) != 1 {
+			t.Errorf("restart of %s: peer went down for %v, expected once", id, l.downReasons[1-index])
+		}
+	}
+}
+
+func TestCredentialOfAnotherNodeIsRefused(t *testing.T) {
+	for index := range 2 {
+		l := newTestLink(t)
+		l.startEnd(index, "c")
+		l.run(2 * time.Second)
+		l.waitForHealth(Down, 0)
+		if err := l.ends[1-index].HandshakeError(); !errors.Is(err, errWrongCredential) {
+			t.Errorf("end %d: HandshakeError is %v, expected %v", 1-index, err, errWrongCredential)
+		}
+	}
+}
+
+func TestReplayedHandshakeDoesNotDisturbTheLink(t *testing.T) {
+	l := newTestLink(t)
+	oldRequest := l.ends[0].handshake.request
+	l.startEnd(0, "a")
+	l.waitForHealth(Up, time.Second)
+	l.downReasons[1] = nil
+	_ = l.receive(1, oldRequest)
+	l.run(time.Second)
+	if len(l.downReasons[1]) > 0 || l.receiveError != nil {
+		t.Fatalf("down for %v, last error %v", l.downReasons[1], l.receiveError)
+	}
+}
+
+func TestFlappingLinkIsDamped(t *testing.T) {
+	l := newTestLink(t)
+	var recoveryTimes []time.Duration
+	for range 6 {
+		l.filter = dropRandomly(1)
+		l.waitForHealth(Down, time.Second)
+		l.filter = nil
+		recoveryTimes = append(recoveryTimes, l.waitForHealth(Up, 10*time.Second))
+	}
+	if recoveryTimes[1] > 200*time.Millisecond || recoveryTimes[5] < 3*time.Second {
+		t.Fatalf("recovery times are %v, expected two fast ones and then a growing hold-down", recoveryTimes)
+	}
+}
+
+func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
+	l := newTestLink(t)
+	suspicionCount, start := 0, l.now
+	for range 50 {
+		l.filter = dropRandomly(1)
+		if l.run(minSuspicionTime + 2*suspicionStep); l.ends[1].Health() == Suspected {
+			suspicionCount++
+		}
+		l.filter = nil
+		l.run(200 * time.Millisecond)
+	}
+	limit := 3 + int(l.now.Sub(start)/suspicionDecayTime)
+	if suspicionCount < 2 || suspicionCount > limit || len(l.downReasons[1]) > 0 {
+		t.Fatalf("%d suspicions and down reasons %v, expected 2 to %d and none", suspicionCount, l.downReasons[1], limit)
+	}
+}
+
+func TestLocalStallIsNotSilence(t *testing.T) {
+	l := newTestLink(t)
+	l.now = l.now.Add(3 * plan.DetectionTime)
+	l.ends[0].DiscountStall(l.now, 3*plan.DetectionTime)
+	for index, expected := range []Health{Up, Down} {
+		if l.ends[index].Judge(l.now); l.ends[index].Health() != expected {
+			t.Errorf("end %d has health %d, expected %d", index, l.ends[index].Health(), expected)
+		}
+	}
+}
+
+func TestReplayFilterAgreesWithSet(t *testing.T) {
+	var filter replayFilter
+	seen, random := map[uint64]bool{}, rand.New(rand.NewPCG(3, 4))
+	for range 200_000 {
+		spread := uint64(1) << random.IntN(17)
+		counter := max(filter.highest, spread) - spread + random.Uint64N(spread+spread/4+2)
+		expected := !seen[counter] && counter+replayWindowSize >= filter.highest
+		if actual := filter.accept(counter); actual != expected {
+			t.Fatalf("accept(%d) = %v at highest %d", counter, actual, filter.highest)
+		}
+		seen[counter] = true
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	l := newTestLink(f)
+	f.Add(l.ends[0].handshake.request)
+	f.Add(l.ends[0].handshake.response)
+	f.Add(append(wire.Header{Type: wire.Transport, KeyID: l.ends[0].keys.current.id}.Append(nil), dataFrame...))
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		frameCounts := l.frameCounts
+		_, _ = l.receive(0, datagram), l.receive(1, datagram)
+		if l.frameCounts != frameCounts {
+			t.Fatal("an unauthenticated datagram yielded frames")
+		}
+		if l.run(minRequestInterval); len(l.downReasons[0])+len(l.downReasons[1]) > 0 {
+			t.Fatalf("link went down for %v", l.downReasons)
+		}
+	})
+}

@@ -1,0 +1,91 @@
+package scheduler
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	datagramSize = 1400
+	capacityMbps = 100
+)
+
+type flowSpec struct {
+	class                                   Class
+	reservedMbps, offeredMbps, expectedMbps float64
+}
+
+type testSender struct {
+	flow                    Flow
+	backlogBytes, sentBytes float64
+}
+
+func (s *testSender) SendNext(monotime.Time) (int, bool) {
+	if s.backlogBytes < datagramSize {
+		return 0, false
+	}
+	s.backlogBytes -= datagramSize
+	s.sentBytes += datagramSize
+	return datagramSize, s.backlogBytes >= datagramSize
+}
+
+func measureRates(specs []flowSpec, period time.Duration) []float64 {
+	const duration = 5 * time.Second
+	var scheduler Scheduler
+	scheduler.SetCapacity(capacityMbps * 1e6)
+	senders := make([]testSender, len(specs))
+	for index, spec := range specs {
+		senders[index].flow.Sender = &senders[index]
+		scheduler.Configure(&senders[index].flow, spec.class, int64(spec.reservedMbps*1e6))
+	}
+	for now := monotime.Time(0); now < monotime.Time(duration); now = now.Add(period) {
+		for index, spec := range specs {
+			senders[index].backlogBytes += spec.offeredMbps * 1e6 / 8 * period.Seconds()
+			scheduler.Activate(now, &senders[index].flow)
+		}
+		scheduler.Run(now)
+	}
+	rates := make([]float64, len(specs))
+	for index := range senders {
+		rates[index] = senders[index].sentBytes * 8 / 1e6 / duration.Seconds()
+	}
+	return rates
+}
+
+func TestShares(t *testing.T) {
+	for name, specs := range map[string][]flowSpec{
+		"full link with overloads":           {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
+		"idle capacity in proportion":        {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
+		"overbooked backups hurt no primary": {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
+		"uncovered flows take no guarantee":  {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Uncovered, 500, 500, 8}},
+		"control is first but capped":        {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
+	} {
+		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond} {
+			for index, actual := range measureRates(specs, period) {
+				if expected := specs[index].expectedMbps; math.Abs(actual-expected) > 0.01*expected {
+					t.Errorf("%s, period %v: flow %d got %.2f Mbit/s, expected %.2f", name, period, index, actual, expected)
+				}
+			}
+		}
+	}
+}
+
+func TestDeadlinesPaceABacklog(t *testing.T) {
+	var scheduler Scheduler
+	scheduler.SetCapacity(capacityMbps * 1e6)
+	sender := &testSender{backlogBytes: capacityMbps * 1e6 / 8}
+	sender.flow.Sender = sender
+	scheduler.Configure(&sender.flow, Uncovered, 1e6)
+	scheduler.Activate(0, &sender.flow)
+	scheduler.Configure(&sender.flow, Backup, 1e6)
+	var finishedAt monotime.Time
+	for now := finishedAt; now != monotime.Never; now = scheduler.Run(now) {
+		finishedAt = now
+	}
+	if actual := finishedAt.Sub(0).Seconds(); math.Abs(actual-1/idleShareLimit) > 0.001 {
+		t.Fatalf("one second of capacity took %.4f s, expected %.4f s", actual, 1/idleShareLimit)
+	}
+}

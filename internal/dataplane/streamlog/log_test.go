@@ -1,0 +1,129 @@
+package streamlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const packetSize = 1000
+
+func newTestLog(packetCount int) *Log {
+	log := New(&Pool{})
+	log.SetLimits(Limits{MaxAge: time.Second, MaxBytes: packetCount * packetSize})
+	return log
+}
+
+func makePacket(sequence uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, sequence), make([]byte, packetSize-8)...)
+}
+
+func insertPackets(log *Log, now monotime.Time, sequences ...uint64) {
+	for _, sequence := range sequences {
+		log.Insert(now, sequence, makePacket(sequence))
+	}
+}
+
+func readAll(cursor *Cursor, log *Log) (sequences []uint64) {
+	for cursor.HasBacklog(log) {
+		packet := cursor.ReadResend(log)
+		if packet == nil {
+			packet = cursor.ReadNext(log)
+		}
+		if packet != nil {
+			sequences = append(sequences, binary.BigEndian.Uint64(packet))
+		}
+	}
+	return sequences
+}
+
+func TestLogAgreesWithMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log, inserted := newTestLog(20), map[uint64]bool{}
+		log.Reset(100)
+		for range 200 {
+			sequence := max(log.Next(), 80) - 80 + rapid.Uint64Range(0, 90).Draw(t, "offset")
+			switch rapid.IntRange(0, 9).Draw(t, "operation") {
+			case 0:
+				log.ExtendFrom(1, sequence)
+			case 1:
+				log.ExtendTo(1, sequence+100)
+			case 2:
+				log.DiscardBefore(sequence)
+			default:
+				expected := !inserted[sequence] && sequence >= log.Base()
+				if actual := log.Insert(1, sequence, makePacket(sequence)); actual != expected {
+					t.Fatalf("Insert(%d) = %v, expected %v", sequence, actual, expected)
+				}
+				inserted[sequence] = inserted[sequence] || expected
+			}
+			checkWindow(t, log, inserted)
+		}
+	})
+}
+
+func checkWindow(t *rapid.T, log *Log, inserted map[uint64]bool) {
+	isHole := map[uint64]bool{}
+	for run := range log.Holes(Range{0, log.Next()}) {
+		for sequence := run.From; sequence < run.To; sequence++ {
+			isHole[sequence] = true
+		}
+	}
+	byteCount := 0
+	for sequence := log.Base(); sequence < log.Next(); sequence++ {
+		packet := log.Get(sequence)
+		if isHole[sequence] == inserted[sequence] || bytes.Equal(packet, makePacket(sequence)) != inserted[sequence] {
+			t.Fatalf("sequence %d: inserted %v, hole %v, %d bytes", sequence, inserted[sequence], isHole[sequence], len(packet))
+		}
+		byteCount += len(packet)
+	}
+	if log.ByteCount() != byteCount || byteCount > log.limits.MaxBytes {
+		t.Fatalf("ByteCount is %d, packets have %d bytes, limit is %d", log.ByteCount(), byteCount, log.limits.MaxBytes)
+	}
+}
+
+func TestExpiredPacketsReturnToThePool(t *testing.T) {
+	log := newTestLog(20)
+	insertPackets(log, 1, 0, 2)
+	insertPackets(log, monotime.Time(time.Second), 3)
+	log.EvictExpired(monotime.Time(1500 * time.Millisecond))
+	if log.Base() != 3 || !log.ExtendFrom(0, 0).IsEmpty() || len(log.pool.free) != 2 {
+		t.Fatalf("base is %d with %d free buffers, expected 3 and 2", log.Base(), len(log.pool.free))
+	}
+	log.pool.Trim()
+	log.pool.Trim()
+	if len(log.pool.free) != 0 {
+		t.Fatalf("%d unused buffers survived Trim", len(log.pool.free))
+	}
+}
+
+func TestCursorSkipsHolesAndRepairsOnce(t *testing.T) {
+	log, cursor := newTestLog(20), &Cursor{}
+	check := func(expected ...uint64) {
+		t.Helper()
+		if actual := readAll(cursor, log); !slices.Equal(actual, expected) {
+			t.Fatalf("read %v, expected %v", actual, expected)
+		}
+	}
+	insertPackets(log, 10, 0, 1, 2, 4)
+	cursor.MoveTo(1)
+	check(1, 2, 4)
+
+	insertPackets(log, 20, 3, 5)
+	cursor.Resend(3)
+	cursor.Resend(0)
+	check(3, 5)
+
+	cursor.Repair(log, Range{0, 5}, 15)
+	cursor.Repair(log, Range{1, 3}, 15)
+	check(0, 1, 2, 4)
+
+	cursor.Repair(log, Range{3, 4}, 25)
+	check(3)
+}
