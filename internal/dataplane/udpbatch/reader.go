@@ -1,0 +1,107 @@
+package udpbatch
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// ReadBatchSize is the most messages that one Read returns. A shorter result
+	// means that the socket is drained.
+	ReadBatchSize = 8
+	readSlotSize  = 1 << 16
+)
+
+// Message is one datagram, or several consecutive ones from the same source that the kernel joined.
+type Message struct {
+	Data []byte
+	// SegmentSize is the size of each datagram in Data. The last one may be shorter.
+	SegmentSize int
+	// Source is never IPv4-mapped and has no zone.
+	Source    netip.AddrPort
+	ArrivedAt monotime.Time
+}
+
+// Datagrams yields the datagrams of the message. It yields nothing for an empty datagram.
+func (m *Message) Datagrams() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := m.Data; len(rest) > 0; {
+			size := min(m.SegmentSize, len(rest))
+			if !yield(rest[:size:size]) {
+				return
+			}
+			rest = rest[size:]
+		}
+	}
+}
+
+// Reader holds the buffers for one batch. One Reader can serve any number of sockets.
+type Reader struct {
+	buffer   []byte
+	headers  [ReadBatchSize]messageHeader
+	storage  [ReadBatchSize]messageStorage
+	messages [ReadBatchSize]Message
+}
+
+// NewReader returns a Reader.
+func NewReader() *Reader {
+	reader := &Reader{buffer: make([]byte, ReadBatchSize*readSlotSize)}
+	for index := range reader.headers {
+		storage := &reader.storage[index]
+		storage.vector.Base = &reader.buffer[index*readSlotSize]
+		storage.vector.SetLen(readSlotSize)
+		reader.headers[index].attach(storage)
+		reader.headers[index].resetLengths()
+	}
+	return reader
+}
+
+func (h *messageHeader) resetLengths() {
+	h.Namelen = unix.SizeofSockaddrInet6
+	h.SetControllen(controlSize)
+}
+
+// Read returns the oldest messages that wait on socket. They are valid until the
+// next Read. The only errors of an open UDP socket are an empty queue and ICMP
+// errors for earlier sends, so Read reports none.
+func (r *Reader) Read(socket *Socket) []Message {
+	count, _ := socket.transfer(unix.SYS_RECVMMSG, r.headers[:])
+	if count == 0 {
+		return nil
+	}
+	wallTime, now := time.Now().UnixNano(), monotime.Now()
+	for index := range count {
+		header, storage, message := &r.headers[index], &r.storage[index], &r.messages[index]
+		data := r.buffer[index*readSlotSize:][:header.size]
+		*message = Message{Data: data, SegmentSize: len(data), Source: storage.address.decode(), ArrivedAt: now}
+		socket.applyControlMessages(message, storage.control[:header.Controllen], wallTime)
+		header.resetLengths()
+	}
+	return r.messages[:count]
+}
+
+func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime int64) {
+	for len(control) > unix.SizeofCmsghdr {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch {
+		case err != nil:
+			return
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO:
+			message.SegmentSize = int(*viewAs[int32](data))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			// The kernel stamps with the wall clock, so only the age is meaningful.
+			age := time.Duration(wallTime - viewAs[unix.Timespec](data).Nano())
+			message.ArrivedAt = message.ArrivedAt.Add(-max(age, 0))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL:
+			dropCount := *viewAs[uint32](data)
+			s.counters.OverflowCount += uint64(dropCount - s.kernelDropCount)
+			s.kernelDropCount = dropCount
+		}
+		control = rest
+	}
+}

@@ -1,0 +1,143 @@
+// Package udpbatch moves UDP datagrams in batches, with recvmmsg, sendmmsg,
+// segmentation offload (GSO) and receive offload (GRO). It needs Linux 5.0 or later.
+//
+// No call blocks, and reading and writing do not allocate. The sockets are polled
+// by their owner, not by the Go runtime, so an arriving datagram wakes no thread.
+// No type is safe for concurrent use.
+package udpbatch
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+// MaxDatagramSize is the largest UDP payload over IPv4.
+const MaxDatagramSize = 65507
+
+// Options configures a Socket. The zero value keeps the kernel's defaults.
+type Options struct {
+	// ReceiveBufferSize and SendBufferSize are in bytes. Without CAP_NET_ADMIN the
+	// kernel caps them at net.core.rmem_max and net.core.wmem_max.
+	ReceiveBufferSize, SendBufferSize int
+	// Timestamps makes Message.ArrivedAt the kernel's arrival time instead of the time of the read.
+	Timestamps bool
+	// DontFragment forbids IP fragmentation and ignores the kernel's path MTU estimate.
+	DontFragment bool
+}
+
+// Counters counts the datagrams that a Socket lost.
+type Counters struct {
+	// OverflowCount counts the kernel's drops on a full receive buffer, where one
+	// GRO batch is one drop. The next datagram that arrives updates it.
+	OverflowCount uint64
+	// SendDropCount counts the datagrams that the kernel refused to send.
+	SendDropCount uint64
+}
+
+// Socket is a non-blocking UDP socket for a Reader and a Writer.
+type Socket struct {
+	descriptor        int
+	localAddress      netip.AddrPort
+	receiveBufferSize int
+
+	counters        Counters
+	kernelDropCount uint32
+	sendError       unix.Errno
+}
+
+// Listen opens a socket on address, a host:port.
+func Listen(address string, options Options) (*Socket, error) {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("resolve UDP address %q: %w", address, err)
+	}
+	connection, err := net.ListenUDP("udp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	return NewSocket(connection, options)
+}
+
+// NewSocket takes over the socket of connection, with the options and multicast
+// memberships already set on it. It always closes connection.
+func NewSocket(connection *net.UDPConn, options Options) (*Socket, error) {
+	defer connection.Close()
+	rawConnection, err := connection.SyscallConn()
+	if err != nil {
+		return nil, fmt.Errorf("access UDP socket: %w", err)
+	}
+	address, _ := connection.LocalAddr().(*net.UDPAddr)
+	socket := &Socket{localAddress: Unmap(address.AddrPort())}
+	controlErr := rawConnection.Control(func(descriptor uintptr) {
+		socket.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return nil, fmt.Errorf("duplicate UDP socket %s: %w", address, err)
+	}
+	if err := socket.configure(options); err != nil {
+		return nil, errors.Join(fmt.Errorf("configure UDP socket %s: %w", address, err), socket.Close())
+	}
+	return socket, nil
+}
+
+func (s *Socket) configure(options Options) error {
+	family, err := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	setOption := func(level, name, value int) {
+		err = errors.Join(err, unix.SetsockoptInt(s.descriptor, level, name, value))
+	}
+	setBufferSize := func(name, privilegedName, size int) {
+		if size > 0 && unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, privilegedName, size) != nil {
+			setOption(unix.SOL_SOCKET, name, size)
+		}
+	}
+	setBufferSize(unix.SO_RCVBUF, unix.SO_RCVBUFFORCE, options.ReceiveBufferSize)
+	setBufferSize(unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, options.SendBufferSize)
+	setOption(unix.SOL_UDP, unix.UDP_GRO, 1)
+	setOption(unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
+	if options.Timestamps {
+		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	}
+	if options.DontFragment {
+		setOption(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	}
+	if options.DontFragment && family == unix.AF_INET6 {
+		setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	}
+	doubledSize, sizeErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	s.receiveBufferSize = doubledSize / 2 // socket(7): the kernel doubles the size for its bookkeeping
+	return errors.Join(err, sizeErr)
+}
+
+// LocalAddress returns the address that the socket is bound to.
+func (s *Socket) LocalAddress() netip.AddrPort { return s.localAddress }
+
+// ReceiveBufferSize returns how much of Options.ReceiveBufferSize the kernel granted.
+func (s *Socket) ReceiveBufferSize() int { return s.receiveBufferSize }
+
+// Counters returns the socket's counters.
+func (s *Socket) Counters() Counters { return s.counters }
+
+// TakeSendError returns the cause of the latest send drop since the previous call, or nil.
+func (s *Socket) TakeSendError() error {
+	errno := s.sendError
+	if s.sendError = 0; errno == 0 {
+		return nil
+	}
+	return errno
+}
+
+// Close closes the socket. Later reads return nothing, and later writes are dropped.
+func (s *Socket) Close() error {
+	descriptor := s.descriptor
+	s.descriptor = -1
+	return unix.Close(descriptor)
+}
+
+// Unmap turns an IPv4-mapped IPv6 address into the IPv4 form that Message.Source uses.
+func Unmap(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}

@@ -1,0 +1,149 @@
+// Package wan emulates wide-area links at their receiving end: a finite tail-drop
+// queue that drains at the link's capacity, then delay and faults.
+//
+// A link counts wire bytes and knows nothing of streams, so an overbooked link
+// shows as queue drops. The package does no I/O and reads no clock, so it runs in
+// real and in virtual time.
+package wan
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// The queue holds maxQueueDelay at the link's capacity, and at least minQueueBytes.
+	maxQueueDelay = 50 * time.Millisecond
+	minQueueBytes = 64 << 10
+	// ReorderDelay is the extra delay of a reordered datagram.
+	ReorderDelay = 5 * time.Millisecond
+)
+
+// Conditions are the faults of one direction of a link. The zero value is a healthy link.
+type Conditions struct {
+	// Cut drops every datagram that enters the link.
+	Cut         bool    `json:"cut,omitempty"`
+	LossPercent float64 `json:"loss_percent,omitempty"`
+	// Jitter is the upper bound of a random extra delay. It keeps datagrams in order.
+	Jitter time.Duration `json:"jitter_ns,omitempty"`
+	// ReorderPercent is the share of datagrams that later ones overtake.
+	ReorderPercent   float64 `json:"reorder_percent,omitempty"`
+	DuplicatePercent float64 `json:"duplicate_percent,omitempty"`
+	// MTU, if positive, silently drops larger IP packets that the link's own MTU allows.
+	MTU int `json:"mtu,omitempty"`
+}
+
+// Counters counts dropped datagrams by cause.
+type Counters struct {
+	// QueueDropCount counts overflows of the queue: the sender exceeded the capacity.
+	QueueDropCount uint64 `json:"queue_drop_count"`
+	// FaultDropCount counts the drops by a cut or by random loss.
+	FaultDropCount uint64 `json:"fault_drop_count"`
+	MTUDropCount   uint64 `json:"mtu_drop_count"`
+}
+
+// Link is one direction of an emulated link. SetConditions and Counters are safe
+// for concurrent use; one goroutine calls the other methods.
+type Link struct {
+	nanosecondsPerByte float64
+	queueLimit, delay  time.Duration
+	mtu                int
+
+	random *rand.Rand
+	// idleAt is when the queue will have drained.
+	idleAt monotime.Time
+	// lastDueAt is the delivery time of the newest datagram that was not reordered.
+	lastDueAt monotime.Time
+	inFlight  delayQueue
+
+	conditions                                   atomic.Pointer[Conditions]
+	queueDropCount, faultDropCount, mtuDropCount atomic.Uint64
+}
+
+// NewLink returns a healthy link with the capacity, delay and MTU of properties.
+// The seed determines which datagrams its faults hit.
+func NewLink(properties nodeapi.Link, seed uint64) *Link {
+	link := &Link{random: rand.New(rand.NewPCG(seed, 0))}
+	link.Configure(properties)
+	link.SetConditions(Conditions{})
+	return link
+}
+
+// Configure sets the capacity, delay and MTU for the datagrams that enter from now on.
+func (l *Link) Configure(properties nodeapi.Link) {
+	l.nanosecondsPerByte = 8 * float64(time.Second) / float64(max(properties.CapacityBps, 1))
+	l.queueLimit = max(maxQueueDelay, l.getTransmissionTime(minQueueBytes))
+	l.delay, l.mtu = properties.Delay, properties.MTU
+}
+
+// SetConditions replaces the link's faults.
+func (l *Link) SetConditions(conditions Conditions) { l.conditions.Store(&conditions) }
+
+// Counters returns the link's counters.
+func (l *Link) Counters() Counters {
+	return Counters{
+		QueueDropCount: l.queueDropCount.Load(),
+		FaultDropCount: l.faultDropCount.Load(),
+		MTUDropCount:   l.mtuDropCount.Load(),
+	}
+}
+
+// Enqueue copies a datagram that entered the link at sentAt, unless the link drops it.
+func (l *Link) Enqueue(sentAt monotime.Time, datagram []byte) {
+	conditions, wireSize := l.conditions.Load(), len(datagram)+wire.UDPOverhead
+	if wireSize > l.mtu || (conditions.MTU > 0 && wireSize > conditions.MTU) {
+		l.mtuDropCount.Add(1)
+		return
+	}
+	transmittedAt := max(l.idleAt, sentAt).Add(l.getTransmissionTime(wireSize))
+	if transmittedAt.Sub(sentAt) > l.queueLimit {
+		l.queueDropCount.Add(1)
+		return
+	}
+	l.idleAt = transmittedAt
+	if conditions.Cut || l.drawEvent(conditions.LossPercent) {
+		l.faultDropCount.Add(1)
+		return
+	}
+	dueAt := l.drawDeliveryTime(transmittedAt, conditions)
+	l.inFlight.push(dueAt, datagram)
+	if l.drawEvent(conditions.DuplicatePercent) {
+		l.inFlight.push(dueAt, datagram)
+	}
+}
+
+// Dequeue returns the next datagram that is due at now. It is valid until the next Enqueue.
+func (l *Link) Dequeue(now monotime.Time) (datagram []byte, ok bool) {
+	if l.inFlight.getDeadline() > now {
+		return nil, false
+	}
+	return l.inFlight.pop(), true
+}
+
+// GetDeadline returns when the next datagram is due, or monotime.Never.
+func (l *Link) GetDeadline() monotime.Time { return l.inFlight.getDeadline() }
+
+func (l *Link) getTransmissionTime(wireSize int) time.Duration {
+	return time.Duration(float64(wireSize) * l.nanosecondsPerByte)
+}
+
+func (l *Link) drawDeliveryTime(transmittedAt monotime.Time, conditions *Conditions) monotime.Time {
+	dueAt := transmittedAt.Add(l.delay)
+	if conditions.Jitter > 0 {
+		dueAt += monotime.Time(l.random.Int64N(int64(conditions.Jitter)))
+	}
+	l.lastDueAt = max(l.lastDueAt, dueAt)
+	if l.drawEvent(conditions.ReorderPercent) {
+		return l.lastDueAt.Add(ReorderDelay)
+	}
+	return l.lastDueAt
+}
+
+func (l *Link) drawEvent(percent float64) bool {
+	return percent > 0 && l.random.Float64()*100 < percent
+}
