@@ -83,6 +83,8 @@ type Stream struct {
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`
 	Plan            Plan     `json:"plan,omitzero"`
+	// Generation is the number of Plan. Each new plan of the stream has a higher one.
+	Generation uint32 `json:"generation"`
 	// LatencyParts explains the automatic playout latency.
 	LatencyParts LatencyParts `json:"latency_parts,omitzero"`
 	// Warnings describes conditions that need an operator, such as a sender above its rate.

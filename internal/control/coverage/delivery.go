@@ -1,0 +1,114 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Delivers reports whether p carries the stream to receiver during the outage.
+func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex) bool {
+	t := tracer{outage: o, nextFailure: topology.NoFailure}
+	return t.traceFeed(p, receiver)
+}
+
+// ListExposedFailures returns, in order of index, each further failure that
+// would cut off a receiver that one of plans reaches during the outage. A detour
+// over one of uncoveredArcs, which must be sorted, counts as unavailable.
+func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.NodeIndex, uncoveredArcs []topology.ArcIndex) []topology.FailureIndex {
+	var exposed []topology.FailureIndex
+	isExposed := make([]bool, o.graph.FailureCount())
+	current := tracer{outage: o, nextFailure: topology.NoFailure}
+	next := tracer{outage: o, uncoveredArcs: uncoveredArcs}
+	for _, receiver := range receivers {
+		if !current.traceAnyFeed(plans, receiver) {
+			continue
+		}
+		// Only a failure on the path in use can cut the receiver off.
+		for _, failure := range current.listPathFailures() {
+			next.nextFailure = failure
+			if !isExposed[failure] && !next.traceAnyFeed(plans, receiver) {
+				isExposed[failure] = true
+				exposed = append(exposed, failure)
+			}
+		}
+	}
+	slices.Sort(exposed)
+	return exposed
+}
+
+// tracer follows a node's upstreams to the source as the forwarding engine
+// selects them, under an outage and one further failure.
+type tracer struct {
+	outage        *Outage
+	nextFailure   topology.FailureIndex
+	uncoveredArcs []topology.ArcIndex
+	// path holds the arcs of the last successful trace, from the receiver to the source.
+	path []topology.ArcIndex
+}
+
+func (t *tracer) traceAnyFeed(plans []*plan.Plan, receiver topology.NodeIndex) bool {
+	return slices.ContainsFunc(plans, func(p *plan.Plan) bool { return t.traceFeed(p, receiver) })
+}
+
+func (t *tracer) traceFeed(p *plan.Plan, receiver topology.NodeIndex) bool {
+	if p.Hitless && t.traceUpstreams(p, receiver, len(p.Nodes)) {
+		return true
+	}
+	return t.traceUpstreams(p, receiver, 0)
+}
+
+// traceUpstreams takes backupHops backup arcs first, and then primary arcs or the detours around them.
+func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHops int) bool {
+	t.path = t.path[:0]
+	// Under several failures, detours can lead back into each other's subtrees.
+	detouredNodes := make([]topology.NodeIndex, 0, 8)
+	for index != p.Source {
+		node, _ := p.FindNode(index)
+		if backupHops == 0 {
+			if t.crossArc(node.PrimaryParent, index, nil) {
+				index = node.PrimaryParent
+				continue
+			}
+			if node.DetourHops == 0 || slices.Contains(detouredNodes, index) {
+				return false
+			}
+			detouredNodes, backupHops = append(detouredNodes, index), int(node.DetourHops)
+		}
+		if !t.crossArc(node.BackupParent, index, t.uncoveredArcs) {
+			return false
+		}
+		index, backupHops = node.BackupParent, backupHops-1
+	}
+	return true
+}
+
+// crossArc appends the arc from parent to child to the path, if it is usable.
+func (t *tracer) crossArc(parent, child topology.NodeIndex, excludedArcs []topology.ArcIndex) bool {
+	graph := t.outage.graph
+	arc, found := graph.FindArc(parent, child)
+	if !found || t.outage.BlocksArc(arc) || graph.LinkFailure(arc.Link()) == t.nextFailure {
+		return false
+	}
+	if graph.IsRelay(parent) && graph.RelayFailure(parent) == t.nextFailure {
+		return false
+	}
+	if _, isExcluded := slices.BinarySearch(excludedArcs, arc); isExcluded {
+		return false
+	}
+	t.path = append(t.path, arc)
+	return true
+}
+
+func (t *tracer) listPathFailures() []topology.FailureIndex {
+	graph := t.outage.graph
+	failures := make([]topology.FailureIndex, 0, 2*len(t.path))
+	for _, arc := range t.path {
+		failures = append(failures, graph.LinkFailure(arc.Link()))
+		if parent := graph.Arc(arc).From; graph.IsRelay(parent) {
+			failures = append(failures, graph.RelayFailure(parent))
+		}
+	}
+	return failures
+}

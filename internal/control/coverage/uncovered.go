@@ -1,0 +1,100 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// ListDetourLoad returns the detours that the outage activates, as primary
+// reservations. A stream that two failures detour over one arc counts twice.
+func (o *Outage) ListDetourLoad(reserved *ledger.Ledger) plan.Reservations {
+	var load plan.Reservations
+	for arc := range topology.ArcIndex(o.graph.ArcCount()) {
+		reservation := plan.ArcReservation{Arc: arc}
+		for _, failure := range o.failures {
+			reservation.PrimaryBps += reserved.SpareBps(arc, failure)
+		}
+		if reservation.PrimaryBps > 0 {
+			load = append(load, reservation)
+		}
+	}
+	return load
+}
+
+// DegradeLedger returns a copy of reserved in which the detours that the outage
+// activates are primary load. Its shortfalls are the arcs that cannot cover every further failure.
+func (o *Outage) DegradeLedger(reserved *ledger.Ledger) *ledger.Ledger {
+	load := o.ListDetourLoad(reserved)
+	activatedSpare := make(plan.Reservations, len(load))
+	for offset, reservation := range load {
+		activatedSpare[offset].Arc = reservation.Arc
+		for _, spare := range reserved.ListSpare(reservation.Arc) {
+			if slices.Contains(o.failures, spare.Failure) {
+				activatedSpare[offset].Spare = append(activatedSpare[offset].Spare, spare)
+			}
+		}
+	}
+	degraded := reserved.Clone()
+	degraded.Remove(activatedSpare)
+	degraded.Add(load)
+	return degraded
+}
+
+// DegradeReservations returns one stream's reservations with the detours that the outage activates as primary load.
+func (o *Outage) DegradeReservations(reservations plan.Reservations) plan.Reservations {
+	degraded := make(plan.Reservations, len(reservations))
+	for offset, reservation := range reservations {
+		var activatedBps int64
+		for _, failure := range o.failures {
+			activatedBps = max(activatedBps, reservation.SpareBps(failure))
+		}
+		degraded[offset] = plan.ArcReservation{Arc: reservation.Arc, PrimaryBps: reservation.PrimaryBps + activatedBps}
+		for _, spare := range reservation.Spare {
+			if spare.Bps -= activatedBps; spare.Bps > 0 {
+				degraded[offset].Spare = append(degraded[offset].Spare, spare)
+			}
+		}
+	}
+	return degraded
+}
+
+// AssignUncoveredArcs returns, for each of the streams that reserved sums, the
+// sorted arcs on which its detours for a further failure do not fit beside the
+// traffic of the outage. Earlier streams keep their guarantee first, and a
+// detour that carries traffic never loses it.
+func (o *Outage) AssignUncoveredArcs(reserved *ledger.Ledger, streams [][]plan.Generation) [][]topology.ArcIndex {
+	uncovered := make([][]topology.ArcIndex, len(streams))
+	isContended := map[topology.ArcIndex]bool{}
+	for _, shortfall := range o.DegradeLedger(reserved).ListShortfalls() {
+		isContended[shortfall.Arc] = !o.BlocksArc(shortfall.Arc)
+	}
+	if len(isContended) == 0 {
+		return uncovered
+	}
+	guaranteed := ledger.New(o.graph)
+	standby := make([]plan.Reservations, len(streams))
+	for offset, generations := range streams {
+		reservations := slices.DeleteFunc(plan.ComputeReservations(o.graph, generations...),
+			func(reservation plan.ArcReservation) bool { return !isContended[reservation.Arc] })
+		for _, reservation := range o.DegradeReservations(reservations) {
+			if reservation.PrimaryBps > 0 {
+				guaranteed.Add(plan.Reservations{reservation})
+			} else {
+				standby[offset] = append(standby[offset], reservation)
+			}
+		}
+	}
+	for offset, reservations := range standby {
+		for single := range slices.Chunk(reservations, 1) {
+			if len(guaranteed.Check(single)) == 0 {
+				guaranteed.Add(single)
+			} else {
+				uncovered[offset] = append(uncovered[offset], single[0].Arc)
+			}
+		}
+	}
+	return uncovered
+}

@@ -1,0 +1,178 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// ErrConflict rejects a command that was decided on another state. The request may be decided again.
+var ErrConflict = errors.New("the state changed after the decision")
+
+// Apply checks command against the current state and applies all of it or,
+// with an error, none of it. The result depends only on the state and the arguments.
+func (s *State) Apply(position nodeapi.Position, command *Command) error {
+	s.metadata.Applied = position
+	if command.TopologyVersion != s.TopologyVersion() {
+		return fmt.Errorf("%w: topology version is %d, expected %d", ErrConflict, s.TopologyVersion(), command.TopologyVersion)
+	}
+	if command.Topology == nil && !s.HasTopology() {
+		return errors.New("the first command must hold a topology")
+	}
+	next := s.Clone()
+	for _, applyPart := range []func(*Command) error{
+		next.applyTopology, next.applyExclusions, next.applyTokens, next.applyStreams, next.applyOutage,
+	} {
+		if err := applyPart(command); err != nil {
+			return err
+		}
+	}
+	for _, event := range command.Events {
+		next.events.appendEvent(event)
+	}
+	*s = *next
+	return nil
+}
+
+// SkipTo advances the position past a log entry that holds no command.
+func (s *State) SkipTo(position nodeapi.Position) { s.metadata.Applied = position }
+
+func (s *State) applyStreams(command *Command) error {
+	if len(command.Streams) == 0 {
+		return nil
+	}
+	s.streams = slices.Clone(s.streams)
+	if slices.ContainsFunc(command.Streams, StreamChange.changesReservations) {
+		s.ledger = s.ledger.Clone()
+	}
+	for _, change := range command.Streams {
+		if err := s.applyStreamChange(change); err != nil {
+			return fmt.Errorf("stream %s: %w", change.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c StreamChange) changesReservations() bool {
+	return c.Delete || len(c.Add) > 0 || len(c.Retire) > 0
+}
+
+func (s *State) applyStreamChange(change StreamChange) error {
+	offset, exists := s.searchStream(change.ID)
+	if !exists {
+		s.streams = slices.Insert(s.streams, offset, &Stream{ID: change.ID})
+	}
+	previous := s.streams[offset]
+	if previous.Version != change.Expected {
+		return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, previous.Version, change.Expected)
+	}
+	if change.changesReservations() {
+		s.ledger.Remove(previous.ComputeReservations(s.graph))
+	}
+	if change.Delete {
+		s.streams = slices.Delete(s.streams, offset, offset+1)
+		return nil
+	}
+	stream, err := s.buildChangedStream(previous, change)
+	if err != nil {
+		return err
+	}
+	s.streams[offset] = stream
+	if !change.changesReservations() {
+		return nil
+	}
+	return s.reserveCapacity(stream)
+}
+
+// reserveCapacity is the check on apply (I5): whichever leader planned the
+// stream, and on whichever state, I3 holds after the command.
+func (s *State) reserveCapacity(stream *Stream) error {
+	reservations := stream.ComputeReservations(s.graph)
+	if shortfalls := s.ledger.Check(reservations); len(shortfalls) > 0 {
+		return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
+	}
+	s.ledger.Add(reservations)
+	return nil
+}
+
+func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stream, error) {
+	stream := new(*previous)
+	stream.Revision++
+	if stream.Number == 0 {
+		if s.metadata.LastStreamNumber == math.MaxUint32 {
+			return nil, errors.New("the cluster has used every stream number")
+		}
+		s.metadata.LastStreamNumber++
+		stream.Number = s.metadata.LastStreamNumber
+	}
+	if change.Definition != nil {
+		stream.setDefinition(s.graph, *change.Definition)
+		if err := s.checkListenerSet(stream.ID, stream.listeners); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrConflict, err)
+		}
+	}
+	if err := s.changeGenerations(stream, change); err != nil {
+		return nil, err
+	}
+	if err := stream.checkRequiredFields(); err != nil {
+		return nil, err
+	}
+	hasNewEndpoints := stream.Spec.Input != previous.Spec.Input || !maps.EqualFunc(stream.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
+	if hasNewEndpoints || change.changesReservations() {
+		stream.TableRevision++
+	}
+	// A higher rate takes effect only when the slower generations are retired, and the source must install that too.
+	if hasNewEndpoints || len(change.Add) > 0 || stream.PolicedBps() > previous.PolicedBps() {
+		stream.IsActive, stream.ChangedAt = false, s.metadata.Applied
+	} else if change.Activate {
+		stream.IsActive = true
+	}
+	return stream, nil
+}
+
+func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
+	stream.Generations = slices.DeleteFunc(slices.Clone(stream.Generations), func(generation Generation) bool {
+		return slices.Contains(change.Retire, generation.Number)
+	})
+	for _, generation := range change.Add {
+		if err := generation.validate(s.graph); err != nil {
+			return err
+		}
+		stream.LastGeneration++
+		generation.Number, generation.CommittedAt = stream.LastGeneration, s.metadata.Applied
+		generation.IsExposed = len(generation.Plan.ListExposedFailures(s.graph)) > 0
+		stream.Generations = append(stream.Generations, generation)
+	}
+	return nil
+}
+
+func (g Generation) validate(graph *topology.Graph) error {
+	if g.Plan == nil || g.RateBps <= 0 {
+		return fmt.Errorf("generation with rate_bps %d must have a plan and a positive rate", g.RateBps)
+	}
+	return g.Plan.Validate(graph)
+}
+
+func (s *Stream) checkRequiredFields() error {
+	if s.Spec.BurstMs == nil || len(s.Generations) == 0 || s.Generations[0].Kind == Bypass {
+		return errors.New("the definition or the base generation is missing")
+	}
+	return nil
+}
+
+// setDefinition makes the receiver ids share the graph's strings, which are otherwise most of a stream's memory.
+func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
+	s.Definition = definition
+	s.Spec.Receivers = slices.Clone(s.Spec.Receivers)
+	for offset, id := range s.Spec.Receivers {
+		if node, found := graph.FindNode(id); found {
+			s.Spec.Receivers[offset] = graph.NodeID(node)
+		}
+	}
+	s.listeners = collectListeners(s.Spec)
+}

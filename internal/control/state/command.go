@@ -1,0 +1,80 @@
+package state
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// commandFormatVersion is the first byte of a log entry. A JSON array of commands follows it.
+const commandFormatVersion = 1
+
+// Command is one atomic change. Its parts are applied in the order of the fields.
+type Command struct {
+	// TopologyVersion is the version that the command was decided on.
+	TopologyVersion uint64        `json:"topology_version"`
+	Topology        *api.Topology `json:"topology,omitempty"`
+
+	Drain       *Drain `json:"drain,omitempty"`
+	Undrain     string `json:"undrain,omitempty"`
+	RevokeNode  string `json:"revoke_node,omitempty"`
+	CreateToken *Token `json:"create_token,omitempty"`
+	RevokeToken string `json:"revoke_token,omitempty"`
+
+	Streams []StreamChange `json:"streams,omitempty"`
+	Outage  *OutageChange  `json:"outage,omitempty"`
+	// Events get their sequence numbers on apply.
+	Events []api.Event `json:"events,omitempty"`
+}
+
+// StreamChange creates, modifies or deletes one stream.
+type StreamChange struct {
+	ID string `json:"id"`
+	// Expected is the version that the change was decided on.
+	Expected   Version      `json:"expected,omitzero"`
+	Delete     bool         `json:"delete,omitempty"`
+	Definition *Definition  `json:"definition,omitempty"`
+	Retire     []uint32     `json:"retire,omitempty"`
+	Add        []Generation `json:"add,omitempty"`
+	// Activate has no effect if the same change gives the gateways something to install.
+	Activate bool `json:"activate,omitempty"`
+}
+
+// OutageChange replaces the record of what is down.
+type OutageChange struct {
+	// Down holds node ids and "a:b" links.
+	Down []string `json:"down,omitempty"`
+	// UncoveredArcs maps a stream's number to its Stream.UncoveredArcs. Absent streams have none.
+	UncoveredArcs map[uint32][]topology.ArcIndex `json:"uncovered_arcs,omitempty"`
+}
+
+// EncodeCommands returns the log entry for a batch of commands.
+func EncodeCommands(commands []*Command) ([]byte, error) {
+	body, err := json.Marshal(commands)
+	if err != nil {
+		return nil, fmt.Errorf("encode %d commands: %w", len(commands), err)
+	}
+	return append([]byte{commandFormatVersion}, body...), nil
+}
+
+// DecodeCommands reverses EncodeCommands.
+func DecodeCommands(entry []byte) ([]*Command, error) {
+	if len(entry) == 0 {
+		return nil, errors.New("log entry is empty")
+	}
+	if entry[0] != commandFormatVersion {
+		return nil, fmt.Errorf("log entry has format version %d, but this build reads version %d", entry[0], commandFormatVersion)
+	}
+	var commands []*Command
+	if err := json.Unmarshal(entry[1:], &commands); err != nil {
+		return nil, fmt.Errorf("decode log entry: %w", err)
+	}
+	if slices.Contains(commands, nil) {
+		return nil, errors.New("log entry holds a null command")
+	}
+	return commands, nil
+}

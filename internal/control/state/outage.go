@@ -1,0 +1,126 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Drain is an operator's request to move every stream off a relay or a link.
+type Drain struct {
+	// Target is a relay id, or a link's "a:b" with the ends in the topology's order.
+	Target string `json:"target"`
+	// AllowExposed releases the target's reservations even where that leaves a stream exposed.
+	AllowExposed bool `json:"allow_exposed,omitempty"`
+}
+
+// ListDrains returns the drains in the order in which they began.
+func (s *State) ListDrains() []Drain { return s.metadata.Drains }
+
+// FindDrain returns the drain whose Target is target.
+func (s *State) FindDrain(target string) (Drain, bool) {
+	if offset := slices.IndexFunc(s.metadata.Drains, func(drain Drain) bool { return drain.Target == target }); offset >= 0 {
+		return s.metadata.Drains[offset], true
+	}
+	return Drain{}, false
+}
+
+// IsDrained reports whether FindDrain finds target.
+func (s *State) IsDrained(target string) bool {
+	_, found := s.FindDrain(target)
+	return found
+}
+
+// IsRevoked reports whether the credentials of nodeID are revoked. That outlasts the node's removal.
+func (s *State) IsRevoked(nodeID string) bool {
+	return slices.Contains(s.metadata.RevokedNodes, nodeID)
+}
+
+// Outage returns the nodes and links that are recorded as down.
+func (s *State) Outage() *coverage.Outage { return s.outage }
+
+// Excluded returns what operators have drained or revoked.
+func (s *State) Excluded() *coverage.Outage { return s.excluded }
+
+// Unavailable returns the union of Outage and Excluded.
+func (s *State) Unavailable() *coverage.Outage { return s.unavailable }
+
+func (s *State) applyExclusions(command *Command) error {
+	if command.Drain == nil && command.Undrain == "" && command.RevokeNode == "" {
+		return nil
+	}
+	s.removeDrain(command.Undrain)
+	if drain := command.Drain; drain != nil {
+		if _, found := s.graph.FindFailure(drain.Target); !found {
+			return fmt.Errorf("drain target %q is neither a relay nor a link", drain.Target)
+		}
+		s.removeDrain(drain.Target)
+		s.metadata.Drains = append(s.metadata.Drains, *drain)
+	}
+	if command.RevokeNode != "" && !s.IsRevoked(command.RevokeNode) {
+		s.metadata.RevokedNodes = append(slices.Clone(s.metadata.RevokedNodes), command.RevokeNode)
+	}
+	s.indexOutages()
+	return nil
+}
+
+func (s *State) removeDrain(target string) {
+	s.metadata.Drains = slices.DeleteFunc(slices.Clone(s.metadata.Drains), func(drain Drain) bool { return drain.Target == target })
+}
+
+// reindexDrains drops the drains of removed targets, and follows a link whose ends were swapped.
+func (s *State) reindexDrains() {
+	var drains []Drain
+	for _, drain := range s.metadata.Drains {
+		if failure, found := s.graph.FindFailure(drain.Target); found {
+			drain.Target = s.graph.FailureID(failure)
+			drains = append(drains, drain)
+		}
+	}
+	s.metadata.Drains = drains
+}
+
+func (s *State) applyOutage(command *Command) error {
+	if command.Outage == nil {
+		return nil
+	}
+	s.metadata.Down = command.Outage.Down
+	s.indexOutages()
+	s.streams = slices.Clone(s.streams)
+	for offset, previous := range s.streams {
+		arcs := command.Outage.UncoveredArcs[previous.Number]
+		if slices.Equal(arcs, previous.UncoveredArcs) {
+			continue
+		}
+		if err := checkArcRange(s.graph, arcs); err != nil {
+			return fmt.Errorf("stream %s: %w", previous.ID, err)
+		}
+		stream := new(*previous)
+		stream.UncoveredArcs = arcs
+		stream.TableRevision++
+		s.streams[offset] = stream
+	}
+	return nil
+}
+
+func checkArcRange(graph *topology.Graph, arcs []topology.ArcIndex) error {
+	for _, arc := range arcs {
+		if arc < 0 || int(arc) >= graph.ArcCount() {
+			return fmt.Errorf("arc index %d is out of range for %d arcs", arc, graph.ArcCount())
+		}
+	}
+	return nil
+}
+
+func (s *State) indexOutages() {
+	excludedIDs := slices.Clone(s.metadata.RevokedNodes)
+	for _, drain := range s.metadata.Drains {
+		excludedIDs = append(excludedIDs, drain.Target)
+	}
+	s.outage = coverage.NewOutage(s.graph, s.metadata.Down...)
+	s.excluded = coverage.NewOutage(s.graph, excludedIDs...)
+	s.unavailable = s.outage.Union(s.excluded)
+	s.metadata.Down = s.outage.IDs()
+}

@@ -1,0 +1,157 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// GenerationKind tells why a generation exists.
+type GenerationKind string
+
+// Generation kinds.
+const (
+	// Requested is a base generation that implements an acknowledged request.
+	Requested GenerationKind = "requested"
+	// Moved is a base generation that the manager chose. It may be abandoned for its predecessor.
+	Moved GenerationKind = "moved"
+	// Bypass runs beside the base generation and avoids what is down or drained.
+	Bypass GenerationKind = "bypass"
+)
+
+// Generation is one plan of a stream.
+type Generation struct {
+	Kind GenerationKind `json:"kind"`
+	Plan *plan.Plan     `json:"plan"`
+	// RateBps is the payload rate that the generation is reserved for.
+	RateBps int64 `json:"rate_bps"`
+
+	// Apply sets the remaining fields.
+	Number      uint32           `json:"number,omitempty"`
+	CommittedAt nodeapi.Position `json:"committed_at,omitzero"`
+	// IsExposed is true when Plan by itself leaves some single failure uncovered.
+	IsExposed bool `json:"exposed,omitempty"`
+}
+
+// ReservedBps returns the generation's rate on the wire.
+func (g Generation) ReservedBps() int64 { return plan.ComputeReservedBps(g.RateBps) }
+
+// Definition is the part of a stream that does not depend on its current plan.
+type Definition struct {
+	// Spec has its defaults filled in. LatencyMs is nil for the automatic latency.
+	Spec api.StreamSpec `json:"spec"`
+	// MTU and LatencyParts are fixed at admission.
+	MTU          int              `json:"mtu"`
+	LatencyParts api.LatencyParts `json:"latency_parts"`
+}
+
+// LatencyMs returns the requested playout latency, or else the automatic one.
+func (d *Definition) LatencyMs() float64 {
+	if d.Spec.LatencyMs != nil {
+		return *d.Spec.LatencyMs
+	}
+	parts := d.LatencyParts
+	return parts.PathMs + parts.FailoverMs + parts.BurstMs + parts.SlackMs
+}
+
+// ComputeLatencyExcess returns by how much the path delay and the predicted gap
+// of generation exceed what the automatic latency allows, or zero.
+func (d *Definition) ComputeLatencyExcess(graph *topology.Graph, generation Generation) time.Duration {
+	if d.Spec.LatencyMs != nil {
+		return 0
+	}
+	timing := generation.Plan.ComputeTiming(graph, generation.RateBps)
+	return max(0, timing.MaxPathDelay+timing.PredictedGap-ConvertMsToDuration(d.LatencyMs()-d.LatencyParts.BurstMs))
+}
+
+// ConvertMsToDuration converts a value of the API's millisecond fields.
+func ConvertMsToDuration(milliseconds float64) time.Duration {
+	return time.Duration(math.Round(milliseconds * float64(time.Millisecond)))
+}
+
+// Version identifies one value of one stream. The zero Version stands for an absent stream.
+type Version struct {
+	// Number identifies the stream on the wire, and is never reused.
+	Number uint32 `json:"number"`
+	// Revision counts the StreamChanges applied to the stream.
+	Revision uint64 `json:"revision"`
+}
+
+// Stream is an admitted stream. It is immutable.
+type Stream struct {
+	ID string `json:"id"`
+	Version
+	Definition
+	// Generations is in order of Number and starts with a base generation.
+	Generations []Generation `json:"generations"`
+	// IsActive is false from a change until the nodes have installed it and older generations are retired.
+	IsActive bool `json:"active,omitempty"`
+	// ChangedAt is the position that the gateways must install before the stream is active.
+	ChangedAt nodeapi.Position `json:"changed_at"`
+	// UncoveredArcs holds the sorted arcs on which the stream's detours get idle capacity only.
+	UncoveredArcs  []topology.ArcIndex `json:"uncovered_arcs,omitempty"`
+	LastGeneration uint32              `json:"last_generation"`
+	// TableRevision counts the changes that nodes can see.
+	TableRevision uint64 `json:"table_revision"`
+
+	listeners listenerSet
+}
+
+// Newest returns the generation with the highest number.
+func (s *Stream) Newest() Generation { return s.Generations[len(s.Generations)-1] }
+
+// Base returns the newest generation that is not a Bypass.
+func (s *Stream) Base() Generation {
+	for _, generation := range slices.Backward(s.Generations[1:]) {
+		if generation.Kind != Bypass {
+			return generation
+		}
+	}
+	return s.Generations[0]
+}
+
+// ListTargets returns the generations that remain once the change in progress
+// is complete: the base, and the newest generation if that is a Bypass.
+func (s *Stream) ListTargets() []Generation {
+	if newest := s.Newest(); newest.Kind == Bypass {
+		return []Generation{s.Base(), newest}
+	}
+	return s.Generations[len(s.Generations)-1:]
+}
+
+// PolicedBps returns the payload rate that the source admits, which fits every generation.
+func (s *Stream) PolicedBps() int64 {
+	rateBps := s.Newest().RateBps
+	for _, generation := range s.Generations {
+		rateBps = min(rateBps, generation.RateBps)
+	}
+	return rateBps
+}
+
+// ComputeReservations returns what the stream holds in the ledger.
+func (s *Stream) ComputeReservations(graph *topology.Graph) plan.Reservations {
+	return plan.ComputeReservations(graph, ListReservedPlans(s.Generations)...)
+}
+
+// ListReservedPlans returns the plan and the reserved rate of each generation.
+func ListReservedPlans(generations []Generation) []plan.Generation {
+	reserved := make([]plan.Generation, len(generations))
+	for offset, generation := range generations {
+		reserved[offset] = plan.Generation{Plan: generation.Plan, ReservedBps: generation.ReservedBps()}
+	}
+	return reserved
+}
+
+// ListPlans returns the plan of each generation.
+func ListPlans(generations []Generation) []*plan.Plan {
+	plans := make([]*plan.Plan, len(generations))
+	for offset, generation := range generations {
+		plans[offset] = generation.Plan
+	}
+	return plans
+}

@@ -1,0 +1,144 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// BuildTable returns a snapshot of one node's slice of the state. The table of
+// an unknown or revoked node is empty.
+func (s *State) BuildTable(nodeID string) nodeapi.Update {
+	node := s.findServedNode(nodeID)
+	update := nodeapi.Update{Position: s.metadata.Applied, Snapshot: true, Links: s.buildLinks(node)}
+	for _, stream := range s.streams {
+		if s.isInTable(stream, node) {
+			update.Streams = append(update.Streams, s.buildTableEntry(stream, node))
+		}
+	}
+	return update
+}
+
+// CountTableStreams returns the number of streams in each node's table, by node index.
+func (s *State) CountTableStreams() []int {
+	counts := make([]int, s.graph.NodeCount())
+	lastCounted := make([]*Stream, len(counts))
+	for _, stream := range s.streams {
+		for _, generation := range stream.Generations {
+			for _, node := range generation.Plan.Nodes {
+				if lastCounted[node.Index] != stream && (len(stream.Generations) == 1 || s.isInTable(stream, node.Index)) {
+					lastCounted[node.Index] = stream
+					counts[node.Index]++
+				}
+			}
+		}
+	}
+	return counts
+}
+
+// findServedNode returns topology.NoNode for a node that gets no table.
+func (s *State) findServedNode(nodeID string) topology.NodeIndex {
+	if !s.HasTopology() || s.IsRevoked(nodeID) {
+		return topology.NoNode
+	}
+	node, _ := s.graph.FindNode(nodeID)
+	return node
+}
+
+func (s *State) buildLinks(node topology.NodeIndex) []nodeapi.Link {
+	links := []nodeapi.Link{}
+	if node == topology.NoNode {
+		return links
+	}
+	for _, neighbor := range s.graph.Neighbors(node) {
+		peer, arc := s.graph.Node(neighbor.Node), s.graph.Arc(neighbor.Arc)
+		if !s.IsRevoked(peer.ID) {
+			links = append(links, nodeapi.Link{Peer: peer.ID, Address: peer.Address, CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU})
+		}
+	}
+	return links
+}
+
+// isInTable accepts a nil stream. A removed receiver leaves at once, although older generations still name it.
+func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
+	includesNode := func(generation Generation) bool {
+		_, found := generation.Plan.FindNode(node)
+		return found
+	}
+	switch {
+	case stream == nil || node == topology.NoNode:
+		return false
+	case s.graph.IsRelay(node):
+		return slices.ContainsFunc(stream.Generations, includesNode)
+	}
+	return includesNode(stream.Base())
+}
+
+func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi.Stream {
+	entry := nodeapi.Stream{
+		Number: stream.Number, ID: stream.ID, RateBps: stream.PolicedBps(),
+		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU,
+	}
+	for _, generation := range stream.Generations {
+		if planNode, found := generation.Plan.FindNode(node); found {
+			entry.Routes = append(entry.Routes, s.buildRoute(stream, generation, planNode))
+		}
+	}
+	if node == stream.Base().Plan.Source {
+		entry.Input = &nodeapi.Input{URL: stream.Spec.Input}
+	} else if !s.graph.IsRelay(node) {
+		entry.Output = s.buildOutput(stream, node)
+	}
+	return entry
+}
+
+func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node) nodeapi.Route {
+	route := nodeapi.Route{
+		Generation: generation.Number, ReservedBps: generation.ReservedBps(),
+		Hitless: generation.Plan.Hitless, DetourHops: int(node.DetourHops),
+	}
+	if node.PrimaryParent != topology.NoNode {
+		route.PrimaryParent = s.graph.NodeID(node.PrimaryParent)
+	}
+	if node.BackupParent != topology.NoNode {
+		route.BackupParent = s.graph.NodeID(node.BackupParent)
+	}
+	for _, neighbor := range s.graph.Neighbors(node.Index) {
+		child, _ := generation.Plan.FindNode(neighbor.Node)
+		childID := s.graph.NodeID(neighbor.Node)
+		if child.PrimaryParent == node.Index {
+			route.PrimaryChildren = append(route.PrimaryChildren, childID)
+		}
+		if child.BackupParent == node.Index {
+			route.BackupChildren = append(route.BackupChildren, childID)
+			if slices.Contains(stream.UncoveredArcs, neighbor.Arc) {
+				route.UncoveredChildren = append(route.UncoveredChildren, childID)
+			}
+		}
+	}
+	return route
+}
+
+func (s *State) buildOutput(stream *Stream, receiver topology.NodeIndex) *nodeapi.Output {
+	output := &nodeapi.Output{
+		Mode: stream.Spec.Mode, URLs: stream.Spec.Outputs[s.graph.NodeID(receiver)],
+		PathDelay: s.computePathDelay(stream.Base().Plan, receiver),
+	}
+	// The automatic latency is for decoders, so a site without URLs releases at once.
+	if stream.Spec.LatencyMs != nil || len(output.URLs) > 0 {
+		output.Latency = ConvertMsToDuration(stream.LatencyMs())
+	}
+	return output
+}
+
+func (s *State) computePathDelay(p *plan.Plan, receiver topology.NodeIndex) time.Duration {
+	var delay time.Duration
+	for node, _ := p.FindNode(receiver); node.Index != p.Source; node, _ = p.FindNode(node.PrimaryParent) {
+		arc, _ := s.graph.FindArc(node.PrimaryParent, node.Index)
+		delay += s.graph.Arc(arc).Delay
+	}
+	return delay
+}

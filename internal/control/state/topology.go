@@ -1,0 +1,82 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// applyTopology translates every stream to the new graph and rebuilds the ledger.
+// It fails if a plan loses a node, a link or its MTU, or if I3 would not hold.
+func (s *State) applyTopology(command *Command) error {
+	if command.Topology == nil {
+		return nil
+	}
+	graph, err := topology.NewGraph(*command.Topology)
+	if err != nil {
+		return err
+	}
+	s.streams, s.ledger = slices.Clone(s.streams), ledger.New(graph)
+	for offset, stream := range s.streams {
+		if s.streams[offset], err = stream.reindex(s.graph, graph); err != nil {
+			return fmt.Errorf("stream %s: %w", stream.ID, err)
+		}
+		s.ledger.Add(s.streams[offset].ComputeReservations(graph))
+	}
+	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
+		return fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))
+	}
+	s.graph = graph
+	s.metadata.TopologyVersion++
+	s.reindexDrains()
+	s.indexOutages()
+	return nil
+}
+
+func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
+	stream := new(*s)
+	stream.TableRevision++ // link delays determine each receiver's path delay
+	stream.Generations = slices.Clone(s.Generations)
+	for offset, generation := range s.Generations {
+		reindexed, err := generation.Plan.Reindex(from, to)
+		if err != nil {
+			return nil, fmt.Errorf("%w; drain a relay or link before removing it", err)
+		}
+		if err := checkPlanMTU(to, reindexed, s.MTU); err != nil {
+			return nil, err
+		}
+		stream.Generations[offset].Plan = reindexed
+	}
+	stream.UncoveredArcs = nil
+	for _, previous := range s.UncoveredArcs {
+		if arc, found := reindexArc(from, to, previous); found {
+			stream.UncoveredArcs = append(stream.UncoveredArcs, arc)
+		}
+	}
+	slices.Sort(stream.UncoveredArcs)
+	return stream, nil
+}
+
+func reindexArc(from, to *topology.Graph, arc topology.ArcIndex) (topology.ArcIndex, bool) {
+	parent, _ := to.FindNode(from.NodeID(from.Arc(arc).From))
+	child, found := to.FindNode(from.NodeID(from.Arc(arc).To))
+	if !found {
+		return topology.NoArc, false
+	}
+	return to.FindArc(parent, child)
+}
+
+func checkPlanMTU(graph *topology.Graph, p *plan.Plan, streamMTU int) error {
+	for _, node := range p.Nodes {
+		for _, parent := range [...]topology.NodeIndex{node.PrimaryParent, node.BackupParent} {
+			if arc, found := graph.FindArc(parent, node.Index); found && graph.Arc(arc).MTU < streamMTU {
+				return fmt.Errorf("link %s: mtu is %d, but the stream sends packets of %d bytes; drain the link first",
+					graph.LinkID(arc.Link()), graph.Arc(arc).MTU, streamMTU)
+			}
+		}
+	}
+	return nil
+}

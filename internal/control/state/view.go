@@ -1,0 +1,82 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// DescribeStream returns the API document of stream, without passphrases and measurements.
+func (s *State) DescribeStream(stream *Stream) api.Stream {
+	document := s.SummarizeStream(stream)
+	document.Plan = stream.Newest().Plan.ToAPI(s.graph)
+	if excess := stream.ComputeLatencyExcess(s.graph, stream.Newest()); excess > 0 {
+		document.Warnings = append(document.Warnings, fmt.Sprintf(
+			"latency_ms is %v, which is %v too short to hide the worst failover of the current plan",
+			stream.LatencyMs(), excess.Round(100*time.Microsecond)))
+	}
+	return document
+}
+
+// SummarizeStream is DescribeStream without the plan and its timing.
+func (s *State) SummarizeStream(stream *Stream) api.Stream {
+	document := api.Stream{
+		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: api.StreamInstalling, ExposedFailures: []string{},
+		ReservedBps: stream.Base().ReservedBps(), Generation: stream.Newest().Number, LatencyParts: stream.LatencyParts,
+	}
+	document.LatencyMs = new(stream.LatencyMs())
+	if stream.IsActive {
+		document.State = api.StreamActive
+	}
+	for _, failure := range s.ListExposedFailures(stream) {
+		document.ExposedFailures = append(document.ExposedFailures, s.graph.FailureID(failure))
+	}
+	if unreached := s.ListUnreachedReceivers(stream, s.outage); len(unreached) > 0 {
+		document.Warnings = append(document.Warnings, "failures have cut off "+strings.Join(unreached, ", "))
+	}
+	return document
+}
+
+// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream.
+func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
+	newest := stream.Newest()
+	if !newest.IsExposed && len(stream.UncoveredArcs) == 0 && !s.outage.Intersects(newest.Plan) && len(stream.Generations) == 1 {
+		return nil
+	}
+	return s.outage.ListExposedFailures(ListPlans(stream.Generations), stream.Base().Plan.ListReceivers(s.graph), stream.UncoveredArcs)
+}
+
+// ListUnreachedReceivers returns the ids of the receivers that no generation of stream reaches during outage.
+func (s *State) ListUnreachedReceivers(stream *Stream, outage *coverage.Outage) []string {
+	if outage.IsEmpty() {
+		return nil
+	}
+	var ids []string
+	for _, receiver := range stream.Base().Plan.ListReceivers(s.graph) {
+		if !slices.ContainsFunc(stream.Generations, func(generation Generation) bool { return outage.Delivers(generation.Plan, receiver) }) {
+			ids = append(ids, s.graph.NodeID(receiver))
+		}
+	}
+	return ids
+}
+
+func redactSpec(spec api.StreamSpec) api.StreamSpec {
+	spec.Input = endpoint.Redact(spec.Input)
+	if len(spec.Outputs) == 0 {
+		return spec
+	}
+	outputs := make(map[string]api.URLList, len(spec.Outputs))
+	for site, urls := range spec.Outputs {
+		for _, url := range urls {
+			outputs[site] = append(outputs[site], endpoint.Redact(url))
+		}
+	}
+	spec.Outputs = outputs
+	return spec
+}
