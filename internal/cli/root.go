@@ -1,0 +1,101 @@
+// Package cli implements the treecast commands, one file for each command.
+//
+// A command writes data to cmd.OutOrStdout and progress to cmd.ErrOrStderr, stops
+// when cmd.Context is canceled, and returns an error that selects the exit status.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/internal/buildinfo"
+)
+
+// Execute runs the command line in arguments and returns the exit status.
+func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+
+	// Cobra returns untyped errors, so every error before this hook succeeds is a usage error.
+	isUsageValid := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := cmd.ValidateRequiredFlags(); err != nil {
+			return err
+		}
+		err := cmd.ValidateFlagGroups()
+		isUsageValid = err == nil
+		return err
+	}
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(stderr, "treecast: %v\n", err)
+	if !isUsageValid {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		return exitUsage
+	}
+	return getExitStatus(err)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "treecast",
+		Short: "Live video over reserved multicast trees with preplanned backups",
+		Example: `  treecast demo
+  treecast up --dir /tmp/cluster
+  treecast status --dir /tmp/cluster`,
+		Version:       buildinfo.GetVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addHelpSection(root, "Emulate a network:", []*cobra.Command{
+		// emulation commands
+	})
+	addHelpSection(root, "Plan capacity:", []*cobra.Command{
+		// planning commands
+	})
+	addHelpSection(root, "Operate a cluster:", []*cobra.Command{
+		// API commands
+	})
+	addHelpSection(root, "Send and receive:", []*cobra.Command{
+		// native protocol commands
+	})
+	addHelpSection(root, "Run a node:", []*cobra.Command{
+		// node commands
+	})
+	addHelpSection(root, "Install and maintain:", []*cobra.Command{
+		newVersionCommand(),
+	})
+	return root
+}
+
+// addHelpSection adds commands to root and lists them under title in its help.
+func addHelpSection(root *cobra.Command, title string, commands []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+// newParentCommand returns a command that only holds subcommands. Its example is that of the first one.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	parent := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: subcommands[0].Example,
+		// Cobra rejects an unknown subcommand only if the parent is runnable.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	parent.AddCommand(subcommands...)
+	return parent
+}

@@ -1,0 +1,39 @@
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// AdminTokenName is the name of the token in admin.token.
+const AdminTokenName = "admin"
+
+// Bootstrap is the content of bootstrap.json: the initial state of a new cluster.
+// The file stays in the bundle, so its presence never implies that a replica may bootstrap.
+type Bootstrap struct {
+	Version int `json:"version"`
+	// Topology has every address, and lists the founding managers.
+	Topology api.Topology `json:"topology"`
+	// AdminTokenSHA256 is the hexadecimal SHA-256 digest of the first admin token.
+	AdminTokenSHA256 string `json:"admin_token_sha256"`
+}
+
+// LoadBootstrap reads a bootstrap.json.
+func LoadBootstrap(path string) (*Bootstrap, error) {
+	bootstrap := &Bootstrap{}
+	if err := readVersionedJSON(path, bootstrap); err != nil {
+		return nil, err
+	}
+	if digest, err := hex.DecodeString(bootstrap.AdminTokenSHA256); err != nil || len(digest) != sha256.Size {
+		return nil, fmt.Errorf("%s: admin_token_sha256 must have %d hexadecimal digits", path, hex.EncodedLen(sha256.Size))
+	}
+	return bootstrap, nil
+}
+
+func encodeBootstrap(topology api.Topology, adminToken string) ([]byte, error) {
+	digest := sha256.Sum256([]byte(adminToken))
+	return encodeJSON(Bootstrap{Version: FormatVersion, Topology: topology, AdminTokenSHA256: hex.EncodeToString(digest[:])})
+}

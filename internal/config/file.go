@@ -1,0 +1,78 @@
+package config
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// FormatVersion is the version of node.json and bootstrap.json.
+const FormatVersion = 1
+
+const (
+	secretFileMode = 0o600
+	publicFileMode = 0o644
+	directoryMode  = 0o700
+)
+
+// readText reads a file without its byte order mark.
+func readText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
+}
+
+// readVersionedJSON decodes a file into value. It checks the version first, so that
+// a newer format is not reported as an unknown field.
+func readVersionedJSON(path string, value any) error {
+	data, err := readText(path)
+	if err != nil {
+		return err
+	}
+	var header struct {
+		Version int `json:"version"`
+	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if header.Version != FormatVersion {
+		return fmt.Errorf("%s: version is %d, this binary supports version %d", path, header.Version, FormatVersion)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func encodeJSON(value any) ([]byte, error) {
+	data, err := json.MarshalIndent(value, "", "  ")
+	return append(data, '\n'), err
+}
+
+// replaceJSON atomically replaces the file at path with value.
+func replaceJSON(path string, value any) error {
+	data, err := encodeJSON(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return renameio.WriteFile(path, data, publicFileMode)
+}
+
+// resolvePaths makes each non-empty path absolute, relative to the directory of configFile.
+func resolvePaths(configFile string, paths ...*string) error {
+	directory, err := filepath.Abs(filepath.Dir(configFile))
+	if err != nil {
+		return fmt.Errorf("resolve %s: %w", configFile, err)
+	}
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(directory, *path)
+		}
+	}
+	return nil
+}
