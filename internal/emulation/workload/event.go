@@ -1,0 +1,118 @@
+// Package workload reads and writes workload files: JSON Lines of timed
+// requests, overloads and faults.
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// Op is the kind of an event.
+type Op string
+
+// Operations of a workload.
+const (
+	OpCreate   Op = "create"
+	OpUpdate   Op = "update"
+	OpDelete   Op = "delete"
+	OpOverload Op = "overload"
+	OpKill     Op = "kill"
+	OpPause    Op = "pause"
+	OpResume   Op = "resume"
+	OpRestart  Op = "restart"
+	OpCut      Op = "cut"
+	OpHeal     Op = "heal"
+)
+
+const (
+	// MaxOverloadFactor is the highest multiple of its rate that a sender can send.
+	MaxOverloadFactor = 1000
+	// maxAtSeconds keeps an event's time within the range of time.Duration.
+	maxAtSeconds = 1e9
+)
+
+// IsNodeFault reports whether the operation acts on a process.
+func (op Op) IsNodeFault() bool {
+	return op == OpKill || op == OpPause || op == OpResume || op == OpRestart
+}
+
+// IsLinkFault reports whether the operation acts on a link.
+func (op Op) IsLinkFault() bool { return op == OpCut || op == OpHeal }
+
+// IsFault reports whether the operation starts or ends a failure.
+func (op Op) IsFault() bool { return op.IsNodeFault() || op.IsLinkFault() }
+
+// Event is one line of a workload. Op selects the fields that are set.
+type Event struct {
+	// Line is the event's line number in its file, from 1.
+	Line      int
+	AtSeconds float64
+	Op        Op
+	// ID is the stream of a create, update, delete or overload.
+	ID string
+	// Spec is the request of a create.
+	Spec api.StreamSpec
+	// Patch is the request of an update.
+	Patch api.StreamPatch
+	// Factor is the multiple of its rate that the sender sends after an overload.
+	Factor float64
+	// Fault holds the target and options of a fault.
+	Fault Fault
+}
+
+// Offset returns the event's time from the start of the workload.
+func (e Event) Offset() time.Duration { return time.Duration(e.AtSeconds * float64(time.Second)) }
+
+// validate checks what needs no topology. Admission checks the other stream fields.
+func (e Event) validate() error {
+	if e.AtSeconds < 0 || e.AtSeconds > maxAtSeconds {
+		return fmt.Errorf("at_s is %v, must be from 0 to %v", e.AtSeconds, maxAtSeconds)
+	}
+	if e.Op.IsFault() {
+		return e.Fault.Validate(e.Op)
+	}
+	switch {
+	case e.ID == "":
+		return errors.New("id is missing")
+	case e.Op == OpCreate:
+		return validateSpec(e.Spec)
+	case e.Op == OpUpdate && e.Patch.RateMbps != nil:
+		return validateRate(*e.Patch.RateMbps)
+	case e.Op == OpOverload && (e.Factor <= 0 || e.Factor > MaxOverloadFactor):
+		return fmt.Errorf("factor is %v, must be positive and at most %d", e.Factor, MaxOverloadFactor)
+	}
+	return nil
+}
+
+func validateSpec(spec api.StreamSpec) error {
+	switch {
+	case spec.Source == "":
+		return errors.New("source is missing")
+	case len(spec.Receivers) == 0:
+		return errors.New("receivers is missing or empty")
+	}
+	return validateRate(spec.RateMbps)
+}
+
+func validateRate(rateMbps float64) error {
+	if rateMbps <= 0 {
+		return fmt.Errorf("rate_mbps is %v, must be positive", rateMbps)
+	}
+	return nil
+}
+
+// ScaleRates returns a copy of events in which every rate is multiplied by scale.
+func ScaleRates(events []Event, scale float64) []Event {
+	scaled := make([]Event, len(events))
+	for index, event := range events {
+		event.Spec.RateMbps *= scale
+		if event.Patch.RateMbps != nil {
+			event.Patch.RateMbps = new(*event.Patch.RateMbps * scale)
+		}
+		scaled[index] = event
+	}
+	return scaled
+}

@@ -1,0 +1,103 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// ListManagerIDs returns the managers that an emulated cluster runs for
+// network: those that it names, or else manager-1 to manager-3.
+func ListManagerIDs(network api.Topology) []string {
+	if len(network.Managers) == 0 {
+		return []string{"manager-1", "manager-2", "manager-3"}
+	}
+	ids := make([]string, len(network.Managers))
+	for index, manager := range network.Managers {
+		ids[index] = manager.ID
+	}
+	return ids
+}
+
+// CheckReferences verifies that every site, node and link that events name is
+// in network, and that an earlier event creates every stream that they name.
+// An error starts with name and the line number.
+func CheckReferences(name string, events []Event, network api.Topology) error {
+	known := newKnownIDs(network)
+	for _, event := range events {
+		check := known.checkStreamEvent
+		if event.Op.IsFault() {
+			check = known.checkFault
+		}
+		if err := check(event); err != nil {
+			return fmt.Errorf("%s: line %d: %w", name, event.Line, err)
+		}
+	}
+	return nil
+}
+
+// knownIDs holds the ids that the next event may name.
+type knownIDs struct {
+	sites, targets, streams map[string]bool
+}
+
+func newKnownIDs(network api.Topology) knownIDs {
+	known := knownIDs{
+		sites:   map[string]bool{},
+		streams: map[string]bool{},
+		targets: map[string]bool{TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true},
+	}
+	for _, id := range ListManagerIDs(network) {
+		known.targets[id] = true
+	}
+	for _, relay := range network.Relays {
+		known.targets[relay.ID] = true
+	}
+	for _, site := range network.Sites {
+		known.sites[site.ID], known.targets[site.ID] = true, true
+	}
+	for _, link := range network.Links {
+		known.targets[link.A+":"+link.B], known.targets[link.B+":"+link.A] = true, true
+	}
+	return known
+}
+
+func (k knownIDs) checkFault(event Event) error {
+	switch target := event.Fault.Target; {
+	case k.targets[target]:
+		k.targets[TargetLast] = true
+		return nil
+	case target == TargetLast:
+		return errors.New(`target is "last", but no fault precedes this one`)
+	default:
+		return fmt.Errorf("target is %q, which is not in the topology", target)
+	}
+}
+
+func (k knownIDs) checkStreamEvent(event Event) error {
+	if event.Op != OpCreate {
+		if !k.streams[event.ID] {
+			return fmt.Errorf("id is %q, but no earlier event creates that stream", event.ID)
+		}
+		return k.checkSites("add_receivers", event.Patch.AddReceivers)
+	}
+	k.streams[event.ID] = true
+	if !k.sites[event.Spec.Source] {
+		return fmt.Errorf("source is %q, which is not a site of the topology", event.Spec.Source)
+	}
+	if slices.Contains(event.Spec.Receivers, event.Spec.Source) {
+		return fmt.Errorf("receivers contains %q, which is the source", event.Spec.Source)
+	}
+	return k.checkSites("receivers", event.Spec.Receivers)
+}
+
+func (k knownIDs) checkSites(field string, ids []string) error {
+	for _, id := range ids {
+		if !k.sites[id] {
+			return fmt.Errorf("%s contains %q, which is not a site of the topology", field, id)
+		}
+	}
+	return nil
+}
