@@ -1,0 +1,104 @@
+package witness
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+// Client is a replica's side of the protocol. It is safe for concurrent use.
+type Client struct {
+	localID string
+	local   *Handler
+	pools   connectionPools
+}
+
+// NewClient returns a client that calls local directly for the node localID and
+// every other node over HTTPS. dial may be nil.
+func NewClient(localID string, local *Handler, dial DialFunc, clientTLS func(peerID string) *tls.Config) *Client {
+	return &Client{
+		localID: localID,
+		local:   local,
+		pools:   connectionPools{dial: dial, clientTLS: clientTLS, transports: map[string]*http.Transport{}},
+	}
+}
+
+// Close releases the client's idle connections.
+func (c *Client) Close() { c.pools.closeIdleConnections() }
+
+// CheckClaim returns what ClaimTerm would, and changes no witness.
+func (c *Client) CheckClaim(ctx context.Context, quorum Quorum, term Term, last nodeapi.Position) error {
+	return c.runRound(ctx, quorum, request{Operation: operationCheck, Term: term, Position: last})
+}
+
+// ClaimTerm reserves term for a candidate whose log ends at last. After it
+// succeeds, no other claim of term and no save in a lower term can succeed, and
+// the log holds every saved position. It fails with a *BehindError, a
+// *SupersededError or ErrNoQuorum, and must not be repeated with the same term.
+func (c *Client) ClaimTerm(ctx context.Context, quorum Quorum, term Term, last nodeapi.Position) error {
+	return c.runRound(ctx, quorum, request{Operation: operationClaim, Term: term, Position: last})
+}
+
+// SavePosition records position for the replica that claimed term. Success also
+// proves that no higher term had been claimed when the call began.
+func (c *Client) SavePosition(ctx context.Context, quorum Quorum, term Term, position nodeapi.Position) error {
+	return c.runRound(ctx, quorum, request{Operation: operationSave, Term: term, Position: position})
+}
+
+// runRound returns as soon as a quorum has accepted message, so a slow witness costs no time.
+func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) error {
+	nodes := quorum.listNodes()
+	outcomes := c.broadcastRequest(ctx, nodes, message)
+	votes := tally{quorum: quorum, request: message, responses: make(map[Node]response, len(nodes))}
+	var failures []string
+	err := ErrNoQuorum
+	for range nodes {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		case result := <-outcomes:
+			if result.err != nil {
+				failures = append(failures, fmt.Sprintf("%s: %v", result.node.ID, result.err))
+				continue
+			}
+			votes.responses[result.node] = result.response
+			if err = votes.evaluate(); err == nil {
+				return nil
+			}
+		}
+	}
+	if errors.Is(err, ErrNoQuorum) {
+		return fmt.Errorf("%w (%s)", err, strings.Join(failures, "; "))
+	}
+	return err
+}
+
+type outcome struct {
+	node     Node
+	response response
+	err      error
+}
+
+// broadcastRequest delivers one outcome for each node, in order of arrival.
+// Requests outlive ctx, because cancelling one would close its TLS connection.
+func (c *Client) broadcastRequest(ctx context.Context, nodes []Node, message request) <-chan outcome {
+	message.Version = protocolVersion
+	outcomes := make(chan outcome, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			result := outcome{node: node}
+			if node.ID == c.localID {
+				result.response, result.err = c.local.handleRequest(message)
+			} else {
+				result.response, result.err = c.pools.postRequest(context.WithoutCancel(ctx), node, message)
+			}
+			outcomes <- result
+		}()
+	}
+	return outcomes
+}

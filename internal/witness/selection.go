@@ -1,0 +1,88 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// relayMemberCount is the number of relays among the members. With three or
+	// five replicas, a majority survives the loss of every replica's mark.
+	relayMemberCount = 6
+	// relaySampleCount bounds the relays that one call probes to fill vacancies.
+	relaySampleCount = 2 * relayMemberCount
+)
+
+// SelectMembers returns the members that the leader of term should use, sorted
+// by id: the replicas and up to six relays that respond, in their present
+// incarnations. Relays in current stay, and the fastest of a random sample fill
+// the vacancies.
+func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member, replicas, relays []Node) []Member {
+	var retained, others []Node
+	for _, relay := range relays {
+		if slices.ContainsFunc(current, func(member Member) bool { return member.Node == relay }) {
+			retained = append(retained, relay)
+		} else {
+			others = append(others, relay)
+		}
+	}
+	members := c.findUsable(ctx, term, slices.Concat(replicas, retained))
+	vacancyCount := relayMemberCount
+	for _, member := range members {
+		if slices.Contains(retained, member.Node) {
+			vacancyCount--
+		}
+	}
+	if vacancyCount > 0 {
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		added := c.findUsable(ctx, term, others[:min(len(others), relaySampleCount)])
+		members = append(members, added[:min(len(added), vacancyCount)]...)
+	}
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
+	return members
+}
+
+// findUsable returns the nodes that would accept a save in term, fastest first.
+func (c *Client) findUsable(ctx context.Context, term Term, nodes []Node) []Member {
+	var members []Member
+	for _, result := range c.probeNodes(ctx, nodes) {
+		if result.response.Mark.Term.Compare(term) <= 0 {
+			members = append(members, Member{Node: result.node, Incarnation: result.response.Incarnation})
+		}
+	}
+	return members
+}
+
+// FindHighestEpoch returns the highest cluster epoch that any of nodes has seen,
+// and how many of them responded.
+func (c *Client) FindHighestEpoch(ctx context.Context, nodes []Node) (epoch uint64, responseCount int) {
+	results := c.probeNodes(ctx, nodes)
+	for _, result := range results {
+		epoch = max(epoch, result.response.Mark.Term.Epoch, result.response.Stored.Epoch)
+	}
+	return epoch, len(results)
+}
+
+// probeNodes returns the outcomes of the nodes that respond, fastest first.
+func (c *Client) probeNodes(ctx context.Context, nodes []Node) []outcome {
+	outcomes := c.broadcastRequest(ctx, nodes, request{Operation: operationCheck})
+	var results []outcome
+	for range nodes {
+		select {
+		case <-ctx.Done():
+			return results
+		case result := <-outcomes:
+			if result.err == nil {
+				results = append(results, result)
+			}
+		}
+	}
+	return results
+}
+
+// CountResponding returns how many of nodes respond.
+func (c *Client) CountResponding(ctx context.Context, nodes []Node) int {
+	return len(c.probeNodes(ctx, nodes))
+}
