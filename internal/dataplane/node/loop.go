@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// One iteration stops reading at either limit, so that a flood cannot delay the
+// node's own hellos, and packets are still in the cache when they are sent.
+const (
+	maxReadBytes      = 1 << 20
+	maxReadBatchCount = 128
+)
+
+// Run runs the event loop until ctx ends, and then closes the node.
+func (n *Node) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if err := n.waitUntil(n.runIteration()); err != nil {
+			return errors.Join(err, n.close())
+		}
+	}
+	return n.close()
+}
+
+// runIteration reads, updates, schedules and writes, and returns when the next iteration is due.
+func (n *Node) runIteration() monotime.Time {
+	// The clock is read before the socket, so that the engine has seen everything
+	// that arrived until now when it judges a neighbour's silence.
+	now := monotime.Now()
+	isDrained := n.readSocket(now)
+	n.releaseEmulatedDatagrams(now)
+	for range len(n.commands) {
+		(<-n.commands)(now)
+	}
+	if n.gateway != nil {
+		n.gateway.Step(now)
+	}
+	n.engine.Step(now, &n.overlay)
+	n.overlay.writer.Flush()
+
+	n.counters.IterationCount++
+	n.counters.BusyTime += monotime.Now().Sub(now)
+	if !isDrained {
+		return now
+	}
+	return now.Add(n.options.Period) - now%monotime.Time(n.options.Period)
+}
+
+// readSocket reports whether it has read every waiting datagram.
+func (n *Node) readSocket(now monotime.Time) bool {
+	byteCount := 0
+	for batchCount := 0; batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
+		messages := n.overlay.reader.Read(n.overlay.socket)
+		for index := range messages {
+			byteCount += len(messages[index].Data)
+			n.receiveMessage(now, &messages[index])
+		}
+		if len(messages) < udpbatch.ReadBatchSize {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
+	sender := n.overlay.neighboursByAddress[message.Source]
+	for datagram := range message.Datagrams() {
+		switch {
+		case sender == nil:
+			n.counters.UnknownSourceCount++
+		case sender.emulator != nil:
+			sender.emulator.Enqueue(message.ArrivedAt, datagram)
+		default:
+			n.engine.Receive(now, sender.index, datagram)
+		}
+	}
+}
+
+func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
+	for _, sender := range n.overlay.emulatedNeighbours {
+		for datagram, ok := sender.emulator.Dequeue(now); ok; datagram, ok = sender.emulator.Dequeue(now) {
+			n.engine.Receive(now, sender.index, datagram)
+		}
+	}
+}
+
+// Allocate implements forwarding.Transmitter. The engine seals straight into the send buffer.
+func (o *overlay) Allocate(peer forwarding.PeerIndex, size int) []byte {
+	return o.writer.Allocate(o.socket, o.addresses[peer], size)
+}
+
+func (n *Node) waitUntil(deadline monotime.Time) error {
+	timeout := deadline.Sub(monotime.Now())
+	if timeout <= 0 {
+		return nil
+	}
+	err := n.timer.sleep(timeout)
+	n.counters.MaxLateness = max(n.counters.MaxLateness, monotime.Now().Sub(deadline))
+	return err
+}

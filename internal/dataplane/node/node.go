@@ -1,0 +1,160 @@
+// Package node runs a forwarding engine on a UDP socket in real time. One
+// goroutine, the event loop, owns all state; loop.go follows a datagram from
+// socket to socket. Other goroutines reach that state through Execute.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// DefaultPeriod keeps the latency that a relay adds under 1 ms.
+	DefaultPeriod = 500 * time.Microsecond
+	// MinPeriod and MaxPeriod bound Options.Period. A longer period would delay hellos.
+	MinPeriod = 50 * time.Microsecond
+	MaxPeriod = link.HelloInterval / 2
+	// SocketBufferSize is the buffer that a node requests for each direction of its
+	// overlay socket. It holds 50 ms of a busy relay's inflow.
+	SocketBufferSize = 16 << 20
+
+	commandQueueLength = 16
+)
+
+// ErrStopped is the result of a call on a node whose event loop has ended.
+var ErrStopped = errors.New("node has stopped")
+
+// Options describes a node. The event loop calls every function in it, and
+// Logger's handler, so none of them may block.
+type Options struct {
+	ID string
+	// Address is the host:port of the overlay socket.
+	Address  string
+	Identity link.Identity
+	// Period is the time between two iterations of a busy event loop. A longer one
+	// makes larger batches, which saves CPU and adds latency. Zero means DefaultPeriod.
+	Period time.Duration
+	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
+	NewGateway func(*forwarding.Engine) Gateway
+	// EmulateLink, if set, returns the emulator for the datagrams from a neighbour.
+	// It is called again whenever the node's links change.
+	EmulateLink func(nodeapi.Link) EmulatedLink
+	// OnEvent, if set, gets each event of the engine.
+	OnEvent func(forwarding.Event)
+	// Logger defaults to a logger that discards.
+	Logger *slog.Logger
+}
+
+// Gateway is the inputs and outputs of a site, driven by the event loop.
+type Gateway interface {
+	Apply(now monotime.Time, update *nodeapi.Update)
+	// Step moves the messages that are ready and returns when it must run again.
+	Step(now monotime.Time) monotime.Time
+	Measure(now monotime.Time, measurements *nodeapi.Measurements)
+	Close()
+}
+
+// EmulatedLink delays and drops the datagrams from one neighbour.
+type EmulatedLink interface {
+	// Enqueue copies a datagram that reached the socket at arrivedAt.
+	Enqueue(arrivedAt monotime.Time, datagram []byte)
+	// Dequeue returns the next datagram that is due.
+	Dequeue(now monotime.Time) (datagram []byte, ok bool)
+	// GetDeadline returns when the next datagram is due, or monotime.Never.
+	GetDeadline() monotime.Time
+}
+
+// Node is the data plane of a relay or gateway. Its methods are safe for concurrent use.
+type Node struct {
+	options   Options
+	commands  chan func(now monotime.Time)
+	changes   chan struct{}
+	stopped   chan struct{}
+	installed atomic.Pointer[nodeapi.Position]
+
+	// Only the event loop uses the remaining fields.
+	engine   *forwarding.Engine
+	gateway  Gateway
+	overlay  overlay
+	timer    *timer
+	counters LoopCounters
+	rates    rateMeter
+}
+
+// New opens the overlay socket. The caller must call Run, which releases it.
+func New(options Options) (*Node, error) {
+	options.Period = cmp.Or(options.Period, DefaultPeriod)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Period < MinPeriod || options.Period > MaxPeriod {
+		return nil, fmt.Errorf("loop period is %v, must be from %v to %v", options.Period, MinPeriod, MaxPeriod)
+	}
+	socket, err := udpbatch.Listen(options.Address, udpbatch.Options{
+		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
+		DontFragment: true, Timestamps: options.EmulateLink != nil,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open overlay socket: %w", err)
+	}
+	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
+		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
+	}
+	timer, err := newTimer()
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	node := &Node{
+		options: options, overlay: newOverlay(socket), timer: timer,
+		commands: make(chan func(monotime.Time), commandQueueLength),
+		changes:  make(chan struct{}, 1),
+		stopped:  make(chan struct{}),
+	}
+	node.installed.Store(&nodeapi.Position{})
+	node.engine = forwarding.New(forwarding.Config{NodeID: options.ID, Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent})
+	if options.NewGateway != nil {
+		node.gateway = options.NewGateway(node.engine)
+	}
+	return node, nil
+}
+
+// Address returns the address of the overlay socket.
+func (n *Node) Address() netip.AddrPort { return n.overlay.socket.LocalAddress() }
+
+// Execute runs command on the event loop and waits for it. command must not block.
+// It does not run if Execute returns an error.
+func (n *Node) Execute(ctx context.Context, command func(now monotime.Time)) error {
+	done := make(chan struct{})
+	select {
+	case n.commands <- func(now monotime.Time) { command(now); close(done) }:
+	case <-n.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	select {
+	case <-done:
+		return nil
+	case <-n.stopped:
+		return ErrStopped
+	}
+}
+
+func (n *Node) close() error {
+	defer close(n.stopped)
+	if n.gateway != nil {
+		n.gateway.Close()
+	}
+	return errors.Join(n.timer.close(), n.overlay.socket.Close())
+}

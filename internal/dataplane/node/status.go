@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// LoopCounters describes the event loop since the node started.
+type LoopCounters struct {
+	IterationCount uint64
+	// BusyTime is the time spent in iterations, including any for which the thread was descheduled.
+	BusyTime time.Duration
+	// MaxLateness is the longest delay of a wake-up. A large value means that the host was saturated or paused.
+	MaxLateness time.Duration
+	// UnknownSourceCount counts the datagrams from addresses that are not neighbours.
+	UnknownSourceCount uint64
+}
+
+// Status is a consistent view of a node's counters and links.
+type Status struct {
+	Installed nodeapi.Position
+	Links     []forwarding.LinkStatus
+	// DetouredStreamCount is the number of streams that bypass a link that is down.
+	DetouredStreamCount int
+	Engine              forwarding.Counters
+	Socket              udpbatch.Counters
+	Loop                LoopCounters
+}
+
+// GetStatus returns the node's status.
+func (n *Node) GetStatus(ctx context.Context) (Status, error) {
+	var status Status
+	err := n.Execute(ctx, func(monotime.Time) {
+		status = Status{
+			Installed: n.GetInstalledPosition(), Links: n.engine.ListLinks(), DetouredStreamCount: len(n.engine.ListDetouredStreams()),
+			Engine: n.engine.Counters(), Socket: n.overlay.socket.Counters(), Loop: n.counters,
+		}
+	})
+	return status, err
+}
+
+// Changes returns a channel that gets a value after a field of the report, other
+// than its measurements, may have changed. It serves one receiver.
+func (n *Node) Changes() <-chan struct{} { return n.changes }
+
+func (n *Node) signalChange() {
+	select {
+	case n.changes <- struct{}{}:
+	default:
+	}
+}
+
+func (n *Node) handleEvent(event forwarding.Event) {
+	switch logger := n.options.Logger; event.Kind {
+	case forwarding.LinkUp:
+		logger.Info("link is up", "peer", event.Peer)
+		n.signalChange()
+	case forwarding.LinkDown:
+		logger.Warn("link is down", "peer", event.Peer, "reason", event.Reason)
+		n.signalChange()
+	case forwarding.DetourStopped, forwarding.GenerationConfirmed:
+		n.signalChange()
+	case forwarding.LinkSuspected, forwarding.LinkCleared, forwarding.DetourStarted:
+		// A report shows no suspicion, and sending one would compete with the failover for CPU.
+	}
+	if n.options.OnEvent != nil {
+		n.options.OnEvent(event)
+	}
+}
+
+// BuildReport returns the node's report for the managers. The rates among its
+// measurements cover the time since the previous report that had measurements.
+func (n *Node) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
+	report := &nodeapi.Report{}
+	err := n.Execute(ctx, func(now monotime.Time) {
+		report.Installed = n.GetInstalledPosition()
+		report.Unconfirmed, report.DetouredStreams = n.engine.ListUnconfirmed(), n.engine.ListDetouredStreams()
+		links := n.engine.ListLinks()
+		for _, status := range links {
+			report.Links = append(report.Links, nodeapi.LinkState{Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownCount: status.DownCount})
+		}
+		if !hasMeasurements {
+			return
+		}
+		report.Measurements = &nodeapi.Measurements{SentBps: n.rates.measure(now, links)}
+		if n.gateway != nil {
+			n.gateway.Measure(now, report.Measurements)
+		}
+	})
+	return report, err
+}
+
+// rateMeter turns the links' byte counters into rates.
+type rateMeter struct {
+	measuredAt monotime.Time
+	sentBytes  map[string]uint64
+}
+
+func (m *rateMeter) measure(now monotime.Time, links []forwarding.LinkStatus) map[string]int64 {
+	sentBps, sentBytes := make(map[string]int64, len(links)), make(map[string]uint64, len(links))
+	for _, status := range links {
+		sentBytes[status.Peer] = status.SentBytes
+		if previous, ok := m.sentBytes[status.Peer]; ok && now > m.measuredAt {
+			sentBps[status.Peer] = int64(float64(status.SentBytes-previous) * 8 / now.Sub(m.measuredAt).Seconds())
+		}
+	}
+	m.measuredAt, m.sentBytes = now, sentBytes
+	return sentBps
+}
