@@ -24,7 +24,7 @@ type InputStatus struct {
 	Sender string `json:"sender,omitempty"`
 	// OfferedBps is the sender's payload rate, before the policer.
 	OfferedBps int64 `json:"offered_bps"`
-	// ExcessBps is how far the sender is above the stream's rate. It is zero unless the policer has recently dropped.
+	// ExcessBps is how far the sender is above the stream's rate. It is zero during a burst that the policer allows.
 	ExcessBps        int64  `json:"excess_bps"`
 	PolicerDropCount uint64 `json:"policer_drop_count"`
 	// SocketDropCount counts messages lost ahead of the policer: in the kernel's socket buffer, or by SRT.

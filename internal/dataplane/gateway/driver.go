@@ -90,4 +90,7 @@ const (
 	EventSourceRestart
 	// EventSenderAbort follows the last message of a native sender whose connection broke.
 	EventSenderAbort
+	// EventJoin precedes the first message of a receiver that starts in mid-stream:
+	// an added receiver, or a restarted gateway.
+	EventJoin
 )

@@ -1,2 +1,154 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
+//
+//	source:   Input -> policer -> framing.Packer -> engine
+//	receiver: engine -> framing.Unpacker -> playout.Buffer -> Output
+//
+// The node's event loop drives a Gateway, and no method is safe for concurrent
+// use. This package does no I/O and reads no clock: sockets belong to the Drivers.
 package gateway
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// Options configures a Gateway.
+type Options struct {
+	// Drivers maps an endpoint scheme to its driver.
+	Drivers map[string]Driver
+	// DisablePolicer lets every sender exceed its rate. It is off because the excess
+	// then displaces the stream's own packets. Turn it on only to test that relays
+	// isolate streams by themselves (I8). See journal/gateway-framing.md.
+	DisablePolicer bool
+	// Logger is called from the event loop. Nil discards the log.
+	Logger *slog.Logger
+}
+
+// Gateway holds the streams that start or end at one site.
+type Gateway struct {
+	engine  *forwarding.Engine
+	options Options
+	// streams is ordered by number.
+	streams []*stream
+}
+
+// stream is the gateway's state for one stream. It has a source, a receiver, or neither.
+type stream struct {
+	info      StreamInfo
+	options   *Options
+	logger    *slog.Logger
+	forwarder *forwarding.Stream
+	source    *source
+	receiver  *receiver
+}
+
+// New returns a gateway without streams.
+func New(engine *forwarding.Engine, options Options) *Gateway {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &Gateway{engine: engine, options: options}
+}
+
+// Apply installs an update that the engine has just applied. Inputs and outputs
+// whose URLs stay the same are not disturbed.
+func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
+	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
+		isRemoved := g.engine.FindStream(s.info.Number) != s.forwarder
+		if isRemoved {
+			s.close()
+		}
+		return isRemoved
+	})
+	for index := range update.Streams {
+		entry := &update.Streams[index]
+		g.findOrAddStream(entry).configure(now, entry)
+	}
+	// Endpoints open only now, because the update may move an address between streams.
+	if len(update.Streams) > 0 {
+		g.Step(now)
+	}
+}
+
+func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
+	index, isFound := slices.BinarySearchFunc(g.streams, entry.Number, func(s *stream, number uint32) int {
+		return cmp.Compare(s.info.Number, number)
+	})
+	if !isFound {
+		added := &stream{options: &g.options, logger: g.options.Logger.With("stream", entry.ID), forwarder: g.engine.FindStream(entry.Number)}
+		g.streams = slices.Insert(g.streams, index, added)
+	}
+	return g.streams[index]
+}
+
+// Step reads the inputs and writes the outputs that are due, and returns the time
+// of the next Step. Call it after the engine's Receive and before the engine's Step.
+func (g *Gateway) Step(now monotime.Time) monotime.Time {
+	deadline := monotime.Never
+	for _, s := range g.streams {
+		if s.source != nil {
+			deadline = min(deadline, s.source.step(now))
+		}
+		if s.receiver != nil {
+			deadline = min(deadline, s.receiver.step(now))
+		}
+	}
+	return deadline
+}
+
+// Measure sets the Inputs and Receivers of measurements. Call it about once a
+// second: rates are averages over the last few calls.
+func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements) {
+	measurements.Inputs = map[uint32]api.InputStatus{}
+	measurements.Receivers = map[uint32]api.ReceiverStatus{}
+	for _, s := range g.streams {
+		if s.source != nil {
+			measurements.Inputs[s.info.Number] = s.source.measure(now)
+		}
+		if s.receiver != nil {
+			measurements.Receivers[s.info.Number] = s.receiver.measure(now)
+		}
+	}
+}
+
+// Close closes every input and output. The drivers stay open.
+func (g *Gateway) Close() {
+	for _, s := range g.streams {
+		s.close()
+	}
+	g.streams = nil
+}
+
+func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
+	s.info = StreamInfo{Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst}
+	if (entry.Input == nil) != (s.source == nil) || (entry.Output == nil) != (s.receiver == nil) {
+		s.close()
+	}
+	if entry.Input != nil {
+		if s.source == nil {
+			s.source = newSource(s, entry.MTU)
+		}
+		s.source.configure(now, entry.Input)
+	}
+	if entry.Output != nil {
+		s.info.Mode = entry.Output.Mode
+		if s.receiver == nil {
+			s.receiver = newReceiver(s)
+		}
+		s.receiver.configure(entry.Output)
+	}
+}
+
+func (s *stream) close() {
+	if s.source != nil {
+		s.source.input.close()
+	}
+	if s.receiver != nil {
+		s.receiver.close()
+	}
+	s.source, s.receiver = nil, nil
+}

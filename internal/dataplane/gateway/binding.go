@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	openRetryInterval    = 500 * time.Millisecond
+	pendingRetryInterval = 5 * time.Millisecond
+)
+
+// binding ties a URL to its Input or Output, and retries opening it until that succeeds.
+type binding[T interface{ Close() }] struct {
+	url      string
+	address  endpoint.Endpoint
+	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
+
+	handle  T
+	isOpen  bool
+	openErr error
+	retryAt monotime.Time
+}
+
+func newInputBinding(url string) *binding[Input] {
+	address, err := endpoint.ParseInput(url)
+	return &binding[Input]{url: url, address: address, openWith: Driver.OpenInput, openErr: err}
+}
+
+func newOutputBinding(url string) *binding[Output] {
+	address, err := endpoint.ParseOutput(url)
+	return &binding[Output]{url: url, address: address, openWith: Driver.OpenOutput, openErr: err}
+}
+
+// ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.
+func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time {
+	// A URL without a scheme did not parse: it comes from a newer manager.
+	if b.isOpen || b.address.Scheme == "" {
+		return monotime.Never
+	}
+	if now >= b.retryAt {
+		b.retryAt = b.attemptOpen(now, owner)
+	}
+	return b.retryAt
+}
+
+func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt monotime.Time) {
+	var err error
+	if driver := owner.options.Drivers[b.address.Scheme]; driver != nil {
+		b.handle, err = b.openWith(driver, now, &owner.info, b.address)
+	} else {
+		err = fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
+	}
+	switch {
+	case err == nil:
+		if b.openErr != nil {
+			owner.logger.Info("endpoint is open", "url", b.address.String())
+		}
+		b.isOpen, b.openErr = true, nil
+		return monotime.Never
+	case errors.Is(err, ErrPending):
+		return now.Add(pendingRetryInterval)
+	default:
+		if b.openErr == nil {
+			owner.logger.Warn("cannot open endpoint, retrying", "url", b.address.String(), "error", err)
+		}
+		b.openErr = fmt.Errorf("open %s: %w", b.address, err)
+		return now.Add(openRetryInterval)
+	}
+}
+
+func (b *binding[T]) close() {
+	if b.isOpen {
+		b.handle.Close()
+		b.isOpen = false
+	}
+}

@@ -1,0 +1,81 @@
+package framing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+var errTruncated = errors.New("stream packet is truncated")
+
+// Handler takes the records of an Unpacker.
+type Handler interface {
+	// HandleMessage takes a complete message, which is valid only during the call.
+	HandleMessage(now monotime.Time, ingest Timestamp, message []byte)
+	// HandleEnd takes the record of Packer.AppendEnd.
+	HandleEnd(now monotime.Time, isComplete bool)
+}
+
+// Unpacker turns consecutive packets back into messages. The zero value is ready to use.
+type Unpacker struct {
+	// fragments holds the start of a split message, and is empty between messages.
+	fragments []byte
+}
+
+// Reset discards an incomplete message. Call it when the next packet does not
+// follow the previous one. The remaining fragments of that message are ignored.
+func (u *Unpacker) Reset() { u.fragments = u.fragments[:0] }
+
+// Unpack passes each message that packet completes to handler. After an error, call Reset.
+func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) error {
+	if len(packet) < packetHeaderSize {
+		return errTruncated
+	}
+	if packet[0] != version {
+		return fmt.Errorf("the source gateway sends message format version %d, this gateway supports version %d", packet[0], version)
+	}
+	base := Timestamp(binary.BigEndian.Uint32(packet[1:]))
+	for rest := packet[packetHeaderSize:]; len(rest) > 0; {
+		if len(rest) < recordHeaderSize {
+			return errTruncated
+		}
+		kindAndSize := binary.BigEndian.Uint16(rest)
+		end := recordHeaderSize + int(kindAndSize&maxRecordSize)
+		if end > len(rest) {
+			return errTruncated
+		}
+		ingest := base + Timestamp(binary.BigEndian.Uint16(rest[2:]))
+		if err := u.handleRecord(now, recordKind(kindAndSize>>sizeBitCount), ingest, rest[recordHeaderSize:end], handler); err != nil {
+			return err
+		}
+		rest = rest[end:]
+	}
+	return nil
+}
+
+func (u *Unpacker) handleRecord(now monotime.Time, kind recordKind, ingest Timestamp, data []byte, handler Handler) error {
+	switch {
+	case kind == kindEnd || kind == kindAbort:
+		handler.HandleEnd(now, kind == kindEnd)
+	case kind > kindAbort || len(data) == 0:
+		return fmt.Errorf("stream packet has an invalid record of kind %d and size %d", kind, len(data))
+	case kind == kindWhole:
+		handler.HandleMessage(now, ingest, data)
+	case kind == kindFirstFragment:
+		u.fragments = append(u.fragments[:0], data...)
+	case len(u.fragments) == 0:
+		// The start of this message precedes a discontinuity.
+	case len(u.fragments)+len(data) > api.MaxMessageSize:
+		return fmt.Errorf("stream packets form a message above the limit of %d bytes", api.MaxMessageSize)
+	default:
+		u.fragments = append(u.fragments, data...)
+		if kind == kindLastFragment {
+			handler.HandleMessage(now, ingest, u.fragments)
+			u.Reset()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// catchUpSpeed is how much faster than its ingest a backlog is released.
+	catchUpSpeed = 2
+	// peakRateFactor and minPeakBps limit the rate at which the sender's own bursts are reproduced.
+	peakRateFactor = 4
+	minPeakBps     = 80_000_000
+	// messageOverhead approximates the extra room that a message takes in a socket buffer.
+	messageOverhead = 256
+	// pacerCredit is how much unused time carries over. It covers the event loop's
+	// period, and keeps a batch within Linux's default socket buffer of 208 KiB.
+	pacerCredit = 8 * time.Millisecond
+	// maxPacingDelay bounds the latency and the memory that pacing adds.
+	maxPacingDelay = time.Second
+)
+
+// pacer spreads out messages that become ready together, as after a failover or
+// a repair, so that they do not overflow the decoder's socket buffer.
+type pacer struct {
+	nanosecondsPerByte float64
+	// position is the virtual release time of the previous message.
+	position monotime.Time
+}
+
+func (p *pacer) setRate(rateBps int64) {
+	p.nanosecondsPerByte = 8e9 / float64(max(rateBps*peakRateFactor, minPeakBps))
+}
+
+// computeReleaseTime returns the earliest release of a message of size bytes
+// that was ingested spacing after the previous one.
+func (p *pacer) computeReleaseTime(spacing time.Duration, size int) monotime.Time {
+	return p.position.Add(max(spacing/catchUpSpeed, time.Duration(float64(size+messageOverhead)*p.nanosecondsPerByte)))
+}
+
+func (p *pacer) recordRelease(now, releaseAt monotime.Time) {
+	p.position = max(releaseAt, now.Add(-pacerCredit))
+}

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// policer is a token bucket on payload bytes, in its virtual-scheduling form. A
+// message that is larger than the whole bucket passes when the bucket is full.
+type policer struct {
+	nanosecondsPerByte float64
+	burst              time.Duration
+	// fullAt is when the bucket is full again.
+	fullAt monotime.Time
+}
+
+func (p *policer) configure(rateBps int64, burst time.Duration) {
+	p.nanosecondsPerByte, p.burst = 8e9/float64(rateBps), burst
+}
+
+// computeCost rounds down, so that a sender at exactly its rate never runs out of tokens.
+func (p *policer) computeCost(size int) time.Duration {
+	return time.Duration(float64(size) * p.nanosecondsPerByte)
+}
+
+func (p *policer) computeAdmissionTime(size int) monotime.Time {
+	return p.fullAt.Add(min(p.computeCost(size)-p.burst, 0))
+}
+
+// admit takes the tokens for size bytes, and reports whether the bucket had them.
+func (p *policer) admit(arrival monotime.Time, size int) bool {
+	if arrival < p.computeAdmissionTime(size) {
+		return false
+	}
+	p.fullAt = max(p.fullAt, arrival).Add(p.computeCost(size))
+	return true
+}
