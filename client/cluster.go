@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// GetStatus returns a summary of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, request{route: api.RouteGetStatus})
+}
+
+// ListEvents returns the newest limit events, oldest first.
+func (c *Client) ListEvents(ctx context.Context, limit int) ([]api.Event, error) {
+	query := url.Values{api.QueryLimit: {strconv.Itoa(limit)}}
+	list, err := callJSON[api.EventList](ctx, c, request{route: api.RouteListEvents, query: query})
+	return list.Events, err
+}
+
+// ListEventsAfter returns one page of the events that follow sequence, oldest first.
+// If there is none, it waits up to maxWait, in whole seconds, for one.
+func (c *Client) ListEventsAfter(ctx context.Context, sequence uint64, maxWait time.Duration) ([]api.Event, error) {
+	query := url.Values{
+		api.QueryAfter:       {strconv.FormatUint(sequence, 10)},
+		api.QueryWaitSeconds: {strconv.Itoa(int(maxWait.Seconds()))},
+	}
+	list, err := callJSON[api.EventList](ctx, c, request{route: api.RouteListEvents, query: query})
+	return list.Events, err
+}
+
+// CreateToken creates a token. Its secret is in this response only.
+func (c *Client) CreateToken(ctx context.Context, spec api.TokenSpec) (api.Token, error) {
+	return callJSON[api.Token](ctx, c, request{route: api.RouteCreateToken, body: spec})
+}
+
+// ListTokens returns the tokens without their secrets.
+func (c *Client) ListTokens(ctx context.Context) ([]api.Token, error) {
+	list, err := callJSON[api.TokenList](ctx, c, request{route: api.RouteListTokens})
+	return list.Tokens, err
+}
+
+// RevokeToken deletes a token.
+func (c *Client) RevokeToken(ctx context.Context, name string) (api.Token, error) {
+	return callDelete(ctx, c, request{route: api.RouteRevokeToken, id: name}, api.Token{TokenSpec: api.TokenSpec{Name: name}})
+}
+
+// GetBackup returns a backup of the managers' state. It contains secrets.
+func (c *Client) GetBackup(ctx context.Context) ([]byte, error) {
+	return c.sendRequest(ctx, request{route: api.RouteGetBackup})
+}
+
+// AddManager adds a replica to the cluster.
+func (c *Client) AddManager(ctx context.Context, manager api.TopologyManager) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, request{route: api.RouteAddManager, id: manager.ID, body: manager})
+}
+
+// RemoveManager removes a replica from the cluster.
+func (c *Client) RemoveManager(ctx context.Context, id string) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, request{route: api.RouteRemoveManager, id: id})
+}

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// ErrOutcomeUnknown is wrapped by the error of a change if one of its attempts may have
+// been committed or may still be, whatever the response to the last attempt was.
+var ErrOutcomeUnknown = errors.New("the outcome of an attempt is unknown")
+
+const (
+	minRetryDelay   = 10 * time.Millisecond
+	maxRetryDelay   = 100 * time.Millisecond
+	maxProblemBytes = 1 << 20
+)
+
+// request is one call of an API route.
+type request struct {
+	route api.Route
+	id    string
+	query url.Values
+	// body is encoded as JSON unless it is nil.
+	body any
+}
+
+// callJSON sends a request and decodes its JSON response.
+func callJSON[Response any](ctx context.Context, c *Client, call request) (Response, error) {
+	var response Response
+	data, err := c.sendRequest(ctx, call)
+	if err != nil {
+		return response, err
+	}
+	if err := json.Unmarshal(data, &response); err != nil {
+		return response, fmt.Errorf("decode response of %s %s: %w", call.route.Method, call.route.Path, err)
+	}
+	return response, nil
+}
+
+// sendRequest repeats a request until it has a final response, and returns the response body.
+func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) {
+	var body []byte
+	if call.body != nil {
+		var err error
+		if body, err = json.Marshal(call.body); err != nil {
+			return nil, api.NewProblem(api.ProblemMalformed, "encode request: %v", err)
+		}
+	}
+	deadline := time.Now().Add(c.retryTimeout)
+	target := c.formatTarget(call)
+	isOutcomeUnknown := false
+	for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
+		index := c.replicaIndex.Load()
+		result := c.sendAttempt(ctx, call.route.Method, c.baseURLs[index]+target, body)
+		if result.err == nil {
+			return result.body, nil
+		}
+		isOutcomeUnknown = isOutcomeUnknown || (result.isOutcomeUnknown && call.route.Method != http.MethodGet)
+		err := result.err
+		if isRetryable(err, attemptCount < len(c.baseURLs)) {
+			c.replicaIndex.CompareAndSwap(index, (index+1)%int64(len(c.baseURLs)))
+			if err = waitForRetry(ctx, delay, deadline, err); err == nil {
+				continue
+			}
+		}
+		if isOutcomeUnknown {
+			err = fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
+		}
+		return nil, err
+	}
+}
+
+// formatTarget returns the path and the query of a request.
+func (c *Client) formatTarget(call request) string {
+	query := url.Values{}
+	maps.Copy(query, call.query)
+	if isRead := call.route.Method == http.MethodGet; isRead && c.isStale {
+		query.Set(api.QueryStale, "true")
+	} else if !isRead && c.isDryRun {
+		query.Set(api.QueryDryRun, "true")
+	}
+	if len(query) == 0 {
+		return call.route.FormatPath(call.id)
+	}
+	return call.route.FormatPath(call.id) + "?" + query.Encode()
+}
+
+// isRetryable reports whether another attempt can succeed after err.
+func isRetryable(err error, hasUntriedReplica bool) bool {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
+		return problem.IsRetryable()
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return !isUntrusted || hasUntriedReplica
+}
+
+// waitForRetry sleeps for delay. If deadline or ctx forbids a retry, it returns an error that wraps cause.
+func waitForRetry(ctx context.Context, delay time.Duration, deadline time.Time, cause error) error {
+	if time.Until(deadline) < delay {
+		return fmt.Errorf("no manager completed the request: %w", cause)
+	}
+	err := sleepContext(ctx, delay)
+	if err != nil && !errors.Is(cause, err) {
+		return fmt.Errorf("%w after: %w", err, cause)
+	}
+	return err
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type attemptResult struct {
+	body []byte
+	err  error
+	// isOutcomeUnknown is true if a manager may have executed the request despite err.
+	isOutcomeUnknown bool
+}
+
+// sendAttempt sends one HTTP request. It follows no redirect, so the token reaches only a manager.
+func (c *Client) sendAttempt(ctx context.Context, method, target string, body []byte) attemptResult {
+	var isConnected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
+	httpRequest, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return attemptResult{err: err}
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if body != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.transport.RoundTrip(httpRequest)
+	if err != nil {
+		return attemptResult{err: fmt.Errorf("manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: isConnected.Load()}
+	}
+	defer response.Body.Close()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		problem := decodeProblem(response)
+		return attemptResult{err: problem, isOutcomeUnknown: problem.Type == api.ProblemUnknownOutcome || problem.Type == api.ProblemInternal}
+	}
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return attemptResult{err: fmt.Errorf("read response of manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: true}
+	}
+	return attemptResult{body: data}
+}
+
+// decodeProblem returns the problem document of an error response, or one that states only its status.
+func decodeProblem(response *http.Response) *api.Problem {
+	problem := &api.Problem{}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil || problem.Detail == "" {
+		problem = &api.Problem{Type: "about:blank", Detail: "unexpected response status " + response.Status}
+	}
+	problem.Status = response.StatusCode
+	return problem
+}
+
+// callDelete sends a DELETE request. If a retry finds nothing to delete after an attempt
+// with an unknown outcome, the call succeeds and returns fallback.
+func callDelete[Response any](ctx context.Context, c *Client, call request, fallback Response) (Response, error) {
+	response, err := callJSON[Response](ctx, c, call)
+	if api.IsProblem(err, api.ProblemNotFound) && errors.Is(err, ErrOutcomeUnknown) {
+		return fallback, nil
+	}
+	return response, err
+}

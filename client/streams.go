@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+// StreamFilter selects streams. The zero value selects all.
+type StreamFilter struct {
+	// Labels holds "key" or "key=value" selectors, all of which must match.
+	Labels []string
+	// Site selects the streams that a site sends or receives.
+	Site string
+	// State is an api.StreamState, or the api.EndpointState of the input.
+	State string
+	// Summary omits plans and the status of each receiver from the result.
+	Summary bool
+}
+
+// CreateStream admits a stream. Repeating the call with the same id and spec succeeds.
+func (c *Client) CreateStream(ctx context.Context, id string, spec api.StreamSpec) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, request{route: api.RouteCreateStream, id: id, body: spec})
+}
+
+// GetStream returns one stream.
+func (c *Client) GetStream(ctx context.Context, id string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, request{route: api.RouteGetStream, id: id})
+}
+
+// UpdateStream changes a stream. A refused change leaves the stream as it was.
+func (c *Client) UpdateStream(ctx context.Context, id string, patch api.StreamPatch) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, request{route: api.RouteUpdateStream, id: id, body: patch})
+}
+
+// DeleteStream deletes a stream and returns it. If the response to the attempt that
+// deleted it was lost, the result has only the id.
+func (c *Client) DeleteStream(ctx context.Context, id string) (api.Stream, error) {
+	return callDelete(ctx, c, request{route: api.RouteDeleteStream, id: id}, api.Stream{ID: id})
+}
+
+// ListStreams returns the streams that filter selects, ordered by id.
+func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) ([]api.Stream, error) {
+	query := url.Values{}
+	for _, label := range filter.Labels {
+		query.Add(api.QueryLabel, label)
+	}
+	if filter.Site != "" {
+		query.Set(api.QuerySite, filter.Site)
+	}
+	if filter.State != "" {
+		query.Set(api.QueryState, filter.State)
+	}
+	if filter.Summary {
+		query.Set(api.QuerySummary, "true")
+	}
+	list, err := callJSON[api.StreamList](ctx, c, request{route: api.RouteListStreams, query: query})
+	return list.Streams, err
+}
+
+// WaitUntilActive polls a stream until its state is active or ctx ends. Every message
+// that is sent after it returns is delivered.
+func (c *Client) WaitUntilActive(ctx context.Context, id string) (api.Stream, error) {
+	stream, err := pollUntil(ctx, c, request{route: api.RouteGetStream, id: id},
+		func(stream api.Stream) bool { return stream.State == api.StreamActive })
+	if err != nil {
+		return stream, fmt.Errorf("wait until stream %s is active: %w", id, err)
+	}
+	return stream, nil
+}
+
+// pollUntil repeats a read until isDone accepts its response.
+func pollUntil[Response any](ctx context.Context, c *Client, call request, isDone func(Response) bool) (Response, error) {
+	for {
+		response, err := callJSON[Response](ctx, c, call)
+		if err != nil || isDone(response) {
+			return response, err
+		}
+		if err := sleepContext(ctx, pollInterval); err != nil {
+			return response, err
+		}
+	}
+}

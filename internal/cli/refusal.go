@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// maxListedIDCount bounds a list of ids in text output. JSON output has all of them.
+const maxListedIDCount = 12
+
+// formatRefusal returns the lines that follow the error message of a refusal, each with
+// a leading newline. It returns an empty string if refusal is nil.
+func formatRefusal(refusal *api.Refusal) string {
+	if refusal == nil {
+		return ""
+	}
+	var text strings.Builder
+	addLine := func(isSet bool, name, value string) {
+		if isSet {
+			fmt.Fprintf(&text, "\n  %-24s%s", name+":", escapeText(value))
+		}
+	}
+	addLine(refusal.Link != "", "link", fmt.Sprintf("%s, from %s to %s", refusal.Link, refusal.From, refusal.To))
+	addLine(refusal.Failure != "", "under the failure of", refusal.Failure)
+	addLine(refusal.ShortfallBps > 0, "shortfall", formatMbps(refusal.ShortfallBps)+" Mbit/s")
+	addLine(len(refusal.BlockingStreams) > 0, "capacity held by", formatIDList(refusal.BlockingStreams))
+	addLine(len(refusal.Receivers) > 0, "receivers affected", formatIDList(refusal.Receivers))
+	addLine(refusal.MaxRateMbps > 0, "highest rate that fits", fmt.Sprintf("%g Mbit/s", refusal.MaxRateMbps))
+	return text.String()
+}
+
+// formatIDList joins the first maxListedIDCount ids and counts the rest.
+func formatIDList(ids []string) string {
+	if len(ids) <= maxListedIDCount {
+		return strings.Join(ids, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(ids[:maxListedIDCount], ", "), len(ids)-maxListedIDCount)
+}
