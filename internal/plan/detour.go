@@ -114,3 +114,22 @@ func (t trees) reachesAllReceivers(failure topology.FailureIndex) bool {
 	}
 	return !slices.ContainsFunc(t.Nodes, func(node Node) bool { return !t.graph.IsRelay(node.Index) && !reached[node.Index] })
 }
+
+// ListDependentReceivers returns the receivers whose primary path, or a detour on that path, uses arc.
+func (p *Plan) ListDependentReceivers(graph *topology.Graph, arc topology.ArcIndex) []topology.NodeIndex {
+	t := p.expandTrees(graph)
+	primaryArcs := []topology.ArcIndex{arc}
+	for _, detour := range t.listDetours() {
+		if slices.Contains(detour.Arcs, arc) {
+			primaryArcs = append(primaryArcs, t.primary[detour.Node])
+		}
+	}
+	return slices.DeleteFunc(p.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+		for pathArc := range t.walkPath(t.primary, receiver) {
+			if slices.Contains(primaryArcs, pathArc) {
+				return false
+			}
+		}
+		return true
+	})
+}

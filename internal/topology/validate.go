@@ -17,8 +17,9 @@ const (
 	MinMTU     = 1200
 	MaxMTU     = 9000
 
-	MaxNodeCount = 20_000
-	MaxLinkCount = 100_000
+	MaxRelayCount = 2_000
+	MaxNodeCount  = 20_000
+	MaxLinkCount  = 100_000
 
 	minCapacityMbps = 0.001
 	maxCapacityMbps = 100_000_000
@@ -68,6 +69,8 @@ func validateSize(topology api.Topology) error {
 		return errors.New("relays is missing or empty, must list at least one relay")
 	case len(topology.Links) == 0:
 		return errors.New("links is missing or empty, must list at least one link")
+	case len(topology.Relays) > MaxRelayCount:
+		return fmt.Errorf("topology has %d relays, the limit is %d", len(topology.Relays), MaxRelayCount)
 	case nodeCount > MaxNodeCount:
 		return fmt.Errorf("topology has %d relays and sites, the limit is %d", nodeCount, MaxNodeCount)
 	case len(topology.Links) > MaxLinkCount:

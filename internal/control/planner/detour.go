@@ -1,0 +1,97 @@
+package planner
+
+import "github.com/palomar-broadcast/treecast/internal/plan"
+
+// findBypassed returns the root of the primary subtree that the detour of v must
+// leave: v's parent, or v itself if no path avoids that parent.
+func (n *network) findBypassed(s *solution, v vertex) vertex {
+	if parent := n.edges[s.primary.parents[v]].from; parent != n.dominator[v] {
+		return parent
+	}
+	return v
+}
+
+// keepsStream reports whether a relay or the source has the stream when bypassed has lost it.
+func (n *network) keepsStream(s *solution, v, bypassed vertex) bool {
+	return s.primary.isMember[v] && (!n.isRelay(bypassed) || !s.primary.paths.getSet(v).contains(bypassed))
+}
+
+// chargeDetour follows the detour of v, completes it if necessary, and adds it to
+// the score. It reports whether the detour is clear of the failures that it protects against.
+func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool {
+	protected := s.primary.parents[v]
+	if ev.edges[protected].isBridge {
+		s.backup.parents[v], s.detourHops[v] = protected, 0
+		return true
+	}
+	bypassed := ev.findBypassed(s, v)
+	current, delayMs := v, 0.0
+	for hopCount := int32(1); hopCount <= int32(ev.source)+1; hopCount++ {
+		if s.backup.parents[current] == noEdge && !ev.completeDetour(s, v, order) {
+			return false
+		}
+		e := s.backup.parents[current]
+		if e == protected || ev.edges[e].from == bypassed {
+			return false
+		}
+		price := ev.getSparePrice(e, protected)
+		s.vertexCost[v] += price
+		if price > ev.backupCharge[current] {
+			s.price += price - ev.backupCharge[current]
+			ev.backupCharge[current] = price
+		}
+		current, delayMs = ev.edges[e].from, delayMs+ev.edges[e].delayMs
+		if ev.keepsStream(s, current, bypassed) {
+			s.detourHops[v] = hopCount
+			ev.chargeDetourDelay(s, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
+			return true
+		}
+	}
+	return false // the backup parents form a cycle
+}
+
+// chargeDetourDelay scores a detour of delayMs that raises its node's delay from the source by increaseMs.
+func (ev *evaluator) chargeDetourDelay(s *solution, delayMs, increaseMs float64) {
+	// The gap holds a detour's round trip, so an increase counts like a detour of half its size.
+	if delayMs <= preferredDetourMs && increaseMs <= 2*preferredDetourMs {
+		return
+	}
+	equivalentMs, switchoverMs := increaseMs/2, increaseMs
+	if !ev.isHitless {
+		equivalentMs = max(equivalentMs, delayMs)
+		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
+	}
+	s.detourExcessMs += max(0, equivalentMs-preferredDetourMs)
+	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {
+		s.exceedsGap = true
+	}
+}
+
+// completeDetour gives v its cheapest detour. Backup parents that exist stay fixed.
+func (ev *evaluator) completeDetour(s *solution, v vertex, order relayOrder) bool {
+	protected, bypassed := s.primary.parents[v], ev.findBypassed(s, v)
+	computeWeight := func(e edgeIndex) float64 {
+		edge := &ev.edges[e]
+		if fixed := s.backup.parents[edge.to]; edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
+			return infinity
+		}
+		return max(0, ev.getSparePrice(e, protected)-ev.backupCharge[edge.to]) + ev.delayWeight*edge.delayMs
+	}
+	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.keepsStream(s, u, bypassed) })
+	if origin != noVertex {
+		ev.search.storePath(origin, s.backup.parents)
+	}
+	return origin != noVertex
+}
+
+// allowsNewBackup reports whether e may become the backup edge of its head.
+func (n *network) allowsNewBackup(s *solution, e edgeIndex, order relayOrder) bool {
+	edge := &n.edges[e]
+	switch {
+	case e == s.primary.parents[edge.to]:
+		return edge.isBridge
+	case edge.from == n.dominator[edge.to] || !n.isRelay(edge.to):
+		return true
+	}
+	return n.block[edge.from] == n.block[edge.to] && (order == nil || order[edge.from] < order[edge.to])
+}

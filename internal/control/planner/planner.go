@@ -1,0 +1,123 @@
+// Package planner maps a stream onto a primary tree, a backup tree and detours
+// that meet I1 and I2 and fit a ledger, at the lowest price that it can find.
+//
+// A request passes through these types:
+//
+//	network    the usable part of the graph, and its biconnected blocks
+//	pricer     the price of each edge as primary or spare capacity
+//	builder    candidate solutions that meet I1 by construction
+//	evaluator  a solution's validity, detours and cost
+//	editor     local search, and small edits of a previous plan
+//	solver     how much work each of those gets
+//
+// The result depends only on the arguments, never on a clock or on earlier calls.
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// DefaultDelayAllowance is how much longer than its shortest path a receiver's
+// primary path may be when Request.MaxDelay is zero.
+const DefaultDelayAllowance = 100 * time.Millisecond
+
+// Request describes the stream to plan.
+type Request struct {
+	Source     topology.NodeIndex
+	Receivers  []topology.NodeIndex
+	PayloadBps int64
+	// MTU excludes the links with a smaller MTU.
+	MTU int
+	// Hitless requires a hitless plan. The plan is also hitless where shared protection cannot work.
+	Hitless bool
+	// AllowExposed admits receivers that lack two disjoint paths.
+	AllowExposed bool
+	// MaxDelay limits each receiver's primary path. Zero selects DefaultDelayAllowance.
+	MaxDelay time.Duration
+
+	// Previous is the stream's current plan. A small edit of it is preferred to new trees.
+	Previous *plan.Plan
+	// Held is what the stream has in the ledger already. The new plan may reuse it.
+	Held plan.Reservations
+	// Avoid lists relays and links that are treated as absent from the graph.
+	Avoid []topology.FailureIndex
+	// Seed selects the random perturbations of prices.
+	Seed uint64
+}
+
+// Method selects a planning algorithm.
+type Method string
+
+// Planning methods.
+const (
+	// MethodAdaptive is the default. It spends more work where its first plan is costly.
+	MethodAdaptive Method = ""
+	// MethodFull builds every candidate and finishes the local search on any size of network.
+	MethodFull Method = "full"
+	// MethodGreedy is the baseline for comparisons: two fewest-hop trees, both reserved.
+	MethodGreedy Method = "greedy"
+)
+
+// Options holds the settings that apply to all requests. The zero value is the default.
+type Options struct {
+	Method Method
+	// RelaxDisjointness admits a request that does not fit under I1 with a plan
+	// whose detours are disjoint only from what they bypass. P1 to P4 still hold,
+	// and sparse backbones need less capacity. It is off because a receiver then
+	// has no end-to-end backup path that an operator can audit or make hitless.
+	// Turn it on when thin links of a sparse backbone cause refusals.
+	// See journal/relaxed-disjointness.md.
+	RelaxDisjointness bool
+}
+
+// solverPool keeps the solvers' buffers between requests.
+var solverPool = sync.Pool{New: func() any { return newSolver() }}
+
+// FindPlan returns a plan for request that fits l, or a *Refusal. Any other
+// error means that the request is malformed. FindPlan only reads l, so calls may
+// run concurrently.
+func FindPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
+	request.Receivers = slices.Compact(slices.Sorted(slices.Values(request.Receivers)))
+	if err := validateRequest(l.Graph(), request); err != nil {
+		return nil, err
+	}
+	if len(request.Held) > 0 {
+		l = l.Clone()
+		l.Remove(request.Held)
+	}
+	s, _ := solverPool.Get().(*solver)
+	defer solverPool.Put(s)
+	return s.findPlan(l, request, options)
+}
+
+func validateRequest(graph *topology.Graph, request Request) error {
+	isSite := func(node topology.NodeIndex) bool { return !graph.IsRelay(node) && int(node) < graph.NodeCount() }
+	switch {
+	case !isSite(request.Source):
+		return fmt.Errorf("source index %d is not a site", request.Source)
+	case request.PayloadBps <= 0:
+		return fmt.Errorf("payload rate is %d bit/s, must be positive", request.PayloadBps)
+	}
+	for _, receiver := range request.Receivers {
+		if !isSite(receiver) || receiver == request.Source {
+			return fmt.Errorf("receiver index %d is not a site other than the source", receiver)
+		}
+	}
+	return nil
+}
+
+// resetSlice returns a slice of length copies of value, in buffer's memory if that is large enough.
+func resetSlice[T any](buffer []T, length int, value T) []T {
+	buffer = slices.Grow(buffer[:0], length)[:length]
+	for index := range buffer {
+		buffer[index] = value
+	}
+	return buffer
+}

@@ -1,0 +1,112 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Reason classifies a Refusal.
+type Reason string
+
+// Reasons for a refusal.
+const (
+	ReasonCapacity    Reason = "capacity"    // no plan that was found fits the ledger (I3)
+	ReasonUnreachable Reason = "unreachable" // a receiver has no path
+	ReasonExposed     Reason = "exposed"     // a receiver has no two disjoint paths (I1)
+	ReasonDelay       Reason = "delay"       // a primary path exceeds the delay limit
+	ReasonGap         Reason = "gap"         // the predicted gap is too long (I2)
+)
+
+// Refusal explains why a valid request has no plan.
+type Refusal struct {
+	Reason  Reason
+	Message string
+	// Receivers lists the receivers that cause the refusal.
+	Receivers []topology.NodeIndex
+	// Failures lists, for ReasonExposed, the relays and links that no plan can avoid.
+	Failures []topology.FailureIndex
+	// Plan is, for ReasonCapacity, the plan that came closest to fitting.
+	Plan *plan.Plan
+	// Shortfalls lists where Plan does not fit, largest first.
+	Shortfalls []ledger.Shortfall
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// checkConnectivity refuses receivers that have no path or, unless allowExposed is set, no two disjoint paths.
+func (n *network) checkConnectivity(allowExposed bool) *Refusal {
+	unreachable, exposed := Refusal{Reason: ReasonUnreachable}, Refusal{Reason: ReasonExposed}
+	for receiver := n.source + 1; receiver < n.vertexCount(); receiver++ {
+		switch dominator := n.dominator[receiver]; {
+		case dominator == noVertex:
+			unreachable.Receivers = append(unreachable.Receivers, n.nodes[receiver])
+		case dominator != n.source && !allowExposed:
+			exposed.Receivers = append(exposed.Receivers, n.nodes[receiver])
+			exposed.Failures = n.appendUnavoidableFailures(exposed.Failures, receiver)
+		}
+	}
+	sourceID := n.graph.NodeID(n.nodes[n.source])
+	switch {
+	case len(unreachable.Receivers) > 0:
+		unreachable.Message = fmt.Sprintf("no usable path leads from source %s to receiver %s", sourceID, n.graph.NodeID(unreachable.Receivers[0]))
+		return new(unreachable)
+	case len(exposed.Receivers) > 0:
+		exposed.Message = fmt.Sprintf("every path from source %s to receiver %s crosses relay %s; add a link or set allow_exposed",
+			sourceID, n.graph.NodeID(exposed.Receivers[0]), n.graph.FailureID(exposed.Failures[0]))
+		slices.Sort(exposed.Failures)
+		exposed.Failures = slices.Compact(exposed.Failures)
+		return new(exposed)
+	}
+	return nil
+}
+
+// appendUnavoidableFailures appends the relays and links on every path to v, starting with the nearest relay.
+func (n *network) appendUnavoidableFailures(failures []topology.FailureIndex, v vertex) []topology.FailureIndex {
+	for ; v != n.source; v = n.dominator[v] {
+		if dominator := n.dominator[v]; dominator != n.source {
+			failures = append(failures, n.graph.RelayFailure(n.nodes[dominator]))
+		}
+		if bridge := n.findBridge(v); bridge != noEdge {
+			failures = append(failures, n.graph.LinkFailure(n.edges[bridge].arc.Link()))
+		}
+	}
+	return failures
+}
+
+// checkPathDelays refuses the receivers whose element of delaysMs exceeds their limit.
+func (ev *evaluator) checkPathDelays(delaysMs []float64, pathDescription string) *Refusal {
+	var receivers []topology.NodeIndex
+	worst := ev.source
+	for receiver := ev.source + 1; receiver < ev.vertexCount(); receiver++ {
+		if delaysMs[receiver] > ev.maxPathDelayMs[receiver]+delayToleranceMs {
+			receivers = append(receivers, ev.nodes[receiver])
+			if delaysMs[receiver] >= delaysMs[worst] {
+				worst = receiver
+			}
+		}
+	}
+	if len(receivers) == 0 {
+		return nil
+	}
+	return &Refusal{Reason: ReasonDelay, Receivers: receivers, Message: fmt.Sprintf(
+		"receiver %s: the %s takes %.6g ms, above the limit of %.6g ms; raise max_delay_ms",
+		ev.graph.NodeID(ev.nodes[worst]), pathDescription, delaysMs[worst], ev.maxPathDelayMs[worst])}
+}
+
+func newGapRefusal(timing plan.Timing) *Refusal {
+	return &Refusal{Reason: ReasonGap, Message: fmt.Sprintf(
+		"a backup path is %.6g ms longer than its primary path, so even with hitless protection the predicted gap is %.0f ms, above the limit of %.0f ms",
+		convertToMs(timing.MaxDelayIncrease), convertToMs(timing.PredictedGap), convertToMs(plan.MaxGap))}
+}
+
+func newCapacityRefusal(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {
+	return &Refusal{
+		Reason: ReasonCapacity, Message: shortfalls[0].Describe(graph),
+		Receivers: closest.ListDependentReceivers(graph, shortfalls[0].Arc),
+		Plan:      closest, Shortfalls: shortfalls,
+	}
+}

@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// tree is one of a solution's two trees. tracePath derives the other fields from parents.
+type tree struct {
+	// parents holds the edge into each vertex, or noEdge.
+	parents []edgeIndex
+	// relays lists the relays on the tree, parents first.
+	relays []vertex
+	// isMember and paths are indexed by relay or source. A path includes its last relay.
+	isMember []bool
+	paths    relaySets
+}
+
+func (t *tree) reset(n *network) {
+	t.parents = resetSlice(t.parents, len(n.nodes), noEdge)
+	t.isMember = resetSlice(t.isMember, int(n.source)+1, false)
+	t.paths.reset(n.source+1, n.source)
+}
+
+// clearMembers leaves only the source on the tree.
+func (t *tree) clearMembers(n *network) {
+	t.relays = t.relays[:0]
+	clear(t.paths.words)
+	clear(t.isMember)
+	t.isMember[n.source] = true
+}
+
+// tracePath makes relay and its ancestors members. It fails on a cycle or a missing parent.
+func (t *tree) tracePath(n *network, relay vertex) bool {
+	return t.isMember[relay] || t.traceNewPath(n, relay)
+}
+
+func (t *tree) traceNewPath(n *network, relay vertex) bool {
+	e := t.parents[relay]
+	if e == noEdge {
+		return false
+	}
+	parent := n.edges[e].from
+	t.parents[relay] = noEdge // a cycle then ends like a missing parent
+	isConnected := t.tracePath(n, parent)
+	t.parents[relay] = e
+	if isConnected {
+		path := t.paths.getSet(relay)
+		path.addAll(t.paths.getSet(parent))
+		path.add(relay)
+		t.isMember[relay] = true
+		t.relays = append(t.relays, relay)
+	}
+	return isConnected
+}
+
+// traceReceivers makes the paths to all receivers that have a parent members.
+func (t *tree) traceReceivers(n *network) bool {
+	for _, e := range t.parents[n.source+1:] {
+		if e != noEdge && !t.tracePath(n, n.edges[e].from) {
+			return false
+		}
+	}
+	return true
+}
+
+// pruneNonMembers removes the parents of the relays that are not members.
+func (t *tree) pruneNonMembers() {
+	for relay, isMember := range t.isMember {
+		if !isMember {
+			t.parents[relay] = noEdge
+		}
+	}
+}
+
+// solution is a plan under construction. The evaluator derives everything but the parent edges.
+type solution struct {
+	primary, backup tree
+	// These are indexed by vertex, and valid on the primary tree.
+	detourHops  []int32
+	pathDelayMs []float64
+	// vertexCost is the price of a vertex's primary edge and its whole detour.
+	vertexCost []float64
+	score
+}
+
+// score summarizes a solution.
+type score struct {
+	// cost is what the planner minimizes. It is infinity for an invalid solution.
+	cost float64
+	// price is the sum of the edge prices and the penalties.
+	price float64
+	// detourExcessMs sums the delays of detours above the preferred delay.
+	detourExcessMs float64
+	// exceedsDelay is set if a receiver's primary path is too long.
+	exceedsDelay bool
+	// exceedsGap is set if the solution violates I2.
+	exceedsGap bool
+	// needsHitless is set if a primary edge of a shared solution needs hitless protection.
+	needsHitless bool
+}
+
+func (s *score) isValid() bool { return s.cost < infinity }
+
+// isFeasible reports whether the solution is valid, fits the ledger and meets every limit.
+func (s *score) isFeasible() bool { return s.isValid() && s.price < capacityPenalty }
+
+func (s *solution) reset(n *network) {
+	s.primary.reset(n)
+	s.backup.reset(n)
+	s.detourHops = resetSlice(s.detourHops, len(n.nodes), 0)
+	s.pathDelayMs = resetSlice(s.pathDelayMs, len(n.nodes), 0)
+	s.vertexCost = resetSlice(s.vertexCost, len(n.nodes), 0)
+	s.score = score{cost: infinity}
+}
+
+// keepCheaper exchanges s and other if other costs less, and reports whether it did.
+func (s *solution) keepCheaper(other *solution) bool {
+	const roundingTolerance = 1e-13
+	if other.cost >= s.cost*(1-roundingTolerance) {
+		return false
+	}
+	*s, *other = *other, *s
+	return true
+}
+
+// listPlanNodes converts an evaluated solution to the nodes of a plan.
+func (s *solution) listPlanNodes(n *network) []plan.Node {
+	findParent := func(e edgeIndex) topology.NodeIndex {
+		if e == noEdge {
+			return topology.NoNode
+		}
+		return n.nodes[n.edges[e].from]
+	}
+	nodes := make([]plan.Node, 0, len(s.backup.relays)+len(n.nodes)-int(n.source))
+	for v := range n.vertexCount() {
+		node := plan.Node{Index: n.nodes[v], PrimaryParent: findParent(s.primary.parents[v]), BackupParent: findParent(s.backup.parents[v])}
+		isOnPrimary, isOnBackup := node.PrimaryParent != topology.NoNode, node.BackupParent != topology.NoNode
+		if isOnPrimary && isOnBackup {
+			node.DetourHops = s.detourHops[v]
+		}
+		if isOnPrimary || isOnBackup || v == n.source {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b plan.Node) int { return cmp.Compare(a.Index, b.Index) })
+	return nodes
+}

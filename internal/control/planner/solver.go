@@ -1,0 +1,104 @@
+package planner
+
+import (
+	"math/rand/v2"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// solver plans one request at a time, and reuses its buffers for the next.
+type solver struct {
+	*evaluator
+	builder builder
+	editor  editor
+	seed    *rand.PCG
+
+	request         Request
+	method          Method
+	best, candidate solution
+}
+
+func newSolver() *solver {
+	n := new(network)
+	ev := &evaluator{pricer: &pricer{network: n}, search: &pathSearch{network: n}}
+	seed := new(rand.PCG)
+	return &solver{
+		evaluator: ev,
+		builder:   builder{evaluator: ev, random: rand.New(seed), blockBuilder: blockBuilder{pricer: ev.pricer, search: ev.search}},
+		editor:    editor{evaluator: ev},
+		seed:      seed,
+	}
+}
+
+func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
+	s.request, s.method = request, options.Method
+	s.seed.Seed(request.Seed, 0)
+	s.network.reset(l.Graph(), request)
+	if refusal := s.checkConnectivity(request.AllowExposed); refusal != nil {
+		return nil, refusal
+	}
+	s.search.reset()
+	s.pricer.reset(l, request, options.Method)
+	s.evaluator.reset(request)
+	if request.MaxDelay != 0 {
+		if refusal := s.checkPathDelays(s.computeShortestDelays(), "shortest path"); refusal != nil {
+			return nil, refusal
+		}
+	}
+
+	s.isHitless, s.isRelaxed = request.Hitless || options.Method == MethodGreedy, false
+	s.findBestSolution()
+	switch {
+	case s.best.isFeasible() || s.isHitless:
+		return s.exportResult()
+	case s.best.exceedsGap || s.best.needsHitless:
+		return s.retryAsHitless()
+	case options.RelaxDisjointness:
+		s.isRelaxed = true
+		s.findBestSolution()
+	}
+	return s.exportResult()
+}
+
+// retryAsHitless plans a stream that shared protection cannot cover.
+func (s *solver) retryAsHitless() (*plan.Plan, error) {
+	shared := s.exportPlan()
+	isSharedAcceptable := s.request.AllowExposed && !s.best.exceedsGap && !s.best.exceedsDelay && len(s.listShortfalls(shared)) == 0
+	s.isHitless = true
+	s.findBestSolution()
+	if !s.best.isFeasible() && isSharedAcceptable {
+		return shared, nil
+	}
+	return s.exportResult()
+}
+
+func (s *solver) exportResult() (*plan.Plan, error) {
+	if s.best.exceedsDelay {
+		return nil, s.checkPathDelays(s.best.pathDelayMs, "best primary path found that leaves a disjoint backup path")
+	}
+	if s.method == MethodGreedy {
+		// Plain 1+1 protection gives a backup path to the receivers only.
+		s.best.backup.clearMembers(s.network)
+		s.best.backup.traceReceivers(s.network)
+		s.best.backup.pruneNonMembers()
+	}
+	p := s.exportPlan()
+	if s.best.exceedsGap {
+		return nil, newGapRefusal(p.ComputeTiming(s.graph, s.request.PayloadBps))
+	}
+	if !s.best.isFeasible() {
+		if shortfalls := s.listShortfalls(p); len(shortfalls) > 0 {
+			return nil, newCapacityRefusal(s.graph, p, shortfalls)
+		}
+	}
+	return p, nil
+}
+
+func (s *solver) exportPlan() *plan.Plan {
+	return &plan.Plan{Source: s.request.Source, Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed}
+}
+
+func (s *solver) listShortfalls(p *plan.Plan) []ledger.Shortfall {
+	return s.ledger.Check(plan.ComputeReservations(s.graph, plan.Generation{Plan: p, ReservedBps: int64(s.reservedBps)}))
+}
