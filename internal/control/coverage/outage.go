@@ -68,15 +68,37 @@ func (o *Outage) BlocksArc(arc topology.ArcIndex) bool {
 
 // Intersects reports whether either tree of p uses one of the outage's relays or links.
 func (o *Outage) Intersects(p *plan.Plan) bool {
-	return slices.ContainsFunc(o.failures, func(failure topology.FailureIndex) bool {
-		if relay, isRelay := o.graph.FailedRelay(failure); isRelay {
-			_, found := p.FindNode(relay)
-			return found
+	return slices.ContainsFunc(o.failures, func(failure topology.FailureIndex) bool { return UsesFailure(o.graph, p, failure) })
+}
+
+// MarkReachable returns, by node index, whether a path from source avoids the
+// outage's relays and links. A site that is down counts as reachable.
+func (o *Outage) MarkReachable(source topology.NodeIndex) []bool {
+	isReachable := make([]bool, o.graph.NodeCount())
+	isReachable[source] = true
+	for queue := []topology.NodeIndex{source}; len(queue) > 0; queue = queue[1:] {
+		for _, neighbor := range o.graph.Neighbors(queue[0]) {
+			isRelay := o.graph.IsRelay(neighbor.Node)
+			if isReachable[neighbor.Node] || o.downLinks[neighbor.Arc.Link()] || (isRelay && o.downNodes[neighbor.Node]) {
+				continue
+			}
+			isReachable[neighbor.Node] = true
+			if isRelay {
+				queue = append(queue, neighbor.Node)
+			}
 		}
-		link, _ := o.graph.FailedLink(failure)
-		arcs := link.Arcs()
-		return UsesArc(o.graph, p, arcs[0]) || UsesArc(o.graph, p, arcs[1])
-	})
+	}
+	return isReachable
+}
+
+// UsesFailure reports whether the relay or link of failure is on either tree of p.
+func UsesFailure(graph *topology.Graph, p *plan.Plan, failure topology.FailureIndex) bool {
+	if relay, isRelay := graph.FailedRelay(failure); isRelay {
+		_, found := p.FindNode(relay)
+		return found
+	}
+	link, _ := graph.FailedLink(failure)
+	return UsesArc(graph, p, link.Arcs()[0]) || UsesArc(graph, p, link.Arcs()[1])
 }
 
 // UsesArc reports whether arc is on either tree of p.

@@ -122,17 +122,29 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 	if err := stream.checkRequiredFields(); err != nil {
 		return nil, err
 	}
-	hasNewEndpoints := stream.Spec.Input != previous.Spec.Input || !maps.EqualFunc(stream.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
-	if hasNewEndpoints || change.changesReservations() {
-		stream.TableRevision++
-	}
-	// A higher rate takes effect only when the slower generations are retired, and the source must install that too.
-	if hasNewEndpoints || len(change.Add) > 0 || stream.PolicedBps() > previous.PolicedBps() {
-		stream.IsActive, stream.ChangedAt = false, s.metadata.Applied
-	} else if change.Activate {
-		stream.IsActive = true
-	}
+	stream.updateProgress(previous, change, s.metadata.Applied)
 	return stream, nil
+}
+
+func (s *Stream) updateProgress(previous *Stream, change StreamChange, position nodeapi.Position) {
+	if change.Confirm {
+		s.IsActive, s.ConfirmedGeneration, s.EndpointsChangedAt = true, previous.LastGeneration, nodeapi.Position{}
+	}
+	if change.ReplanRefusal != "" {
+		s.ReplanRefusal = change.ReplanRefusal
+	}
+	if len(change.Add) > 0 {
+		s.IsActive, s.ReplanRefusal = false, ""
+	}
+	hasNewURLs := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
+	// A higher rate takes effect only when the slower generations are retired.
+	hasHigherRate := len(previous.Generations) > 0 && s.PolicedBps() > previous.PolicedBps()
+	if hasNewURLs || hasHigherRate {
+		s.IsActive, s.EndpointsChangedAt = false, position
+	}
+	if hasNewURLs || change.changesReservations() {
+		s.TableRevision++
+	}
 }
 
 func (s *State) changeGenerations(stream *Stream, change StreamChange) error {

@@ -40,8 +40,10 @@ type StreamChange struct {
 	Definition *Definition  `json:"definition,omitempty"`
 	Retire     []uint32     `json:"retire,omitempty"`
 	Add        []Generation `json:"add,omitempty"`
-	// Activate has no effect if the same change gives the gateways something to install.
-	Activate bool `json:"activate,omitempty"`
+	// Confirm records that the nodes have installed every earlier change.
+	Confirm bool `json:"confirm,omitempty"`
+	// ReplanRefusal sets Stream.ReplanRefusal. A new generation or a new drain clears it.
+	ReplanRefusal string `json:"replan_refusal,omitempty"`
 }
 
 // OutageChange replaces the record of what is down.

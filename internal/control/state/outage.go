@@ -58,12 +58,23 @@ func (s *State) applyExclusions(command *Command) error {
 		}
 		s.removeDrain(drain.Target)
 		s.metadata.Drains = append(s.metadata.Drains, *drain)
+		s.clearReplanRefusals()
 	}
 	if command.RevokeNode != "" && !s.IsRevoked(command.RevokeNode) {
 		s.metadata.RevokedNodes = append(slices.Clone(s.metadata.RevokedNodes), command.RevokeNode)
 	}
 	s.indexOutages()
 	return nil
+}
+
+func (s *State) clearReplanRefusals() {
+	s.streams = slices.Clone(s.streams)
+	for offset, previous := range s.streams {
+		if previous.ReplanRefusal != "" {
+			s.streams[offset] = new(*previous)
+			s.streams[offset].ReplanRefusal = ""
+		}
+	}
 }
 
 func (s *State) removeDrain(target string) {

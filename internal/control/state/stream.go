@@ -91,8 +91,12 @@ type Stream struct {
 	Generations []Generation `json:"generations"`
 	// IsActive is false from a change until the nodes have installed it and older generations are retired.
 	IsActive bool `json:"active,omitempty"`
-	// ChangedAt is the position that the gateways must install before the stream is active.
-	ChangedAt nodeapi.Position `json:"changed_at"`
+	// ConfirmedGeneration is the newest generation that is known to carry the stream.
+	ConfirmedGeneration uint32 `json:"confirmed_generation,omitempty"`
+	// EndpointsChangedAt is the position of new URLs or a new policed rate, until the gateways have installed it.
+	EndpointsChangedAt nodeapi.Position `json:"endpoints_changed_at,omitzero"`
+	// ReplanRefusal says why the last attempt to avoid what is down or drained failed.
+	ReplanRefusal string `json:"replan_refusal,omitempty"`
 	// UncoveredArcs holds the sorted arcs on which the stream's detours get idle capacity only.
 	UncoveredArcs  []topology.ArcIndex `json:"uncovered_arcs,omitempty"`
 	LastGeneration uint32              `json:"last_generation"`

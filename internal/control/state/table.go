@@ -103,7 +103,8 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 	if node.PrimaryParent != topology.NoNode {
 		route.PrimaryParent = s.graph.NodeID(node.PrimaryParent)
 	}
-	if node.BackupParent != topology.NoNode {
+	// Where both trees cross a bridge, the backup arc adds nothing to the primary arc.
+	if node.BackupParent != topology.NoNode && node.BackupParent != node.PrimaryParent {
 		route.BackupParent = s.graph.NodeID(node.BackupParent)
 	}
 	for _, neighbor := range s.graph.Neighbors(node.Index) {
@@ -111,8 +112,7 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 		childID := s.graph.NodeID(neighbor.Node)
 		if child.PrimaryParent == node.Index {
 			route.PrimaryChildren = append(route.PrimaryChildren, childID)
-		}
-		if child.BackupParent == node.Index {
+		} else if child.BackupParent == node.Index {
 			route.BackupChildren = append(route.BackupChildren, childID)
 			if slices.Contains(stream.UncoveredArcs, neighbor.Arc) {
 				route.UncoveredChildren = append(route.UncoveredChildren, childID)
