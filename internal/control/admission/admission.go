@@ -1,0 +1,122 @@
+// Package admission makes the manager's decisions. It turns a request and a
+// state into a command for the state machine, and turns the nodes' reports into
+// the requests that finish, abandon and re-protect plan generations. It does no
+// I/O and reads no clock.
+package admission
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// maxRetryCount bounds how often one request is answered with a Decision.Retry.
+const maxRetryCount = 2
+
+// Options adjusts admission. The zero value is the manager's default.
+type Options struct {
+	Planner planner.Options
+	// DisableDefragmentation refuses a request without moving other streams, to measure a planner by itself.
+	DisableDefragmentation bool
+	// DisableRateSearch leaves api.Refusal.MaxRateMbps zero, which saves up to
+	// maxRateProbeCount plans for each refusal where nobody reads that field.
+	DisableRateSearch bool
+}
+
+// Input is everything that a decision depends on, besides the request.
+type Input struct {
+	// State is only read, so decisions may share one.
+	State *state.State
+	// Health may be nil.
+	Health *Health
+	// Now and Actor are recorded in events. Actor is a token's name.
+	Now     time.Time
+	Actor   string
+	Options Options
+
+	retryCount int
+	// clearedPlan is the plan for which an earlier decision on the request made room.
+	clearedPlan *plan.Plan
+}
+
+// Request is a change that an operator or the Reconciler asks for.
+type Request interface {
+	decide(in Input) (Decision, error)
+}
+
+// Decision is the answer to an accepted Request.
+type Decision struct {
+	// Command is nil if there is nothing to change. If the state machine rejects
+	// it, the caller decides the same request again on the newer state.
+	Command *state.Command
+	// Retry is set if the request is not complete. The caller commits Command,
+	// waits a bounded time until State.IsSettled(Await), and then decides Retry.
+	Retry Request
+	Await []string
+}
+
+// Decide answers request. An error that the client caused is an *api.Problem.
+func Decide(in Input, request Request) (Decision, error) {
+	if _, isBootstrap := request.(Bootstrap); !isBootstrap && !in.State.HasTopology() {
+		return Decision{}, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
+	}
+	decision, err := request.decide(in)
+	if decision.Command != nil {
+		decision.Command.TopologyVersion = in.State.TopologyVersion()
+	}
+	return decision, err
+}
+
+// retriedRequest carries what earlier decisions on a request have found.
+type retriedRequest struct {
+	request         Request
+	retryCount      int
+	clearedPlan     *plan.Plan
+	topologyVersion uint64
+}
+
+func (in Input) newRetry(request Request, clearedPlan *plan.Plan) Request {
+	return retriedRequest{request, in.retryCount + 1, clearedPlan, in.State.TopologyVersion()}
+}
+
+func (r retriedRequest) decide(in Input) (Decision, error) {
+	in.retryCount = r.retryCount
+	if r.topologyVersion == in.State.TopologyVersion() {
+		in.clearedPlan = r.clearedPlan
+	}
+	return r.request.decide(in)
+}
+
+// RecordEvent appends to the event log.
+type RecordEvent struct {
+	Kind             api.EventKind
+	Subject, Message string
+}
+
+func (r RecordEvent) decide(in Input) (Decision, error) {
+	return commitWithEvent(state.Command{}, in.newEvent(r.Kind, r.Subject, "%s", r.Message)), nil
+}
+
+func (in Input) newEvent(kind api.EventKind, subject, format string, arguments ...any) api.Event {
+	return api.Event{Time: in.Now.UTC(), Kind: kind, Actor: in.Actor, Subject: subject, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func commitWithEvent(command state.Command, event api.Event) Decision {
+	command.Events = append(command.Events, event)
+	return Decision{Command: &command}
+}
+
+func commitChanges(changes ...state.StreamChange) Decision {
+	if len(changes) == 0 {
+		return Decision{}
+	}
+	return Decision{Command: &state.Command{Streams: changes}}
+}
+
+func newInvalidProblem(format string, arguments ...any) error {
+	return api.NewProblem(api.ProblemInvalid, format, arguments...)
+}

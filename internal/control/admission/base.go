@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"errors"
+	"hash/fnv"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// refusedPlan is the planner's error together with what was asked of it.
+type refusedPlan struct {
+	streamID string
+	request  planner.Request
+	err      error
+}
+
+func (r *refusedPlan) hasReason(reason planner.Reason) bool {
+	refusal, isRefusal := errors.AsType[*planner.Refusal](r.err)
+	return isRefusal && refusal.Reason == reason
+}
+
+// newPlanRequest asks for stream.Spec, as an edit of the base generation if there is one.
+func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request {
+	// The same request gets the same plan, so a dry run and a refusal's highest rate are exact.
+	seed := fnv.New64a()
+	_, _ = seed.Write([]byte(stream.ID))
+	request := planner.Request{
+		Receivers:  make([]topology.NodeIndex, len(stream.Spec.Receivers)),
+		PayloadBps: topology.ConvertMbpsToBps(stream.Spec.RateMbps), MTU: stream.MTU, Seed: seed.Sum64(),
+		Hitless: stream.Spec.Protection == api.ProtectionHitless, AllowExposed: stream.Spec.AllowExposed,
+	}
+	request.Source, _ = graph.FindNode(stream.Spec.Source)
+	for offset, id := range stream.Spec.Receivers {
+		request.Receivers[offset], _ = graph.FindNode(id)
+	}
+	if stream.Spec.MaxDelayMs != nil {
+		request.MaxDelay = state.ConvertMsToDuration(*stream.Spec.MaxDelayMs)
+	}
+	if len(stream.Generations) > 0 {
+		request.Previous, request.Held = stream.Base().Plan, stream.ComputeReservations(graph)
+	}
+	return request
+}
+
+// planRequested returns the generations that implement stream.Spec: a base, and
+// a bypass if the stream has one now or if the base cannot avoid a drain.
+func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refusedPlan) {
+	base, refused := in.planBase(stream)
+	if refused != nil {
+		return nil, refused
+	}
+	generations := []state.Generation{base}
+	hasBypass := len(stream.Generations) > 0 && stream.Newest().Kind == state.Bypass
+	if in.State.Excluded().Intersects(base.Plan) || (hasBypass && in.State.Outage().Intersects(base.Plan)) {
+		if bypass, err := in.planBypass(stream, base); err == nil {
+			generations = append(generations, bypass)
+		}
+	}
+	return generations, nil
+}
+
+// planBase plans on the full topology, whatever is down, and gives up its preferences one at a time.
+func (in Input) planBase(stream *state.Stream) (state.Generation, *refusedPlan) {
+	excluded := in.State.Excluded().Failures()
+	base, refused := in.planPreferred(stream, excluded)
+	if refused == nil || len(excluded) == 0 {
+		return base, refused
+	}
+	avoided := excluded
+	if refused.hasReason(planner.ReasonExposed) {
+		// A drained relay or link still protects the sites that have no alternative to it.
+		avoided = listDecommissioned(in.State)
+	}
+	if len(stream.Generations) > 0 {
+		// A stream that could not leave a drained relay or link can still be changed.
+		avoided = slices.DeleteFunc(slices.Clone(avoided), func(failure topology.FailureIndex) bool {
+			return coverage.UsesFailure(in.State.Graph(), stream.Base().Plan, failure)
+		})
+	}
+	if len(avoided) == len(excluded) {
+		return base, refused
+	}
+	return in.planPreferred(stream, avoided)
+}
+
+// planPreferred is planAvoiding that also avoids stalled relays where it can.
+func (in Input) planPreferred(stream *state.Stream, avoided []topology.FailureIndex) (state.Generation, *refusedPlan) {
+	base, refused := in.planAvoiding(stream, avoided)
+	if refused != nil || in.Health == nil || len(in.Health.stalledRelays) == 0 {
+		return base, refused
+	}
+	if stalled := coverage.NewOutage(in.State.Graph(), in.Health.stalledRelays...); stalled.Intersects(base.Plan) {
+		preferred, refused := in.planAvoiding(stream, slices.Concat(avoided, stalled.Failures()))
+		if refused == nil && !addsExposure(in.State.Graph(), base.Plan, preferred.Plan) {
+			return preferred, nil
+		}
+	}
+	return base, nil
+}
+
+// planAvoiding returns a Requested generation. Exposure that an operator has
+// already accepted for the stream, by a drain or a revocation, does not refuse it.
+func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureIndex) (state.Generation, *refusedPlan) {
+	request := newPlanRequest(in.State.Graph(), stream)
+	request.Avoid = avoided
+	if in.clearedPlan != nil {
+		request.Previous = in.clearedPlan
+	}
+	base, err := in.findGeneration(state.Requested, request)
+	if err == nil {
+		return base, nil
+	}
+	refused := &refusedPlan{streamID: stream.ID, request: request, err: err}
+	if !refused.hasReason(planner.ReasonExposed) || len(stream.Generations) == 0 || !stream.Base().IsExposed {
+		return base, refused
+	}
+	request.AllowExposed = true
+	if base, err = in.findGeneration(state.Requested, request); err != nil {
+		return base, &refusedPlan{streamID: stream.ID, request: request, err: err}
+	}
+	if addsExposure(in.State.Graph(), stream.Base().Plan, base.Plan) {
+		return base, refused
+	}
+	return base, nil
+}
+
+func (in Input) findGeneration(kind state.GenerationKind, request planner.Request) (state.Generation, error) {
+	found, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
+	return state.Generation{Kind: kind, Plan: found, RateBps: request.PayloadBps}, err
+}
+
+func addsExposure(graph *topology.Graph, before, after *plan.Plan) bool {
+	return len(subtractIDs(after.ListExposedFailures(graph), before.ListExposedFailures(graph))) > 0
+}
+
+// listDecommissioned returns what no plan may use even as a last resort:
+// revoked relays, and the targets of drains with AllowExposed.
+func listDecommissioned(current *state.State) []topology.FailureIndex {
+	return slices.DeleteFunc(slices.Clone(current.Excluded().Failures()), func(failure topology.FailureIndex) bool {
+		id := current.Graph().FailureID(failure)
+		drain, _ := current.FindDrain(id)
+		return !drain.AllowExposed && !current.IsRevoked(id)
+	})
+}

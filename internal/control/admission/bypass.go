@@ -1,0 +1,62 @@
+package admission
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// planBypass plans a generation to run beside base, which avoids everything that
+// is down or drained and covers a further failure wherever the topology allows.
+// It leaves out the receivers that have no path.
+func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.Generation, error) {
+	request := newPlanRequest(in.State.Graph(), stream)
+	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
+	request.MaxDelay = 0 // max_delay_ms does not bound the detours that a bypass replaces
+	isReachable := in.State.Unavailable().MarkReachable(request.Source)
+	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
+	if len(request.Receivers) == 0 {
+		return state.Generation{}, errors.New("no receiver has another path from the source")
+	}
+
+	reserved := in.State.Ledger()
+	if outage := in.State.Outage(); len(outage.Failures()) > 0 {
+		reserved = reserved.Clone()
+		reserved.Remove(request.Held)
+		reserved = outage.DegradeLedger(reserved)
+		request.Held = outage.DegradeReservations(request.Held)
+		reserved.Add(request.Held)
+	}
+	found, err := planner.FindPlan(reserved, request, in.Options.Planner)
+	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
+}
+
+// isImprovement reports whether bypass should replace what stream has beside its base generation.
+func isImprovement(current *state.State, stream *state.Stream, bypass state.Generation) bool {
+	if newest := stream.Newest().Plan; current.Unavailable().Intersects(newest) {
+		return true
+	} else if newest.Equal(bypass.Plan) {
+		return false
+	}
+	graph := current.Graph()
+	before, after := new(*stream), new(*stream)
+	before.Generations, after.Generations = stream.ListTargets(), []state.Generation{stream.Base(), bypass}
+	after.UncoveredArcs = slices.DeleteFunc(slices.Clone(stream.UncoveredArcs), func(arc topology.ArcIndex) bool {
+		return coverage.UsesArc(graph, bypass.Plan, arc)
+	})
+	return slices.Compare(countDeficits(current, after), countDeficits(current, before)) < 0
+}
+
+// countDeficits returns the numbers of unreached receivers and of exposed
+// failures, if everything that is drained were also down.
+func countDeficits(current *state.State, stream *state.Stream) []int {
+	unavailable, receivers := current.Unavailable(), stream.Base().Plan.ListReceivers(current.Graph())
+	return []int{
+		len(current.ListUnreachedReceivers(stream, unavailable)),
+		len(unavailable.ListExposedFailures(state.ListPlans(stream.Generations), receivers, stream.UncoveredArcs)),
+	}
+}

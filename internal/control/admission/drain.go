@@ -1,0 +1,112 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Drain marks a relay or an "a:b" link as drained. The Reconciler then moves its streams.
+type Drain state.Drain
+
+func (r Drain) decide(in Input) (Decision, error) {
+	failure, err := findFailure(in.State, r.Target)
+	if err != nil {
+		return Decision{}, err
+	}
+	drain := state.Drain{Target: in.State.Graph().FailureID(failure), AllowExposed: r.AllowExposed}
+	if existing, _ := in.State.FindDrain(drain.Target); existing == drain {
+		return Decision{}, nil
+	}
+	return commitWithEvent(state.Command{Drain: &drain},
+		in.newEvent(api.EventDrained, drain.Target, "drain started with allow_exposed %v", drain.AllowExposed)), nil
+}
+
+// Undrain returns a relay or an "a:b" link to service.
+type Undrain struct {
+	Target string
+}
+
+func (r Undrain) decide(in Input) (Decision, error) {
+	failure, err := findFailure(in.State, r.Target)
+	if err != nil {
+		return Decision{}, err
+	}
+	target := in.State.Graph().FailureID(failure)
+	if !in.State.IsDrained(target) {
+		return Decision{}, nil
+	}
+	return commitWithEvent(state.Command{Undrain: target}, in.newEvent(api.EventUndrained, target, "returned to service")), nil
+}
+
+func findFailure(current *state.State, id string) (topology.FailureIndex, error) {
+	if current.HasTopology() {
+		if failure, found := current.Graph().FindFailure(id); found {
+			return failure, nil
+		}
+		if _, isSite := current.Graph().FindNode(id); isSite {
+			return topology.NoFailure, newInvalidProblem("%s is a site, must be a relay or a link", id)
+		}
+	}
+	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no relay or link %.140q", id)
+}
+
+// DescribeDrain returns the progress of the drain of target. It does not plan.
+func DescribeDrain(current *state.State, target string) (api.Drain, error) {
+	failure, err := findFailure(current, target)
+	if err != nil {
+		return api.Drain{}, err
+	}
+	graph := current.Graph()
+	target = graph.FailureID(failure)
+	drain, isDrained := current.FindDrain(target)
+	document := api.Drain{Target: target, Drained: isDrained, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
+	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
+	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
+	for _, stream := range current.ListStreams() {
+		switch {
+		case !slices.ContainsFunc(stream.Generations, usesTarget):
+			if drain.AllowExposed && stream.Base().IsExposed && stream.Base().Kind == state.Moved {
+				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
+			}
+		case usesTarget(stream.Newest()) && stream.ReplanRefusal != "" && isDrained:
+			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
+		case usesTarget(stream.Newest()) || stream.Newest().Number > stream.ConfirmedGeneration:
+			document.MovingStreams = append(document.MovingStreams, stream.ID)
+		case len(current.ListUnreachedReceivers(stream, poweredOff)) > len(current.ListUnreachedReceivers(stream, current.Outage())):
+			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
+		case addsExposure(graph, stream.Base().Plan, stream.Newest().Plan):
+			document.ExposedStreams = append(document.ExposedStreams, stream.ID)
+		}
+	}
+	document.SafeToPowerOff = isDrained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
+		(drain.AllowExposed || len(document.ExposedStreams) == 0)
+	return document, nil
+}
+
+// PreviewDrain plans every move of a drain on a copy of the state and returns
+// the outcome. SafeToPowerOff tells whether the drain would end that way.
+func PreviewDrain(in Input, request Drain) (api.Drain, error) {
+	before, err := DescribeDrain(in.State, request.Target)
+	if err != nil {
+		return api.Drain{}, err
+	}
+	driver := newDriverOnCopy(in)
+	if err := driver.Submit(request); err != nil {
+		return api.Drain{}, err
+	}
+	affected := slices.Concat(before.MovingStreams, before.BlockedStreams, before.ExposedStreams)
+	slices.Sort(affected)
+	for _, id := range affected {
+		if err := driver.Submit(ReplanStream{ID: id}); err != nil {
+			return api.Drain{}, err
+		}
+	}
+	preview, err := DescribeDrain(driver.State(), request.Target)
+	preview.Drained = before.Drained
+	preview.MovingStreams = append([]string{}, subtractIDs(affected, preview.BlockedStreams)...)
+	return preview, err
+}

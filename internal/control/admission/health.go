@@ -1,0 +1,129 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Health is an immutable judgement of the nodes' reports, in the indices of the graph that it was assessed on.
+type Health struct {
+	graph   *topology.Graph
+	records []*nodeRecord
+	links   []linkHealth
+	nodes   []api.Health
+	// outage holds what is down. Where reports are missing, it follows the committed state.
+	outage *coverage.Outage
+	// stalledRelays are not down, but do not report or do not install.
+	stalledRelays []string
+}
+
+type linkHealth struct {
+	state      api.Health
+	downReason string
+}
+
+func newHealth(now time.Time, current *state.State, records []*nodeRecord, unresponsiveRelays []topology.NodeIndex) *Health {
+	graph := current.Graph()
+	h := &Health{graph: graph, records: records, links: slices.Repeat([]linkHealth{{state: api.HealthUnknown}}, graph.LinkCount())}
+	for node := range topology.NodeIndex(len(records)) {
+		if current.IsRevoked(graph.NodeID(node)) {
+			for _, neighbor := range graph.Neighbors(node) {
+				h.links[neighbor.Arc.Link()] = linkHealth{state: api.HealthDown, downReason: "revoked"}
+			}
+		} else if record := records[node]; record != nil && now.Sub(record.receivedAt) < ReportTimeout {
+			h.mergeLinkStates(now, node, record)
+		}
+	}
+	for node := range topology.NodeIndex(len(records)) {
+		h.nodes = append(h.nodes, h.judgeNode(node))
+	}
+	h.outage = coverage.NewOutage(graph, h.listDownIDs(current.Outage())...)
+	h.stalledRelays = listNodeIDs(graph, slices.DeleteFunc(unresponsiveRelays, h.outage.ContainsNode))
+	return h
+}
+
+// GetNodeHealth returns down only if all the node's live neighbours report their
+// links to it down. A node that has merely lost the managers is up.
+func (h *Health) GetNodeHealth(node topology.NodeIndex) api.Health { return h.nodes[node] }
+
+// GetLinkHealth returns down, with the reason, if either end reports that.
+func (h *Health) GetLinkHealth(link topology.LinkIndex) (health api.Health, downReason string) {
+	return h.links[link].state, h.links[link].downReason
+}
+
+// GetReport returns the node's latest report, whatever its age. Without one, receivedAt is zero.
+func (h *Health) GetReport(node topology.NodeIndex) (report nodeapi.Report, receivedAt time.Time) {
+	if record := h.records[node]; record != nil {
+		return record.report, record.receivedAt
+	}
+	return nodeapi.Report{}, time.Time{}
+}
+
+func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record *nodeRecord) {
+	for _, reported := range record.report.Links {
+		peer, _ := h.graph.FindNode(reported.Peer)
+		arc, found := h.graph.FindArc(peer, node)
+		if since, isStarting := record.startingSince[reported.Peer]; !found || (isStarting && now.Sub(since) < linkStartTimeout) {
+			continue
+		}
+		switch link := &h.links[arc.Link()]; {
+		case reported.Up && link.state == api.HealthUnknown:
+			link.state = api.HealthUp
+		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down"):
+			// The end that detected the fault knows its cause.
+			*link = linkHealth{state: api.HealthDown, downReason: reported.DownReason}
+		}
+	}
+}
+
+func (h *Health) hasLinkInState(node topology.NodeIndex, health api.Health) bool {
+	return slices.ContainsFunc(h.graph.Neighbors(node), func(neighbor topology.Neighbor) bool {
+		return h.links[neighbor.Arc.Link()].state == health
+	})
+}
+
+func (h *Health) judgeNode(node topology.NodeIndex) api.Health {
+	if h.hasLinkInState(node, api.HealthUp) {
+		return api.HealthUp
+	}
+	hasSilentLiveNeighbor := slices.ContainsFunc(h.graph.Neighbors(node), func(neighbor topology.Neighbor) bool {
+		return h.links[neighbor.Arc.Link()].state == api.HealthUnknown && h.mayBeLive(neighbor.Node)
+	})
+	if hasSilentLiveNeighbor || !h.hasLinkInState(node, api.HealthDown) {
+		return api.HealthUnknown
+	}
+	return api.HealthDown
+}
+
+// mayBeLive reports whether a silent neighbour could still be using its link to
+// a node. One that has no other link is of no use to that node.
+func (h *Health) mayBeLive(neighbor topology.NodeIndex) bool {
+	return h.hasLinkInState(neighbor, api.HealthUp) ||
+		(!h.hasLinkInState(neighbor, api.HealthDown) && len(h.graph.Neighbors(neighbor)) > 1)
+}
+
+// listDownIDs returns the nodes that are down, and the links that are down between other nodes.
+func (h *Health) listDownIDs(committed *coverage.Outage) []string {
+	var ids []string
+	isNodeDown := func(node topology.NodeIndex) bool {
+		return h.nodes[node] == api.HealthDown || (h.nodes[node] == api.HealthUnknown && committed.ContainsNode(node))
+	}
+	for node := range topology.NodeIndex(len(h.nodes)) {
+		if isNodeDown(node) {
+			ids = append(ids, h.graph.NodeID(node))
+		}
+	}
+	for link := range topology.LinkIndex(len(h.links)) {
+		isDown := h.links[link].state == api.HealthDown || (h.links[link].state == api.HealthUnknown && committed.ContainsLink(link))
+		if ends := h.graph.Arc(link.Arcs()[0]); isDown && !isNodeDown(ends.From) && !isNodeDown(ends.To) {
+			ids = append(ids, h.graph.LinkID(link))
+		}
+	}
+	return ids
+}

@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// ReportTimeout is the age at which a report no longer says anything about a node's links.
+	ReportTimeout = 3 * time.Second
+	// linkStartTimeout is how long a link that has never been up may take before it counts as down.
+	linkStartTimeout = 3 * time.Second
+	linkStarting     = "starting"
+)
+
+// Monitor keeps the latest report of each node, as soft state of one leadership
+// term. The zero value is ready to use, and it is safe for concurrent use.
+type Monitor struct {
+	mutex         sync.Mutex
+	firstReportAt time.Time
+	records       map[string]*nodeRecord
+	// overdue holds a position that a relay did not install in time.
+	overdue map[string]nodeapi.Position
+}
+
+// nodeRecord is immutable.
+type nodeRecord struct {
+	report     nodeapi.Report
+	receivedAt time.Time
+	// startingSince holds, for each peer whose link has never been up, when that was first reported.
+	startingSince map[string]time.Time
+}
+
+// RecordReport stores report, which the caller must not modify afterwards. A
+// report without measurements keeps those of the previous one.
+func (m *Monitor) RecordReport(now time.Time, nodeID string, report nodeapi.Report) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.records == nil {
+		m.records, m.firstReportAt = map[string]*nodeRecord{}, now
+	}
+	previous := m.records[nodeID]
+	if previous == nil {
+		previous = &nodeRecord{}
+	}
+	if report.Measurements == nil {
+		report.Measurements = previous.report.Measurements
+	}
+	record := &nodeRecord{report: report, receivedAt: now, startingSince: map[string]time.Time{}}
+	for _, link := range report.Links {
+		if !link.Up && link.DownReason == linkStarting {
+			record.startingSince[link.Peer] = now
+			if since, found := previous.startingSince[link.Peer]; found {
+				record.startingSince[link.Peer] = since
+			}
+		}
+	}
+	m.records[nodeID] = record
+	if report.Installed.Compare(m.overdue[nodeID]) >= 0 {
+		delete(m.overdue, nodeID)
+	}
+}
+
+// markOverdue makes a relay count as stalled until it installs position.
+func (m *Monitor) markOverdue(nodeID string, position nodeapi.Position) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.overdue == nil {
+		m.overdue = map[string]nodeapi.Position{}
+	}
+	if _, found := m.overdue[nodeID]; !found {
+		m.overdue[nodeID] = position
+	}
+}
+
+// AssessHealth judges the nodes and links of current. It returns nil if current has no topology.
+func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
+	if !current.HasTopology() {
+		return nil
+	}
+	graph := current.Graph()
+	records := make([]*nodeRecord, graph.NodeCount())
+	var unresponsiveRelays []topology.NodeIndex
+	m.mutex.Lock()
+	for node := range topology.NodeIndex(len(records)) {
+		records[node] = m.records[graph.NodeID(node)]
+		if graph.IsRelay(node) && m.isUnresponsive(now, graph.NodeID(node)) {
+			unresponsiveRelays = append(unresponsiveRelays, node)
+		}
+	}
+	m.mutex.Unlock()
+	return newHealth(now, current, records, unresponsiveRelays)
+}
+
+func (m *Monitor) isUnresponsive(now time.Time, nodeID string) bool {
+	heardAt := m.firstReportAt
+	if record := m.records[nodeID]; record != nil {
+		heardAt = record.receivedAt
+	}
+	_, isOverdue := m.overdue[nodeID]
+	return isOverdue || (m.records != nil && now.Sub(heardAt) >= ReportTimeout)
+}

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// recordProgress commits the changes whose streams have not changed since the Reconciler looked.
+type recordProgress []state.StreamChange
+
+func (r recordProgress) decide(in Input) (Decision, error) {
+	return commitChanges(slices.DeleteFunc(slices.Clone(r), func(change state.StreamChange) bool {
+		stream := in.State.FindStream(change.ID)
+		return stream == nil || stream.Version != change.Expected
+	})...), nil
+}
+
+// newConfirmation completes the change in progress, and retires all but the stream's target generations.
+func newConfirmation(stream *state.Stream) state.StreamChange {
+	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Confirm: true}
+	for _, generation := range stream.Generations {
+		if generation.Number != stream.Base().Number && generation.Number != stream.Newest().Number {
+			change.Retire = append(change.Retire, generation.Number)
+		}
+	}
+	return change
+}
+
+// ListPendingNodes returns the ids of the live nodes that an installing stream waits for.
+func (h *Health) ListPendingNodes(stream *state.Stream) []string {
+	var pending []topology.NodeIndex
+	for _, generation := range stream.ListTargets() {
+		if generation.Number > stream.ConfirmedGeneration {
+			pending = append(pending, h.listLaggingNodes(generation)...)
+		}
+	}
+	if len(pending) == 0 {
+		pending = h.listPendingGateways(stream)
+	}
+	slices.Sort(pending)
+	return listNodeIDs(h.graph, slices.Compact(pending))
+}
+
+// listLaggingNodes returns the live nodes of generation, backups included, that have not installed it.
+func (h *Health) listLaggingNodes(generation state.Generation) []topology.NodeIndex {
+	var lagging []topology.NodeIndex
+	for _, node := range generation.Plan.Nodes {
+		if h.isLagging(node.Index, generation.CommittedAt) {
+			lagging = append(lagging, node.Index)
+		}
+	}
+	return lagging
+}
+
+func (h *Health) isLagging(node topology.NodeIndex, position nodeapi.Position) bool {
+	report, _ := h.GetReport(node)
+	return report.Installed.Compare(position) < 0 && !h.outage.ContainsNode(node)
+}
+
+func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex {
+	var pending []topology.NodeIndex
+	base, targets := stream.Base().Plan, stream.ListTargets()
+	if h.isLagging(base.Source, stream.EndpointsChangedAt) {
+		pending = append(pending, base.Source)
+	}
+	for _, receiver := range base.ListReceivers(h.graph) {
+		if h.isLagging(receiver, stream.EndpointsChangedAt) || !h.canSwitchReceiver(stream, targets, receiver) {
+			pending = append(pending, receiver)
+		}
+	}
+	return pending
+}
+
+// canSwitchReceiver reports whether receiver loses nothing if only targets remain (I4):
+// a marker has crossed each of them that can reach it, and it depends on no other generation.
+func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generation, receiver topology.NodeIndex) bool {
+	report, _ := h.GetReport(receiver)
+	delivers := func(generation state.Generation) bool { return h.outage.Delivers(generation.Plan, receiver) }
+	for _, generation := range targets {
+		if slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: generation.Number}) && delivers(generation) {
+			return false
+		}
+	}
+	return h.outage.IsEmpty() || slices.ContainsFunc(targets, delivers) || !slices.ContainsFunc(stream.Generations, delivers)
+}
+
+// canReturnToBase reports whether the base generation again carries and protects the stream without its bypass.
+func (h *Health) canReturnToBase(stream *state.Stream) bool {
+	base := stream.Base()
+	if h.outage.Intersects(base.Plan) || len(h.listLaggingNodes(base)) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(base.Plan.ListReceivers(h.graph), func(receiver topology.NodeIndex) bool {
+		return !h.canSwitchReceiver(stream, []state.Generation{base}, receiver)
+	})
+}

@@ -1,0 +1,125 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// installTimeout is how long live nodes may take to install and confirm a generation.
+	installTimeout = 5 * time.Second
+	// outageDelay lets all neighbours of a relay report, so that its failure is recorded once and not as one for each link.
+	outageDelay = 300 * time.Millisecond
+	// coverageInterval is the shortest time between two assignments of uncovered arcs, and
+	// coverageRefreshInterval the longest during an outage.
+	coverageInterval        = 250 * time.Millisecond
+	coverageRefreshInterval = 5 * time.Second
+	// returnDelay keeps a bypass after a recovery until the nodes have dropped their detours.
+	returnDelay = 3 * time.Second
+)
+
+// Reconciler finds the requests that bring the state in line with the nodes'
+// reports. It holds only timers, so a new leader starts with a new Reconciler
+// and finishes what the last one began. It is not safe for concurrent use.
+type Reconciler struct {
+	monitor *Monitor
+	replans replanSchedule
+	// waitingSince holds when each installing or returning stream was first seen at its version.
+	waitingSince map[state.Version]time.Time
+
+	outageDiffersSince time.Time
+	coverageCheckedAt  time.Time
+	coverageLedger     *ledger.Ledger
+}
+
+// NewReconciler returns a Reconciler that reads the reports of monitor.
+func NewReconciler(monitor *Monitor) *Reconciler { return &Reconciler{monitor: monitor} }
+
+// Step returns the requests that are due, given the applied state. Call it after
+// reports arrive, and at least every 50 ms. The requests may be decided in any
+// order or in parallel, and a later Step repeats those that are dropped.
+func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
+	health := r.monitor.AssessHealth(now, applied)
+	if health == nil {
+		return nil
+	}
+	return slices.Concat(r.stepOutage(now, applied, health), r.stepChanges(now, applied, health), r.replans.listDue(now, applied))
+}
+
+// IsPlanningRequest reports whether a request from Step runs the planner. The others should not wait behind it.
+func IsPlanningRequest(request Request) bool {
+	switch request.(type) {
+	case ReplanStream, abandonChange:
+		return true
+	}
+	return false
+}
+
+func (r *Reconciler) stepOutage(now time.Time, applied *state.State, health *Health) []Request {
+	down := applied.Outage().IDs()
+	sinceCheck := now.Sub(r.coverageCheckedAt)
+	isDue := len(applied.Outage().Failures()) > 0 && (applied.Ledger() != r.coverageLedger || sinceCheck >= coverageRefreshInterval)
+	switch {
+	case slices.Equal(down, health.outage.IDs()):
+		r.outageDiffersSince = time.Time{}
+	case r.outageDiffersSince.IsZero():
+		r.outageDiffersSince = now
+	case now.Sub(r.outageDiffersSince) >= outageDelay:
+		down, isDue = health.outage.IDs(), true
+	}
+	if !isDue || sinceCheck < coverageInterval {
+		return nil
+	}
+	r.coverageCheckedAt, r.coverageLedger = now, applied.Ledger()
+	return []Request{recordOutage{health: health, down: down}}
+}
+
+// stepChanges confirms and abandons changes, and retires bypasses that are no longer needed.
+func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *Health) []Request {
+	var requests []Request
+	var progress recordProgress
+	previous := r.waitingSince
+	r.waitingSince = map[state.Version]time.Time{}
+	hasWaited := func(stream *state.Stream, duration time.Duration) bool {
+		since, found := previous[stream.Version]
+		if !found {
+			since = now
+		}
+		r.waitingSince[stream.Version] = since
+		return now.Sub(since) >= duration
+	}
+	for _, stream := range applied.ListStreams() {
+		if stream.IsActive {
+			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && health.canReturnToBase(stream) {
+				progress = append(progress, state.StreamChange{ID: stream.ID, Expected: stream.Version, Retire: []uint32{stream.Newest().Number}})
+			}
+			continue
+		}
+		if pending := health.ListPendingNodes(stream); len(pending) == 0 {
+			progress = append(progress, newConfirmation(stream))
+		} else if hasWaited(stream, installTimeout) {
+			r.waitingSince[stream.Version] = now
+			r.markOverdueRelays(health, stream.Newest())
+			requests = append(requests, abandonChange{streamID: stream.ID, expected: stream.Version, pendingNodes: pending})
+		}
+	}
+	if len(progress) > 0 {
+		requests = slices.Insert(requests, 0, Request(progress))
+	}
+	return requests
+}
+
+func hasSurplusBypass(applied *state.State, stream *state.Stream) bool {
+	return stream.Newest().Kind == state.Bypass && len(stream.UncoveredArcs) == 0 && !applied.Unavailable().Intersects(stream.Base().Plan)
+}
+
+func (r *Reconciler) markOverdueRelays(health *Health, generation state.Generation) {
+	for _, node := range health.listLaggingNodes(generation) {
+		if health.graph.IsRelay(node) {
+			r.monitor.markOverdue(health.graph.NodeID(node), generation.CommittedAt)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	maxHolderCount    = 20
+	maxRateProbeCount = 4
+	// rateStepBps is the resolution of a refusal's highest rate, and equals MinRateMbps.
+	rateStepBps = 1_000
+)
+
+// defragmentOrRefuse makes room for request if it can, and otherwise explains the refusal.
+func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decision, error) {
+	refusal, isRefusal := errors.AsType[*planner.Refusal](refused.err)
+	if !isRefusal {
+		return Decision{}, fmt.Errorf("plan stream %s: %w", refused.streamID, refused.err)
+	}
+	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
+		if decision, found := in.defragment(refused, refusal.Plan); found {
+			decision.Retry = in.newRetry(request, refusal.Plan)
+			return decision, nil
+		}
+	}
+	return Decision{}, in.explainRefusal(refused, refusal)
+}
+
+func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *api.Problem {
+	graph := in.State.Graph()
+	document := &api.Refusal{Reason: string(refusal.Reason), Receivers: listNodeIDs(graph, refusal.Receivers)}
+	problem := api.NewProblem(api.ProblemRefused, "stream %s: %s", refused.streamID, refusal.Message)
+	problem.Refusal = document
+	if len(refusal.Failures) > 0 {
+		document.Failure = graph.FailureID(refusal.Failures[0])
+	}
+	if refusal.Reason != planner.ReasonCapacity {
+		return problem
+	}
+
+	shortfall := refusal.Shortfalls[0]
+	arc := graph.Arc(shortfall.Arc)
+	document.Link, document.From, document.To = graph.LinkID(shortfall.Arc.Link()), graph.NodeID(arc.From), graph.NodeID(arc.To)
+	document.Failure, document.ShortfallBps = graph.FailureID(shortfall.Failure), shortfall.Bps
+	for _, holder := range listHolders(in.State, shortfall, refused.streamID) {
+		document.BlockingStreams = append(document.BlockingStreams, holder.ID)
+	}
+	if len(document.BlockingStreams) > 0 {
+		problem.Detail += "; the capacity is held by " + formatIDs(document.BlockingStreams)
+	}
+	if !in.Options.DisableRateSearch {
+		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal.Plan))
+	}
+	if document.MaxRateMbps > 0 {
+		problem.Detail += fmt.Sprintf("; rate_mbps %v would fit", document.MaxRateMbps)
+	}
+	return problem
+}
+
+// listHolders returns the fastest streams, other than excludedID, that load the shortfall's arc under its failure.
+func listHolders(current *state.State, shortfall ledger.Shortfall, excludedID string) []*state.Stream {
+	var users []*state.Stream
+	for _, stream := range current.ListStreams() {
+		if stream.ID != excludedID && slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
+			return coverage.UsesArc(current.Graph(), generation.Plan, shortfall.Arc)
+		}) {
+			users = append(users, stream)
+		}
+	}
+	slices.SortStableFunc(users, func(a, b *state.Stream) int { return cmp.Compare(b.Spec.RateMbps, a.Spec.RateMbps) })
+	var holders []*state.Stream
+	for _, stream := range users {
+		if len(holders) < maxHolderCount && computeHeldBps(stream.ComputeReservations(current.Graph()), shortfall) > 0 {
+			holders = append(holders, stream)
+		}
+	}
+	return holders
+}
+
+// computeHeldBps returns the load of reservations on the shortfall's arc under its failure.
+func computeHeldBps(reservations plan.Reservations, shortfall ledger.Shortfall) int64 {
+	reservation, _ := reservations.FindArc(shortfall.Arc)
+	return reservation.PrimaryBps + reservation.SpareBps(shortfall.Failure)
+}
+
+// findMaxRate returns the highest payload rate at which the planner admitted
+// request, or zero. Each plan, refused or not, shows the rate at which it would
+// just fit, which is a far better next probe than the middle of the interval.
+func (in Input) findMaxRate(request planner.Request, closest *plan.Plan) int64 {
+	others := in.State.Ledger().Clone()
+	others.Remove(request.Held)
+	admittedBps, refusedBps := int64(0), request.PayloadBps
+	for range maxRateProbeCount {
+		if request.PayloadBps = computeFittingRate(others, closest, refusedBps); request.PayloadBps <= admittedBps {
+			request.PayloadBps = (admittedBps + refusedBps) / 2 / rateStepBps * rateStepBps
+		}
+		if request.PayloadBps <= admittedBps {
+			break
+		}
+		found, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
+		if err == nil {
+			admittedBps, closest = request.PayloadBps, found
+			continue
+		}
+		refusedBps = request.PayloadBps
+		if refusal, isRefusal := errors.AsType[*planner.Refusal](err); isRefusal && refusal.Plan != nil {
+			closest = refusal.Plan
+		}
+	}
+	return admittedBps
+}
+
+// computeFittingRate returns the highest multiple of rateStepBps below limitBps at which p fits beside others.
+func computeFittingRate(others *ledger.Ledger, p *plan.Plan, limitBps int64) int64 {
+	freeBps := plan.ComputeReservedBps(limitBps)
+	if shortfalls := others.Check(plan.ComputeReservations(others.Graph(), plan.Generation{Plan: p, ReservedBps: freeBps})); len(shortfalls) > 0 {
+		freeBps -= shortfalls[0].Bps
+	}
+	return rateStepBps * int64(sort.Search(int((limitBps-1)/rateStepBps), func(stepCount int) bool {
+		return plan.ComputeReservedBps(int64(stepCount+1)*rateStepBps) > freeBps
+	}))
+}

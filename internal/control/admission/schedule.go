@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// reprotectionDelay lets detours clear their backlog, and a brief fault end, before streams are planned around it.
+	reprotectionDelay = 1500 * time.Millisecond
+	// A stream that found no better plan tries again after a backoff that doubles.
+	minReplanBackoff = 2 * time.Second
+	maxReplanBackoff = time.Minute
+	// replanRate covers 4,000 streams within the 10 s allowed for re-protection.
+	replanRate  = 640
+	replanBurst = 32
+)
+
+// replanSchedule decides when each stream gets a ReplanStream.
+type replanSchedule struct {
+	limiter *rate.Limiter
+	// conditions identifies everything but load that determines a stream's best plan.
+	conditions string
+	timers     map[uint32]*replanTimer
+}
+
+type replanTimer struct {
+	dueAt time.Time
+	// backoff is zero until the first attempt under the current conditions.
+	backoff time.Duration
+}
+
+func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
+	if s.limiter == nil {
+		s.limiter = rate.NewLimiter(replanRate, replanBurst)
+	}
+	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied))
+	hasNewConditions := conditions != s.conditions
+	previous := s.timers
+	s.conditions, s.timers = conditions, make(map[uint32]*replanTimer, len(previous))
+
+	var requests []Request
+	for _, stream := range applied.ListStreams() {
+		timer := previous[stream.Number]
+		isUntried := hasNewConditions || (timer != nil && timer.backoff == 0)
+		if !isDeficient(applied, stream) && (!isUntried || !mayImprove(applied, stream)) {
+			continue
+		}
+		if timer == nil || (hasNewConditions && timer.backoff > 0) {
+			timer = newReplanTimer(now, applied, stream)
+		}
+		s.timers[stream.Number] = timer
+		if !now.Before(timer.dueAt) && s.limiter.AllowN(now, 1) {
+			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
+			timer.dueAt = now.Add(timer.backoff)
+			requests = append(requests, ReplanStream{ID: stream.ID})
+		}
+	}
+	return requests
+}
+
+func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *replanTimer {
+	if applied.Excluded().Intersects(stream.Newest().Plan) {
+		return &replanTimer{dueAt: now}
+	}
+	return &replanTimer{dueAt: now.Add(reprotectionDelay)}
+}
+
+// isDeficient reports whether stream lacks something that more free capacity could give it.
+func isDeficient(applied *state.State, stream *state.Stream) bool {
+	base := stream.Base()
+	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
+		len(stream.UncoveredArcs) > 0 || (base.IsExposed && !stream.Spec.AllowExposed)
+}
+
+// mayImprove reports whether a recovery or a new link could give stream a better plan.
+func mayImprove(applied *state.State, stream *state.Stream) bool {
+	return stream.Base().IsExposed || applied.Unavailable().Intersects(stream.Base().Plan)
+}

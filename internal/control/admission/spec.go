@@ -1,0 +1,189 @@
+package admission
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+// Limits on streams.
+const (
+	MaxStreamCount    = 20_000
+	MaxReceiverCount  = 2_000
+	MaxOutputsPerSite = 16
+	MaxLabelCount     = 32
+	MaxLabelLength    = 256
+	MinRateMbps       = 0.001
+	MaxRateMbps       = 100_000_000
+	MaxBurstMs        = 10_000
+	MaxLatencyMs      = 30_000
+	MaxDelayMs        = 60_000
+	DefaultBurstMs    = 1_000
+
+	minDelayMs = 0.001
+)
+
+// namePattern keeps a stream id or a token name safe in a URL path, a log line and a shell.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+func validateName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return newInvalidProblem("%s is %.140q, must be 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit", field, name)
+	}
+	return nil
+}
+
+// normalizeSpec returns a copy of spec with defaults filled in and without empty maps and lists.
+func normalizeSpec(spec api.StreamSpec) api.StreamSpec {
+	spec.Mode = cmp.Or(spec.Mode, api.ModeReliable)
+	spec.Protection = cmp.Or(spec.Protection, api.ProtectionShared)
+	spec.BurstMs = cmp.Or(spec.BurstMs, new(float64(DefaultBurstMs)))
+	spec.Outputs, spec.Labels = maps.Clone(spec.Outputs), maps.Clone(spec.Labels)
+	maps.DeleteFunc(spec.Outputs, func(_ string, urls api.URLList) bool { return len(urls) == 0 })
+	if len(spec.Outputs) == 0 {
+		spec.Outputs = nil
+	}
+	if len(spec.Labels) == 0 {
+		spec.Labels = nil
+	}
+	return spec
+}
+
+// matchesDefinition reports whether the normalized spec asks for what definition already is.
+func matchesDefinition(spec api.StreamSpec, definition *state.Definition) bool {
+	existing := definition.Spec
+	if spec.LatencyMs != nil {
+		existing.LatencyMs = new(definition.LatencyMs())
+	}
+	spec.Receivers = slices.Sorted(slices.Values(spec.Receivers))
+	existing.Receivers = slices.Sorted(slices.Values(existing.Receivers))
+	return reflect.DeepEqual(spec, existing)
+}
+
+// validateSpec checks a normalized spec.
+func validateSpec(current *state.State, spec api.StreamSpec) error {
+	return cmp.Or(
+		validateSite(current, "source", spec.Source),
+		validateReceivers(current, spec),
+		validateRange("rate_mbps", &spec.RateMbps, MinRateMbps, MaxRateMbps),
+		validateChoice("mode", spec.Mode, api.ModeReliable, api.ModeBestEffort),
+		validateChoice("protection", spec.Protection, api.ProtectionShared, api.ProtectionHitless),
+		validateRange("burst_ms", spec.BurstMs, 0, MaxBurstMs),
+		validateRange("max_delay_ms", spec.MaxDelayMs, minDelayMs, MaxDelayMs),
+		validateRange("latency_ms", spec.LatencyMs, 0, MaxLatencyMs),
+		validateURLs(spec),
+		validateLabels(spec.Labels),
+	)
+}
+
+func validateRange(field string, value *float64, lowest, highest float64) error {
+	if value == nil || (*value >= lowest && *value <= highest) {
+		return nil
+	}
+	return newInvalidProblem("%s is %v, must be from %v to %.0f", field, *value, lowest, highest)
+}
+
+func validateChoice[T ~string](field string, value, first, second T) error {
+	if value != first && value != second {
+		return newInvalidProblem("%s is %.80q, must be %q or %q", field, value, first, second)
+	}
+	return nil
+}
+
+func validateSite(current *state.State, field, id string) error {
+	switch node, found := current.Graph().FindNode(id); {
+	case id == "":
+		return newInvalidProblem("%s is empty, must be the id of a site", field)
+	case !found:
+		return newInvalidProblem("%s %.80q is not in the topology", field, id)
+	case current.Graph().IsRelay(node):
+		return newInvalidProblem("%s %q is a relay, must be a site", field, id)
+	}
+	return nil
+}
+
+func validateReceivers(current *state.State, spec api.StreamSpec) error {
+	if count := len(spec.Receivers); count == 0 || count > MaxReceiverCount {
+		return newInvalidProblem("receivers has %d sites, must have 1 to %d", count, MaxReceiverCount)
+	}
+	isListed := make(map[string]bool, len(spec.Receivers))
+	for _, id := range spec.Receivers {
+		if err := validateSite(current, "receiver", id); err != nil {
+			return err
+		}
+		if id == spec.Source {
+			return newInvalidProblem("receiver %q is also the source", id)
+		}
+		if isListed[id] {
+			return newInvalidProblem("receiver %q is listed twice", id)
+		}
+		isListed[id] = true
+	}
+	return nil
+}
+
+func validateNotRevoked(current *state.State, sites ...string) error {
+	if offset := slices.IndexFunc(sites, current.IsRevoked); offset >= 0 {
+		return newInvalidProblem("site %q is revoked", sites[offset])
+	}
+	return nil
+}
+
+func validateURLs(spec api.StreamSpec) error {
+	if _, err := endpoint.ParseInput(spec.Input); err != nil {
+		return newInvalidProblem("input: %v", err)
+	}
+	receivers := slices.Sorted(slices.Values(spec.Receivers))
+	for _, site := range slices.Sorted(maps.Keys(spec.Outputs)) {
+		if _, isReceiver := slices.BinarySearch(receivers, site); !isReceiver {
+			return newInvalidProblem("outputs names %.80q, which is not a receiver", site)
+		}
+		if err := validateOutputs(site, spec.Outputs[site]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func validateOutputs(site string, urls api.URLList) error {
+	if len(urls) > MaxOutputsPerSite {
+		return newInvalidProblem("outputs of %s has %d URLs, must have at most %d", site, len(urls), MaxOutputsPerSite)
+	}
+	for offset, url := range urls {
+		if _, err := endpoint.ParseOutput(url); err != nil {
+			return newInvalidProblem("outputs of %s: %v", site, err)
+		}
+		if slices.Contains(urls[:offset], url) {
+			return newInvalidProblem("outputs of %s lists %s twice", site, endpoint.Redact(url))
+		}
+	}
+	return nil
+}
+
+func validateLabels(labels map[string]string) error {
+	if len(labels) > MaxLabelCount {
+		return newInvalidProblem("labels has %d entries, must have at most %d", len(labels), MaxLabelCount)
+	}
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		if key == "" || strings.Contains(key, "=") || !isLabelText(key) {
+			return newInvalidProblem("label key %.80q must be 1 to %d bytes of UTF-8 without '=' or control characters", key, MaxLabelLength)
+		}
+		if !isLabelText(labels[key]) {
+			return newInvalidProblem("label %q is %.80q, must be at most %d bytes of UTF-8 without control characters", key, labels[key], MaxLabelLength)
+		}
+	}
+	return nil
+}
+
+func isLabelText(text string) bool {
+	return len(text) <= MaxLabelLength && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
+}

@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// latencySlackMs lets later plans be longer than the first without a change of the automatic latency.
+	latencySlackMs = 100
+	// maxWireFactor bounds the wire bytes for each payload byte of a burst.
+	maxWireFactor = 1.1
+)
+
+// CreateStream admits a stream. Its Decision has no Command if the same stream exists.
+type CreateStream struct {
+	ID   string
+	Spec api.StreamSpec
+}
+
+func (r CreateStream) decide(in Input) (Decision, error) {
+	spec := normalizeSpec(r.Spec)
+	if err := validateName("stream id", r.ID); err != nil {
+		return Decision{}, err
+	}
+	if err := validateSpec(in.State, spec); err != nil {
+		return Decision{}, err
+	}
+	if existing := in.State.FindStream(r.ID); existing != nil {
+		if !matchesDefinition(spec, &existing.Definition) {
+			return Decision{}, api.NewProblem(api.ProblemConflict, "stream %s exists with another specification; update or delete it", r.ID)
+		}
+		return Decision{}, nil
+	}
+	if err := checkNewStream(in.State, r.ID, spec); err != nil {
+		return Decision{}, err
+	}
+
+	graph := in.State.Graph()
+	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
+	generations, refused := in.planRequested(stream)
+	if refused != nil {
+		return in.defragmentOrRefuse(r, refused)
+	}
+	stream.LatencyParts = computeLatencyParts(graph, generations[0], *spec.BurstMs)
+	return commitWithEvent(
+		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Add: generations}}},
+		in.newEvent(api.EventStreamCreated, r.ID, "%v Mbit/s from %s to %s", spec.RateMbps, spec.Source, formatIDs(spec.Receivers)),
+	), nil
+}
+
+func checkNewStream(current *state.State, id string, spec api.StreamSpec) error {
+	if len(current.ListStreams()) >= MaxStreamCount {
+		return api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d streams", MaxStreamCount)
+	}
+	if err := validateNotRevoked(current, append([]string{spec.Source}, spec.Receivers...)...); err != nil {
+		return err
+	}
+	return checkListeners(current, id, spec)
+}
+
+func checkListeners(current *state.State, id string, spec api.StreamSpec) error {
+	if err := current.CheckListeners(id, spec); err != nil {
+		return api.NewProblem(api.ProblemAddressInUse, "%v", err)
+	}
+	return nil
+}
+
+// computeStreamMTU returns a packet size that every link carries, so that any later plan can use any link.
+func computeStreamMTU(graph *topology.Graph) int {
+	mtu := topology.DefaultMTU
+	for arc := range topology.ArcIndex(graph.ArcCount()) {
+		mtu = min(mtu, graph.Arc(arc).MTU)
+	}
+	return mtu
+}
+
+// computeLatencyParts rounds each part of the automatic latency up to a whole millisecond.
+func computeLatencyParts(graph *topology.Graph, generation state.Generation, burstMs float64) api.LatencyParts {
+	timing := generation.Plan.ComputeTiming(graph, generation.RateBps)
+	return api.LatencyParts{
+		PathMs:     math.Ceil(float64(timing.MaxPathDelay) / float64(time.Millisecond)),
+		FailoverMs: math.Ceil(float64(timing.PredictedGap) / float64(time.Millisecond)),
+		BurstMs:    math.Ceil(burstMs * maxWireFactor * float64(generation.RateBps) / float64(generation.ReservedBps())),
+		SlackMs:    latencySlackMs,
+	}
+}
+
+// DeleteStream removes a stream with all its generations.
+type DeleteStream struct {
+	ID string
+}
+
+func (r DeleteStream) decide(in Input) (Decision, error) {
+	stream, err := FindStream(in.State, r.ID)
+	if err != nil {
+		return Decision{}, err
+	}
+	return commitWithEvent(
+		state.Command{Streams: []state.StreamChange{{ID: r.ID, Expected: stream.Version, Delete: true}}},
+		in.newEvent(api.EventStreamDeleted, r.ID, "released %v Mbit/s from %s", stream.Spec.RateMbps, stream.Spec.Source),
+	), nil
+}
+
+// FindStream returns the stream with the given id, or a not-found problem.
+func FindStream(current *state.State, id string) (*state.Stream, error) {
+	if stream := current.FindStream(id); stream != nil {
+		return stream, nil
+	}
+	return nil, api.NewProblem(api.ProblemNotFound, "stream %.140q does not exist", id)
+}

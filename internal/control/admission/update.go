@@ -1,0 +1,135 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// maxGenerationCount bounds the generations that unfinished changes accumulate on one stream.
+const maxGenerationCount = 8
+
+// UpdateStream changes an admitted stream. New receivers, a new rate or a new
+// protection need a new generation; URLs and labels do not.
+type UpdateStream struct {
+	ID    string
+	Patch api.StreamPatch
+}
+
+func (r UpdateStream) decide(in Input) (Decision, error) {
+	previous, err := FindStream(in.State, r.ID)
+	if err != nil {
+		return Decision{}, err
+	}
+	stream := new(*previous)
+	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
+		return Decision{}, err
+	}
+	planChanges := describePlanChanges(previous.Spec, stream.Spec)
+	changes := append(planChanges, describeOtherChanges(previous.Spec, stream.Spec)...)
+	if len(changes) == 0 {
+		return Decision{}, nil
+	}
+	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Definition: &stream.Definition}
+	if len(planChanges) > 0 {
+		if !canAddGenerations(stream) {
+			return r.awaitEarlierChanges(in)
+		}
+		var refused *refusedPlan
+		if change.Add, refused = in.planRequested(stream); refused != nil {
+			return in.defragmentOrRefuse(r, refused)
+		}
+	}
+	return commitWithEvent(
+		state.Command{Streams: []state.StreamChange{change}},
+		in.newEvent(api.EventStreamUpdated, r.ID, "%s", strings.Join(changes, "; ")),
+	), nil
+}
+
+// canAddGenerations reports whether stream has room for a base generation and a bypass.
+func canAddGenerations(stream *state.Stream) bool {
+	return len(stream.Generations)+2 <= maxGenerationCount
+}
+
+func (r UpdateStream) awaitEarlierChanges(in Input) (Decision, error) {
+	if in.retryCount > 0 {
+		return Decision{}, api.NewProblem(api.ProblemOverloaded, "stream %s has too many changes that nodes are still installing; retry later", r.ID)
+	}
+	return Decision{Retry: in.newRetry(r, nil), Await: []string{r.ID}}, nil
+}
+
+func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.StreamSpec, error) {
+	if count := max(len(r.Patch.AddReceivers), len(r.Patch.RemoveReceivers)); count > MaxReceiverCount {
+		return spec, newInvalidProblem("add_receivers or remove_receivers has %d sites, must have at most %d", count, MaxReceiverCount)
+	}
+	if ambiguous := subtractIDs(r.Patch.AddReceivers, subtractIDs(r.Patch.AddReceivers, r.Patch.RemoveReceivers)); len(ambiguous) > 0 {
+		return spec, newInvalidProblem("receiver %.80q is in both add_receivers and remove_receivers", ambiguous[0])
+	}
+	patched := normalizeSpec(applyPatch(spec, r.Patch))
+	if err := cmp.Or(validateSpec(current, patched), validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
+		return spec, err
+	}
+	return patched, checkListeners(current, r.ID, patched)
+}
+
+// applyPatch merges outputs by site and labels by key. An empty list or a nil value removes that entry.
+func applyPatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
+	spec.Receivers = subtractIDs(slices.Concat(spec.Receivers, patch.AddReceivers), patch.RemoveReceivers)
+	spec.RateMbps = *cmp.Or(patch.RateMbps, &spec.RateMbps)
+	spec.Input = *cmp.Or(patch.Input, &spec.Input)
+	spec.Protection = *cmp.Or(patch.Protection, &spec.Protection)
+
+	outputs, labels := map[string]api.URLList{}, map[string]string{}
+	maps.Copy(outputs, spec.Outputs)
+	for _, site := range patch.RemoveReceivers {
+		delete(outputs, site)
+	}
+	maps.Copy(outputs, patch.Outputs)
+	maps.Copy(labels, spec.Labels)
+	for key, value := range patch.Labels {
+		if value == nil {
+			delete(labels, key)
+		} else {
+			labels[key] = *value
+		}
+	}
+	spec.Outputs, spec.Labels = outputs, labels
+	return spec
+}
+
+// describePlanChanges lists the differences that need a new generation.
+func describePlanChanges(before, after api.StreamSpec) []string {
+	var changes []string
+	if added := subtractIDs(after.Receivers, before.Receivers); len(added) > 0 {
+		changes = append(changes, "added "+formatIDs(added))
+	}
+	if removed := subtractIDs(before.Receivers, after.Receivers); len(removed) > 0 {
+		changes = append(changes, "removed "+formatIDs(removed))
+	}
+	if before.RateMbps != after.RateMbps {
+		changes = append(changes, fmt.Sprintf("changed the rate from %v to %v Mbit/s", before.RateMbps, after.RateMbps))
+	}
+	if before.Protection != after.Protection {
+		changes = append(changes, fmt.Sprintf("changed the protection to %s", after.Protection))
+	}
+	return changes
+}
+
+func describeOtherChanges(before, after api.StreamSpec) []string {
+	var changes []string
+	if before.Input != after.Input {
+		changes = append(changes, "changed the input")
+	}
+	if !maps.EqualFunc(before.Outputs, after.Outputs, slices.Equal) {
+		changes = append(changes, "changed the outputs")
+	}
+	if !maps.Equal(before.Labels, after.Labels) {
+		changes = append(changes, "changed the labels")
+	}
+	return changes
+}

@@ -1,0 +1,51 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// PredictFailure returns what would happen if the relay or "a:b" link with the given id failed now.
+func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
+	failure, err := findFailure(current, id)
+	if err != nil {
+		return api.WhatIf{}, err
+	}
+	graph := current.Graph()
+	prediction := api.WhatIf{Failure: graph.FailureID(failure), DetouredStreams: []string{}, InterruptedStreams: []string{}, Arcs: []api.WhatIfArc{}}
+	for _, stream := range current.ListStreams() {
+		if slices.Contains(current.ListExposedFailures(stream), failure) {
+			prediction.InterruptedStreams = append(prediction.InterruptedStreams, stream.ID)
+		} else if isOnPrimaryTree(graph, stream, failure) {
+			prediction.DetouredStreams = append(prediction.DetouredStreams, stream.ID)
+		}
+	}
+	reserved := current.Outage().DegradeLedger(current.Ledger())
+	for index := range topology.ArcIndex(graph.ArcCount()) {
+		if arc, detourBps := graph.Arc(index), reserved.SpareBps(index, failure); detourBps > 0 {
+			prediction.Arcs = append(prediction.Arcs, api.WhatIfArc{
+				Link: graph.LinkID(index.Link()), From: graph.NodeID(arc.From), To: graph.NodeID(arc.To),
+				CapacityBps: arc.CapacityBps, PrimaryBps: reserved.PrimaryBps(index), DetourBps: detourBps,
+			})
+		}
+	}
+	return prediction, nil
+}
+
+// isOnPrimaryTree reports whether failure would start a detour in some generation of stream.
+func isOnPrimaryTree(graph *topology.Graph, stream *state.Stream, failure topology.FailureIndex) bool {
+	return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
+		if relay, isRelay := graph.FailedRelay(failure); isRelay {
+			node, _ := generation.Plan.FindNode(relay)
+			return node.PrimaryParent != topology.NoNode
+		}
+		link, _ := graph.FailedLink(failure)
+		arc := graph.Arc(link.Arcs()[0])
+		from, _ := generation.Plan.FindNode(arc.From)
+		to, _ := generation.Plan.FindNode(arc.To)
+		return to.PrimaryParent == arc.From || from.PrimaryParent == arc.To
+	})
+}
