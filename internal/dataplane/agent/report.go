@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+const (
+	measurementInterval = time.Second
+	// minReportInterval joins the changes of a burst into one report.
+	minReportInterval = 50 * time.Millisecond
+	reportRetryDelay  = 200 * time.Millisecond
+	reportTimeout     = watchTimeout
+)
+
+// sendReports sends a report soon after each change, and one with measurements every second.
+func (a *Agent) sendReports(ctx context.Context) {
+	measurementTicker := time.NewTicker(measurementInterval)
+	defer measurementTicker.Stop()
+	var retry <-chan time.Time
+	for {
+		hasMeasurements := false
+		select {
+		case <-measurementTicker.C:
+			hasMeasurements = true
+		case <-a.options.Node.Changes():
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		retry = nil
+		if err := a.sendReport(ctx, hasMeasurements); err != nil && a.IsConnected() {
+			a.options.Logger.Debug("report failed", "error", err)
+			retry = time.After(reportRetryDelay)
+		}
+		sleep(ctx, minReportInterval)
+	}
+}
+
+func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	report, err := a.options.Node.BuildReport(ctx, hasMeasurements)
+	if err != nil {
+		return err
+	}
+	body, err := a.post(ctx, nodeapi.ReportPath, report)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}

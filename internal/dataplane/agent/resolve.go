@@ -1,0 +1,95 @@
+package agent
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+const (
+	resolveTimeout  = 2 * time.Second
+	resolveInterval = 15 * time.Second
+)
+
+// refreshAddresses follows the DNS records of neighbours that the topology names by host name.
+func (a *Agent) refreshAddresses(ctx context.Context) {
+	for sleep(ctx, resolveInterval) {
+		if _, hasTable := a.getPosition(); !hasTable {
+			continue
+		}
+		a.mutex.Lock()
+		links := a.table.links
+		previous := a.substituteAddresses(links)
+		a.mutex.Unlock()
+
+		a.resolveAddresses(ctx, links)
+		if err := a.reinstallLinks(ctx, previous); err != nil {
+			return
+		}
+	}
+}
+
+// reinstallLinks gives the node its links again if they differ from previous.
+func (a *Agent) reinstallLinks(ctx context.Context, previous []nodeapi.Link) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	links := a.substituteAddresses(a.table.links)
+	if slices.Equal(links, previous) {
+		return nil
+	}
+	return a.options.Node.Apply(ctx, &nodeapi.Update{Position: a.table.position, Previous: a.table.position, Links: links})
+}
+
+// resolveAddresses looks up the hosts of links. A failed lookup keeps the previous
+// result, so a DNS outage takes no link down.
+func (a *Agent) resolveAddresses(ctx context.Context, links []nodeapi.Link) {
+	var group sync.WaitGroup
+	for _, link := range links {
+		if _, err := netip.ParseAddrPort(link.Address); err == nil {
+			continue
+		}
+		group.Go(func() {
+			resolved, err := resolveAddress(ctx, link.Address)
+			if err != nil {
+				a.options.Logger.Warn("cannot resolve a neighbour's address", "peer", link.Peer, "error", err)
+				return
+			}
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.resolvedAddresses[link.Address] = resolved
+		})
+	}
+	group.Wait()
+}
+
+// resolveAddress prefers IPv4, as the neighbour does when it binds its socket to the same name.
+func resolveAddress(ctx context.Context, address string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	candidates, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return "", err
+	}
+	lowest := slices.MinFunc(candidates, func(a, b netip.Addr) int { return a.Unmap().Compare(b.Unmap()) })
+	return net.JoinHostPort(lowest.Unmap().String(), port), nil
+}
+
+// substituteAddresses returns a copy of links with the resolved addresses. The caller holds the mutex.
+func (a *Agent) substituteAddresses(links []nodeapi.Link) []nodeapi.Link {
+	links = slices.Clone(links)
+	for index, link := range links {
+		if resolved, ok := a.resolvedAddresses[link.Address]; ok {
+			links[index].Address = resolved
+		}
+	}
+	return links
+}
