@@ -89,13 +89,6 @@ func (s *Socket) configure(options Options) error {
 	setOption := func(level, name, value int) {
 		err = errors.Join(err, unix.SetsockoptInt(s.descriptor, level, name, value))
 	}
-	setBufferSize := func(name, privilegedName, size int) {
-		if size > 0 && unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, privilegedName, size) != nil {
-			setOption(unix.SOL_SOCKET, name, size)
-		}
-	}
-	setBufferSize(unix.SO_RCVBUF, unix.SO_RCVBUFFORCE, options.ReceiveBufferSize)
-	setBufferSize(unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, options.SendBufferSize)
 	setOption(unix.SOL_UDP, unix.UDP_GRO, 1)
 	setOption(unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 	if options.Timestamps {
@@ -107,6 +100,20 @@ func (s *Socket) configure(options Options) error {
 	if options.DontFragment && family == unix.AF_INET6 {
 		setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 	}
+	return errors.Join(err, s.SetReceiveBufferSize(options.ReceiveBufferSize),
+		s.setBufferSize(unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, options.SendBufferSize))
+}
+
+func (s *Socket) setBufferSize(name, privilegedName, size int) error {
+	if size == 0 || unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, privilegedName, size) == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, name, size)
+}
+
+// SetReceiveBufferSize changes Options.ReceiveBufferSize.
+func (s *Socket) SetReceiveBufferSize(size int) error {
+	err := s.setBufferSize(unix.SO_RCVBUF, unix.SO_RCVBUFFORCE, size)
 	doubledSize, sizeErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	s.receiveBufferSize = doubledSize / 2 // socket(7): the kernel doubles the size for its bookkeeping
 	return errors.Join(err, sizeErr)
