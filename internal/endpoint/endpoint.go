@@ -166,7 +166,7 @@ func (e Endpoint) isWildcard() bool { return e.Host == "" || e.IP.IsUnspecified(
 
 // ConflictsWith reports whether one gateway cannot serve both endpoints,
 // because both listen on the same address. Inputs may share a multicast group,
-// and SRT listeners may share an address when their stream ids differ.
+// and SRT listeners may share an address when their stream ids differ and their latencies agree.
 func (e Endpoint) ConflictsWith(other Endpoint) bool {
 	if !e.IsListener() || !other.IsListener() || e.Port != other.Port {
 		return false
@@ -175,8 +175,7 @@ func (e Endpoint) ConflictsWith(other Endpoint) bool {
 		return e.overlapsByWildcard(other) || other.overlapsByWildcard(e)
 	}
 	if e.Scheme == SchemeSRT && other.Scheme == SchemeSRT {
-		resource, otherResource := ParseStreamID(e.SRT.StreamID).Resource, ParseStreamID(other.SRT.StreamID).Resource
-		return resource == "" || otherResource == "" || resource == otherResource
+		return !e.SRT.CanShareListener(other.SRT)
 	}
 	return !e.IP.IsMulticast()
 }

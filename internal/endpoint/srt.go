@@ -128,6 +128,13 @@ func (e *Endpoint) validateSRT() error {
 	return nil
 }
 
+// CanShareListener reports whether one listening socket can serve both sets of options.
+func (o SRTOptions) CanShareListener(other SRTOptions) bool {
+	resource, otherResource := ParseStreamID(o.StreamID).Resource, ParseStreamID(other.StreamID).Resource
+	return resource != "" && otherResource != "" && resource != otherResource &&
+		o.ReceiveLatency == other.ReceiveLatency && o.PeerLatency == other.PeerLatency
+}
+
 // StreamID holds the keys of an SRT stream id that select a stream.
 type StreamID struct {
 	// Resource is the whole of a plain stream id, or the r key of the "#!::" form.

@@ -83,7 +83,7 @@ type Event uint8
 // Events. All but EventEnd are discontinuities (I9).
 const (
 	// EventEnd follows the last message of a sender that finished normally.
-	EventEnd Event = iota
+	EventEnd Event = iota + 1
 	// EventLoss replaces messages that could not be repaired.
 	EventLoss
 	// EventSourceRestart precedes the first message after a restart of the source gateway.
@@ -93,4 +93,6 @@ const (
 	// EventJoin precedes the first message of a receiver that starts in mid-stream:
 	// an added receiver, or a restarted gateway.
 	EventJoin
+	// EventOverflow replaces messages that an output's own peer was too slow to take.
+	EventOverflow
 )

@@ -6,7 +6,7 @@ const (
 	// chunkSize exceeds the largest message.
 	chunkSize = 64 << 10
 	// maxSpareChunkCount lets a queue return the memory of a burst.
-	maxSpareChunkCount = 8
+	maxSpareChunkCount = 20
 )
 
 type entry[T any] struct {

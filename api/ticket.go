@@ -1,0 +1,46 @@
+package api
+
+import "time"
+
+// Direction tells whether a program sends or receives a stream on the native protocol.
+type Direction string
+
+// Directions.
+const (
+	DirectionSend    Direction = "send"
+	DirectionReceive Direction = "receive"
+)
+
+// TicketRequest asks for access to a stream at a gateway.
+type TicketRequest struct {
+	Direction Direction `json:"direction" enum:"send,receive"`
+	// Site is where to receive. It may be omitted to send, or if the stream has one receiver.
+	Site string `json:"site,omitempty"`
+}
+
+// Ticket lets a program connect to one gateway, for one stream and direction.
+type Ticket struct {
+	Site string `json:"site"`
+	// Address is the host and TCP port of the site's gateway.
+	Address string `json:"address"`
+	Secret  string `json:"secret"`
+	// ExpiresAt limits new connections only.
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// DiscontinuityReason tells a receiver on the native protocol why messages are or may be missing.
+type DiscontinuityReason string
+
+// Discontinuity reasons.
+const (
+	// DiscontinuityLoss replaces messages that the network could not repair.
+	DiscontinuityLoss DiscontinuityReason = "loss"
+	// DiscontinuitySourceRestart follows a restart of the source gateway.
+	DiscontinuitySourceRestart DiscontinuityReason = "source-restart"
+	// DiscontinuitySenderAbort follows the last message of a sender that left without finishing.
+	DiscontinuitySenderAbort DiscontinuityReason = "sender-abort"
+	// DiscontinuityJoin precedes the first message of a receiver that starts in mid-stream.
+	DiscontinuityJoin DiscontinuityReason = "join"
+	// DiscontinuitySlowReceiver replaces messages that the receiver did not read in time.
+	DiscontinuitySlowReceiver DiscontinuityReason = "slow-receiver"
+)

@@ -1,0 +1,26 @@
+// Package drivers assembles the input and output drivers that every gateway has.
+package drivers
+
+import (
+	"log/slog"
+	"net/http"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+// New returns the drivers for gateway.Options, and the handler that the gateway's
+// control endpoint must serve at native.Path to clients without a certificate.
+// The drivers hold nothing open once the gateway is closed.
+func New(credentials *pki.Credentials, logger *slog.Logger) (map[string]gateway.Driver, http.Handler) {
+	nativeDriver := nativeio.NewDriver(credentials, logger)
+	return map[string]gateway.Driver{
+		endpoint.SchemeUDP:    udpio.NewDriver(),
+		endpoint.SchemeSRT:    srtio.NewDriver(logger),
+		endpoint.SchemeNative: nativeDriver,
+	}, nativeDriver
+}

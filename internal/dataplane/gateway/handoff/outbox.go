@@ -1,0 +1,179 @@
+package handoff
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// MaxSubscriberCount is the most connections that one output serves.
+	MaxSubscriberCount = 32
+
+	// A subscriber may lag by the stream's burst plus maxLag, and at least by minQueueSize.
+	maxLag       = 2 * time.Second
+	minQueueSize = 4 << 20
+	// idleTimeout is the silence after which a new subscriber does not count as joining in mid-stream.
+	idleTimeout = 5 * time.Second
+)
+
+// Batch holds what a Subscriber has not yet handled. An empty message stands for its event.
+type Batch = messagequeue.Queue[gateway.Event]
+
+// Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
+// own bounded queue, so a slow one affects no other.
+type Outbox struct {
+	// stream, lastWriteAt and hasNews belong to the event loop.
+	stream      *gateway.StreamInfo
+	lastWriteAt monotime.Time
+	hasNews     bool
+	// hasSubscribers spares an unused output the mutex.
+	hasSubscribers atomic.Bool
+
+	mutex       sync.Mutex
+	subscribers []*Subscriber
+	isClosed    bool
+	dropCount   uint64
+}
+
+// Subscriber is one connection's queue in an Outbox.
+type Subscriber struct {
+	outbox *Outbox
+	ready  chan struct{}
+	taken  Batch
+
+	// The outbox's mutex guards the remaining fields.
+	pending       Batch
+	hasStarted    bool
+	hasOverflowed bool
+}
+
+// NewOutbox returns an Outbox without subscribers.
+func NewOutbox(stream *gateway.StreamInfo) *Outbox { return &Outbox{stream: stream} }
+
+// Subscribe returns a Subscriber that gets every later message.
+func (o *Outbox) Subscribe() (*Subscriber, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isClosed {
+		return nil, ErrClosed
+	}
+	if len(o.subscribers) >= MaxSubscriberCount {
+		return nil, fmt.Errorf("the output has reached its limit of %d connections", MaxSubscriberCount)
+	}
+	subscriber := &Subscriber{outbox: o, ready: make(chan struct{}, 1)}
+	o.subscribers = append(o.subscribers, subscriber)
+	o.hasSubscribers.Store(true)
+	return subscriber, nil
+}
+
+// Write implements gateway.Output.
+func (o *Outbox) Write(now monotime.Time, message []byte) {
+	if o.hasSubscribers.Load() {
+		o.publish(now, 0, message)
+	}
+	o.lastWriteAt = now
+}
+
+// Notify implements gateway.Output.
+func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
+	o.publish(now, event, nil)
+	if event == gateway.EventEnd || event == gateway.EventSenderAbort {
+		o.lastWriteAt = 0
+	}
+}
+
+func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
+	o.hasNews = true
+	maxSize := max(o.stream.ComputeBufferSize(maxLag), minQueueSize)
+	if len(message) == 0 {
+		maxSize *= 2 // a slow subscriber still learns that the sender has finished
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, subscriber := range o.subscribers {
+		if !subscriber.hasStarted && now.Sub(o.lastWriteAt) < idleTimeout {
+			subscriber.pending.Push(gateway.EventJoin, nil)
+		}
+		subscriber.hasStarted = true
+		if subscriber.pending.Size() < maxSize {
+			subscriber.pending.Push(event, message)
+			subscriber.hasOverflowed = false
+			continue
+		}
+		o.dropCount++
+		if !subscriber.hasOverflowed {
+			subscriber.hasOverflowed = true
+			subscriber.pending.Push(gateway.EventOverflow, nil)
+		}
+	}
+}
+
+// Flush implements gateway.Output.
+func (o *Outbox) Flush(monotime.Time) {
+	if o.hasNews {
+		o.hasNews = false
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.wakeSubscribers()
+	}
+}
+
+func (o *Outbox) wakeSubscribers() {
+	for _, subscriber := range o.subscribers {
+		signal(subscriber.ready)
+	}
+}
+
+// FillStatus implements gateway.Output.
+func (o *Outbox) FillStatus(status *api.OutputStatus) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	status.ConnectionCount, status.DropCount = len(o.subscribers), o.dropCount
+}
+
+// Close implements gateway.Output. Subscribers still get what is queued.
+func (o *Outbox) Close() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isClosed = true
+	o.wakeSubscribers()
+}
+
+// TakeBatch waits for a batch that is not empty. The caller empties it before the next call.
+func (s *Subscriber) TakeBatch(ctx context.Context) (*Batch, error) {
+	for {
+		s.outbox.mutex.Lock()
+		s.taken, s.pending = s.pending, s.taken
+		isClosed := s.outbox.isClosed
+		s.outbox.mutex.Unlock()
+		if s.taken.Len() > 0 {
+			return &s.taken, nil
+		}
+		if isClosed {
+			return nil, ErrClosed
+		}
+		select {
+		case <-s.ready:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// Release removes the subscriber from its outbox.
+func (s *Subscriber) Release() {
+	outbox := s.outbox
+	outbox.mutex.Lock()
+	defer outbox.mutex.Unlock()
+	outbox.subscribers = slices.DeleteFunc(outbox.subscribers, func(other *Subscriber) bool { return other == s })
+	outbox.hasSubscribers.Store(len(outbox.subscribers) > 0)
+}

@@ -1,0 +1,54 @@
+package nativeio
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/internal/native"
+)
+
+// ServeHTTP checks a client's ticket and serves its connection until it ends. A refusal is plain text.
+func (d *Driver) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if protocol := request.Header.Get("Upgrade"); protocol != native.Protocol {
+		response.Header().Set("Upgrade", native.Protocol)
+		http.Error(response, fmt.Sprintf("protocol is %q, this gateway supports %s", protocol, native.Protocol), http.StatusUpgradeRequired)
+		return
+	}
+	grant, err := d.credentials.VerifyTicket(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	opened, _ := d.endpoints.Load(endpointKey{grant.StreamID, grant.Direction})
+	switch opened := opened.(type) {
+	case *input:
+		err = opened.serveClient(response, request)
+	case *output:
+		err = opened.serveClient(response, request)
+	default:
+		http.Error(response, fmt.Sprintf("site %s cannot %s stream %q now", grant.Site, grant.Direction, grant.StreamID), http.StatusNotFound)
+		return
+	}
+	d.logger.Info("native connection ended", "stream", grant.StreamID, "direction", grant.Direction, "peer", request.RemoteAddr, "cause", err)
+}
+
+func (i *input) serveClient(response http.ResponseWriter, request *http.Request) error {
+	sender, err := i.Claim(request.Context(), request.RemoteAddr)
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusConflict)
+		return err
+	}
+	defer sender.Release()
+	return serveConnection(response, func(client *connection) error { return client.readMessages(sender) })
+}
+
+func (o *output) serveClient(response http.ResponseWriter, request *http.Request) error {
+	subscriber, err := o.Subscribe()
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusConflict)
+		return err
+	}
+	defer subscriber.Release()
+	return serveConnection(response, func(client *connection) error { return client.writeMessages(request.Context(), subscriber) })
+}
