@@ -69,7 +69,8 @@ func newRootCommand() *cobra.Command {
 		// native protocol commands
 	})
 	addHelpSection(root, "Run a node:", []*cobra.Command{
-		// node commands
+		newRelayCommand(),
+		newGatewayCommand(),
 	})
 	addHelpSection(root, "Install and maintain:", []*cobra.Command{
 		newVersionCommand(),

@@ -1,0 +1,118 @@
+// Package daemon assembles the process of a relay or a gateway: the event loop,
+// the agent that talks to the managers, the control endpoint and the metrics.
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+	"github.com/palomar-broadcast/treecast/internal/witness"
+)
+
+const dataDirectoryMode = 0o700
+
+// Options describes a relay or gateway. Config, Credentials and Logger are required.
+type Options struct {
+	Config      *config.Node
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	// Period, EmulateLink and OnEvent are those of node.Options.
+	Period      time.Duration
+	EmulateLink func(nodeapi.Link) node.EmulatedLink
+	OnEvent     func(forwarding.Event)
+	// Gateway configures a gateway. Its Drivers are added to the standard ones.
+	Gateway gateway.Options
+	// OnStart, if set, is called once the event loop runs. It must not block.
+	OnStart func(*node.Node)
+}
+
+// Run serves as the node of options.Config until ctx ends or a listener fails.
+// It tunes the Go runtime for that job, so it should have the process to itself.
+func Run(ctx context.Context, options Options) error {
+	if err := os.MkdirAll(options.Config.DataDirectory, dataDirectoryMode); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	node.TuneRuntime()
+	logQueue := startLogQueue()
+	defer logQueue.close()
+	options.Logger = slog.New(&queuedHandler{Handler: options.Logger.Handler(), queue: logQueue})
+
+	routes, nodeOptions := http.NewServeMux(), buildNodeOptions(options)
+	if options.Config.Role == pki.RoleGateway {
+		nodeOptions.NewGateway = prepareGateway(routes, options)
+	}
+	dataPlane, err := node.New(nodeOptions)
+	if err != nil {
+		return err
+	}
+	if options.Config.Role == pki.RoleRelay {
+		routes.Handle(witness.Path, requireRole(witness.NewHandler(dataPlane.GetInstalledPosition), pki.RoleManager))
+	}
+	return runServices(ctx, options, dataPlane, routes)
+}
+
+func buildNodeOptions(options Options) node.Options {
+	credentials := options.Credentials
+	return node.Options{
+		ID: options.Config.ID, Address: options.Config.ListenAddress,
+		Identity: link.Identity{
+			PrivateKey: credentials.LinkPrivateKey(), Credential: credentials.LinkCredential(), VerifyPeer: credentials.VerifyLinkPeer,
+		},
+		Period: options.Period, EmulateLink: options.EmulateLink, OnEvent: options.OnEvent, Logger: options.Logger,
+	}
+}
+
+// runServices runs the event loop, the agent and the HTTP servers, and stops all when one fails.
+func runServices(ctx context.Context, options Options, dataPlane *node.Node, routes *http.ServeMux) error {
+	settings := options.Config
+	managerAgent := newAgent(options, dataPlane)
+	monitor := &monitor{node: dataPlane, agent: managerAgent, certificateExpiry: options.Credentials.Expiry()}
+	monitor.addHealthRoutes(routes)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return dataPlane.Run(ctx) })
+	group.Go(func() error {
+		managerAgent.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		return serveHTTP(ctx, settings.ListenAddress, options.Credentials.NewOptionalClientTLSConfig(), routes, options.Logger)
+	})
+	if settings.MetricsAddress != "" {
+		group.Go(func() error {
+			return serveHTTP(ctx, settings.MetricsAddress, nil, monitor.newMetricsRoutes(), options.Logger)
+		})
+	}
+	options.Logger.Info("node is running", "id", settings.ID, "role", settings.Role, "address", dataPlane.Address())
+	if options.OnStart != nil {
+		options.OnStart(dataPlane)
+	}
+	return group.Wait()
+}
+
+func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
+	urls := make([]string, len(options.Config.Managers))
+	for index, manager := range options.Config.Managers {
+		urls[index] = "https://" + manager.Address
+	}
+	return agent.New(agent.Options{
+		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
+		Client: &http.Client{Transport: &http.Transport{
+			TLSClientConfig: options.Credentials.NewClientTLSConfig(pki.AnyManager), TLSHandshakeTimeout: handshakeTimeout,
+		}},
+	})
+}

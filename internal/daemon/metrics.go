@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+)
+
+// newMetricsRoutes returns the handler of the plain HTTP monitoring address.
+func (m *monitor) newMetricsRoutes() *http.ServeMux {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	routes := http.NewServeMux()
+	routes.Handle("GET "+api.MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	m.addHealthRoutes(routes)
+	return routes
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the links change.
+func (m *monitor) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector. Labels name neighbours and reasons,
+// never streams, so their cardinality is bounded by the topology.
+func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
+	status, err := m.node.GetStatus(context.Background())
+	if err != nil {
+		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	samples := sampleWriter{metrics: metrics}
+	samples.writeGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(m.certificateExpiry.Unix()))
+	samples.writeFlag("node_manager_connected", "Whether the node watches a replica that has a leader.", m.agent.IsConnected())
+	samples.writeGauge("node_installed_index", "Log index of the installed table.", float64(status.Installed.Index))
+	samples.writeGauge("node_detoured_streams", "Streams that bypass a link that is down.", float64(status.DetouredStreamCount))
+	samples.writeCounter("node_detours_total", "Detours started, on suspicion or on failure.", float64(status.Engine.DetourCount))
+	samples.writeCounter("node_loop_iterations_total", "Iterations of the event loop.", float64(status.Loop.IterationCount))
+	samples.writeCounter("node_loop_busy_seconds_total", "Time in the event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())
+	samples.writeGauge("node_loop_max_lateness_seconds", "Longest delay of a wake-up of the event loop.", status.Loop.MaxLateness.Seconds())
+	writeDropMetrics(metrics, status)
+	for _, link := range status.Links {
+		writeLinkMetrics(metrics, link)
+	}
+}
+
+func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
+	for reason, count := range map[string]uint64{
+		"unknown-source":  status.Loop.UnknownSourceCount,
+		"malformed":       status.Engine.MalformedCount,
+		"unauthenticated": status.Engine.UnauthenticatedCount,
+		"replayed":        status.Engine.ReplayedCount,
+		"duplicate":       status.Engine.DuplicateCount,
+		"control-queue":   status.Engine.ControlDropCount,
+		"socket-overflow": status.Socket.OverflowCount,
+		"send-error":      status.Socket.SendDropCount,
+	} {
+		samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"reason": reason}}
+		samples.writeCounter("node_dropped_datagrams_total", "Overlay datagrams that the node dropped.", float64(count))
+	}
+}
+
+func writeLinkMetrics(metrics chan<- prometheus.Metric, link forwarding.LinkStatus) {
+	samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"peer": link.Peer}}
+	samples.writeFlag("node_link_up", "Whether the link is up.", link.Up)
+	samples.writeGauge("node_link_round_trip_seconds", "Smoothed round-trip time.", link.RoundTrip.Seconds())
+	samples.writeCounter("node_link_sent_bytes_total", "Bytes sent, with all headers.", float64(link.SentBytes))
+	samples.writeCounter("node_link_received_bytes_total", "Authenticated bytes received, with all headers.", float64(link.ReceivedBytes))
+	samples.writeCounter("node_link_resent_packets_total", "Packets sent as repairs.", float64(link.ResentCount))
+	samples.writeCounter("node_link_failures_total", "Transitions from up to down.", float64(link.DownCount))
+	samples.writeCounter("node_link_suspicions_total", "Transitions from up to suspected.", float64(link.SuspicionCount))
+}
+
+// sampleWriter emits samples that share their labels.
+type sampleWriter struct {
+	metrics chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (w sampleWriter) writeSample(valueType prometheus.ValueType, name, help string, value float64) {
+	w.metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("treecast_"+name, help, nil, w.labels), valueType, value)
+}
+
+func (w sampleWriter) writeCounter(name, help string, value float64) {
+	w.writeSample(prometheus.CounterValue, name, help, value)
+}
+
+func (w sampleWriter) writeGauge(name, help string, value float64) {
+	w.writeSample(prometheus.GaugeValue, name, help, value)
+}
+
+func (w sampleWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
