@@ -67,6 +67,9 @@ type response struct {
 	Stored      nodeapi.Position `json:"stored"`
 }
 
+// getEpoch returns the highest cluster epoch that the witness has seen.
+func (r response) getEpoch() uint64 { return max(r.Mark.Term.Epoch, r.Stored.Epoch) }
+
 // Handler is one witness. It never writes to a disk: each Handler has a random
 // incarnation, so a restarted process is a different witness.
 type Handler struct {

@@ -82,7 +82,7 @@ func (t *tally) evaluate() error {
 	var highest Mark
 	for _, result := range t.responses {
 		highest.raise(result.Mark)
-		if complete && !intact {
+		if (complete && !intact) || result.Stored.Epoch > t.request.Term.Epoch {
 			highest.raise(Mark{Term: GetTerm(result.Stored), Position: result.Stored})
 		}
 	}

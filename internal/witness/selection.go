@@ -18,8 +18,8 @@ const (
 // SelectMembers returns the members that the leader of term should use, sorted
 // by id: the replicas and up to six relays that respond, in their present
 // incarnations. Relays in current stay, and the fastest of a random sample fill
-// the vacancies.
-func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member, replicas, relays []Node) []Member {
+// the vacancies. It fails with a *SupersededError if a node is in a later epoch.
+func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member, replicas, relays []Node) ([]Member, error) {
 	var retained, others []Node
 	for _, relay := range relays {
 		if slices.ContainsFunc(current, func(member Member) bool { return member.Node == relay }) {
@@ -28,7 +28,10 @@ func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member,
 			others = append(others, relay)
 		}
 	}
-	members := c.findUsable(ctx, term, slices.Concat(replicas, retained))
+	members, err := c.findUsable(ctx, term, slices.Concat(replicas, retained))
+	if err != nil {
+		return nil, err
+	}
 	vacancyCount := relayMemberCount
 	for _, member := range members {
 		if slices.Contains(retained, member.Node) {
@@ -37,22 +40,28 @@ func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member,
 	}
 	if vacancyCount > 0 {
 		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-		added := c.findUsable(ctx, term, others[:min(len(others), relaySampleCount)])
+		added, err := c.findUsable(ctx, term, others[:min(len(others), relaySampleCount)])
+		if err != nil {
+			return nil, err
+		}
 		members = append(members, added[:min(len(added), vacancyCount)]...)
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
-	return members
+	return members, nil
 }
 
 // findUsable returns the nodes that would accept a save in term, fastest first.
-func (c *Client) findUsable(ctx context.Context, term Term, nodes []Node) []Member {
+func (c *Client) findUsable(ctx context.Context, term Term, nodes []Node) ([]Member, error) {
 	var members []Member
 	for _, result := range c.probeNodes(ctx, nodes) {
+		if epoch := result.response.getEpoch(); epoch > term.Epoch {
+			return nil, &SupersededError{Term: Term{Epoch: epoch}}
+		}
 		if result.response.Mark.Term.Compare(term) <= 0 {
 			members = append(members, Member{Node: result.node, Incarnation: result.response.Incarnation})
 		}
 	}
-	return members
+	return members, ctx.Err()
 }
 
 // FindHighestEpoch returns the highest cluster epoch that any of nodes has seen,
@@ -60,7 +69,7 @@ func (c *Client) findUsable(ctx context.Context, term Term, nodes []Node) []Memb
 func (c *Client) FindHighestEpoch(ctx context.Context, nodes []Node) (epoch uint64, responseCount int) {
 	results := c.probeNodes(ctx, nodes)
 	for _, result := range results {
-		epoch = max(epoch, result.response.Mark.Term.Epoch, result.response.Stored.Epoch)
+		epoch = max(epoch, result.response.getEpoch())
 	}
 	return epoch, len(results)
 }

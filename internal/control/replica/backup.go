@@ -3,12 +3,18 @@ package replica
 import (
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 // backupName is the name in a backup's gzip header. The content is a snapshot, which has its own version.
 const backupName = "treecast-backup"
+
+// ErrInvalidBackup means that a file is not a backup, is damaged, or has an unknown version.
+var ErrInvalidBackup = errors.New("invalid backup")
 
 // Backup writes a state that includes every command acknowledged before the
 // call. It fails with ErrNotLeader before it writes anything.
@@ -26,4 +32,22 @@ func (r *Replica) Backup(ctx context.Context, writer io.Writer) error {
 		return fmt.Errorf("write backup: %w", err)
 	}
 	return compressor.Close()
+}
+
+// ReadBackup restores machine from a backup, verifies the backup's checksum,
+// and returns the position of the last command in it.
+func ReadBackup(backup io.Reader, machine StateMachine) (nodeapi.Position, error) {
+	decompressor, err := gzip.NewReader(backup)
+	if err != nil || decompressor.Name != backupName {
+		return nodeapi.Position{}, fmt.Errorf("%w: it does not start with a Treecast backup header", ErrInvalidBackup)
+	}
+	restored := newApplier(machine, func(error) {})
+	if err := restored.Restore(decompressor); err != nil {
+		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
+	}
+	// gzip verifies its checksum at the end of the stream, which machine need not have read.
+	if _, err := io.Copy(io.Discard, decompressor); err != nil {
+		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
+	}
+	return restored.progress.Load().Position, nil
 }

@@ -1,10 +1,21 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/hashicorp/raft"
 )
+
+// InitializeStorage does what Open does with Config.Bootstrap, without starting the replica.
+func InitializeStorage(dataDirectory, localID string, bootstrap *Bootstrap) error {
+	store, err := openStorage(filepath.Join(dataDirectory, storageDirectoryName), func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(bootstrapStorage(store, localID, bootstrap), store.Close())
+}
 
 // bootstrapStorage writes the first log entries of a new cluster on its first
 // member. The other members receive them by replication, so they cannot differ.

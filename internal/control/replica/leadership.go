@@ -89,16 +89,11 @@ func (l *leadership) updateWitnesses() error {
 	if len(voters) == 1 {
 		return nil // A sole replica has no other copy to catch up from.
 	}
-	var relays []witness.Node
-	for _, relay := range l.replica.config.StateMachine.ListRelays() {
-		if relay.Address != "" {
-			relays = append(relays, witness.Node{ID: relay.ID, Address: relay.Address})
-		}
-	}
+	relays := listRelayWitnesses(l.replica.config.StateMachine)
 	current := l.getConfiguration().Members
-	next := l.client.SelectMembers(l.lifetime, unpackTerm(l.term), current, voters, relays)
-	if slices.Equal(current, next) {
-		return nil
+	next, err := l.client.SelectMembers(l.lifetime, unpackTerm(l.term), current, voters, relays)
+	if err != nil || slices.Equal(current, next) {
+		return err
 	}
 	if 2*len(next) <= len(voters) {
 		// This leader is probably isolated, and must not make later elections depend on itself.
@@ -120,6 +115,16 @@ func (l *leadership) commitWitnesses(configuration witness.Configuration) error 
 	l.setConfiguration(configuration)
 	_, err = l.commitEntry(l.lifetime, witnessesFormat, data)
 	return err
+}
+
+func listRelayWitnesses(machine StateMachine) []witness.Node {
+	var relays []witness.Node
+	for _, relay := range machine.ListRelays() {
+		if relay.Address != "" {
+			relays = append(relays, witness.Node{ID: relay.ID, Address: relay.Address})
+		}
+	}
+	return relays
 }
 
 func listMemberIDs(members []witness.Member) []string {

@@ -4,16 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/hashicorp/raft"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -31,32 +29,15 @@ const (
 
 // encodeMember validates member, fills in its default Raft address and returns it as a voter.
 func encodeMember(member api.TopologyManager) (raft.Server, error) {
-	host, port, err := splitAddress(member.Address)
-	if err != nil {
-		return raft.Server{}, fmt.Errorf("%w: manager %q: address: %w", ErrInvalidMembership, member.ID, err)
-	}
-	if member.RaftAddress == "" {
-		member.RaftAddress = net.JoinHostPort(host, strconv.Itoa(port+1))
-	}
-	if _, _, err := splitAddress(member.RaftAddress); err != nil {
-		return raft.Server{}, fmt.Errorf("%w: manager %q: raft_address: %w", ErrInvalidMembership, member.ID, err)
+	var err error
+	if member.RaftAddress, err = config.GetRaftAddress(member); err != nil {
+		return raft.Server{}, fmt.Errorf("%w: %w", ErrInvalidMembership, err)
 	}
 	address := raft.ServerAddress(strings.Join([]string{member.ID, member.RaftAddress, member.Address}, memberSeparator))
 	if member.ID == "" || decodeMember(address) != member {
 		return raft.Server{}, fmt.Errorf("%w: manager %q: id and addresses must be non-empty and without spaces", ErrInvalidMembership, member.ID)
 	}
 	return raft.Server{Suffrage: raft.Voter, ID: raft.ServerID(member.ID), Address: address}, nil
-}
-
-func splitAddress(address string) (host string, port int, err error) {
-	host, portText, err := net.SplitHostPort(address)
-	if err != nil {
-		return "", 0, err
-	}
-	if port, err = strconv.Atoi(portText); err != nil || port < 1 || port > math.MaxUint16 {
-		return "", 0, fmt.Errorf("port is %q, must be 1 to 65535", portText)
-	}
-	return host, port, nil
 }
 
 func decodeMember(address raft.ServerAddress) api.TopologyManager {
