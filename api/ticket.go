@@ -43,4 +43,6 @@ const (
 	DiscontinuityJoin DiscontinuityReason = "join"
 	// DiscontinuitySlowReceiver replaces messages that the receiver did not read in time.
 	DiscontinuitySlowReceiver DiscontinuityReason = "slow-receiver"
+	// DiscontinuityReconnect replaces what a receiver missed while it had no connection to its gateway.
+	DiscontinuityReconnect DiscontinuityReason = "reconnect"
 )

@@ -26,10 +26,15 @@ type apiFlags struct {
 
 // addTo adds the flags that every API command has.
 func (f *apiFlags) addTo(cmd *cobra.Command) {
-	f.cluster.addTo(cmd)
+	f.addConnectionFlags(cmd, "the command")
 	addJSONFlag(cmd, &f.isJSON)
+}
+
+// addConnectionFlags adds the flags of newClient. timeoutScope completes "time limit for".
+func (f *apiFlags) addConnectionFlags(cmd *cobra.Command, timeoutScope string) {
+	f.cluster.addTo(cmd)
 	cmd.Flags().StringVar(&f.tokenFile, "token-file", "", "`file` with the bearer token (default token_file of cluster.json)")
-	cmd.Flags().DurationVar(&f.timeout, "timeout", time.Minute, "time limit for the command")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", time.Minute, "time limit for "+timeoutScope)
 }
 
 // addReadFlags adds the flags of a command that changes nothing.

@@ -66,7 +66,8 @@ func newRootCommand() *cobra.Command {
 		// API commands
 	})
 	addHelpSection(root, "Send and receive:", []*cobra.Command{
-		// native protocol commands
+		newSendCommand(),
+		newReceiveCommand(),
 	})
 	addHelpSection(root, "Run a node:", []*cobra.Command{
 		newRelayCommand(),

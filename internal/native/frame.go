@@ -53,7 +53,7 @@ func NewWriter(destination io.Writer) *Writer {
 
 // WriteFrame buffers one frame.
 func (w *Writer) WriteFrame(frameType FrameType, payload []byte) error {
-	if err := validateFrame(frameType, len(payload)); err != nil {
+	if err := ValidateFrame(frameType, len(payload)); err != nil {
 		return err
 	}
 	header := binary.BigEndian.AppendUint16(append(w.buffer.AvailableBuffer(), byte(frameType)), uint16(len(payload)))
@@ -83,7 +83,7 @@ func (r *Reader) ReadFrame() (FrameType, []byte, error) {
 		return 0, nil, err
 	}
 	frameType, size := FrameType(header[0]), int(binary.BigEndian.Uint16(header[1:]))
-	if err := validateFrame(frameType, size); err != nil {
+	if err := ValidateFrame(frameType, size); err != nil {
 		return 0, nil, err
 	}
 	frame, err := r.peekBytes(headerSize + size)
@@ -108,7 +108,8 @@ func (r *Reader) peekBytes(size int) ([]byte, error) {
 	return data, err
 }
 
-func validateFrame(frameType FrameType, size int) error {
+// ValidateFrame returns an error unless a frame of this type may have size bytes.
+func ValidateFrame(frameType FrameType, size int) error {
 	if frameType < FrameMessage || frameType > FrameError {
 		return fmt.Errorf("unknown frame type %d", frameType)
 	}

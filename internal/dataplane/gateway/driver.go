@@ -51,7 +51,7 @@ type Input interface {
 // Ingress is where an Input hands its messages to the policer.
 type Ingress interface {
 	// Offer copies a message of 1 to api.MaxMessageSize bytes into the stream.
-	// arrival is when the message reached the gateway, at most the now of Poll.
+	// arrival is when the message reached the gateway, and must not be in the future.
 	// It returns false if the policer dropped the message.
 	Offer(arrival monotime.Time, message []byte) bool
 	// ComputeAdmissionTime returns the earliest arrival at which the policer

@@ -63,7 +63,7 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	// The kernel stamps datagrams with the wall clock, which can step.
-	arrival = min(max(arrival, s.offered.lastMessageAt), s.now)
+	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
 	if !s.stream.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++

@@ -25,7 +25,7 @@ const (
 )
 
 // ErrClosed ends the connections of an input or output that the gateway closes.
-var ErrClosed = errors.New("the stream was deleted, or no longer has this input or output")
+var ErrClosed = errors.New("the gateway is stopping, or the stream was changed or deleted")
 
 // Policy selects what an Inbox does with messages above the stream's rate.
 type Policy uint8

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/native"
+)
+
+// DiscontinuityError marks a position in a stream at which messages are or may be
+// missing. The Receiver stays usable.
+type DiscontinuityError struct {
+	Reason api.DiscontinuityReason
+}
+
+func (e *DiscontinuityError) Error() string { return fmt.Sprintf("discontinuity (%s)", e.Reason) }
+
+// Receiver reads the messages of a stream from a receiving gateway. Only Close is safe for concurrent use.
+type Receiver struct {
+	connection *gatewayConnection
+	connect    func() (*gatewayConnection, error)
+	cancel     context.CancelFunc
+}
+
+// OpenReceiver attaches to a stream at site, which may be empty if the stream has
+// one receiver. The Receiver gets every message that is sent after OpenReceiver
+// returns, and closes when ctx ends.
+func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	connect := func() (*gatewayConnection, error) {
+		return c.connectGateway(ctx, id, api.TicketRequest{Direction: api.DirectionReceive, Site: site})
+	}
+	connection, err := connect()
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return &Receiver{connection: connection, connect: connect, cancel: cancel}, nil
+}
+
+// Receive waits for the next message, which is valid until the next call. It
+// returns io.EOF when a sender has finished, and a *DiscontinuityError in place of
+// missing messages. After either, the next call continues with the stream. A broken
+// connection is reopened and reported as a discontinuity.
+func (r *Receiver) Receive() ([]byte, error) {
+	frameType, payload, err := r.connection.readFrame()
+	switch {
+	case err != nil:
+		return nil, r.reconnect(err)
+	case frameType == native.FrameEnd:
+		return nil, io.EOF
+	case frameType == native.FrameDiscontinuity:
+		return nil, &DiscontinuityError{Reason: api.DiscontinuityReason(payload)}
+	default:
+		return payload, nil
+	}
+}
+
+// IsReady reports whether Receive can return without waiting. A caller that
+// buffers its output flushes when it is false.
+func (r *Receiver) IsReady() bool { return r.connection.reader.HasFrame() }
+
+// Close ends the connection.
+func (r *Receiver) Close() { r.cancel() }
+
+func (r *Receiver) reconnect(cause error) error {
+	if r.connection.ctx.Err() != nil {
+		return cause
+	}
+	r.connection.close()
+	connection, err := r.connect()
+	if err != nil {
+		return fmt.Errorf("%w; reconnect: %w", cause, err)
+	}
+	r.connection = connection
+	return &DiscontinuityError{Reason: api.DiscontinuityReconnect}
+}

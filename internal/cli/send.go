@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+const (
+	// defaultMessageSize is seven MPEG-TS packets, which is what decoders expect in a datagram.
+	defaultMessageSize = 1316
+	stdioBufferSize    = 256 << 10
+)
+
+func newSendCommand() *cobra.Command {
+	var flags apiFlags
+	var messageSize int
+	cmd := &cobra.Command{
+		Use:   "send STREAM",
+		Short: "Send standard input through a stream's source gateway",
+		Long: `Send standard input through the source gateway of a stream that has no input URL.
+
+The gateway slows the sender down to the stream's rate, so nothing is dropped. The
+command returns when the stream holds all of the input. Start the receivers first.`,
+		Example: "  treecast send match-1 --dir /tmp/cluster < match.ts",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if messageSize < 1 || messageSize > api.MaxMessageSize {
+				return newUsageError("--message-size is %d, must be 1 to %d", messageSize, api.MaxMessageSize)
+			}
+			return runTransfer(cmd, &flags, func(ctx context.Context, apiClient *client.Client) (*client.Sender, error) {
+				return apiClient.OpenSender(ctx, arguments[0])
+			}, func(sender *client.Sender) error {
+				return sendUntilEnd(sender, cmd.InOrStdin(), messageSize)
+			})
+		},
+	}
+	flags.addConnectionFlags(cmd, "connecting")
+	cmd.Flags().IntVar(&messageSize, "message-size", defaultMessageSize, "largest message in `bytes`, which is the datagram size at a UDP output")
+	return cmd
+}
+
+// sendUntilEnd also returns if the connection ends while a read from input blocks.
+func sendUntilEnd(sender *client.Sender, input io.Reader, messageSize int) error {
+	sent := make(chan error, 1)
+	go func() { sent <- splitIntoMessages(input, messageSize, sender.Send) }()
+	select {
+	case <-sender.Done():
+		return sender.Err()
+	case err := <-sent:
+		if err != nil {
+			return err
+		}
+		return sender.Finish()
+	}
+}
+
+// splitIntoMessages sends whatever each read returns, so live input is not delayed. A
+// message never crosses a multiple of messageSize, so a short read does not shift later ones.
+func splitIntoMessages(input io.Reader, messageSize int, send func(...[]byte) error) error {
+	buffer, nextSize := make([]byte, stdioBufferSize/messageSize*messageSize), messageSize
+	var messages [][]byte
+	for {
+		readSize, readErr := input.Read(buffer)
+		messages = messages[:0]
+		for rest := buffer[:readSize]; len(rest) > 0; {
+			size := min(nextSize, len(rest))
+			messages, rest = append(messages, rest[:size]), rest[size:]
+			if nextSize -= size; nextSize == 0 {
+				nextSize = messageSize
+			}
+		}
+		if err := send(messages...); err != nil || errors.Is(readErr, io.EOF) {
+			return err
+		}
+		if readErr != nil {
+			return fmt.Errorf("read standard input: %w", readErr)
+		}
+	}
+}
