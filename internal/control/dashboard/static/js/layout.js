@@ -1,0 +1,117 @@
+// Positions the nodes: relays by their coordinates or by the delays between them, and each site next to its nearest relay.
+
+/** The minimum distance between two relays. It leaves room for a ring of sites around each. */
+const relaySpacing = 74;
+const siteRingRadius = 29;
+const sitesPerRing = 12;
+const separationPassCount = 60;
+
+/**
+ * @param {import("cytoscape").Core} graph
+ * @param {Cluster} cluster
+ */
+export function layOutNodes(graph, cluster) {
+  const relays = cluster.nodes.filter((node) => node.role === "relay");
+  const hasCoordinates = relays.every((relay) => relay.latitude !== undefined && relay.longitude !== undefined);
+  const points = hasCoordinates ? relays.map(projectCoordinates) : estimateCoordinates(graph, relays);
+  scalePoints(points, graph.width() / Math.max(graph.height(), 1));
+  separatePoints(points);
+  const positions = new Map(relays.map((relay, index) => [relay.id, points[index]]));
+  addSitePositions(positions, cluster.links);
+  graph.nodes().positions((node) => positions.get(node.id()) ?? { x: 0, y: 0 });
+}
+
+/**
+ * @param {NetworkNode} node
+ * @returns {Point}
+ */
+function projectCoordinates(node) {
+  return { x: node.longitude ?? 0, y: -(node.latitude ?? 0) };
+}
+
+/**
+ * Derives coordinates from the delays to four peripheral relays, which approximates the geography.
+ * @param {import("cytoscape").Core} graph
+ * @param {NetworkNode[]} relays
+ * @returns {Point[]}
+ */
+function estimateCoordinates(graph, relays) {
+  const backbone = graph.elements(".relay, .backbone");
+  const nodes = relays.map((relay) => graph.getElementById(relay.id));
+  /** @type {(scores: number[]) => number[]} */
+  const computeDelaysFromHighest = (scores) => {
+    const root = nodes[scores.indexOf(Math.max(...scores))];
+    const paths = backbone.dijkstra({ root, weight: (edge) => edge.data("delayMs") + 1 });
+    return nodes.map((node) => paths.distanceTo(node)).map((delay) => (Number.isFinite(delay) ? delay : 0));
+  };
+  const left = computeDelaysFromHighest(computeDelaysFromHighest([0]));
+  const right = computeDelaysFromHighest(left);
+  const top = computeDelaysFromHighest(left.map((delay, index) => Math.min(delay, right[index])));
+  const bottom = computeDelaysFromHighest(top.map((delay, index) => delay - Math.abs(left[index] - right[index])));
+  return nodes.map((_, index) => ({ x: left[index] - right[index], y: top[index] ** 2 - bottom[index] ** 2 }));
+}
+
+/**
+ * Stretches the points over a rectangle whose area is proportional to their number.
+ * @param {Point[]} points
+ * @param {number} aspectRatio
+ */
+function scalePoints(points, aspectRatio) {
+  const height = 1.7 * relaySpacing * Math.sqrt(points.length / aspectRatio);
+  const size = { x: height * aspectRatio, y: height };
+  for (const axis of /** @type {const} */ (["x", "y"])) {
+    const values = points.map((point) => point[axis]);
+    const minimum = Math.min(...values);
+    const extent = Math.max(...values) - minimum || 1;
+    points.forEach((point) => (point[axis] = ((point[axis] - minimum) / extent) * size[axis]));
+  }
+}
+
+/**
+ * Moves apart the points that are closer than relaySpacing.
+ * @param {Point[]} points
+ */
+function separatePoints(points) {
+  for (let pass = 0; pass < separationPassCount; pass++) {
+    points.forEach((first, index) => {
+      for (const second of points.slice(index + 1)) {
+        const distance = Math.hypot(second.x - first.x, second.y - first.y);
+        if (distance < relaySpacing) {
+          const angle = distance === 0 ? index : Math.atan2(second.y - first.y, second.x - first.x);
+          const shift = (relaySpacing - distance) / 2;
+          Object.assign(first, offsetPoint(first, angle, -shift));
+          Object.assign(second, offsetPoint(second, angle, shift));
+        }
+      }
+    });
+  }
+}
+
+/**
+ * @param {Map<string, Point>} positions holds the relays, and receives the sites
+ * @param {Link[]} links
+ */
+function addSitePositions(positions, links) {
+  /** @type {Map<string, number>} */
+  const siteCounts = new Map();
+  for (const link of links.toSorted((first, second) => first.delay_ms - second.delay_ms)) {
+    const [relay, site] = positions.has(link.a) ? [link.a, link.b] : [link.b, link.a];
+    const centre = positions.get(relay);
+    if (centre && !positions.has(site)) {
+      const index = siteCounts.get(relay) ?? 0;
+      const angle = (2 * Math.PI * (index - 4)) / sitesPerRing;
+      positions.set(site, offsetPoint(centre, angle, siteRingRadius * (1 + 0.45 * Math.floor(index / sitesPerRing))));
+      siteCounts.set(relay, index + 1);
+    }
+  }
+}
+
+/**
+ * @param {Point} point
+ * @param {number} angle in radians
+ * @param {number} distance
+ * @returns {Point}
+ */
+function offsetPoint(point, angle, distance) {
+  return { x: point.x + distance * Math.cos(angle), y: point.y + distance * Math.sin(angle) };
+}
