@@ -60,6 +60,8 @@ var (
 const (
 	// QueryDryRun, when "true", makes a change report its result and commit nothing.
 	QueryDryRun = "dry_run"
+	// QueryAllowExposed, when "true", makes a drain also move the streams that lose protection without its target.
+	QueryAllowExposed = "allow_exposed"
 	// QueryStale, when "true", makes a replica answer a read from its own state, without a quorum.
 	QueryStale = "stale"
 	// QueryLabel selects streams by "key" or "key=value". It may be repeated.

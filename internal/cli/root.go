@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 	addHelpSection(root, "Run a node:", []*cobra.Command{
 		newRelayCommand(),
 		newGatewayCommand(),
+		newManagerCommand(),
 	})
 	addHelpSection(root, "Install and maintain:", []*cobra.Command{
 		newVersionCommand(),

@@ -53,6 +53,7 @@ func (l *leadership) maintainWitnesses() error {
 	if err := l.finishPreviousTerms(); err != nil {
 		return err
 	}
+	l.replica.catchUpIndex.Store(l.replica.applier.progress.Load().AppliedIndex)
 	l.isReady.Store(true)
 	l.replica.elected.broadcast()
 	for {

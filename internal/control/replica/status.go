@@ -53,7 +53,11 @@ func (r *Replica) IsCurrent() bool {
 		return true
 	}
 	leader, hasLeader := r.GetLeader()
+	return r.Err() == nil && hasLeader && leader.ID != r.config.ID && time.Since(r.raft.LastContact()) < contactTimeout && r.HasCaughtUp()
+}
+
+// HasCaughtUp reports whether this process has led, or has applied what a leader had committed when it made contact.
+func (r *Replica) HasCaughtUp() bool {
 	catchUpIndex := r.catchUpIndex.Load()
-	return r.Err() == nil && hasLeader && leader.ID != r.config.ID && time.Since(r.raft.LastContact()) < contactTimeout &&
-		catchUpIndex > 0 && r.applier.progress.Load().AppliedIndex >= catchUpIndex
+	return catchUpIndex > 0 && r.applier.progress.Load().AppliedIndex >= catchUpIndex
 }

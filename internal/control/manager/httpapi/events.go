@@ -1,0 +1,36 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+type listEventsInput struct {
+	ReadParameters
+	After       int64   `query:"after" default:"-1" minimum:"-1" doc:"List the events after this sequence number. With -1, list the newest."`
+	Limit       int     `query:"limit" default:"100" minimum:"1" doc:"The maximum number of events."`
+	WaitSeconds float64 `query:"wait_s" minimum:"0" maximum:"60" doc:"How long to wait for an event when there is none to list."`
+}
+
+func (s *Server) registerEventRoutes() {
+	register(s, api.RouteListEvents, "List events", s.listEvents)
+}
+
+func (s *Server) listEvents(ctx context.Context, input *listEventsInput) (api.EventList, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.EventList{}, err
+	}
+	after := uint64(input.After)
+	if input.After < 0 {
+		last := cluster.State.LastEventSequence()
+		after = last - min(last, uint64(input.Limit))
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(input.WaitSeconds*float64(time.Second)))
+	defer cancel()
+	current, _ := s.config.Store.WaitUntil(ctx, func(current *state.State) bool { return current.LastEventSequence() > after })
+	return api.EventList{Events: current.ListEvents(after, input.Limit)}, nil
+}

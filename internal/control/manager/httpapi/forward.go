@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+const (
+	// leaderTimeout is how long a request waits for a leader. It covers one election.
+	leaderTimeout      = 2 * time.Second
+	leaderPollInterval = 20 * time.Millisecond
+	// replicaTimeout bounds a connection attempt to another replica, and its answer to a ping.
+	replicaTimeout = time.Second
+	// forwardedNodeHeader names the node whose certificate the forwarding replica verified.
+	forwardedNodeHeader = "Treecast-Forwarded-Node"
+)
+
+var errLeaderChanged = errors.New("another replica became the leader")
+
+func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: replicaTimeout}).DialContext,
+		TLSClientConfig:     credentials.NewClientTLSConfig(pki.AnyManager),
+		TLSHandshakeTimeout: replicaTimeout,
+		IdleConnTimeout:     time.Minute,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: replicaTimeout, PingTimeout: replicaTimeout},
+	}
+}
+
+// routeToLeader calls next on the leader, and forwards the request on any other
+// replica. A request is forwarded at most once, so it cannot loop, and a deposed
+// leader does not pass on a request that its sender has long since retried.
+func (s *Server) routeToLeader(next handlerFunc) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		ctx, cancel := context.WithTimeout(request.Context(), leaderTimeout)
+		defer cancel()
+		for {
+			if session := s.config.GetSession(); session != nil {
+				return next(response, addContextValue(request, sessionKey{}, session))
+			}
+			if leader, found := s.config.Replica.GetLeader(); found && leader.ID != s.config.Credentials.ID {
+				if s.isFromReplica(request) {
+					return api.NewProblem(api.ProblemNoQuorum, "%s is no longer the leader; retry the request", s.config.Credentials.ID)
+				}
+				if canRetry, err := s.forwardRequest(response, request, leader); !canRetry {
+					return err
+				}
+			}
+			if !waitForPoll(ctx) {
+				return api.NewProblem(api.ProblemNoQuorum, "%s has reached no leader for %v", s.config.Credentials.ID, leaderTimeout)
+			}
+		}
+	}
+}
+
+// forwardRequest writes the leader's response. canRetry is true if it has failed without any effect.
+func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (canRetry bool, err error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	// A paused or partitioned leader closes no connection. Most requests end before this timer fires.
+	defer time.AfterFunc(leaderPollInterval, func() { cancel(s.waitForOtherLeader(ctx, leader.ID)) }).Stop()
+
+	var mayBeSent atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { mayBeSent.Store(true) }}
+	proxy := httputil.ReverseProxy{
+		Transport: s.transport,
+		Rewrite: func(proxied *httputil.ProxyRequest) {
+			proxied.SetURL(&url.URL{Scheme: "https", Host: leader.Address})
+			sender, _ := pki.GetPeerIdentity(request.TLS)
+			proxied.Out.Header.Set(forwardedNodeHeader, sender.ID)
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
+		ErrorLog:     slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	proxy.ServeHTTP(response, request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	switch {
+	case err == nil:
+		return false, nil
+	case !mayBeSent.Load() || request.Method == http.MethodGet:
+		return true, err
+	}
+	return false, api.NewProblem(api.ProblemUnknownOutcome,
+		"leader %s did not answer; the request may have taken effect and is safe to retry: %v", leader.ID, err)
+}
+
+func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error {
+	for waitForPoll(ctx) {
+		if leader, found := s.config.Replica.GetLeader(); found && leader.ID != leaderID {
+			return errLeaderChanged
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// isFromReplica reports whether the client's certificate is that of a current member.
+func (s *Server) isFromReplica(request *http.Request) bool {
+	sender, _ := pki.GetPeerIdentity(request.TLS)
+	return sender.Role == pki.RoleManager &&
+		slices.ContainsFunc(s.config.Replica.ListMembers(), func(member api.TopologyManager) bool { return member.ID == sender.ID })
+}
+
+// waitForPoll reports whether leaderPollInterval passed before ctx ended.
+func waitForPoll(ctx context.Context) bool {
+	select {
+	case <-time.After(leaderPollInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,27 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func (s *Server) registerMonitoringRoutes() {
+	s.addRoute(http.MethodGet, api.HealthPath, http.HandlerFunc(serveHealth))
+	s.addRoute(http.MethodGet, api.ReadinessPath, handlerFunc(s.serveReadiness))
+	s.addRoute(http.MethodGet, api.MetricsPath, s.requireRole(api.RoleViewer, s.config.Metrics))
+}
+
+// serveHealth always succeeds, because a manager whose replica has stopped exits.
+func serveHealth(response http.ResponseWriter, _ *http.Request) {
+	_, _ = io.WriteString(response, "ok\n") // A write fails only if the client has gone.
+}
+
+func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Request) error {
+	if !s.config.Replica.IsCurrent() {
+		return api.NewProblem(api.ProblemNoQuorum, "this replica is catching up or has no contact with a leader")
+	}
+	serveHealth(response, request)
+	return nil
+}

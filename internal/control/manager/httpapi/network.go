@@ -1,0 +1,96 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+type drainInput struct {
+	IDParameter
+	ChangeParameters
+	AllowExposed bool `query:"allow_exposed" doc:"Also move the streams that lose protection without the target."`
+}
+
+type applyTopologyInput struct {
+	ChangeParameters
+	Body api.Topology
+}
+
+func (s *Server) registerNetworkRoutes() {
+	registerRead(s, api.RouteListLinks, "List links", listLinks)
+	registerRead(s, api.RouteGetLinkDrain, "Get link drain", getDrain)
+	register(s, api.RouteDrainLink, "Drain link", startDrain)
+	register(s, api.RouteUndrainLink, "Undrain link", endDrain)
+	registerRead(s, api.RouteListNodes, "List nodes", listNodes)
+	registerRead(s, api.RouteGetNodeDrain, "Get node drain", getDrain)
+	register(s, api.RouteDrainNode, "Drain node", startDrain)
+	register(s, api.RouteUndrainNode, "Undrain node", endDrain)
+	register(s, api.RouteRevokeNode, "Revoke node", revokeNode)
+	registerRead(s, api.RouteGetTopology, "Get topology", s.getTopology)
+	register(s, api.RouteApplyTopology, "Apply topology", applyTopology)
+	registerRead(s, api.RouteGetWhatIf, "Predict failure", predictFailure)
+}
+
+func listLinks(cluster view.View, _ *ReadParameters) (api.LinkList, error) {
+	return api.LinkList{Links: cluster.ListLinks()}, nil
+}
+
+func listNodes(cluster view.View, _ *ReadParameters) (api.NodeList, error) {
+	return api.NodeList{Nodes: cluster.ListNodes()}, nil
+}
+
+func getDrain(cluster view.View, input *objectRead) (api.Drain, error) {
+	return admission.DescribeDrain(cluster.State, input.ID)
+}
+
+func startDrain(ctx context.Context, input *drainInput) (api.Drain, error) {
+	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed}
+	if input.DryRun {
+		return leader.Preview(ctx, getSession(ctx), func(in admission.Input) (api.Drain, error) { return admission.PreviewDrain(in, request) })
+	}
+	outcome, err := input.submitRequest(ctx, request)
+	if err != nil {
+		return api.Drain{}, err
+	}
+	return admission.DescribeDrain(outcome.After, input.ID)
+}
+
+func endDrain(ctx context.Context, input *objectChange) (api.Drain, error) {
+	outcome, err := input.submitRequest(ctx, admission.Undrain{Target: input.ID})
+	if err != nil {
+		return api.Drain{}, err
+	}
+	return admission.DescribeDrain(outcome.After, input.ID)
+}
+
+func revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {
+	outcome, err := input.submitRequest(ctx, admission.RevokeNode{ID: input.ID})
+	if err != nil {
+		return api.Node{}, err
+	}
+	index, _ := outcome.After.Graph().FindNode(input.ID)
+	return getSession(ctx).BuildView(outcome.After).ListNodes()[index], nil
+}
+
+// getTopology lists the current replicas in place of those that founded the cluster.
+func (s *Server) getTopology(cluster view.View, _ *ReadParameters) (api.Topology, error) {
+	exported := cluster.State.ExportTopology()
+	exported.Managers = s.config.Replica.ListMembers()
+	return exported, nil
+}
+
+func applyTopology(ctx context.Context, input *applyTopologyInput) (api.TopologyDiff, error) {
+	outcome, err := input.submitRequest(ctx, admission.ApplyTopology{Topology: input.Body})
+	if err != nil {
+		return api.TopologyDiff{}, err
+	}
+	return admission.DiffTopology(outcome.Before, outcome.After), nil
+}
+
+func predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
+	return admission.PredictFailure(cluster.State, input.ID)
+}

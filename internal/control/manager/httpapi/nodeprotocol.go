@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+const (
+	// maxReportBytes holds the measurements of a gateway that receives every stream.
+	maxReportBytes = 16 << 20
+	// watchWriteTimeout ends the watch of a node that has stopped reading, which would keep an old state in memory.
+	watchWriteTimeout = 10 * time.Second
+)
+
+func (s *Server) registerNodeProtocol() {
+	s.addRoute(http.MethodPost, nodeapi.WatchPath, handlerFunc(s.serveWatch))
+	onLeader := s.routeToLeader(s.recordReport)
+	s.addRoute(http.MethodPost, nodeapi.ReportPath, handlerFunc(func(response http.ResponseWriter, request *http.Request) error {
+		if _, err := s.identifyReporter(request); err != nil {
+			return err
+		}
+		return onLeader(response, request)
+	}))
+}
+
+func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request) error {
+	nodeID, err := s.identifyNode(request)
+	if err != nil {
+		return err
+	}
+	var watch nodeapi.WatchRequest
+	if err := decodeBody(response, request, maxBodyBytes, &watch); err != nil {
+		return err
+	}
+	response.Header().Set("Content-Type", "application/jsonl")
+	controller, encoder := http.NewResponseController(response), json.NewEncoder(response)
+	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch.Position, func(update nodeapi.Update) error {
+		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(update), controller.Flush())
+	})
+	if api.IsProblem(err, api.ProblemNoQuorum) {
+		return err
+	}
+	s.config.Logger.Debug("watch ended", "node", nodeID, "cause", err)
+	return nil
+}
+
+func (s *Server) recordReport(response http.ResponseWriter, request *http.Request) error {
+	nodeID, err := s.identifyReporter(request)
+	if err != nil {
+		return err
+	}
+	var report nodeapi.Report
+	if err := decodeBody(response, request, maxReportBytes, &report); err != nil {
+		return err
+	}
+	getSession(request.Context()).RecordReport(nodeID, report)
+	return nil
+}
+
+// identifyReporter accepts another replica's statement of the sender. Nobody else may speak for a node.
+func (s *Server) identifyReporter(request *http.Request) (string, error) {
+	if s.isFromReplica(request) {
+		return request.Header.Get(forwardedNodeHeader), nil
+	}
+	return s.identifyNode(request)
+}
+
+// identifyNode returns the id in the certificate of a relay or a gateway. A node
+// that is not in the topology is accepted: its table is empty until it is added.
+func (s *Server) identifyNode(request *http.Request) (string, error) {
+	node, err := pki.GetPeerIdentity(request.TLS)
+	if err != nil {
+		return "", api.NewProblem(api.ProblemUnauthenticated, "%v", err)
+	}
+	current := s.config.Store.Load()
+	if current.IsRevoked(node.ID) {
+		return "", api.NewProblem(api.ProblemForbidden, "the credentials of node %s are revoked", node.ID)
+	}
+	hasValidRole := node.Role != pki.RoleManager
+	if hasValidRole && current.HasTopology() {
+		index, found := current.Graph().FindNode(node.ID)
+		hasValidRole = !found || current.Graph().IsRelay(index) == (node.Role == pki.RoleRelay)
+	}
+	if !hasValidRole {
+		return "", api.NewProblem(api.ProblemForbidden, "the certificate of %s has role %s, which does not match the topology", node.ID, node.Role)
+	}
+	return node.ID, nil
+}
+
+// decodeBody ignores unknown fields, so that nodes can be upgraded before the managers.
+func decodeBody(response http.ResponseWriter, request *http.Request, maxBytes int64, document any) error {
+	err := json.NewDecoder(http.MaxBytesReader(response, request.Body, maxBytes)).Decode(document)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return api.NewProblem(api.ProblemTooLarge, "the body exceeds %d bytes", maxBytes)
+	}
+	if err != nil {
+		return api.NewProblem(api.ProblemMalformed, "body: %v", err)
+	}
+	return nil
+}

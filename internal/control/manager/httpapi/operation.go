@@ -1,0 +1,158 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+const (
+	maxBodyBytes         = 1 << 20
+	maxTopologyBodyBytes = 16 << 20
+	// requestTimeout bounds an API request, a wait for events included.
+	requestTimeout = 2 * time.Minute
+)
+
+// IDParameter is the path parameter of the routes that name one object. Huma reads only exported embedded structs.
+type IDParameter struct {
+	ID string `path:"id"`
+}
+
+// ReadParameters is embedded in the input of each read. routeRequest acts on it.
+type ReadParameters struct {
+	Stale bool `query:"stale" doc:"Answer from this replica's state, without a quorum."`
+}
+
+// ChangeParameters is embedded in the input of each change.
+type ChangeParameters struct {
+	DryRun bool `query:"dry_run" doc:"Report the result and commit nothing."`
+}
+
+type objectRead struct {
+	IDParameter
+	ReadParameters
+}
+
+type objectChange struct {
+	IDParameter
+	ChangeParameters
+}
+
+// output is a response in the form that huma expects.
+type output[Body any] struct {
+	Status int
+	Body   Body
+}
+
+// register adds an operation that answers with status 200.
+func register[Input, Body any](s *Server, route api.Route, summary string, handle func(context.Context, *Input) (Body, error)) {
+	registerOperation(s, route, s.describeOperation(route, summary), func(ctx context.Context, input *Input) (*output[Body], error) {
+		body, err := handle(ctx, input)
+		return &output[Body]{Status: http.StatusOK, Body: body}, err
+	})
+}
+
+// registerRead adds an operation whose answer is a function of the cluster's view.
+func registerRead[Input, Body any](s *Server, route api.Route, summary string, describe func(view.View, *Input) (Body, error)) {
+	register(s, route, summary, func(ctx context.Context, input *Input) (body Body, err error) {
+		cluster, err := s.readView(ctx)
+		if err != nil {
+			return body, err
+		}
+		return describe(cluster, input)
+	})
+}
+
+func registerOperation[Input, Output any](
+	s *Server, route api.Route, operation huma.Operation, handle func(context.Context, *Input) (*Output, error),
+) {
+	huma.Register(s.operations, operation, func(ctx context.Context, input *Input) (*Output, error) {
+		result, err := handle(ctx, input)
+		if err == nil {
+			return result, nil
+		}
+		problem := convertToProblem(err)
+		if problem.Type == api.ProblemInternal {
+			s.config.Logger.Error("request failed", "operation", operation.OperationID, "error", err)
+		}
+		return nil, problem
+	})
+	handler := s.routeRequest(s.requireRole(route.Role, s.operations.Adapter()))
+	s.addRoute(route.Method, route.Path, s.config.Metrics.InstrumentHandler(operation.OperationID, handler))
+}
+
+// addRoute also answers the other methods of path with a problem.
+func (s *Server) addRoute(method, path string, handler http.Handler) {
+	s.mux.Handle(method+" "+path, handler)
+	if s.allowedMethods[path] == nil {
+		s.mux.Handle(path, handlerFunc(func(response http.ResponseWriter, request *http.Request) error {
+			allowed := strings.Join(s.allowedMethods[path], ", ")
+			response.Header().Set("Allow", allowed)
+			return api.NewProblem(api.ProblemMethodNotAllowed, "method is %.20q, must be one of %s", request.Method, allowed)
+		}))
+	}
+	s.allowedMethods[path] = append(s.allowedMethods[path], method)
+}
+
+// routeRequest calls next on this replica for a stale read, and on the leader for any other request.
+func (s *Server) routeRequest(next handlerFunc) handlerFunc {
+	onLeader := s.routeToLeader(next)
+	return func(response http.ResponseWriter, request *http.Request) error {
+		if _, err := getBearerSecret(request); err != nil {
+			return err
+		}
+		query, err := parseQuery(request)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		request = request.WithContext(ctx)
+		// Every body is JSON, although 'curl --data' labels it as a form.
+		request.Header.Del("Content-Type")
+		if isStale, _ := strconv.ParseBool(query.Get(api.QueryStale)); isStale && request.Method == http.MethodGet {
+			return next(response, request)
+		}
+		return onLeader(response, request)
+	}
+}
+
+// parseQuery rejects the forms of dry_run that huma would ignore, which would commit the change.
+func parseQuery(request *http.Request) (url.Values, error) {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, api.NewProblem(api.ProblemMalformed, "query: %v", err)
+	}
+	if query.Has(api.QueryDryRun) && query.Get(api.QueryDryRun) == "" {
+		return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must be true or false", api.QueryDryRun)
+	}
+	return query, nil
+}
+
+// readView is linearizable except in a stale read.
+func (s *Server) readView(ctx context.Context) (view.View, error) {
+	if session := getSession(ctx); session != nil {
+		if err := session.ConfirmLeadership(ctx); err != nil {
+			return view.View{}, err
+		}
+	}
+	if session := s.config.GetSession(); session != nil {
+		return session.BuildView(s.config.Store.Load()), nil
+	}
+	// Only the leader has the nodes' reports.
+	return view.New(time.Now(), s.config.Store.Load(), &admission.Monitor{}), nil
+}
+
+func (p ChangeParameters) submitRequest(ctx context.Context, request admission.Request) (leader.Outcome, error) {
+	return getSession(ctx).Submit(ctx, leader.Change{Request: request, Actor: getActor(ctx), IsDryRun: p.DryRun})
+}

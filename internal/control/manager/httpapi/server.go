@@ -1,0 +1,96 @@
+// Package httpapi serves a manager's HTTPS port: the operators' API, the nodes'
+// watches and reports, health, metrics and the dashboard.
+//
+// An API request passes through routeToLeader (unless it is a stale read), then
+// requireRole, then huma, which validates it and calls the operation's handler.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/dashboard"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+// Config holds the parts of the manager that the handlers use.
+type Config struct {
+	Credentials *pki.Credentials
+	Replica     *replica.Replica
+	Store       *store.Store
+	Watches     *watch.Hub
+	Metrics     *metrics.Registry
+	// GetSession returns nil unless this replica is the leader.
+	GetSession func() *leader.Session
+	Logger     *slog.Logger
+}
+
+// Server is the http.Handler of a manager.
+type Server struct {
+	config     Config
+	mux        *http.ServeMux
+	operations huma.API
+	// allowedMethods is keyed by the path of a route.
+	allowedMethods map[string][]string
+	// transport connects to the other replicas.
+	transport  *http.Transport
+	rateLimits rateLimits
+}
+
+// NewServer returns a Server with every route.
+func NewServer(config Config) *Server {
+	s := &Server{
+		config: config, mux: http.NewServeMux(), operations: newOperationRegistry(),
+		allowedMethods: map[string][]string{}, transport: newReplicaTransport(config.Credentials),
+	}
+	s.registerStreamRoutes()
+	s.registerNetworkRoutes()
+	s.registerTokenRoutes()
+	s.registerEventRoutes()
+	s.registerClusterRoutes()
+	s.registerNodeProtocol()
+	s.registerMonitoringRoutes()
+	s.registerOpenAPIDocument()
+	dashboard.Register(s.mux)
+	s.mux.Handle("/", handlerFunc(func(_ http.ResponseWriter, request *http.Request) error {
+		return api.NewProblem(api.ProblemNotFound, "path %.200q does not exist; %s lists the paths", request.URL.Path, api.OpenAPIPath)
+	}))
+	return s
+}
+
+func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	s.mux.ServeHTTP(response, request)
+}
+
+// Close closes the idle connections to other replicas.
+func (s *Server) Close() { s.transport.CloseIdleConnections() }
+
+type (
+	sessionKey struct{}
+	actorKey   struct{}
+)
+
+func addContextValue(request *http.Request, key, value any) *http.Request {
+	return request.WithContext(context.WithValue(request.Context(), key, value))
+}
+
+// getSession returns the session that routeToLeader found. It is nil in a stale read.
+func getSession(ctx context.Context) *leader.Session {
+	session, _ := ctx.Value(sessionKey{}).(*leader.Session)
+	return session
+}
+
+// getActor returns the name of the token that requireRole accepted.
+func getActor(ctx context.Context) string {
+	actor, _ := ctx.Value(actorKey{}).(string)
+	return actor
+}

@@ -1,0 +1,132 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// batch is the commands of one log entry.
+type batch struct {
+	commands []*state.Command
+	// err is set before done is closed.
+	err  error
+	done chan struct{}
+}
+
+func newBatch() *batch { return &batch{done: make(chan struct{})} }
+
+func (b *batch) finish(err error) {
+	b.commands, b.err = nil, err
+	close(b.done)
+}
+
+// wait returns nil once the batch and all earlier ones are applied.
+func (b *batch) wait(ctx context.Context) error {
+	select {
+	case <-b.done:
+		return b.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// committer orders commands and proposes them. One entry is in flight at a time,
+// and what is staged meanwhile forms the next, so batches grow with the load.
+type committer struct {
+	log     Log
+	store   *store.Store
+	wakeups chan struct{}
+
+	mutex sync.Mutex
+	// staged is immutable. It becomes the applied state when the batch last is done.
+	staged     *state.State
+	open, last *batch
+}
+
+func newCommitter(log Log, applied *store.Store) *committer {
+	c := &committer{log: log, store: applied, wakeups: make(chan struct{}, 1), staged: applied.Load(), open: newBatch(), last: newBatch()}
+	c.last.finish(nil)
+	return c
+}
+
+// getStagedState returns the state to decide on, and the batch that an answer based on it must wait for.
+func (c *committer) getStagedState() (*state.State, *batch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.staged, c.last
+}
+
+// stageCommand adds command to the open batch, unless the staged state rejects it.
+func (c *committer) stageCommand(command *state.Command) (Outcome, *batch, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	outcome := Outcome{Before: c.staged, After: c.staged.Clone()}
+	if err := outcome.After.Apply(state.PendingPosition, command); err != nil {
+		return Outcome{}, c.last, err
+	}
+	c.open.commands = append(c.open.commands, command)
+	c.staged, c.last = outcome.After, c.open
+	select {
+	case c.wakeups <- struct{}{}:
+	default:
+	}
+	return outcome, c.open, nil
+}
+
+// run returns at the first failure. The open batch then fails too, and stays open, so all later commands fail.
+func (c *committer) run(ctx context.Context) (err error) {
+	for err == nil {
+		select {
+		case <-c.wakeups:
+			err = c.commitBatches(ctx)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.open.finish(err)
+	c.last = c.open
+	return err
+}
+
+func (c *committer) commitBatches(ctx context.Context) error {
+	for closed := c.closeBatch(); closed != nil; closed = c.closeBatch() {
+		err := c.proposeCommands(ctx, closed.commands)
+		closed.finish(err)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// closeBatch returns the open batch and opens another, or returns nil if it is empty.
+func (c *committer) closeBatch() *batch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.open.commands) == 0 {
+		// The two states are now equal but for log positions. Sharing one frees the other's streams.
+		c.staged = c.store.Load()
+		return nil
+	}
+	closed := c.open
+	c.open = newBatch()
+	return closed
+}
+
+func (c *committer) proposeCommands(ctx context.Context, commands []*state.Command) error {
+	entry, err := state.EncodeCommands(commands)
+	if err != nil {
+		return err
+	}
+	result, _, err := c.log.Propose(ctx, entry)
+	if rejection, isRejected := result.(error); isRejected {
+		return fmt.Errorf("the log rejected a command that the staged state accepted: %w", rejection)
+	}
+	return err
+}

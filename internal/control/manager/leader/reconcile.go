@@ -1,0 +1,66 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+)
+
+// reconcileInterval adds at most this much to the time until a stream is active.
+const reconcileInterval = 25 * time.Millisecond
+
+// runReconciler submits the reconciler's requests until ctx ends.
+func (s *Session) runReconciler(ctx context.Context) {
+	reconciler := admission.NewReconciler(&s.monitor)
+	planning := planningTasks{session: s}
+	defer planning.tasks.Wait()
+	ticker := time.NewTicker(reconcileInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		// The next step would repeat a request that does not plan, so it waits until those are applied.
+		var bookkeeping sync.WaitGroup
+		for _, request := range reconciler.Step(time.Now(), s.config.Store.Load()) {
+			if admission.IsPlanningRequest(request) {
+				planning.startRequest(ctx, request)
+			} else {
+				bookkeeping.Go(func() { s.submitOwnRequest(ctx, request, nil) })
+			}
+		}
+		bookkeeping.Wait()
+	}
+}
+
+// planningTasks runs the reconciler's slow requests in the background.
+type planningTasks struct {
+	session *Session
+	tasks   sync.WaitGroup
+	// replannedStreams holds the ids of the streams that have a ReplanStream in progress.
+	replannedStreams sync.Map
+}
+
+func (p *planningTasks) startRequest(ctx context.Context, request admission.Request) {
+	p.tasks.Go(func() {
+		if replan, isReplan := request.(admission.ReplanStream); isReplan {
+			if _, isInProgress := p.replannedStreams.LoadOrStore(replan.ID, nil); isInProgress {
+				return
+			}
+			defer p.replannedStreams.Delete(replan.ID)
+		}
+		p.session.submitOwnRequest(ctx, request, p.session.replanPool)
+	})
+}
+
+// submitOwnRequest only logs a failure, because the reconciler repeats what is still due.
+func (s *Session) submitOwnRequest(ctx context.Context, request admission.Request, pool *plannerPool) {
+	if _, err := s.executeChange(ctx, Change{Request: request}, pool); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", request), "error", err)
+	}
+}

@@ -1,0 +1,108 @@
+// Package leader is the part of a manager that runs only while it leads: the
+// admission pipeline and the reconciler's loop.
+//
+// Requests are decided in parallel on the staged state, which is the applied
+// state plus the commands in flight. Each command is checked against the newest
+// staged state and joins the open batch, and each batch is one log entry.
+package leader
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// maxRequestQueueDelay is the expected wait for a planner above which a request is refused as overload.
+	maxRequestQueueDelay = 2 * time.Second
+	// maxReplanQueueDelay is long because the reconciler backs off after a dropped request.
+	maxReplanQueueDelay = time.Minute
+)
+
+// Log is the replicated log. replica.Replica implements it.
+type Log interface {
+	// Propose returns the result of store.Store.Apply for entry.
+	Propose(ctx context.Context, entry []byte) (any, nodeapi.Position, error)
+	// ConfirmLeadership makes a following read of the store linearizable.
+	ConfirmLeadership(ctx context.Context) error
+}
+
+// Config holds the parameters of NewSession.
+type Config struct {
+	// ID is this replica's id.
+	ID      string
+	Log     Log
+	Store   *store.Store
+	Options admission.Options
+	Logger  *slog.Logger
+}
+
+// Session is the soft state of one leadership. It is safe for concurrent use.
+type Session struct {
+	config    Config
+	monitor   admission.Monitor
+	committer *committer
+	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
+	requestPool, replanPool *plannerPool
+	streamLocks             keyedLocks
+}
+
+// NewSession returns a session for a leader whose store has applied every entry of earlier terms.
+func NewSession(config Config) *Session {
+	return &Session{
+		config:      config,
+		committer:   newCommitter(config.Log, config.Store),
+		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay),
+		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),
+	}
+}
+
+// Run commits batches and reconciles until ctx ends or a commit fails. The
+// staged state is then unreliable, so the session refuses all further requests.
+func (s *Session) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.committer.run(ctx) })
+	tasks.Go(func() error {
+		s.submitOwnRequest(ctx, admission.RecordEvent{Kind: api.EventLeaderElected, Subject: s.config.ID, Message: "is the leader"}, nil)
+		s.runReconciler(ctx)
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// RecordReport stores a node's report, which the caller must not modify afterwards.
+func (s *Session) RecordReport(nodeID string, report nodeapi.Report) {
+	s.monitor.RecordReport(time.Now(), nodeID, report)
+}
+
+// ConfirmLeadership makes a following read of the store linearizable.
+func (s *Session) ConfirmLeadership(ctx context.Context) error {
+	if err := s.config.Log.ConfirmLeadership(ctx); err != nil {
+		return newNoQuorumProblem(err)
+	}
+	return nil
+}
+
+// BuildView joins current with the nodes' latest reports.
+func (s *Session) BuildView(current *state.State) view.View {
+	return view.New(time.Now(), current, &s.monitor)
+}
+
+func (s *Session) buildInput(current *state.State, actor string) admission.Input {
+	now := time.Now()
+	return admission.Input{State: current, Health: s.monitor.AssessHealth(now, current), Now: now, Actor: actor, Options: s.config.Options}
+}
+
+func newNoQuorumProblem(cause error) error {
+	return api.NewProblem(api.ProblemNoQuorum, "the request had no effect and is safe to retry: %v", cause)
+}

@@ -1,0 +1,171 @@
+// Package manager assembles the manager process from its parts:
+//
+//	store    the applied state, which the Raft replica drives
+//	leader   the admission pipeline and the reconciler, while this replica leads
+//	watch    each node's table, as a snapshot and deltas
+//	view     the API's documents
+//	httpapi  the HTTPS handlers
+//	metrics  the Prometheus metrics
+package manager
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+// Limits of the HTTPS server.
+const (
+	maxHeaderBytes    = 32 << 10
+	readHeaderTimeout = 10 * time.Second
+	// writeTimeout exceeds the time that any handler takes. A watch extends it with each update.
+	writeTimeout = 3 * time.Minute
+	idleTimeout  = 2 * time.Minute
+	// maxStreamsPerConnection lets a follower forward a burst on one HTTP/2 connection.
+	maxStreamsPerConnection = 2048
+)
+
+// Config holds the parameters of Run.
+type Config struct {
+	Node        *config.Node
+	Credentials *pki.Credentials
+	Admission   admission.Options
+	Logger      *slog.Logger
+}
+
+type manager struct {
+	Config
+	store   *store.Store
+	replica *replica.Replica
+	watches *watch.Hub
+	// session is nil unless this replica is the leader.
+	session atomic.Pointer[leader.Session]
+}
+
+// Run runs one manager. It returns nil when ctx ends, and an error when its disk or a listener fails.
+func Run(ctx context.Context, config Config) (err error) {
+	m := &manager{Config: config, store: store.New()}
+	if err := m.openReplica(ctx); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.replica.Close()) }()
+	m.watches = watch.NewHub(m.store, m.replica.IsCurrent)
+
+	lifetime, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { m.watches.Run(lifetime) })
+	tasks.Go(func() { m.logEvents(lifetime) })
+	tasks.Go(func() { stop(m.serveAPI(lifetime)) })
+	stop(m.runSessions(lifetime))
+	tasks.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(lifetime)
+}
+
+func (m *manager) openReplica(ctx context.Context) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Node.RaftListenAddress)
+	if err != nil {
+		return fmt.Errorf("raft_listen_address: %w", err)
+	}
+	m.replica, err = replica.Open(replica.Config{
+		ID:            m.Node.ID,
+		DataDirectory: m.Node.DataDirectory,
+		Listener:      listener,
+		ServerTLS:     m.Credentials.NewServerTLSConfig(pki.RoleManager),
+		ClientTLS:     func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		StateMachine:  m.store,
+		Logger:        m.Logger,
+	})
+	return err
+}
+
+// runSessions runs a session whenever this replica leads. It returns when ctx ends or the replica stops.
+func (m *manager) runSessions(ctx context.Context) error {
+	for ctx.Err() == nil {
+		leadership, err := m.replica.WaitForLeadership(ctx)
+		if err != nil {
+			return err
+		}
+		m.runSession(ctx, leadership)
+	}
+	return nil
+}
+
+func (m *manager) runSession(ctx, leadership context.Context) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(leadership, func() { cancel(context.Cause(leadership)) })()
+	session := leader.NewSession(leader.Config{ID: m.Node.ID, Log: m.replica, Store: m.store, Options: m.Admission, Logger: m.Logger})
+	m.session.Store(session)
+	// Requests are forwarded again as soon as the leadership ends, while Run may still wait for a planner.
+	context.AfterFunc(ctx, func() { m.session.CompareAndSwap(session, nil) })
+	m.Logger.Info("admission stopped", "cause", session.Run(ctx))
+}
+
+// logEvents copies the events of this replica's leaderships to its log.
+func (m *manager) logEvents(ctx context.Context) {
+	for lastSequence := uint64(0); ctx.Err() == nil; {
+		current, _ := m.store.WaitUntil(ctx, func(current *state.State) bool { return current.LastEventSequence() != lastSequence })
+		if m.session.Load() != nil {
+			for _, event := range current.ListEvents(lastSequence, state.MaxEventCount) {
+				m.Logger.Info("event", "kind", event.Kind, "subject", event.Subject, "actor", event.Actor, "detail", event.Message)
+			}
+		}
+		lastSequence = current.LastEventSequence()
+	}
+}
+
+func (m *manager) serveAPI(ctx context.Context) error {
+	handler := httpapi.NewServer(httpapi.Config{
+		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches,
+		Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
+	})
+	defer handler.Close()
+	server := &http.Server{
+		Addr:              m.Node.ListenAddress,
+		Handler:           handler,
+		TLSConfig:         m.Credentials.NewOptionalClientTLSConfig(),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: readHeaderTimeout},
+		ErrorLog:          slog.NewLogLogger(m.Logger.Handler(), slog.LevelWarn),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	m.Logger.Info("manager started", "id", m.Node.ID, "address", m.Node.ListenAddress, "raft_address", m.Node.RaftListenAddress)
+	return fmt.Errorf("listen_address: %w", server.ListenAndServeTLS("", ""))
+}
+
+func (m *manager) sampleMetrics() metrics.Sample {
+	current := m.store.Load()
+	sample := metrics.Sample{
+		HasLeader: m.replica.IsCurrent(), Term: m.replica.GetStatus().Term, AppliedIndex: current.Position().Index,
+		WatchCount: m.watches.CountWatches(), CertificateExpiry: m.Credentials.Expiry(),
+	}
+	if session := m.session.Load(); session != nil {
+		sample.Cluster = new(session.BuildView(current))
+	}
+	return sample
+}

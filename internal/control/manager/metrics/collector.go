@@ -1,0 +1,96 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+// sampleCollector converts a Sample to gauges.
+type sampleCollector func() Sample
+
+// Describe sends nothing, because the set of metrics changes with the leadership.
+func (sampleCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
+	sample, gauges := c(), gaugeWriter(metrics)
+	gauges.writeFlag("manager_has_leader", "1 if this replica has caught up and is in contact with a leader.", sample.HasLeader)
+	gauges.writeFlag("manager_is_leader", "1 if this replica is the leader.", sample.Cluster != nil)
+	gauges.write("manager_term", "Raft term.", float64(sample.Term), nil)
+	gauges.write("manager_applied_index", "Log index of the last applied command.", float64(sample.AppliedIndex), nil)
+	gauges.write("manager_watches", "Open watches of relays and gateways.", float64(sample.WatchCount), nil)
+	gauges.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()), nil)
+	if sample.Cluster != nil {
+		gauges.writeStatus(sample.Cluster.BuildStatus())
+		gauges.writeInputs(sample.Cluster.ListStreams(view.StreamFilter{}, true))
+		gauges.writeLinks(sample.Cluster.ListLinks())
+	}
+}
+
+type gaugeWriter chan<- prometheus.Metric
+
+func (g gaugeWriter) write(name, help string, value float64, labels prometheus.Labels) {
+	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("treecast_"+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (g gaugeWriter) writeFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	g.write(name, help, value, nil)
+}
+
+func (g gaugeWriter) writeStatus(status api.Status) {
+	streamCounts := map[api.StreamState]int{
+		api.StreamActive: status.StreamCount - status.InstallingStreamCount, api.StreamInstalling: status.InstallingStreamCount,
+	}
+	for state, count := range streamCounts {
+		g.write("streams", "Admitted streams.", float64(count), prometheus.Labels{"state": string(state)})
+	}
+	g.write("streams_exposed", "Streams in which one more failure would cut off a receiver.", float64(status.ExposedStreamCount), nil)
+	for state, count := range indexByHealth(status.Links) {
+		g.write("links", "Links by health.", float64(count), prometheus.Labels{"state": string(state)})
+	}
+	for role, counts := range map[api.NodeRole]api.HealthCounts{api.NodeRelay: status.Relays, api.NodeGateway: status.Gateways} {
+		for state, count := range indexByHealth(counts) {
+			g.write("nodes", "Relays and gateways by health.", float64(count), prometheus.Labels{"role": string(role), "state": string(state)})
+		}
+	}
+}
+
+func indexByHealth(counts api.HealthCounts) map[api.Health]int {
+	return map[api.Health]int{api.HealthUp: counts.Up, api.HealthDown: counts.Down, api.HealthUnknown: counts.Unknown}
+}
+
+func (g gaugeWriter) writeInputs(streams []api.Stream) {
+	inputCounts := map[api.EndpointState]int{api.EndpointWaiting: 0, api.EndpointOnAir: 0, api.EndpointLost: 0, api.EndpointFailed: 0}
+	overRateCount := 0
+	for _, stream := range streams {
+		input := stream.InputStatus
+		if input == nil {
+			continue
+		}
+		if _, isKnownState := inputCounts[input.State]; isKnownState {
+			inputCounts[input.State]++
+		}
+		if input.ExcessBps > 0 {
+			overRateCount++
+		}
+	}
+	for state, count := range inputCounts {
+		g.write("stream_inputs", "Streams by the state of their input.", float64(count), prometheus.Labels{"state": string(state)})
+	}
+	g.write("streams_over_rate", "Streams whose sender exceeds the admitted rate.", float64(overRateCount), nil)
+}
+
+func (g gaugeWriter) writeLinks(links []api.Link) {
+	for _, link := range links {
+		labels, capacityBps := prometheus.Labels{"link": link.ID}, float64(link.AToB.CapacityBps)
+		g.write("link_reserved_ratio", "Reservations and control share over capacity, in the fuller direction.",
+			1-float64(min(link.AToB.FreeBps, link.BToA.FreeBps))/capacityBps, labels)
+		g.write("link_measured_ratio", "Measured rate over capacity, in the busier direction.",
+			float64(max(link.AToB.MeasuredBps, link.BToA.MeasuredBps))/capacityBps, labels)
+	}
+}

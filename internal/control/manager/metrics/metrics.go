@@ -1,0 +1,58 @@
+// Package metrics exports a manager's Prometheus metrics. No label holds a
+// stream id or other text from a request, so the topology bounds the number of series.
+package metrics
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+// Sample is a replica's state at the time of a scrape.
+type Sample struct {
+	HasLeader          bool
+	Term, AppliedIndex uint64
+	WatchCount         int
+	CertificateExpiry  time.Time
+	// Cluster is nil except on the leader, because only the leader has the nodes' reports.
+	Cluster *view.View
+}
+
+// Registry holds the metrics of one manager. As an http.Handler it serves them.
+type Registry struct {
+	http.Handler
+	requestCounts    *prometheus.CounterVec
+	requestDurations *prometheus.HistogramVec
+}
+
+// NewRegistry returns a Registry that calls takeSample on each scrape.
+func NewRegistry(takeSample func() Sample) *Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		sampleCollector(takeSample),
+	)
+	return &Registry{
+		Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		requestCounts: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "treecast_manager_requests_total", Help: "API requests that this replica answered or forwarded.",
+		}, []string{"operation", "code"}),
+		requestDurations: promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+			Name: "treecast_manager_request_duration_seconds", Help: "Time to answer an API request.",
+		}, []string{"operation"}),
+	}
+}
+
+// InstrumentHandler counts and times the requests of one API operation.
+func (r *Registry) InstrumentHandler(operation string, next http.Handler) http.Handler {
+	labels := prometheus.Labels{"operation": operation}
+	next = promhttp.InstrumentHandlerCounter(r.requestCounts.MustCurryWith(labels), next)
+	return promhttp.InstrumentHandlerDuration(r.requestDurations.MustCurryWith(labels), next)
+}

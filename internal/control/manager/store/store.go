@@ -1,0 +1,97 @@
+// Package store holds a replica's applied state. It is the state machine that
+// Raft drives, and it publishes each state as an immutable value, so that
+// readers take no lock and never delay the log.
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// Store implements replica.StateMachine. Callers must not modify the states that it returns.
+type Store struct {
+	current atomic.Pointer[version]
+}
+
+type version struct {
+	state    *state.State
+	replaced chan struct{}
+}
+
+// New returns a Store with the state of an empty log.
+func New() *Store {
+	s := &Store{}
+	s.current.Store(&version{state.New(), make(chan struct{})})
+	return s
+}
+
+// Load returns the applied state.
+func (s *Store) Load() *state.State { return s.current.Load().state }
+
+// WaitUntil returns the first state that it finds to satisfy condition. If ctx
+// ends first, it returns the newest state and false.
+func (s *Store) WaitUntil(ctx context.Context, condition func(*state.State) bool) (*state.State, bool) {
+	for {
+		current := s.current.Load()
+		if condition(current.state) {
+			return current.state, true
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return current.state, false
+		}
+	}
+}
+
+// Apply applies the commands of one log entry. Its result is nil, or an error
+// that joins the rejections of the check on apply.
+func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
+	commands, err := state.DecodeCommands(entry)
+	if err != nil {
+		return nil, err
+	}
+	next := s.Load().Clone()
+	rejections := make([]error, len(commands))
+	for index, command := range commands {
+		rejections[index] = next.Apply(position, command)
+	}
+	s.publishState(next)
+	return errors.Join(rejections...), nil
+}
+
+// Snapshot returns a function that writes the current state.
+func (s *Store) Snapshot() (func(io.Writer) error, error) { return s.Load().WriteSnapshot, nil }
+
+// Restore replaces the state with a snapshot that was taken at position.
+func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
+	restored, err := state.ReadSnapshot(snapshot)
+	if err != nil {
+		return err
+	}
+	restored.SkipTo(position)
+	s.publishState(restored)
+	return nil
+}
+
+// ListRelays returns the relays that are not revoked.
+func (s *Store) ListRelays() []api.TopologyNode {
+	current := s.Load()
+	var relays []api.TopologyNode
+	for _, relay := range current.ExportTopology().Relays {
+		if !current.IsRevoked(relay.ID) {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
+func (s *Store) publishState(next *state.State) {
+	close(s.current.Swap(&version{next, make(chan struct{})}).replaced)
+}

@@ -1,0 +1,56 @@
+package view
+
+import (
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// ListLinks returns every link in the topology's order.
+func (v View) ListLinks() []api.Link {
+	graph := v.State.Graph()
+	links := make([]api.Link, graph.LinkCount())
+	for offset, configured := range graph.Topology().Links {
+		index := topology.LinkIndex(offset)
+		link := api.Link{ID: graph.LinkID(index), TopologyLink: configured}
+		link.State, link.DownReason = v.health.GetLinkHealth(index)
+		link.Drained = v.State.IsDrained(link.ID)
+		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
+		links[offset] = link
+	}
+	return links
+}
+
+// ListNodes returns the relays and then the gateways, each in the topology's order.
+func (v View) ListNodes() []api.Node {
+	graph := v.State.Graph()
+	nodes := make([]api.Node, graph.NodeCount())
+	for offset, streamCount := range v.State.CountTableStreams() {
+		index := topology.NodeIndex(offset)
+		node := api.Node{TopologyNode: graph.Node(index), Role: api.NodeGateway, State: v.health.GetNodeHealth(index), StreamCount: streamCount}
+		if graph.IsRelay(index) {
+			node.Role = api.NodeRelay
+		}
+		node.Drained, node.Revoked = v.State.IsDrained(node.ID), v.State.IsRevoked(node.ID)
+		_, node.LastReportAt = v.health.GetReport(index)
+		for _, neighbor := range graph.Neighbors(index) {
+			arc := v.describeArc(neighbor.Arc)
+			node.ReservedBps += arc.PrimaryBps + arc.SpareBps
+			node.MeasuredBps += arc.MeasuredBps
+		}
+		nodes[offset] = node
+	}
+	return nodes
+}
+
+func (v View) describeArc(index topology.ArcIndex) api.Arc {
+	graph, ledger := v.State.Graph(), v.State.Ledger()
+	arc := graph.Arc(index)
+	return api.Arc{
+		CapacityBps: arc.CapacityBps,
+		ControlBps:  arc.CapacityBps - ledger.ReservableBps(index),
+		PrimaryBps:  ledger.PrimaryBps(index),
+		SpareBps:    ledger.MaxSpareBps(index),
+		FreeBps:     ledger.ReservableBps(index) - ledger.LoadBps(index),
+		MeasuredBps: v.getMeasurements(arc.From).SentBps[graph.NodeID(arc.To)],
+	}
+}

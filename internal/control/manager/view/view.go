@@ -1,0 +1,61 @@
+// Package view builds the API's documents from a committed state and the nodes'
+// latest reports. It does no I/O and reads no clock.
+package view
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// View is the cluster at one instant. It is immutable.
+type View struct {
+	State  *state.State
+	health *admission.Health
+	now    time.Time
+}
+
+// New returns the view of current, which must have a topology.
+func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
+	return View{State: current, health: monitor.AssessHealth(now, current), now: now}
+}
+
+// BuildStatus returns the fields of the status that do not depend on the replica.
+func (v View) BuildStatus() api.Status {
+	graph := v.State.Graph()
+	status := api.Status{AppliedIndex: v.State.Position().Index, TopologyVersion: v.State.TopologyVersion()}
+	for _, stream := range v.State.ListStreams() {
+		status.StreamCount++
+		if !stream.IsActive {
+			status.InstallingStreamCount++
+		}
+		if len(v.State.ListExposedFailures(stream)) > 0 {
+			status.ExposedStreamCount++
+		}
+	}
+	for node := range topology.NodeIndex(graph.NodeCount()) {
+		if graph.IsRelay(node) {
+			status.Relays.Add(v.health.GetNodeHealth(node))
+		} else {
+			status.Gateways.Add(v.health.GetNodeHealth(node))
+		}
+	}
+	for link := range topology.LinkIndex(graph.LinkCount()) {
+		health, _ := v.health.GetLinkHealth(link)
+		status.Links.Add(health)
+	}
+	return status
+}
+
+// getMeasurements returns empty measurements for a node without a recent report.
+func (v View) getMeasurements(node topology.NodeIndex) nodeapi.Measurements {
+	report, receivedAt := v.health.GetReport(node)
+	if report.Measurements == nil || v.now.Sub(receivedAt) >= admission.ReportTimeout {
+		return nodeapi.Measurements{}
+	}
+	return *report.Measurements
+}

@@ -1,0 +1,153 @@
+// Package watch sends each node its slice of the applied state: a snapshot,
+// then deltas and heartbeats.
+//
+// A watch has no queue. It remembers the state that it sent last and sends the
+// difference to the newest one, so a slow node gets fewer, larger deltas.
+package watch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// heartbeatPeriod leaves a margin for scheduling within nodeapi.HeartbeatInterval.
+	heartbeatPeriod = nodeapi.HeartbeatInterval * 9 / 10
+	// catchUpTimeout is how long a new watch waits for a replica that is behind the node.
+	catchUpTimeout = nodeapi.HeartbeatInterval
+	// pausePerWakeup caps the rate of deltas over all watches, so that a burst of
+	// commits is joined into fewer deltas and leaves the processors to the planner.
+	pausePerWakeup = 200 * time.Microsecond
+)
+
+var errRevoked = errors.New("the node was revoked")
+
+// Hub serves the watches of one replica. It is safe for concurrent use.
+type Hub struct {
+	store     *store.Store
+	isCurrent func() bool
+
+	mutex sync.Mutex
+	// nodeIDs maps the wakeup channel of each watch to its node.
+	nodeIDs map[chan struct{}]string
+}
+
+// NewHub returns a Hub. isCurrent reports whether the replica has caught up and is in contact with a leader.
+func NewHub(applied *store.Store, isCurrent func() bool) *Hub {
+	return &Hub{store: applied, isCurrent: isCurrent, nodeIDs: map[chan struct{}]string{}}
+}
+
+// Run wakes the watches whose tables have changed, until ctx ends.
+func (h *Hub) Run(ctx context.Context) {
+	for previous := state.New(); ctx.Err() == nil; {
+		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
+		wakeupCount := h.wakeWatches(current.ListAffectedNodes(previous))
+		previous = current
+		select {
+		case <-time.After(time.Duration(wakeupCount) * pausePerWakeup):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// CountWatches returns the number of open watches.
+func (h *Hub) CountWatches() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.nodeIDs)
+}
+
+// ServeWatch calls send with a snapshot at or after position, and then with
+// deltas, until ctx ends or send fails. It returns an *api.Problem only before the first call.
+func (h *Hub) ServeWatch(ctx context.Context, nodeID string, position nodeapi.Position, send func(nodeapi.Update) error) error {
+	wakeups := h.addWatch(nodeID)
+	defer h.removeWatch(wakeups)
+	sent, err := h.waitForPosition(ctx, position)
+	if err != nil {
+		return err
+	}
+	for update := sent.BuildTable(nodeID); ; {
+		if err := send(update); err != nil {
+			return err
+		}
+		if sent.IsRevoked(nodeID) {
+			return errRevoked
+		}
+		if err := h.waitUntilDue(ctx, wakeups); err != nil {
+			return err
+		}
+		current := h.store.Load()
+		update, sent = current.BuildDelta(sent, nodeID), current
+	}
+}
+
+func (h *Hub) waitForPosition(ctx context.Context, position nodeapi.Position) (*state.State, error) {
+	if !h.isCurrent() {
+		return nil, api.NewProblem(api.ProblemNoQuorum, "this replica is not in contact with a leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	current, hasReached := h.store.WaitUntil(ctx, func(current *state.State) bool {
+		return current.HasTopology() && current.Position().Compare(position) >= 0
+	})
+	if !hasReached {
+		return nil, api.NewProblem(api.ProblemNoQuorum, "this replica is at %+v, behind the node's position %+v", current.Position(), position)
+	}
+	return current, nil
+}
+
+// waitUntilDue returns when the table has changed or a heartbeat is due. Without a leader there are no heartbeats.
+func (h *Hub) waitUntilDue(ctx context.Context, wakeups <-chan struct{}) error {
+	for {
+		select {
+		case <-wakeups:
+			return nil
+		case <-time.After(heartbeatPeriod):
+			if h.isCurrent() {
+				return nil
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (h *Hub) addWatch(nodeID string) chan struct{} {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	wakeups := make(chan struct{}, 1)
+	h.nodeIDs[wakeups] = nodeID
+	return wakeups
+}
+
+func (h *Hub) removeWatch(wakeups chan struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.nodeIDs, wakeups)
+}
+
+func (h *Hub) wakeWatches(affectedIDs []string, affectsAll bool) (wakeupCount int) {
+	isAffected := make(map[string]bool, len(affectedIDs))
+	for _, id := range affectedIDs {
+		isAffected[id] = true
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for wakeups, nodeID := range h.nodeIDs {
+		if affectsAll || isAffected[nodeID] {
+			select {
+			case wakeups <- struct{}{}:
+				wakeupCount++
+			default:
+			}
+		}
+	}
+	return wakeupCount
+}
