@@ -1,0 +1,186 @@
+// Package managertest runs real managers with simulated relays and gateways, for
+// tests and benchmarks of the control plane. No stream data flows.
+package managertest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/control/manager"
+)
+
+const (
+	// waitTimeout bounds each wait for a condition. Only a failing test reaches it.
+	waitTimeout  = time.Minute
+	pollInterval = 10 * time.Millisecond
+)
+
+// Options holds the parameters of StartCluster.
+type Options struct {
+	// Topology needs neither addresses nor managers.
+	Topology api.Topology
+	// ManagerCount defaults to 1.
+	ManagerCount int
+	// RunManager runs the manager of a node.json until ctx ends. By default it runs in this process.
+	RunManager func(ctx context.Context, nodeFile string) error
+}
+
+// Cluster is a running cluster, which stops when its test ends. A method fails the test on any error.
+type Cluster struct {
+	Config api.ClusterConfig
+	// Client has the admin token.
+	Client *client.Client
+
+	test      testing.TB
+	options   Options
+	directory string
+	// stopFuncs maps the id of each running manager and node to a func() that stops it.
+	stopFuncs sync.Map
+	// measurements maps a node's id to its MeasureFunc.
+	measurements sync.Map
+}
+
+// StartCluster returns once the leader sees every node up.
+func StartCluster(test testing.TB, options Options) *Cluster {
+	test.Helper()
+	c := &Cluster{test: test, options: options, directory: test.TempDir()}
+	if options.RunManager == nil {
+		c.options.RunManager = c.runManagerInProcess
+	}
+	network := c.assignAddresses()
+	var err error
+	c.Config, err = config.WriteBundles(c.directory, network)
+	c.requireSuccess(err)
+	admin, err := client.New(c.Config)
+	c.requireSuccess(err)
+	c.Client = admin.WithRetryTimeout(waitTimeout)
+	test.Cleanup(admin.Close)
+
+	for _, member := range network.Managers {
+		c.requireSuccess(manager.Bootstrap(c.LoadNode(member.ID)))
+		c.StartManager(member.ID)
+	}
+	for _, node := range slices.Concat(network.Relays, network.Sites) {
+		c.StartNode(node.ID)
+	}
+	c.WaitUntil("every node has reported", func() bool {
+		nodes, err := c.Client.ListNodes(test.Context())
+		c.requireSuccess(err)
+		return !slices.ContainsFunc(nodes, func(node api.Node) bool { return node.LastReportAt.IsZero() }) && c.GetStatus().Links.Up == len(network.Links)
+	})
+	return c
+}
+
+// assignAddresses uses a random block of loopback addresses, so that no other socket takes a port before a manager binds it.
+func (c *Cluster) assignAddresses() api.Topology {
+	block := fmt.Sprintf("127.%d", 1+rand.IntN(254))
+	var listeners []net.Listener
+	reservePort := func() string {
+		listener, err := new(net.ListenConfig).Listen(c.test.Context(), "tcp", block+".0.1:0")
+		c.requireSuccess(err)
+		listeners = append(listeners, listener)
+		return listener.Addr().String()
+	}
+	network := c.options.Topology
+	for index := range cmp.Or(c.options.ManagerCount, 1) {
+		member := api.TopologyManager{ID: fmt.Sprintf("manager-%d", index+1), Address: reservePort(), RaftAddress: reservePort()}
+		network.Managers = append(network.Managers, member)
+	}
+	_, unusedPort, _ := net.SplitHostPort(reservePort())
+	nodes := slices.Concat(network.Relays, network.Sites)
+	for index := range nodes {
+		nodes[index].Address = fmt.Sprintf("%s.%d.%d:%s", block, 1+index/250, 1+index%250, unusedPort)
+	}
+	network.Relays, network.Sites = slices.Clip(nodes[:len(network.Relays)]), nodes[len(network.Relays):]
+	for _, listener := range listeners {
+		c.requireSuccess(listener.Close())
+	}
+	return network
+}
+
+func (c *Cluster) runManagerInProcess(ctx context.Context, nodeFile string) error {
+	node, err := config.LoadNode(nodeFile)
+	if err != nil {
+		return err
+	}
+	credentials, err := node.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	return manager.Run(ctx, manager.Config{Node: node, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+}
+
+// LoadNode returns the configuration of a manager, relay or gateway.
+func (c *Cluster) LoadNode(id string) *config.Node {
+	c.test.Helper()
+	node, err := config.LoadNode(config.GetNodeFile(c.directory, id))
+	c.requireSuccess(err)
+	return node
+}
+
+// StartManager starts a stopped manager on its data directory.
+func (c *Cluster) StartManager(id string) {
+	c.startTask(id, func(ctx context.Context) {
+		if err := c.options.RunManager(ctx, config.GetNodeFile(c.directory, id)); ctx.Err() == nil {
+			c.test.Errorf("%s stopped by itself: %v", id, err)
+		}
+	})
+}
+
+// StartNode starts a stopped relay or gateway with an empty table.
+func (c *Cluster) StartNode(id string) { c.startTask(id, newSimulatedNode(c, id).run) }
+
+// Stop stops a manager or a node. The neighbours of a stopped node report their links to it down.
+func (c *Cluster) Stop(id string) {
+	value, _ := c.stopFuncs.LoadAndDelete(id)
+	if stop, isRunning := value.(func()); isRunning {
+		stop()
+	}
+}
+
+func (c *Cluster) startTask(id string, run func(context.Context)) {
+	ctx, cancel := context.WithCancel(c.test.Context())
+	var task sync.WaitGroup
+	task.Go(func() { run(ctx) })
+	c.stopFuncs.Store(id, func() {
+		cancel()
+		task.Wait()
+	})
+	c.test.Cleanup(func() { c.Stop(id) })
+}
+
+// GetStatus returns the leader's status.
+func (c *Cluster) GetStatus() api.Status {
+	c.test.Helper()
+	status, err := c.Client.GetStatus(c.test.Context())
+	c.requireSuccess(err)
+	return status
+}
+
+// WaitUntil polls isMet, and fails the test if it stays false.
+func (c *Cluster) WaitUntil(condition string, isMet func() bool) {
+	c.test.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isMet(); time.Sleep(pollInterval) {
+		if time.Now().After(deadline) {
+			c.test.Fatalf("timeout of %v while waiting until %s", waitTimeout, condition)
+		}
+	}
+}
+
+func (c *Cluster) requireSuccess(err error) {
+	c.test.Helper()
+	if err != nil {
+		c.test.Fatal(err)
+	}
+}
