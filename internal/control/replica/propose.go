@@ -63,7 +63,8 @@ func (l *leadership) commitEntry(ctx context.Context, format string, data []byte
 func (l *leadership) waitForCommit(ctx context.Context, start func() raft.Future) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(l.lifetime, func() { cancel(context.Cause(l.lifetime)) })()
+	// Raft completes its futures when it steps down, but not all of them when it shuts down.
+	defer context.AfterFunc(l.replica.lifetime, func() { cancel(l.replica.Err()) })()
 	switch err := waitForFuture(ctx, start); {
 	case err == nil:
 		return nil

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func (c *testCluster) buildRecovery(id string) Recovery {
+	config := c.buildConfig(id)
+	return Recovery{
+		ID: id, DataDirectory: config.DataDirectory, Members: c.members,
+		StateMachine: config.StateMachine, ClientTLS: config.ClientTLS, Dial: config.Dial,
+	}
+}
+
+func (c *testCluster) takeBackup() []byte {
+	c.t.Helper()
+	leaderID, _ := c.waitForLeader()
+	var backup bytes.Buffer
+	c.require(c.replicas[leaderID].Backup(c.t.Context(), &backup))
+	return backup.Bytes()
+}
+
+func TestBackupRestoresIntoNewReplicas(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		backup, backedUp := c.takeBackup(), slices.Clone(c.acknowledged)
+		// Only the relays can tell the second restore that epoch 1 has been used.
+		for index, ids := range [][]string{{"a1", "a2", "a3"}, {"b1", "b2", "b3"}} {
+			for id := range c.replicas {
+				c.stopReplicas(id)
+			}
+			c.members = []api.TopologyManager{makeMember(ids[0]), makeMember(ids[1]), makeMember(ids[2])}
+			result, err := c.buildRecovery(ids[1]).RestoreBackup(t.Context(), bytes.NewReader(backup))
+			c.require(err)
+			c.acknowledged = slices.Clone(backedUp)
+			c.startReplicas(ids...)
+			position := c.commit("after the restore")
+			c.waitForConvergence()
+			if expected := uint64(index) + 1; result.Epoch != expected || position.Epoch != expected || result.RespondingRelayCount != 4 {
+				t.Fatalf("result = %+v and position = %+v, expected epoch %d and 4 relays", result, position, expected)
+			}
+		}
+		c.stopReplicas("b1", "b2", "b3")
+		c.startReplicas("m1", "m2", "m3")
+		c.requireNoLeader()
+	})
+}
+
+func TestRestoreReplacesLongerLogsOfTheOldEpoch(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		backup, backedUp := c.takeBackup(), slices.Clone(c.acknowledged)
+		c.commitUntilCompacted()
+		_, err := c.buildRecovery("m2").RestoreBackup(t.Context(), bytes.NewReader(backup))
+		requireErrorText(t, err, "running manager")
+
+		c.stopReplicas("m1", "m2", "m3")
+		result, err := c.buildRecovery("m2").RestoreBackup(t.Context(), bytes.NewReader(backup))
+		c.require(err)
+		_, err = os.Stat(result.ArchiveDirectory)
+		c.require(err)
+		c.acknowledged = backedUp
+		for range 2 {
+			c.startReplicas("m1", "m2", "m3")
+			c.commit("in the new epoch")
+			c.waitForConvergence()
+			c.stopReplicas("m1", "m2", "m3")
+		}
+	})
+}
+
+func TestNewEpochResumesAfterEveryDiskIsRolledBack(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		c.commitUntilCompacted()
+		c.commit("after the snapshot")
+		c.waitForConvergence()
+		c.stopReplicas("m1", "m2", "m3")
+		rollBack, surviving := c.saveDisk("m1"), slices.Clone(c.acknowledged)
+		c.startReplicas("m1", "m2", "m3")
+		c.commit("lost with every copy")
+		c.stopReplicas("m1", "m2", "m3")
+		rollBack()
+		c.eraseDisk("m2")
+		c.eraseDisk("m3")
+		c.startReplicas("m1", "m2", "m3")
+		c.requireNoLeader()
+
+		c.stopReplicas("m1", "m2")
+		_, err := c.buildRecovery("m2").RecoverLog(t.Context())
+		requireErrorText(t, err, "is empty")
+		_, err = c.buildRecovery("m1").RecoverLog(t.Context())
+		c.require(err)
+		c.acknowledged = surviving
+		c.startReplicas("m1", "m2")
+		c.commit("in the new epoch")
+		c.waitForConvergence()
+	})
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	runClusterTest(t, 1, 0, func(t *testing.T, c *testCluster) {
+		backup := c.takeBackup()
+		for offset := range backup {
+			if _, err := ReadBackup(bytes.NewReader(backup[:offset]), &listMachine{}); !errors.Is(err, ErrInvalidBackup) {
+				t.Errorf("ReadBackup of %d of %d bytes = %v, expected ErrInvalidBackup", offset, len(backup), err)
+			}
+			changed := slices.Clone(backup)
+			changed[offset] ^= 1
+			var machine listMachine
+			_, err := ReadBackup(bytes.NewReader(changed), &machine)
+			if err == nil && !slices.Equal(machine.listCommands(), c.acknowledged) {
+				t.Errorf("ReadBackup with byte %d changed restored %q", offset, machine.listCommands())
+			}
+		}
+	})
+}
