@@ -94,9 +94,18 @@ func (e *Engine) ListLinks() []LinkStatus {
 	return statuses
 }
 
-// ListUnconfirmed returns, in order, the generations in which this node is a
+// BuildReport returns the engine's part of a report to the managers, for the table at position installed.
+func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
+	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams()}
+	for _, status := range e.ListLinks() {
+		report.Links = append(report.Links, nodeapi.LinkState{Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownCount: status.DownCount})
+	}
+	return report
+}
+
+// listUnconfirmed returns, in order, the generations in which this node is a
 // receiver that no marker has reached.
-func (e *Engine) ListUnconfirmed() []nodeapi.StreamGeneration {
+func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 	var unconfirmed []nodeapi.StreamGeneration
 	for _, stream := range e.timers {
 		for _, route := range stream.routes {

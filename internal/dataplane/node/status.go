@@ -78,16 +78,11 @@ func (n *Node) handleEvent(event forwarding.Event) {
 func (n *Node) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
 	report := &nodeapi.Report{}
 	err := n.Execute(ctx, func(now monotime.Time) {
-		report.Installed = n.GetInstalledPosition()
-		report.Unconfirmed, report.DetouredStreams = n.engine.ListUnconfirmed(), n.engine.ListDetouredStreams()
-		links := n.engine.ListLinks()
-		for _, status := range links {
-			report.Links = append(report.Links, nodeapi.LinkState{Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownCount: status.DownCount})
-		}
+		*report = n.engine.BuildReport(n.GetInstalledPosition())
 		if !hasMeasurements {
 			return
 		}
-		report.Measurements = &nodeapi.Measurements{SentBps: n.rates.measure(now, links)}
+		report.Measurements = &nodeapi.Measurements{SentBps: n.rates.measure(now, n.engine.ListLinks())}
 		if n.gateway != nil {
 			n.gateway.Measure(now, report.Measurements)
 		}

@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// ReversionTime is how long a detour may outlast the recovery of its links.
+	ReversionTime = 2 * time.Second
+	// recoveryTimeout covers the longest hold-down of a flapping link.
+	recoveryTimeout = 10 * time.Second
+)
+
+// Kill stops a node and discards its memory.
+func (n *Network) Kill(nodeID string) {
+	node := n.failNode(nodeID)
+	node.engine, node.isPaused = nil, false
+}
+
+// Restart starts a new process for a node, in place of the old one if that still runs.
+func (n *Network) Restart(nodeID string, keepsDisk bool) {
+	node := n.failNode(nodeID)
+	if !keepsDisk {
+		node.installed = nil
+	}
+	node.start()
+}
+
+// SetPaused freezes or resumes a node.
+func (n *Network) SetPaused(nodeID string, isPaused bool) { n.failNode(nodeID).isPaused = isPaused }
+
+// SetIsolated cuts a node off from the managers only, or reconnects it.
+func (n *Network) SetIsolated(nodeID string, isIsolated bool) {
+	n.getNode(nodeID).isIsolated = isIsolated
+}
+
+// SetConditions sets the faults of one direction of a link. The zero value heals it.
+func (n *Network) SetConditions(fromID, toID string, conditions wan.Conditions) {
+	arc, ok := n.graph.FindArc(n.getNode(fromID).index, n.getNode(toID).index)
+	if !ok {
+		panic(fmt.Sprintf("simulation: topology has no link %s:%s", fromID, toID))
+	}
+	n.failureEnds[n.graph.LinkFailure(arc.Link())] = monotime.Never
+	n.arcs[arc].SetConditions(conditions)
+}
+
+// SetLinkConditions sets the faults of both directions of a link.
+func (n *Network) SetLinkConditions(aID, bID string, conditions wan.Conditions) {
+	n.SetConditions(aID, bID, conditions)
+	n.SetConditions(bID, aID, conditions)
+}
+
+// failNode entitles the detours around a node to their spare capacity. To its
+// neighbours, a failed gateway looks like the failure of its access links.
+func (n *Network) failNode(nodeID string) *node {
+	node := n.getNode(nodeID)
+	if n.graph.IsRelay(node.index) {
+		n.failureEnds[n.graph.RelayFailure(node.index)] = monotime.Never
+		return node
+	}
+	for _, neighbor := range n.graph.Neighbors(node.index) {
+		n.failureEnds[n.graph.LinkFailure(neighbor.Arc.Link())] = monotime.Never
+	}
+	return node
+}
+
+// WaitForRecovery runs until every link is up and every detour is dropped. Call it
+// after undoing all faults. A detour that later uses spare capacity is a violation.
+func (n *Network) WaitForRecovery() {
+	// A fault that was shorter than the detection time may still take a link down.
+	n.Run(300 * time.Millisecond)
+	if !n.RunUntil(recoveryTimeout, n.AreLinksUp) {
+		n.recordViolation("a link is still down %v after the last fault", recoveryTimeout)
+	}
+	n.endFailures(n.now.Add(ReversionTime))
+	n.RunUntil(ReversionTime+Period, func() bool { return n.CountDetours() == 0 })
+	n.endFailures(n.now.Add(cancellationTime))
+	n.Run(cancellationTime)
+}
+
+// cancellationTime covers the travel of a cancellation along the longest detour.
+const cancellationTime = 200 * time.Millisecond
+
+func (n *Network) endFailures(end monotime.Time) {
+	for failure := range n.failureEnds {
+		n.failureEnds[failure] = min(n.failureEnds[failure], end)
+	}
+}
+
+func (n *Network) isFailureActive(failure topology.FailureIndex) bool {
+	return n.now <= n.failureEnds[failure]
+}
+
+// CountDetours returns how many streams, summed over the nodes, bypass a link that went down.
+func (n *Network) CountDetours() (count int) {
+	for _, node := range n.nodes {
+		if node.engine != nil {
+			count += len(node.engine.ListDetouredStreams())
+		}
+	}
+	return count
+}

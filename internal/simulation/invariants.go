@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// checkLedger checks I3 after a commit.
+func (n *Network) checkLedger() {
+	for _, shortfall := range n.state.Ledger().ListShortfalls() {
+		n.recordViolation("overbooked: %s", shortfall.Describe(n.state.Graph()))
+	}
+}
+
+// checkBranches checks that each guarantee in the node's schedulers is reserved,
+// as primary capacity or for a failure that is in progress, and that no arc is
+// driven past its capacity.
+func (n *node) checkBranches() {
+	network := n.network
+	clear(n.claimedBps)
+	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+		if branch.Class == scheduler.Uncovered {
+			return
+		}
+		n.claimedBps[branch.Peer] += branch.RateBps
+		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {
+			network.recordViolation("unreserved: stream %s claims %d bit/s in class %d on %s and has %d",
+				network.streams[branch.Stream].id, branch.RateBps, branch.Class, network.describeArc(n.outgoingArcs[branch.Peer]), reservedBps)
+		}
+	})
+	for peer, arc := range n.outgoingArcs {
+		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.countActiveFailures() <= 1 {
+			network.recordViolation("overbooked: guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
+		}
+		if dropCount := network.arcs[arc].Counters().QueueDropCount; dropCount > 0 {
+			network.recordViolation("overrun: the queue of %s dropped %d datagrams", network.describeArc(arc), dropCount)
+		}
+	}
+}
+
+func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
+	reservation, _ := n.reservations[branch.Stream].FindArc(n.outgoingArcs[branch.Peer])
+	var spareBps int64
+	if branch.Class == scheduler.Backup || branch.RateBps > reservation.PrimaryBps {
+		for _, spare := range reservation.Spare {
+			if n.network.isFailureActive(spare.Failure) {
+				spareBps = max(spareBps, spare.Bps)
+			}
+		}
+	}
+	return reservation.PrimaryBps + spareBps
+}
+
+func (n *Network) countActiveFailures() (count int) {
+	for failure := range topology.FailureIndex(len(n.failureEnds)) {
+		if n.isFailureActive(failure) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Network) describeArc(index topology.ArcIndex) string {
+	arc := n.graph.Arc(index)
+	return n.graph.NodeID(arc.From) + "->" + n.graph.NodeID(arc.To)
+}

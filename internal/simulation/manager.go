@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	managerPeriod = 10 * Period
+	// syncProbability is the chance that a node installs and reports in one
+	// managerPeriod, so nodes see each change at different times.
+	syncProbability = 0.5
+	settleTimeout   = 10 * time.Second
+)
+
+// ErrNoManager is returned by Submit between KillManager and StartManager.
+var ErrNoManager = errors.New("no manager is alive")
+
+// manager is the soft state of one leader. The committed state outlives it.
+type manager struct {
+	monitor    admission.Monitor
+	reconciler *admission.Reconciler
+}
+
+// StartManager elects a new leader, which knows only the committed state.
+func (n *Network) StartManager() {
+	n.manager = &manager{}
+	n.manager.reconciler = admission.NewReconciler(&n.manager.monitor)
+}
+
+// KillManager leaves the network without any manager.
+func (n *Network) KillManager() { n.manager = nil }
+
+// State returns the committed state. Later steps modify it.
+func (n *Network) State() *state.State { return n.state }
+
+// Submit decides and commits an operator's request. It advances virtual time
+// only if the request has to wait for other streams to move.
+func (n *Network) Submit(request admission.Request) error {
+	for {
+		decision, err := n.execute(request)
+		if err != nil || decision.Retry == nil {
+			return err
+		}
+		if !n.RunUntil(settleTimeout, func() bool { return n.state.IsSettled(decision.Await) }) {
+			return fmt.Errorf("streams %v have not settled after %v", decision.Await, settleTimeout)
+		}
+		request = decision.Retry
+	}
+}
+
+// AreStreamsActive reports whether no stream has a change in progress.
+func (n *Network) AreStreamsActive() bool {
+	for _, stream := range n.streams {
+		if stream.committed != nil && !stream.committed.IsActive {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *Network) readWallClock() time.Time { return time.Unix(0, int64(n.now)) }
+
+func (n *Network) execute(request admission.Request) (admission.Decision, error) {
+	if n.manager == nil {
+		return admission.Decision{}, ErrNoManager
+	}
+	now := n.readWallClock()
+	decision, err := admission.Execute(admission.Input{State: n.state, Health: n.manager.monitor.AssessHealth(now, n.state), Now: now}, request)
+	if err == nil && decision.Command != nil {
+		n.checkLedger()
+		n.trackStreams()
+	}
+	return decision, err
+}
+
+func (n *Network) stepManager() {
+	if n.manager == nil || n.Elapsed()%managerPeriod != 0 {
+		return
+	}
+	committed := n.state.Clone()
+	for _, node := range n.nodes {
+		if node.canReachManager() && n.random.Float64() < syncProbability {
+			if node.installed == nil || node.installed.Position() != committed.Position() {
+				node.install(committed)
+			}
+			n.manager.monitor.RecordReport(n.readWallClock(), node.id, node.engine.BuildReport(committed.Position()))
+		}
+	}
+	for _, request := range n.manager.reconciler.Step(n.readWallClock(), committed) {
+		// The reconciler repeats a request that is refused.
+		_, _ = n.execute(request)
+	}
+}

@@ -1,0 +1,124 @@
+// Package simulation runs a whole Treecast network in virtual time, on the
+// production forwarding engine, admission code and state machine, and checks the
+// invariants at every step. A run is determined by its seed and its calls.
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// Period is the virtual time between two iterations of each node's event loop.
+	Period = 2 * time.Millisecond
+
+	startTime         = monotime.Time(time.Hour)
+	maxViolationCount = 20
+)
+
+// Network is a simulated cluster with a fixed topology.
+type Network struct {
+	// OnEvent, if set, receives the events of every engine.
+	OnEvent func(nodeID string, event forwarding.Event)
+
+	graph  *topology.Graph
+	random *rand.Rand
+	now    monotime.Time
+	nodes  []*node     // by node index
+	arcs   []*wan.Link // by arc index
+
+	state   *state.State
+	manager *manager // nil while no manager is alive
+	// streams holds every stream ever admitted, by number.
+	streams map[uint32]*stream
+	// failureEnds holds, by failure index, the time until which its detours may run.
+	failureEnds []monotime.Time
+	violations  []string
+	extremes    Extremes
+}
+
+// New starts a network, and returns when its links are up.
+func New(description api.Topology, seed uint64) (*Network, error) {
+	n := &Network{random: rand.New(rand.NewPCG(seed, 0)), now: startTime, state: state.New(), streams: map[uint32]*stream{}}
+	n.StartManager()
+	if err := n.Submit(admission.Bootstrap{Topology: description}); err != nil {
+		return nil, err
+	}
+	n.graph = n.state.Graph()
+	n.failureEnds = make([]monotime.Time, n.graph.FailureCount())
+	for index := range topology.ArcIndex(n.graph.ArcCount()) {
+		arc := n.graph.Arc(index)
+		n.arcs = append(n.arcs, wan.NewLink(nodeapi.Link{CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU}, n.random.Uint64()))
+	}
+	for index := range topology.NodeIndex(n.graph.NodeCount()) {
+		n.nodes = append(n.nodes, &node{network: n, index: index, id: n.graph.NodeID(index)})
+		n.nodes[index].start()
+	}
+	if !n.RunUntil(2*time.Second, n.AreLinksUp) {
+		return nil, fmt.Errorf("links are not up after %v", n.Elapsed())
+	}
+	return n, nil
+}
+
+// Elapsed returns the virtual time since New.
+func (n *Network) Elapsed() time.Duration { return n.now.Sub(startTime) }
+
+// Run advances virtual time by duration.
+func (n *Network) Run(duration time.Duration) {
+	n.RunUntil(duration, func() bool { return false })
+}
+
+// RunUntil advances virtual time until condition holds, and reports whether it did within timeout.
+func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
+	for end := n.now.Add(timeout); !condition(); {
+		if n.now >= end {
+			return false
+		}
+		n.now = n.now.Add(Period)
+		n.stepManager()
+		for _, node := range n.nodes {
+			node.step()
+		}
+	}
+	return true
+}
+
+// AreLinksUp reports whether every node is running and has all its links up.
+func (n *Network) AreLinksUp() bool {
+	for _, node := range n.nodes {
+		if node.countLinksUp() < len(n.graph.Neighbors(node.index)) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetEngine returns the engine of a node, or nil while the node is dead.
+func (n *Network) GetEngine(nodeID string) *forwarding.Engine { return n.getNode(nodeID).engine }
+
+// Violations returns the first broken invariants and promises so far.
+func (n *Network) Violations() []string { return n.violations }
+
+func (n *Network) recordViolation(format string, arguments ...any) {
+	if len(n.violations) < maxViolationCount {
+		n.violations = append(n.violations, fmt.Sprintf("at %v: ", n.Elapsed())+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (n *Network) getNode(id string) *node {
+	index, ok := n.graph.FindNode(id)
+	if !ok {
+		panic(fmt.Sprintf("simulation: topology has no node %q", id))
+	}
+	return n.nodes[index]
+}

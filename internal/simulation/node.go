@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// Each node's clock has its own origin, and drifts by up to maxClockDrift.
+	maxClockOffset = 24 * time.Hour
+	maxClockDrift  = 100e-6
+)
+
+// node is a relay or gateway process. It is its engine's forwarding.Transmitter.
+type node struct {
+	network *Network
+	index   topology.NodeIndex
+	id      string
+
+	engine               *forwarding.Engine // nil while dead
+	isPaused, isIsolated bool
+	clockOffset          time.Duration
+	clockDrift           float64
+	// installed is the state of the node's table. It survives a restart that keeps the disk.
+	installed *state.State
+	// reservations holds, by stream number, the reservations in installed.
+	reservations map[uint32]plan.Reservations
+	senders      []*stream
+	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
+	outgoingArcs []topology.ArcIndex
+	claimedBps   []int64
+
+	// datagram is what the engine is writing for datagramArc.
+	datagram    []byte
+	datagramArc topology.ArcIndex
+	buffer      [wire.MaxDatagramSize]byte
+}
+
+func (n *node) start() {
+	random := n.network.random
+	privateKey := sha256.Sum256([]byte(n.id))
+	n.engine = forwarding.New(forwarding.Config{
+		NodeID:   n.id,
+		Identity: link.Identity{PrivateKey: privateKey[:], Credential: []byte(n.id), VerifyPeer: verifyPeer},
+		Random:   rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
+		OnEvent: func(event forwarding.Event) {
+			if n.network.OnEvent != nil {
+				n.network.OnEvent(n.id, event)
+			}
+		},
+	})
+	n.clockOffset, n.clockDrift = time.Duration(random.Int64N(int64(maxClockOffset))), (2*random.Float64()-1)*maxClockDrift
+	saved := n.installed
+	n.isPaused, n.installed, n.senders, n.outgoingArcs = false, nil, nil, nil
+	n.reservations = map[uint32]plan.Reservations{}
+	if n.canReachManager() {
+		n.install(n.network.state.Clone())
+	} else if saved != nil {
+		n.install(saved)
+	}
+}
+
+func verifyPeer(peerID string, _, credential []byte) error {
+	if string(credential) != peerID {
+		return fmt.Errorf("credential is %q, expected %q", credential, peerID)
+	}
+	return nil
+}
+
+func (n *node) isRunning() bool { return n.engine != nil && !n.isPaused }
+
+func (n *node) canReachManager() bool {
+	return n.isRunning() && !n.isIsolated && n.network.manager != nil
+}
+
+func (n *node) readClock() monotime.Time {
+	return n.network.now.Add(n.clockOffset + time.Duration(float64(n.network.Elapsed())*n.clockDrift))
+}
+
+// install brings the node's table to an immutable state, as a watch would.
+func (n *node) install(next *state.State) {
+	var update nodeapi.Update
+	if n.installed == nil {
+		update = next.BuildTable(n.id)
+	} else {
+		update = next.BuildDelta(n.installed, n.id)
+	}
+	n.installed = next
+	n.engine.Apply(n.readClock(), &update)
+	if update.Snapshot {
+		neighbors := n.network.graph.Neighbors(n.index)
+		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
+		for _, neighbor := range neighbors {
+			peer, _ := n.engine.FindPeer(n.network.graph.NodeID(neighbor.Node))
+			n.outgoingArcs[peer] = neighbor.Arc
+		}
+	}
+	for _, entry := range update.Streams {
+		stream := n.network.streams[entry.Number]
+		n.reservations[entry.Number] = stream.getReservations(next.FindStream(entry.ID))
+		n.attachEndpoints(stream, entry)
+	}
+}
+
+// step is one iteration of the event loop. A paused node leaves its datagrams queued.
+func (n *node) step() {
+	if n.isPaused {
+		return
+	}
+	now := n.readClock()
+	for peer, arc := range n.outgoingArcs {
+		incoming := n.network.arcs[arc.Reverse()]
+		for datagram, ok := incoming.Dequeue(n.network.now); ok; datagram, ok = incoming.Dequeue(n.network.now) {
+			if n.engine != nil {
+				n.engine.Receive(now, forwarding.PeerIndex(peer), datagram)
+			}
+		}
+	}
+	if n.engine == nil {
+		return
+	}
+	for _, sender := range n.senders {
+		sender.sendPackets(now, n.engine)
+	}
+	n.engine.Step(now, n)
+	n.flushDatagram()
+	n.checkBranches()
+}
+
+// Allocate implements forwarding.Transmitter.
+func (n *node) Allocate(peer forwarding.PeerIndex, size int) []byte {
+	n.flushDatagram()
+	n.datagram, n.datagramArc = n.buffer[:size], n.outgoingArcs[peer]
+	return n.datagram
+}
+
+func (n *node) flushDatagram() {
+	if n.datagram != nil {
+		n.network.arcs[n.datagramArc].Enqueue(n.network.now, n.datagram)
+		n.datagram = nil
+	}
+}
+
+func (n *node) countLinksUp() (count int) {
+	if n.isRunning() {
+		for _, status := range n.engine.ListLinks() {
+			if status.Up {
+				count++
+			}
+		}
+	}
+	return count
+}
