@@ -150,9 +150,14 @@ func (t trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 		return uses
 	}
 	for _, detour := range t.listDetours() {
+		// A node cannot tell a dead link from a dead parent, so the parent's failure
+		// also activates a detour that protects the link alone.
+		primaryArc := t.primary[detour.Node]
+		parent := t.graph.Arc(primaryArc).From
 		for _, arc := range detour.Arcs {
-			for _, failure := range detour.Failures {
-				uses = append(uses, packArcUse(arc, failure, generation))
+			uses = append(uses, packArcUse(arc, t.graph.LinkFailure(primaryArc.Link()), generation))
+			if parent != t.Source {
+				uses = append(uses, packArcUse(arc, t.graph.RelayFailure(parent), generation))
 			}
 		}
 	}

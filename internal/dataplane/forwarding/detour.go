@@ -12,8 +12,9 @@ import (
 const (
 	// acknowledgeTimeout is how long a parent that is up may ignore a subscription.
 	acknowledgeTimeout = 500 * time.Millisecond
-	// startupTimeout is how long a new link may take to come up before it counts as failed.
-	startupTimeout = time.Second
+	// rejoinTime is how long the other links of a node that had none may take to
+	// come up. Until then they are down because of the node's own failure.
+	rejoinTime = time.Second
 	// detourTimeout is the silence after which a node stops relying on its detour.
 	detourTimeout = 600 * time.Millisecond
 
@@ -48,9 +49,9 @@ type detour struct {
 // getRequiredLevel returns the detour that the primary parent's health calls for.
 func (r *route) getRequiredLevel(now monotime.Time) detourLevel {
 	switch parent := r.primary.upstream.peer; {
-	case parent.health == link.Down && (parent.counters.DownCount > 0 || now.Sub(parent.addedAt) >= startupTimeout):
+	case parent.health == link.Down && now >= r.stream.engine.rejoinEnd:
 		return guaranteedDetour
-	case parent.health == link.Suspected, r.primary.isIgnored(now):
+	case parent.health != link.Up, r.primary.isIgnored(now):
 		return tentativeDetour
 	}
 	return noDetour
@@ -59,20 +60,20 @@ func (r *route) getRequiredLevel(now monotime.Time) detourLevel {
 // updateDetour starts, upgrades or drops the detour, and returns the time of its next timer.
 func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Time {
 	// Without dependents, a detour would draw capacity that is reserved for the node's children.
-	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 {
+	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 || r.stream.engine.isCutOff() {
 		r.setDetourLevel(now, noDetour)
 		return monotime.Never
 	}
 	required := r.getRequiredLevel(now)
 	r.setDetourLevel(now, max(r.detour.level, required))
-	if parent := r.primary.upstream.peer; parent.health == link.Down && required == noDetour {
-		return parent.addedAt.Add(startupTimeout)
+	if r.detour.level != noDetour && required == noDetour && r.primary.isAccepted {
+		return r.runTrial(now)
 	}
-	if r.detour.level == noDetour || required != noDetour || !r.primary.isAccepted {
-		r.detour.trialTime = 0
-		return monotime.Never
+	r.detour.trialTime = 0
+	if end := r.stream.engine.rejoinEnd; now < end {
+		return end
 	}
-	return r.runTrial(now)
+	return monotime.Never
 }
 
 // runTrial drops the detour once the primary parent keeps up with it.

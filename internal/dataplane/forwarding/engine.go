@@ -59,6 +59,7 @@ type Engine struct {
 	transmitter     Transmitter // set during Step
 	deadline        monotime.Time
 	poolTrimmedAt   monotime.Time
+	rejoinEnd       monotime.Time
 	subscribeSerial uint64
 
 	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte

@@ -19,7 +19,6 @@ type peer struct {
 	// session is nil while the table has no link to the neighbour.
 	session   *link.Session
 	health    link.Health
-	addedAt   monotime.Time
 	scheduler scheduler.Scheduler
 	control   controlQueue
 	counters  LinkCounters
@@ -42,13 +41,18 @@ func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
 		}
 	}
 	for _, entry := range links {
-		if err := e.getOrAddPeer(entry.Peer).configure(now, entry); err != nil {
+		if err := e.getOrAddPeer(entry.Peer).configure(entry); err != nil {
 			e.emit(Event{Time: now, Kind: LinkDown, Peer: entry.Peer, Reason: err.Error()})
 		}
 	}
 }
 
-func (p *peer) configure(now monotime.Time, entry nodeapi.Link) error {
+// isCutOff reports whether every link is down.
+func (e *Engine) isCutOff() bool {
+	return !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.health != link.Down })
+}
+
+func (p *peer) configure(entry nodeapi.Link) error {
 	if p.session == nil {
 		config := &p.engine.config
 		session, err := link.NewSession(link.Config{
@@ -58,7 +62,7 @@ func (p *peer) configure(now monotime.Time, entry nodeapi.Link) error {
 		if err != nil {
 			return err
 		}
-		p.session, p.addedAt = session, now
+		p.session = session
 	}
 	p.session.SetPath(entry.MTU, entry.CapacityBps)
 	p.scheduler.SetCapacity(entry.CapacityBps)
@@ -99,6 +103,9 @@ func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
 func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	if p.health == health {
 		return
+	}
+	if p.engine.isCutOff() {
+		p.engine.rejoinEnd = now.Add(rejoinTime)
 	}
 	p.health = health
 	if health == link.Down {

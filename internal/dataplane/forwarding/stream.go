@@ -120,7 +120,7 @@ func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
 // clears the subscriptions in both directions.
 func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 	branch := s.findBranch(peer)
-	if branch != nil || s.findUpstream(peer) != nil {
+	if branch != nil || s.findUpstream(peer) != nil || peer.health == link.Down {
 		s.scheduleUpdate(now)
 	}
 	if peer.health != link.Down {
