@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -25,9 +25,19 @@ func (c *Client) RevokeNode(ctx context.Context, id string) (api.Node, error) {
 	return callJSON[api.Node](ctx, c, request{route: api.RouteRevokeNode, id: id})
 }
 
+// DrainOptions modifies a drain.
+type DrainOptions struct {
+	// AllowExposed also moves the streams that lose protection without the target.
+	AllowExposed bool
+}
+
 // StartDrain starts moving every stream off target, which is a relay id or an "a:b" link.
-func (c *Client) StartDrain(ctx context.Context, target string) (api.Drain, error) {
-	return callJSON[api.Drain](ctx, c, newDrainRequest(target, api.RouteDrainNode, api.RouteDrainLink))
+func (c *Client) StartDrain(ctx context.Context, target string, options DrainOptions) (api.Drain, error) {
+	call := newDrainRequest(target, api.RouteDrainNode, api.RouteDrainLink)
+	if options.AllowExposed {
+		call.query = url.Values{api.QueryAllowExposed: {"true"}}
+	}
+	return callJSON[api.Drain](ctx, c, call)
 }
 
 // EndDrain lets plans use target again.
@@ -38,17 +48,6 @@ func (c *Client) EndDrain(ctx context.Context, target string) (api.Drain, error)
 // GetDrain returns the progress of the drain of target.
 func (c *Client) GetDrain(ctx context.Context, target string) (api.Drain, error) {
 	return callJSON[api.Drain](ctx, c, newDrainRequest(target, api.RouteGetNodeDrain, api.RouteGetLinkDrain))
-}
-
-// WaitUntilDrained polls a drain until no stream is moving or ctx ends. Streams that cannot
-// move may remain, so the caller must check SafeToPowerOff.
-func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain, error) {
-	drain, err := pollUntil(ctx, c, newDrainRequest(target, api.RouteGetNodeDrain, api.RouteGetLinkDrain),
-		func(drain api.Drain) bool { return len(drain.MovingStreams) == 0 || !drain.Drained })
-	if err != nil {
-		return drain, fmt.Errorf("wait until %s is drained: %w", target, err)
-	}
-	return drain, nil
 }
 
 func newDrainRequest(target string, nodeRoute, linkRoute api.Route) request {

@@ -2,14 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net/url"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
-
-const pollInterval = 50 * time.Millisecond
 
 // StreamFilter selects streams. The zero value selects all.
 type StreamFilter struct {
@@ -61,28 +57,4 @@ func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) ([]api.St
 	}
 	list, err := callJSON[api.StreamList](ctx, c, request{route: api.RouteListStreams, query: query})
 	return list.Streams, err
-}
-
-// WaitUntilActive polls a stream until its state is active or ctx ends. Every message
-// that is sent after it returns is delivered.
-func (c *Client) WaitUntilActive(ctx context.Context, id string) (api.Stream, error) {
-	stream, err := pollUntil(ctx, c, request{route: api.RouteGetStream, id: id},
-		func(stream api.Stream) bool { return stream.State == api.StreamActive })
-	if err != nil {
-		return stream, fmt.Errorf("wait until stream %s is active: %w", id, err)
-	}
-	return stream, nil
-}
-
-// pollUntil repeats a read until isDone accepts its response.
-func pollUntil[Response any](ctx context.Context, c *Client, call request, isDone func(Response) bool) (Response, error) {
-	for {
-		response, err := callJSON[Response](ctx, c, call)
-		if err != nil || isDone(response) {
-			return response, err
-		}
-		if err := sleepContext(ctx, pollInterval); err != nil {
-			return response, err
-		}
-	}
 }

@@ -57,6 +57,14 @@ const waitUntilCommitted = "the change is committed (this command always does)"
 // isWaiting reports whether the command must wait for the effect of its change.
 func (f *apiFlags) isWaiting() bool { return f.shouldWait && !f.isDryRun }
 
+// getResultVerb returns the verb of a sentence that states the result of a change.
+func (f *apiFlags) getResultVerb() string {
+	if f.isDryRun {
+		return "would be"
+	}
+	return "is"
+}
+
 // newClient returns a client for the selected cluster. The caller must close it.
 func (f *apiFlags) newClient(cmd *cobra.Command) (*client.Client, error) {
 	if f.timeout <= 0 {

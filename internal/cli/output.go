@@ -42,6 +42,12 @@ func (t textTable) addRow(cells ...any) {
 	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
 }
 
+// startSection adds a blank line and a header row. The section has its own column widths.
+func (t textTable) startSection(headers ...any) {
+	t.addRow()
+	t.addRow(headers...)
+}
+
 // flush writes the buffered rows.
 func (t textTable) flush() error { return t.writer.Flush() }
 

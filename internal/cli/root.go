@@ -60,10 +60,17 @@ func newRootCommand() *cobra.Command {
 		// emulation commands
 	})
 	addHelpSection(root, "Plan capacity:", []*cobra.Command{
+		newGenerateCommand(),
 		// planning commands
 	})
 	addHelpSection(root, "Operate a cluster:", []*cobra.Command{
-		// API commands
+		newStreamCommand(),
+		newLinkCommand(),
+		newNodeCommand(),
+		newTopologyCommand(),
+		newTokenCommand(),
+		newEventsCommand(),
+		newStatusCommand(),
 	})
 	addHelpSection(root, "Send and receive:", []*cobra.Command{
 		newSendCommand(),

@@ -41,10 +41,26 @@ func readVersionedJSON(path string, value any) error {
 	if header.Version != FormatVersion {
 		return fmt.Errorf("%s: version is %d, this binary supports version %d", path, header.Version, FormatVersion)
 	}
+	return decodeStrictJSON(path, data, value)
+}
+
+// ReadStrictJSON decodes a file that holds one JSON value. An unknown field is an error.
+func ReadStrictJSON(path string, value any) error {
+	data, err := readText(path)
+	if err != nil {
+		return err
+	}
+	return decodeStrictJSON(path, data, value)
+}
+
+func decodeStrictJSON(path string, data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if offset := decoder.InputOffset(); len(bytes.TrimSpace(data[offset:])) > 0 {
+		return fmt.Errorf("%s: unexpected data after the JSON value that ends at byte %d", path, offset)
 	}
 	return nil
 }

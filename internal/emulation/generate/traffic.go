@@ -79,7 +79,9 @@ func newStreamSampler(traffic Traffic, siteCount int, random *rand.Rand) (*strea
 	if err := checkRange("site count", siteCount, minSiteCount, topology.MaxNodeCount); err != nil {
 		return nil, err
 	}
-	countSites := func(fraction float64) int { return min(max(1, int(math.Round(fraction*float64(siteCount)))), siteCount-1) }
+	countSites := func(fraction float64) int {
+		return min(max(1, int(math.Round(fraction*float64(siteCount)))), siteCount-1)
+	}
 	traffic.MaxReceiverCount = cmp.Or(traffic.MaxReceiverCount, min(max(traffic.MinReceiverCount, countSites(maxReceiverFraction)), siteCount-1))
 	traffic.MinReceiverCount = cmp.Or(traffic.MinReceiverCount, min(traffic.MaxReceiverCount, countSites(minReceiverFraction)))
 	if err := cmp.Or(

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+const pollInterval = 50 * time.Millisecond
+
+// pendingError describes why an awaited condition does not hold yet.
+type pendingError string
+
+func (e pendingError) Error() string { return string(e) }
+
+func newPendingError(format string, arguments ...any) error {
+	return pendingError(fmt.Sprintf(format, arguments...))
+}
+
+// pollUntil repeats check while it returns a pendingError. If ctx ends first, the
+// error includes the last pendingError.
+func pollUntil(ctx context.Context, check func() error) error {
+	var pending pendingError
+	for {
+		err := check()
+		if (ctx.Err() == nil || pending == "") && errors.As(err, &pending) {
+			if err = sleepContext(ctx, pollInterval); err == nil {
+				continue
+			}
+		}
+		if err != nil && ctx.Err() != nil && pending != "" {
+			return fmt.Errorf("%w: %w", pending, ctx.Err())
+		}
+		return err
+	}
+}
+
+// WaitUntilActive polls a stream until its state is active or ctx ends. Every message
+// that is sent after it returns is delivered.
+func (c *Client) WaitUntilActive(ctx context.Context, id string) (api.Stream, error) {
+	var stream api.Stream
+	err := pollUntil(ctx, func() (err error) {
+		if stream, err = c.GetStream(ctx, id); err == nil && stream.State != api.StreamActive {
+			return newPendingError("stream %s is admitted but still %s", id, stream.State)
+		}
+		return err
+	})
+	return stream, err
+}
+
+// WaitUntilDrained polls a drain until no stream is moving or ctx ends. Streams that cannot
+// move may remain, so the caller must check SafeToPowerOff.
+func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain, error) {
+	var drain api.Drain
+	err := pollUntil(ctx, func() (err error) {
+		if drain, err = c.GetDrain(ctx, target); err == nil && drain.Drained && len(drain.MovingStreams) > 0 {
+			return newPendingError("%d streams are still moving off %s", len(drain.MovingStreams), target)
+		}
+		return err
+	})
+	return drain, err
+}
+
+// WaitUntilUp polls until the "a:b" link target, or a link of the node target, is up or ctx ends.
+func (c *Client) WaitUntilUp(ctx context.Context, target string) error {
+	return pollUntil(ctx, func() error {
+		links, err := c.ListLinks(ctx)
+		if err != nil {
+			return err
+		}
+		links = slices.DeleteFunc(links, func(link api.Link) bool {
+			return !slices.Contains([]string{link.A, link.B, link.ID, link.B + ":" + link.A}, target)
+		})
+		if len(links) == 0 {
+			return api.NewProblem(api.ProblemNotFound, "the topology has no link that is or ends at %q", target)
+		}
+		if !slices.ContainsFunc(links, func(link api.Link) bool { return link.State == api.HealthUp }) {
+			return newPendingError("%s is not up", target)
+		}
+		return nil
+	})
+}
+
+// WaitUntilHealthy polls until every manager is ready, every node and link is up and every
+// stream is active, or ctx ends. It keeps polling while the managers are unreachable.
+func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
+	var status api.Status
+	err := pollUntil(ctx, func() (err error) {
+		for _, baseURL := range c.baseURLs {
+			if err := c.sendAttempt(ctx, http.MethodGet, baseURL+api.ReadinessPath, nil).err; err != nil {
+				return newPendingError("%s is not ready (%v)", baseURL, err)
+			}
+		}
+		if status, err = c.GetStatus(ctx); err != nil {
+			return err
+		}
+		nodeCount := status.Relays.Down + status.Relays.Unknown + status.Gateways.Down + status.Gateways.Unknown
+		linkCount := status.Links.Down + status.Links.Unknown
+		if nodeCount+linkCount+status.InstallingStreamCount > 0 {
+			return newPendingError("%d nodes and %d links are not up, and %d streams are installing", nodeCount, linkCount, status.InstallingStreamCount)
+		}
+		return nil
+	})
+	return status, err
+}

@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+// drainTargetKind holds what differs between the drain commands of relays and of links.
+type drainTargetKind struct {
+	parentCommand, noun, placeholder, exampleID string
+	listIDs                                     idLister
+}
+
+// validateArguments accepts one id of this kind. Only a link id has a colon.
+func (k drainTargetKind) validateArguments(cmd *cobra.Command, arguments []string) error {
+	if err := cobra.ExactArgs(1)(cmd, arguments); err != nil {
+		return err
+	}
+	if strings.Contains(arguments[0], ":") != strings.Contains(k.exampleID, ":") {
+		return fmt.Errorf("%s is %q, must be a %s such as %s", k.placeholder, arguments[0], k.noun, k.exampleID)
+	}
+	return nil
+}
+
+func newDrainCommand(kind drainTargetKind) *cobra.Command {
+	var flags apiFlags
+	var options client.DrainOptions
+	cmd := &cobra.Command{
+		Use:   "drain " + kind.placeholder,
+		Short: "Move every stream off a " + kind.noun + " without packet loss",
+		Long: "Move every stream off a " + kind.noun + ` without packet loss.
+
+With --wait or --dry-run, the exit status is 0 only if the result is safe to power off.`,
+		Example: fmt.Sprintf("  treecast %[1]s drain %[2]s --dry-run\n  treecast %[1]s drain %[2]s --allow-exposed --wait",
+			kind.parentCommand, kind.exampleID),
+		Args:              kind.validateArguments,
+		ValidArgsFunction: flags.completeArgument(kind.listIDs),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runDrain(cmd, &flags, arguments[0], options)
+		},
+	}
+	flags.addChangeFlags(cmd, "no stream is moving")
+	cmd.Flags().BoolVar(&options.AllowExposed, "allow-exposed", false, "accept that streams lose protection without the "+kind.noun)
+	return cmd
+}
+
+func runDrain(cmd *cobra.Command, flags *apiFlags, target string, options client.DrainOptions) error {
+	var isSafe bool
+	writeText := func(output io.Writer, drain api.Drain) error { return writeDrain(output, drain, flags.getResultVerb()) }
+	err := runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
+		drain, err := apiClient.StartDrain(ctx, target, options)
+		if err == nil && flags.isWaiting() {
+			drain, err = apiClient.WaitUntilDrained(ctx, target)
+		}
+		isSafe = drain.SafeToPowerOff
+		return drain, err
+	})
+	if err == nil && !isSafe && (flags.shouldWait || flags.isDryRun) {
+		return fmt.Errorf("%s %s unsafe to power off", target, flags.getResultVerb())
+	}
+	return err
+}
+
+func writeDrain(output io.Writer, drain api.Drain, verb string) error {
+	table := newTextTable(output)
+	table.addRow("Moving streams:", formatIDList(drain.MovingStreams))
+	table.addRow("Exposed streams:", strings.Join(drain.ExposedStreams, ", "))
+	table.addRow("Blocked streams:", strings.Join(drain.BlockedStreams, ", "))
+	verdict := "unsafe to power off: streams are still moving (--wait waits for them)"
+	switch {
+	case drain.SafeToPowerOff:
+		verdict = "safe to power off"
+	case len(drain.BlockedStreams) > 0:
+		verdict = "unsafe to power off: the blocked streams have no plan without it"
+	case len(drain.ExposedStreams) > 0:
+		verdict = "unsafe to power off until no stream is moving and --allow-exposed accepts the exposed streams"
+	}
+	table.addRow(fmt.Sprintf("%s %s %s.", drain.Target, verb, verdict))
+	return table.flush()
+}
+
+func newUndrainCommand(kind drainTargetKind) *cobra.Command {
+	var flags apiFlags
+	writeText := func(output io.Writer, drain api.Drain) error {
+		_, err := fmt.Fprintf(output, "%s %s in service.\n", drain.Target, flags.getResultVerb())
+		return err
+	}
+	cmd := &cobra.Command{
+		Use:               "undrain " + kind.placeholder,
+		Short:             "Return a drained " + kind.noun + " to service",
+		Example:           fmt.Sprintf("  treecast %s undrain %s --wait", kind.parentCommand, kind.exampleID),
+		Args:              kind.validateArguments,
+		ValidArgsFunction: flags.completeArgument(kind.listIDs),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
+				if flags.isWaiting() {
+					if err := apiClient.WaitUntilUp(ctx, arguments[0]); err != nil {
+						return api.Drain{}, err
+					}
+				}
+				return apiClient.EndDrain(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addChangeFlags(cmd, "the "+kind.noun+" is up, and keep it drained until then")
+	return cmd
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+func newLinkCommand() *cobra.Command {
+	kind := drainTargetKind{parentCommand: "link", noun: "link", placeholder: "A:B", exampleID: "nyc:chi", listIDs: listLinkIDs}
+	return newParentCommand("link", "List and drain links", newLinkListCommand(), newDrainCommand(kind), newUndrainCommand(kind))
+}
+
+func newLinkListCommand() *cobra.Command {
+	var flags apiFlags
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List each link's health, and its reservations and load in Mbit/s for each direction",
+		Example: "  treecast link list",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runAPICall(cmd, &flags, writeLinkList, func(ctx context.Context, apiClient *client.Client) (api.LinkList, error) {
+				links, err := apiClient.ListLinks(ctx)
+				return api.LinkList{Links: links}, err
+			})
+		},
+	}
+	flags.addReadFlags(cmd)
+	return cmd
+}
+
+func writeLinkList(output io.Writer, list api.LinkList) error {
+	table := newTextTable(output, "LINK", "TO", "STATE", "DELAY MS", "CAPACITY", "PRIMARY", "SPARE", "FREE", "RESERVED", "MEASURED")
+	for _, link := range list.Links {
+		state := appendCause(string(link.State), link.DownReason)
+		if link.Drained {
+			state += ", drained"
+		}
+		addArc := func(to string, arc api.Arc) {
+			reservedPercent := 100 * (arc.CapacityBps - arc.FreeBps) / max(1, arc.CapacityBps)
+			table.addRow(link.ID, to, state, link.DelayMs, formatMbps(arc.CapacityBps), formatMbps(arc.PrimaryBps),
+				formatMbps(arc.SpareBps), formatMbps(arc.FreeBps), fmt.Sprintf("%d%%", reservedPercent), formatMbps(arc.MeasuredBps))
+		}
+		addArc(link.B, link.AToB)
+		addArc(link.A, link.BToA)
+	}
+	return table.flush()
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+func newStreamCommand() *cobra.Command {
+	return newParentCommand("stream", "Create, inspect, change and delete streams",
+		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamDeleteCommand())
+}
+
+func newStreamListCommand() *cobra.Command {
+	var flags apiFlags
+	var filter client.StreamFilter
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List streams and whether they are on air",
+		Example: `  treecast stream list
+  treecast stream list --label event=final --site lax-1 --state lost`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			filter.Summary = !flags.isJSON
+			return runAPICall(cmd, &flags, writeStreamList, func(ctx context.Context, apiClient *client.Client) (api.StreamList, error) {
+				streams, err := apiClient.ListStreams(ctx, filter)
+				return api.StreamList{Streams: streams}, err
+			})
+		},
+	}
+	flags.addReadFlags(cmd)
+	cmd.Flags().StringArrayVar(&filter.Labels, "label", nil, "select by `KEY[=VALUE]`; repeatable")
+	cmd.Flags().StringVar(&filter.Site, "site", "", "select the streams that a `site` sends or receives")
+	cmd.Flags().StringVar(&filter.State, "state", "", "select by `state`: installing, active, or the input's waiting, on-air, lost or failed")
+	return cmd
+}
+
+func newStreamShowCommand() *cobra.Command {
+	var flags apiFlags
+	cmd := &cobra.Command{
+		Use:               "show ID",
+		Short:             "Show a stream's specification, paths and measurements",
+		Example:           "  treecast stream show match-1",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: flags.completeArgument(listStreamIDs),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeStream, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+				return apiClient.GetStream(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addReadFlags(cmd)
+	return cmd
+}
+
+func newStreamDeleteCommand() *cobra.Command {
+	var flags apiFlags
+	writeText := func(output io.Writer, stream api.Stream) error {
+		_, err := fmt.Fprintf(output, "Stream %s %s deleted.\n", stream.ID, flags.getResultVerb())
+		return err
+	}
+	cmd := &cobra.Command{
+		Use:               "delete ID",
+		Short:             "Delete a stream and release its reservations",
+		Example:           "  treecast stream delete match-1",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: flags.completeArgument(listStreamIDs),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+				return apiClient.DeleteStream(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addChangeFlags(cmd, waitUntilCommitted)
+	return cmd
+}

@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/config"
+)
+
+// streamFlags holds the flags that stream create and stream update share.
+type streamFlags struct {
+	apiFlags
+	requestFile string
+	rateMbps    float64
+	protection  string
+	input       string
+	outputs     []string
+	labels      []string
+}
+
+// addTo must be called after the command's own request flags are added, so that --file excludes them too.
+func (f *streamFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Float64Var(&f.rateMbps, "rate-mbps", 0, "payload `rate` in Mbit/s, container overhead included")
+	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream) or hitless")
+	flags.StringVar(&f.input, "input", "", "udp:// or srt:// `URL` at the source gateway; without one, use 'treecast send'")
+	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving gateway sends; repeatable")
+	flags.StringArrayVar(&f.labels, "label", nil, "`KEY=VALUE`; repeatable")
+
+	var requestFlagNames []string
+	flags.VisitAll(func(flag *pflag.Flag) { requestFlagNames = append(requestFlagNames, flag.Name) })
+	flags.StringVar(&f.requestFile, "file", "", "JSON `file` with the request body, which keeps passphrases out of the process list")
+	for _, name := range requestFlagNames {
+		cmd.MarkFlagsMutuallyExclusive("file", name)
+	}
+	f.addChangeFlags(cmd, "the stream is active")
+}
+
+// parseOutputs adds the --output flags to outputs.
+func (f *streamFlags) parseOutputs(outputs map[string]api.URLList) error {
+	for index, output := range f.outputs {
+		site, url, found := strings.Cut(output, "=")
+		if !found || site == "" || strings.Contains(site, "/") {
+			// The value is not quoted because it may hold a passphrase.
+			return newUsageError("--output number %d must be SITE=URL", index+1)
+		}
+		outputs[site] = append(outputs[site], url)
+	}
+	return nil
+}
+
+func (f *streamFlags) parseLabels() (map[string]string, error) {
+	labels := map[string]string{}
+	for _, label := range f.labels {
+		key, value, found := strings.Cut(label, "=")
+		if !found || key == "" {
+			return nil, newUsageError("--label is %q, must be KEY=VALUE", label)
+		}
+		labels[key] = value
+	}
+	return labels, nil
+}
+
+// runChange submits a change, waits for it if --wait is set, and writes the stream.
+func (f *streamFlags) runChange(cmd *cobra.Command, submit func(context.Context, *client.Client) (api.Stream, error)) error {
+	return runAPICall(cmd, &f.apiFlags, writeStream, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+		stream, err := submit(ctx, apiClient)
+		if err != nil || !f.isWaiting() {
+			return stream, err
+		}
+		return apiClient.WaitUntilActive(ctx, stream.ID)
+	})
+}
+
+// getIfSet returns a pointer to value if the flag name is on the command line, and otherwise nil.
+func getIfSet[Value any](cmd *cobra.Command, name string, value Value) *Value {
+	if cmd.Flags().Changed(name) {
+		return &value
+	}
+	return nil
+}
+
+type streamCreateFlags struct {
+	streamFlags
+	spec                           api.StreamSpec
+	burstMs, maxDelayMs, latencyMs float64
+}
+
+func newStreamCreateCommand() *cobra.Command {
+	var flags streamCreateFlags
+	cmd := &cobra.Command{
+		Use:   "create ID --source SITE --receivers SITE,... --rate-mbps RATE",
+		Short: "Admit a stream and reserve its primary and backup trees",
+		Example: `  treecast stream create match-1 --source nyc-1 --receivers lax-1,chi-1 --rate-mbps 8 \
+    --input udp://127.0.0.1:5000 --output lax-1=udp://127.0.0.1:6000 --wait
+  treecast stream create match-2 --file match-2.json --dry-run`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if err := flags.buildSpec(cmd); err != nil {
+				return err
+			}
+			return flags.runChange(cmd, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+				return apiClient.CreateStream(ctx, arguments[0], flags.spec)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&flags.spec.Source, "source", "", "`site` that sends")
+	cmd.Flags().StringSliceVar(&flags.spec.Receivers, "receivers", nil, "comma-separated `sites` that receive")
+	cmd.Flags().StringVar((*string)(&flags.spec.Mode), "mode", "", "delivery `mode`: reliable (default) or best-effort")
+	cmd.Flags().BoolVar(&flags.spec.AllowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
+	cmd.Flags().Float64Var(&flags.burstMs, "burst-ms", 0, "depth of the sender's token bucket (default 1000)")
+	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default its shortest path plus 100)")
+	cmd.Flags().Float64Var(&flags.latencyMs, "latency-ms", 0, "playout latency; 0 releases at once (default enough to hide a failover)")
+	flags.addTo(cmd)
+	return cmd
+}
+
+// buildSpec completes f.spec from the request file or from the flags.
+func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
+	spec := &f.spec
+	if f.requestFile != "" {
+		return wrapUsageError(config.ReadStrictJSON(f.requestFile, spec))
+	}
+	if missing := slices.DeleteFunc([]string{"source", "receivers", "rate-mbps"}, cmd.Flags().Changed); len(missing) > 0 {
+		return newUsageError("missing --%s", strings.Join(missing, ", --"))
+	}
+	spec.RateMbps, spec.Protection, spec.Input = f.rateMbps, api.Protection(f.protection), f.input
+	spec.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
+	spec.MaxDelayMs = getIfSet(cmd, "max-delay-ms", f.maxDelayMs)
+	spec.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
+	if spec.Labels, err = f.parseLabels(); err != nil {
+		return err
+	}
+	spec.Outputs = map[string]api.URLList{}
+	return f.parseOutputs(spec.Outputs)
+}
+
+type streamUpdateFlags struct {
+	streamFlags
+	patch                         api.StreamPatch
+	removedOutputs, removedLabels []string
+}
+
+func newStreamUpdateCommand() *cobra.Command {
+	var flags streamUpdateFlags
+	cmd := &cobra.Command{
+		Use:   "update ID",
+		Short: "Change a stream while it is on air",
+		Long: `Change a stream while it is on air. Receivers that the change does not touch lose nothing.
+
+--output replaces all the outputs of the sites that it names.`,
+		Example: `  treecast stream update match-1 --add-receivers sfo-1 --output sfo-1=udp://127.0.0.1:6002 --wait
+  treecast stream update match-1 --rate-mbps 12 --dry-run`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: flags.completeArgument(listStreamIDs),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if err := flags.buildPatch(cmd); err != nil {
+				return err
+			}
+			return flags.runChange(cmd, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+				return apiClient.UpdateStream(ctx, arguments[0], flags.patch)
+			})
+		},
+	}
+	cmd.Flags().StringSliceVar(&flags.patch.AddReceivers, "add-receivers", nil, "comma-separated `sites` to add")
+	cmd.Flags().StringSliceVar(&flags.patch.RemoveReceivers, "remove-receivers", nil, "comma-separated `sites` to remove")
+	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed")
+	cmd.Flags().StringArrayVar(&flags.removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
+	flags.addTo(cmd)
+	return cmd
+}
+
+// buildPatch completes f.patch from the request file or from the flags.
+func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
+	patch := &f.patch
+	if f.requestFile != "" {
+		return wrapUsageError(config.ReadStrictJSON(f.requestFile, patch))
+	}
+	patch.RateMbps = getIfSet(cmd, "rate-mbps", f.rateMbps)
+	patch.Input = getIfSet(cmd, "input", f.input)
+	patch.Protection = getIfSet(cmd, "protection", api.Protection(f.protection))
+	labels, err := f.parseLabels()
+	if err != nil {
+		return err
+	}
+	patch.Labels, patch.Outputs = map[string]*string{}, map[string]api.URLList{}
+	for _, key := range f.removedLabels {
+		patch.Labels[key] = nil
+	}
+	for key, value := range labels {
+		patch.Labels[key] = &value
+	}
+	for _, site := range f.removedOutputs {
+		patch.Outputs[site] = nil
+	}
+	return f.parseOutputs(patch.Outputs)
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func writeStreamList(output io.Writer, list api.StreamList) error {
+	table := newTextTable(output, "ID", "STATE", "SOURCE", "MBIT/S", "INPUT", "MEASURED", "POLICER DROPS", "RECEIVERS ON AIR", "EXPOSED", "LABELS")
+	for _, stream := range list.Streams {
+		var input api.InputStatus
+		if stream.InputStatus != nil {
+			input = *stream.InputStatus
+		}
+		table.addRow(stream.ID, stream.State, stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
+			fmt.Sprintf("%d/%d", stream.OnAirReceiverCount, len(stream.Receivers)), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
+	}
+	return table.flush()
+}
+
+// writeStream writes a stream's fields, then a table each for its receivers, outputs and paths.
+func writeStream(output io.Writer, stream api.Stream) error {
+	table := newTextTable(output)
+	addStreamFields(table, stream)
+	addInputFields(table, stream)
+	for _, warning := range stream.Warnings {
+		table.addRow("Warning:", warning)
+	}
+	addReceiverRows(table, stream)
+	addOutputRows(table, stream)
+	table.startSection("RECEIVER", "PRIMARY PATH", "BACKUP PATH")
+	for _, site := range stream.Receivers {
+		table.addRow(site, formatPath(stream.Plan.Primary, site), formatPath(stream.Plan.Backup, site))
+	}
+	return table.flush()
+}
+
+func addStreamFields(table textTable, stream api.Stream) {
+	table.addRow("Stream:", stream.ID)
+	table.addRow("State:", fmt.Sprintf("%s (generation %d)", stream.State, stream.Generation))
+	table.addRow("Source:", stream.Source)
+	table.addRow("Rate:", fmt.Sprintf("%g Mbit/s (%s Mbit/s reserved)", stream.RateMbps, formatMbps(stream.ReservedBps)))
+	table.addRow("Mode:", stream.Mode)
+	table.addRow("Protection:", stream.Protection)
+	table.addRow("Exposed to:", formatIDList(stream.ExposedFailures))
+	parts := stream.LatencyParts
+	latency := fmt.Sprintf("automatic: path %.0f + failover %.0f + burst %.0f + slack %.0f ms", parts.PathMs, parts.FailoverMs, parts.BurstMs, parts.SlackMs)
+	if stream.LatencyMs != nil {
+		latency = fmt.Sprintf("%.0f ms (%s)", *stream.LatencyMs, latency)
+	}
+	table.addRow("Latency:", latency)
+	table.addRow("Labels:", formatLabels(stream.Labels))
+}
+
+func addInputFields(table textTable, stream api.Stream) {
+	if stream.Input == "" {
+		stream.Input = "native protocol (treecast send)"
+	}
+	table.addRow("Input:", stream.Input)
+	status := stream.InputStatus
+	if status == nil {
+		return
+	}
+	state := fmt.Sprintf("%s, %s Mbit/s", appendCause(string(status.State), status.Error), formatMbps(status.OfferedBps))
+	if status.Sender != "" {
+		state += " from " + status.Sender
+	}
+	table.addRow("Input state:", state)
+	table.addRow("Input drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected",
+		status.PolicerDropCount, status.SocketDropCount, status.RejectedCount))
+}
+
+func addReceiverRows(table textTable, stream api.Stream) {
+	if len(stream.ReceiverStatus) == 0 {
+		return
+	}
+	table.startSection("RECEIVER", "STATE", "MBIT/S", "PATH", "REPAIRS", "DISCONTINUITIES", "LATE", "MAX GAP MS")
+	for _, site := range stream.Receivers {
+		status := stream.ReceiverStatus[site]
+		table.addRow(site, appendCause(string(status.State), status.Error), formatMbps(status.RateBps), status.Path,
+			status.RepairCount, status.DiscontinuityCount, status.LateCount, fmt.Sprintf("%.0f", status.MaxGapMs))
+	}
+}
+
+func addOutputRows(table textTable, stream api.Stream) {
+	if len(stream.Outputs) == 0 {
+		return
+	}
+	table.startSection("RECEIVER", "OUTPUT", "CONNECTIONS", "DROPS", "ERROR")
+	for _, site := range stream.Receivers {
+		statuses := stream.ReceiverStatus[site].Outputs
+		for _, url := range stream.Outputs[site] {
+			if index := slices.IndexFunc(statuses, func(status api.OutputStatus) bool { return status.URL == url }); index >= 0 {
+				table.addRow(site, url, statuses[index].ConnectionCount, statuses[index].DropCount, statuses[index].Error)
+			} else {
+				table.addRow(site, url, "", "", "")
+			}
+		}
+	}
+}
+
+// appendCause returns "state (cause)", or state if cause is empty.
+func appendCause(state, cause string) string {
+	if cause == "" {
+		return state
+	}
+	return fmt.Sprintf("%s (%s)", state, cause)
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ", ")
+}
+
+// formatPath returns the nodes from the root of a tree to node, or "" if node has no parent.
+func formatPath(parents map[string]string, node string) string {
+	if parents[node] == "" {
+		return ""
+	}
+	var path []string
+	for ; node != "" && len(path) <= len(parents); node = parents[node] {
+		path = append(path, node)
+	}
+	slices.Reverse(path)
+	return strings.Join(path, " > ")
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	return newParentCommand("token", "Create, list and revoke API tokens",
+		newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var flags apiFlags
+	var role string
+	cmd := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create a token and print its secret, which cannot be read again",
+		Example: "  (umask 077; treecast token create scheduler --role operator > scheduler.token)",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeTokenSecret, func(ctx context.Context, apiClient *client.Client) (api.Token, error) {
+				return apiClient.CreateToken(ctx, api.TokenSpec{Name: arguments[0], Role: api.Role(role)})
+			})
+		},
+	}
+	flags.addChangeFlags(cmd, waitUntilCommitted)
+	cmd.Flags().StringVar(&role, "role", string(api.RoleViewer), "viewer (reads), operator (also streams and drains) or admin (everything)")
+	return cmd
+}
+
+func writeTokenSecret(output io.Writer, token api.Token) error {
+	_, err := fmt.Fprintln(output, token.Secret)
+	return err
+}
+
+func newTokenListCommand() *cobra.Command {
+	var flags apiFlags
+	cmd := &cobra.Command{
+		Use:     "list",
+		Short:   "List tokens without their secrets",
+		Example: "  treecast token list",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runAPICall(cmd, &flags, writeTokenList, func(ctx context.Context, apiClient *client.Client) (api.TokenList, error) {
+				tokens, err := apiClient.ListTokens(ctx)
+				return api.TokenList{Tokens: tokens}, err
+			})
+		},
+	}
+	flags.addReadFlags(cmd)
+	return cmd
+}
+
+func writeTokenList(output io.Writer, list api.TokenList) error {
+	table := newTextTable(output, "NAME", "ROLE", "CREATED")
+	for _, token := range list.Tokens {
+		table.addRow(token.Name, token.Role, token.CreatedAt.UTC().Format(time.RFC3339))
+	}
+	return table.flush()
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	var flags apiFlags
+	writeText := func(output io.Writer, token api.Token) error {
+		_, err := fmt.Fprintf(output, "Token %s %s revoked.\n", escapeText(token.Name), flags.getResultVerb())
+		return err
+	}
+	cmd := &cobra.Command{
+		Use:               "revoke NAME",
+		Short:             "Revoke a token",
+		Example:           "  treecast token revoke scheduler",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: flags.completeArgument(listTokenNames),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Token, error) {
+				return apiClient.RevokeToken(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addChangeFlags(cmd, waitUntilCommitted)
+	return cmd
+}
