@@ -1,17 +1,23 @@
 package daemon
 
 import (
+	"maps"
 	"net/http"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/drivers"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
 // prepareGateway mounts the native protocol on routes, and returns the constructor
 // of a gateway with the standard drivers.
 func prepareGateway(routes *http.ServeMux, options Options) func(*forwarding.Engine) node.Gateway {
+	allDrivers, nativeHandler := drivers.New(options.Credentials, options.Logger)
+	maps.Copy(allDrivers, options.Gateway.Drivers)
+	routes.Handle(native.Path, nativeHandler)
 	gatewayOptions := options.Gateway
-	gatewayOptions.Logger = options.Logger
+	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
 	return func(engine *forwarding.Engine) node.Gateway { return gateway.New(engine, gatewayOptions) }
 }
