@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addHelpSection(root, "Plan capacity:", []*cobra.Command{
 		newGenerateCommand(),
-		// planning commands
+		newPlanCommand(),
 	})
 	addHelpSection(root, "Operate a cluster:", []*cobra.Command{
 		newStreamCommand(),

@@ -52,31 +52,6 @@ type Request struct {
 	Seed uint64
 }
 
-// Method selects a planning algorithm.
-type Method string
-
-// Planning methods.
-const (
-	// MethodAdaptive is the default. It spends more work where its first plan is costly.
-	MethodAdaptive Method = ""
-	// MethodFull builds every candidate and finishes the local search on any size of network.
-	MethodFull Method = "full"
-	// MethodGreedy is the baseline for comparisons: two fewest-hop trees, both reserved.
-	MethodGreedy Method = "greedy"
-)
-
-// Options holds the settings that apply to all requests. The zero value is the default.
-type Options struct {
-	Method Method
-	// RelaxDisjointness admits a request that does not fit under I1 with a plan
-	// whose detours are disjoint only from what they bypass. P1 to P4 still hold,
-	// and sparse backbones need less capacity. It is off because a receiver then
-	// has no end-to-end backup path that an operator can audit or make hitless.
-	// Turn it on when thin links of a sparse backbone cause refusals.
-	// See journal/relaxed-disjointness.md.
-	RelaxDisjointness bool
-}
-
 // solverPool keeps the solvers' buffers between requests.
 var solverPool = sync.Pool{New: func() any { return newSolver() }}
 

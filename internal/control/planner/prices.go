@@ -28,12 +28,12 @@ const (
 	heldDiscount = 0.9
 
 	// maxPrice keeps the sum of the prices that fit below capacityPenalty.
-	maxPrice = 1e6
+	maxPrice = 1e14
 	// capacityPenalty is the least price of an edge that does not fit. It is
 	// finite, so that the local search can repair a solution step by step.
-	capacityPenalty = 1e10
+	capacityPenalty = 1e18
 
-	sparePriceCacheWays = 8
+	sparePriceCacheBits = 15
 )
 
 // pricer prices the edges of a network for one stream.
@@ -52,8 +52,9 @@ type pricer struct {
 	primaryPrice []float64
 	// lookahead is the weighted estimate of the price of protecting each edge.
 	lookahead []float64
-	// sparePriceCache is direct-mapped by the protected edge.
-	sparePriceCache [][sparePriceCacheWays]cachedPrice
+
+	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
+	sparePriceCache [1 << sparePriceCacheBits]cachedPrice
 }
 
 type edgeLoad struct {
@@ -64,9 +65,10 @@ type edgeLoad struct {
 	price float64
 }
 
+// cachedPrice is empty at its zero value, because no edge is its own backup.
 type cachedPrice struct {
-	key   edgeIndex // the protected edge plus one, so that the zero value is empty
-	price float32
+	backup, protected edgeIndex
+	price             float32
 }
 
 func (p *pricer) reset(l *ledger.Ledger, request Request, method Method) {
@@ -75,7 +77,7 @@ func (p *pricer) reset(l *ledger.Ledger, request Request, method Method) {
 	p.loads = resetSlice(p.loads, len(p.edges), edgeLoad{})
 	p.primaryPrice = resetSlice(p.primaryPrice, len(p.edges), 0)
 	p.lookahead = resetSlice(p.lookahead, len(p.edges), 0)
-	p.sparePriceCache = resetSlice(p.sparePriceCache, len(p.edges), [sparePriceCacheWays]cachedPrice{})
+	clear(p.sparePriceCache[:])
 
 	meanCapacityBps := p.computeMeanBackboneCapacity()
 	for e, edge := range p.edges {
@@ -133,9 +135,11 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	if p.isHitless {
 		return p.primaryPrice[backup]
 	}
-	cached := &p.sparePriceCache[backup][uint32(protected)%sparePriceCacheWays]
-	if cached.key != protected+1 {
-		*cached = cachedPrice{key: protected + 1, price: float32(p.computeSparePrice(backup, protected))}
+	const fibonacciMultiplier = 0x9e3779b1
+	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
+	cached := &p.sparePriceCache[hash>>(32-sparePriceCacheBits)]
+	if cached.backup != backup || cached.protected != protected {
+		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, protected))}
 	}
 	return float64(cached.price)
 }

@@ -1,0 +1,188 @@
+// Package capacity answers capacity-planning questions without a cluster. It
+// replays a workload through admission, bounds from below the backbone that any
+// protected scheme needs for it, and lists the links worth upgrading.
+package capacity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Options configures Replay.
+type Options struct {
+	// BackboneScale multiplies the relay-to-relay capacities.
+	BackboneScale float64
+	Admission     admission.Options
+}
+
+// Report is the result of Replay.
+type Report struct {
+	BackboneScale float64 `json:"backbone_scale"`
+	// AdmittedCount and RefusedCount count creates.
+	AdmittedCount      int `json:"admitted_count"`
+	RefusedCount       int `json:"refused_count"`
+	RefusedUpdateCount int `json:"refused_update_count"`
+	// RefusedDemandFraction weights each create by its rate times its number of receivers.
+	RefusedDemandFraction float64 `json:"refused_demand_fraction"`
+	// OverheadFactor is the link capacity used for each unit of payload rate.
+	OverheadFactor float64 `json:"overhead_factor"`
+	// PeakBackboneUtilization is the highest reserved share of the whole backbone.
+	PeakBackboneUtilization float64 `json:"peak_backbone_utilization"`
+	// LowerBound is nil if no stream has to use the backbone.
+	LowerBound *LowerBound      `json:"lower_bound"`
+	Upgrades   []Upgrade        `json:"upgrades"`
+	Refusals   []RefusedRequest `json:"refusals"`
+	// Streams holds the streams that are alive at the end.
+	Streams []api.Stream `json:"streams"`
+}
+
+// RefusedRequest is a create or an update that admission refused.
+type RefusedRequest struct {
+	Line   int         `json:"line"`
+	Op     workload.Op `json:"op"`
+	ID     string      `json:"id"`
+	Reason string      `json:"reason"`
+	Detail string      `json:"detail"`
+}
+
+// Replay submits the creates, updates and deletes among events in order, and ignores
+// the other events. An invalid request ends it with an *api.Problem and the line number.
+func Replay(ctx context.Context, network api.Topology, events []workload.Event, options Options) (Report, error) {
+	options.Admission.DisableRateSearch = true
+	driver, err := admission.NewDriver(topology.ScaleBackbone(network, options.BackboneScale), options.Admission)
+	if err != nil {
+		return Report{}, fmt.Errorf("backbone scale %v: %w", options.BackboneScale, err)
+	}
+	graph := driver.State().Graph()
+	r := replayer{driver: driver, demand: newDemandLog(graph), peaks: newPeakLoads(graph), report: Report{
+		BackboneScale: options.BackboneScale, OverheadFactor: plan.OverheadFactor,
+		Refusals: []RefusedRequest{}, Streams: []api.Stream{},
+	}}
+	for _, event := range events {
+		if err := ctx.Err(); err != nil {
+			return Report{}, fmt.Errorf("replay stopped at line %d: %w", event.Line, err)
+		}
+		if err := r.applyEvent(event); err != nil {
+			return Report{}, fmt.Errorf("line %d: %w", event.Line, err)
+		}
+		r.peaks.recordLedger(driver.State().Ledger())
+	}
+	return r.finishReport(), nil
+}
+
+type replayer struct {
+	driver *admission.Driver
+	demand *demandLog
+	peaks  *peakLoads
+	report Report
+	// totalWeight and refusedWeight sum the rate times the number of receivers over creates.
+	totalWeight, refusedWeight float64
+}
+
+func (r *replayer) applyEvent(event workload.Event) error {
+	isAdmitted := r.driver.State().FindStream(event.ID) != nil
+	switch event.Op {
+	case workload.OpCreate:
+		if isAdmitted {
+			return r.repeatCreate(event)
+		}
+		return r.createStream(event)
+	case workload.OpUpdate:
+		return r.updateStream(event, isAdmitted)
+	case workload.OpDelete:
+		r.demand.endFlow(event.ID)
+		if isAdmitted {
+			return r.driver.Delete(event.ID)
+		}
+		return nil
+	default:
+		return nil
+	}
+}
+
+// repeatCreate accepts the same specification again, and rejects any other as invalid input.
+func (r *replayer) repeatCreate(event workload.Event) error {
+	err := r.driver.Create(event.ID, event.Spec)
+	if api.IsProblem(err, api.ProblemConflict) {
+		return api.NewProblem(api.ProblemInvalid, "duplicate id: %v", err)
+	}
+	return err
+}
+
+func (r *replayer) createStream(event workload.Event) error {
+	refusal, err := r.recordRefusal(event, r.driver.Create(event.ID, event.Spec))
+	if err != nil {
+		return err
+	}
+	weight := event.Spec.RateMbps * float64(len(event.Spec.Receivers))
+	r.totalWeight += weight
+	if refusal.Reason == "" {
+		r.report.AdmittedCount++
+	} else {
+		r.report.RefusedCount++
+		r.refusedWeight += weight
+	}
+	if dependsOnlyOnCapacity(refusal) {
+		r.demand.createFlow(event.ID, event.Spec, weight, refusal.Link)
+	}
+	return nil
+}
+
+func (r *replayer) updateStream(event workload.Event, isAdmitted bool) error {
+	if !isAdmitted {
+		r.demand.updateFlow(event.ID, event.Patch, "")
+		return nil
+	}
+	refusal, err := r.recordRefusal(event, r.driver.Update(event.ID, event.Patch))
+	if err != nil {
+		return err
+	}
+	if refusal.Reason != "" {
+		r.report.RefusedUpdateCount++
+	}
+	if dependsOnlyOnCapacity(refusal) {
+		r.demand.updateFlow(event.ID, event.Patch, refusal.Link)
+	}
+	return nil
+}
+
+// recordRefusal returns the zero Refusal if admission accepted event, and an error if it did not merely refuse it.
+func (r *replayer) recordRefusal(event workload.Event, admissionErr error) (api.Refusal, error) {
+	refusal := api.Refusal{Reason: "address-in-use"}
+	if problem, isProblem := errors.AsType[*api.Problem](admissionErr); isProblem && problem.Refusal != nil {
+		refusal = *problem.Refusal
+	} else if !api.IsProblem(admissionErr, api.ProblemAddressInUse) {
+		return api.Refusal{}, admissionErr
+	}
+	r.report.Refusals = append(r.report.Refusals, RefusedRequest{
+		Line: event.Line, Op: event.Op, ID: event.ID, Reason: refusal.Reason, Detail: admissionErr.Error(),
+	})
+	return refusal, nil
+}
+
+// dependsOnlyOnCapacity reports whether a request was accepted, or would be with more capacity.
+func dependsOnlyOnCapacity(refusal api.Refusal) bool {
+	return refusal.Reason == "" || refusal.Reason == string(planner.ReasonCapacity)
+}
+
+func (r *replayer) finishReport() Report {
+	final := r.driver.State()
+	for _, stream := range final.ListStreams() {
+		r.report.Streams = append(r.report.Streams, final.DescribeStream(stream))
+	}
+	if r.totalWeight > 0 {
+		r.report.RefusedDemandFraction = r.refusedWeight / r.totalWeight
+	}
+	r.report.PeakBackboneUtilization = r.peaks.backboneUtilization
+	r.report.LowerBound = findLowerBound(r.demand, r.report.BackboneScale, r.totalWeight)
+	r.report.Upgrades = r.peaks.listUpgrades(r.demand)
+	return r.report
+}
