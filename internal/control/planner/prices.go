@@ -150,7 +150,7 @@ func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {
 	arc, load := p.edges[backup].arc, p.loads[backup]
 	failure := p.graph.LinkFailure(p.edges[protected].arc.Link())
 	spareBps := p.ledger.SpareBps(arc, failure)
-	if parent := p.edges[protected].from; parent != p.dominator[p.edges[protected].to] {
+	if parent := p.edges[protected].from; p.isRelay(parent) {
 		failure = p.graph.RelayFailure(p.nodes[parent])
 		spareBps = max(spareBps, p.ledger.SpareBps(arc, failure))
 	}
