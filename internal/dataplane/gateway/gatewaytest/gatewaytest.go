@@ -1,0 +1,155 @@
+// Package gatewaytest stands in for the event loop in the tests of drivers.
+package gatewaytest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// Timeout bounds each wait. Only a failing test reaches it.
+const Timeout = 20 * time.Second
+
+// NewStreamInfo describes a stream of 8 Mbit/s with the default burst.
+func NewStreamInfo() *gateway.StreamInfo {
+	return &gateway.StreamInfo{Number: 1, ID: "match", RateBps: 8e6, Burst: time.Second}
+}
+
+// WaitUntil polls isMet, and fails the test after Timeout.
+func WaitUntil(t testing.TB, condition string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", condition)
+		}
+	}
+}
+
+// FindFreePort returns a UDP port that no loopback socket is bound to.
+func FindFreePort(t testing.TB) uint16 {
+	t.Helper()
+	socket, err := udpbatch.Listen("127.0.0.1:0", udpbatch.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	return socket.LocalAddress().Port()
+}
+
+// BuildMessages returns count distinct messages of size bytes that start with prefix.
+func BuildMessages(prefix string, count, size int) []string {
+	messages := make([]string, count)
+	for index := range messages {
+		unit := fmt.Sprintf("%s-%d.", prefix, index)
+		messages[index] = strings.Repeat(unit, size/len(unit)+1)[:size]
+	}
+	return messages
+}
+
+// ParseEndpoint parses a URL. The empty URL selects the native protocol.
+func ParseEndpoint(t testing.TB, url string, direction endpoint.Direction) endpoint.Endpoint {
+	t.Helper()
+	if url == "" {
+		return endpoint.NewNative(direction)
+	}
+	address, err := endpoint.Parse(url, direction)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return address
+}
+
+// Recorder is a gateway.Ingress that keeps what it is offered.
+type Recorder struct {
+	Messages []string
+	// Ends holds the argument of each EndTransmission.
+	Ends []bool
+	// AdmissionTime is the result of ComputeAdmissionTime.
+	AdmissionTime monotime.Time
+}
+
+// Offer implements gateway.Ingress.
+func (r *Recorder) Offer(_ monotime.Time, message []byte) bool {
+	r.Messages = append(r.Messages, string(message))
+	return true
+}
+
+// ComputeAdmissionTime implements gateway.Ingress.
+func (r *Recorder) ComputeAdmissionTime(int) monotime.Time { return r.AdmissionTime }
+
+// EndTransmission implements gateway.Ingress.
+func (r *Recorder) EndTransmission(isComplete bool) { r.Ends = append(r.Ends, isComplete) }
+
+// Input is an open gateway.Input with the Recorder that it is polled into.
+type Input struct {
+	gateway.Input
+	Recorder
+	t testing.TB
+}
+
+// OpenInput opens url until the test ends.
+func OpenInput(t testing.TB, driver gateway.Driver, url string) *Input {
+	t.Helper()
+	input, err := driver.OpenInput(monotime.Now(), NewStreamInfo(), ParseEndpoint(t, url, endpoint.Input))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(input.Close)
+	return &Input{Input: input, t: t}
+}
+
+// PollStatus polls the input once and returns its status.
+func (i *Input) PollStatus() (status api.InputStatus) {
+	i.Poll(monotime.Now(), &i.Recorder)
+	i.FillStatus(&status)
+	return status
+}
+
+// ExpectMessages requires that the messages since the previous call are exactly expected.
+func (i *Input) ExpectMessages(expected ...string) {
+	i.t.Helper()
+	WaitUntil(i.t, fmt.Sprintf("the input has %d messages", len(expected)), func() bool {
+		i.PollStatus()
+		return len(i.Messages) >= len(expected)
+	})
+	if !slices.Equal(i.Messages, expected) {
+		i.t.Fatalf("the input got %.12q, expected %.12q", i.Messages, expected)
+	}
+	i.Messages = nil
+}
+
+// Output is an open gateway.Output.
+type Output struct{ gateway.Output }
+
+// OpenOutput opens url until the test ends.
+func OpenOutput(t testing.TB, driver gateway.Driver, url string) Output {
+	t.Helper()
+	output, err := driver.OpenOutput(monotime.Now(), NewStreamInfo(), ParseEndpoint(t, url, endpoint.Output))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(output.Close)
+	return Output{output}
+}
+
+// WriteMessages writes and flushes messages.
+func (o Output) WriteMessages(messages ...string) {
+	for _, message := range messages {
+		o.Write(monotime.Now(), []byte(message))
+	}
+	o.Flush(monotime.Now())
+}
+
+// GetStatus returns the output's status.
+func (o Output) GetStatus() (status api.OutputStatus) {
+	o.FillStatus(&status)
+	return status
+}

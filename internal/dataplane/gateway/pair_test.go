@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	rateBps   = 8_000_000
+	tick      = time.Millisecond
+	inputURL  = "udp://127.0.0.1:5000"
+	timedURL  = "udp://127.0.0.1:6000"
+	directURL = "probe://"
+)
+
+// memoryEndpoint is an Input or an Output. The messages of an input wait for Poll.
+type memoryEndpoint struct {
+	messages [][]byte
+	times    []monotime.Time
+	events   []Event
+	// clockError is added to the arrival times of an input.
+	clockError time.Duration
+	isClosed   bool
+}
+
+type (
+	memoryInput  struct{ *memoryEndpoint }
+	memoryOutput struct{ *memoryEndpoint }
+)
+
+func (e *memoryEndpoint) Poll(now monotime.Time, ingress Ingress) monotime.Time {
+	for _, message := range e.messages {
+		ingress.Offer(now.Add(e.clockError), message)
+	}
+	e.messages = nil
+	return monotime.Never
+}
+
+func (e *memoryEndpoint) Write(now monotime.Time, message []byte) {
+	e.messages, e.times = append(e.messages, bytes.Clone(message)), append(e.times, now)
+}
+
+func (e *memoryEndpoint) Notify(_ monotime.Time, event Event) { e.events = append(e.events, event) }
+func (e *memoryEndpoint) Flush(monotime.Time)                 {}
+func (e *memoryEndpoint) Close()                              { e.isClosed = true }
+func (memoryInput) FillStatus(*api.InputStatus)               {}
+func (memoryOutput) FillStatus(*api.OutputStatus)             {}
+
+func (e *memoryEndpoint) computeMaxGap() (maxGap time.Duration) {
+	for index := 1; index < len(e.times); index++ {
+		maxGap = max(maxGap, e.times[index].Sub(e.times[index-1]))
+	}
+	return maxGap
+}
+
+// memoryDriver maps each URL to its latest endpoint.
+type memoryDriver map[string]*memoryEndpoint
+
+func (d memoryDriver) openEndpoint(address endpoint.Endpoint) (*memoryEndpoint, error) {
+	if existing := d[address.String()]; existing != nil && !existing.isClosed {
+		return nil, errors.New("address already in use")
+	}
+	d[address.String()] = &memoryEndpoint{}
+	return d[address.String()], nil
+}
+
+func (d memoryDriver) OpenInput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Input, error) {
+	opened, err := d.openEndpoint(address)
+	return memoryInput{opened}, err
+}
+
+func (d memoryDriver) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Output, error) {
+	opened, err := d.openEndpoint(address)
+	return memoryOutput{opened}, err
+}
+
+// site is a gateway with its engine.
+type site struct {
+	id, peerID string
+	entry      nodeapi.Stream
+	engine     *forwarding.Engine
+	gateway    *Gateway
+	outgoing   [][]byte
+}
+
+func (s *site) Allocate(_ forwarding.PeerIndex, size int) []byte {
+	s.outgoing = append(s.outgoing, make([]byte, size))
+	return s.outgoing[len(s.outgoing)-1]
+}
+
+// pair runs one stream in virtual time, from a source to a receiver over a link
+// that has no capacity beyond the stream's reservation.
+type pair struct {
+	t                *testing.T
+	now              monotime.Time
+	random           *rand.ChaCha8
+	source, receiver *site
+	endpoints        memoryDriver
+	log              bytes.Buffer
+	isCut            bool
+	sent             [][]byte
+
+	// inputStatus and receiverStatus are measured at each whole second.
+	inputStatus    api.InputStatus
+	receiverStatus api.ReceiverStatus
+}
+
+func newPair(t *testing.T, latency time.Duration) *pair {
+	t.Helper()
+	reservedBps := plan.ComputeReservedBps(rateBps)
+	entry := nodeapi.Stream{Number: 1, ID: "match", RateBps: rateBps, Burst: time.Second, MTU: 1500}
+	p := &pair{
+		t: t, now: monotime.Time(time.Hour), random: rand.NewChaCha8([32]byte{}), endpoints: memoryDriver{},
+		source: &site{id: "a", peerID: "b", entry: entry}, receiver: &site{id: "b", peerID: "a", entry: entry},
+	}
+	p.source.entry.Input = &nodeapi.Input{URL: inputURL}
+	p.source.entry.Routes = []nodeapi.Route{{Generation: 1, ReservedBps: reservedBps, PrimaryChildren: []string{"b"}}}
+	p.receiver.entry.Output = &nodeapi.Output{Mode: api.ModeReliable, URLs: []string{timedURL, directURL}, Latency: latency}
+	p.receiver.entry.Routes = []nodeapi.Route{{Generation: 1, ReservedBps: reservedBps, PrimaryParent: "a"}}
+	p.startSite(p.source)
+	p.startSite(p.receiver)
+	p.advance(time.Second)
+	return p
+}
+
+func (p *pair) startSite(s *site) {
+	identity := link.Identity{PrivateKey: bytes.Repeat([]byte(s.id), 32), VerifyPeer: func(string, []byte, []byte) error { return nil }}
+	s.engine = forwarding.New(forwarding.Config{NodeID: s.id, Identity: identity, Random: p.random})
+	s.gateway = New(s.engine, Options{
+		Drivers: map[string]Driver{endpoint.SchemeUDP: p.endpoints, endpoint.SchemeProbe: p.endpoints},
+		Logger:  slog.New(slog.NewTextHandler(&p.log, nil)),
+	})
+	p.applyTable(s, s.entry)
+}
+
+func (p *pair) applyTable(s *site, streams ...nodeapi.Stream) {
+	links := []nodeapi.Link{{Peer: s.peerID, CapacityBps: rateBps * 12 / 10, Delay: tick, MTU: 1500}}
+	update := &nodeapi.Update{Snapshot: true, Links: links, Streams: streams}
+	s.engine.Apply(p.now, update)
+	s.gateway.Apply(p.now, update)
+}
+
+func (p *pair) advance(duration time.Duration) {
+	for end := p.now.Add(duration); p.now < end; {
+		p.now = p.now.Add(tick)
+		p.stepSite(p.source, p.receiver)
+		p.stepSite(p.receiver, p.source)
+		if p.now%monotime.Time(time.Second) == 0 {
+			var sent, received nodeapi.Measurements
+			p.source.gateway.Measure(p.now, &sent)
+			p.receiver.gateway.Measure(p.now, &received)
+			p.inputStatus, p.receiverStatus = sent.Inputs[1], received.Receivers[1]
+		}
+	}
+}
+
+func (p *pair) stepSite(s, peer *site) {
+	if peerIndex, _ := s.engine.FindPeer(peer.id); !p.isCut {
+		for _, datagram := range peer.outgoing {
+			s.engine.Receive(p.now, peerIndex, datagram)
+		}
+	}
+	peer.outgoing = nil
+	s.gateway.Step(p.now)
+	s.engine.Step(p.now, s)
+}
+
+// send offers random messages that cycle through sizes, at offeredBps for duration.
+func (p *pair) send(offeredBps float64, duration time.Duration, sizes ...int) {
+	input, credit := p.endpoints[p.source.entry.Input.URL], 0.0
+	for end := p.now.Add(duration); p.now < end; p.advance(tick) {
+		for credit += offeredBps / 8 * tick.Seconds(); credit > 0; {
+			message := make([]byte, sizes[len(p.sent)%len(sizes)])
+			_, _ = p.random.Read(message)
+			input.messages, p.sent = append(input.messages, message), append(p.sent, message)
+			credit -= float64(len(message))
+		}
+	}
+}
+
+func (p *pair) expectAllDelivered(urls ...string) {
+	p.t.Helper()
+	for _, url := range urls {
+		if output := p.endpoints[url]; !slices.EqualFunc(output.messages, p.sent, bytes.Equal) || len(output.events) > 0 {
+			p.t.Errorf("%s has %d messages and events %v, expected exactly the %d sent", url, len(output.messages), output.events, len(p.sent))
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package pki_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+	"github.com/palomar-broadcast/treecast/internal/pki/pkitest"
+)
+
+func TestVerifyTicket(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	manager, gateway := authority.IssueCredentials("manager-1", pki.RoleManager), authority.IssueCredentials("east", pki.RoleGateway)
+	for name, test := range map[string]struct {
+		signer   *pki.Credentials
+		site     string
+		lifetime time.Duration
+		isValid  bool
+	}{
+		"valid":             {manager, "east", time.Hour, true},
+		"expired":           {manager, "east", -time.Hour, false},
+		"another site":      {manager, "west", time.Hour, false},
+		"signed by a relay": {authority.IssueCredentials("r1", pki.RoleRelay), "east", time.Hour, false},
+		"another cluster":   {pkitest.NewAuthority(t).IssueCredentials("manager-1", pki.RoleManager), "east", time.Hour, false},
+	} {
+		grant := pki.Grant{Site: test.site, StreamID: "match", Direction: api.DirectionReceive}
+		ticket, err := test.signer.SignTicket(grant, time.Now().Add(test.lifetime))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if verified, err := gateway.VerifyTicket(ticket); (err == nil) != test.isValid || (verified == grant) != test.isValid {
+			t.Errorf("%s: got grant %+v and error %v", name, verified, err)
+		}
+	}
+}
