@@ -75,7 +75,7 @@ func (n *Network) WaitForRecovery() {
 	// A fault that was shorter than the detection time may still take a link down.
 	n.Run(300 * time.Millisecond)
 	if !n.RunUntil(recoveryTimeout, n.AreLinksUp) {
-		n.recordViolation("a link is still down %v after the last fault", recoveryTimeout)
+		n.recordViolation("no recovery", "a link is still down %v after the last fault", recoveryTimeout)
 	}
 	n.endFailures(n.now.Add(ReversionTime))
 	n.RunUntil(ReversionTime+Period, func() bool { return n.CountDetours() == 0 })

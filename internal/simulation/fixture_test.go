@@ -49,7 +49,7 @@ func waitUntilActive(t testing.TB, network *Network) {
 func checkPromises(t testing.TB, network *Network) {
 	t.Helper()
 	if violations := network.Finish(); len(violations) > 0 {
-		t.Fatal(strings.Join(violations[:min(len(violations), 4)], "\n"))
+		t.Fatal(strings.Join(violations, "\n"))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // checkLedger checks I3 after a commit.
 func (n *Network) checkLedger() {
 	for _, shortfall := range n.state.Ledger().ListShortfalls() {
-		n.recordViolation("overbooked: %s", shortfall.Describe(n.state.Graph()))
+		n.recordViolation("overbooked", "%s", shortfall.Describe(n.state.Graph()))
 	}
 }
 
@@ -25,16 +25,16 @@ func (n *node) checkBranches() {
 		}
 		n.claimedBps[branch.Peer] += branch.RateBps
 		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {
-			network.recordViolation("unreserved: stream %s claims %d bit/s in class %d on %s and has %d",
+			network.recordViolation("unreserved", "stream %s claims %d bit/s in class %d on %s and has %d",
 				network.streams[branch.Stream].id, branch.RateBps, branch.Class, network.describeArc(n.outgoingArcs[branch.Peer]), reservedBps)
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
 		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.countActiveFailures() <= 1 {
-			network.recordViolation("overbooked: guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
+			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
 		}
 		if dropCount := network.arcs[arc].Counters().QueueDropCount; dropCount > 0 {
-			network.recordViolation("overrun: the queue of %s dropped %d datagrams", network.describeArc(arc), dropCount)
+			network.recordViolation("overrun", "the queue of %s dropped %d datagrams", network.describeArc(arc), dropCount)
 		}
 	}
 }

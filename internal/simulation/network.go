@@ -22,8 +22,8 @@ const (
 	// Period is the virtual time between two iterations of each node's event loop.
 	Period = 2 * time.Millisecond
 
-	startTime         = monotime.Time(time.Hour)
-	maxViolationCount = 20
+	startTime            = monotime.Time(time.Hour)
+	maxViolationsPerKind = 2
 )
 
 // Network is a simulated cluster with a fixed topology.
@@ -42,14 +42,18 @@ type Network struct {
 	// streams holds every stream ever admitted, by number.
 	streams map[uint32]*stream
 	// failureEnds holds, by failure index, the time until which its detours may run.
-	failureEnds []monotime.Time
-	violations  []string
-	extremes    Extremes
+	failureEnds     []monotime.Time
+	violations      []string
+	violationCounts map[string]int
+	extremes        Extremes
 }
 
 // New starts a network, and returns when its links are up.
 func New(description api.Topology, seed uint64) (*Network, error) {
-	n := &Network{random: rand.New(rand.NewPCG(seed, 0)), now: startTime, state: state.New(), streams: map[uint32]*stream{}}
+	n := &Network{
+		random: rand.New(rand.NewPCG(seed, 0)), now: startTime, state: state.New(),
+		streams: map[uint32]*stream{}, violationCounts: map[string]int{},
+	}
 	n.StartManager()
 	if err := n.Submit(admission.Bootstrap{Topology: description}); err != nil {
 		return nil, err
@@ -106,12 +110,12 @@ func (n *Network) AreLinksUp() bool {
 // GetEngine returns the engine of a node, or nil while the node is dead.
 func (n *Network) GetEngine(nodeID string) *forwarding.Engine { return n.getNode(nodeID).engine }
 
-// Violations returns the first broken invariants and promises so far.
+// Violations returns the first violations of each kind.
 func (n *Network) Violations() []string { return n.violations }
 
-func (n *Network) recordViolation(format string, arguments ...any) {
-	if len(n.violations) < maxViolationCount {
-		n.violations = append(n.violations, fmt.Sprintf("at %v: ", n.Elapsed())+fmt.Sprintf(format, arguments...))
+func (n *Network) recordViolation(kind, format string, arguments ...any) {
+	if n.violationCounts[kind]++; n.violationCounts[kind] <= maxViolationsPerKind {
+		n.violations = append(n.violations, fmt.Sprintf("at %v: %s: ", n.Elapsed(), kind)+fmt.Sprintf(format, arguments...))
 	}
 }
 

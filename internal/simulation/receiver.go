@@ -91,5 +91,5 @@ func (r *receiver) checkTiming(sentAt monotime.Time) {
 }
 
 func (r *receiver) recordViolation(kind, format string, arguments ...any) {
-	r.stream.network.recordViolation("%s: %s@%s %s", kind, r.stream.id, r.id, fmt.Sprintf(format, arguments...))
+	r.stream.network.recordViolation(kind, "%s@%s %s", r.stream.id, r.id, fmt.Sprintf(format, arguments...))
 }

@@ -69,7 +69,7 @@ func (n *Network) Finish() []string {
 	for _, committed := range n.state.ListStreams() {
 		stream := n.streams[committed.Number]
 		if stream.loadFactor = 0; stream.sentCount == 0 && !stream.isExempt {
-			n.recordViolation("never started: stream %s", stream.id)
+			n.recordViolation("never started", "stream %s", stream.id)
 		}
 		for _, id := range slices.Sorted(maps.Keys(stream.receivers)) {
 			receivers = append(receivers, stream.receivers[id])

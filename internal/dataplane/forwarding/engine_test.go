@@ -1,0 +1,213 @@
+package forwarding
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// These tests cover single engines. Package simulation tests whole networks under faults.
+
+const (
+	sourceIndex = iota
+	relayIndex
+	receiverIndex
+	testStream = 1
+)
+
+var chainIDs = [...]string{"source", "relay", "receiver"}
+
+// chain is a source, a relay and a receiver on links without delay.
+type chain struct {
+	now     monotime.Time
+	engines [3]*Engine
+	// onDatagram, if set, sees each datagram and reports whether to deliver it.
+	onDatagram func(to int, datagram []byte) bool
+
+	from, to int
+	datagram []byte
+	buffer   [wire.MaxDatagramSize]byte
+
+	deliveredCount  int
+	discontinuities []Discontinuity
+}
+
+func newChain(mode api.Mode) *chain {
+	c := &chain{now: monotime.Time(time.Hour)}
+	for index, id := range chainIDs {
+		c.engines[index] = New(Config{
+			NodeID: id, Random: rand.NewChaCha8([32]byte{byte(index)}),
+			Identity: link.Identity{PrivateKey: bytes.Repeat([]byte(id), 8), VerifyPeer: func(string, []byte, []byte) error { return nil }},
+		})
+		stream := nodeapi.Stream{Number: testStream, RateBps: 400e6, MTU: 1500, Routes: []nodeapi.Route{{Generation: 1, ReservedBps: 470e6}}}
+		var links []nodeapi.Link
+		if stream.Input = (&nodeapi.Input{}); index != sourceIndex {
+			stream.Input, stream.Routes[0].PrimaryParent = nil, chainIDs[index-1]
+			links = append(links, nodeapi.Link{Peer: chainIDs[index-1], CapacityBps: 1e9, MTU: 1500})
+		}
+		if stream.Output = (&nodeapi.Output{Mode: mode}); index != receiverIndex {
+			stream.Output, stream.Routes[0].PrimaryChildren = nil, []string{chainIDs[index+1]}
+			links = append(links, nodeapi.Link{Peer: chainIDs[index+1], CapacityBps: 1e9, MTU: 1500})
+		}
+		c.engines[index].Apply(c.now, &nodeapi.Update{Snapshot: true, Links: links, Streams: []nodeapi.Stream{stream}})
+	}
+	c.engines[receiverIndex].FindStream(testStream).SetSink(c)
+	c.run(500 * time.Millisecond)
+	return c
+}
+
+func (c *chain) Deliver(monotime.Time, []byte) { c.deliveredCount++ }
+
+func (c *chain) Skip(_ monotime.Time, discontinuity Discontinuity) {
+	c.discontinuities = append(c.discontinuities, discontinuity)
+}
+
+func (c *chain) Allocate(peer PeerIndex, size int) []byte {
+	c.flush()
+	c.to, c.datagram = slices.Index(chainIDs[:], c.engines[c.from].peers[peer].id), c.buffer[:size]
+	return c.datagram
+}
+
+func (c *chain) flush() {
+	if c.datagram != nil && (c.onDatagram == nil || c.onDatagram(c.to, c.datagram)) {
+		c.receive(c.datagram)
+	}
+	c.datagram = nil
+}
+
+func (c *chain) receive(datagram []byte) {
+	peer, _ := c.engines[c.to].FindPeer(chainIDs[c.from])
+	c.engines[c.to].Receive(c.now, peer, datagram)
+}
+
+func (c *chain) run(duration time.Duration) {
+	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		for c.from = range c.engines {
+			c.engines[c.from].Step(c.now, c)
+			c.flush()
+		}
+	}
+}
+
+var testPayload = make([]byte, 1316)
+
+func (c *chain) publish(count int) {
+	for range count {
+		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, testPayload)
+	}
+	c.run(time.Millisecond)
+}
+
+func TestOnlyBestEffortGivesUpOnAHole(t *testing.T) {
+	for mode, expected := range map[api.Mode][]Discontinuity{
+		api.ModeReliable:   nil,
+		api.ModeBestEffort: {{Reason: ReasonLost, LostCount: 1}},
+	} {
+		c := newChain(mode)
+		const droppedSize = 500
+		c.onDatagram = func(_ int, datagram []byte) bool {
+			return len(datagram)+wire.UDPOverhead != droppedSize+wire.PacketOverhead
+		}
+		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, testPayload[:droppedSize])
+		c.publish(2)
+		c.run(2 * bestEffortTimeout)
+		c.onDatagram = nil
+		c.run(200 * time.Millisecond)
+		if !slices.Equal(c.discontinuities, expected) || c.deliveredCount != 3-len(expected) {
+			t.Errorf("%s: %d packets and discontinuities %v, expected %v", mode, c.deliveredCount, c.discontinuities, expected)
+		}
+	}
+}
+
+func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	c.onDatagram = func(to int, datagram []byte) bool {
+		if to == receiverIndex && len(datagram) > len(testPayload) {
+			c.receive(datagram[:wire.HeaderSize])
+			c.receive(datagram[:len(datagram)-1])
+			c.receive(append(bytes.Clone(datagram[:len(datagram)-1]), ^datagram[len(datagram)-1]))
+			c.receive(datagram)
+		}
+		return true
+	}
+	c.publish(1)
+	expected := Counters{MalformedCount: 1, UnauthenticatedCount: 2, ReplayedCount: 1}
+	if actual := c.engines[receiverIndex].Counters(); actual != expected || c.deliveredCount != 1 {
+		t.Fatalf("%d packets and counters %+v, expected 1 and %+v", c.deliveredCount, actual, expected)
+	}
+}
+
+func TestRemovedStreamFreesItsLog(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	c.publish(10)
+	relay := c.engines[relayIndex]
+	stream := relay.FindStream(testStream)
+	relay.Apply(c.now, &nodeapi.Update{RemovedStreams: []uint32{testStream}})
+	c.publish(10)
+	c.engines[sourceIndex].VisitBranches(func(branch BranchStatus) { t.Errorf("the source still has branch %+v", branch) })
+	if stream.Status().StoredBytes != 0 || len(relay.timers) != 0 || c.deliveredCount != 10 {
+		t.Fatalf("status %+v, %d timers, %d packets delivered", stream.Status(), len(relay.timers), c.deliveredCount)
+	}
+}
+
+// fillLogs runs until the logs evict as fast as they store.
+func (c *chain) fillLogs(batchSize int) {
+	for range 3000 {
+		c.publish(batchSize)
+	}
+}
+
+func TestForwardingDoesNotAllocate(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	c.fillLogs(8)
+	if count := testing.AllocsPerRun(1000, func() { c.publish(8) }); count != 0 || c.deliveredCount != 4001*8 {
+		t.Fatalf("%v allocations for each batch, %d packets delivered", count, c.deliveredCount)
+	}
+}
+
+// BenchmarkChain measures two hops without sockets: two seals, two opens and two logs.
+func BenchmarkChain(b *testing.B) {
+	const batchSize = 32
+	c := newChain(api.ModeReliable)
+	c.fillLogs(batchSize)
+	b.SetBytes(int64(batchSize * len(testPayload)))
+	for b.Loop() {
+		c.publish(batchSize)
+	}
+}
+
+// FuzzFrames checks that no frames from an authenticated neighbour stop an engine or unbound its log.
+func FuzzFrames(f *testing.F) {
+	epoch := newChain(api.ModeReliable).engines[sourceIndex].FindStream(testStream).epoch
+	for _, sequence := range []uint64{0, 9, maxSequence, maxSequence * 2} {
+		id := wire.PacketID{Stream: testStream, Epoch: epoch, Sequence: sequence}
+		f.Add(wire.Data{PacketID: id}.Append(wire.Marker{Next: id, Generation: 1, Serial: 99}.Append(nil)))
+		f.Add(wire.RepairRequest{From: id, Count: 1 << 31}.Append(wire.Expired{Floor: id}.Append(nil)))
+		cancel := wire.Subscribe{From: id, Generation: 1, Serial: 98}.Append(nil)
+		f.Add(wire.Subscribe{From: id, Generation: 1, Serial: 99, Demand: wire.Demand{Active: true, Hops: 3}}.Append(cancel))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		c := newChain(api.ModeBestEffort)
+		c.publish(5)
+		for _, engine := range c.engines {
+			for _, peer := range engine.peers {
+				for frames := input[:min(len(input), wire.MaxFramesSize)]; len(frames) > 0; {
+					frames, _ = engine.receiveFrame(c.now, peer, frames)
+				}
+			}
+		}
+		c.publish(5)
+		c.run(20 * time.Millisecond)
+		if size := c.engines[relayIndex].FindStream(testStream).Status().StoredBytes; size > 12*wire.MaxFramesSize {
+			t.Fatalf("the relay stores %d bytes after 10 packets", size)
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+func (n *Network) listViolationKinds() []string { return slices.Sorted(maps.Keys(n.violationCounts)) }
+
+// editTable installs a table that the managers never committed.
+func editTable(network *Network, nodeID string, edit func(*nodeapi.Update)) {
+	table, node := network.State().BuildTable(nodeID), network.getNode(nodeID)
+	edit(&table)
+	node.engine.Apply(node.readClock(), &table)
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	t.Parallel()
+	for expected, inject := range map[string]func(*Network){
+		"corrupt":                func(n *Network) { n.getStream("s0").payload[100]++ },
+		"duplicate or reordered": func(n *Network) { n.getStream("s0").sentCount-- },
+		"silent gap":             func(n *Network) { n.getStream("s0").sentCount++ },
+		"stalled":                func(n *Network) { n.Kill("out") },
+		"lost":                   func(n *Network) { n.Restart("out", true) },
+		"starved":                func(n *Network) { n.SetLoad("s2", 2); n.Run(6 * time.Second) },
+		"gap":                    func(n *Network) { n.SetPaused("out", true); n.Run(time.Second); n.SetPaused("out", false) },
+		"unreserved":             func(n *Network) { n.Kill(getPrimaryRelay(n)); n.endFailures(0) },
+		"overbooked": func(n *Network) {
+			editTable(n, "in", func(table *nodeapi.Update) { table.Streams[0].Routes[0].ReservedBps *= 10 })
+		},
+		"overrun": func(n *Network) {
+			n.SetLoad("s0", 20)
+			editTable(n, "in", func(table *nodeapi.Update) { table.Links[0].CapacityBps *= 2; table.Links[1].CapacityBps *= 2 })
+		},
+	} {
+		network := startFullDiamond(t)
+		network.Run(1200 * time.Millisecond)
+		inject(network)
+		network.Run(time.Second)
+		if network.Finish(); !slices.Contains(network.listViolationKinds(), expected) {
+			t.Errorf("violations are %v, expected %q among them", network.listViolationKinds(), expected)
+		}
+	}
+}
+
+func getPrimaryRelay(network *Network) string {
+	return network.State().FindStream("s0").Base().Plan.ToAPI(network.graph).Primary["out"]
+}
