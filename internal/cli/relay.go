@@ -34,6 +34,7 @@ func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			startCertificateReloader(cmd.Context(), credentials, settings.CertificateFile, flags.newLogger(cmd))
 			return daemon.Run(cmd.Context(), daemon.Options{Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period})
 		},
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -19,11 +18,7 @@ import (
 // It returns the content for cluster.json, with absolute paths, and does not write that file.
 // If directory already holds an authority, the error wraps fs.ErrExist.
 func WriteBundles(directory string, topology api.Topology) (api.ClusterConfig, error) {
-	topology.Managers = slices.Clone(topology.Managers)
-	if err := fillRaftAddresses(topology.Managers); err != nil {
-		return api.ClusterConfig{}, err
-	}
-	nodes, err := listNodes(topology)
+	nodes, err := listNodes(&topology)
 	if err != nil {
 		return api.ClusterConfig{}, err
 	}
@@ -41,12 +36,19 @@ func WriteBundles(directory string, topology api.Topology) (api.ClusterConfig, e
 
 // BuildClusterConfig returns the client configuration of the cluster in directory.
 func BuildClusterConfig(directory string, managers []api.TopologyManager) (api.ClusterConfig, error) {
+	cluster := BuildRelativeClusterConfig(managers)
+	err := resolvePaths(filepath.Join(directory, ClusterFileName), &cluster.CAFile, &cluster.TokenFile)
+	return cluster, err
+}
+
+// BuildRelativeClusterConfig returns a client configuration whose paths are relative to
+// the cluster directory, so that it can be copied with the two files that it names.
+func BuildRelativeClusterConfig(managers []api.TopologyManager) api.ClusterConfig {
 	cluster := api.ClusterConfig{API: map[string]string{}, CAFile: CAFileName, TokenFile: TokenFileName}
 	for _, manager := range managers {
 		cluster.API[manager.ID] = "https://" + manager.Address
 	}
-	err := resolvePaths(filepath.Join(directory, ClusterFileName), &cluster.CAFile, &cluster.TokenFile)
-	return cluster, err
+	return cluster
 }
 
 // bundleWriter issues the bundles of one cluster.

@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// listNodes returns the configuration of each node of topology, whose managers must
-// have their Raft addresses.
-func listNodes(topology api.Topology) ([]Node, error) {
+// listNodes returns the configuration of each node of topology. It replaces
+// topology.Managers with a copy that has every Raft address.
+func listNodes(topology *api.Topology) ([]Node, error) {
 	if len(topology.Managers) == 0 {
 		return nil, errors.New(`managers is empty, must list 3 or 5 replicas such as {id: manager-1, address: "192.0.2.1:7400"}`)
+	}
+	topology.Managers = slices.Clone(topology.Managers)
+	if err := fillRaftAddresses(topology.Managers); err != nil {
+		return nil, err
 	}
 	var nodes []Node
 	addNode := func(id string, role pki.Role, address, raftAddress string) {

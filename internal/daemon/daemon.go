@@ -70,7 +70,7 @@ func buildNodeOptions(options Options) node.Options {
 	return node.Options{
 		ID: options.Config.ID, Address: options.Config.ListenAddress,
 		Identity: link.Identity{
-			PrivateKey: credentials.LinkPrivateKey(), Credential: credentials.LinkCredential(), VerifyPeer: credentials.VerifyLinkPeer,
+			PrivateKey: credentials.LinkPrivateKey(), GetCredential: credentials.LinkCredential, VerifyPeer: credentials.VerifyLinkPeer,
 		},
 		Period: options.Period, EmulateLink: options.EmulateLink, OnEvent: options.OnEvent, Logger: options.Logger,
 	}
@@ -80,7 +80,7 @@ func buildNodeOptions(options Options) node.Options {
 func runServices(ctx context.Context, options Options, dataPlane *node.Node, routes *http.ServeMux) error {
 	settings := options.Config
 	managerAgent := newAgent(options, dataPlane)
-	monitor := &monitor{node: dataPlane, agent: managerAgent, certificateExpiry: options.Credentials.Expiry()}
+	monitor := &monitor{node: dataPlane, agent: managerAgent, getCertificateExpiry: options.Credentials.Expiry}
 	monitor.addHealthRoutes(routes)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -15,9 +15,9 @@ import (
 
 // monitor serves a node's health and metrics.
 type monitor struct {
-	node              *node.Node
-	agent             *agent.Agent
-	certificateExpiry time.Time
+	node                 *node.Node
+	agent                *agent.Agent
+	getCertificateExpiry func() time.Time
 }
 
 // addHealthRoutes adds the two checks. A node is healthy while its event loop runs.

@@ -35,7 +35,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	samples := sampleWriter{metrics: metrics}
-	samples.writeGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(m.certificateExpiry.Unix()))
+	samples.writeGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(m.getCertificateExpiry().Unix()))
 	samples.writeFlag("node_manager_connected", "Whether the node watches a replica that has a leader.", m.agent.IsConnected())
 	samples.writeGauge("node_installed_index", "Log index of the installed table.", float64(status.Installed.Index))
 	samples.writeGauge("node_detoured_streams", "Streams that bypass a link that is down.", float64(status.DetouredStreamCount))

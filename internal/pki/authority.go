@@ -54,7 +54,7 @@ func GenerateAuthority(now time.Time) (KeyPair, error) {
 
 // ParseAuthority decodes a result of GenerateAuthority.
 func ParseAuthority(pair KeyPair) (*Authority, error) {
-	certificate, err := ParseCertificate(pair.Certificate)
+	certificate, err := parseCertificate(pair.Certificate)
 	if err != nil {
 		return nil, fmt.Errorf("CA certificate: %w", err)
 	}
@@ -104,12 +104,8 @@ func (a *Authority) IssueKeyPair(identity Identity, hosts []string, now time.Tim
 }
 
 // RenewCertificate returns a PEM certificate with the names and public keys of
-// certificatePEM and a new validity period. The old certificate may have expired.
-func (a *Authority) RenewCertificate(certificatePEM []byte, now time.Time, validity time.Duration) ([]byte, error) {
-	certificate, err := ParseCertificate(certificatePEM)
-	if err != nil {
-		return nil, err
-	}
+// certificate and a new validity period. The old certificate may have expired.
+func (a *Authority) RenewCertificate(certificate *x509.Certificate, now time.Time, validity time.Duration) ([]byte, error) {
 	if err := certificate.CheckSignatureFrom(a.certificate); err != nil {
 		return nil, fmt.Errorf("certificate of %q was not issued by this CA: %w", certificate.Subject.CommonName, err)
 	}

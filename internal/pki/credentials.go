@@ -1,20 +1,22 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
 // Credentials holds one node's keys, its certificate and the authority that it
-// trusts. It is immutable and safe for concurrent use.
+// trusts. It is safe for concurrent use.
 type Credentials struct {
 	Identity
-	certificate tls.Certificate
+	certificate atomic.Pointer[tls.Certificate]
 	linkKey     *ecdh.PrivateKey
 	roots       *x509.CertPool
 }
@@ -67,17 +69,38 @@ func ParseCredentials(roots *x509.CertPool, pair KeyPair) (*Credentials, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{Identity: identity, certificate: certificate, linkKey: linkKey, roots: roots}, nil
+	credentials := &Credentials{Identity: identity, linkKey: linkKey, roots: roots}
+	credentials.certificate.Store(&certificate)
+	return credentials, nil
+}
+
+// ReloadCertificate makes later TLS and link handshakes use the certificate in certificateFile,
+// which must be valid for the same identity and keys. After an error the old one stays in use.
+func (c *Credentials) ReloadCertificate(certificateFile string) error {
+	leaf, err := LoadCertificate(certificateFile)
+	if err != nil {
+		return err
+	}
+	identity, err := verifyCertificate(c.roots, leaf, c.linkKey.PublicKey().Bytes())
+	if err != nil {
+		return fmt.Errorf("%s: %w", certificateFile, err)
+	}
+	current := c.certificate.Load()
+	if identity != c.Identity || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, current.Leaf.RawSubjectPublicKeyInfo) {
+		return fmt.Errorf("%s is not a renewal of the certificate of %s %s", certificateFile, c.Role, c.ID)
+	}
+	c.certificate.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: current.PrivateKey, Leaf: leaf})
+	return nil
 }
 
 // Expiry returns the time at which the node's certificate expires.
-func (c *Credentials) Expiry() time.Time { return c.certificate.Leaf.NotAfter }
+func (c *Credentials) Expiry() time.Time { return c.certificate.Load().Leaf.NotAfter }
 
 // LinkPrivateKey returns the node's static X25519 key for link sessions.
 func (c *Credentials) LinkPrivateKey() []byte { return c.linkKey.Bytes() }
 
 // LinkCredential returns the node's certificate in DER. The caller must not modify it.
-func (c *Credentials) LinkCredential() []byte { return c.certificate.Leaf.Raw }
+func (c *Credentials) LinkCredential() []byte { return c.certificate.Load().Leaf.Raw }
 
 // VerifyLinkPeer returns an error unless credential is a valid certificate that binds
 // the relay or gateway peerID to the X25519 key publicKey.

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"os"
 )
 
 const (
@@ -22,8 +23,20 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: der})
 }
 
-// ParseCertificate decodes the first PEM block of data. It does not verify the certificate.
-func ParseCertificate(data []byte) (*x509.Certificate, error) {
+// LoadCertificate reads the first PEM block of a file. It does not verify the certificate.
+func LoadCertificate(path string) (*x509.Certificate, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read certificate: %w", err)
+	}
+	certificate, err := parseCertificate(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return certificate, nil
+}
+
+func parseCertificate(data []byte) (*x509.Certificate, error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != certificateBlockType {
 		return nil, fmt.Errorf("no PEM block of type %s", certificateBlockType)

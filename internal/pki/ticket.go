@@ -33,9 +33,9 @@ func (c *Credentials) SignTicket(grant Grant, expiry time.Time) (string, error) 
 	claims := ticketClaims{
 		RegisteredClaims: jwt.RegisteredClaims{Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(expiry)},
 		Grant:            grant,
-		Certificate:      c.certificate.Leaf.Raw,
+		Certificate:      c.certificate.Load().Leaf.Raw,
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(c.certificate.PrivateKey)
+	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(c.certificate.Load().PrivateKey)
 }
 
 // VerifyTicket returns the grant of an unexpired ticket that a manager signed for this node.

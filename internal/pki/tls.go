@@ -29,10 +29,10 @@ func (c *Credentials) NewServerTLSConfig(clientRoles ...Role) *tls.Config {
 // without a certificate. Each handler must authorize by GetPeerIdentity or by a token.
 func (c *Credentials) NewOptionalClientTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
-		ClientCAs:    c.roots,
-		ClientAuth:   tls.VerifyClientCertIfGiven,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		ClientCAs:      c.roots,
+		ClientAuth:     tls.VerifyClientCertIfGiven,
 	}
 }
 
@@ -40,7 +40,7 @@ func (c *Credentials) NewOptionalClientTLSConfig() *tls.Config {
 // accepts only serverName, which is AnyManager or a result of FormatServerName.
 func (c *Credentials) NewClientTLSConfig(serverName string) *tls.Config {
 	config := NewAnonymousTLSConfig(c.roots, serverName)
-	config.Certificates = []tls.Certificate{c.certificate}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil }
 	return config
 }
 

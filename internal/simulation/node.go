@@ -53,7 +53,7 @@ func (n *node) start() {
 	privateKey := sha256.Sum256([]byte(n.id))
 	n.engine = forwarding.New(forwarding.Config{
 		NodeID:   n.id,
-		Identity: link.Identity{PrivateKey: privateKey[:], Credential: []byte(n.id), VerifyPeer: verifyPeer},
+		Identity: link.Identity{PrivateKey: privateKey[:], GetCredential: func() []byte { return []byte(n.id) }, VerifyPeer: verifyPeer},
 		Random:   rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
 		OnEvent: func(event forwarding.Event) {
 			if n.network.OnEvent != nil {

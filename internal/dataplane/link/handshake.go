@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/flynn/noise"
@@ -33,8 +34,9 @@ var (
 type Identity struct {
 	// PrivateKey is the node's static X25519 key.
 	PrivateKey []byte
-	// Credential binds the node's id to its public key. It must be under 900 bytes.
-	Credential []byte
+	// GetCredential returns what binds the node's id to its public key, in under 900 bytes.
+	// Each handshake calls it, so a renewed credential needs no restart.
+	GetCredential func() []byte
 	// VerifyPeer returns an error unless credential binds peerID to publicKey.
 	VerifyPeer func(peerID string, publicKey, credential []byte) error
 }
@@ -87,7 +89,7 @@ func (s *Session) startHandshake(now monotime.Time) error {
 		return err
 	}
 	h.keyID++
-	request, _, _, err := state.WriteMessage(wire.Header{Type: wire.HandshakeRequest, KeyID: h.keyID}.Append(nil), s.handshakePayload)
+	request, _, _, err := state.WriteMessage(wire.Header{Type: wire.HandshakeRequest, KeyID: h.keyID}.Append(nil), s.buildHandshakePayload())
 	if err != nil {
 		return fmt.Errorf("write handshake request: %w", err)
 	}
@@ -113,7 +115,7 @@ func (s *Session) receiveRequest(now monotime.Time, keyID uint16, datagram []byt
 	if err != nil || !s.verifyPeer(state, payload) {
 		return ErrUnauthenticated
 	}
-	response, receive, send, err := state.WriteMessage(wire.Header{Type: wire.HandshakeResponse, KeyID: keyID}.Append(nil), s.handshakePayload)
+	response, receive, send, err := state.WriteMessage(wire.Header{Type: wire.HandshakeResponse, KeyID: keyID}.Append(nil), s.buildHandshakePayload())
 	if err != nil {
 		return ErrUnauthenticated
 	}
@@ -171,4 +173,8 @@ func (s *Session) setPendingKey(now monotime.Time, keyID uint16, payload []byte,
 		peerIncarnation: binary.BigEndian.Uint64(payload), createdAt: now,
 	}
 	return nil
+}
+
+func (s *Session) buildHandshakePayload() []byte {
+	return slices.Concat(s.localIncarnation, s.config.Identity.GetCredential())
 }

@@ -40,7 +40,7 @@ type Config struct {
 type Session struct {
 	config           Config
 	staticKey        noise.DHKey
-	handshakePayload []byte
+	localIncarnation []byte
 	handshake        handshake
 	handshakeError   error
 
@@ -70,7 +70,7 @@ func NewSession(config Config) (*Session, error) {
 		config:           config,
 		staticKey:        staticKey,
 		handshake:        handshake{keyID: binary.BigEndian.Uint16(incarnation)},
-		handshakePayload: append(incarnation, config.Identity.Credential...),
+		localIncarnation: incarnation,
 		liveness:         liveness{reason: ReasonStarting},
 		roundTrip:        roundTripMonitor{smoothed: 2 * config.Delay},
 	}, nil

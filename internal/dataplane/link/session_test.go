@@ -55,7 +55,7 @@ func (l *testLink) startEnd(index int, credential string) {
 	session, err := NewSession(Config{
 		LocalID: ids[index], PeerID: ids[1-index], Random: l.random,
 		Identity: Identity{
-			PrivateKey: bytes.Repeat([]byte(ids[index]), 32), Credential: []byte(credential),
+			PrivateKey: bytes.Repeat([]byte(ids[index]), 32), GetCredential: func() []byte { return []byte(credential) },
 			VerifyPeer: func(peerID string, _, credential []byte) error {
 				if peerID != string(credential) {
 					return errWrongCredential
