@@ -45,6 +45,7 @@ linters:
             - "!${base-path}/internal/emulation/**"
             - "!${base-path}/internal/simulation/**"
             - "!${base-path}/internal/daemon/**"
+            - "!${base-path}/internal/doctor/**"
             - "!${base-path}/internal/control/**"
             - "!${base-path}/internal/dataplane/**"
             - "!$test"

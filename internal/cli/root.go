@@ -82,6 +82,9 @@ func newRootCommand() *cobra.Command {
 		newManagerCommand(),
 	})
 	addHelpSection(root, "Install and maintain:", []*cobra.Command{
+		newInitCommand(),
+		newRenewCommand(),
+		newDoctorCommand(),
 		newVersionCommand(),
 	})
 	return root

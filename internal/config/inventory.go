@@ -11,6 +11,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
+// ValidateDeployment checks that topology has the managers and the addresses that bundles need.
+func ValidateDeployment(topology api.Topology) error {
+	_, err := listNodes(&topology)
+	return err
+}
+
 // listNodes returns the configuration of each node of topology. It replaces
 // topology.Managers with a copy that has every Raft address.
 func listNodes(topology *api.Topology) ([]Node, error) {

@@ -1,0 +1,160 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+// BundleSummary describes one bundle of a cluster directory.
+type BundleSummary struct {
+	ID            string    `json:"id"`
+	Role          pki.Role  `json:"role"`
+	ListenAddress string    `json:"listen_address"`
+	Directory     string    `json:"directory"`
+	ExpiresAt     time.Time `json:"expires_at"`
+	// IsIssued is true if the call that returned the summary wrote the certificate.
+	IsIssued bool `json:"issued"`
+}
+
+// SyncBundles makes directory hold a cluster.json and a bundle for each node of topology.
+// It creates the cluster if directory has none. An existing bundle keeps its keys and settings
+// and gets the topology's list of managers. A metricsPort other than zero sets the port of
+// the metrics address of each relay and gateway.
+func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([]BundleSummary, error) {
+	nodes, err := listNodes(&topology)
+	if err != nil {
+		return nil, err
+	}
+	var writer *bundleWriter
+	if isMissing(filepath.Join(directory, CAFileName)) && isMissing(filepath.Join(directory, CAKeyFileName)) {
+		writer, err = createAuthority(directory, topology)
+	} else {
+		writer, err = loadAuthority(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]BundleSummary, len(nodes))
+	for index, node := range nodes {
+		if summaries[index], err = writer.syncBundle(node, metricsPort); err != nil {
+			return nil, err
+		}
+	}
+	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), BuildRelativeClusterConfig(topology.Managers))
+}
+
+func (w *bundleWriter) syncBundle(node Node, metricsPort uint16) (BundleSummary, error) {
+	isNew := isMissing(GetBundleDirectory(w.directory, node.ID))
+	if isNew {
+		if err := w.writeBundle(node); err != nil {
+			return BundleSummary{}, err
+		}
+	}
+	var stored Node
+	nodeFile := GetNodeFile(w.directory, node.ID)
+	if err := readVersionedJSON(nodeFile, &stored); err != nil {
+		return BundleSummary{}, err
+	}
+	stored.Managers = node.Managers
+	if host, _, err := net.SplitHostPort(stored.ListenAddress); err == nil && metricsPort != 0 && stored.Role != pki.RoleManager {
+		stored.MetricsAddress = net.JoinHostPort(host, strconv.Itoa(int(metricsPort)))
+	}
+	if err := replaceJSON(nodeFile, stored); err != nil {
+		return BundleSummary{}, err
+	}
+	return summarizeBundle(w.directory, node.ID, isNew)
+}
+
+// RenewCertificates replaces node.crt in the bundle of each of ids, or in every bundle if
+// ids is empty. The keys do not change, and the bundles need not hold them.
+func RenewCertificates(directory string, ids []string, validity time.Duration) ([]BundleSummary, error) {
+	writer, err := loadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) == 0 {
+		if ids, err = listBundleIDs(directory); err != nil {
+			return nil, err
+		}
+	}
+	summaries := make([]BundleSummary, len(ids))
+	for index, id := range ids {
+		if err := writer.renewCertificate(id, validity); err != nil {
+			return nil, fmt.Errorf("node %s: %w", id, err)
+		}
+		if summaries[index], err = summarizeBundle(directory, id, true); err != nil {
+			return nil, err
+		}
+	}
+	return summaries, nil
+}
+
+func (w *bundleWriter) renewCertificate(id string, validity time.Duration) error {
+	path := filepath.Join(GetBundleDirectory(w.directory, id), CertificateFileName)
+	certificate, err := pki.LoadCertificate(path)
+	if err != nil {
+		return err
+	}
+	renewed, err := w.authority.RenewCertificate(certificate, time.Now(), validity)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, renewed, publicFileMode)
+}
+
+func listBundleIDs(directory string) ([]string, error) {
+	entries, err := os.ReadDir(filepath.Join(directory, nodesDirectoryName))
+	var ids []string
+	for _, entry := range entries {
+		if entry.IsDir() {
+			ids = append(ids, entry.Name())
+		}
+	}
+	return ids, err
+}
+
+// loadAuthority returns a writer for the existing cluster in directory.
+func loadAuthority(directory string) (*bundleWriter, error) {
+	certificate, certificateErr := os.ReadFile(filepath.Join(directory, CAFileName))
+	key, keyErr := os.ReadFile(filepath.Join(directory, CAKeyFileName))
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return nil, fmt.Errorf("read certificate authority: %w", err)
+	}
+	authority, err := pki.ParseAuthority(pki.KeyPair{Certificate: certificate, PrivateKey: key})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", directory, err)
+	}
+	return &bundleWriter{directory: directory, authority: authority, caCertificate: certificate}, nil
+}
+
+func summarizeBundle(directory, id string, isIssued bool) (BundleSummary, error) {
+	node, err := LoadNode(GetNodeFile(directory, id))
+	if err != nil {
+		return BundleSummary{}, err
+	}
+	bundleDirectory := GetBundleDirectory(directory, id)
+	certificate, err := pki.LoadCertificate(filepath.Join(bundleDirectory, CertificateFileName))
+	if err != nil {
+		return BundleSummary{}, err
+	}
+	return BundleSummary{
+		ID: id, Role: node.Role, ListenAddress: node.ListenAddress,
+		Directory: bundleDirectory, ExpiresAt: certificate.NotAfter, IsIssued: isIssued,
+	}, nil
+}
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
