@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
@@ -16,7 +17,7 @@ import (
 func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.Generation, error) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
-	request.MaxDelay = 0 // max_delay_ms does not bound the detours that a bypass replaces
+	request.MaxDelay = MaxDelayMs * time.Millisecond // max_delay_ms does not bound the detours that a bypass replaces
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)
 	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
 	if len(request.Receivers) == 0 {
@@ -27,7 +28,7 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 	if outage := in.State.Outage(); len(outage.Failures()) > 0 {
 		reserved = reserved.Clone()
 		reserved.Remove(request.Held)
-		reserved = outage.DegradeLedger(reserved)
+		reserved = outage.BuildPlanningLedger(reserved, base.ReservedBps())
 		request.Held = outage.DegradeReservations(request.Held)
 		reserved.Add(request.Held)
 	}

@@ -67,14 +67,15 @@ func DescribeDrain(current *state.State, target string) (api.Drain, error) {
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
 	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
 	for _, stream := range current.ListStreams() {
+		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
 		switch {
 		case !slices.ContainsFunc(stream.Generations, usesTarget):
-			if drain.AllowExposed && stream.Base().IsExposed && stream.Base().Kind == state.Moved {
+			if drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed) {
 				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 			}
-		case usesTarget(stream.Newest()) && stream.ReplanRefusal != "" && isDrained:
+		case mustMove && stream.ReplanRefusal != "" && isDrained:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
-		case usesTarget(stream.Newest()) || stream.Newest().Number > stream.ConfirmedGeneration:
+		case mustMove || stream.Newest().Number > stream.ConfirmedGeneration:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		case len(current.ListUnreachedReceivers(stream, poweredOff)) > len(current.ListUnreachedReceivers(stream, current.Outage())):
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
@@ -13,6 +14,8 @@ import (
 // exposure. It runs the planner, and changes nothing if there is no better one.
 type ReplanStream struct {
 	ID string
+	// isRetry is set if the same relays and links were unavailable at the last attempt.
+	isRetry bool
 }
 
 func (r ReplanStream) decide(in Input) (Decision, error) {
@@ -20,24 +23,41 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if stream == nil || !canAddGenerations(stream) {
 		return Decision{}, nil
 	}
-	change := state.StreamChange{ID: r.ID, Expected: stream.Version}
-	base, isMoved := in.planMove(stream)
-	if isMoved {
-		change.Add = append(change.Add, base)
+	generations, err := r.planGenerations(in, stream)
+	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Add: generations}
+	if len(generations) > 0 {
+		return commitChanges(change), nil
 	}
-	if in.State.Unavailable().Intersects(base.Plan) || len(stream.UncoveredArcs) > 0 {
-		switch bypass, err := in.planBypass(stream, base); {
-		case err == nil && (isMoved || isImprovement(in.State, stream, bypass)):
-			change.Add = append(change.Add, bypass)
-		case err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving):
-			// While other streams are moving, the capacity that they release may yet be enough.
-			change.ReplanRefusal = err.Error()
-		}
+	// While other streams are moving, the capacity that they release may yet be enough.
+	if err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving) {
+		change.ReplanRefusal = err.Error()
+		return commitChanges(change), nil
 	}
-	if len(change.Add) == 0 && change.ReplanRefusal == "" {
-		return Decision{}, nil
+	return Decision{}, nil
+}
+
+// planGenerations returns a moved base, a bypass, both or neither. The error explains what is missing.
+func (r ReplanStream) planGenerations(in Input, stream *state.Stream) ([]state.Generation, error) {
+	generations, moveErr := in.planMove(stream)
+	base, replaced := stream.Base(), stream.Base()
+	if len(generations) > 0 {
+		base, replaced = generations[0], generations[0]
+	} else if r.isRetry {
+		replaced = stream.Newest()
 	}
-	return commitChanges(change), nil
+	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {
+		return generations, moveErr
+	}
+	bypass, err := in.planBypass(stream, base)
+	if err == nil && (len(generations) > 0 || isImprovement(in.State, stream, bypass)) {
+		generations = append(generations, bypass)
+	}
+	return generations, cmp.Or(moveErr, err)
+}
+
+// needsCover reports whether other streams' failover has left stream with uncovered detours and no bypass.
+func needsCover(stream *state.Stream) bool {
+	return len(stream.UncoveredArcs) > 0 && stream.Newest().Kind != state.Bypass
 }
 
 func isMoving(stream *state.Stream) bool {
@@ -45,31 +65,37 @@ func isMoving(stream *state.Stream) bool {
 	return base.Kind == state.Moved && base.Number > stream.ConfirmedGeneration
 }
 
-// planMove returns a better base generation, or the current one and false.
-func (in Input) planMove(stream *state.Stream) (state.Generation, bool) {
+func usesDecommissioned(current *state.State, stream *state.Stream) bool {
+	return slices.ContainsFunc(listDecommissioned(current), func(failure topology.FailureIndex) bool {
+		return coverage.UsesFailure(current.Graph(), stream.Base().Plan, failure)
+	})
+}
+
+// planMove returns a better base generation, if there is one. It returns an error only if the stream has to move.
+func (in Input) planMove(stream *state.Stream) ([]state.Generation, error) {
 	graph, base := in.State.Graph(), stream.Base()
 	if in.State.Excluded().Intersects(base.Plan) {
 		moved, refused := in.planPreferred(stream, in.State.Excluded().Failures())
 		if refused == nil && !addsExposure(graph, base.Plan, moved.Plan) {
 			moved.Kind = state.Moved
-			return moved, true
+			return []state.Generation{moved}, nil
 		}
 	}
-	decommissioned := listDecommissioned(in.State)
-	mustMove := slices.ContainsFunc(decommissioned, func(failure topology.FailureIndex) bool {
-		return coverage.UsesFailure(graph, base.Plan, failure)
-	})
-	if !mustMove && !base.IsExposed {
-		return base, false
-	}
 	request := newPlanRequest(graph, stream)
-	request.Avoid, request.AllowExposed = decommissioned, true
-	if !mustMove {
+	request.Avoid, request.AllowExposed = listDecommissioned(in.State), true
+	if usesDecommissioned(in.State, stream) {
+		moved, err := in.findGeneration(state.Moved, request)
+		if err != nil {
+			return nil, err
+		}
+		return []state.Generation{moved}, nil
+	}
+	if base.IsExposed {
 		request.Previous = nil // an edit would keep the exposure
+		moved, err := in.findGeneration(state.Moved, request)
+		if err == nil && len(moved.Plan.ListExposedFailures(graph)) < len(base.Plan.ListExposedFailures(graph)) {
+			return []state.Generation{moved}, nil
+		}
 	}
-	moved, err := in.findGeneration(state.Moved, request)
-	if err != nil || (!mustMove && len(moved.Plan.ListExposedFailures(graph)) >= len(base.Plan.ListExposedFailures(graph))) {
-		return base, false
-	}
-	return moved, true
+	return nil, nil
 }

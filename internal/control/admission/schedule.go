@@ -32,6 +32,8 @@ type replanTimer struct {
 	dueAt time.Time
 	// backoff is zero until the first attempt under the current conditions.
 	backoff time.Duration
+	// releaseCount is the state's ReleaseCount at the last attempt.
+	releaseCount uint64
 }
 
 func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
@@ -46,6 +48,12 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 	var requests []Request
 	for _, stream := range applied.ListStreams() {
 		timer := previous[stream.Number]
+		if timer != nil && timer.backoff > 0 && !hasNewConditions && stream.Newest().Kind != state.Requested && !stream.IsActive {
+			// The attempt may yet be abandoned, and its backoff runs from then.
+			timer.dueAt = now.Add(timer.backoff)
+			s.timers[stream.Number] = timer
+			continue
+		}
 		isUntried := hasNewConditions || (timer != nil && timer.backoff == 0)
 		if !isDeficient(applied, stream) && (!isUntried || !mayImprove(applied, stream)) {
 			continue
@@ -54,10 +62,10 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 			timer = newReplanTimer(now, applied, stream)
 		}
 		s.timers[stream.Number] = timer
-		if !now.Before(timer.dueAt) && s.limiter.AllowN(now, 1) {
+		if timer.isDue(now, applied, stream) && s.limiter.AllowN(now, 1) {
+			requests = append(requests, ReplanStream{ID: stream.ID, isRetry: timer.backoff > 0})
 			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
-			timer.dueAt = now.Add(timer.backoff)
-			requests = append(requests, ReplanStream{ID: stream.ID})
+			timer.dueAt, timer.releaseCount = now.Add(timer.backoff), applied.ReleaseCount()
 		}
 	}
 	return requests
@@ -70,11 +78,20 @@ func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *
 	return &replanTimer{dueAt: now.Add(reprotectionDelay)}
 }
 
+// isDue allows a retry only if capacity has been released, or if the last attempt left no result.
+func (t *replanTimer) isDue(now time.Time, applied *state.State, stream *state.Stream) bool {
+	if now.Before(t.dueAt) {
+		return false
+	}
+	lacksResult := stream.ReplanRefusal == "" && (applied.Unavailable().Intersects(stream.Newest().Plan) || usesDecommissioned(applied, stream))
+	return t.backoff == 0 || t.releaseCount != applied.ReleaseCount() || lacksResult
+}
+
 // isDeficient reports whether stream lacks something that more free capacity could give it.
 func isDeficient(applied *state.State, stream *state.Stream) bool {
 	base := stream.Base()
 	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
-		len(stream.UncoveredArcs) > 0 || (base.IsExposed && !stream.Spec.AllowExposed)
+		needsCover(stream) || (base.IsExposed && !stream.Spec.AllowExposed)
 }
 
 // mayImprove reports whether a recovery or a new link could give stream a better plan.

@@ -43,6 +43,27 @@ func (o *Outage) DegradeLedger(reserved *ledger.Ledger) *ledger.Ledger {
 	return degraded
 }
 
+// BuildPlanningLedger returns DegradeLedger(reserved), with the spare of each arc
+// cut back until a stream of reservedBps just fits, as far as I3 allows on
+// reserved itself. An arc that cannot cover a further failure then has the highest
+// price instead of refusing the plan, and AssignUncoveredArcs settles who loses.
+func (o *Outage) BuildPlanningLedger(reserved *ledger.Ledger, reservedBps int64) *ledger.Ledger {
+	degraded := o.DegradeLedger(reserved)
+	var waived plan.Reservations
+	for _, load := range o.ListDetourLoad(reserved) {
+		reservation := plan.ArcReservation{Arc: load.Arc}
+		fittingBps := max(0, degraded.ReservableBps(load.Arc)-degraded.PrimaryBps(load.Arc)-reservedBps)
+		for _, spare := range degraded.ListSpare(load.Arc) {
+			if spare.Bps = min(spare.Bps-fittingBps, load.PrimaryBps); spare.Bps > 0 {
+				reservation.Spare = append(reservation.Spare, spare)
+			}
+		}
+		waived = append(waived, reservation)
+	}
+	degraded.Remove(waived)
+	return degraded
+}
+
 // DegradeReservations returns one stream's reservations with the detours that the outage activates as primary load.
 func (o *Outage) DegradeReservations(reservations plan.Reservations) plan.Reservations {
 	degraded := make(plan.Reservations, len(reservations))

@@ -74,6 +74,9 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if change.changesReservations() {
 		s.ledger.Remove(previous.ComputeReservations(s.graph))
 	}
+	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
+		s.metadata.ReleaseCount++
+	}
 	if change.Delete {
 		s.streams = slices.Delete(s.streams, offset, offset+1)
 		return nil
@@ -186,5 +189,5 @@ func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
 			s.Spec.Receivers[offset] = graph.NodeID(node)
 		}
 	}
-	s.listeners = collectListeners(s.Spec)
+	s.listeners, s.exposure = collectListeners(s.Spec), new(exposureCache)
 }

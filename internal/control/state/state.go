@@ -39,6 +39,7 @@ type metadata struct {
 	Applied          nodeapi.Position `json:"applied"`
 	TopologyVersion  uint64           `json:"topology_version"`
 	LastStreamNumber uint32           `json:"last_stream_number"`
+	ReleaseCount     uint64           `json:"release_count"`
 	Down             []string         `json:"down,omitempty"`
 	Drains           []Drain          `json:"drains,omitempty"`
 	RevokedNodes     []string         `json:"revoked_nodes,omitempty"`
@@ -59,6 +60,9 @@ func (s *State) HasTopology() bool { return s.graph != nil }
 
 // TopologyVersion counts the committed topologies.
 func (s *State) TopologyVersion() uint64 { return s.metadata.TopologyVersion }
+
+// ReleaseCount counts the changes that have freed the capacity of a base generation.
+func (s *State) ReleaseCount() uint64 { return s.metadata.ReleaseCount }
 
 // Graph returns the topology that all indices in the state refer to.
 func (s *State) Graph() *topology.Graph { return s.graph }

@@ -104,6 +104,7 @@ type Stream struct {
 	TableRevision uint64 `json:"table_revision"`
 
 	listeners listenerSet
+	exposure  *exposureCache
 }
 
 // Newest returns the generation with the highest number.

@@ -2,14 +2,11 @@ package state
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // DescribeStream returns the API document of stream, without passphrases and measurements.
@@ -44,29 +41,6 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 		document.Warnings = append(document.Warnings, "no plan avoids what is down or drained: "+stream.ReplanRefusal)
 	}
 	return document
-}
-
-// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream.
-func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
-	newest := stream.Newest()
-	if !newest.IsExposed && len(stream.UncoveredArcs) == 0 && !s.outage.Intersects(newest.Plan) && len(stream.Generations) == 1 {
-		return nil
-	}
-	return s.outage.ListExposedFailures(ListPlans(stream.Generations), stream.Base().Plan.ListReceivers(s.graph), stream.UncoveredArcs)
-}
-
-// ListUnreachedReceivers returns the ids of the receivers that no generation of stream reaches during outage.
-func (s *State) ListUnreachedReceivers(stream *Stream, outage *coverage.Outage) []string {
-	if outage.IsEmpty() {
-		return nil
-	}
-	var ids []string
-	for _, receiver := range stream.Base().Plan.ListReceivers(s.graph) {
-		if !slices.ContainsFunc(stream.Generations, func(generation Generation) bool { return outage.Delivers(generation.Plan, receiver) }) {
-			ids = append(ids, s.graph.NodeID(receiver))
-		}
-	}
-	return ids
 }
 
 func redactSpec(spec api.StreamSpec) api.StreamSpec {

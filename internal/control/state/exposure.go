@@ -1,0 +1,47 @@
+package state
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// exposureCache holds the last result of ListExposedFailures for a stream. During
+// an outage that result is costly, and status pages ask for it every second.
+type exposureCache = atomic.Pointer[exposure]
+
+type exposure struct {
+	stream   *Stream
+	down     []string
+	failures []topology.FailureIndex
+}
+
+// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream.
+func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
+	base := stream.Base()
+	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !s.outage.Intersects(base.Plan) {
+		return nil
+	}
+	if cached := stream.exposure.Load(); cached != nil && cached.stream == stream && slices.Equal(cached.down, s.outage.IDs()) {
+		return cached.failures
+	}
+	failures := s.outage.ListExposedFailures(ListPlans(stream.Generations), base.Plan.ListReceivers(s.graph), stream.UncoveredArcs)
+	stream.exposure.Store(&exposure{stream: stream, down: s.outage.IDs(), failures: failures})
+	return failures
+}
+
+// ListUnreachedReceivers returns the ids of the receivers that no generation of stream reaches during outage.
+func (s *State) ListUnreachedReceivers(stream *Stream, outage *coverage.Outage) []string {
+	if outage.IsEmpty() {
+		return nil
+	}
+	var ids []string
+	for _, receiver := range stream.Base().Plan.ListReceivers(s.graph) {
+		if !slices.ContainsFunc(stream.Generations, func(generation Generation) bool { return outage.Delivers(generation.Plan, receiver) }) {
+			ids = append(ids, s.graph.NodeID(receiver))
+		}
+	}
+	return ids
+}
