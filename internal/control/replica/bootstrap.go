@@ -6,9 +6,19 @@ import (
 	"path/filepath"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/palomar-broadcast/treecast/api"
 )
 
-// InitializeStorage does what Open does with Config.Bootstrap, without starting the replica.
+// Bootstrap is the input that creates a cluster.
+type Bootstrap struct {
+	Members []api.TopologyManager
+	// Command, unless empty, is the first command that the state machine applies.
+	Command []byte
+}
+
+// InitializeStorage prepares the data directory of a founding member. It leaves
+// existing state unchanged. The first election needs all the members.
 func InitializeStorage(dataDirectory, localID string, bootstrap *Bootstrap) error {
 	store, err := openStorage(filepath.Join(dataDirectory, storageDirectoryName), func(error) {})
 	if err != nil {

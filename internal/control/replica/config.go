@@ -44,15 +44,6 @@ type StateMachine interface {
 	ListRelays() []api.TopologyNode
 }
 
-// Bootstrap is the input that creates a cluster. Only the first of Members acts
-// on it, and only with an empty data directory. The caller must discard it once
-// Open has returned, so that a disk that is erased later creates no second cluster.
-type Bootstrap struct {
-	Members []api.TopologyManager
-	// Command, unless empty, is the first command that the state machine applies.
-	Command []byte
-}
-
 // Config holds the parameters of Open.
 type Config struct {
 	ID string
@@ -65,8 +56,6 @@ type Config struct {
 	// ClientTLS returns a configuration that accepts only the manager or relay peerID.
 	ClientTLS    func(peerID string) *tls.Config
 	StateMachine StateMachine
-	// Bootstrap is nil except on the first start of a new cluster.
-	Bootstrap *Bootstrap
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Dial opens connections to managers and relays. It defaults to a net.Dialer.

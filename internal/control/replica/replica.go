@@ -56,8 +56,8 @@ type Replica struct {
 }
 
 // Open verifies the stored state, restores the state machine from it and joins
-// the cluster. With an empty data directory and no Bootstrap, the replica waits
-// for a leader to contact it.
+// the cluster. With an empty data directory, the replica waits for a leader to
+// contact it: only InitializeStorage creates a cluster.
 func Open(config Config) (*Replica, error) {
 	config = config.applyDefaults()
 	r := &Replica{config: config, warnings: newRaftLogger(config.Logger), started: make(chan struct{})}
@@ -76,11 +76,6 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) start() error {
-	if r.config.Bootstrap != nil {
-		if err := bootstrapStorage(r.storage, r.config.ID, r.config.Bootstrap); err != nil {
-			return fmt.Errorf("bootstrap the cluster: %w", err)
-		}
-	}
 	if err := raiseStoredTerm(r.storage); err != nil {
 		return err
 	}
