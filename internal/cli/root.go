@@ -85,6 +85,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newRenewCommand(),
 		newDoctorCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newVersionCommand(),
 	})
 	return root

@@ -39,8 +39,17 @@ func (s *State) Apply(position nodeapi.Position, command *Command) error {
 	return nil
 }
 
-// SkipTo advances the position past a log entry that holds no command.
-func (s *State) SkipTo(position nodeapi.Position) { s.metadata.Applied = position }
+// SkipTo advances the position past a log entry that holds no command. A new
+// cluster epoch also skips stream numbers, because nodes may still carry streams
+// that were created after the backup, under the numbers that follow it.
+func (s *State) SkipTo(position nodeapi.Position) {
+	const skippedNumbersPerEpoch, maxSkippedEpochCount = 1 << 20, 64
+	if position.Epoch > s.metadata.Applied.Epoch {
+		skippedCount := min(position.Epoch-s.metadata.Applied.Epoch, maxSkippedEpochCount) * skippedNumbersPerEpoch
+		s.metadata.LastStreamNumber = uint32(min(uint64(s.metadata.LastStreamNumber)+skippedCount, math.MaxUint32))
+	}
+	s.metadata.Applied = position
+}
 
 func (s *State) applyStreams(command *Command) error {
 	if len(command.Streams) == 0 {

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+)
+
+func newManagerAddCommand() *cobra.Command {
+	var flags apiFlags
+	var member api.TopologyManager
+	cmd := &cobra.Command{
+		Use:   "add ID",
+		Short: "Add a manager to the cluster",
+		Long: `Add a manager that already runs with an empty data directory, or change the
+addresses of a member. The manager gets a vote once it has stored the log.`,
+		Example: "  treecast manager add manager-4 --address 10.0.0.4:7400 --config cluster.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			member.ID = arguments[0]
+			return runAPICall(cmd, &flags, writeManagersText, func(ctx context.Context, apiClient *client.Client) (api.Status, error) {
+				return apiClient.AddManager(ctx, member)
+			})
+		},
+	}
+	flags.addTo(cmd)
+	cmd.Flags().StringVar(&member.Address, "address", "", "`host:port` of the manager's API")
+	cmd.Flags().StringVar(&member.RaftAddress, "raft-address", "", "`host:port` for replication (default the port after --address)")
+	requireFlags(cmd, "address")
+	return cmd
+}
+
+func newManagerRemoveCommand() *cobra.Command {
+	var flags apiFlags
+	cmd := &cobra.Command{
+		Use:     "remove ID",
+		Short:   "Remove a manager from the cluster",
+		Long:    "Remove a manager, unless that would leave fewer than two or no responding majority.",
+		Example: "  treecast manager remove manager-2 --config cluster.json",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, arguments []string) error {
+			return runAPICall(cmd, &flags, writeManagersText, func(ctx context.Context, apiClient *client.Client) (api.Status, error) {
+				return apiClient.RemoveManager(ctx, arguments[0])
+			})
+		},
+	}
+	flags.addTo(cmd)
+	return cmd
+}
+
+func writeManagersText(output io.Writer, status api.Status) error {
+	table := newTextTable(output, "MANAGER", "ADDRESS", "RAFT ADDRESS")
+	for _, member := range status.Managers {
+		table.addRow(member.ID, member.Address, member.RaftAddress)
+	}
+	return table.flush()
+}
