@@ -1,0 +1,118 @@
+package handoff
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+func mustSucceed[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []gateway.Event) {
+	t.Helper()
+	for batch := mustSucceed(subscriber.TakeBatch(t.Context())); batch.Len() > 0; {
+		if event, message := batch.Pop(); len(message) > 0 {
+			messages = append(messages, string(message))
+		} else {
+			events = append(events, event)
+		}
+	}
+	return messages, events
+}
+
+func TestBackpressureBlocksSenderAndDropsNothing(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Now().Add(time.Hour)}
+	sender, pushedCount := mustSucceed(inbox.Claim(t.Context(), "a")), 0
+	for message := make([]byte, 1024); sender.attemptPush(monotime.Now(), message); pushedCount++ {
+		if retryAt := inbox.Poll(monotime.Now(), &recorder); retryAt != recorder.AdmissionTime || pushedCount*len(message) > 2*maxInboxSize {
+			t.Fatalf("after %d messages Poll returns %d, expected a bounded inbox that waits for the policer", pushedCount, retryAt)
+		}
+	}
+	finished := make(chan error, 1)
+	go func() { finished <- errors.Join(sender.Push(monotime.Now(), []byte("last")), sender.Finish()) }()
+	gatewaytest.WaitUntil(t, "the sender has finished", func() bool {
+		inbox.Poll(recorder.AdmissionTime, &recorder)
+		return len(finished) > 0
+	})
+	sender.Release()
+	inbox.Poll(recorder.AdmissionTime, &recorder)
+	if err := <-finished; err != nil || len(recorder.Messages) != pushedCount+1 || !slices.Equal(recorder.Ends, []bool{true}) {
+		t.Errorf("got %d of %d messages, ends %v and error %v", len(recorder.Messages), pushedCount+1, recorder.Ends, err)
+	}
+}
+
+func TestSilentSenderIsDisplaced(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{}
+	first := mustSucceed(inbox.Claim(t.Context(), "a"))
+	_ = first.Push(monotime.Now(), []byte("old"))
+	inbox.Poll(monotime.Now(), &recorder)
+	second := mustSucceed(inbox.Claim(t.Context(), "b"))
+	if err := first.Push(monotime.Now(), []byte("late")); err == nil || !strings.Contains(err.Error(), "sender at b took over") {
+		t.Errorf("got error %v, expected a takeover", err)
+	}
+	first.Release()
+	_ = second.Push(monotime.Now(), []byte("new"))
+	inbox.Poll(monotime.Now(), &recorder)
+	if !slices.Equal(recorder.Messages, []string{"old", "new"}) || !slices.Equal(recorder.Ends, []bool{false}) {
+		t.Errorf("got %+v, expected both senders' messages and one abort", recorder)
+	}
+	if inbox.Close(); !errors.Is(context.Cause(second.Context()), ErrClosed) {
+		t.Error("Close did not end the sender")
+	}
+}
+
+func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
+	outbox := NewOutbox(gatewaytest.NewStreamInfo())
+	output, slow, fast := gatewaytest.Output{Output: outbox}, mustSucceed(outbox.Subscribe()), mustSucceed(outbox.Subscribe())
+	sent := gatewaytest.BuildMessages("m", 100, api.MaxMessageSize)
+	for _, message := range sent {
+		output.WriteMessages(message)
+		if messages, events := takeRecords(t, fast); !slices.Equal(messages, []string{message}) || events != nil {
+			t.Fatalf("the fast subscriber got %d messages and events %v", len(messages), events)
+		}
+	}
+	outbox.Notify(monotime.Now(), gateway.EventEnd)
+	messages, events := takeRecords(t, slow)
+	keptCount := len(sent) - int(output.GetStatus().DropCount)
+	if !slices.Equal(messages, sent[:keptCount]) || !slices.Equal(events, []gateway.Event{gateway.EventOverflow, gateway.EventEnd}) {
+		t.Errorf("the slow subscriber got %d messages and events %v, expected %d, an overflow and the end", len(messages), events, keptCount)
+	}
+	output.WriteMessages("next")
+	if messages, events := takeRecords(t, slow); !slices.Equal(messages, []string{"next"}) || events != nil {
+		t.Errorf("after catching up it got %.12q and events %v", messages, events)
+	}
+}
+
+func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
+	outbox, now := NewOutbox(gatewaytest.NewStreamInfo()), monotime.Now()
+	outbox.Write(now, []byte("missed"))
+	subscriber := mustSucceed(outbox.Subscribe())
+	outbox.Write(now, []byte("seen"))
+	if messages, events := takeRecords(t, subscriber); len(messages) != 1 || !slices.Equal(events, []gateway.Event{gateway.EventJoin}) {
+		t.Errorf("got %q and events %v, expected one message and a join", messages, events)
+	}
+}
+
+func TestSubscriberCountIsLimited(t *testing.T) {
+	outbox := NewOutbox(gatewaytest.NewStreamInfo())
+	for range MaxSubscriberCount {
+		mustSucceed(outbox.Subscribe()).Release()
+		mustSucceed(outbox.Subscribe())
+	}
+	if _, err := outbox.Subscribe(); err == nil {
+		t.Errorf("subscriber %d was accepted", MaxSubscriberCount+1)
+	}
+}

@@ -1,0 +1,221 @@
+package srtio
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const passphrase = "topsecret123"
+
+// fixture is a driver and one free loopback address.
+type fixture struct {
+	t       *testing.T
+	driver  *Driver
+	address string
+}
+
+func newFixture(t *testing.T) fixture {
+	t.Helper()
+	return fixture{t, NewDriver(slog.New(slog.DiscardHandler)), fmt.Sprintf("127.0.0.1:%d", gatewaytest.FindFreePort(t))}
+}
+
+func (f fixture) openInput(options string) *gatewaytest.Input {
+	return gatewaytest.OpenInput(f.t, f.driver, "srt://"+f.address+"?"+options)
+}
+
+func (f fixture) openOutput(options string) gatewaytest.Output {
+	return gatewaytest.OpenOutput(f.t, f.driver, "srt://"+f.address+"?"+options)
+}
+
+func (f fixture) waitForConnections(output gatewaytest.Output, count int) gatewaytest.Output {
+	f.t.Helper()
+	gatewaytest.WaitUntil(f.t, fmt.Sprintf("the output has %d connections", count), func() bool { return output.GetStatus().ConnectionCount == count })
+	return output
+}
+
+func (f fixture) dial(streamID, secret string) (srt.Conn, error) {
+	config := srt.DefaultConfig()
+	config.StreamId, config.Passphrase, config.ConnectionTimeout = streamID, secret, gatewaytest.Timeout
+	peer, err := srt.Dial("srt", f.address, config)
+	if err == nil {
+		f.t.Cleanup(func() { _ = peer.Close() })
+	}
+	return peer, err
+}
+
+func (f fixture) dialAndSend(streamID string, messages ...string) srt.Conn {
+	f.t.Helper()
+	peer, err := f.dial(streamID, "")
+	for index := 0; err == nil && index < len(messages); index++ {
+		_, err = peer.Write([]byte(messages[index]))
+	}
+	if err != nil {
+		f.t.Fatalf("stream id %q: %v", streamID, err)
+	}
+	return peer
+}
+
+func TestListenerAndCallerOnBothEnds(t *testing.T) {
+	const options = "&streamid=cam&latency=500&pbkeylen=32&passphrase=" + passphrase
+	for inputMode, outputMode := range map[string]string{"listener": "caller", "caller": "listener"} {
+		t.Run(inputMode, func(t *testing.T) {
+			f := newFixture(t)
+			receiver, sender := f.openInput("mode="+inputMode+options), f.openOutput("mode="+outputMode+options)
+			messages, large := gatewaytest.BuildMessages("rtp", 50, 1328), strings.Repeat("x", 1472)
+			f.waitForConnections(sender, 1).WriteMessages(slices.Concat(messages, []string{large})...)
+			receiver.ExpectMessages(append(messages, large[:1316], large[1316:])...)
+		})
+	}
+}
+
+func TestLastMessagesSurviveSenderExit(t *testing.T) {
+	for _, mode := range []string{"listener", "caller"} {
+		t.Run(mode, func(t *testing.T) {
+			f := newFixture(t)
+			receiver := f.openInput("latency=500&mode=" + mode)
+			peer, exit := f.connectPeer(mode)
+			_, _ = peer.Write([]byte("first"))
+			receiver.ExpectMessages("first")
+			_, _ = peer.Write([]byte("last"))
+			gatewaytest.WaitUntil(t, "the packet is sent", func() bool {
+				var statistics srt.Statistics
+				peer.Stats(&statistics)
+				return statistics.Accumulated.PktSentUnique == 2
+			})
+			exit()
+			receiver.ExpectMessages("last")
+			gatewaytest.WaitUntil(t, "the input is free", func() bool { return receiver.PollStatus().Sender == "" })
+		})
+	}
+}
+
+// connectPeer connects to an endpoint in the given mode. exit closes the peer's socket.
+func (f fixture) connectPeer(mode string) (peer srt.Conn, exit func()) {
+	if mode == "listener" {
+		peer = f.dialAndSend("")
+		return peer, func() { _ = peer.Close() }
+	}
+	socket, err := srt.Listen("srt", f.address, srt.DefaultConfig())
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	request, err := socket.Accept2()
+	if err == nil {
+		peer, err = request.Accept()
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return peer, socket.Close
+}
+
+func TestStreamIDSelectsTheStream(t *testing.T) {
+	shared, own := newFixture(t), newFixture(t)
+	ownInput := own.openInput("mode=listener")
+	first, second := shared.openInput("mode=listener&streamid=cam1"), shared.openInput("mode=listener&streamid=#!::r=cam2")
+	for _, test := range []struct {
+		fixture  fixture
+		streamID string
+		expected *gatewaytest.Input
+	}{
+		{shared, "cam1", first}, {shared, "cam2", second}, {shared, "#!::u=studio,r=cam1,m=publish,acme_unit=7", first},
+		{own, "", ownInput}, {own, "anything", ownInput},
+	} {
+		peer := test.fixture.dialAndSend(test.streamID, "from "+test.streamID)
+		test.expected.ExpectMessages("from " + test.streamID)
+		_ = peer.Close()
+	}
+	first.Close()
+	shared.dialAndSend("cam2", "still listening")
+	second.ExpectMessages("still listening")
+}
+
+func TestInvalidCallersAreRejected(t *testing.T) {
+	for _, test := range []struct{ options, streamID, passphrase, expected string }{
+		{"passphrase=" + passphrase, "", "", "only one side has a passphrase"},
+		{"", "", passphrase, "only one side has a passphrase"},
+		{"passphrase=" + passphrase, "", "another-passphrase", "its passphrase is wrong"},
+		{"sources=127.0.0.2", "", "", "not in option sources"},
+		{"", "#!::r=cam,m=request", "", "opposite direction"},
+		{"streamid=cam", "unknown", "", ""},
+	} {
+		f := newFixture(t)
+		receiver := f.openInput("mode=listener&" + test.options)
+		_, err := f.dial(test.streamID, test.passphrase)
+		if warning := receiver.PollStatus().Warning; err == nil || !strings.Contains(warning, test.expected) {
+			t.Errorf("%+v: got error %v and warning %q", test, err, warning)
+		}
+	}
+}
+
+func TestAddressInUseIsAnError(t *testing.T) {
+	f := newFixture(t)
+	f.openInput("mode=listener")
+	address := gatewaytest.ParseEndpoint(t, "srt://"+f.address+"?mode=listener", endpoint.Output)
+	for _, driver := range []*Driver{f.driver, newFixture(t).driver} {
+		if _, err := driver.OpenOutput(monotime.Now(), gatewaytest.NewStreamInfo(), address); err == nil || !strings.Contains(err.Error(), "already in use") {
+			t.Errorf("got error %v, expected that the address is in use", err)
+		}
+	}
+}
+
+func TestNewSenderReplacesSilentConnection(t *testing.T) {
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	for _, message := range []string{"before the restart", "after the restart"} {
+		f.dialAndSend("", message)
+		receiver.ExpectMessages(message)
+	}
+}
+
+func TestSecondSenderIsRejected(t *testing.T) {
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	opened, _ := receiver.Input.(*input)
+	// A sender with a message that the event loop has not taken never times out.
+	first, err := opened.inbox.Claim(t.Context(), "first")
+	if err != nil || first.Push(monotime.Now(), []byte("message")) != nil {
+		t.Fatalf("the first sender failed: %v", err)
+	}
+	_, err = f.dial("", "")
+	if status := receiver.PollStatus(); err == nil || status.RejectedCount != 1 || status.Sender != "first" {
+		t.Errorf("got error %v and status %+v, expected one rejection", err, status)
+	}
+}
+
+func TestWaitingAndRetryingReceiversLeakNothing(t *testing.T) {
+	f := newFixture(t)
+	sender, receiver := f.openOutput("mode=listener"), f.openInput("mode=caller")
+	f.waitForConnections(sender, 1)
+	goroutineCount := runtime.NumGoroutine()
+	const retryCount = 50
+	for range retryCount {
+		_ = f.dialAndSend("").Close()
+		f.waitForConnections(sender, 1)
+	}
+	gatewaytest.WaitUntil(t, "the goroutines have ended", func() bool { return runtime.NumGoroutine() < goroutineCount+retryCount/2 })
+	sender.WriteMessages("on air")
+	receiver.ExpectMessages("on air")
+}
+
+func TestCallerReportsAndSurvivesAbsentListener(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openOutput("mode=caller")
+	for range 2 {
+		gatewaytest.WaitUntil(t, "the output reports its peer", func() bool { return strings.Contains(sender.GetStatus().Error, "cannot connect") })
+		receiver := f.openInput("mode=listener")
+		f.waitForConnections(sender, 1).WriteMessages("message")
+		receiver.ExpectMessages("message")
+		receiver.Close()
+	}
+}

@@ -1,0 +1,95 @@
+package udpio
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/nettest"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+func newFreeURL(t *testing.T, host string) string {
+	t.Helper()
+	return "udp://" + net.JoinHostPort(host, fmt.Sprint(gatewaytest.FindFreePort(t)))
+}
+
+func TestDatagramsKeepBytesAndBoundaries(t *testing.T) {
+	for _, host := range []string{"127.0.0.1", "::1"} {
+		t.Run(host, func(t *testing.T) {
+			if host == "::1" && !nettest.SupportsIPv6() {
+				t.Skip("the host has no IPv6")
+			}
+			driver, url := NewDriver(), newFreeURL(t, host)
+			receiver := gatewaytest.OpenInput(t, driver, url)
+			var messages []string
+			for _, size := range []int{1, 188, 1472, 16, 1316, 1328} {
+				messages = append(messages, gatewaytest.BuildMessages("m", 10, size)...)
+			}
+			messages = append(messages, strings.Repeat("x", api.MaxMessageSize))
+			gatewaytest.OpenOutput(t, driver, url).WriteMessages(messages...)
+			receiver.ExpectMessages(messages...)
+		})
+	}
+}
+
+func TestAddressInUseIsAnError(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	gatewaytest.OpenInput(t, driver, url)
+	_, err := driver.OpenInput(monotime.Now(), gatewaytest.NewStreamInfo(), gatewaytest.ParseEndpoint(t, url, endpoint.Input))
+	if err == nil || !strings.Contains(err.Error(), "already in use") {
+		t.Errorf("got error %v, expected that the address is in use", err)
+	}
+}
+
+func TestSourceFilterRejectsOtherSenders(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	receiver := gatewaytest.OpenInput(t, driver, url+"?sources=127.0.0.2")
+	gatewaytest.OpenOutput(t, driver, url+"?localaddr=127.0.0.3").WriteMessages("other")
+	gatewaytest.OpenOutput(t, driver, url+"?localaddr=127.0.0.2").WriteMessages("allowed")
+	receiver.ExpectMessages("allowed")
+	gatewaytest.WaitUntil(t, "the other sender is counted", func() bool { return receiver.PollStatus().RejectedCount == 1 })
+}
+
+func TestSocketBufferIsReadBackAndKernelDropsAreCounted(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	receiver, sender := gatewaytest.OpenInput(t, driver, url+"?buffer_size=16384"), gatewaytest.OpenOutput(t, driver, url)
+	sentCount := 100
+	sender.WriteMessages(gatewaytest.BuildMessages("burst", sentCount, 2000)...)
+	gatewaytest.WaitUntil(t, "every datagram is received or counted as dropped", func() bool {
+		sender.WriteMessages("carries the drop count")
+		sentCount++
+		dropCount := int(receiver.PollStatus().SocketDropCount)
+		return dropCount > 0 && dropCount+len(receiver.Messages) == sentCount
+	})
+	if size := receiver.PollStatus().SocketBufferBytes; size != 16384 {
+		t.Errorf("SocketBufferBytes is %d, expected 16384", size)
+	}
+}
+
+func TestSocketBufferFollowsTheRate(t *testing.T) {
+	receiver := gatewaytest.OpenInput(t, NewDriver(), newFreeURL(t, "127.0.0.1"))
+	opened, _ := receiver.Input.(*input)
+	opened.stream.RateBps = 200e6
+	status := receiver.PollStatus()
+	if holdsBurst := status.SocketBufferBytes >= 25e6; holdsBurst == strings.Contains(status.Warning, "net.core.rmem_max") {
+		t.Errorf("got %+v, expected either a buffer for the whole burst or a warning", status)
+	}
+}
+
+func TestOutputLosesNothingOncePortReopens(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	sender := gatewaytest.OpenOutput(t, driver, url)
+	sender.WriteMessages("refused")
+	receiver := gatewaytest.OpenInput(t, driver, url)
+	sender.WriteMessages("first")
+	gatewaytest.WaitUntil(t, "the first datagram after the refusal arrives", func() bool {
+		receiver.PollStatus()
+		return strings.HasSuffix(strings.Join(receiver.Messages, ""), "first")
+	})
+}

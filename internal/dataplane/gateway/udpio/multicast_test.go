@@ -1,0 +1,95 @@
+package udpio
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/net/ipv4"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+// expectSeparateGroups sends to two groups on one port. urlFormat takes a group's number and the port.
+func expectSeparateGroups(t *testing.T, urlFormat, inputOptions string) {
+	t.Helper()
+	driver, port := NewDriver(), gatewaytest.FindFreePort(t)
+	urls := []string{fmt.Sprintf(urlFormat, 1, port), fmt.Sprintf(urlFormat, 2, port)}
+	var receivers []*gatewaytest.Input
+	for _, url := range urls {
+		receivers = append(receivers, gatewaytest.OpenInput(t, driver, url+inputOptions))
+	}
+	for _, url := range urls {
+		gatewaytest.OpenOutput(t, driver, url).WriteMessages(gatewaytest.BuildMessages(url, 20, 1472)...)
+	}
+	for index, receiver := range receivers {
+		receiver.ExpectMessages(gatewaytest.BuildMessages(urls[index], 20, 1472)...)
+		if opened, _ := receiver.Input.(*input); opened.selector.held.Len() > 0 || receiver.PollStatus().RejectedCount > 0 {
+			t.Errorf("%s got the datagrams of the other group", urls[index])
+		}
+	}
+}
+
+func TestGroupsOnOnePortStaySeparate(t *testing.T) {
+	expectSeparateGroups(t, "udp://239.255.77.%d:%d?interface=lo", "")
+	expectSeparateGroups(t, "udp://232.255.77.%d:%d?localaddr=127.0.0.1", "&sources=127.0.0.1")
+}
+
+// Linux does not route IPv6 multicast over loopback, so the test runs itself again in a network namespace.
+func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
+	const namespaceVariable = "TREECAST_TEST_IN_NAMESPACE"
+	if os.Getenv(namespaceVariable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), namespaceVariable+"=1")
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		}
+		if _, err := exec.LookPath("ip"); err != nil {
+			t.Skipf("iproute2 is not installed: %v", err)
+		}
+		if output, err := command.CombinedOutput(); errors.As(err, new(*exec.ExitError)) {
+			t.Fatalf("%s", output)
+		} else if err != nil {
+			t.Skipf("cannot create a network namespace: %v", err)
+		}
+		return
+	}
+	configure := exec.CommandContext(t.Context(), "ip", "-batch", "-")
+	configure.Stdin = strings.NewReader(`link set lo up
+		link add lan0 type veth peer name lan1
+		link set lan1 up
+		link set lan0 up
+		address add fd00::1/64 dev lan0 nodad
+		route replace multicast ff00::/8 dev lan0 table local metric 1`)
+	if output, err := configure.CombinedOutput(); err != nil {
+		t.Fatalf("ip: %v: %s", err, output)
+	}
+	expectSeparateGroups(t, "udp://[ff15::77:%d]:%d?interface=lan0", "")
+	expectSeparateGroups(t, "udp://[ff12::77:%d%%25lan0]:%d?localaddr=fd00::1", "")
+	expectSeparateGroups(t, "udp://[ff35::8000:%d]:%d?localaddr=fd00::1", "&sources=fd00::1")
+}
+
+func TestOutputSetsTTL(t *testing.T) {
+	for _, urlFormat := range []string{"udp://127.0.0.1:%d?ttl=7", "udp://239.255.77.1:%d?interface=lo&ttl=7"} {
+		url := fmt.Sprintf(urlFormat, gatewaytest.FindFreePort(t))
+		address := gatewaytest.ParseEndpoint(t, url, endpoint.Input)
+		connection, err := openReceivingSocket(netip.AddrPortFrom(address.IP, address.Port), address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		socket := ipv4.NewPacketConn(connection)
+		err = errors.Join(socket.SetControlMessage(ipv4.FlagTTL, true), socket.SetDeadline(time.Now().Add(gatewaytest.Timeout)))
+		gatewaytest.OpenOutput(t, NewDriver(), url).WriteMessages("message")
+		_, control, _, readErr := socket.ReadFrom(make([]byte, 100))
+		if err := errors.Join(err, readErr, socket.Close()); err != nil || control.TTL != 7 {
+			t.Errorf("%s: got %v and error %v, expected TTL 7", url, control, err)
+		}
+	}
+}
