@@ -130,11 +130,12 @@ func (b *workloadBuilder) drawPatch(stream sampledStream) api.StreamPatch {
 // addFaults kills the leader halfway through the creates, and applies the other faults after them.
 func (b *workloadBuilder) addFaults(endSeconds float64) {
 	b.addEvent(endSeconds/2, workload.Event{Op: workload.OpKill, Fault: workload.Fault{Target: workload.TargetLeader}})
+	overloadedID := formatStreamID(b.StreamCount - 1) // the last stream is never deleted
 	schedule := []workload.Event{
-		{Op: workload.OpOverload, ID: formatStreamID(0), Factor: overloadFactor},
+		{Op: workload.OpOverload, ID: overloadedID, Factor: overloadFactor},
 		{Op: workload.OpKill, Fault: workload.Fault{Target: workload.TargetBusiestRelay}},
 		{Op: workload.OpRestart, Fault: workload.Fault{Target: workload.TargetLast, Disk: workload.DiskEmpty}},
-		{Op: workload.OpOverload, ID: formatStreamID(0), Factor: 1},
+		{Op: workload.OpOverload, ID: overloadedID, Factor: 1},
 		{Op: workload.OpCut, Fault: workload.Fault{Target: workload.TargetBusiestLink}},
 		{Op: workload.OpHeal, Fault: workload.Fault{Target: workload.TargetLast}},
 	}

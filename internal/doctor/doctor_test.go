@@ -1,0 +1,149 @@
+package doctor
+
+import (
+	"io"
+	"log"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// fixture is a cluster directory whose nodes are servers on loopback.
+type fixture struct {
+	directory string
+	servers   map[string]*httptest.Server
+	options   Options
+}
+
+// newFixture returns a fixture whose options select relay nyc.
+func newFixture(t *testing.T) *fixture {
+	t.Helper()
+	f := &fixture{directory: t.TempDir(), servers: map[string]*httptest.Server{}}
+	createServer := func(id string) (address string) {
+		f.servers[id] = httptest.NewUnstartedServer(nil)
+		f.servers[id].Config.ErrorLog = log.New(io.Discard, "", 0)
+		t.Cleanup(f.servers[id].Close)
+		return f.servers[id].Listener.Addr().String()
+	}
+	network := api.Topology{
+		Managers: []api.TopologyManager{{ID: "manager-1", Address: createServer("manager-1"), RaftAddress: createServer("raft")}},
+		Relays:   []api.TopologyNode{{ID: "nyc", Address: createServer("nyc")}},
+		Sites:    []api.TopologyNode{{ID: "bos-1", Address: createServer("bos-1")}},
+		Links:    []api.TopologyLink{{A: "bos-1", B: "nyc", CapacityMbps: 100, DelayMs: 1}},
+	}
+	if _, err := config.WriteBundles(f.directory, network); err != nil {
+		t.Fatal(err)
+	}
+	graph, err := topology.NewGraph(network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.options = Options{NodeFile: config.GetNodeFile(f.directory, "nyc"), Graph: graph}
+	return f
+}
+
+// startServer serves the address of node id with the certificate of certificateID.
+func (f *fixture) startServer(t *testing.T, id, certificateID string) {
+	t.Helper()
+	node, err := config.LoadNode(config.GetNodeFile(f.directory, certificateID))
+	if err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := node.LoadCredentials()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.servers[id].TLS = credentials.NewOptionalClientTLSConfig()
+	f.servers[id].StartTLS()
+}
+
+func (f *fixture) getRelayFile(name string) string {
+	return filepath.Join(config.GetBundleDirectory(f.directory, "nyc"), name)
+}
+
+// checkFindings requires, for each of expected, a finding whose detail contains the expected one.
+func checkFindings(t *testing.T, findings []Finding, expected ...Finding) {
+	t.Helper()
+	for _, pattern := range expected {
+		if !slices.ContainsFunc(findings, func(finding Finding) bool {
+			return finding.Check == pattern.Check && finding.Result == pattern.Result && strings.Contains(finding.Detail, pattern.Detail)
+		}) {
+			t.Errorf("findings are %v, expected %v", findings, pattern)
+		}
+	}
+}
+
+func TestRunningNodePasses(t *testing.T) {
+	f := newFixture(t)
+	f.startServer(t, "nyc", "nyc")
+	f.startServer(t, "manager-1", "manager-1")
+	checkFindings(t, RunChecks(t.Context(), f.options),
+		Finding{"UDP offload", Passed, ""},
+		Finding{"private key", Passed, ""},
+		Finding{"certificate", Passed, "valid until"},
+		Finding{"ports", Passed, "nyc is running"},
+		Finding{"connection to manager-1", Passed, "authenticated"},
+		Finding{"MTU to bos-1", Passed, "the route has MTU"},
+	)
+}
+
+func TestMisconfiguredHostFails(t *testing.T) {
+	f := newFixture(t)
+	f.startServer(t, "nyc", "bos-1")
+	f.startServer(t, "manager-1", "bos-1")
+	f.options.DataDirectory = f.getRelayFile(config.CAFileName)
+	if err := os.Chmod(f.getRelayFile(config.KeyFileName), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	checkFindings(t, RunChecks(t.Context(), f.options),
+		Finding{"data directory", Failed, "not a directory"},
+		Finding{"private key", Failed, "mode 0644"},
+		Finding{"tcp port", Failed, "address already in use"},
+		Finding{"connection to manager-1", Warning, "certificate"},
+	)
+}
+
+func TestIncompleteBundleFails(t *testing.T) {
+	for check, name := range map[string]string{"configuration": config.NodeFileName, "certificate": config.CertificateFileName} {
+		f := newFixture(t)
+		if err := os.Remove(f.getRelayFile(name)); err != nil {
+			t.Fatal(err)
+		}
+		checkFindings(t, RunChecks(t.Context(), f.options), Finding{check, Failed, name})
+	}
+}
+
+func TestCertificateValidity(t *testing.T) {
+	path := newFixture(t).getRelayFile(config.CertificateFileName)
+	checkFindings(t, []Finding{checkValidity(path, time.Now().AddDate(0, 0, 340)), checkValidity(path, time.Now().AddDate(0, 0, -2))},
+		Finding{"certificate", Warning, "treecast renew"},
+		Finding{"certificate", Failed, "clock"},
+	)
+}
+
+func TestBufferLimit(t *testing.T) {
+	sysctls := fstest.MapFS{"rmem_max": {Data: []byte("212992\n")}, "wmem_max": {Data: []byte("268435456\n")}}
+	checkFindings(t, []Finding{checkBufferLimit(sysctls, "rmem_max"), checkBufferLimit(sysctls, "wmem_max")},
+		Finding{"net.core.rmem_max", Warning, "sysctl -w net.core.rmem_max="},
+		Finding{"net.core.wmem_max", Passed, "268435456"},
+	)
+}
+
+func TestBoundUDPPortFails(t *testing.T) {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	checkFindings(t, []Finding{checkBind("udp", socket.LocalAddr().String())}, Finding{"udp port", Failed, "address already in use"})
+}
