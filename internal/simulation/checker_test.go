@@ -26,7 +26,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		"silent gap":             func(n *Network) { n.getStream("s0").sentCount++ },
 		"stalled":                func(n *Network) { n.Kill("out") },
 		"lost":                   func(n *Network) { n.Restart("out", true) },
-		"starved":                func(n *Network) { n.SetLoad("s2", 2); n.Run(6 * time.Second) },
+		"starved":                func(n *Network) { n.Kill("north"); n.SetLoad("s2", 2); n.Run(6 * time.Second) },
 		"gap":                    func(n *Network) { n.SetPaused("out", true); n.Run(time.Second); n.SetPaused("out", false) },
 		"unreserved":             func(n *Network) { n.Kill(getPrimaryRelay(n)); n.endFailures(0) },
 		"overbooked": func(n *Network) {

@@ -14,16 +14,14 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// startFullDiamond joins two sites through two relays, and reserves all four
+// startFullDiamond joins two sites through two relays, and reserves the access
 // links to their limit with streams s0 to s7.
 func startFullDiamond(t *testing.T) *Network {
 	t.Helper()
 	ratesMbps := []float64{4, 1, 8, 0.5, 0.5, 2, 3, 1}
 	description := api.Topology{Relays: []api.TopologyNode{{ID: "north"}, {ID: "south"}}, Sites: []api.TopologyNode{{ID: "in"}, {ID: "out"}}}
-	for _, relay := range description.Relays {
-		for _, site := range description.Sites {
-			description.Links = append(description.Links, api.TopologyLink{A: site.ID, B: relay.ID, CapacityMbps: 20.001 * plan.OverheadFactor, DelayMs: 5})
-		}
+	for _, ends := range [][2]string{{"in", "north"}, {"in", "south"}, {"north", "south"}, {"out", "north"}, {"out", "south"}} {
+		description.Links = append(description.Links, api.TopologyLink{A: ends[0], B: ends[1], CapacityMbps: 20.001 * plan.OverheadFactor, DelayMs: 5})
 	}
 	network := startNetwork(t, description, 1)
 	create := func(id string, rateMbps float64) admission.Request {
@@ -34,6 +32,9 @@ func startFullDiamond(t *testing.T) *Network {
 	}
 	if network.Submit(create("excess", 0.1)) == nil {
 		t.Fatal("the links are not full: 0.1 Mbit/s more was admitted")
+	}
+	if network.State().FindStream("s0").Base().Plan.Hitless {
+		t.Fatal("the plan is hitless, so no detour would be tested")
 	}
 	waitUntilActive(t, network)
 	return network
