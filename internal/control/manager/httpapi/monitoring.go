@@ -3,6 +3,7 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"net/http/pprof"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -11,6 +12,8 @@ func (s *Server) registerMonitoringRoutes() {
 	s.addRoute(http.MethodGet, api.HealthPath, http.HandlerFunc(serveHealth))
 	s.addRoute(http.MethodGet, api.ReadinessPath, handlerFunc(s.serveReadiness))
 	s.addRoute(http.MethodGet, api.MetricsPath, s.requireRole(api.RoleViewer, s.config.Metrics))
+	s.mux.Handle("GET /debug/pprof/", s.requireRole(api.RoleAdmin, http.HandlerFunc(pprof.Index)))
+	s.mux.Handle("GET /debug/pprof/profile", s.requireRole(api.RoleAdmin, http.HandlerFunc(pprof.Profile)))
 }
 
 // serveHealth always succeeds, because a manager whose replica has stopped exits.

@@ -1,0 +1,102 @@
+// Package admission_test measures admission through the HTTPS API. Three manager
+// processes write their logs with fsync. Every relay and gateway is simulated: it
+// holds a watch and sends reports, and carries no stream data.
+//
+//	go test ./test/admission -bench . -benchtime 1x -timeout 30m
+package admission_test
+
+import (
+	"flag"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+var (
+	seed              = flag.Uint64("seed", 1, "seed of the growth topology and workload")
+	growthStreamCount = flag.Int("streams", 4000, "number of streams at growth size")
+	clientCount       = flag.Int("clients", 128, "number of concurrent requests at growth size")
+)
+
+func TestMain(m *testing.M) { harness.RunTests(m) }
+
+// BenchmarkPalomar sends the creates of Palomar's peak open-loop, at 50 a second.
+func BenchmarkPalomar(b *testing.B) {
+	network, err := topology.Parse("palomar.topology.json", workload.PalomarTopology)
+	requireSuccess(b, err)
+	events, err := workload.Parse("palomar-peak.jsonl", workload.PalomarPeak)
+	requireSuccess(b, err)
+	cluster := startProcessCluster(b, network)
+	cluster.measureCreates(events, time.Second/50, len(events))
+	cluster.measureMemory()
+}
+
+// BenchmarkGrowth sends creates as fast as the managers answer, and then restarts the managers.
+func BenchmarkGrowth(b *testing.B) {
+	traffic := generate.Traffic{StreamCount: *growthStreamCount, MinReceiverCount: 10, MaxReceiverCount: 999}
+	network, err := generate.BuildTopology(generate.TopologyOptions{
+		Seed: *seed, Shape: generate.ShapeMesh, RelayCount: 300, LinkCount: 900, SiteCount: 1000, HomeCounts: []int{2}, Traffic: traffic,
+	})
+	requireSuccess(b, err)
+	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *seed, Traffic: traffic, RequestRate: 500})
+	requireSuccess(b, err)
+	cluster := startProcessCluster(b, network)
+	cluster.measureCreates(events, 0, *clientCount)
+	cluster.measureMemory()
+	cluster.measureRestarts()
+}
+
+// measureCreates starts a request every interval, with at most maxConcurrency in flight, on each replica in turn.
+func (c *processCluster) measureCreates(events []workload.Event, interval time.Duration, maxConcurrency int) {
+	b := c.benchmark
+	creates := slices.DeleteFunc(events, func(event workload.Event) bool { return event.Op != workload.OpCreate })
+	latencies := make([]time.Duration, len(creates))
+	var refusedCount atomic.Int64
+	var requests errgroup.Group
+	requests.SetLimit(maxConcurrency)
+	start := time.Now()
+	for index, create := range creates {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+		requests.Go(func() error {
+			sentAt := time.Now()
+			_, err := c.replicaClients[index%len(managerIDs)].CreateStream(b.Context(), create.ID, create.Spec)
+			latencies[index] = time.Since(sentAt)
+			if api.IsProblem(err, api.ProblemRefused) {
+				refusedCount.Add(1)
+				return nil
+			}
+			return err
+		})
+	}
+	requireSuccess(b, requests.Wait())
+	end := time.Now()
+	c.WaitUntil("every stream is active", func() bool { return c.GetStatus().InstallingStreamCount == 0 })
+	b.ReportMetric(time.Since(end).Seconds(), "last-activation-s")
+	if actual, expected := c.GetStatus().StreamCount, len(creates)-int(refusedCount.Load()); actual != expected {
+		b.Errorf("%d streams exist, but %d were acknowledged", actual, expected)
+	}
+
+	slices.Sort(latencies)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(len(creates))/end.Sub(start).Seconds(), "requests/s")
+	b.ReportMetric(1000*latencies[len(latencies)/2].Seconds(), "p50-ms")
+	b.ReportMetric(1000*latencies[len(latencies)*99/100].Seconds(), "p99-ms")
+	b.ReportMetric(float64(refusedCount.Load()), "refused")
+	b.ReportMetric(float64(c.GetStatus().Term-c.initialTerm), "elections")
+}
+
+func requireSuccess(b *testing.B, err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}

@@ -1,0 +1,100 @@
+package admission_test
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/managertest"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
+
+// processCluster runs each manager as a process, which Stop ends with SIGKILL.
+type processCluster struct {
+	*managertest.Cluster
+	benchmark   *testing.B
+	binary      string
+	initialTerm uint64
+	// replicaClients is parallel to managerIDs. Each uses only that replica.
+	replicaClients []*client.Client
+
+	mutex sync.Mutex
+	pids  []int
+}
+
+func startProcessCluster(b *testing.B, network api.Topology) *processCluster {
+	c := &processCluster{benchmark: b, binary: harness.GetBinary(b)}
+	c.Cluster = managertest.StartCluster(b, managertest.Options{Topology: network, ManagerCount: len(managerIDs), RunManager: c.runProcess})
+	c.initialTerm = c.GetStatus().Term
+	for _, id := range managerIDs {
+		config := c.Config
+		config.API = map[string]string{id: c.Config.API[id]}
+		replicaClient, err := client.New(config)
+		requireSuccess(b, err)
+		b.Cleanup(replicaClient.Close)
+		c.replicaClients = append(c.replicaClients, replicaClient.WithRetryTimeout(time.Minute))
+	}
+	return c
+}
+
+func (c *processCluster) runProcess(ctx context.Context, nodeFile string) error {
+	command := exec.CommandContext(ctx, c.binary, "manager", "--config", nodeFile)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	c.pids = append(c.pids, command.Process.Pid)
+	c.mutex.Unlock()
+	return command.Wait()
+}
+
+// measureMemory reports the highest peak resident set size. No manager may have been stopped.
+func (c *processCluster) measureMemory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var peakBytes uint64
+	for _, pid := range c.pids {
+		process, err := procfs.NewProc(pid)
+		requireSuccess(c.benchmark, err)
+		status, err := process.NewStatus()
+		requireSuccess(c.benchmark, err)
+		peakBytes = max(peakBytes, status.VmHWM)
+	}
+	c.benchmark.ReportMetric(float64(peakBytes)/(1<<20), "peak-RSS-MiB")
+}
+
+func (c *processCluster) measureRestarts() {
+	leaderID := c.GetStatus().Leader
+	follower := slices.IndexFunc(managerIDs, func(id string) bool { return id != leaderID })
+	c.benchmark.ReportMetric(c.timeRestart(c.replicaClients[follower].WithStaleReads(), managerIDs[follower]).Seconds(), "follower-restart-s")
+	c.benchmark.ReportMetric(c.timeRestart(c.Client, managerIDs...).Seconds(), "cluster-restart-s")
+}
+
+// timeRestart kills and starts managers, and returns the time until observer sees every stream.
+func (c *processCluster) timeRestart(observer *client.Client, ids ...string) time.Duration {
+	streamCount := c.GetStatus().StreamCount
+	for _, id := range ids {
+		c.Stop(id)
+	}
+	start := time.Now()
+	for _, id := range ids {
+		c.StartManager(id)
+	}
+	status, err := observer.GetStatus(c.benchmark.Context())
+	requireSuccess(c.benchmark, err)
+	if status.StreamCount != streamCount {
+		c.benchmark.Errorf("%d streams exist after the restart of %v, expected %d", status.StreamCount, ids, streamCount)
+	}
+	return time.Since(start)
+}
