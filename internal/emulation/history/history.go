@@ -1,0 +1,127 @@
+// Package history defines the record of an emulated run: what clients requested,
+// sent and received, which faults occurred, and what the hosts measured. The
+// checker and the report read nothing else.
+//
+// Every time is a time.Duration since the cluster started.
+package history
+
+import (
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+// Never is the end of an interval that has not ended. Adding a margin to it does not overflow.
+const Never time.Duration = math.MaxInt64 / 2
+
+// Interval is a closed range of times.
+type Interval struct{ Start, End time.Duration }
+
+// Duration returns the interval's length.
+func (i Interval) Duration() time.Duration { return i.End - i.Start }
+
+// Overlaps reports whether i and other have a time in common.
+func (i Interval) Overlaps(other Interval) bool { return i.Start <= other.End && other.Start <= i.End }
+
+// Covers reports whether other lies entirely in i.
+func (i Interval) Covers(other Interval) bool { return i.Start <= other.Start && other.End <= i.End }
+
+// Contains reports whether at lies in i.
+func (i Interval) Contains(at time.Duration) bool { return i.Start <= at && at <= i.End }
+
+// Extend returns the interval with a margin before and after it.
+func (i Interval) Extend(before, after time.Duration) Interval {
+	return Interval{Start: i.Start - before, End: i.End + after}
+}
+
+// History is the record of one run.
+type History struct {
+	// Topology has the scaled capacities, and lists the managers.
+	Topology          api.Topology
+	RateScale         float64
+	IsPolicerDisabled bool
+	// Run lasts from the workload's time zero until the senders stop.
+	Run Interval
+
+	Requests  []Request
+	Streams   []*Stream
+	Faults    []Fault
+	Snapshots []Snapshot
+	Samples   []Sample
+	ProbeRecords
+	Observations
+	// Warnings describes the events that could not be played as written.
+	Warnings []string
+}
+
+// Outcome is the final result of a request.
+type Outcome string
+
+// Outcomes.
+const (
+	Acknowledged Outcome = "acknowledged"
+	Refused      Outcome = "refused"
+	// Unanswered means that the run ended before a final response. The change may have been committed.
+	Unanswered Outcome = "unanswered"
+)
+
+// Request is one create, update or delete, with all its retries.
+type Request struct {
+	Op       workload.Op
+	StreamID string
+	// Interval lasts from the workload's time for the request to its final response.
+	Interval
+	Outcome Outcome
+	// Detail is the error of a request that was not acknowledged.
+	Detail string
+	// RateMbps and Receivers are what the stream has if the request takes effect.
+	RateMbps  float64
+	Receivers []string
+}
+
+// Stream is one life of a stream id, from its admission to its deletion.
+type Stream struct {
+	// Key identifies the stream in probe records.
+	Key uint32
+	ID  string
+	// Spec is the request that created the stream.
+	Spec api.StreamSpec
+	// Plans holds the plan of each acknowledged create and update.
+	Plans []api.Plan
+	// Overloads holds the times in which the sender exceeded the stream's rate.
+	Overloads     []Interval
+	Subscriptions []*Subscription
+}
+
+// Subscription is one site's uninterrupted membership in a stream.
+type Subscription struct {
+	// Key identifies the subscription in probe records.
+	Key        uint32
+	Site       string
+	AdmittedAt time.Duration
+	// Active lasts from when the stream was first seen active with this receiver, or
+	// Never, until the receiver's removal was requested or the sender stopped.
+	Active Interval
+	// FirstRequired is the sender's next position at Active.Start, or zero if the source was down.
+	FirstRequired Position
+	// IsRemoved is true if the subscription ended before the run, with messages in flight.
+	IsRemoved bool
+}
+
+// Fault is one fault operation that was applied. Its target is a node id or an "a:b" link.
+type Fault struct {
+	At time.Duration
+	Op workload.Op
+	workload.Fault
+}
+
+// Snapshot is one listing of all streams, without their measurements.
+type Snapshot struct {
+	// Interval lasts from the request to the response.
+	Interval
+	// IsStale is true if one replica answered without a quorum.
+	IsStale bool
+	Streams []api.Stream
+}

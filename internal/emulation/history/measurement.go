@@ -1,0 +1,77 @@
+package history
+
+import "time"
+
+// Sample is one reading of the counters of every host and of every running relay and gateway.
+type Sample struct {
+	At time.Duration
+	// DemandBps sums rate times receivers over the streams that are sending.
+	DemandBps float64
+	Hosts     []HostSample
+	Nodes     []NodeSample
+}
+
+// HostSample holds the counters of one host.
+type HostSample struct {
+	CoreCount int
+	// BusySeconds and IdleSeconds sum all cores. Time that a hypervisor took is busy.
+	BusySeconds, IdleSeconds float64
+	// SocketOverflowCount counts the kernel's drops at the outside receivers.
+	SocketOverflowCount uint64
+}
+
+// NodeSample holds the counters of one relay or gateway since its process started.
+type NodeSample struct {
+	ID string
+	// StartedAt identifies the process.
+	StartedAt, At time.Duration
+	CPUTime       time.Duration
+	ResidentBytes int
+	// SentBytes is the wire traffic to each peer.
+	SentBytes        map[string]uint64
+	SentPayloadBytes uint64
+	// LinkDropCount counts the overflows of the emulated queues that lead to the node.
+	LinkDropCount       uint64
+	SocketOverflowCount uint64
+	// MaxLateness is the longest delay of a wake-up of the event loop.
+	MaxLateness time.Duration
+}
+
+// Observations holds what the hosts saw happen, in no particular order.
+type Observations struct {
+	LinkEvents []LinkEvent
+	Buckets    []Bucket
+	Exits      []Exit
+}
+
+// Append adds the observations of other.
+func (o *Observations) Append(other Observations) {
+	o.LinkEvents = append(o.LinkEvents, other.LinkEvents...)
+	o.Buckets = append(o.Buckets, other.Buckets...)
+	o.Exits = append(o.Exits, other.Exits...)
+}
+
+// LinkState is one end's verdict on a link.
+type LinkState string
+
+// Link states.
+const (
+	LinkUp        LinkState = "up"
+	LinkSuspected LinkState = "suspected"
+	LinkDown      LinkState = "down"
+)
+
+// LinkEvent is a change of a link that Node decided by itself, not by following Peer.
+type LinkEvent struct {
+	At         time.Duration
+	Node, Peer string
+	State      LinkState
+	Reason     string
+}
+
+// Exit is the end of a process that the launcher did not stop.
+type Exit struct {
+	At     time.Duration
+	Node   string
+	Status string
+}

@@ -1,0 +1,68 @@
+package probe
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// FormatInputURL returns the URL of a sender inside the source gateway.
+func FormatInputURL(stream uint32) string { return fmt.Sprintf("probe://?stream=%d", stream) }
+
+// FormatOutputURL returns the URL of a receiver inside a gateway.
+func FormatOutputURL(stream, subscription uint32) string {
+	return fmt.Sprintf("%s&subscription=%d", FormatInputURL(stream), subscription)
+}
+
+// OpenInput implements gateway.Driver.
+func (s *Set) OpenInput(now monotime.Time, _ *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+	stream, err := parseKey(address, "stream")
+	if err != nil {
+		return nil, err
+	}
+	return input{s.openSender(now, stream)}, nil
+}
+
+// OpenOutput implements gateway.Driver.
+func (s *Set) OpenOutput(_ monotime.Time, _ *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+	stream, streamErr := parseKey(address, "stream")
+	subscription, subscriptionErr := parseKey(address, "subscription")
+	if err := errors.Join(streamErr, subscriptionErr); err != nil {
+		return nil, err
+	}
+	return output{s.openReceiver(stream, subscription)}, nil
+}
+
+func parseKey(address endpoint.Endpoint, option string) (uint32, error) {
+	key, err := strconv.ParseUint(address.ProbeOptions.Get(option), 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("option %s: %w", option, err)
+	}
+	return uint32(key), nil
+}
+
+type input struct{ *sender }
+
+func (i input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+	return i.emitMessages(now, ingress.Offer)
+}
+
+func (input) FillStatus(*api.InputStatus) {}
+func (input) Close()                      {}
+
+type output struct{ *receiver }
+
+func (o output) Write(now monotime.Time, message []byte) { o.receiveMessage(now, message) }
+
+func (o output) Notify(_ monotime.Time, event gateway.Event) {
+	o.isGapAnnounced = o.isGapAnnounced || event != gateway.EventEnd
+}
+
+func (output) Flush(monotime.Time)          {}
+func (output) FillStatus(*api.OutputStatus) {}
+func (output) Close()                       {}

@@ -1,0 +1,93 @@
+// Package probe generates evenly paced traffic and verifies every byte of it.
+// The same senders and receivers run inside a gateway, behind its driver
+// interface, and outside it, on UDP sockets.
+package probe
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+)
+
+// A message is a header and a body:
+//
+//	epoch (4) | flags (4) | sequence (8) | send time (8) | checksum (8) | body
+//
+// The checksum covers the header, the stream's key and the message's size. It
+// also selects the body, a window into a fixed random table, so generation is
+// one copy and verification is one comparison.
+const (
+	// MessageSize is the size of seven MPEG-TS packets.
+	MessageSize = 1316
+
+	flagsOffset    = 4
+	sequenceOffset = 8
+	sentAtOffset   = 16
+	checksumOffset = 24
+	headerSize     = 32
+
+	overloadFlag = 1
+	// windowCount keeps the table within a first-level cache.
+	windowCount = 8192
+)
+
+var getBodyTable = sync.OnceValue(func() []byte {
+	table := make([]byte, windowCount+MessageSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(table) // It cannot fail.
+	return table
+})
+
+type header struct {
+	position   history.Position
+	sentAt     time.Duration
+	isOverload bool
+}
+
+// encodeMessage fills message, which has from headerSize to MessageSize bytes.
+func encodeMessage(message []byte, stream uint32, fields header) {
+	var flags uint32
+	if fields.isOverload {
+		flags = overloadFlag
+	}
+	binary.LittleEndian.PutUint32(message, fields.position.Epoch)
+	binary.LittleEndian.PutUint32(message[flagsOffset:], flags)
+	binary.LittleEndian.PutUint64(message[sequenceOffset:], fields.position.Sequence)
+	binary.LittleEndian.PutUint64(message[sentAtOffset:], uint64(fields.sentAt))
+	checksum := computeChecksum(message, stream)
+	binary.LittleEndian.PutUint64(message[checksumOffset:], checksum)
+	copy(message[headerSize:], selectBody(checksum, len(message)))
+}
+
+// decodeMessage reports false unless message is exactly what encodeMessage wrote for stream.
+func decodeMessage(message []byte, stream uint32) (header, bool) {
+	if len(message) < headerSize || len(message) > MessageSize {
+		return header{}, false
+	}
+	checksum := computeChecksum(message, stream)
+	if checksum != binary.LittleEndian.Uint64(message[checksumOffset:]) || !bytes.Equal(message[headerSize:], selectBody(checksum, len(message))) {
+		return header{}, false
+	}
+	return header{
+		position:   history.Position{Epoch: binary.LittleEndian.Uint32(message), Sequence: binary.LittleEndian.Uint64(message[sequenceOffset:])},
+		sentAt:     time.Duration(binary.LittleEndian.Uint64(message[sentAtOffset:])),
+		isOverload: binary.LittleEndian.Uint32(message[flagsOffset:]) == overloadFlag,
+	}, true
+}
+
+func computeChecksum(message []byte, stream uint32) uint64 {
+	const oddMultiplier = 0x9E3779B97F4A7C15
+	checksum := (uint64(stream)<<32 | uint64(len(message))) * oddMultiplier
+	for offset := 0; offset < checksumOffset; offset += 8 {
+		checksum = (checksum ^ binary.LittleEndian.Uint64(message[offset:])) * oddMultiplier
+		checksum ^= checksum >> 32
+	}
+	return checksum
+}
+
+func selectBody(checksum uint64, messageSize int) []byte {
+	return getBodyTable()[checksum%windowCount:][:messageSize-headerSize]
+}

@@ -1,0 +1,148 @@
+package probe
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// outsidePollInterval adds at most its length to a gap, because arrival times come from the kernel.
+	outsidePollInterval      = time.Millisecond
+	outsideReceiveBufferSize = 8 << 20
+)
+
+// OutsideClient sends and receives probe messages on loopback UDP sockets, as an
+// encoder and a decoder do. It is safe for concurrent use.
+type OutsideClient struct {
+	mutex   sync.Mutex
+	set     *Set
+	sockets []outsideSocket
+	reader  *udpbatch.Reader
+	writer  *udpbatch.Writer
+	// opened wakes Run for the first socket.
+	opened              chan struct{}
+	closedOverflowCount uint64
+}
+
+type outsideSocket struct {
+	*udpbatch.Socket
+	stream uint32
+	poll   func(*udpbatch.Socket)
+}
+
+// NewOutsideClient returns a client without sockets.
+func NewOutsideClient(clock Clock) *OutsideClient {
+	return &OutsideClient{set: NewSet(clock), reader: udpbatch.NewReader(), writer: udpbatch.NewWriter(), opened: make(chan struct{}, 1)}
+}
+
+// Run moves messages until ctx ends, and then closes every socket.
+func (c *OutsideClient) Run(ctx context.Context) {
+	defer c.closeSockets(func(outsideSocket) bool { return true })
+	var ticks <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.opened:
+			ticks = time.Tick(outsidePollInterval)
+		case <-ticks:
+		}
+		c.mutex.Lock()
+		for _, socket := range c.sockets {
+			socket.poll(socket.Socket)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// OpenSender adds the sender of a stream whose gateway listens on destination.
+func (c *OutsideClient) OpenSender(stream uint32, destination netip.AddrPort) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	opened := c.set.openSender(monotime.Now(), stream)
+	_, err := c.openSocket(stream, udpbatch.Options{}, func(socket *udpbatch.Socket) {
+		opened.emitMessages(monotime.Now(), func(_ monotime.Time, message []byte) bool {
+			c.writer.Write(socket, destination, message)
+			return true
+		})
+		c.writer.Flush()
+	})
+	return err
+}
+
+// OpenReceiver adds a receiver and returns the address that its gateway must send to.
+func (c *OutsideClient) OpenReceiver(stream, subscription uint32) (netip.AddrPort, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	opened := c.set.openReceiver(stream, subscription)
+	opened.record.IsOutside = true
+	options := udpbatch.Options{ReceiveBufferSize: outsideReceiveBufferSize, Timestamps: true}
+	return c.openSocket(stream, options, func(socket *udpbatch.Socket) { c.drainSocket(socket, opened) })
+}
+
+// CloseStream closes the sockets of a stream. Its records remain.
+func (c *OutsideClient) CloseStream(stream uint32) {
+	c.closeSockets(func(socket outsideSocket) bool { return socket.stream == stream })
+}
+
+// AccessSet calls access with exclusive use of the client's senders and receivers.
+func (c *OutsideClient) AccessSet(access func(*Set)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	access(c.set)
+}
+
+// CountOverflows returns the kernel's drops at all receivers so far.
+func (c *OutsideClient) CountOverflows() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := c.closedOverflowCount
+	for _, socket := range c.sockets {
+		count += socket.Counters().OverflowCount
+	}
+	return count
+}
+
+func (c *OutsideClient) openSocket(stream uint32, options udpbatch.Options, poll func(*udpbatch.Socket)) (netip.AddrPort, error) {
+	socket, err := udpbatch.Listen("127.0.0.1:0", options)
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("open outside socket: %w", err)
+	}
+	c.sockets = append(c.sockets, outsideSocket{Socket: socket, stream: stream, poll: poll})
+	select {
+	case c.opened <- struct{}{}:
+	default:
+	}
+	return socket.LocalAddress(), nil
+}
+
+func (c *OutsideClient) drainSocket(socket *udpbatch.Socket, destination *receiver) {
+	for isDrained := false; !isDrained; {
+		messages := c.reader.Read(socket)
+		for index := range messages {
+			for datagram := range messages[index].Datagrams() {
+				destination.receiveMessage(messages[index].ArrivedAt, datagram)
+			}
+		}
+		isDrained = len(messages) < udpbatch.ReadBatchSize
+	}
+}
+
+func (c *OutsideClient) closeSockets(isSelected func(outsideSocket) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, socket := range c.sockets {
+		if isSelected(socket) {
+			c.closedOverflowCount += socket.Counters().OverflowCount
+			_ = socket.Close()
+		}
+	}
+	c.sockets = slices.DeleteFunc(c.sockets, isSelected)
+}
