@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/daemon"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -21,24 +22,38 @@ func newGatewayCommand() *cobra.Command {
 func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 	var flags nodeFlags
 	var period time.Duration
+	var isEmulated bool
 	cmd := &cobra.Command{
 		Use:     string(role) + " --config FILE",
 		Short:   summary,
 		Example: "  treecast " + string(role) + " --config /etc/treecast/node.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if period < node.MinPeriod || period > node.MaxPeriod {
-				return newUsageError("--loop-period is %v, must be from %v to %v", period, node.MinPeriod, node.MaxPeriod)
+			if err := validateLoopPeriod(period); err != nil {
+				return err
 			}
 			settings, credentials, err := flags.loadNode(role)
 			if err != nil {
 				return err
 			}
 			startCertificateReloader(cmd.Context(), credentials, settings.CertificateFile, flags.newLogger(cmd))
-			return daemon.Run(cmd.Context(), daemon.Options{Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period})
+			run := daemon.Run
+			if isEmulated {
+				run = instrument.Run
+			}
+			return run(cmd.Context(), daemon.Options{Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period})
 		},
 	}
 	flags.addTo(cmd)
 	cmd.Flags().DurationVar(&period, "loop-period", node.DefaultPeriod, "time between two batches; a longer one saves CPU and adds latency")
+	cmd.Flags().BoolVar(&isEmulated, "emulated", false, "run under the launcher of an emulated cluster")
+	cmd.Flags().Lookup("emulated").Hidden = true
 	return cmd
+}
+
+func validateLoopPeriod(period time.Duration) error {
+	if period < node.MinPeriod || period > node.MaxPeriod {
+		return newUsageError("--loop-period is %v, must be from %v to %v", period, node.MinPeriod, node.MaxPeriod)
+	}
+	return nil
 }

@@ -57,7 +57,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addHelpSection(root, "Emulate a network:", []*cobra.Command{
-		// emulation commands
+		newUpCommand(),
+		newFaultCommand(),
 	})
 	addHelpSection(root, "Plan capacity:", []*cobra.Command{
 		newGenerateCommand(),

@@ -30,11 +30,12 @@ type Flow struct {
 	// Stream is the stream as it was when it became active.
 	Stream api.Stream
 
-	t           testing.TB
-	sizes       []int
-	receivers   map[string]*flowReceiver
-	sentCount   atomic.Int64
-	stopSending func()
+	t            testing.TB
+	inputAddress string
+	sizes        []int
+	receivers    map[string]*flowReceiver
+	sentCount    atomic.Int64
+	stopSending  func()
 }
 
 type flowReceiver struct {
@@ -51,19 +52,24 @@ func (c *Cluster) StartFlow(id string, spec api.StreamSpec, sizes ...int) *Flow 
 	if len(sizes) == 0 {
 		sizes = []int{defaultDatagramSize}
 	}
-	flow := &Flow{t: c.t, sizes: sizes, receivers: map[string]*flowReceiver{}}
-	inputAddress := FindFreeUDPAddress(c.t)
-	spec.Input, spec.Outputs = "udp://"+inputAddress, map[string]api.URLList{}
+	flow := &Flow{t: c.t, inputAddress: FindFreeUDPAddress(c.t), sizes: sizes, receivers: map[string]*flowReceiver{}}
+	spec.Input, spec.Outputs = "udp://"+flow.inputAddress, map[string]api.URLList{}
 	for _, site := range spec.Receivers {
 		spec.Outputs[site] = api.URLList{"udp://" + flow.startReceiver(site)}
 	}
 	flow.Stream = c.CreateStream(id, spec)
-	connection, err := new(net.Dialer).DialContext(c.t.Context(), "udp", inputAddress)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	flow.stopSending = startGoroutine(c.t, func(ctx context.Context) { flow.sendDatagrams(ctx, connection) })
+	flow.StartSender()
 	return flow
+}
+
+// StartSender continues after StopAndVerify with the next datagram, from a new port.
+func (f *Flow) StartSender() {
+	f.t.Helper()
+	connection, err := new(net.Dialer).DialContext(f.t.Context(), "udp", f.inputAddress)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.stopSending = startGoroutine(f.t, func(ctx context.Context) { f.sendDatagrams(ctx, connection) })
 }
 
 // FindFreeUDPAddress returns a loopback host:port that no UDP socket is bound to. The port is

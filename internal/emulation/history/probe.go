@@ -95,8 +95,7 @@ type Bucket struct {
 	Start          time.Duration
 	DeliveredBytes uint64
 	// MaxGap is the longest gap that ended in the bucket.
-	MaxGap             Interval
-	MaxGapSubscription uint32
+	MaxGap Interval
 	// MaxExtraLatency is the highest latency above a receiver's lowest, over senders within their rate.
 	MaxExtraLatency time.Duration
 }

@@ -85,7 +85,7 @@ func (r *receiver) recordSkip(fields header) {
 
 func (r *receiver) recordGap(gap history.Interval, bucket *history.Bucket) {
 	if gap.Duration() > bucket.MaxGap.Duration() {
-		bucket.MaxGap, bucket.MaxGapSubscription = gap, r.record.Subscription
+		bucket.MaxGap = gap
 	}
 	if gap.Duration() > r.record.MaxGap.Duration() {
 		r.record.MaxGap = gap

@@ -1,0 +1,134 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/emulation/host"
+	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// topologyFileName is written last, so its presence means that the directory holds a complete cluster.
+	topologyFileName     = "emulated-topology.json"
+	privateFileMode      = 0o600
+	privateDirectoryMode = 0o700
+)
+
+// HasCluster reports whether directory holds a cluster that Start would resume.
+func HasCluster(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, topologyFileName))
+	return err == nil
+}
+
+// CheckSavedTopology returns an error if directory holds a cluster that was created from another topology.
+func CheckSavedTopology(directory string, network api.Topology) error {
+	if !HasCluster(directory) {
+		return nil
+	}
+	saved, err := topology.Load(filepath.Join(directory, topologyFileName))
+	if err == nil && !reflect.DeepEqual(normalizeTopology(saved), normalizeTopology(network)) {
+		return fmt.Errorf("%s holds a cluster that was created from another topology: leave out --topology to resume it, or choose another directory", directory)
+	}
+	return err
+}
+
+// normalizeTopology returns a copy of network that lists its managers and has no address.
+func normalizeTopology(network api.Topology) api.Topology {
+	normalized := api.Topology{Relays: slices.Clone(network.Relays), Sites: slices.Clone(network.Sites), Links: network.Links}
+	for _, id := range workload.ListManagerIDs(network) {
+		normalized.Managers = append(normalized.Managers, api.TopologyManager{ID: id})
+	}
+	for _, address := range listAddresses(normalized) {
+		*address.value = ""
+	}
+	return normalized
+}
+
+type addressField struct {
+	nodeID string
+	value  *string
+}
+
+func listAddresses(network api.Topology) []addressField {
+	var fields []addressField
+	for index := range network.Managers {
+		manager := &network.Managers[index]
+		fields = append(fields, addressField{manager.ID, &manager.Address}, addressField{manager.ID, &manager.RaftAddress})
+	}
+	for _, nodes := range [][]api.TopologyNode{network.Relays, network.Sites} {
+		for index := range nodes {
+			fields = append(fields, addressField{nodes[index].ID, &nodes[index].Address})
+		}
+	}
+	return fields
+}
+
+// openDirectory locks the cluster's directory, sets Topology, and reports whether the cluster is new.
+func (c *Cluster) openDirectory(options Options) (isNew bool, err error) {
+	if c.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return false, err
+	}
+	if err := c.lockDirectory(); err != nil {
+		return false, err
+	}
+	if !HasCluster(c.Directory) {
+		c.Topology = normalizeTopology(options.Topology)
+		return true, nil
+	}
+	// A launcher that was killed leaves its cluster.json behind.
+	if err := os.Remove(c.getConfigFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	c.Topology, err = topology.Load(filepath.Join(c.Directory, topologyFileName))
+	return false, err
+}
+
+func (c *Cluster) getConfigFile() string { return filepath.Join(c.Directory, config.ClusterFileName) }
+
+func (c *Cluster) lockDirectory() error {
+	err := os.MkdirAll(c.Directory, privateDirectoryMode)
+	if err != nil {
+		return err
+	}
+	if c.lock, err = os.Open(c.Directory); err != nil {
+		return err
+	}
+	err = syscall.Flock(int(c.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("a cluster already runs in %s", c.Directory)
+	}
+	return os.NewSyscallError("flock", err)
+}
+
+// createFiles gives each node an address on its host, and writes the bundles.
+func (c *Cluster) createFiles(ctx context.Context) error {
+	for _, address := range listAddresses(c.Topology) {
+		var err error
+		if *address.value, err = host.ReserveAddress.Call(ctx, c.FindHost(address.nodeID), procedure.None{}); err != nil {
+			return err
+		}
+	}
+	if _, err := config.WriteBundles(c.Directory, c.Topology); err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(c.Topology, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(c.Directory, topologyFileName), data, privateFileMode)
+}

@@ -1,0 +1,95 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"net/rpc"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/host"
+	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
+	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
+)
+
+const (
+	clockReadingCount = 16
+
+	// Nodes that share cores need a longer loop period than a real node, because
+	// wake-ups are most of their CPU time.
+	sharedLoopPeriod           = 2 * time.Millisecond
+	oversubscribedLoopPeriod   = 4 * time.Millisecond
+	oversubscribedNodesPerCore = 4
+)
+
+func (c *Cluster) connectHosts(options Options) {
+	launcherEnd, hostEnd := net.Pipe()
+	c.localHost.Go(func() {
+		err := host.Serve(hostEnd, host.Options{Directory: c.Directory, IP: cmp.Or(options.LocalIP, host.LoopbackIP), Logger: c.logger})
+		if err != nil {
+			c.logger.Error("local host failed", "error", err)
+		}
+	})
+	for _, connection := range append([]net.Conn{launcherEnd}, options.RemoteHosts...) {
+		c.hosts = append(c.hosts, rpc.NewClient(connection))
+	}
+}
+
+// initializeHosts starts the cluster's clock, assigns the nodes, and gives each host its options.
+func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
+	origin := probe.ReadHostClock()
+	c.Clock = probe.NewClock(origin)
+	coreCounts, clockOffsets := make([]int, len(c.hosts)), make([]time.Duration, len(c.hosts))
+	for index, connection := range c.hosts {
+		var err error
+		if coreCounts[index], clockOffsets[index], err = examineHost(ctx, connection); err != nil {
+			return fmt.Errorf("host %d: %w", index, err)
+		}
+	}
+	c.hostIndices = assignHosts(c.Topology, coreCounts)
+	nodeCounts := make([]int, len(c.hosts))
+	for _, index := range c.hostIndices {
+		nodeCounts[index]++
+	}
+	for index, connection := range c.hosts {
+		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
+			ClockOrigin:    origin + clockOffsets[index],
+			LoopPeriod:     cmp.Or(options.LoopPeriod, selectLoopPeriod(nodeCounts[index], coreCounts[index])),
+			DisablePolicer: options.DisablePolicer,
+		})
+		if err != nil {
+			return fmt.Errorf("host %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// examineHost returns a host's core count and how far its clock is ahead of the
+// local one. The error of the offset is at most half the shortest round trip.
+func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, clockOffset time.Duration, err error) {
+	shortestRoundTrip := time.Duration(math.MaxInt64)
+	for range clockReadingCount {
+		sentAt := probe.ReadHostClock()
+		description, err := host.Describe.Call(ctx, connection, procedure.None{})
+		if err != nil {
+			return 0, 0, err
+		}
+		if description.ProtocolVersion != host.ProtocolVersion {
+			return 0, 0, fmt.Errorf("its protocol version is %d, this binary supports version %d", description.ProtocolVersion, host.ProtocolVersion)
+		}
+		if roundTrip := probe.ReadHostClock() - sentAt; roundTrip < shortestRoundTrip {
+			shortestRoundTrip, coreCount, clockOffset = roundTrip, description.CoreCount, description.ClockReading-sentAt-roundTrip/2
+		}
+	}
+	return coreCount, clockOffset, nil
+}
+
+func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
+	if nodeCount > oversubscribedNodesPerCore*coreCount {
+		return oversubscribedLoopPeriod
+	}
+	return sharedLoopPeriod
+}

@@ -1,0 +1,195 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+// ErrUnknownTarget is wrapped by the error for a fault whose target names nothing.
+var ErrUnknownTarget = errors.New("unknown target")
+
+const (
+	// replicaTimeout bounds how long one read from a replica delays a fault.
+	replicaTimeout     = 2 * time.Second
+	electionTimeout    = 10 * time.Second
+	leaderPollInterval = 20 * time.Millisecond
+)
+
+// TakeSnapshot lists the streams through source.
+func (c *Cluster) TakeSnapshot(ctx context.Context, source *client.Client) (history.Snapshot, error) {
+	startedAt := c.Clock.Now()
+	streams, err := source.ListStreams(ctx, client.StreamFilter{})
+	for index := range streams {
+		streams[index].Outputs, streams[index].InputStatus, streams[index].ReceiverStatus = nil, nil, nil
+	}
+	return history.Snapshot{Interval: history.Interval{Start: startedAt, End: c.Clock.Now()}, Streams: streams}, err
+}
+
+// resolveTarget returns the node id or the "a:b" link that target stands for.
+func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target string) (string, error) {
+	c.refreshSnapshot(ctx)
+	switch target {
+	case workload.TargetBusiestRelay:
+		return findBusiestRelay(c.Topology, c.faults.snapshot.Streams), nil
+	case workload.TargetBusiestLink:
+		return findBusiestArc(c.Topology, c.faults.snapshot.Streams), nil
+	case workload.TargetLeader:
+		return c.waitForLeader(ctx)
+	case workload.TargetFollower:
+		return c.findFollower(ctx)
+	case workload.TargetLast:
+		if target = c.faults.lastNode; op.IsLinkFault() {
+			target = c.faults.lastLink
+		}
+		if target == "" {
+			return "", fmt.Errorf("%w: no earlier fault has a target that suits %s", ErrUnknownTarget, op)
+		}
+		return target, nil
+	}
+	return target, c.checkTarget(op, target)
+}
+
+func (c *Cluster) checkTarget(op workload.Op, target string) error {
+	if _, isNode := c.hostIndices[target]; op.IsNodeFault() && !isNode {
+		return fmt.Errorf("%w: the cluster has no node %q", ErrUnknownTarget, target)
+	}
+	isTarget := func(link api.TopologyLink) bool { return target == link.A+":"+link.B || target == link.B+":"+link.A }
+	if op.IsLinkFault() && !slices.ContainsFunc(c.Topology.Links, isTarget) {
+		return fmt.Errorf("%w: the cluster has no link %q", ErrUnknownTarget, target)
+	}
+	return nil
+}
+
+// refreshSnapshot lists the streams on the most advanced replica, which needs no quorum.
+func (c *Cluster) refreshSnapshot(ctx context.Context) {
+	statuses := c.listReplicaStatuses(ctx)
+	if len(statuses) == 0 {
+		return
+	}
+	latest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	if snapshot, err := c.TakeSnapshot(ctx, c.managers[latest.Replica]); err == nil {
+		snapshot.IsStale = true
+		c.faults.snapshot = snapshot
+	}
+}
+
+func (c *Cluster) listRunningManagers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.managers)), func(id string) bool { return c.faults.stoppedNodes[id] })
+}
+
+// listReplicaStatuses returns the own view of each replica that answers.
+func (c *Cluster) listReplicaStatuses(ctx context.Context) []api.Status {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	ids := c.listRunningManagers()
+	statuses := make([]api.Status, len(ids))
+	var running sync.WaitGroup
+	for index, id := range ids {
+		running.Go(func() {
+			if status, err := c.managers[id].GetStatus(ctx); err == nil && status.Replica == id {
+				statuses[index] = status
+			}
+		})
+	}
+	running.Wait()
+	return slices.DeleteFunc(statuses, func(status api.Status) bool { return status.Replica == "" })
+}
+
+// findLeader returns the replica that leads the highest term that any replica knows, or "".
+func findLeader(statuses []api.Status) string {
+	var leader string
+	var highestTerm uint64
+	for _, status := range statuses {
+		if status.Term > highestTerm {
+			leader, highestTerm = "", status.Term
+		}
+		if status.Term == highestTerm && status.Leader == status.Replica {
+			leader = status.Replica
+		}
+	}
+	return leader
+}
+
+func (c *Cluster) waitForLeader(ctx context.Context) (string, error) {
+	runningCount := len(c.listRunningManagers())
+	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < electionTimeout; time.Sleep(leaderPollInterval) {
+		if leader := findLeader(c.listReplicaStatuses(ctx)); leader != "" {
+			return leader, nil
+		}
+		if 2*runningCount <= len(c.managers) {
+			break
+		}
+	}
+	return "", fmt.Errorf("no manager is the leader, with %d of %d running", runningCount, len(c.managers))
+}
+
+func (c *Cluster) findFollower(ctx context.Context) (string, error) {
+	statuses := c.listReplicaStatuses(ctx)
+	var candidates []string
+	for _, status := range statuses {
+		candidates = append(candidates, status.Replica)
+	}
+	// A replica that is still catching up runs but does not answer.
+	for _, id := range append(candidates, c.listRunningManagers()...) {
+		if id != findLeader(statuses) {
+			return id, nil
+		}
+	}
+	return "", errors.New("no follower is running")
+}
+
+// sumPrimaryRates returns the payload Mbit/s on each "from:to" arc of the streams' primary trees.
+func sumPrimaryRates(streams []api.Stream) map[string]float64 {
+	rates := map[string]float64{}
+	for _, stream := range streams {
+		for child, parent := range stream.Plan.Primary {
+			rates[parent+":"+child] += stream.RateMbps
+		}
+	}
+	return rates
+}
+
+// findBusiestRelay returns the relay that sends the highest rate, or the first of several.
+func findBusiestRelay(network api.Topology, streams []api.Stream) string {
+	rates := map[string]float64{}
+	arcRates := sumPrimaryRates(streams)
+	for _, arc := range slices.Sorted(maps.Keys(arcRates)) {
+		from, _, _ := strings.Cut(arc, ":")
+		rates[from] += arcRates[arc]
+	}
+	var busiest string
+	for _, relay := range network.Relays {
+		if busiest == "" || rates[relay.ID] > rates[busiest] {
+			busiest = relay.ID
+		}
+	}
+	return busiest
+}
+
+// findBusiestArc returns the link with the highest rate in one direction, as "from:to".
+func findBusiestArc(network api.Topology, streams []api.Stream) string {
+	rates := sumPrimaryRates(streams)
+	var busiest string
+	for _, link := range network.Links {
+		for _, arc := range []string{link.A + ":" + link.B, link.B + ":" + link.A} {
+			if busiest == "" || rates[arc] > rates[busiest] {
+				busiest = arc
+			}
+		}
+	}
+	return busiest
+}

@@ -1,0 +1,99 @@
+// Package host runs one machine's share of an emulated cluster: its node
+// processes and its outside UDP clients. A launcher reaches the local host and
+// remote ones through the same methods.
+package host
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
+	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+// ProtocolVersion is the version of the methods in this file.
+const ProtocolVersion = 1
+
+// The methods that a launcher calls on a host.
+const (
+	// Describe returns the host's properties and a reading of its clock.
+	Describe procedure.Method[procedure.None, Description] = "Describe"
+	// Initialize must precede every method but Describe.
+	Initialize procedure.Method[instrument.StartOptions, procedure.None] = "Initialize"
+	// ReserveAddress returns an ip:port of the host that is free for TCP and UDP.
+	ReserveAddress procedure.Method[procedure.None, string] = "ReserveAddress"
+	// StartNode starts a node for the first time.
+	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
+	// ApplyNodeFault kills, pauses, resumes or restarts a node, and returns when it began to.
+	ApplyNodeFault procedure.Method[NodeFault, time.Duration] = "ApplyNodeFault"
+	// SetConditions replaces the faults of one direction of a link. They outlast restarts.
+	SetConditions procedure.Method[ArcConditions, procedure.None] = "SetConditions"
+
+	// OpenOutsideEndpoint opens a UDP sender or receiver and returns the URL for its gateway.
+	OpenOutsideEndpoint procedure.Method[OutsideEndpoint, string] = "OpenOutsideEndpoint"
+	// CloseOutsideStream closes the UDP senders and receivers of a stream.
+	CloseOutsideStream procedure.Method[uint32, procedure.None] = "CloseOutsideStream"
+	// SetRate changes the rate of a sender. It outlasts restarts.
+	SetRate procedure.Method[SenderRate, procedure.None] = "SetRate"
+	// GetNextPosition returns the position of a sender's next message, or zero if its gateway is down.
+	GetNextPosition procedure.Method[Sender, history.Position] = "GetNextPosition"
+
+	// Measure returns all counters, and the observations since the previous call.
+	Measure procedure.Method[procedure.None, Measurement] = "Measure"
+	// CopyProbeRecords returns the records of all probes, also of processes that have ended.
+	CopyProbeRecords procedure.Method[procedure.None, history.ProbeRecords] = "CopyProbeRecords"
+)
+
+// Description is the response of Describe.
+type Description struct {
+	ProtocolVersion int
+	CoreCount       int
+	// ClockReading is probe.ReadHostClock during the call.
+	ClockReading time.Duration
+}
+
+// NodeSpec is the request of StartNode.
+type NodeSpec struct {
+	ID string
+	// Bundle holds the files of a node that is new to the host, by name. A new manager is bootstrapped.
+	Bundle map[string][]byte
+}
+
+// NodeFault is the request of ApplyNodeFault.
+type NodeFault struct {
+	ID   string
+	Op   workload.Op
+	Disk workload.Disk
+}
+
+// ArcConditions is the request of SetConditions. The node To runs on the host.
+type ArcConditions struct {
+	From, To   string
+	Conditions wan.Conditions
+}
+
+// OutsideEndpoint is the request of OpenOutsideEndpoint. Subscription is zero for the sender.
+type OutsideEndpoint struct{ Stream, Subscription uint32 }
+
+// Sender identifies the sender of a stream.
+type Sender struct {
+	Site      string
+	Stream    uint32
+	IsOutside bool
+}
+
+// SenderRate is the request of SetRate.
+type SenderRate struct {
+	Sender
+	Rate probe.Rate
+}
+
+// Measurement is the response of Measure.
+type Measurement struct {
+	Host         history.HostSample
+	Nodes        []history.NodeSample
+	Observations history.Observations
+}
