@@ -57,6 +57,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	addHelpSection(root, "Emulate a network:", []*cobra.Command{
+		newDemoCommand(),
+		newEmulateCommand(),
 		newUpCommand(),
 		newFaultCommand(),
 	})

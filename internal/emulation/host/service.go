@@ -29,7 +29,7 @@ var LoopbackIP = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // Options describes a host.
 type Options struct {
-	// Directory is the absolute path under which the nodes keep their files.
+	// Directory is where the nodes keep their files.
 	Directory string
 	// IP is the address that the nodes listen on.
 	IP     netip.Addr

@@ -1,0 +1,84 @@
+// Package checker judges the promises P1 to P4 on the history of a run. It uses
+// only what clients sent and received, and shares no code with the ledger or the planner.
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+)
+
+// Kind classifies a violation.
+type Kind string
+
+// Kinds of violation.
+const (
+	Overbooked      Kind = "overbooked"        // reservations exceed a link's capacity
+	InvalidPlan     Kind = "invalid-plan"      // a plan is not made of links, or reserves less than the rate
+	WrongState      Kind = "wrong-state"       // a listing contradicts the responses to requests
+	Unanswered      Kind = "unanswered"        // a request got no final response from a quorum
+	AdmittedInError Kind = "admitted-in-error" // a request was acknowledged without a quorum
+	Starved         Kind = "starved"           // a receiver fell behind a sender within its rate
+	Policed         Kind = "policed"           // the policer dropped messages of a sender within its rate
+	NeverStarted    Kind = "never-started"     // a receiver got no message
+	NeverResumed    Kind = "never-resumed"     // delivery stopped and did not resume
+	LongGap         Kind = "long-gap"          // delivery stopped for more than history.MaxGap
+	Lost            Kind = "lost"              // messages never arrived
+	Duplicated      Kind = "duplicated"        // messages arrived more than once
+	Reordered       Kind = "reordered"         // messages arrived after later ones
+	Corrupted       Kind = "corrupted"         // messages differ from those sent
+	UnannouncedLoss Kind = "unannounced-loss"  // a reliable receiver saw a gap without a discontinuity (I9)
+	UnexpectedExit  Kind = "unexpected-exit"   // a process ended without a fault
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	// Promise is "P1" to "P4". It is empty for UnexpectedExit.
+	Promise  string `json:"promise,omitempty"`
+	Kind     Kind   `json:"kind"`
+	Stream   string `json:"stream,omitempty"`
+	Receiver string `json:"receiver,omitempty"`
+	// AtSeconds is on the workload's time scale.
+	AtSeconds float64 `json:"at_s"`
+	Message   string  `json:"message"`
+}
+
+// Result is the verdict on a run. Each count is in messages, over all receivers.
+type Result struct {
+	// Violations is in order of time, and is never nil.
+	Violations []Violation
+	// ReliableLostCount and BestEffortLostCount leave out ExemptLostCount.
+	ReliableLostCount, BestEffortLostCount uint64
+	// ExemptLostCount counts the losses while no promise applied to the receiver.
+	ExemptLostCount                uint64
+	DuplicateCount, ReorderedCount uint64
+}
+
+type checker struct {
+	*history.History
+	timeline history.Timeline
+	result   Result
+}
+
+// CheckPromises returns the violations in a history.
+func CheckPromises(h *history.History) Result {
+	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}}}
+	c.checkReservations()
+	c.checkRequests()
+	c.checkDeliveries()
+	for _, exit := range h.Exits {
+		c.addViolation(Violation{Kind: UnexpectedExit}, exit.At, "%s ended without a fault: %s", exit.Node, exit.Status)
+	}
+	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.AtSeconds, b.AtSeconds), cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Receiver, b.Receiver))
+	})
+	return c.result
+}
+
+func (c *checker) addViolation(violation Violation, at time.Duration, format string, arguments ...any) {
+	violation.AtSeconds, violation.Message = c.ConvertToSeconds(at), fmt.Sprintf(format, arguments...)
+	c.result.Violations = append(c.result.Violations, violation)
+}

@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+)
+
+// receiverChecker judges what one receiver got (P2, P3, P4).
+type receiverChecker struct {
+	*checker
+	stream       *history.Stream
+	subscription *history.Subscription
+	sent         history.Transmission
+	receptions   []history.Reception
+	// No promise applies in exemptions, and no limit on latency in overloads.
+	exemptions, overloads, switchovers intervalSet
+}
+
+func (c *checker) checkDeliveries() {
+	transmissions, receptions, listings := c.MergeTransmissions(), c.GroupReceptions(), c.groupListings()
+	for _, stream := range c.Streams {
+		failures := c.listPlanFailures(stream, listings[stream.ID])
+		r := receiverChecker{checker: c, stream: stream, sent: transmissions[stream.Key], overloads: listOverloadTimes(stream), switchovers: listSwitchovers(failures)}
+		exemptions := append(c.listUncoveredTimes(stream, failures, listings[stream.ID]), c.listGatewayOutages(stream.Spec.Source)...)
+		if c.IsPolicerDisabled {
+			exemptions = append(exemptions, r.overloads...)
+		}
+		if count := r.sent.CompliantDropCount; count > 0 {
+			c.addViolation(Violation{Promise: "P2", Kind: Policed, Stream: stream.ID}, c.Run.End, "the policer dropped %d messages that were within the rate", count)
+		}
+		for _, subscription := range stream.Subscriptions {
+			r.subscription, r.receptions = subscription, receptions[subscription.Key]
+			r.exemptions = slices.Concat(exemptions, c.listGatewayOutages(subscription.Site))
+			r.checkReceiver()
+		}
+	}
+}
+
+func (r *receiverChecker) checkReceiver() {
+	for index, reception := range r.receptions {
+		r.checkIntegrity(reception)
+		r.checkTiming(reception)
+		for _, loss := range reception.Losses {
+			r.checkLoss(loss.Count, loss.Sent)
+		}
+		if index > 0 {
+			r.checkGap(history.Interval{Start: r.receptions[index-1].LastAt, End: reception.FirstAt}, 0)
+		}
+	}
+	switch active := r.subscription.Active; {
+	case active.Start == history.Never:
+		r.checkActivation()
+	case len(r.receptions) == 0:
+		if r.checkEnd(active); active.Duration() > transitTime+r.sent.MaxSpacing && !r.exemptions.covers(active) {
+			r.reportViolation(NeverStarted, active, "no message arrived in the %.1f s after the stream was active", active.Duration().Seconds())
+		}
+	default:
+		r.checkStart()
+		silence := history.Interval{Start: r.receptions[len(r.receptions)-1].LastAt, End: active.End}
+		if r.checkEnd(silence); silence.Duration() > r.getGapLimit() && !r.exemptions.covers(silence) {
+			r.reportViolation(NeverResumed, silence, "delivery stopped %.1f s before the sender did", silence.Duration().Seconds())
+		}
+	}
+}
+
+func (r *receiverChecker) checkActivation() {
+	waiting := history.Interval{Start: r.subscription.AdmittedAt, End: r.subscription.Active.End}
+	if waiting.Duration() > controlTimeout && r.wasControlAvailable(waiting.End) && !r.exemptions.contains(waiting.End) {
+		r.reportViolation(NeverStarted, waiting, "the stream was not active %.1f s after admission", waiting.Duration().Seconds())
+	}
+}
+
+func (r *receiverChecker) checkStart() {
+	first := r.receptions[0]
+	waiting := history.Interval{Start: r.subscription.Active.Start, End: max(r.subscription.Active.Start, first.FirstAt)}
+	r.checkGap(waiting, min(first.MinLatency, transitTime))
+	r.checkLoss(r.subscription.CountMissingAtStart(r.receptions), waiting)
+}
+
+// checkEnd requires the sender's last messages at a receiver that stayed until the end of the run.
+func (r *receiverChecker) checkEnd(silence history.Interval) {
+	if !r.subscription.IsRemoved {
+		silence.Start = min(silence.Start, silence.End)
+		r.checkLoss(r.subscription.CountMissingAtEnd(r.sent, r.receptions), silence)
+	}
+}
+
+func (r *receiverChecker) checkIntegrity(reception history.Reception) {
+	r.result.DuplicateCount += reception.DuplicateCount
+	r.result.ReorderedCount += reception.ReorderedCount
+	if r.stream.Spec.Mode == api.ModeBestEffort {
+		reception.SilentGapCount = 0
+	}
+	for _, defect := range []struct {
+		kind   Kind
+		count  uint64
+		format string
+	}{
+		{Duplicated, reception.DuplicateCount, "%d messages arrived more than once"},
+		{Reordered, reception.ReorderedCount, "%d messages arrived after later ones"},
+		{Corrupted, reception.CorruptCount, "%d messages differ from those sent"},
+		{UnannouncedLoss, reception.SilentGapCount, "%d gaps in the sequence had no discontinuity"},
+	} {
+		if defect.count > 0 {
+			r.addViolation(r.newViolation("P3", defect.kind), reception.LastAt, defect.format, defect.count)
+		}
+	}
+}
+
+// checkTiming judges gaps and rate. The sender is evenly paced, so a receiver that
+// gets less than the rate sees its latency grow. A switchover may add one gap and one longer path.
+func (r *receiverChecker) checkTiming(reception history.Reception) {
+	for _, gap := range reception.LongGaps {
+		r.checkGap(gap, 0)
+	}
+	for _, delay := range reception.Delays {
+		isSwitchover := r.switchovers.contains(delay.Start) && delay.MaxExtraLatency <= 2*history.MaxGap
+		if !isSwitchover && !r.overloads.contains(delay.Start) && !r.exemptions.contains(delay.Start) {
+			r.reportViolation(Starved, delay.Interval, "delivery fell %d ms behind the sender", delay.MaxExtraLatency.Milliseconds())
+		}
+	}
+}
+
+// getGapLimit is history.MaxGap, except for a rate so low that even the smallest messages are far apart.
+func (r *receiverChecker) getGapLimit() time.Duration {
+	return history.MaxGap + max(0, r.sent.MaxSpacing-history.MaxMessageSpacing)
+}
+
+func (r *receiverChecker) checkGap(gap history.Interval, allowance time.Duration) {
+	if gap.Duration() > r.getGapLimit()+allowance && !r.exemptions.covers(gap) && gap.Start < r.subscription.Active.End {
+		r.reportViolation(LongGap, gap, "no message arrived for %d ms", gap.Duration().Milliseconds())
+	}
+}
+
+func (r *receiverChecker) checkLoss(count uint64, sent history.Interval) {
+	switch {
+	case count == 0:
+	case r.exemptions.covers(sent):
+		r.result.ExemptLostCount += count
+	case r.stream.Spec.Mode != api.ModeBestEffort:
+		r.result.ReliableLostCount += count
+		r.addViolation(r.newViolation("P3", Lost), sent.Start, "%d reliable messages never arrived", count)
+	default:
+		if r.result.BestEffortLostCount += count; !r.switchovers.covers(sent) {
+			r.reportViolation(Lost, sent, "%d best-effort messages were lost outside a switchover", count)
+		}
+	}
+}
+
+// reportViolation attributes an interruption to the promise that covers its circumstances.
+func (r *receiverChecker) reportViolation(kind Kind, interval history.Interval, format string, arguments ...any) {
+	promise := "P2"
+	if slices.ContainsFunc(r.switchovers, interval.Overlaps) {
+		promise = "P3"
+	} else if !r.timeline.HasQuorum(interval) {
+		promise = "P4"
+	}
+	r.addViolation(r.newViolation(promise, kind), interval.Start, format, arguments...)
+}
+
+func (r *receiverChecker) newViolation(promise string, kind Kind) Violation {
+	return Violation{Promise: promise, Kind: kind, Stream: r.stream.ID, Receiver: r.subscription.Site}
+}

@@ -1,0 +1,167 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+const (
+	// reversionTime is how long after a link comes up its detours may remain.
+	reversionTime = 2 * time.Second
+	// maxHoldDown is how long after a repair flap damping may keep a link down.
+	maxHoldDown = 10 * time.Second
+)
+
+// Component is the kind of a failure's target.
+type Component string
+
+// Components.
+const (
+	ComponentManager Component = "manager"
+	ComponentRelay   Component = "relay"
+	ComponentGateway Component = "gateway"
+	ComponentLink    Component = "link"
+)
+
+// Failure is the time from one fault until the next operation on the same target.
+type Failure struct {
+	Cause     Fault
+	Component Component
+	// ID is the node's id, or the link's "a:b" in the order of the topology.
+	ID string
+	Interval
+	// RecoveredAt is when the last detour may have ended, or Never.
+	RecoveredAt time.Duration
+}
+
+// Extent returns the interval from the fault until RecoveredAt.
+func (f Failure) Extent() Interval { return Interval{Start: f.Start, End: f.RecoveredAt} }
+
+// AffectsLink reports whether the failure is that of the link between two nodes, or of one of them.
+func (f Failure) AffectsLink(node, peer string) bool {
+	if a, b, isLink := strings.Cut(f.ID, ":"); isLink {
+		return (a == node && b == peer) || (a == peer && b == node)
+	}
+	return f.ID == node || f.ID == peer
+}
+
+// Timeline tells what was out of service when.
+type Timeline struct {
+	// Failures holds those of relays, gateways and links, in order of their start.
+	Failures []Failure
+	// QuorumLosses holds the times in which at most half of the managers ran.
+	QuorumLosses []Interval
+}
+
+// BuildTimeline derives the failures from the faults.
+func (h *History) BuildTimeline() Timeline {
+	failures := h.listFailures()
+	timeline := Timeline{QuorumLosses: listQuorumLosses(failures, len(h.Topology.Managers))}
+	for _, failure := range failures {
+		if failure.Component != ComponentManager {
+			failure.RecoveredAt = h.findRecovery(failure, timeline.QuorumLosses)
+			timeline.Failures = append(timeline.Failures, failure)
+		}
+	}
+	return timeline
+}
+
+// HasFailure reports whether the extent of a failure overlaps interval.
+func (t Timeline) HasFailure(interval Interval) bool {
+	return slices.ContainsFunc(t.Failures, func(failure Failure) bool { return failure.Extent().Overlaps(interval) })
+}
+
+// HasQuorum reports whether most managers ran throughout interval.
+func (t Timeline) HasQuorum(interval Interval) bool {
+	return !slices.ContainsFunc(t.QuorumLosses, interval.Overlaps)
+}
+
+func (h *History) listFailures() []Failure {
+	var failures []Failure
+	openIndices := map[string]int{}
+	for _, fault := range h.Faults {
+		failure := Failure{Cause: fault, Interval: Interval{Start: fault.At, End: Never}}
+		failure.Component, failure.ID = h.classifyTarget(fault.Target)
+		openIndex, wasFailed := openIndices[failure.ID]
+		if wasFailed {
+			failures[openIndex].End = fault.At
+			delete(openIndices, failure.ID)
+		}
+		if fault.Op == workload.OpKill || fault.Op == workload.OpPause || fault.Op == workload.OpCut {
+			openIndices[failure.ID] = len(failures)
+			failures = append(failures, failure)
+		} else if fault.Op == workload.OpRestart && !wasFailed {
+			failure.End = fault.At
+			failures = append(failures, failure)
+		}
+	}
+	return failures
+}
+
+func (h *History) classifyTarget(target string) (component Component, id string) {
+	a, b, isLink := strings.Cut(target, ":")
+	switch {
+	case isLink && slices.ContainsFunc(h.Topology.Links, func(link api.TopologyLink) bool { return link.A == b && link.B == a }):
+		return ComponentLink, b + ":" + a
+	case isLink:
+		return ComponentLink, target
+	case slices.ContainsFunc(h.Topology.Managers, func(manager api.TopologyManager) bool { return manager.ID == target }):
+		return ComponentManager, target
+	case slices.ContainsFunc(h.Topology.Sites, func(site api.TopologyNode) bool { return site.ID == target }):
+		return ComponentGateway, target
+	}
+	return ComponentRelay, target
+}
+
+func listQuorumLosses(failures []Failure, managerCount int) []Interval {
+	type change struct {
+		at         time.Duration
+		difference int
+	}
+	var changes []change
+	for _, failure := range failures {
+		if failure.Component == ComponentManager {
+			changes = append(changes, change{failure.Start, -1}, change{failure.End, +1})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	var losses []Interval
+	runningCount, quorum := managerCount, managerCount/2+1
+	for _, change := range changes {
+		hadQuorum := runningCount >= quorum
+		if runningCount += change.difference; hadQuorum && runningCount < quorum {
+			losses = append(losses, Interval{Start: change.at})
+		} else if !hadQuorum {
+			losses[len(losses)-1].End = change.at
+		}
+	}
+	return losses
+}
+
+func (h *History) findRecovery(failure Failure, quorumLosses []Interval) time.Duration {
+	repairedAt := failure.End
+	hasLostTable := slices.ContainsFunc(h.Faults, func(fault Fault) bool {
+		return fault.At == failure.End && (fault.Disk == workload.DiskEmpty || fault.Disk == workload.DiskStale)
+	})
+	for _, loss := range quorumLosses {
+		if hasLostTable && loss.Contains(repairedAt) {
+			repairedAt = loss.End // The node cannot serve until a manager sends its table.
+		}
+	}
+	linksUpAt, holdDown := repairedAt, Interval{Start: repairedAt, End: repairedAt + maxHoldDown}
+	firstUpTimes := map[[2]string]time.Duration{}
+	for _, event := range h.LinkEvents {
+		if ends := [2]string{event.Node, event.Peer}; event.State == LinkUp && holdDown.Contains(event.At) && failure.AffectsLink(event.Node, event.Peer) {
+			firstUpTimes[ends] = min(cmp.Or(firstUpTimes[ends], Never), event.At)
+		}
+	}
+	for _, at := range firstUpTimes {
+		linksUpAt = max(linksUpAt, at)
+	}
+	return min(linksUpAt+reversionTime, Never)
+}

@@ -1,0 +1,147 @@
+package player
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+// streamPlayer plays the events of one stream id.
+type streamPlayer struct {
+	*player
+	id     string
+	events []workload.Event
+	// traffic is nil while the id has no admitted stream.
+	traffic *traffic
+	// activated is closed when the latest change is active. It is nil if none is awaited.
+	activated <-chan struct{}
+}
+
+// playEvents returns when every event has its response and the stream is active.
+func (s *streamPlayer) playEvents(ctx context.Context) {
+	for ctx.Err() == nil && (len(s.events) > 0 || s.activated != nil) {
+		var due <-chan time.Time
+		if len(s.events) > 0 {
+			due = time.After(s.startedAt + s.events[0].Offset() - s.cluster.Clock.Now())
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.activated:
+			s.activated = nil
+			s.traffic.activate(ctx)
+		case <-due:
+			s.playEvent(ctx, s.events[0])
+			s.events = s.events[1:]
+		}
+	}
+}
+
+func (s *streamPlayer) playEvent(ctx context.Context, event workload.Event) {
+	switch {
+	case event.Op == workload.OpCreate:
+		s.createStream(ctx, event)
+	case s.traffic == nil: // The stream was refused or deleted.
+	case event.Op == workload.OpUpdate:
+		s.updateStream(ctx, event)
+	case event.Op == workload.OpDelete:
+		s.deleteStream(ctx, event)
+	case event.Op == workload.OpOverload:
+		s.Logger.Info("overload "+s.id, "factor", event.Factor, "at", event.Offset())
+		s.traffic.setFactor(ctx, event.Factor)
+	}
+}
+
+func (s *streamPlayer) createStream(ctx context.Context, event workload.Event) {
+	s.warnOfEndpoints(event.Spec.Input != "" || len(event.Spec.Outputs) > 0)
+	candidate, isNew := s.traffic, s.traffic == nil
+	var receivers []receiver
+	if isNew {
+		candidate = s.openTraffic(ctx, event)
+		receivers = candidate.openReceivers(ctx, event.Spec.Receivers)
+	} else {
+		receivers = slices.Collect(maps.Values(candidate.receivers))
+	}
+	stream, err := s.client.CreateStream(ctx, s.id, candidate.addEndpoints(event.Spec, receivers))
+	s.recordRequest(event, event.Spec.RateMbps, event.Spec.Receivers, err)
+	switch {
+	case !isNew:
+	case err != nil:
+		candidate.closeOutsideSockets(ctx)
+	default:
+		s.traffic = candidate
+		s.updateHistory(func(h *history.History) { h.Streams = append(h.Streams, candidate.record) })
+		s.acceptChange(stream.Plan, event.Spec.RateMbps, receivers)
+	}
+}
+
+func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
+	current, patch, requestedAt := s.traffic, event.Patch, s.cluster.Clock.Now()
+	s.warnOfEndpoints(patch.Input != nil || len(patch.Outputs) > 0)
+	added := current.openReceivers(ctx, patch.AddReceivers)
+	patch.Input, patch.Outputs = nil, mapOutputURLs(added)
+	rateMbps := *cmp.Or(patch.RateMbps, &current.admittedMbps)
+	// A sender within its rate slows down before the change, and speeds up once it is active.
+	current.setSendingRate(ctx, min(current.sendingMbps, rateMbps))
+
+	stream, err := s.client.UpdateStream(ctx, s.id, patch)
+	sites := slices.DeleteFunc(append(current.listSites(), patch.AddReceivers...), func(site string) bool {
+		return slices.Contains(patch.RemoveReceivers, site)
+	})
+	if s.recordRequest(event, rateMbps, sites, err); err != nil {
+		s.activated = s.activations.watchStream(s.id)
+		return
+	}
+	current.removeReceivers(patch.RemoveReceivers, requestedAt)
+	s.acceptChange(stream.Plan, rateMbps, added)
+}
+
+func (s *streamPlayer) acceptChange(plan api.Plan, rateMbps float64, added []receiver) {
+	s.traffic.admittedMbps = rateMbps
+	s.traffic.record.Plans = append(s.traffic.record.Plans, plan)
+	s.traffic.addReceivers(added)
+	s.activated = s.activations.watchStream(s.id)
+}
+
+func (s *streamPlayer) deleteStream(ctx context.Context, event workload.Event) {
+	s.traffic.removeReceivers(s.traffic.listSites(), s.cluster.Clock.Now())
+	s.traffic.setSendingRate(ctx, 0)
+	_, err := s.client.DeleteStream(ctx, s.id)
+	s.recordRequest(event, 0, nil, err)
+	s.traffic.closeOutsideSockets(ctx)
+	s.traffic, s.activated = nil, nil
+}
+
+func (s *streamPlayer) warnOfEndpoints(hasEndpoints bool) {
+	if hasEndpoints {
+		s.recordWarning("the workload's input and outputs are not used: probes send and receive every stream")
+	}
+}
+
+func (s *streamPlayer) recordRequest(event workload.Event, rateMbps float64, sites []string, err error) {
+	request := history.Request{
+		Op: event.Op, StreamID: s.id, Outcome: history.Acknowledged,
+		Interval: history.Interval{Start: s.startedAt + event.Offset(), End: s.cluster.Clock.Now()},
+		RateMbps: rateMbps, Receivers: slices.Compact(slices.Sorted(slices.Values(sites))),
+	}
+	if err != nil {
+		request.Outcome, request.Detail = history.Unanswered, err.Error()
+		if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Status < http.StatusInternalServerError && !problem.IsRetryable() {
+			request.Outcome = history.Refused
+		}
+	}
+	if api.IsProblem(err, api.ProblemConflict) {
+		err = api.NewProblem(api.ProblemInvalid, "duplicate id: %v", err)
+	}
+	if api.IsProblem(err, api.ProblemInvalid) {
+		s.abort(s.locateError(event, err))
+	}
+	s.updateHistory(func(h *history.History) { h.Requests = append(h.Requests, request) })
+}

@@ -1,0 +1,161 @@
+package player
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/host"
+	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+const bpsPerMbps = 1e6
+
+// traffic is the sender and the receivers of one stream.
+type traffic struct {
+	*player
+	record              *history.Stream
+	sender              host.Sender
+	inputURL            string
+	hasOutsideReceivers bool
+	receivers           map[string]receiver
+
+	// The sender sends factor times sendingMbps, which follows admittedMbps.
+	admittedMbps, sendingMbps, factor float64
+	ownDemandBps                      int64
+}
+
+type receiver struct {
+	*history.Subscription
+	outputURL string
+}
+
+func (p *player) openTraffic(ctx context.Context, create workload.Event) *traffic {
+	record := &history.Stream{Key: p.lastKey.Add(1), ID: create.ID, Spec: create.Spec}
+	t := &traffic{
+		player: p, record: record, receivers: map[string]receiver{}, factor: 1,
+		sender: host.Sender{Site: create.Spec.Source, Stream: record.Key}, inputURL: probe.FormatInputURL(record.Key),
+	}
+	if t.hasOutsideReceivers, t.sender.IsOutside = p.outside.selectStream(create); t.sender.IsOutside {
+		t.inputURL = t.openOutsideEndpoint(ctx, t.sender.Site, 0)
+	}
+	return t
+}
+
+// openReceivers prepares a receiver at each of sites that has none.
+func (t *traffic) openReceivers(ctx context.Context, sites []string) []receiver {
+	var opened []receiver
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(sites))) {
+		if _, exists := t.receivers[site]; exists {
+			continue
+		}
+		subscription := &history.Subscription{Key: t.lastKey.Add(1), Site: site, Active: history.Interval{Start: history.Never, End: history.Never}}
+		url := probe.FormatOutputURL(t.record.Key, subscription.Key)
+		if t.hasOutsideReceivers {
+			url = t.openOutsideEndpoint(ctx, site, subscription.Key)
+		}
+		opened = append(opened, receiver{subscription, url})
+	}
+	return opened
+}
+
+func (t *traffic) openOutsideEndpoint(ctx context.Context, site string, subscription uint32) string {
+	url, err := host.OpenOutsideEndpoint.Call(ctx, t.cluster.FindHost(site), host.OutsideEndpoint{Stream: t.record.Key, Subscription: subscription})
+	t.abortOnError(ctx, err)
+	return url
+}
+
+func (t *traffic) closeOutsideSockets(ctx context.Context) {
+	if !t.hasOutsideReceivers {
+		return
+	}
+	for _, connection := range t.cluster.ListHosts() {
+		t.abortOnError(ctx, host.CloseOutsideStream.Send(ctx, connection, t.record.Key))
+	}
+	t.outside.releaseStream()
+}
+
+// addEndpoints returns spec with the sender's input, and the outputs of those receivers that it names.
+func (t *traffic) addEndpoints(spec api.StreamSpec, receivers []receiver) api.StreamSpec {
+	spec.Input, spec.Outputs = t.inputURL, mapOutputURLs(receivers)
+	maps.DeleteFunc(spec.Outputs, func(site string, _ api.URLList) bool { return !slices.Contains(spec.Receivers, site) })
+	if t.hasOutsideReceivers {
+		spec.LatencyMs = new(0.0) // Gaps are measured ahead of any playout buffer.
+	}
+	return spec
+}
+
+func mapOutputURLs(receivers []receiver) map[string]api.URLList {
+	urls := map[string]api.URLList{}
+	for _, receiver := range receivers {
+		urls[receiver.Site] = api.URLList{receiver.outputURL}
+	}
+	return urls
+}
+
+func (t *traffic) listSites() []string { return slices.Collect(maps.Keys(t.receivers)) }
+
+func (t *traffic) addReceivers(added []receiver) {
+	for _, receiver := range added {
+		receiver.AdmittedAt = t.cluster.Clock.Now()
+		t.receivers[receiver.Site] = receiver
+		t.record.Subscriptions = append(t.record.Subscriptions, receiver.Subscription)
+	}
+}
+
+func (t *traffic) removeReceivers(sites []string, requestedAt time.Duration) {
+	for _, site := range sites {
+		if receiver, exists := t.receivers[site]; exists {
+			receiver.Active.End, receiver.IsRemoved = requestedAt, true
+			delete(t.receivers, site)
+		}
+	}
+}
+
+// activate requires every further message at the new receivers, and starts to send at the admitted rate.
+func (t *traffic) activate(ctx context.Context) {
+	// Once begun, the activation completes even if the time for requests ends.
+	ctx = context.WithoutCancel(ctx)
+	position, err := host.GetNextPosition.Call(ctx, t.cluster.FindHost(t.sender.Site), t.sender)
+	t.abortOnError(ctx, err)
+	t.setSendingRate(ctx, t.admittedMbps)
+	for _, receiver := range t.receivers {
+		if receiver.Active.Start == history.Never {
+			receiver.Active.Start, receiver.FirstRequired = t.cluster.Clock.Now(), position
+		}
+	}
+}
+
+func (t *traffic) setFactor(ctx context.Context, factor float64) {
+	if now := t.cluster.Clock.Now(); factor > 1 && t.factor <= 1 {
+		t.record.Overloads = append(t.record.Overloads, history.Interval{Start: now, End: history.Never})
+	} else if factor <= 1 && t.factor > 1 {
+		t.record.Overloads[len(t.record.Overloads)-1].End = now
+	}
+	t.factor = factor
+	t.setSendingRate(ctx, t.sendingMbps)
+}
+
+func (t *traffic) setSendingRate(ctx context.Context, rateMbps float64) {
+	t.sendingMbps = rateMbps
+	// Admission rounds to whole bit/s, and the sender must not exceed the result.
+	rateBps := int64(rateMbps * bpsPerMbps)
+	rate := probe.Rate{PayloadBps: float64(rateBps) * t.factor, IsOverload: t.factor > 1}
+	t.abortOnError(ctx, host.SetRate.Send(ctx, t.cluster.FindHost(t.sender.Site), host.SenderRate{Sender: t.sender, Rate: rate}))
+
+	demandBps := rateBps * int64(len(t.receivers))
+	t.demandBps.Add(demandBps - t.ownDemandBps)
+	t.ownDemandBps = demandBps
+}
+
+// stopSending ends the subscriptions that last until the end of the run.
+func (t *traffic) stopSending(ctx context.Context) {
+	for _, receiver := range t.receivers {
+		receiver.Active.End = t.cluster.Clock.Now()
+	}
+	t.setSendingRate(ctx, 0)
+}

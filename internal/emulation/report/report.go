@@ -1,0 +1,129 @@
+// Package report turns the history of an emulated run into figures, as JSON, text or an HTML page.
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+// Report holds the figures of one run. docs/emulation.md defines each field.
+type Report struct {
+	RateScale       float64 `json:"rate_scale"`
+	DurationSeconds float64 `json:"duration_s"`
+	ProcessCount    int     `json:"process_count"`
+
+	AdmittedCount   int     `json:"admitted_count"`
+	RefusedCount    int     `json:"refused_count"`
+	UnansweredCount int     `json:"unanswered_count"`
+	AdmissionP99Ms  float64 `json:"admission_p99_ms"`
+
+	Delivery
+	ReliableLostCount   uint64 `json:"reliable_lost_count"`
+	BestEffortLostCount uint64 `json:"best_effort_lost_count"`
+	ExemptLostCount     uint64 `json:"exempt_lost_count"`
+	DuplicateCount      uint64 `json:"duplicate_count"`
+	ReorderedCount      uint64 `json:"reordered_count"`
+	FalseFailoverCount  int    `json:"false_failover_count"`
+	FalseSuspicionCount int    `json:"false_suspicion_count"`
+	Load
+
+	Faults     []FaultEffect       `json:"faults"`
+	WorstGaps  []Gap               `json:"worst_gaps"`
+	Warnings   []string            `json:"warnings"`
+	Violations []checker.Violation `json:"violations"`
+}
+
+// builder holds a history with the indices that several figures need.
+type builder struct {
+	*history.History
+	timeline history.Timeline
+	// series has one element for each history.BucketDuration of the run, over all receivers.
+	series []history.Bucket
+	// receivers names each subscription key.
+	receivers map[uint32]Gap
+}
+
+// BuildReport checks the promises on a history and computes its figures.
+func BuildReport(h *history.History) *Report {
+	b, verdict := newBuilder(h), checker.CheckPromises(h)
+	r := &Report{
+		RateScale: h.RateScale, DurationSeconds: h.ConvertToSeconds(h.Run.End),
+		ProcessCount: len(h.Topology.Managers) + len(h.Topology.Relays) + len(h.Topology.Sites),
+		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(), Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
+		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
+		DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
+		Warnings: append([]string{}, h.Warnings...), Violations: verdict.Violations,
+	}
+	for _, fault := range r.Faults {
+		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)
+	}
+	if r.IsHostSaturated {
+		r.Warnings = append(r.Warnings, fmt.Sprintf(
+			"a host was saturated (CPU up to %.0f%%, event loops up to %.0f ms late, %d socket overflows), which can lengthen gaps; lower --rate-scale or use more cores",
+			r.MaxHostCPUPercent, r.MaxLoopLatenessMs, r.SocketOverflowCount))
+	}
+	r.countFalseDetections(b)
+	r.summarizeRequests(h.Requests)
+	return r
+}
+
+func newBuilder(h *history.History) builder {
+	b := builder{History: h, timeline: h.BuildTimeline(), series: mergeBuckets(h), receivers: map[uint32]Gap{}}
+	for _, stream := range h.Streams {
+		for _, subscription := range stream.Subscriptions {
+			b.receivers[subscription.Key] = Gap{Stream: stream.ID, Receiver: subscription.Site}
+		}
+	}
+	return b
+}
+
+func (r *Report) summarizeRequests(requests []history.Request) {
+	var latencies []time.Duration
+	createCounts := map[history.Outcome]int{}
+	for _, request := range requests {
+		if request.Outcome != history.Acknowledged {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s of %s was %s: %s", request.Op, request.StreamID, request.Outcome, request.Detail))
+		}
+		if request.Op == workload.OpCreate {
+			createCounts[request.Outcome]++
+			latencies = append(latencies, request.Duration())
+		}
+	}
+	r.AdmittedCount, r.RefusedCount, r.UnansweredCount = createCounts[history.Acknowledged], createCounts[history.Refused], createCounts[history.Unanswered]
+	if slices.Sort(latencies); len(latencies) > 0 {
+		r.AdmissionP99Ms = convertToMs(latencies[(99*len(latencies)-1)/100])
+	}
+}
+
+// countFalseDetections counts the links that were suspected or went down without a fault on them or their ends.
+func (r *Report) countFalseDetections(b builder) {
+	for _, event := range b.LinkEvents {
+		isExplained := slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
+			return failure.Extent().Contains(event.At) && failure.AffectsLink(event.Node, event.Peer)
+		})
+		switch {
+		case isExplained || !b.Run.Contains(event.At):
+		case event.State == history.LinkSuspected:
+			r.FalseSuspicionCount++
+		case event.State == history.LinkDown:
+			r.FalseFailoverCount++
+			r.Warnings = append(r.Warnings, fmt.Sprintf("%s took its link to %s down at %.2f s without a fault: %s",
+				event.Node, event.Peer, b.ConvertToSeconds(event.At), event.Reason))
+		}
+	}
+}
+
+// convertToMs returns a duration in milliseconds, rounded to one decimal.
+func convertToMs(duration time.Duration) float64 {
+	return roundToDecimals(float64(duration)/float64(time.Millisecond), 1)
+}
+
+func roundToDecimals(value float64, decimalCount int) float64 {
+	return math.Round(value*math.Pow10(decimalCount)) / math.Pow10(decimalCount)
+}

@@ -1,0 +1,32 @@
+package report
+
+import "fmt"
+
+// SummaryRow is one topic of the report's figures, in words.
+type SummaryRow struct{ Topic, Text string }
+
+// DescribeVerdict returns one sentence that tells whether the promises held.
+func (r *Report) DescribeVerdict() string {
+	if len(r.Violations) == 0 {
+		return "Every promise held."
+	}
+	return fmt.Sprintf("Promises were broken. Violations: %d.", len(r.Violations))
+}
+
+// ListSummaryRows returns the figures as the text report and the HTML page show them.
+func (r *Report) ListSummaryRows() []SummaryRow {
+	return []SummaryRow{
+		{"Run", fmt.Sprintf("%.1f s at rate scale %v, %d processes on %d cores", r.DurationSeconds, r.RateScale, r.ProcessCount, r.HostCoreCount)},
+		{"Admission", fmt.Sprintf("%d admitted, %d refused, %d unanswered, 99th percentile %.0f ms",
+			r.AdmittedCount, r.RefusedCount, r.UnansweredCount, r.AdmissionP99Ms)},
+		{"Longest gap", fmt.Sprintf("%.1f ms (%.1f ms without a fault, %.1f ms at an outside UDP receiver)",
+			r.MaxGapMs, r.MaxGapWithoutFaultMs, r.MaxOutsideGapMs)},
+		{"Latency", fmt.Sprintf("at most %.1f ms, back to normal within %.0f ms of each fault", r.MaxLatencyMs, r.MaxRecoveryMs)},
+		{"Messages", fmt.Sprintf("%d verified at %d receivers, %d duplicated, %d reordered, %d dropped by the policer",
+			r.VerifiedMessageCount, r.SubscriptionCount, r.DuplicateCount, r.ReorderedCount, r.PolicerDropCount)},
+		{"Lost", fmt.Sprintf("%d reliable, %d best-effort, %d while no promise applied", r.ReliableLostCount, r.BestEffortLostCount, r.ExemptLostCount)},
+		{"Links", fmt.Sprintf("%d queue drops, %d false failovers, %d false suspicions", r.LinkDropCount, r.FalseFailoverCount, r.FalseSuspicionCount)},
+		{"At peak", fmt.Sprintf("%.3g Gbit/s delivered, %.3g Gbit/s over all links, %.2f cores, at most %d MiB a node",
+			r.DeliveredGbps, r.LinkGbps, r.CPUCores, r.MaxNodeMemoryMiB)},
+	}
+}
