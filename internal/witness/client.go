@@ -31,7 +31,8 @@ func NewClient(localID string, local *Handler, dial DialFunc, clientTLS func(pee
 // Close releases the client's idle connections.
 func (c *Client) Close() { c.pools.closeIdleConnections() }
 
-// CheckClaim returns what ClaimTerm would, and changes no witness.
+// CheckClaim is ClaimTerm without an effect on any witness. It also succeeds if
+// term itself is claimed, so that the candidate goes on to raise its term.
 func (c *Client) CheckClaim(ctx context.Context, quorum Quorum, term Term, last nodeapi.Position) error {
 	return c.runRound(ctx, quorum, request{Operation: operationCheck, Term: term, Position: last})
 }
@@ -52,12 +53,29 @@ func (c *Client) SavePosition(ctx context.Context, quorum Quorum, term Term, pos
 
 // runRound returns as soon as a quorum has accepted message, so a slow witness costs no time.
 func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) error {
-	nodes := quorum.listNodes()
+	// The local witness must accept even if a majority does not need it. That is
+	// how a claim that all replicas have accepted excludes this round.
+	message.Version = protocolVersion
+	localResponse, err := c.local.handleRequest(message)
+	if err != nil {
+		return err
+	}
+	if !localResponse.Accepted {
+		return &SupersededError{Term: localResponse.Mark.Term}
+	}
+	votes := tally{quorum: quorum, request: message, responses: map[Node]response{}}
+	var nodes []Node
+	for _, node := range quorum.listNodes() {
+		if node.ID == c.localID {
+			votes.responses[node] = localResponse
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
 	outcomes := c.broadcastRequest(ctx, nodes, message)
-	votes := tally{quorum: quorum, request: message, responses: make(map[Node]response, len(nodes))}
 	var failures []string
-	err := ErrNoQuorum
-	for range nodes {
+	err = votes.evaluate()
+	for pendingCount := len(nodes); err != nil && pendingCount > 0; pendingCount-- {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", err, ctx.Err())
@@ -67,9 +85,7 @@ func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) e
 				continue
 			}
 			votes.responses[result.node] = result.response
-			if err = votes.evaluate(); err == nil {
-				return nil
-			}
+			err = votes.evaluate()
 		}
 	}
 	if errors.Is(err, ErrNoQuorum) {

@@ -44,7 +44,7 @@ type Mark struct {
 type operation string
 
 const (
-	// operationCheck is answered like operationClaim and changes nothing.
+	// operationCheck is answered like operationSave and changes nothing.
 	operationCheck operation = "check"
 	// operationClaim is accepted at most once for each term.
 	operationClaim operation = "claim"
@@ -95,15 +95,15 @@ func (h *Handler) handleRequest(message request) (response, error) {
 	defer h.mutex.Unlock()
 
 	order := message.Term.Compare(h.mark.Term)
-	accepted := order > 0
+	accepted := order >= 0
 	switch message.Operation {
 	case operationCheck:
 	case operationClaim:
-		if accepted {
+		if accepted = order > 0; accepted {
 			h.mark.Term = message.Term
 		}
 	case operationSave:
-		if accepted = order >= 0; accepted {
+		if accepted {
 			h.mark = Mark{Term: message.Term, Position: selectLater(h.mark.Position, message.Position)}
 		}
 	default:

@@ -64,3 +64,19 @@ func TestTallyEvaluatesAClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundNeedsTheLocalWitness(t *testing.T) {
+	local := newEmptyHandler()
+	local.mark.Term = Term{Number: 5}
+	// The client has no TLS configuration, because the round must end before it contacts a member.
+	client := NewClient("A", local, nil, nil)
+	quorum := Quorum{Configuration: Configuration{Members: makeMembers("xyz")}}
+	for _, err := range []error{
+		client.ClaimTerm(t.Context(), quorum, Term{Number: 5}, nodeapi.Position{}),
+		client.SavePosition(t.Context(), quorum, Term{Number: 4}, nodeapi.Position{}),
+	} {
+		if expected := (&SupersededError{Term{Number: 5}}); !reflect.DeepEqual(err, expected) {
+			t.Errorf("error = %v, expected %v", err, expected)
+		}
+	}
+}

@@ -17,7 +17,7 @@ type claim struct {
 	getResult func() (*leadership, error)
 }
 
-// checkClaim returns the error that claimTerm would, and changes nothing.
+// checkClaim reports whether a log that ends at last could lead, and changes nothing.
 func (r *Replica) checkClaim(term uint64, last nodeapi.Position) error {
 	quorum, err := r.findClaimQuorum(term, last)
 	if err != nil {
@@ -140,7 +140,7 @@ func (r *Replica) findLeadership(term uint64) *leadership {
 
 // findReadyLeadership returns nil unless this replica leads and has applied all entries of earlier terms.
 func (r *Replica) findReadyLeadership() *leadership {
-	if leader := r.findLeadership(r.raft.CurrentTerm()); leader != nil && leader.isReady.Load() {
+	if leader := r.findLeadership(r.raft.CurrentTerm()); leader != nil && leader.isReady.Load() && r.raft.State() == raft.Leader {
 		return leader
 	}
 	return nil

@@ -159,3 +159,15 @@ func TestWitnessesAreReplacedAsRelaysFailAndRestart(t *testing.T) {
 		c.commit("with no original witness")
 	})
 }
+
+// A higher term would depose the candidate that won the same term.
+func TestCandidateThatLosesAClaimDoesNotRaiseItsTerm(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		leaderID, followerIDs := c.waitForLeader()
+		term, loser := c.replicas[leaderID].raft.CurrentTerm(), c.replicas[followerIDs[0]]
+		_, err := loser.claimTerm(term, loser.storage.getLastPosition())
+		if denialTerm := (&transport{replica: loser}).handleFailedClaim(term, err); err == nil || denialTerm != term {
+			t.Errorf("the claim ended with %v and term %d, expected a denial in term %d", err, denialTerm, term)
+		}
+	})
+}

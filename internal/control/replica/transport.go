@@ -31,7 +31,7 @@ func (t *transport) RequestPreVote(id raft.ServerID, target raft.ServerAddress,
 		response.Term = t.handleFailedClaim(request.Term, err)
 		return nil
 	}
-	return t.NetworkTransport.RequestPreVote(id, target, request, response)
+	return t.retryStaleConnections(func() error { return t.NetworkTransport.RequestPreVote(id, target, request, response) })
 }
 
 // RequestVote is the vote gate: no replica is asked to vote for a log that does not reach the mark.
@@ -42,15 +42,25 @@ func (t *transport) RequestVote(id raft.ServerID, target raft.ServerAddress,
 		response.Term = t.handleFailedClaim(request.Term, err)
 		return nil
 	}
-	return t.NetworkTransport.RequestVote(id, target, request, response)
+	return t.retryStaleConnections(func() error { return t.NetworkTransport.RequestVote(id, target, request, response) })
+}
+
+// retryStaleConnections repeats an idempotent request. Each pooled connection to
+// a peer that has restarted fails once, which would otherwise cost an election.
+func (t *transport) retryStaleConnections(send func() error) error {
+	err := send()
+	for retryCount := 0; err != nil && retryCount < pooledConnectionCount && t.replica.Err() == nil; retryCount++ {
+		err = send()
+	}
+	return err
 }
 
 // handleFailedClaim returns the term for the denial that Raft gets. Raft adopts
-// a higher term, so a replica that lost its own catches up in one step.
+// the witnesses' term, so a replica that lost its own catches up in one step.
 func (t *transport) handleFailedClaim(term uint64, err error) uint64 {
 	t.replica.warnings.Warn("this replica cannot become the leader", "error", err)
 	if superseded, ok := errors.AsType[*witness.SupersededError](err); ok && superseded.Term.Epoch == unpackTerm(term).Epoch {
-		return packCounter(superseded.Term.Epoch, superseded.Term.Number) + 1
+		return packCounter(superseded.Term.Epoch, superseded.Term.Number)
 	}
 	return term
 }

@@ -36,6 +36,7 @@ func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
 		TLSHandshakeTimeout: replicaTimeout,
 		IdleConnTimeout:     time.Minute,
 		ForceAttemptHTTP2:   true,
+		MaxConnsPerHost:     1, // Otherwise each request that waited for an election starts its own TLS handshake.
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: replicaTimeout, PingTimeout: replicaTimeout},
 	}
 }
