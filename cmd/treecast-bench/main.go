@@ -1,0 +1,112 @@
+// Command treecast-bench repeats the forwarding measurements of docs/performance.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/internal/benchmark/comparison"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/relayload"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/soak"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+)
+
+const workerCommandName = "worker"
+
+func main() {
+	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast's data plane", SilenceUsage: true}
+	root.AddCommand(newPeersCommand(), newRelayCommand(), newLatencyCommand(), newSoakCommand(), &cobra.Command{
+		Use: workerCommandName, Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
+		},
+	})
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+// benchmarkFunc runs one benchmark and returns its result as a JSON document.
+type benchmarkFunc func(ctx context.Context, seed uint64, duration time.Duration) (any, error)
+
+func newBenchmarkCommand(name, summary string, duration time.Duration, run benchmarkFunc) *cobra.Command {
+	var seed uint64
+	cmd := &cobra.Command{
+		Use: name, Short: summary, Example: "  treecast-bench " + name + " --seed 7", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if duration < time.Second {
+				return fmt.Errorf("--duration is %v, must be at least 1s", duration)
+			}
+			if seed == 0 {
+				seed = uint64(rand.Uint32())
+				cmd.PrintErrln("seed", seed)
+			}
+			result, err := run(cmd.Context(), seed, duration)
+			return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(result))
+		},
+	}
+	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the traffic (default a fresh one)")
+	cmd.Flags().DurationVar(&duration, "duration", duration, "length of the measurement")
+	return cmd
+}
+
+func newPeersCommand() *cobra.Command {
+	var options comparison.Options
+	cmd := newBenchmarkCommand("peers", "Compare throughput for each core with srt-live-transmit and librist", 10*time.Second,
+		func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
+			options.Seed, options.Duration = seed, duration
+			return comparison.Run(ctx, options)
+		})
+	addBinaryFlag(cmd, &options.Binary)
+	cmd.Flags().Float64Var(&options.MeanRateMbps, "rate-mbps", 8, "mean rate of Treecast's 120 streams")
+	return cmd
+}
+
+func newSoakCommand() *cobra.Command {
+	var options soak.Options
+	cmd := newBenchmarkCommand("soak", "Follow relay memory through churn and faults", 30*time.Minute,
+		func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
+			options.Seed, options.Duration = seed, duration
+			return soak.Run(ctx, options)
+		})
+	addBinaryFlag(cmd, &options.Binary)
+	cmd.Flags().IntVar(&options.LiveStreamCount, "streams", 12, "mean number of live streams")
+	cmd.Flags().Float64Var(&options.RateScale, "rate-scale", 1, "factor for the streams' rates")
+	return cmd
+}
+
+func newRelayCommand() *cobra.Command {
+	var streamCount uint16
+	var outputGbps float64
+	cmd := newScenarioCommand("relay", "Measure CPU and memory of one busy relay", func(seed uint64) relayload.Scenario {
+		return relayload.NewBusyScenario(seed, int(streamCount), outputGbps*1e9)
+	})
+	cmd.Flags().Uint16Var(&streamCount, "streams", 370, "number of streams")
+	cmd.Flags().Float64Var(&outputGbps, "output-gbps", 8, "payload rate that leaves the relay")
+	return cmd
+}
+
+func newLatencyCommand() *cobra.Command {
+	return newScenarioCommand("latency", "Measure the latency that a relay adds on a saturated link", relayload.NewSaturatedScenario)
+}
+
+func newScenarioCommand(name, summary string, newScenario func(seed uint64) relayload.Scenario) *cobra.Command {
+	options := relayload.Options{WorkerCommand: []string{"/proc/self/exe", workerCommandName}}
+	cmd := newBenchmarkCommand(name, summary, 10*time.Second, func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
+		options.Duration = duration
+		return relayload.Run(ctx, newScenario(seed), options)
+	})
+	cmd.Flags().DurationVar(&options.Period, "loop-period", node.DefaultPeriod, "loop period of the relay")
+	return cmd
+}
+
+func addBinaryFlag(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "treecast", "treecast", "`path` of the treecast program")
+}

@@ -1,0 +1,107 @@
+package relayload
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const timestampSize = 8
+
+// endpoints is the probes of one gateway, extended to measure the latency between
+// the gateways without the time that a message waits for either one's event loop.
+//
+// As a gateway.Driver it prefixes each message with the time of the iteration that
+// sends it. As a node.EmulatedLink it passes each datagram on at once, and learns
+// when the datagram reached the socket.
+type endpoints struct {
+	clock     probe.Clock
+	probes    *probe.Set
+	engine    *forwarding.Engine
+	arrivedAt monotime.Time
+	latencies *hdrhistogram.Histogram
+}
+
+// newLatencyHistogram returns a histogram of microseconds.
+func newLatencyHistogram() *hdrhistogram.Histogram {
+	const significantDigitCount = 2
+	return hdrhistogram.New(1, time.Minute.Microseconds(), significantDigitCount)
+}
+
+func newEndpoints() *endpoints {
+	clock := probe.NewClock(0)
+	return &endpoints{clock: clock, probes: probe.NewSet(clock), latencies: newLatencyHistogram()}
+}
+
+func (e *endpoints) newGateway(engine *forwarding.Engine) node.Gateway {
+	e.engine = engine
+	return gateway.New(engine, gateway.Options{Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, DisablePolicer: true})
+}
+
+// checkDelivery fails unless every receiver has got every message, once and in order, until now.
+func (e *endpoints) checkDelivery() error {
+	for _, record := range e.probes.CopyRecords().Receptions {
+		faultCount := uint64(len(record.Losses)) + record.DuplicateCount + record.ReorderedCount + record.CorruptCount
+		if silence := e.clock.Now() - record.LastAt; faultCount > 0 || silence > history.MaxGap {
+			return fmt.Errorf("stream %d: %d delivery errors, and the latest message is %v old", record.Subscription, faultCount, silence)
+		}
+	}
+	return nil
+}
+
+func (e *endpoints) Enqueue(arrivedAt monotime.Time, datagram []byte) {
+	const relayIndex = 0 // a gateway's only peer
+	e.arrivedAt = max(e.arrivedAt, arrivedAt)
+	e.engine.Receive(e.arrivedAt, relayIndex, datagram)
+}
+
+func (e *endpoints) Dequeue(monotime.Time) ([]byte, bool) { return nil, false }
+func (e *endpoints) GetDeadline() monotime.Time           { return monotime.Never }
+
+func (e *endpoints) OpenInput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+	input, err := e.probes.OpenInput(now, stream, address)
+	return &stampingInput{Input: input, clock: e.clock}, err
+}
+
+func (e *endpoints) OpenOutput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+	output, err := e.probes.OpenOutput(now, stream, address)
+	return &timingOutput{Output: output, endpoints: e}, err
+}
+
+type stampingInput struct {
+	gateway.Input
+	gateway.Ingress
+	clock  probe.Clock
+	buffer [timestampSize + probe.MessageSize]byte
+}
+
+func (i *stampingInput) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+	i.Ingress = ingress
+	binary.LittleEndian.PutUint64(i.buffer[:], uint64(i.clock.ConvertTime(now)))
+	return i.Input.Poll(now, i)
+}
+
+func (i *stampingInput) Offer(arrival monotime.Time, message []byte) bool {
+	return i.Ingress.Offer(arrival, append(i.buffer[:timestampSize], message...))
+}
+
+type timingOutput struct {
+	gateway.Output
+	endpoints *endpoints
+}
+
+func (o *timingOutput) Write(now monotime.Time, message []byte) {
+	latency := o.endpoints.clock.ConvertTime(now) - time.Duration(binary.LittleEndian.Uint64(message))
+	_ = o.endpoints.latencies.RecordValue(max(latency.Microseconds(), 1)) // A run is shorter than the histogram's range.
+	o.Output.Write(now, message[timestampSize:])
+}

@@ -1,0 +1,70 @@
+package relayload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+)
+
+// sample describes one node during the measured interval.
+type sample struct {
+	CPUCores, IterationsPerSecond  float64
+	SentPayloadBps, BusiestLinkBps float64
+	PeakMemoryBytes                int64
+	AllocationCount                uint64
+	ResentCount, SuspicionCount    uint64
+	Latencies                      *hdrhistogram.Snapshot
+}
+
+// reading holds the counters of a worker's process at one time.
+type reading struct {
+	takenAt time.Time
+	status  node.Status
+	usage   unix.Rusage
+	memory  runtime.MemStats
+}
+
+func takeReading(ctx context.Context, running *node.Node) (*reading, error) {
+	status, err := running.GetStatus(ctx)
+	taken := &reading{takenAt: time.Now(), status: status}
+	runtime.ReadMemStats(&taken.memory)
+	return taken, errors.Join(err, unix.Getrusage(unix.RUSAGE_SELF, &taken.usage))
+}
+
+func (r *reading) getCPUTime() time.Duration {
+	return time.Duration(r.usage.Utime.Nano() + r.usage.Stime.Nano())
+}
+
+func (r *reading) checkLinks() error {
+	for _, link := range r.status.Links {
+		if !link.Up || link.DownCount > 0 {
+			return fmt.Errorf("link to %s was down without a fault", link.Peer)
+		}
+	}
+	return nil
+}
+
+func compareReadings(first, last *reading) sample {
+	seconds := last.takenAt.Sub(first.takenAt).Seconds()
+	result := sample{
+		CPUCores:            (last.getCPUTime() - first.getCPUTime()).Seconds() / seconds,
+		IterationsPerSecond: float64(last.status.Loop.IterationCount-first.status.Loop.IterationCount) / seconds,
+		PeakMemoryBytes:     last.usage.Maxrss << 10,
+		AllocationCount:     last.memory.Mallocs - first.memory.Mallocs,
+	}
+	for index := range min(len(first.status.Links), len(last.status.Links)) {
+		before, after := first.status.Links[index], last.status.Links[index]
+		result.SentPayloadBps += float64(after.SentPayloadBytes-before.SentPayloadBytes) * 8 / seconds
+		result.BusiestLinkBps = max(result.BusiestLinkBps, float64(after.SentBytes-before.SentBytes)*8/seconds)
+		result.ResentCount += after.ResentCount - before.ResentCount
+		result.SuspicionCount += after.SuspicionCount - before.SuspicionCount
+	}
+	return result
+}

@@ -1,0 +1,134 @@
+package wan
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// A test datagram takes transmissionTime on testLink.
+	datagramSize     = 1250 - wire.UDPOverhead
+	transmissionTime = 100 * time.Microsecond
+	sentCount        = 10_000
+	startTime        = monotime.Time(time.Hour)
+)
+
+var testLink = nodeapi.Link{Peer: "a", CapacityBps: 100e6, Delay: 10 * time.Millisecond, MTU: 1500}
+
+// transferDatagrams sends numbered datagrams at a fixed spacing and returns the numbers that arrive.
+func transferDatagrams(link *Link, spacing time.Duration) []uint32 {
+	var numbers []uint32
+	now, datagram := startTime, make([]byte, datagramSize)
+	for number := uint32(0); number < sentCount || link.GetDeadline() != monotime.Never; number++ {
+		if now = now.Add(spacing); number < sentCount {
+			binary.BigEndian.PutUint32(datagram, number)
+			link.Enqueue(now, datagram)
+		}
+		for received, ok := link.Dequeue(now); ok; received, ok = link.Dequeue(now) {
+			numbers = append(numbers, binary.BigEndian.Uint32(received))
+		}
+	}
+	return numbers
+}
+
+func TestBurstLeavesAtTheCapacityAfterTheDelay(t *testing.T) {
+	const burstCount = 3
+	link := NewLink(testLink, 1)
+	for range burstCount {
+		link.Enqueue(startTime, make([]byte, datagramSize))
+	}
+	dueAt := startTime.Add(testLink.Delay)
+	for index := range burstCount {
+		dueAt = dueAt.Add(transmissionTime)
+		if _, ok := link.Dequeue(dueAt - 1); ok || link.GetDeadline() != dueAt {
+			t.Fatalf("datagram %d is not due exactly at %v", index, dueAt.Sub(startTime))
+		}
+		if datagram, _ := link.Dequeue(dueAt); len(datagram) != datagramSize {
+			t.Fatalf("datagram %d has %d bytes, expected %d", index, len(datagram), datagramSize)
+		}
+	}
+}
+
+func TestConditions(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		conditions       Conditions
+		load             float64
+		expectedCount    int
+		expectedCounters Counters
+		tolerance        float64
+		isReordered      bool
+	}{
+		{name: "full load", load: 1, expectedCount: sentCount},
+		{name: "twice the capacity", load: 2, expectedCount: 5500, expectedCounters: Counters{QueueDropCount: 4500}, tolerance: 1},
+		{name: "cut", conditions: Conditions{Cut: true}, load: 1, expectedCounters: Counters{FaultDropCount: sentCount}},
+		{name: "loss", conditions: Conditions{LossPercent: 20}, load: 1, expectedCount: 8000, expectedCounters: Counters{FaultDropCount: 2000}, tolerance: 150},
+		{name: "duplication", conditions: Conditions{DuplicatePercent: 10}, load: 1, expectedCount: 11_000, tolerance: 150},
+		{name: "jitter", conditions: Conditions{Jitter: 20 * time.Millisecond}, load: 1, expectedCount: sentCount},
+		{name: "reordering", conditions: Conditions{ReorderPercent: 5}, load: 1, expectedCount: sentCount, isReordered: true},
+		{name: "MTU at the packet size", conditions: Conditions{MTU: 1250}, load: 1, expectedCount: sentCount},
+		{name: "MTU below the packet size", conditions: Conditions{MTU: 1249}, load: 1, expectedCounters: Counters{MTUDropCount: sentCount}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			link := NewLink(testLink, 1)
+			link.SetConditions(test.conditions)
+			numbers := transferDatagrams(link, time.Duration(float64(transmissionTime)/test.load))
+			expectCount := func(name string, count, expected uint64) {
+				if math.Abs(float64(count)-float64(expected)) > test.tolerance {
+					t.Errorf("%s = %d, expected %d", name, count, expected)
+				}
+			}
+			expectCount("delivered count", uint64(len(numbers)), uint64(test.expectedCount))
+			expectCount("QueueDropCount", link.Counters().QueueDropCount, test.expectedCounters.QueueDropCount)
+			expectCount("FaultDropCount", link.Counters().FaultDropCount, test.expectedCounters.FaultDropCount)
+			expectCount("MTUDropCount", link.Counters().MTUDropCount, test.expectedCounters.MTUDropCount)
+			if isReordered := !slices.IsSorted(numbers); isReordered != test.isReordered {
+				t.Errorf("reordered = %t, expected %t", isReordered, test.isReordered)
+			}
+		})
+	}
+}
+
+func TestJitterStaysWithinItsBound(t *testing.T) {
+	const jitter = 4 * time.Millisecond
+	link := NewLink(testLink, 1)
+	link.SetConditions(Conditions{Jitter: jitter})
+	extraDelays := make([]time.Duration, 100)
+	for index := range extraDelays {
+		sentAt := startTime.Add(time.Duration(index) * time.Second)
+		link.Enqueue(sentAt, make([]byte, datagramSize))
+		extraDelays[index] = link.GetDeadline().Sub(sentAt) - testLink.Delay - transmissionTime
+		link.Dequeue(link.GetDeadline())
+	}
+	if lowest, highest := slices.Min(extraDelays), slices.Max(extraDelays); lowest < 0 || highest > jitter || highest-lowest < jitter/2 {
+		t.Errorf("extra delay is from %v to %v, expected most of 0 to %v", lowest, highest, jitter)
+	}
+}
+
+func TestSeedDeterminesTheFaults(t *testing.T) {
+	transferWithLoss := func(seed uint64) []uint32 {
+		link := NewLink(testLink, seed)
+		link.SetConditions(Conditions{LossPercent: 2})
+		return transferDatagrams(link, transmissionTime)
+	}
+	if first := transferWithLoss(1); !slices.Equal(first, transferWithLoss(1)) || slices.Equal(first, transferWithLoss(2)) {
+		t.Error("the losses must be equal for equal seeds only")
+	}
+}
+
+func TestNetworkKeepsConditionsSetBeforeALinkIsConfigured(t *testing.T) {
+	network := NewNetwork(1)
+	network.SetConditions(testLink.Peer, Conditions{Cut: true})
+	transferDatagrams(network.ConfigureLink(testLink), transmissionTime)
+	transferDatagrams(network.ConfigureLink(nodeapi.Link{Peer: "b", CapacityBps: 100e6, MTU: 1200}), transmissionTime)
+	if counters, expected := network.Counters(), (Counters{FaultDropCount: sentCount, MTUDropCount: sentCount}); counters != expected {
+		t.Errorf("Counters = %+v, expected %+v", counters, expected)
+	}
+}
