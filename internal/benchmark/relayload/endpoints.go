@@ -66,7 +66,6 @@ func (e *endpoints) Enqueue(arrivedAt monotime.Time, datagram []byte) {
 }
 
 func (e *endpoints) Dequeue(monotime.Time) ([]byte, bool) { return nil, false }
-func (e *endpoints) GetDeadline() monotime.Time           { return monotime.Never }
 
 func (e *endpoints) OpenInput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
 	input, err := e.probes.OpenInput(now, stream, address)

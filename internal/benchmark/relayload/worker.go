@@ -66,7 +66,9 @@ func buildNodeOptions(self identity, endpoints *endpoints) node.Options {
 	options := node.Options{
 		ID: self.ID, Address: "127.0.0.1:0", Period: self.Period,
 		// Certificates are checked only in handshakes, which are not measured.
-		Identity: link.Identity{PrivateKey: privateKey, VerifyPeer: func(string, []byte, []byte) error { return nil }},
+		Identity: link.Identity{
+			PrivateKey: privateKey, GetCredential: func() []byte { return nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },
+		},
 	}
 	if self.ID != relayID {
 		options.NewGateway = endpoints.newGateway

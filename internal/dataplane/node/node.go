@@ -73,8 +73,6 @@ type EmulatedLink interface {
 	Enqueue(arrivedAt monotime.Time, datagram []byte)
 	// Dequeue returns the next datagram that is due.
 	Dequeue(now monotime.Time) (datagram []byte, ok bool)
-	// GetDeadline returns when the next datagram is due, or monotime.Never.
-	GetDeadline() monotime.Time
 }
 
 // Node is the data plane of a relay or gateway. Its methods are safe for concurrent use.
