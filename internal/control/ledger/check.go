@@ -49,6 +49,9 @@ func (l *Ledger) computeShortfall(reservation plan.ArcReservation) Shortfall {
 		worst.Failure, worst.Bps = l.FindWorstFailure(arc), l.MaxSpareBps(arc)-freeBps
 	}
 	for _, spare := range reservation.Spare {
+		if l.MaxSpareBps(arc)+spare.Bps <= freeBps {
+			continue // It fits under any failure, which saves the search.
+		}
 		if excessBps := l.SpareBps(arc, spare.Failure) + spare.Bps - freeBps; excessBps > worst.Bps {
 			worst.Failure, worst.Bps = spare.Failure, excessBps
 		}

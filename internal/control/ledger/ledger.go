@@ -19,20 +19,12 @@ type Ledger struct {
 	rows          []row
 }
 
-// row is the sum of all reservations on one arc. Its Spare slice is replaced
-// rather than modified, so clones share it.
-type row struct {
-	plan.ArcReservation
-	maxSpareBps int64
-}
-
 // New returns an empty ledger.
 func New(graph *topology.Graph) *Ledger {
 	l := &Ledger{graph: graph, reservableBps: make([]int64, graph.ArcCount()), rows: make([]row, graph.ArcCount())}
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
 		capacityBps := graph.Arc(arc).CapacityBps
 		l.reservableBps[arc] = max(0, capacityBps-plan.ComputeControlBps(capacityBps))
-		l.rows[arc].Arc = arc
 	}
 	return l
 }
@@ -49,15 +41,22 @@ func (l *Ledger) Graph() *topology.Graph { return l.graph }
 func (l *Ledger) ReservableBps(arc topology.ArcIndex) int64 { return l.reservableBps[arc] }
 
 // PrimaryBps returns the rate reserved on arc when nothing has failed.
-func (l *Ledger) PrimaryBps(arc topology.ArcIndex) int64 { return l.rows[arc].PrimaryBps }
+func (l *Ledger) PrimaryBps(arc topology.ArcIndex) int64 { return l.rows[arc].primaryBps }
 
 // SpareBps returns the additional rate reserved on arc under failure.
 func (l *Ledger) SpareBps(arc topology.ArcIndex, failure topology.FailureIndex) int64 {
-	return l.rows[arc].SpareBps(failure)
+	return l.rows[arc].getSpareBps(failure)
 }
 
-// ListSpare returns the positive spare rates on arc in order of failure. Callers must not modify it.
-func (l *Ledger) ListSpare(arc topology.ArcIndex) []plan.SpareReservation { return l.rows[arc].Spare }
+// ListSpare returns the positive spare rates on arc in order of failure.
+func (l *Ledger) ListSpare(arc topology.ArcIndex) []plan.SpareReservation {
+	r := &l.rows[arc]
+	spare := make([]plan.SpareReservation, len(r.failures))
+	for offset, failure := range r.failures {
+		spare[offset] = plan.SpareReservation{Failure: failure, Bps: r.spareBps[offset]}
+	}
+	return spare
+}
 
 // MaxSpareBps returns the highest spare rate on arc over all failures.
 func (l *Ledger) MaxSpareBps(arc topology.ArcIndex) int64 { return l.rows[arc].maxSpareBps }
@@ -67,17 +66,16 @@ func (l *Ledger) LoadBps(arc topology.ArcIndex) int64 { return l.PrimaryBps(arc)
 
 // FindWorstFailure returns the failure with the highest spare rate on arc, or topology.NoFailure.
 func (l *Ledger) FindWorstFailure(arc topology.ArcIndex) topology.FailureIndex {
-	for _, spare := range l.rows[arc].Spare {
-		if spare.Bps == l.rows[arc].maxSpareBps {
-			return spare.Failure
-		}
+	r := &l.rows[arc]
+	if offset := slices.Index(r.spareBps, r.maxSpareBps); offset >= 0 {
+		return r.failures[offset]
 	}
 	return topology.NoFailure
 }
 
 // IsEmpty reports whether nothing is reserved.
 func (l *Ledger) IsEmpty() bool {
-	return !slices.ContainsFunc(l.rows, func(r row) bool { return r.PrimaryBps != 0 || len(r.Spare) > 0 })
+	return !slices.ContainsFunc(l.rows, func(r row) bool { return r.primaryBps != 0 || len(r.failures) > 0 })
 }
 
 // Add records reservations, whether or not they fit. Call Check first to keep I3.
@@ -86,36 +84,19 @@ func (l *Ledger) Add(reservations plan.Reservations) { l.addWithSign(reservation
 // Remove releases reservations that were added before.
 func (l *Ledger) Remove(reservations plan.Reservations) { l.addWithSign(reservations, -1) }
 
-func (l *Ledger) addWithSign(reservations plan.Reservations, sign int64) {
-	for _, reservation := range reservations {
-		r := &l.rows[reservation.Arc]
-		r.PrimaryBps += sign * reservation.PrimaryBps
-		if len(reservation.Spare) == 0 {
-			continue
-		}
-		r.Spare = mergeSpare(r.Spare, reservation.Spare, sign)
-		r.maxSpareBps = 0
-		for _, spare := range r.Spare {
-			r.maxSpareBps = max(r.maxSpareBps, spare.Bps)
-		}
+// AddLedger records all the reservations of other, which must have the same graph.
+func (l *Ledger) AddLedger(other *Ledger) {
+	for arc := range topology.ArcIndex(len(l.rows)) {
+		l.Add(plan.Reservations{{Arc: arc, PrimaryBps: other.PrimaryBps(arc), Spare: other.ListSpare(arc)}})
 	}
 }
 
-// mergeSpare returns totals + sign * changes as a new slice without zero rates.
-func mergeSpare(totals, changes []plan.SpareReservation, sign int64) []plan.SpareReservation {
-	merged := make([]plan.SpareReservation, 0, len(totals)+len(changes))
-	for _, change := range changes {
-		for len(totals) > 0 && totals[0].Failure < change.Failure {
-			merged, totals = append(merged, totals[0]), totals[1:]
-		}
-		change.Bps *= sign
-		if len(totals) > 0 && totals[0].Failure == change.Failure {
-			change.Bps += totals[0].Bps
-			totals = totals[1:]
-		}
-		if change.Bps != 0 {
-			merged = append(merged, change)
+func (l *Ledger) addWithSign(reservations plan.Reservations, sign int64) {
+	for _, reservation := range reservations {
+		r := &l.rows[reservation.Arc]
+		r.primaryBps += sign * reservation.PrimaryBps
+		if len(reservation.Spare) > 0 && (sign < 0 || !r.tryRaiseSpare(reservation.Spare)) {
+			r.mergeSpare(reservation.Spare, sign)
 		}
 	}
-	return append(merged, totals...)
 }
