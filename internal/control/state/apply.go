@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -98,13 +99,12 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if !change.changesReservations() {
 		return nil
 	}
-	return s.reserveCapacity(stream)
+	return s.reserveCapacity(s.getChangedReservations(stream, change))
 }
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
 // stream, and on whichever state, I3 holds after the command.
-func (s *State) reserveCapacity(stream *Stream) error {
-	reservations := stream.ComputeReservations(s.graph)
+func (s *State) reserveCapacity(reservations plan.Reservations) error {
 	if shortfalls := s.ledger.Check(reservations); len(shortfalls) > 0 {
 		return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
 	}
@@ -164,12 +164,13 @@ func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
 		return slices.Contains(change.Retire, generation.Number)
 	})
 	for _, generation := range change.Add {
-		if err := generation.validate(s.graph); err != nil {
-			return err
+		analysis := generation.getAnalysis(s.graph)
+		if analysis.err != nil {
+			return analysis.err
 		}
 		stream.LastGeneration++
 		generation.Number, generation.CommittedAt = stream.LastGeneration, s.metadata.Applied
-		generation.IsExposed = len(generation.Plan.ListExposedFailures(s.graph)) > 0
+		generation.IsExposed, generation.analysis = analysis.isExposed, nil
 		stream.Generations = append(stream.Generations, generation)
 	}
 	return nil

@@ -2,9 +2,11 @@ package state
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
@@ -13,6 +15,9 @@ import (
 
 // A snapshot is a sequence of JSON values: a snapshotFormat, a snapshotHeader, and each Stream in order of id.
 const snapshotFormatVersion = 1
+
+// streamsPerTask balances parallel decoding against the cost of adding up the tasks' ledgers.
+const streamsPerTask = 256
 
 type snapshotFormat struct {
 	Version int `json:"treecast_state_version"`
@@ -47,6 +52,18 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 
 // ReadSnapshot reverses WriteSnapshot. It validates each plan and checks I3.
 func ReadSnapshot(reader io.Reader) (*State, error) {
+	return ReadSnapshotInParallel(reader, func(count int, task func(index int)) {
+		for index := range count {
+			task(index)
+		}
+	})
+}
+
+// TaskRunner calls task with each index below count, in any order or concurrently, and waits for all calls.
+type TaskRunner func(count int, task func(index int))
+
+// ReadSnapshotInParallel is ReadSnapshot with the work on the streams divided into tasks.
+func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, error) {
 	decoder := json.NewDecoder(reader)
 	header, err := readSnapshotHeader(decoder)
 	if err != nil {
@@ -65,10 +82,8 @@ func ReadSnapshot(reader io.Reader) (*State, error) {
 	}
 	s.ledger = ledger.New(s.graph)
 	s.indexOutages()
-	for offset := range header.StreamCount {
-		if err := s.readStream(decoder); err != nil {
-			return nil, fmt.Errorf("snapshot stream %d of %d: %w", offset+1, header.StreamCount, err)
-		}
+	if err := s.readStreams(decoder, header.StreamCount, runTasks); err != nil {
+		return nil, err
 	}
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
 		return nil, fmt.Errorf("snapshot is overbooked: %s", shortfalls[0].Describe(s.graph))
@@ -91,13 +106,41 @@ func readSnapshotHeader(decoder *json.Decoder) (*snapshotHeader, error) {
 	return &header, nil
 }
 
-func (s *State) readStream(decoder *json.Decoder) error {
-	stream := new(Stream)
-	if err := decoder.Decode(stream); err != nil {
-		return err
+func (s *State) readStreams(decoder *json.Decoder, streamCount int, runTasks TaskRunner) error {
+	var documents []json.RawMessage
+	for offset := range streamCount {
+		documents = append(documents, nil)
+		if err := decoder.Decode(&documents[offset]); err != nil {
+			return fmt.Errorf("snapshot stream %d of %d: %w", offset+1, streamCount, err)
+		}
 	}
-	if offset, _ := s.searchStream(stream.ID); offset < len(s.streams) {
-		return fmt.Errorf("id %q is out of order", stream.ID)
+	groups := slices.Collect(slices.Chunk(documents, streamsPerTask))
+	partialStates, errs := make([]State, len(groups)), make([]error, len(groups))
+	runTasks(len(groups), func(index int) {
+		partialStates[index] = State{graph: s.graph, ledger: ledger.New(s.graph)}
+		for offset, document := range groups[index] {
+			if err := partialStates[index].decodeStream(document); err != nil {
+				errs[index] = fmt.Errorf("snapshot stream %d of %d: %w", index*streamsPerTask+offset+1, streamCount, err)
+				return
+			}
+		}
+	})
+	for _, partial := range partialStates {
+		s.streams = append(s.streams, partial.streams...)
+		s.ledger.AddLedger(partial.ledger)
+	}
+	for offset := 1; offset < len(s.streams); offset++ {
+		if s.streams[offset-1].ID >= s.streams[offset].ID {
+			return fmt.Errorf("snapshot stream id %q is out of order", s.streams[offset].ID)
+		}
+	}
+	return cmp.Or(errs...)
+}
+
+func (s *State) decodeStream(document json.RawMessage) error {
+	stream := new(Stream)
+	if err := json.Unmarshal(document, stream); err != nil {
+		return err
 	}
 	if err := stream.checkRequiredFields(); err != nil {
 		return err

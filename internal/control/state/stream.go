@@ -36,6 +36,9 @@ type Generation struct {
 	CommittedAt nodeapi.Position `json:"committed_at,omitzero"`
 	// IsExposed is true when Plan by itself leaves some single failure uncovered.
 	IsExposed bool `json:"exposed,omitempty"`
+
+	// analysis is set only in a command, by Command.Analyze.
+	analysis *analysis
 }
 
 // ReservedBps returns the generation's rate on the wire.

@@ -122,6 +122,7 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 		case decision.Command == nil:
 			return stagedDecision{Decision: decision, outcome: Outcome{basis, basis}, batch: pending}
 		}
+		decision.Command.Analyze(basis)
 		outcome, pending, err := s.committer.stageCommand(decision.Command)
 		switch {
 		case err == nil:

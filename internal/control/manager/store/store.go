@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -58,6 +59,7 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 		return nil, err
 	}
 	next := s.Load().Clone()
+	runInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
 	rejections := make([]error, len(commands))
 	for index, command := range commands {
 		rejections[index] = next.Apply(position, command)
@@ -71,7 +73,7 @@ func (s *Store) Snapshot() (func(io.Writer) error, error) { return s.Load().Writ
 
 // Restore replaces the state with a snapshot that was taken at position.
 func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
-	restored, err := state.ReadSnapshot(snapshot)
+	restored, err := state.ReadSnapshotInParallel(snapshot, runInParallel)
 	if err != nil {
 		return err
 	}
@@ -94,4 +96,13 @@ func (s *Store) ListRelays() []api.TopologyNode {
 
 func (s *Store) publishState(next *state.State) {
 	close(s.current.Swap(&version{next, make(chan struct{})}).replaced)
+}
+
+// runInParallel is a state.TaskRunner.
+func runInParallel(count int, task func(index int)) {
+	var tasks sync.WaitGroup
+	for index := range count {
+		tasks.Go(func() { task(index) })
+	}
+	tasks.Wait()
 }

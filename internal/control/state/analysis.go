@@ -1,0 +1,48 @@
+package state
+
+import (
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// analysis is what Apply derives from a new generation and the graph alone.
+type analysis struct {
+	graph     *topology.Graph
+	err       error
+	isExposed bool
+	// reservations are those of a stream that has no other generation.
+	reservations plan.Reservations
+}
+
+// Analyze does in advance the part of Apply that is independent of other commands,
+// so that it can run in parallel for several. It never changes the result of Apply.
+func (c *Command) Analyze(current *State) {
+	if c.TopologyVersion != current.TopologyVersion() || !current.HasTopology() {
+		return
+	}
+	for _, change := range c.Streams {
+		for offset, generation := range change.Add {
+			change.Add[offset].analysis = generation.getAnalysis(current.graph)
+		}
+	}
+}
+
+func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
+	if g.analysis != nil && g.analysis.graph == graph {
+		return g.analysis
+	}
+	result := &analysis{graph: graph, err: g.validate(graph)}
+	if result.err == nil {
+		result.isExposed = len(g.Plan.ListExposedFailures(graph)) > 0
+		result.reservations = plan.ComputeReservations(graph, ListReservedPlans([]Generation{g})...)
+	}
+	return result
+}
+
+// getChangedReservations returns the reservations of stream, which is the result of change.
+func (s *State) getChangedReservations(stream *Stream, change StreamChange) plan.Reservations {
+	if len(stream.Generations) == 1 && len(change.Add) == 1 && change.Add[0].analysis != nil {
+		return change.Add[0].getAnalysis(s.graph).reservations
+	}
+	return stream.ComputeReservations(s.graph)
+}
