@@ -17,6 +17,8 @@ type applier struct {
 	stop    func(error)
 	// progress is replaced under mutex, and read without it so that a slow Apply delays no election.
 	progress atomic.Pointer[snapshotHeader]
+	// appliedBytes sums the sizes of the entries that this process has applied.
+	appliedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// err is set once an entry has failed. No later entry is applied.
@@ -45,6 +47,7 @@ func (a *applier) Apply(entry *raft.Log) any {
 	result := applyResult{position: unpackPosition(entry.Term, entry.Index)}
 	progress := *a.progress.Load()
 	progress.AppliedIndex = entry.Index
+	a.appliedBytes.Add(int64(len(entry.Data)))
 	switch format, isObsolete := decodeEntryHeader(entry); {
 	case isObsolete:
 		result.err = ErrNotLeader

@@ -97,6 +97,7 @@ func (r *Replica) start() error {
 	r.tasks.Go(func() { r.stop(streams.serve()) })
 	r.tasks.Go(gates.forwardRequests)
 	r.tasks.Go(r.watchElections)
+	r.tasks.Go(r.limitReplaySize)
 	return nil
 }
 
