@@ -1,0 +1,139 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"flag"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+var transferMiB = flag.Int64("transfer-mib", 64, "size of the file that send and receive carry through a relay failure")
+
+var gigabitTopology = strings.ReplaceAll(harness.MeshTopology, "capacity_mbps: 100,", "capacity_mbps: 1000,")
+
+func TestSendAndReceiveCarryFileThroughRelayKill(t *testing.T) {
+	cluster := harness.StartCluster(t, gigabitTopology)
+	stream := cluster.CreateStream("file", newEastSpec(100, ""))
+	sentSum, receivedSum := sha256.New(), sha256.New()
+	receive := harness.NewCommand(t, "receive", "file", "--dir", cluster.Directory)
+	receive.Stdout = receivedSum
+	progress, _ := receive.StderrPipe()
+	if err := receive.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if line, err := bufio.NewReader(progress).ReadString('\n'); !strings.HasPrefix(line, "Receiving") {
+		t.Fatalf("receive wrote %q: %v", line, err)
+	}
+
+	send := harness.NewCommand(t, "send", "file", "--dir", cluster.Directory)
+	send.Stderr = t.Output()
+	input, _ := send.StdinPipe()
+	startedAt, startErr := time.Now(), send.Start()
+	file, halfSize := io.TeeReader(rand.NewChaCha8([32]byte{}), sentSum), *transferMiB<<19
+	_, firstErr := io.CopyN(input, file, halfSize)
+	cluster.ApplyFault("kill", stream.Plan.Primary["east"])
+	_, secondErr := io.CopyN(input, file, halfSize)
+	if err := errors.Join(startErr, firstErr, secondErr, input.Close(), send.Wait()); err != nil {
+		t.Fatalf("send: %v", err)
+	}
+	defer time.AfterFunc(harness.Timeout, func() { _ = receive.Process.Kill() }).Stop()
+	warnings, _ := io.ReadAll(progress)
+	if err := receive.Wait(); err != nil || !bytes.Equal(receivedSum.Sum(nil), sentSum.Sum(nil)) {
+		t.Errorf("receive: error %v, checksum %x, expected %x\n%s", err, receivedSum.Sum(nil), sentSum.Sum(nil), warnings)
+	}
+	t.Logf("%d MiB in %v", *transferMiB, time.Since(startedAt))
+}
+
+// nativeStream is a stream from studio to east with a client's Receiver.
+type nativeStream struct {
+	t        testing.TB
+	cluster  *harness.Cluster
+	receiver *client.Receiver
+}
+
+func startNativeStream(t testing.TB, cluster *harness.Cluster, rateMbps float64) nativeStream {
+	t.Helper()
+	cluster.CreateStream("native", newEastSpec(rateMbps, ""))
+	receiver, err := cluster.Client.OpenReceiver(t.Context(), "native", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(2*harness.Timeout, receiver.Close)
+	return nativeStream{t, cluster, receiver}
+}
+
+func (n nativeStream) expectNext(expected string) {
+	n.t.Helper()
+	message, err := n.receiver.Receive()
+	if string(message) != expected && (err == nil || !strings.Contains(err.Error(), expected)) {
+		n.t.Fatalf("got message %q and error %v, expected %q", message, err, expected)
+	}
+}
+
+func (n nativeStream) openAndSend(message string) *client.Sender {
+	n.t.Helper()
+	sender, err := n.cluster.Client.OpenSender(n.t.Context(), "native")
+	if err == nil {
+		err = sender.Send([]byte(message))
+	}
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return sender
+}
+
+func TestNativeReceiverSeesEveryDiscontinuity(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	stream := startNativeStream(t, cluster, 1)
+	if _, err := cluster.Client.OpenReceiver(t.Context(), "native", "west"); err == nil || !strings.Contains(err.Error(), "must be one of [east]") {
+		t.Errorf("receiving at another site: got error %v", err)
+	}
+
+	aborted := stream.openAndSend("first")
+	stream.expectNext("first")
+	if err := aborted.Send(make([]byte, api.MaxMessageSize+1)); err == nil {
+		t.Error("an oversized message was accepted")
+	}
+	aborted.Close()
+	stream.expectNext("discontinuity (sender-abort)")
+
+	interrupted := stream.openAndSend("second")
+	stream.expectNext("second")
+	cluster.ApplyFault("kill", "studio")
+	if interrupted.Finish() == nil {
+		t.Error("Finish succeeded without a gateway")
+	}
+	cluster.ApplyFault("restart", "studio")
+	stream.expectNext("discontinuity (source-restart)")
+	if err := stream.openAndSend("third").Finish(); err != nil {
+		t.Fatal(err)
+	}
+	stream.expectNext("third")
+	stream.expectNext(io.EOF.Error())
+
+	cluster.ApplyFault("kill", "east")
+	cluster.ApplyFault("restart", "east")
+	stream.expectNext("discontinuity (reconnect)")
+	stream.expectNext("discontinuity (join)")
+	cluster.RunCommand("stream", "delete", "native")
+	stream.expectNext("does not exist")
+}
+
+func TestNativeExample(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	example := newProgram(t.Context(), "go", "run", "../examples/native", "-source", "studio", "-receiver", "east", "-config", cluster.GetConfigFile())
+	example.Stderr = t.Output()
+	if output, err := example.Output(); err != nil || string(output) != "one\ntwo\nthree\n" {
+		t.Errorf("got %q and error %v", output, err)
+	}
+}
