@@ -17,8 +17,11 @@ var maxOutputGap = flag.Duration("max-output-gap", 0,
 	"longest gap that an outside receiver may see behind the playout buffer; needs an idle host, so 0 only reports it")
 
 func TestPlayoutHidesKillPauseAndCut(t *testing.T) {
-	cluster := harness.StartCluster(t, "")
-	for name, latencyMs := range map[string]*float64{"automatic": nil, "400": new(400.0)} {
+	cluster, latencies := harness.StartCluster(t, ""), map[string]*float64{"400": new(400.0)}
+	if *maxOutputGap > 0 {
+		latencies["automatic"] = nil // it is longer, so the quick run leaves it out
+	}
+	for name, latencyMs := range latencies {
 		flow := cluster.StartFlow(name, api.StreamSpec{Source: "nyc-1", Receivers: []string{"lax-1"}, RateMbps: 8, LatencyMs: latencyMs})
 		relay := flow.Stream.Plan.Primary["lax-1"]
 		for _, fault := range []struct{ op, undo, target string }{{"kill", "restart", relay}, {"pause", "resume", relay}, {"cut", "heal", relay + ":lax-1"}} {
