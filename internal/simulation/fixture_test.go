@@ -11,12 +11,13 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-var isTracing = flag.Bool("trace-events", false, "log every link and detour event")
+var isTracing = flag.Bool("trace-events", false, "log every plan, link event and detour event")
 
 func startNetwork(t testing.TB, description api.Topology, seed uint64) *Network {
 	t.Helper()
@@ -25,6 +26,12 @@ func startNetwork(t testing.TB, description api.Topology, seed uint64) *Network 
 		t.Fatal(err)
 	}
 	if *isTracing {
+		network.OnStreamChange = func(stream *state.Stream) {
+			t.Logf("%v %s: stream=%d active=%v uncovered=%v outage=%v", network.Elapsed(), stream.ID, stream.Number, stream.IsActive, stream.UncoveredArcs, network.State().Outage().IDs())
+			for _, generation := range stream.Generations {
+				t.Logf("  stream=%d generation %d %s hitless=%v %v", stream.Number, generation.Number, generation.Kind, generation.Plan.Hitless, generation.Plan.ToAPI(network.graph))
+			}
+		}
 		network.OnEvent = func(nodeID string, event forwarding.Event) {
 			t.Logf("%v %s: %s peer=%s stream=%d %s", network.Elapsed(), nodeID, event.Kind, event.Peer, event.Stream, event.Reason)
 		}

@@ -30,6 +30,8 @@ const (
 type Network struct {
 	// OnEvent, if set, receives the events of every engine.
 	OnEvent func(nodeID string, event forwarding.Event)
+	// OnStreamChange, if set, receives each new value of a stream.
+	OnStreamChange func(*state.Stream)
 
 	graph  *topology.Graph
 	random *rand.Rand

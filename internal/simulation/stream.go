@@ -107,6 +107,9 @@ func (n *Network) trackStreams() {
 		if tracked.committed != committed {
 			tracked.committed = committed
 			tracked.trackReceivers()
+			if n.OnStreamChange != nil {
+				n.OnStreamChange(committed)
+			}
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	opened.flow.Sender = opened
 	opened.cursor.MoveTo(s.log.Next())
 	if s.epoch != 0 && from.Epoch == s.epoch {
-		s.fetchFrom(now, peer, from.Sequence)
+		s.fetchRange(now, peer, streamlog.Range{From: from.Sequence, To: s.log.Next()})
 		opened.cursor.MoveTo(from.Sequence)
 	}
 	s.branches = append(s.branches, opened)

@@ -12,9 +12,6 @@ import (
 const (
 	// acknowledgeTimeout is how long a parent that is up may ignore a subscription.
 	acknowledgeTimeout = 500 * time.Millisecond
-	// rejoinTime is how long the other links of a node that had none may take to
-	// come up. Until then they are down because of the node's own failure.
-	rejoinTime = time.Second
 	// detourTimeout is the silence after which a node stops relying on its detour.
 	detourTimeout = 600 * time.Millisecond
 
@@ -49,7 +46,7 @@ type detour struct {
 // getRequiredLevel returns the detour that the primary parent's health calls for.
 func (r *route) getRequiredLevel(now monotime.Time) detourLevel {
 	switch parent := r.primary.upstream.peer; {
-	case parent.health == link.Down && now >= r.stream.engine.rejoinEnd:
+	case parent.health == link.Down && now >= parent.rejoinEnd:
 		return guaranteedDetour
 	case parent.health != link.Up, r.primary.isIgnored(now):
 		return tentativeDetour
@@ -70,7 +67,7 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Tim
 		return r.runTrial(now)
 	}
 	r.detour.trialTime = 0
-	if end := r.stream.engine.rejoinEnd; now < end {
+	if end := r.primary.upstream.peer.rejoinEnd; now < end {
 		return end
 	}
 	return monotime.Never

@@ -18,11 +18,15 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
 	// normalLateness is how far past its deadline a Step can run on a healthy host.
-	normalLateness   = 6 * time.Millisecond
+	normalLateness = 6 * time.Millisecond
+	// After a longStall, neighbours may report their links down within stallEffectTime.
+	longStall        = plan.DetectionTime * 3 / 4
+	stallEffectTime  = 500 * time.Millisecond
 	poolTrimInterval = 10 * time.Second
 )
 
@@ -59,7 +63,7 @@ type Engine struct {
 	transmitter     Transmitter // set during Step
 	deadline        monotime.Time
 	poolTrimmedAt   monotime.Time
-	rejoinEnd       monotime.Time
+	stalledAt       monotime.Time
 	subscribeSerial uint64
 
 	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte
@@ -128,6 +132,9 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
+	if now.Add(-longStall) > e.deadline {
+		e.stalledAt = now
+	}
 	deadline := now.Add(link.HelloInterval)
 	for _, peer := range e.peers {
 		if peer.session == nil {
@@ -154,6 +161,11 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	}
 	e.transmitter, e.deadline = nil, deadline
 	return deadline
+}
+
+// hasJustStalled is also correct in a Receive that precedes the first Step after the stall.
+func (e *Engine) hasJustStalled(now monotime.Time) bool {
+	return now.Add(-longStall) > e.deadline || now.Sub(e.stalledAt) < stallEffectTime
 }
 
 func (e *Engine) emit(event Event) {

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -10,6 +11,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
+
+// rejoinTime is how long a link may take to come up after the node's own
+// failure. It covers the longest hold-down.
+const rejoinTime = 10 * time.Second
 
 // peer is a neighbour: its link session and the scheduler of the arc to it.
 type peer struct {
@@ -22,6 +27,9 @@ type peer struct {
 	scheduler scheduler.Scheduler
 	control   controlQueue
 	counters  LinkCounters
+	// Until rejoinEnd, the link is down because of this node's own failure. The
+	// spare capacity for that failure belongs to the node's children.
+	rejoinEnd monotime.Time
 }
 
 func (e *Engine) getOrAddPeer(id string) *peer {
@@ -100,13 +108,25 @@ func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
 	p.setHealth(now, p.session.Health())
 }
 
+// trackRejoin runs before the link changes to health. A node has itself failed if it
+// had no link, or if it stalled for long enough that neighbours timed out.
+func (p *peer) trackRejoin(now monotime.Time, health link.Health) {
+	if p.engine.isCutOff() {
+		for _, other := range p.engine.peers {
+			other.rejoinEnd = now.Add(rejoinTime)
+		}
+	}
+	p.rejoinEnd = 0
+	if health == link.Down && p.engine.hasJustStalled(now) {
+		p.rejoinEnd = now.Add(rejoinTime)
+	}
+}
+
 func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	if p.health == health {
 		return
 	}
-	if p.engine.isCutOff() {
-		p.engine.rejoinEnd = now.Add(rejoinTime)
-	}
+	p.trackRejoin(now, health)
 	p.health = health
 	if health == link.Down {
 		p.control.clear()

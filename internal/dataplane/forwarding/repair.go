@@ -30,7 +30,8 @@ type hole struct {
 	bounds       streamlog.Range
 	missingCount uint64
 	attemptCount int
-	dueAt        monotime.Time
+	// dueAt is monotime.Never for a hole that is repaired only if a child asks.
+	dueAt monotime.Time
 }
 
 // repairState is what a node still asks its upstreams for.
@@ -58,7 +59,7 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 	s.repair.requests.Refill(now, requestBurst)
 	open := s.repair.holes[:0]
 	for _, current := range s.repair.holes {
-		if now < current.dueAt || s.requestHole(now, &current) {
+		if current.bounds.To > s.log.Base() && (now < current.dueAt || s.requestHole(now, &current)) {
 			open = append(open, current)
 			deadline = min(deadline, current.dueAt)
 		}
@@ -132,13 +133,21 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 	return best
 }
 
-// fetchFrom prepares the log to serve peer from sequence on. It asks further up
-// for what lies before the log's start, and tells peer what is gone.
-func (s *Stream) fetchFrom(now monotime.Time, peer *peer, sequence uint64) {
-	if floor := max(s.log.Floor(), s.repair.floor); sequence < floor && s.log.Get(sequence) == nil {
+// fetchRange prepares the log to serve peer the needed packets. It asks further up
+// for those that nobody has asked for yet, and tells peer which are gone.
+func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Range) {
+	if floor := max(s.log.Floor(), s.repair.floor); needed.From < floor && s.log.Get(needed.From) == nil {
 		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))
 	}
-	s.addHole(s.log.ExtendFrom(now, sequence), now)
+	s.addHole(s.log.ExtendFrom(now, needed.From), now)
+	for index, deferred := range s.repair.holes {
+		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
+		if deferred.dueAt == monotime.Never && !overlap.IsEmpty() {
+			s.repair.holes[index].bounds.To = overlap.From
+			s.addHole(overlap, now)
+			s.addHole(streamlog.Range{From: overlap.To, To: deferred.bounds.To}, monotime.Never)
+		}
+	}
 }
 
 func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wire.RepairRequest) {
@@ -146,8 +155,9 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 	if branch == nil || request.From.Epoch != s.epoch || from > maxSequence {
 		return
 	}
-	s.fetchFrom(now, peer, from)
-	branch.cursor.Repair(s.log, streamlog.Range{From: from, To: from + uint64(request.Count)}, now.Add(-peer.session.RoundTrip()))
+	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
+	s.fetchRange(now, peer, needed)
+	branch.cursor.Repair(s.log, needed, now.Add(-peer.session.RoundTrip()))
 	branch.activate(now)
 }
 

@@ -62,8 +62,8 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 			From: r.stream.getPacketID(r.stream.log.Next()), Generation: r.entry.Generation,
 			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand,
 		}
-		if parent.tree == wire.PrimaryTree && r.isDetourWorking(now) {
-			request.From.Epoch = 0 // the detour delivers what lies before the parent's newest packet
+		if (parent.tree == wire.PrimaryTree && !demand.Dependent) || r.entry.Hitless {
+			request.From.Epoch = 0 // another path delivers what lies before the parent's newest packet
 		}
 		peer.control.enqueue(now, request.Append(engine.sendBuffer[:0]))
 		parent.retryAt = now.Add(peer.session.RoundTrip() + retryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))

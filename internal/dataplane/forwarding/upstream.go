@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -64,11 +65,17 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		s.startEpoch(now, id)
 	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
-	upstream.heardAt, s.heardAt = now, now
 	if next := s.log.Next(); id.Sequence > next {
 		s.log.ExtendTo(now, id.Sequence)
-		s.addHole(streamlog.Range{From: next, To: id.Sequence}, now.Add(peer.session.ReorderWindow()))
+		dueAt := now.Add(peer.session.ReorderWindow())
+		// The receivers usually got what a relay missed in an outage by another
+		// path. Fetching it unasked would make this path lag for seconds.
+		if s.output == nil && id.Sequence-next > smallHoleSize && now.Sub(s.heardAt) >= plan.DetectionTime {
+			dueAt = monotime.Never
+		}
+		s.addHole(streamlog.Range{From: next, To: id.Sequence}, dueAt)
 	}
+	upstream.heardAt, s.heardAt = now, now
 	return upstream
 }
 
