@@ -1,0 +1,90 @@
+package deployment_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+// videoFlow is an ffmpeg encoder that sends H.264 in MPEG-TS over UDP, and a receiver that records it.
+type videoFlow struct {
+	t        *testing.T
+	encoder  *exec.Cmd
+	stdin    io.Writer
+	sentFile string
+
+	mutex    sync.Mutex
+	received []byte
+}
+
+func startVideoFlow(t *testing.T, inputAddress, outputAddress string) *videoFlow {
+	flow := &videoFlow{t: t, sentFile: filepath.Join(t.TempDir(), "sent.ts")}
+	socket := must(net.ListenUDP("udp", must(net.ResolveUDPAddr("udp", outputAddress))))
+	t.Cleanup(func() { socket.Close() })
+	if err := socket.SetReadBuffer(4 << 20); err != nil {
+		t.Fatal(err)
+	}
+	go flow.recordDatagrams(socket)
+
+	flow.encoder = exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc2=size=640x360:rate=25",
+		"-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency", "-b:v", "2M", "-threads", "1",
+		"-map", "0", "-f", "tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)
+	flow.encoder.Stderr = os.Stderr
+	flow.stdin = must(flow.encoder.StdinPipe())
+	if err := flow.encoder.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return flow
+}
+
+func (f *videoFlow) recordDatagrams(socket net.Conn) {
+	buffer := make([]byte, api.MaxMessageSize)
+	for {
+		size, err := socket.Read(buffer)
+		if err != nil {
+			return
+		}
+		f.mutex.Lock()
+		f.received = append(f.received, buffer[:size]...)
+		f.mutex.Unlock()
+	}
+}
+
+func (f *videoFlow) getReceived() []byte {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.received
+}
+
+// waitForDelivery waits until the receiver has about one more second of video.
+func (f *videoFlow) waitForDelivery() {
+	f.t.Helper()
+	expectedSize := len(f.getReceived()) + 250_000
+	harness.WaitUntil(f.t, "video arrives", func() bool { return len(f.getReceived()) >= expectedSize })
+}
+
+// stopAndVerify stops the encoder and requires that the receiver has exactly its output.
+func (f *videoFlow) stopAndVerify() {
+	f.t.Helper()
+	must(io.WriteString(f.stdin, "q"))
+	if err := f.encoder.Wait(); err != nil {
+		f.t.Fatalf("ffmpeg: %v", err)
+	}
+	sent := must(os.ReadFile(f.sentFile))
+	harness.WaitUntil(f.t, "the receiver has all the video or differs from it", func() bool {
+		received := f.getReceived()
+		return len(received) == len(sent) || !bytes.HasPrefix(sent, received)
+	})
+	if received := f.getReceived(); !bytes.Equal(received, sent) {
+		f.t.Fatalf("the %d received bytes differ from the %d sent bytes", len(received), len(sent))
+	}
+	f.t.Logf("the receiver has exactly the %d bytes that ffmpeg sent", len(sent))
+}
