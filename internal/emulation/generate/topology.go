@@ -75,7 +75,7 @@ func (o TopologyOptions) validate() error {
 	default:
 		return fmt.Errorf("shape is %q, must be %s, %s or %s", o.Shape, ShapeMesh, ShapeRing, ShapeOcean)
 	}
-	if err := checkRange("relay count", o.RelayCount, minRelayCount, topology.MaxNodeCount-minSiteCount); err != nil {
+	if err := checkRange("relay count", o.RelayCount, minRelayCount, topology.MaxRelayCount); err != nil {
 		return err
 	}
 	if err := checkRange("site count", o.SiteCount, minSiteCount, topology.MaxNodeCount-o.RelayCount); err != nil {
