@@ -1,7 +1,7 @@
 // Renders the panel that describes the selected stream, node, link or failure.
 
 import { createBadge, createElement, createPropertyList, createReference, createTable, getElement, updateChildren } from "./dom.js";
-import { formatLabels, formatRate } from "./format.js";
+import { compareIds, formatLabels, formatRate } from "./format.js";
 import { computeFailureLoad } from "./map-overlay.js";
 import { listConditions } from "./streams.js";
 
@@ -136,5 +136,5 @@ function describeWhatIf(whatIf) {
  * @returns {import("./dom.js").Content[]}
  */
 function listReferences(kind, ids) {
-  return ids.length > 0 ? ids.map((id) => createReference(kind, id)) : ["none"];
+  return ids.length > 0 ? ids.toSorted(compareIds).map((id) => createReference(kind, id)) : ["none"];
 }

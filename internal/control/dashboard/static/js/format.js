@@ -1,5 +1,8 @@
 // Formats values for display.
 
+/** Orders s2 before s10. */
+export const compareIds = new Intl.Collator("en", { numeric: true }).compare;
+
 /**
  * @param {number} bitsPerSecond
  * @returns {string}

@@ -5,6 +5,9 @@ const relaySpacing = 74;
 const siteRingRadius = 29;
 const sitesPerRing = 12;
 const separationPassCount = 60;
+/** The distance that a link keeps from the centre of another relay, if it can. */
+const linkClearance = 30;
+const candidateBends = [0, 20, -20, 40, -40, 60, -60, 90, -90, 130, -130];
 
 /**
  * @param {import("cytoscape").Core} graph
@@ -19,6 +22,32 @@ export function layOutNodes(graph, cluster) {
   const positions = new Map(relays.map((relay, index) => [relay.id, points[index]]));
   addSitePositions(positions, cluster.links);
   graph.nodes().positions((node) => positions.get(node.id()) ?? { x: 0, y: 0 });
+  graph.edges(".backbone").forEach((edge) => {
+    edge.data("bend", chooseBend(edge.source().position(), edge.target().position(), points));
+  });
+}
+
+/**
+ * A straight link that passes under a relay appears to end there, so it is bent around.
+ * @param {Point} start
+ * @param {Point} end
+ * @param {Point[]} relays
+ * @returns {number} the distance of a quadratic curve's control point from the straight line
+ */
+function chooseBend(start, end, relays) {
+  const [dx, dy] = [end.x - start.x, end.y - start.y];
+  const length = Math.hypot(dx, dy);
+  const obstacles = relays
+    .map(({ x, y }) => ({
+      fraction: ((x - start.x) * dx + (y - start.y) * dy) / length ** 2,
+      distance: ((y - start.y) * dx - (x - start.x) * dy) / length,
+    }))
+    .filter(({ fraction }) => fraction > 0.01 && fraction < 0.99);
+  const costs = candidateBends.map((bend) => obstacles.reduce((cost, { fraction, distance }) => {
+    const clearance = Math.abs(2 * fraction * (1 - fraction) * bend - distance);
+    return cost + Math.max(0, linkClearance - clearance);
+  }, Math.abs(bend) / 20));
+  return candidateBends[costs.indexOf(Math.min(...costs))];
 }
 
 /**

@@ -59,7 +59,7 @@ export class NetworkMap {
     this.#graph.add(cluster.links.map((link) => {
       const kind = backbone.has(link) ? "backbone" : "access";
       const width = backbone.has(link) ? 1.5 + 4.5 * Math.sqrt(link.capacity_mbps / maxCapacity) : 1;
-      return { data: { id: link.id, source: link.a, target: link.b, delayMs: link.delay_ms, load: 0, kind, width }, classes: kind };
+      return { data: { id: link.id, source: link.a, target: link.b, delayMs: link.delay_ms, load: 0, bend: 0, kind, width }, classes: kind };
     }));
     layOutNodes(this.#graph, cluster);
     this.#graph.fit(undefined, mapPadding);

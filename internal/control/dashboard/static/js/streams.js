@@ -1,11 +1,10 @@
 // Renders the searchable stream list.
 
 import { createBadge, createElement, createReference, createRow, getElement, updateChildren } from "./dom.js";
-import { formatLabels, formatRate } from "./format.js";
+import { compareIds, formatLabels, formatRate } from "./format.js";
 
 /** Bounds the time to render. The search covers every stream. */
 const maxRowCount = 500;
-const idCollator = new Intl.Collator("en", { numeric: true });
 
 /**
  * @param {Stream[]} streams
@@ -14,7 +13,7 @@ const idCollator = new Intl.Collator("en", { numeric: true });
 export function renderStreams(streams, target) {
   const terms = getElement("search", HTMLInputElement).value.toLowerCase().split(/\s+/);
   const matches = streams.filter((stream) => matchesTerms(stream, terms));
-  matches.sort((first, second) => idCollator.compare(first.id, second.id));
+  matches.sort((first, second) => compareIds(first.id, second.id));
   const rows = matches.slice(0, maxRowCount).map((stream) => {
     const row = createStreamRow(stream);
     row.classList.toggle("selected", target?.kind === "stream" && target.id === stream.id);
