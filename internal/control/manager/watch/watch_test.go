@@ -1,0 +1,97 @@
+package watch
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// watchFixture is one watch of the source of every stream.
+type watchFixture struct {
+	test       *testing.T
+	store      *store.Store
+	spec       api.StreamSpec
+	isIsolated atomic.Bool
+	updates    chan nodeapi.Update
+}
+
+func startWatch(t *testing.T) *watchFixture {
+	network, err := topology.Parse("small", workload.SmallTopology)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &watchFixture{test: t, store: store.New(), updates: make(chan nodeapi.Update)}
+	f.spec = api.StreamSpec{Source: network.Sites[0].ID, Receivers: []string{network.Sites[1].ID}, RateMbps: 1}
+	f.commitRequest(admission.Bootstrap{Topology: network})
+	hub := NewHub(f.store, func() bool { return !f.isIsolated.Load() })
+	go hub.Run(t.Context())
+	synctest.Wait()
+	go func() {
+		_ = hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.Position{}, func(update nodeapi.Update) error {
+			select {
+			case f.updates <- update:
+			case <-t.Context().Done():
+			}
+			return nil
+		})
+	}()
+	synctest.Wait()
+	return f
+}
+
+func (f *watchFixture) commitRequest(request admission.Request) {
+	decision, err := admission.Decide(admission.Input{State: f.store.Load()}, request)
+	if err != nil {
+		f.test.Fatal(err)
+	}
+	entry, _ := state.EncodeCommands([]*state.Command{decision.Command})
+	if _, err := f.store.Apply(nodeapi.Position{Index: f.store.Load().Position().Index + 1}, entry); err != nil {
+		f.test.Fatal(err)
+	}
+}
+
+func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatch(t)
+		for _, id := range []string{"a", "b", "c"} {
+			f.commitRequest(admission.CreateStream{ID: id, Spec: f.spec})
+		}
+		f.commitRequest(admission.DeleteStream{ID: "b"})
+		start := time.Now()
+		snapshot, delta := <-f.updates, <-f.updates
+		if !snapshot.Snapshot || delta.Previous != snapshot.Position || len(delta.Streams) != 2 || len(delta.RemovedStreams) != 0 {
+			t.Errorf("updates are %+v and %+v, expected a snapshot and a delta with two streams", snapshot, delta)
+		}
+		if delay := time.Since(start); delay > pausePerWakeup {
+			t.Errorf("the delta waited for %v", delay)
+		}
+	})
+}
+
+func TestHeartbeatsStopWithoutLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatch(t)
+		<-f.updates
+		for _, isIsolated := range []bool{false, true, false} {
+			f.isIsolated.Store(isIsolated)
+			hasHeartbeat := false
+			select {
+			case <-f.updates:
+				hasHeartbeat = true
+			case <-time.After(nodeapi.HeartbeatInterval):
+			}
+			if hasHeartbeat == isIsolated {
+				t.Errorf("hasHeartbeat is %v while isIsolated is %v", hasHeartbeat, isIsolated)
+			}
+		}
+	})
+}
