@@ -22,7 +22,7 @@ const (
 // capacitySteps holds the capacities that can be leased, within one decade.
 var capacitySteps = []float64{1, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5}
 
-// trafficSample is one draw of the peak's streams. A site's traffic is attributed to its first home.
+// trafficSample is one draw of the peak's streams. A stream starts at its source's first home.
 type trafficSample struct {
 	ratesMbps    []float64
 	sourceRelays []int
@@ -49,8 +49,10 @@ func sampleDemand(sampler *streamSampler, sites []site, relayCount int) trafficD
 			sentMbps[stream.source] += stream.rateMbps
 			for _, receiver := range stream.receivers {
 				receivedMbps[receiver] += stream.rateMbps
-				home := sites[receiver].homes[0]
-				sample.streamsByRelay[home] = append(sample.streamsByRelay[home], index)
+				// Each home feeds the site alone when another one fails.
+				for _, home := range sites[receiver].homes {
+					sample.streamsByRelay[home] = append(sample.streamsByRelay[home], index)
+				}
 			}
 		}
 		for relay, streams := range sample.streamsByRelay {
