@@ -1,0 +1,64 @@
+package cluster
+
+import (
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+func parseTopology(t *testing.T, data []byte) api.Topology {
+	t.Helper()
+	network, err := topology.Parse("topology", data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return normalizeTopology(network)
+}
+
+func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
+	network := parseTopology(t, workload.PalomarTopology)
+	for _, coreCounts := range [][]int{{64}, {32, 32}, {16, 48}, {16, 16, 16, 16}, {8, 8, 8, 8, 8, 8, 8, 8}} {
+		hostIndices := assignHosts(network, coreCounts)
+		capacities, totalCapacity, crossingCapacity := make([]float64, len(coreCounts)), 0.0, 0.0
+		for _, link := range network.Links {
+			capacities[hostIndices[link.A]] += link.CapacityMbps / 2
+			capacities[hostIndices[link.B]] += link.CapacityMbps / 2
+			if totalCapacity += link.CapacityMbps; hostIndices[link.A] != hostIndices[link.B] {
+				crossingCapacity += link.CapacityMbps
+			}
+		}
+		randomShare := 1.0
+		for index, capacity := range capacities {
+			coreShare := float64(coreCounts[index]) / 64
+			if randomShare -= coreShare * coreShare; capacity/totalCapacity > 1.1*coreShare {
+				t.Errorf("cores %v: host %d has %.2f of the capacity", coreCounts, index, capacity/totalCapacity)
+			}
+		}
+		share := crossingCapacity / totalCapacity
+		if t.Logf("cores %v: %.2f of the capacity crosses hosts, %.2f at random", coreCounts, share, randomShare); share > randomShare/2 {
+			t.Error("expected at most half the share of a random assignment")
+		}
+	}
+}
+
+func TestBusiestTargetsFollowThePrimaryRates(t *testing.T) {
+	network := parseTopology(t, workload.SmallTopology)
+	streams := []api.Stream{
+		{StreamSpec: api.StreamSpec{RateMbps: 5}, Plan: api.Plan{Primary: map[string]string{"atl": "chi", "den": "chi", "lax": "chi"}}},
+		{StreamSpec: api.StreamSpec{RateMbps: 9}, Plan: api.Plan{Primary: map[string]string{"lax": "sfo"}, Backup: map[string]string{"lax": "chi"}}},
+	}
+	if relay, arc := findBusiestRelay(network, streams), findBusiestArc(network, streams); relay != "chi" || arc != "sfo:lax" {
+		t.Errorf("the busiest are %s and %s, expected chi and sfo:lax", relay, arc)
+	}
+}
+
+func TestFindLeaderIgnoresADeposedLeader(t *testing.T) {
+	statuses := []api.Status{{Replica: "m1", Leader: "m1", Term: 1}, {Replica: "m2", Term: 2}, {Replica: "m3", Leader: "m3", Term: 2}}
+	for count, expected := range []string{"", "m1", "", "m3"} {
+		if leader := findLeader(statuses[:count]); leader != expected {
+			t.Errorf("with %d statuses the leader is %q, expected %q", count, leader, expected)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package probe
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const testStream = 7
+
+func buildMessage(epoch uint32, sequence uint64) []byte {
+	message := make([]byte, MessageSize)
+	encodeMessage(message, testStream, header{position: history.Position{Epoch: epoch, Sequence: sequence}})
+	return message
+}
+
+func TestDecodeMessageDetectsEveryBitFlipTruncationAndOtherStream(t *testing.T) {
+	message := buildMessage(1, 99)
+	for offset := range message {
+		_, isTruncationValid := decodeMessage(message[:offset], testStream)
+		for bit := range 8 {
+			message[offset] ^= 1 << bit
+			if _, isValid := decodeMessage(message, testStream); isValid || isTruncationValid {
+				t.Fatalf("a flip of bit %d, or a truncation, at offset %d is not detected", bit, offset)
+			}
+			message[offset] ^= 1 << bit
+		}
+	}
+	if _, isValid := decodeMessage(message, testStream+1); isValid {
+		t.Error("a message of another stream is not detected")
+	}
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add(buildMessage(1, 0))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if fields, isValid := decodeMessage(message, testStream); isValid {
+			encoded := make([]byte, len(message))
+			if encodeMessage(encoded, testStream, fields); !bytes.Equal(encoded, message) {
+				t.Fatalf("%+v encodes differently", fields)
+			}
+		}
+	})
+}
+
+func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
+	const duration = 10 * time.Second
+	for _, rateBps := range []float64{1e3, 2e4, 8e6, 25.3e6} {
+		set := NewSet(Clock{})
+		set.SetRates(Rates{testStream: {PayloadBps: rateBps}})
+		var sentBits float64
+		for now, opened := monotime.Time(0), set.openSender(0, testStream); now <= monotime.Time(duration); now = now.Add(4 * time.Millisecond) {
+			opened.emitMessages(now, func(dueAt monotime.Time, message []byte) bool {
+				if sentBits += float64(8 * len(message)); sentBits > math.Ceil(rateBps*dueAt.Sub(0).Seconds()) {
+					t.Fatalf("at %v bit/s: %v bits after %v", rateBps, sentBits, dueAt.Sub(0))
+				}
+				return true
+			})
+		}
+		if expected := rateBps * duration.Seconds(); sentBits < 0.998*expected {
+			t.Errorf("at %v bit/s: %v bits, expected %v", rateBps, sentBits, expected)
+		}
+	}
+}
+
+func TestPolicerDropsTakeNoPositionAndAStallHasABoundedBacklog(t *testing.T) {
+	set := NewSet(Clock{})
+	opened := set.openSender(0, testStream)
+	for index, isOverload := range []bool{false, true} {
+		set.SetRates(Rates{testStream: {PayloadBps: 8 * MessageSize * 100, IsOverload: isOverload}})
+		for _, hours := range []int{index, index + 1} {
+			opened.emitMessages(monotime.Time(hours)*monotime.Time(time.Hour), func(monotime.Time, []byte) bool { return false })
+		}
+	}
+	if record := opened.record; record.Next.Sequence != 0 || record.CompliantDropCount != 51 || record.OverloadDropCount != 51 {
+		t.Errorf("record is %+v, expected 51 drops of each kind at sequence 0", record)
+	}
+}
+
+func TestReceiverRequiresADiscontinuityBeforeEachSkip(t *testing.T) {
+	destination := output{NewSet(Clock{}).openReceiver(testStream, 1)}
+	for _, step := range []struct {
+		isAnnounced   bool
+		epoch         uint32
+		sequence      uint64
+		expectedCount uint64
+	}{{false, 1, 5, 0}, {true, 1, 9, 0}, {true, 2, 0, 0}, {false, 2, 2, 1}, {false, 3, 0, 2}} {
+		if step.isAnnounced {
+			destination.Notify(0, gateway.EventLoss)
+		}
+		if destination.Write(0, buildMessage(step.epoch, step.sequence)); destination.record.SilentGapCount != step.expectedCount {
+			t.Fatalf("after %+v: %d silent gaps", step, destination.record.SilentGapCount)
+		}
+	}
+}
+
+func BenchmarkGenerateAndVerifyMessage(b *testing.B) {
+	destination, message := NewSet(Clock{}).openReceiver(testStream, 1), make([]byte, MessageSize)
+	b.SetBytes(MessageSize)
+	b.ReportAllocs()
+	for b.Loop() {
+		encodeMessage(message, testStream, header{position: destination.record.Next})
+		destination.receiveMessage(0, message)
+	}
+}
