@@ -4,9 +4,7 @@
 package harness
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -66,24 +64,6 @@ func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), GetBinary(t), arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
-}
-
-// Result is the outcome of one command.
-type Result struct {
-	Stdout, Stderr string
-	ExitStatus     int
-}
-
-// RunCommand runs treecast with arguments until it exits, with any status.
-func RunCommand(t testing.TB, arguments ...string) Result {
-	t.Helper()
-	var stdout, stderr bytes.Buffer
-	command := NewCommand(t, arguments...)
-	command.Stdout, command.Stderr = &stdout, &stderr
-	if err := command.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
-		t.Fatalf("treecast %v: %v", arguments, err)
-	}
-	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitStatus: command.ProcessState.ExitCode()}
 }
 
 // WriteFile writes data to a new temporary directory and returns the file's path.

@@ -2,7 +2,6 @@ package harness
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -43,8 +42,7 @@ type Cluster struct {
 	Client *client.Client
 
 	t        testing.TB
-	launcher *exec.Cmd
-	exited   chan struct{}
+	launcher *Process
 }
 
 // StartCluster runs "treecast up" with flags on the text of a topology file, and
@@ -64,31 +62,12 @@ func StartCluster(t testing.TB, topology string, flags ...string) *Cluster {
 // Start runs "treecast up" on the cluster's directory. After Stop it resumes the cluster.
 func (c *Cluster) Start(flags ...string) {
 	c.t.Helper()
-	launcher, exited := NewCommand(c.t, append([]string{"up", "--dir", c.Directory}, flags...)...), make(chan struct{})
-	launcher.Stderr = c.t.Output()
-	launcher.Cancel = func() error { return launcher.Process.Signal(syscall.SIGTERM) }
-	launcher.WaitDelay = Timeout
 	// A launcher that got SIGKILL leaves its file behind.
 	_ = os.Remove(c.GetConfigFile())
-	if err := launcher.Start(); err != nil {
-		c.t.Fatal(err)
-	}
-	go func() {
-		_ = launcher.Wait() // Stop returns the exit status.
-		close(exited)
-	}()
-	c.launcher, c.exited = launcher, exited
-	c.t.Cleanup(func() { <-exited })
-	c.connectClient()
-}
-
-func (c *Cluster) connectClient() {
-	c.t.Helper()
+	c.launcher = StartCommand(c.t, append([]string{"up", "--dir", c.Directory}, flags...)...)
 	WaitUntil(c.t, "up writes cluster.json", func() bool {
-		select {
-		case <-c.exited:
-			c.t.Fatalf("up ended with %v", c.launcher.ProcessState)
-		default:
+		if c.launcher.HasExited() {
+			c.t.Fatalf("up ended: %+v", c.launcher.Wait())
 		}
 		var err error
 		c.Config, err = config.LoadCluster(c.GetConfigFile())
@@ -105,11 +84,8 @@ func (c *Cluster) connectClient() {
 // Stop sends signal to the launcher and returns its exit status.
 func (c *Cluster) Stop(signal syscall.Signal) int {
 	c.t.Helper()
-	if err := c.launcher.Process.Signal(signal); err != nil {
-		c.t.Fatal(err)
-	}
-	<-c.exited
-	return c.launcher.ProcessState.ExitCode()
+	c.launcher.SendSignal(signal)
+	return c.launcher.Wait().ExitStatus
 }
 
 // GetConfigFile returns the path of the cluster's cluster.json.
@@ -135,11 +111,24 @@ func (c *Cluster) ApplyFault(op, target string, flags ...string) string {
 // CreateStream admits a stream and waits until it is active.
 func (c *Cluster) CreateStream(id string, spec api.StreamSpec) api.Stream {
 	c.t.Helper()
+	c.admitStream(id, spec)
+	return c.WaitUntilActive(id)
+}
+
+func (c *Cluster) admitStream(id string, spec api.StreamSpec) api.Stream {
+	c.t.Helper()
 	stream, err := c.Client.CreateStream(c.t.Context(), id, spec)
 	if err != nil {
 		c.t.Fatalf("create stream %s: %v", id, err)
 	}
+	return stream
+}
+
+// WaitUntilActive returns a stream once its state is active.
+func (c *Cluster) WaitUntilActive(id string) (stream api.Stream) {
+	c.t.Helper()
 	WaitUntil(c.t, "stream "+id+" is active", func() bool {
+		var err error
 		stream, err = c.Client.GetStream(c.t.Context(), id)
 		return err == nil && stream.State == api.StreamActive
 	})
@@ -158,26 +147,23 @@ func (c *Cluster) WaitUntilHealthy() {
 // ReadPID returns the id of the latest process of a node.
 func (c *Cluster) ReadPID(id string) int {
 	c.t.Helper()
-	pid, err := strconv.Atoi(strings.TrimSpace(c.readNodeFile(id, "pid")))
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	return pid
+	return ReadPID(c.t, c.Directory, id)
 }
 
 // ReadLog returns the log of a node, from all its processes.
 func (c *Cluster) ReadLog(id string) string {
 	c.t.Helper()
-	return c.readNodeFile(id, "log")
+	return readFile(c.t, config.GetBundleDirectory(c.Directory, id), "log")
 }
 
-func (c *Cluster) readNodeFile(id, name string) string {
-	c.t.Helper()
-	data, err := os.ReadFile(filepath.Join(config.GetBundleDirectory(c.Directory, id), name))
+// ReadPID returns the id of the latest process of a node of the cluster in directory.
+func ReadPID(t testing.TB, directory, id string) int {
+	t.Helper()
+	pid, err := strconv.Atoi(strings.TrimSpace(readFile(t, config.GetBundleDirectory(directory, id), "pid")))
 	if err != nil {
-		c.t.Fatal(err)
+		t.Fatal(err)
 	}
-	return string(data)
+	return pid
 }
 
 func logNodesOnFailure(t testing.TB, directory string) {

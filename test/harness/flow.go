@@ -20,7 +20,7 @@ import (
 const (
 	defaultDatagramSize = 1316
 	receiveBufferSize   = 16 << 20
-	readInterval        = 2 * time.Millisecond
+	readInterval        = 10 * time.Millisecond
 )
 
 // Flow is a stream with a UDP sender and UDP receivers in the test process. The
@@ -31,6 +31,7 @@ type Flow struct {
 	Stream api.Stream
 
 	t            testing.TB
+	cluster      *Cluster
 	inputAddress string
 	sizes        []int
 	receivers    map[string]*flowReceiver
@@ -49,17 +50,31 @@ type flowReceiver struct {
 // Set spec.LatencyMs to zero to measure gaps ahead of the playout buffer.
 func (c *Cluster) StartFlow(id string, spec api.StreamSpec, sizes ...int) *Flow {
 	c.t.Helper()
+	flow := c.CreateFlow(id, spec, sizes...)
+	flow.StartWhenActive()
+	return flow
+}
+
+// CreateFlow is the first half of StartFlow. It returns when the stream is admitted.
+func (c *Cluster) CreateFlow(id string, spec api.StreamSpec, sizes ...int) *Flow {
+	c.t.Helper()
 	if len(sizes) == 0 {
 		sizes = []int{defaultDatagramSize}
 	}
-	flow := &Flow{t: c.t, inputAddress: FindFreeUDPAddress(c.t), sizes: sizes, receivers: map[string]*flowReceiver{}}
+	flow := &Flow{t: c.t, cluster: c, inputAddress: FindFreeUDPAddress(c.t), sizes: sizes, receivers: map[string]*flowReceiver{}}
 	spec.Input, spec.Outputs = "udp://"+flow.inputAddress, map[string]api.URLList{}
 	for _, site := range spec.Receivers {
 		spec.Outputs[site] = api.URLList{"udp://" + flow.startReceiver(site)}
 	}
-	flow.Stream = c.CreateStream(id, spec)
-	flow.StartSender()
+	flow.Stream = c.admitStream(id, spec)
 	return flow
+}
+
+// StartWhenActive is the second half of StartFlow.
+func (f *Flow) StartWhenActive() {
+	f.t.Helper()
+	f.Stream = f.cluster.WaitUntilActive(f.Stream.ID)
+	f.StartSender()
 }
 
 // StartSender continues after StopAndVerify with the next datagram, from a new port.
