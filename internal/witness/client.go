@@ -72,9 +72,16 @@ func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) e
 			nodes = append(nodes, node)
 		}
 	}
-	outcomes := c.broadcastRequest(ctx, nodes, message)
+	if err := c.collectResponses(ctx, nodes, &votes); err != nil || votes.hasMajorities(true) {
+		return err
+	}
+	return c.confirmIncarnations(ctx, &votes)
+}
+
+func (c *Client) collectResponses(ctx context.Context, nodes []Node, votes *tally) error {
+	outcomes := c.broadcastRequest(ctx, nodes, votes.request)
 	var failures []string
-	err = votes.evaluate()
+	err := votes.evaluate()
 	for pendingCount := len(nodes); err != nil && pendingCount > 0; pendingCount-- {
 		select {
 		case <-ctx.Done():
@@ -92,6 +99,21 @@ func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) e
 		return fmt.Errorf("%w (%s)", err, strings.Join(failures, "; "))
 	}
 	return err
+}
+
+// confirmIncarnations verifies that no replica has restarted since it accepted.
+// It could otherwise have forgotten the request and made a conflicting one.
+func (c *Client) confirmIncarnations(ctx context.Context, votes *tally) error {
+	confirmedCount := 0
+	for _, result := range c.probeNodes(ctx, votes.quorum.Replicas) {
+		if result.response.Incarnation == votes.responses[result.node].Incarnation {
+			confirmedCount++
+		}
+	}
+	if confirmedCount < len(votes.quorum.Replicas) {
+		return fmt.Errorf("%w (a replica stopped or restarted during the round)", ErrNoQuorum)
+	}
+	return nil
 }
 
 type outcome struct {
