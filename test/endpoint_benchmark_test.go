@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"flag"
 	"log/slog"
 	"slices"
 	"strings"
@@ -19,10 +20,9 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
-const (
-	benchmarkRateMbps = 200
-	benchmarkDuration = 5 * time.Second
-)
+const benchmarkDuration = 5 * time.Second
+
+var benchmarkRateMbps = flag.Float64("endpoint-rate-mbps", 200, "rate of the stream in BenchmarkEndpoints")
 
 var benchmarkMessage = []byte(gatewaytest.BuildMessages("benchmark", 1, 1316)[0])
 
@@ -60,7 +60,7 @@ func BenchmarkEndpoints(b *testing.B) {
 			cluster, peers := harness.StartCluster(b, gigabitTopology), &benchmarkPeers{}
 			kind.connect(b, cluster, peers)
 			inputStart, outputStart := readCPUSeconds(b, cluster, "studio"), readCPUSeconds(b, cluster, "east")
-			gigabits := peers.sendAtRate(b)
+			gigabits := peers.sendAtRate(b, cluster)
 			b.ReportMetric(gigabits/(readCPUSeconds(b, cluster, "studio")-inputStart), "input-Gbit/s/core")
 			b.ReportMetric(gigabits/(readCPUSeconds(b, cluster, "east")-outputStart), "output-Gbit/s/core")
 			b.ReportMetric(0, "ns/op")
@@ -69,12 +69,12 @@ func BenchmarkEndpoints(b *testing.B) {
 }
 
 // sendAtRate returns the gigabits sent, once all of them have arrived.
-func (p *benchmarkPeers) sendAtRate(b *testing.B) float64 {
-	interval := time.Duration(len(benchmarkMessage)) * 8 * time.Microsecond / benchmarkRateMbps
+func (p *benchmarkPeers) sendAtRate(b *testing.B, cluster *harness.Cluster) float64 {
+	interval := time.Duration(float64(len(benchmarkMessage)) * 8e3 / *benchmarkRateMbps)
 	totalCount := int(benchmarkDuration / interval)
 	for startedAt, sentCount := time.Now(), 0; int(p.receivedCount.Load()) < totalCount; time.Sleep(time.Millisecond) {
 		if time.Since(startedAt) > 2*benchmarkDuration {
-			b.Fatalf("%d of %d messages arrived", p.receivedCount.Load(), totalCount)
+			b.Fatalf("%d of %d messages arrived: %s", p.receivedCount.Load(), totalCount, strings.Fields(cluster.RunCommand("stream", "list", "--json")))
 		}
 		dueCount := min(int(time.Since(startedAt)/interval), totalCount)
 		p.exchange(slices.Repeat([][]byte{benchmarkMessage}, dueCount-sentCount))
@@ -89,7 +89,7 @@ func newSocketConnector(driver gateway.Driver, schemeAndHost, gatewayOptions, pe
 	return func(b *testing.B, cluster *harness.Cluster, peers *benchmarkPeers) {
 		newURL := func() string { return strings.Replace(harness.FindFreeUDPAddress(b), "127.0.0.1", schemeAndHost, 1) }
 		input, output := newURL(), newURL()
-		spec := newEastSpec(benchmarkRateMbps, input+gatewayOptions, output+gatewayOptions)
+		spec := newEastSpec(*benchmarkRateMbps, input+gatewayOptions, output+gatewayOptions)
 		spec.LatencyMs = new(400.0)
 		cluster.CreateStream("benchmark", spec)
 		encoder, decoder := gatewaytest.OpenOutput(b, driver, input+peerOptions), gatewaytest.OpenInput(b, driver, output+peerOptions)
@@ -110,7 +110,7 @@ func newSocketConnector(driver gateway.Driver, schemeAndHost, gatewayOptions, pe
 }
 
 func connectNativePeers(b *testing.B, cluster *harness.Cluster, peers *benchmarkPeers) {
-	stream := startNativeStream(b, cluster, benchmarkRateMbps)
+	stream := startNativeStream(b, cluster, *benchmarkRateMbps)
 	sender := stream.openAndSend("probe")
 	go func() {
 		for message, err := stream.receiver.Receive(); err == nil; message, err = stream.receiver.Receive() {
