@@ -3,12 +3,11 @@ package srtio
 import (
 	"context"
 	"net"
+	"reflect"
 	"strconv"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
-
-	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
 const (
@@ -24,14 +23,10 @@ const (
 // runCaller keeps a connection to the service's address until the service stops.
 func (s *service) runCaller() {
 	peer := net.JoinHostPort(s.address.Host, strconv.Itoa(int(s.address.Port)))
-	dial := s.dialDirectly
-	if s.address.Direction == endpoint.Input {
-		dial = s.dialThroughProxy
-	}
 	for s.ctx.Err() == nil {
 		redial := time.After(redialInterval)
 		// The dial precedes runPeer, so that an output queues nothing while it waits.
-		connected, err := dial(s.ctx, peer)
+		connected, err := s.dialPeer(peer)
 		if err != nil {
 			s.reportProblem("cannot connect to %s: %v", peer, err)
 		} else if s.runPeer(peer, func() (*connection, error) { return connected, nil }) != nil {
@@ -44,30 +39,50 @@ func (s *service) runCaller() {
 	}
 }
 
-func (s *service) dialDirectly(ctx context.Context, address string) (*connection, error) {
+func (s *service) dialPeer(address string) (*connection, error) {
 	hook := &shutdownHook{}
 	config := s.newConfig(hook)
 	config.StreamId, config.Passphrase = s.address.SRT.StreamID, s.address.SRT.Passphrase
 	config.ConnectionTimeout = max(minDialTimeout, dialLatencyFactor*max(config.ReceiverLatency, config.PeerLatency))
 	config.PeerIdleTimeout = callerIdleTimeout
-	return hook.track(srt.DialWithContext(ctx, "srt", address, config))
+	dialer, err := srt.DialWithContext(s.ctx, "srt", address, config)
+	if err != nil {
+		return nil, err
+	}
+	return unwrapDialer(dialer, hook)
 }
 
-func (s *service) dialThroughProxy(ctx context.Context, address string) (*connection, error) {
-	proxyCtx, stopProxy := context.WithCancel(context.WithoutCancel(ctx))
-	reachable, markUnreachable := context.WithCancelCause(ctx)
-	var connected *connection
-	proxyAddress, err := startProxy(proxyCtx, address, markUnreachable)
+// unwrapDialer uses unexported fields of gosrt's dialer, because its API offers
+// neither of two things that a caller needs in order not to lose packets. One is a
+// socket buffer that holds a key frame. The other is to keep reading after the
+// ICMP refusal that follows a sender's exit, on which the dialer discards the
+// packets that still wait for their latency.
+func unwrapDialer(dialer srt.Conn, hook *shutdownHook) (*connection, error) {
+	connected := hook.track(getUnexportedField[srt.Conn](dialer, "conn"))
+	socketErrors := getUnexportedField[chan error](dialer, "doneChan")
+	go func() {
+		defer dialer.Close()
+		select {
+		case <-socketErrors:
+			connected.drain()
+		case <-connected.ctx.Done():
+		}
+	}()
+	socket, err := getUnexportedField[*net.UDPConn](dialer, "pc").SyscallConn()
 	if err == nil {
-		connected, err = s.dialDirectly(reachable, proxyAddress)
+		err = configureSocket("", "", socket)
 	}
 	if err != nil {
-		markUnreachable(err)
-		stopProxy()
-		return nil, context.Cause(reachable)
+		connected.close(err)
+		return nil, err
 	}
-	context.AfterFunc(reachable, connected.drain)
-	// The proxy outlives the connection, to pass on its shutdown packet.
-	context.AfterFunc(connected.ctx, func() { time.AfterFunc(monitorInterval, stopProxy) })
 	return connected, nil
+}
+
+// getUnexportedField panics unless the struct at pointer has such a field, so
+// every test of a caller fails if an upgrade of gosrt changes one.
+func getUnexportedField[T any](pointer any, name string) (value T) {
+	field := reflect.ValueOf(pointer).Elem().FieldByName(name)
+	reflect.ValueOf(&value).Elem().Set(reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem())
+	return value
 }

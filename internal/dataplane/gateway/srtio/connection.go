@@ -42,11 +42,7 @@ func (h *shutdownHook) HasTopic(topic string) bool { return topic == shutdownTop
 func (h *shutdownHook) Listen() <-chan srt.Log     { return nil }
 func (h *shutdownHook) Close()                     {}
 
-// track wraps the result of a dial or an accept.
-func (h *shutdownHook) track(socket srt.Conn, err error) (*connection, error) {
-	if err != nil {
-		return nil, err
-	}
+func (h *shutdownHook) track(socket srt.Conn) *connection {
 	tracked, socketID := &connection{socket: socket}, socket.SocketId()
 	tracked.ctx, tracked.close = context.WithCancelCause(context.Background())
 	h.connections.Store(socketID, tracked)
@@ -54,7 +50,7 @@ func (h *shutdownHook) track(socket srt.Conn, err error) (*connection, error) {
 		h.connections.Delete(socketID)
 		_ = socket.Close() // always nil
 	})
-	return tracked, nil
+	return tracked
 }
 
 // connection is an SRT connection with a bounded receive buffer and an orderly end.

@@ -32,7 +32,7 @@ func startListener(local netip.AddrPort, first *service) (*listener, error) {
 		address = fmt.Sprintf(":%d", local.Port())
 	}
 	config := first.newConfig(&l.hook)
-	config.ListenerControl = configureListenerSocket
+	config.ListenerControl = configureSocket
 	var err error
 	if l.socket, err = srt.Listen("srt", address, config); err != nil {
 		return nil, err
@@ -96,7 +96,14 @@ func (s *service) handleCaller(request srt.ConnRequest, hook *shutdownHook) {
 		request.Reject(reason)
 		return
 	}
-	if s.runPeer(peer.String(), func() (*connection, error) { return hook.track(request.Accept()) }) != nil {
+	accept := func() (*connection, error) {
+		socket, err := request.Accept()
+		if err != nil {
+			return nil, err
+		}
+		return hook.track(socket), nil
+	}
+	if s.runPeer(peer.String(), accept) != nil {
 		request.Reject(srt.REJX_CONFLICT)
 	}
 }

@@ -21,10 +21,10 @@ const (
 	mssOffset     = udpHeaderSize + srt.SRT_HEADER_SIZE + 12
 )
 
-// listenerFilter makes the kernel drop what gosrt mishandles: a datagram that
+// socketFilter makes the kernel drop what gosrt mishandles: a datagram that
 // it would truncate, and a handshake whose segment size is below the minimum, for
 // which it would allocate 4 GiB.
-var listenerFilter = []unix.SockFilter{
+var socketFilter = []unix.SockFilter{
 	{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
 	{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: udpHeaderSize + maxDatagramSize, Jt: 5}, // to drop
 	{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS, K: udpHeaderSize},
@@ -35,10 +35,10 @@ var listenerFilter = []unix.SockFilter{
 	{Code: unix.BPF_RET | unix.BPF_K, K: 0},                                      // drop
 }
 
-func configureListenerSocket(_, _ string, socket syscall.RawConn) error {
+func configureSocket(_, _ string, socket syscall.RawConn) error {
 	var optionErr error
 	controlErr := socket.Control(func(descriptor uintptr) {
-		program := unix.SockFprog{Len: uint16(len(listenerFilter)), Filter: &listenerFilter[0]}
+		program := unix.SockFprog{Len: uint16(len(socketFilter)), Filter: &socketFilter[0]}
 		optionErr = errors.Join(
 			// gosrt sets SO_REUSEADDR, with which a second listener silently takes over the port.
 			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
