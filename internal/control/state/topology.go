@@ -9,6 +9,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
+// topologyConflict is an ErrConflict whose message suits the operator who asked for the topology.
+type topologyConflict struct{ error }
+
+func (topologyConflict) Is(target error) bool { return target == ErrConflict }
+
 // applyTopology translates every stream to the new graph and rebuilds the ledger.
 // It fails if a plan loses a node, a link or its MTU, or if I3 would not hold.
 func (s *State) applyTopology(command *Command) error {
@@ -22,12 +27,12 @@ func (s *State) applyTopology(command *Command) error {
 	s.streams, s.ledger = slices.Clone(s.streams), ledger.New(graph)
 	for offset, stream := range s.streams {
 		if s.streams[offset], err = stream.reindex(s.graph, graph); err != nil {
-			return fmt.Errorf("stream %s: %w", stream.ID, err)
+			return topologyConflict{fmt.Errorf("stream %s: %w", stream.ID, err)}
 		}
 		s.ledger.Add(s.streams[offset].ComputeReservations(graph))
 	}
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
-		return fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))
+		return topologyConflict{fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))}
 	}
 	s.graph = graph
 	s.metadata.TopologyVersion++
