@@ -69,6 +69,22 @@ func (n *Network) failNode(nodeID string) *node {
 	return node
 }
 
+// trackHeldDownLinks entitles the detours around a link that stays down after its
+// relay has returned, as flap damping can make it. That link is then the failure.
+func (n *Network) trackHeldDownLinks() {
+	for _, failure := range n.state.Outage().Failures() {
+		link, isLink := n.graph.FailedLink(failure)
+		if !isLink {
+			continue
+		}
+		for _, arc := range link.Arcs() {
+			if end := n.graph.Arc(arc).From; n.graph.IsRelay(end) {
+				n.failureEnds[failure] = max(n.failureEnds[failure], n.failureEnds[n.graph.RelayFailure(end)])
+			}
+		}
+	}
+}
+
 // WaitForRecovery runs until every link is up and every detour is dropped. Call it
 // after undoing all faults. A detour that later uses spare capacity is a violation.
 func (n *Network) WaitForRecovery() {

@@ -73,6 +73,7 @@ func (n *Network) execute(request admission.Request) (admission.Decision, error)
 	decision, err := admission.Execute(admission.Input{State: n.state, Health: n.manager.monitor.AssessHealth(now, n.state), Now: now}, request)
 	if err == nil && decision.Command != nil {
 		n.checkLedger()
+		n.trackHeldDownLinks()
 		n.trackStreams()
 	}
 	return decision, err

@@ -14,12 +14,13 @@ import (
 // branch sends a stream to one peer. It is a cursor into the log, so it queues no
 // packet, and it sends each packet once however many generations the peer subscribes to.
 type branch struct {
-	stream    *Stream
-	peer      *peer
-	hasMarker bool
-	isClosed  bool
-	flow      scheduler.Flow
-	cursor    streamlog.Cursor
+	stream      *Stream
+	peer        *peer
+	hasMarker   bool
+	hasCaughtUp bool
+	isClosed    bool
+	flow        scheduler.Flow
+	cursor      streamlog.Cursor
 }
 
 func (s *Stream) findBranch(peer *peer) *branch {

@@ -113,6 +113,7 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, frame []byte) b
 }
 
 // SendNext implements scheduler.Sender. Repairs go first, then markers, then the backlog.
+// The first marker waits for the backlog, so that a path that lags confirms no generation.
 func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	if b.isClosed {
 		return 0, false
@@ -121,8 +122,8 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	frames := b.cursor.ReadResend(log)
 	if frames != nil {
 		counters.ResentCount++
-	} else if b.hasMarker {
-		frames = b.encodeMarkers()
+	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
+		frames, b.hasCaughtUp = b.encodeMarkers(), true
 	} else if frames = b.cursor.ReadNext(log); frames != nil {
 		counters.SentPayloadBytes += uint64(len(frames) - wire.DataHeaderSize)
 	}
