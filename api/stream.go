@@ -85,6 +85,8 @@ type Stream struct {
 	Plan            Plan     `json:"plan,omitzero"`
 	// Generation is the number of Plan. Each new plan of the stream has a higher one.
 	Generation uint32 `json:"generation"`
+	// BaseGeneration is lower than Generation while Plan is a temporary bypass of a failure or a drain.
+	BaseGeneration uint32 `json:"base_generation"`
 	// LatencyParts explains the automatic playout latency.
 	LatencyParts LatencyParts `json:"latency_parts,omitzero"`
 	// Warnings describes conditions that need an operator, such as a sender above its rate.

@@ -18,7 +18,8 @@ type Health struct {
 	links   []linkHealth
 	nodes   []api.Health
 	// outage holds what is down. Where reports are missing, it follows the committed state.
-	outage *coverage.Outage
+	outage         *coverage.Outage
+	isOutageStable bool
 	// stalledRelays are not down, but do not report or do not install.
 	stalledRelays []string
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// linkStartTimeout is how long a link that has never been up may take before it counts as down.
 	linkStartTimeout = 3 * time.Second
 	linkStarting     = "starting"
+	// outageStableTime outlasts the moment in which one relay that fails or returns looks like several failed links.
+	outageStableTime = 2 * time.Second
 )
 
 // Monitor keeps the latest report of each node, as soft state of one leadership
@@ -25,6 +28,9 @@ type Monitor struct {
 	records       map[string]*nodeRecord
 	// overdue holds a position that a relay did not install in time.
 	overdue map[string]nodeapi.Position
+	// downIDs is the outage of the last assessment, which has been the same since downIDsChangedAt.
+	downIDs          []string
+	downIDsChangedAt time.Time
 }
 
 // nodeRecord is immutable.
@@ -93,7 +99,18 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 		}
 	}
 	m.mutex.Unlock()
-	return newHealth(now, current, records, unresponsiveRelays)
+	health := newHealth(now, current, records, unresponsiveRelays)
+	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
+	return health
+}
+
+func (m *Monitor) measureOutageAge(now time.Time, downIDs []string) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !slices.Equal(downIDs, m.downIDs) {
+		m.downIDs, m.downIDsChangedAt = downIDs, now
+	}
+	return now.Sub(m.downIDsChangedAt)
 }
 
 func (m *Monitor) isUnresponsive(now time.Time, nodeID string) bool {

@@ -77,10 +77,14 @@ func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex 
 // canSwitchReceiver reports whether receiver loses nothing if only targets remain (I4):
 // a marker has crossed each of them that can reach it, and it depends on no other generation.
 func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generation, receiver topology.NodeIndex) bool {
+	if h.outage.ContainsNode(receiver) || h.outage.ContainsNode(stream.Base().Plan.Source) {
+		return true
+	}
 	report, _ := h.GetReport(receiver)
 	delivers := func(generation state.Generation) bool { return h.outage.Delivers(generation.Plan, receiver) }
 	for _, generation := range targets {
-		if slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: generation.Number}) && delivers(generation) {
+		isUnconfirmed := slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: generation.Number})
+		if isUnconfirmed && (!h.isOutageStable || delivers(generation)) {
 			return false
 		}
 	}

@@ -46,7 +46,12 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 	if health == nil {
 		return nil
 	}
-	return slices.Concat(r.stepOutage(now, applied, health), r.stepChanges(now, applied, health), r.replans.listDue(now, applied))
+	requests := slices.Concat(r.stepOutage(now, applied, health), r.stepChanges(now, applied, health))
+	if !r.outageDiffersSince.IsZero() && now.Sub(r.outageDiffersSince) < 2*outageDelay {
+		// Plans would be made for an outage that is about to be replaced.
+		return requests
+	}
+	return append(requests, r.replans.listDue(now, applied)...)
 }
 
 // IsPlanningRequest reports whether a request from Step runs the planner. The others should not wait behind it.

@@ -31,16 +31,16 @@ func (c *cluster) freezeTable(frozenID string) {
 	}
 }
 
+func reportSecondGenerationUnconfirmed(_ string, report *nodeapi.Report) bool {
+	report.Unconfirmed = []nodeapi.StreamGeneration{{Stream: 1, Generation: 2}}
+	return true
+}
+
 func TestOldGenerationStaysUntilTheNewOneIsConfirmed(t *testing.T) {
 	for name, obstruct := range map[string]func(*cluster){
 		"a backup relay has not installed it": func(c *cluster) { c.freezeTable(c.getStream("s").Plan.Backup["east"]) },
 		"a relay has lost only the managers":  func(c *cluster) { c.dropReports("e1") },
-		"no marker has reached a receiver": func(c *cluster) {
-			c.editReport = func(_ string, report *nodeapi.Report) bool {
-				report.Unconfirmed = []nodeapi.StreamGeneration{{Stream: 1, Generation: 2}}
-				return true
-			}
-		},
+		"no marker has reached a receiver":    func(c *cluster) { c.editReport = reportSecondGenerationUnconfirmed },
 		"a live neighbour of a silent relay has not reported it down": func(c *cluster) {
 			c.down = []string{"e1"}
 			c.dropReports("t3")
@@ -72,6 +72,17 @@ func TestDeadNodeDoesNotBlockAChange(t *testing.T) {
 		c.runStep()
 		c.expectGenerations("s", api.StreamActive, 2)
 	}
+}
+
+func TestUnreachableReceiverIsWaivedOnlyInAStableOutage(t *testing.T) {
+	c := newTransitCluster(t)
+	c.down = []string{"t1", "t2", "t3"}
+	c.editReport = reportSecondGenerationUnconfirmed
+	c.mustSubmit(newRateUpdate(4))
+	c.runFor(time.Second)
+	c.expectGenerations("s", api.StreamInstalling, 1, 2)
+	c.runFor(2 * time.Second)
+	c.expectGenerations("s", api.StreamActive, 2)
 }
 
 func TestPolicedRateFitsEveryGeneration(t *testing.T) {

@@ -25,7 +25,8 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	document := api.Stream{
 		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: api.StreamInstalling, ExposedFailures: []string{},
-		ReservedBps: stream.Base().ReservedBps(), Generation: stream.Newest().Number, LatencyParts: stream.LatencyParts,
+		ReservedBps: stream.Base().ReservedBps(), LatencyParts: stream.LatencyParts,
+		Generation: stream.Newest().Number, BaseGeneration: stream.Base().Number,
 	}
 	document.LatencyMs = new(stream.LatencyMs())
 	if stream.IsActive {
