@@ -60,29 +60,32 @@ func TestDegradedLinkIsRepairedWithoutFailover(t *testing.T) {
 }
 
 func TestLinkFailureThatClosesNoSocketLosesNothing(t *testing.T) {
+	for expectedReason, flags := range map[string]string{"timeout": "--one-way", "loss": "--loss-percent 20", "mtu": "--mtu 1000"} {
+		t.Run(flags, func(t *testing.T) {
+			cluster := harness.StartCluster(t, harness.MeshTopology)
+			flow := cluster.StartFlow("news", newMeshStreamSpec())
+			child := flow.Stream.Plan.Primary["east"]
+			parent := flow.Stream.Plan.Primary[child]
+			cluster.ApplyFault("cut", parent+":"+child, strings.Fields(flags)...)
+			harness.WaitUntil(t, "the link is down because of "+expectedReason, func() bool {
+				return strings.Contains(cluster.ReadLog(child), `msg="link is down" peer=`+parent+" reason="+expectedReason) ||
+					strings.Contains(cluster.ReadLog(parent), `msg="link is down" peer=`+child+" reason="+expectedReason)
+			})
+			requireDelivery(t, flow, "cut")
+			cluster.ApplyFault("heal", "last")
+			harness.WaitUntil(t, "the link is up again", func() bool { return countLinkChanges(cluster, child, parent, "up") > 1 })
+			requireDelivery(t, flow, "heal")
+			flow.StopAndVerify()
+		})
+	}
+}
+
+func TestFlappingLinkLosesNothing(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.MeshTopology)
 	flow := cluster.StartFlow("news", newMeshStreamSpec())
-	parents := flow.Stream.Plan.Primary
-	for _, test := range []struct{ child, flags, expectedReason string }{
-		{parents["east"], "--one-way", "timeout"},
-		{"east", "--loss-percent 20", "loss"},
-		{"west", "--mtu 1000", "mtu"},
-	} {
-		waitForPrimaryPaths(t, cluster, flow)
-		parent := parents[test.child]
-		cluster.ApplyFault("cut", parent+":"+test.child, strings.Fields(test.flags)...)
-		harness.WaitUntil(t, "the link is down because of "+test.expectedReason, func() bool {
-			return strings.Contains(cluster.ReadLog(test.child)+cluster.ReadLog(parent), "reason="+test.expectedReason) &&
-				countLinkChanges(cluster, test.child, parent, "down") > 0
-		})
-		requireDelivery(t, flow, test.flags)
-		cluster.ApplyFault("heal", "last")
-	}
-
-	waitForPrimaryPaths(t, cluster, flow)
 	for range 6 {
 		for _, op := range []string{"cut", "heal"} {
-			cluster.ApplyFault(op, parents["east"]+":east")
+			cluster.ApplyFault(op, flow.Stream.Plan.Primary["east"]+":east")
 			flow.WaitForDelivery(120 * time.Millisecond)
 		}
 	}

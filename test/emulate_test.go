@@ -18,8 +18,8 @@ const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","
 func TestDemoKeepsEveryPromise(t *testing.T) {
 	page := filepath.Join(t.TempDir(), "demo.html")
 	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json", "--report", page), 0)
-	if report.AdmittedCount != 12 || len(report.Faults) != 5 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
-		t.Errorf("expected 12 streams and 5 faults without a false failover or a link drop: %+v", report)
+	if report.AdmittedCount != 12 || len(report.Faults) != 7 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
+		t.Errorf("expected 12 streams and 7 faults and overloads without a false failover or a link drop: %+v", report)
 	}
 	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.44 || report.DeliveredGbps > 0.5 {
 		t.Errorf("expected outside receivers, policer drops and 0.47 Gbit/s: %+v", report)

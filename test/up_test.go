@@ -15,6 +15,8 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
+const meshProcessCount = 11 // the launcher, 3 managers, 4 relays and 3 gateways
+
 // newMeshStreamSpec returns a reliable stream on harness.MeshTopology without a playout buffer.
 func newMeshStreamSpec() api.StreamSpec {
 	return api.StreamSpec{Source: "studio", Receivers: []string{"east", "west"}, RateMbps: 8, LatencyMs: new(0.0)}
@@ -53,15 +55,14 @@ func TestOutsideDatagramsOfEverySizeSurviveRelayKill(t *testing.T) {
 }
 
 func TestUpLeavesNoProcessAndResumesItsStreams(t *testing.T) {
-	const processCount = 11 // the launcher, 3 managers, 4 relays and 3 gateways
 	cluster := harness.StartCluster(t, harness.MeshTopology)
 	flow := cluster.StartFlow("news", newMeshStreamSpec())
 	flow.WaitForDelivery(200 * time.Millisecond)
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGKILL} {
 		flow.StopAndVerify()
 		cluster.ApplyFault("pause", "r2")
-		if count := countProcesses(cluster.Directory); count != processCount {
-			t.Fatalf("%d processes run, expected %d", count, processCount)
+		if count := countProcesses(cluster.Directory); count != meshProcessCount {
+			t.Fatalf("%d processes run, expected %d", count, meshProcessCount)
 		}
 
 		status := cluster.Stop(signal)
@@ -76,6 +77,28 @@ func TestUpLeavesNoProcessAndResumesItsStreams(t *testing.T) {
 		flow.WaitForDelivery(200 * time.Millisecond)
 	}
 	flow.StopAndVerify()
+}
+
+func TestUpRunsTheNodesThatATopologyChangeAdds(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	extended := strings.NewReplacer("{id: r4}", "{id: r4}, {id: r5}", "{id: west}", "{id: west}, {id: north}").Replace(harness.MeshTopology)
+	for _, ends := range []string{"a: r5, b: r1", "a: r5, b: r2", "a: north, b: r5", "a: north, b: r3"} {
+		extended += "  - {" + ends + ", capacity_mbps: 100, delay_ms: 2}\n"
+	}
+	applyTopology := func(text string, expectedProcessCount int) {
+		cluster.RunCommand("topology", "apply", harness.WriteFile(t, "topology.yaml", []byte(text)))
+		harness.WaitUntil(t, "the processes match the topology", func() bool { return countProcesses(cluster.Directory) == expectedProcessCount })
+		cluster.WaitUntilHealthy()
+	}
+	applyTopology(extended, meshProcessCount+2)
+	applyTopology(harness.MeshTopology, meshProcessCount)
+	applyTopology(extended, meshProcessCount+2)
+	cluster.Stop(syscall.SIGTERM)
+	cluster.Start()
+
+	flow := cluster.StartFlow("news", api.StreamSpec{Source: "studio", Receivers: []string{"north"}, RateMbps: 8, LatencyMs: new(0.0)})
+	cluster.ApplyFault("cut", flow.Stream.Plan.Primary["north"]+":north")
+	requireDelivery(t, flow, "cut of an added link")
 }
 
 func TestLauncherCommandsRejectInvalidUse(t *testing.T) {

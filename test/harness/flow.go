@@ -46,7 +46,8 @@ type flowReceiver struct {
 }
 
 // StartFlow creates a stream from spec with a UDP input and UDP outputs, and
-// starts to send. The datagrams cycle through sizes, by default 1,316 bytes.
+// returns when every receiver has the first datagram, so that each later gap is measured.
+// The datagrams cycle through sizes, by default 1,316 bytes.
 // Set spec.LatencyMs to zero to measure gaps ahead of the playout buffer.
 func (c *Cluster) StartFlow(id string, spec api.StreamSpec, sizes ...int) *Flow {
 	c.t.Helper()
@@ -75,6 +76,7 @@ func (f *Flow) StartWhenActive() {
 	f.t.Helper()
 	f.Stream = f.cluster.WaitUntilActive(f.Stream.ID)
 	f.StartSender()
+	f.waitForCount(1)
 }
 
 // StartSender continues after StopAndVerify with the next datagram, from a new port.

@@ -43,7 +43,7 @@ type Options struct {
 	Logger      *slog.Logger
 }
 
-// Cluster is a running emulated cluster. Its methods are safe for concurrent use.
+// Cluster is a running emulated cluster. Its methods are safe for concurrent use, except with ServeClients.
 type Cluster struct {
 	// Directory is an absolute path.
 	Directory string
@@ -57,6 +57,7 @@ type Cluster struct {
 	logger *slog.Logger
 	// lock is the open directory. It has an exclusive flock.
 	lock      *os.File
+	saved     savedState
 	hosts     []*rpc.Client
 	localHost sync.WaitGroup
 	// hostIndices maps each node's id to its element of hosts.
@@ -106,6 +107,7 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	c.faults.network = c.Topology
 	if err := c.initializeHosts(ctx, options); err != nil {
 		return err
 	}
@@ -117,8 +119,8 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	if err := c.createClients(); err != nil {
 		return err
 	}
-	c.logger.Info("starting nodes", "managers", len(c.Topology.Managers), "relays", len(c.Topology.Relays),
-		"gateways", len(c.Topology.Sites), "hosts", len(c.hosts), "directory", c.Directory)
+	c.logger.Info("starting nodes", "managers", len(c.Topology.Managers), "relays", len(c.saved.Launched.Relays),
+		"gateways", len(c.saved.Launched.Sites), "hosts", len(c.hosts), "directory", c.Directory)
 	if err := c.startNodes(ctx, isNew); err != nil {
 		return err
 	}
@@ -146,7 +148,7 @@ func (c *Cluster) createClients() error {
 func (c *Cluster) startNodes(ctx context.Context, isNew bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentStarts * len(c.hosts))
-	for _, id := range listNodeIDs(c.Topology) {
+	for _, id := range listNodeIDs(c.saved.Launched) {
 		group.Go(func() error { return c.startNode(ctx, id, isNew) })
 	}
 	return group.Wait()

@@ -49,6 +49,11 @@ func (c *Cluster) ServeClients(ctx context.Context) error {
 		return err
 	}
 	c.logger.Info("cluster is ready", "config", c.getConfigFile(), "dashboard", c.Config.API[c.Topology.Managers[0].ID])
+	var following sync.WaitGroup
+	defer following.Wait()
+	followContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	following.Go(func() { c.followTopology(followContext) })
 	err = c.acceptClients(ctx, listener)
 	return errors.Join(err, os.RemoveAll(c.getConfigFile()))
 }

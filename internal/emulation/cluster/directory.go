@@ -19,19 +19,46 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
-	// topologyFileName is written last, so its presence means that the directory holds a complete cluster.
-	topologyFileName     = "emulated-topology.json"
+	// stateFileName is written last, so its presence means that the directory holds a complete cluster.
+	stateFileName        = "launcher.json"
+	stateVersion         = 1
 	privateFileMode      = 0o600
 	privateDirectoryMode = 0o700
 )
 
+// savedState is the content of the state file.
+type savedState struct {
+	Version int `json:"version"`
+	// Initial is the topology that the cluster was created with.
+	Initial api.Topology `json:"initial"`
+	// Launched has no links. It lists every node with a bundle, also those that were added later.
+	Launched api.Topology `json:"launched"`
+}
+
+func readSavedState(directory string) (savedState, error) {
+	var saved savedState
+	path := filepath.Join(directory, stateFileName)
+	err := config.ReadStrictJSON(path, &saved)
+	if saved.Version != stateVersion && (err == nil || saved.Version != 0) {
+		err = fmt.Errorf("%s: version is %d, this binary supports version %d", path, saved.Version, stateVersion)
+	}
+	return saved, err
+}
+
+func (c *Cluster) writeSavedState() error {
+	data, err := json.MarshalIndent(c.saved, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(c.Directory, stateFileName), data, privateFileMode)
+}
+
 // HasCluster reports whether directory holds a cluster that Start would resume.
 func HasCluster(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, topologyFileName))
+	_, err := os.Stat(filepath.Join(directory, stateFileName))
 	return err == nil
 }
 
@@ -40,8 +67,8 @@ func CheckSavedTopology(directory string, network api.Topology) error {
 	if !HasCluster(directory) {
 		return nil
 	}
-	saved, err := topology.Load(filepath.Join(directory, topologyFileName))
-	if err == nil && !reflect.DeepEqual(normalizeTopology(saved), normalizeTopology(network)) {
+	saved, err := readSavedState(directory)
+	if err == nil && !reflect.DeepEqual(normalizeTopology(saved.Initial), normalizeTopology(network)) {
 		return fmt.Errorf("%s holds a cluster that was created from another topology: leave out --topology to resume it, or choose another directory", directory)
 	}
 	return err
@@ -94,7 +121,8 @@ func (c *Cluster) openDirectory(options Options) (isNew bool, err error) {
 	if err := os.Remove(c.getConfigFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	c.Topology, err = topology.Load(filepath.Join(c.Directory, topologyFileName))
+	c.saved, err = readSavedState(c.Directory)
+	c.Topology = c.saved.Initial
 	return false, err
 }
 
@@ -126,9 +154,7 @@ func (c *Cluster) createFiles(ctx context.Context) error {
 	if _, err := config.WriteBundles(c.Directory, c.Topology); err != nil {
 		return err
 	}
-	data, err := json.MarshalIndent(c.Topology, "", "  ")
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(filepath.Join(c.Directory, topologyFileName), data, privateFileMode)
+	c.saved = savedState{Version: stateVersion, Initial: c.Topology, Launched: c.Topology}
+	c.saved.Launched.Links = nil
+	return c.writeSavedState()
 }

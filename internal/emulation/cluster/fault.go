@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -17,8 +18,10 @@ import (
 
 // faultState is what the resolution of a symbolic target remembers of earlier faults.
 type faultState struct {
-	// mutex orders the faults.
-	mutex              sync.Mutex
+	// mutex orders the faults and the changes of the topology.
+	mutex sync.Mutex
+	// network is the latest topology.
+	network            api.Topology
 	lastNode, lastLink string
 	// stoppedNodes holds the nodes that a fault has killed or paused.
 	stoppedNodes map[string]bool

@@ -42,9 +42,9 @@ func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target stri
 	c.refreshSnapshot(ctx)
 	switch target {
 	case workload.TargetBusiestRelay:
-		return findBusiestRelay(c.Topology, c.faults.snapshot.Streams), nil
+		return findBusiestRelay(c.faults.network, c.faults.snapshot.Streams), nil
 	case workload.TargetBusiestLink:
-		return findBusiestArc(c.Topology, c.faults.snapshot.Streams), nil
+		return findBusiestArc(c.faults.network, c.faults.snapshot.Streams), nil
 	case workload.TargetLeader:
 		return c.waitForLeader(ctx)
 	case workload.TargetFollower:
@@ -66,7 +66,7 @@ func (c *Cluster) checkTarget(op workload.Op, target string) error {
 		return fmt.Errorf("%w: the cluster has no node %q", ErrUnknownTarget, target)
 	}
 	isTarget := func(link api.TopologyLink) bool { return target == link.A+":"+link.B || target == link.B+":"+link.A }
-	if op.IsLinkFault() && !slices.ContainsFunc(c.Topology.Links, isTarget) {
+	if op.IsLinkFault() && !slices.ContainsFunc(c.faults.network.Links, isTarget) {
 		return fmt.Errorf("%w: the cluster has no link %q", ErrUnknownTarget, target)
 	}
 	return nil

@@ -11,6 +11,8 @@ import (
 
 const (
 	worstGapCount = 5
+	// minEffectWindow lets the gap that a fault causes end within that fault's window.
+	minEffectWindow = 2 * history.MaxGap
 	// latencyTolerance is how far above its steady level the latency counts as normal.
 	latencyTolerance = 20 * time.Millisecond
 	// steadyBucketCount is the number of consecutive buckets that make a latency level steady.
@@ -40,7 +42,7 @@ type Gap struct {
 	Fault string `json:"fault,omitempty"`
 }
 
-// FaultEffect is what the receivers saw from one fault until the next.
+// FaultEffect is what the receivers saw from one fault or overload until the next.
 type FaultEffect struct {
 	AtSeconds  float64 `json:"at_s"`
 	Fault      string  `json:"fault"`
@@ -133,17 +135,40 @@ func (b builder) selectBuckets(interval history.Interval) []history.Bucket {
 	return b.series[min(int(interval.Start/history.BucketDuration), end):end]
 }
 
+// disturbance is a fault, or the start or the end of an overload.
+type disturbance struct {
+	at          time.Duration
+	description string
+}
+
+func (b builder) listDisturbances() []disturbance {
+	var disturbances []disturbance
+	for _, fault := range b.Faults {
+		disturbances = append(disturbances, disturbance{fault.At, fault.Describe(fault.Op)})
+	}
+	for _, stream := range b.Streams {
+		for _, overload := range stream.Overloads {
+			if disturbances = append(disturbances, disturbance{overload.Start, "overload " + stream.ID}); overload.End < b.Run.End {
+				disturbances = append(disturbances, disturbance{overload.End, "end of overload " + stream.ID})
+			}
+		}
+	}
+	slices.SortStableFunc(disturbances, func(x, y disturbance) int { return cmp.Compare(x.at, y.at) })
+	return disturbances
+}
+
+// listFaultEffects gives each disturbance the time until the next that is at least minEffectWindow later.
 func (b builder) listFaultEffects() []FaultEffect {
-	effects := []FaultEffect{}
-	for index, fault := range b.Faults {
-		window := history.Interval{Start: fault.At, End: b.Run.End}
-		if index+1 < len(b.Faults) {
-			window.End = b.Faults[index+1].At
+	effects, disturbances := []FaultEffect{}, b.listDisturbances()
+	for index, current := range disturbances {
+		window, later := history.Interval{Start: current.at, End: b.Run.End}, disturbances[index:]
+		if next := slices.IndexFunc(later, func(other disturbance) bool { return other.at >= current.at+minEffectWindow }); next >= 0 {
+			window.End = later[next].at
 		}
 		buckets := b.selectBuckets(window)
 		effect := FaultEffect{
-			AtSeconds: b.ConvertToSeconds(fault.At), Fault: fault.Describe(fault.Op),
-			RecoveryMs: convertToMs(max(0, findLatencyRecovery(buckets)-fault.At)),
+			AtSeconds: b.ConvertToSeconds(current.at), Fault: current.description,
+			RecoveryMs: convertToMs(max(0, findLatencyRecovery(buckets)-current.at)),
 		}
 		for _, bucket := range buckets {
 			effect.MaxGapMs = max(effect.MaxGapMs, convertToMs(bucket.MaxGap.Duration()))

@@ -126,6 +126,7 @@ func (b builder) measureHosts(load *Load) {
 		for hostIndex, after := range b.Samples[index].Hosts {
 			before := b.Samples[index-1].Hosts[hostIndex]
 			load.HostCoreCount += after.CoreCount
+			load.SocketOverflowCount += after.SocketOverflowCount - before.SocketOverflowCount
 			if busy, idle := after.BusySeconds-before.BusySeconds, after.IdleSeconds-before.IdleSeconds; busy > 0 && b.Samples[index].At <= b.Run.End {
 				load.MaxHostCPUPercent = max(load.MaxHostCPUPercent, roundToDecimals(100*busy/(busy+idle), 1))
 			}

@@ -44,7 +44,7 @@ func WritePage(path string, result *Report, h *history.History) error {
 	content := page{
 		Report: result, GapChart: b.buildGapChart(), LoadChart: buildLoadChart(loads), BusiestArcs: loads[:min(busiestArcCount, len(loads))],
 		TimeCharts: []chart{
-			b.buildTimeChart("Delivered rate", "Payload at all receivers. The numbered lines are the faults.", "Mbit/s",
+			b.buildTimeChart("Delivered rate", "Payload at all receivers. The numbered lines are the faults and overloads in the table below.", "Mbit/s",
 				func(buckets []history.Bucket) float64 { return computeDeliveredGbps(buckets) * mbpsPerGbps }),
 			b.buildTimeChart("Extra latency", "The most that any receiver is behind its own lowest latency, over senders within their rate.", "ms",
 				func(buckets []history.Bucket) float64 { return convertToMs(findMaxExtraLatency(buckets)) }),
@@ -66,8 +66,8 @@ func (b builder) buildTimeChart(title, caption, unit string, summarize func([]hi
 	}
 	result := newChart(title, caption, "seconds", b.ConvertToSeconds(b.Run.End), unit, slices.Max(values))
 	result.setLine(times, values)
-	for index, fault := range b.Faults {
-		result.Markers = append(result.Markers, tick{result.X.locateValue(b.ConvertToSeconds(fault.At)), strconv.Itoa(index + 1)})
+	for index, marked := range b.listDisturbances() {
+		result.Markers = append(result.Markers, tick{result.X.locateValue(b.ConvertToSeconds(marked.at)), strconv.Itoa(index + 1)})
 	}
 	return result
 }
@@ -84,7 +84,7 @@ func (b builder) buildGapChart() chart {
 	for _, gapMs := range gapsMs {
 		counts[int(gapMs/binMs)]++
 	}
-	result := newChart("Gaps", fmt.Sprintf("The longest time between two messages at each receiver. The promise is %v.", history.MaxGap),
+	result := newChart("Gaps", fmt.Sprintf("The longest time between two messages at each receiver. The promise is %d ms.", history.MaxGap.Milliseconds()),
 		"ms", float64(len(counts))*binMs, "receivers", max(5, slices.Max(counts)))
 	for index, count := range counts {
 		if start := float64(index) * binMs; count > 0 {
