@@ -54,8 +54,12 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 // ComputeGapOverhead returns the part of the predicted gap that is independent
 // of the trees: the packet spacing and the margin.
 func ComputeGapOverhead(payloadBps int64) time.Duration {
-	spacing := nominalPacketBits * time.Second / time.Duration(max(payloadBps, 1))
-	return min(spacing, maxPacketSpacing) + gapMargin
+	return ComputePacketSpacing(payloadBps) + gapMargin
+}
+
+// ComputePacketSpacing returns the time between two packets of an evenly paced stream.
+func ComputePacketSpacing(payloadBps int64) time.Duration {
+	return min(nominalPacketBits*time.Second/time.Duration(max(payloadBps, 1)), maxPacketSpacing)
 }
 
 func (t trees) computePathDelay(node topology.NodeIndex) time.Duration {

@@ -48,3 +48,30 @@ func (g *Graph) FindFailure(id string) (FailureIndex, bool) {
 	}
 	return NoFailure, false
 }
+
+// DisablesArc reports whether failure is the link of arc or one of its ends.
+func (g *Graph) DisablesArc(failure FailureIndex, arc ArcIndex) bool {
+	if relay, isRelay := g.FailedRelay(failure); isRelay {
+		return g.arcs[arc].From == relay || g.arcs[arc].To == relay
+	}
+	return failure == g.LinkFailure(arc.Link())
+}
+
+// MarkReachable returns, by node index, whether a path of usable arcs leads from
+// source to the node. Sites other than source are never transit.
+func (g *Graph) MarkReachable(source NodeIndex, isUsable func(ArcIndex) bool) []bool {
+	isReachable := make([]bool, g.NodeCount())
+	isReachable[source] = true
+	for queue := append(make([]NodeIndex, 0, g.RelayCount()+1), source); len(queue) > 0; queue = queue[1:] {
+		for _, neighbor := range g.neighbors[queue[0]] {
+			if isReachable[neighbor.Node] || !isUsable(neighbor.Arc) {
+				continue
+			}
+			isReachable[neighbor.Node] = true
+			if g.IsRelay(neighbor.Node) {
+				queue = append(queue, neighbor.Node)
+			}
+		}
+	}
+	return isReachable
+}

@@ -1,9 +1,13 @@
 package admission
 
 import (
+	"errors"
+	"iter"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -13,26 +17,49 @@ import (
 
 // Bounds on one round of defragmentation. See journal/defragmentation.md.
 const (
-	maxMoveCount      = 4
-	maxMoveTrialCount = 12
+	maxClosestPlanCount = 4
+	maxMoveCount        = 8
+	maxMoveTrialCount   = 16
+	maxExaminedCount    = 400
 )
 
 // defragmenter searches for moves of other streams after which a refused plan fits.
 type defragmenter struct {
 	Input
-	requesterID string
+	random  *rand.Rand
+	movable []*state.Stream
 	// settled is the ledger with the refused plan and without the moved streams' old generations.
 	settled *ledger.Ledger
 	// transient is the ledger without the refused plan and with both generations of the moved streams.
-	transient *ledger.Ledger
-	tried     []*state.Stream
-	moves     []state.StreamChange
+	transient  *ledger.Ledger
+	isExamined map[*state.Stream]bool
+	trialCount int
+	moves      []state.StreamChange
+}
+
+// iterateClosestPlans yields the refused plan, and then plans that also avoid each link
+// that has blocked so far. The stream that can make room may be on any arc of a full cut.
+func (in Input) iterateClosestPlans(request planner.Request, first *planner.Refusal) iter.Seq[*plan.Plan] {
+	return func(yield func(*plan.Plan) bool) {
+		graph := in.State.Graph()
+		for refusal, planCount := first, 1; yield(refusal.Plan) && planCount < maxClosestPlanCount; planCount++ {
+			request.Avoid = append(slices.Clip(request.Avoid), graph.LinkFailure(refusal.Shortfalls[0].Arc.Link()))
+			_, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
+			if !errors.As(err, &refusal) || refusal.Plan == nil || addsExposure(graph, first.Plan, refusal.Plan) {
+				return
+			}
+		}
+	}
 }
 
 // defragment returns the moves that make room for closest. It moves nothing unless they are enough.
 func (in Input) defragment(refused *refusedPlan, closest *plan.Plan) (Decision, bool) {
 	graph := in.State.Graph()
-	d := defragmenter{Input: in, requesterID: refused.streamID, settled: in.State.Ledger().Clone(), transient: in.State.Ledger().Clone()}
+	random := rand.New(rand.NewPCG(refused.request.Seed, 0))
+	d := defragmenter{
+		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random),
+		settled: in.State.Ledger().Clone(), transient: in.State.Ledger().Clone(), isExamined: map[*state.Stream]bool{},
+	}
 	generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
 	if requester := in.State.FindStream(refused.streamID); requester != nil {
 		generations = append(generations, requester.Generations...)
@@ -70,26 +97,44 @@ func isForcedArc(graph *topology.Graph, arc topology.ArcIndex) bool {
 	return !graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2
 }
 
+// moveOneHolder moves one stream off the shortfall's arc. Most holders of a full arc
+// cannot leave it, and a saturated cut shows that far more cheaply than the planner.
 func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall) bool {
-	for _, holder := range listHolders(d.State, shortfall, d.requesterID) {
-		if len(d.tried) == maxMoveTrialCount {
+	graph := d.State.Graph()
+	for _, holder := range d.movable {
+		if d.trialCount == maxMoveTrialCount || len(d.isExamined) == maxExaminedCount {
 			break
 		}
-		if holder.IsActive && len(holder.Generations) == 1 && !slices.Contains(d.tried, holder) {
-			d.tried = append(d.tried, holder)
-			if d.tryMove(holder, shortfall) {
-				return true
-			}
+		if d.isExamined[holder] || !coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) {
+			continue
+		}
+		d.isExamined[holder] = true
+		request := newPlanRequest(graph, holder)
+		request.Avoid = d.State.Unavailable().Failures()
+		if computeHeldBps(request.Held, shortfall) == 0 || planner.HasSaturatedCut(d.settled, request, shortfall.Failure) {
+			continue
+		}
+		d.trialCount++
+		if request.Seed = d.random.Uint64(); d.tryMove(holder, request, shortfall) {
+			return true
 		}
 	}
 	return false
 }
 
+// listMovableStreams returns the settled streams in a random order, so that
+// the holders that one refusal failed to move do not stop the next.
+func listMovableStreams(current *state.State, requesterID string, random *rand.Rand) []*state.Stream {
+	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool {
+		return stream.ID == requesterID || !stream.IsActive || len(stream.Generations) > 1
+	})
+	random.Shuffle(len(streams), func(a, b int) { streams[a], streams[b] = streams[b], streams[a] })
+	return streams
+}
+
 // tryMove replans holder on the overbooked ledger, where it no longer fits as it is.
-func (d *defragmenter) tryMove(holder *state.Stream, shortfall ledger.Shortfall) bool {
+func (d *defragmenter) tryMove(holder *state.Stream, request planner.Request, shortfall ledger.Shortfall) bool {
 	graph, base := d.State.Graph(), holder.Base()
-	request := newPlanRequest(graph, holder)
-	request.Avoid = d.State.Unavailable().Failures()
 	found, err := planner.FindPlan(d.settled, request, d.Options.Planner)
 	if err != nil || addsExposure(graph, base.Plan, found) {
 		return false

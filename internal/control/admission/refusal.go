@@ -30,9 +30,11 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 		return Decision{}, fmt.Errorf("plan stream %s: %w", refused.streamID, refused.err)
 	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
-		if decision, found := in.defragment(refused, refusal.Plan); found {
-			decision.Retry = in.newRetry(request, refusal.Plan)
-			return decision, nil
+		for closest := range in.iterateClosestPlans(refused.request, refusal) {
+			if decision, found := in.defragment(refused, closest); found {
+				decision.Retry = in.newRetry(request, closest)
+				return decision, nil
+			}
 		}
 	}
 	return Decision{}, in.explainRefusal(refused, refusal)

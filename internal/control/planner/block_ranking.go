@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -15,15 +14,19 @@ type rankingState struct {
 	// pathEdges holds the last edge of each choice's backup path, and of the relays on it.
 	pathEdges []edgeIndex
 	choices   []rankChoice
+	// reattachWeights holds each relay's last result of measureReattachment, until a neighbor is ranked.
+	reattachWeights []float64
 	// reattachPenalty is added to the score of a choice that changes the tree.
 	reattachPenalty float64
 }
 
 // rankChoice is a relay that could take the next rank. A lower score is better.
 type rankChoice struct {
-	relay          vertex
-	score          float64
-	leavesOrphaned bool
+	relay vertex
+	score float64
+	// estimate is the expected weight of the reattachment, which score lacks.
+	estimate         float64
+	needsMeasurement bool
 }
 
 // rankByPrice ranks the block's relays outward from the backup entry. Each round
@@ -34,6 +37,7 @@ func (b *blockBuilder) rankByPrice() bool {
 	b.ranking.nextRank, b.ranking.reattachPenalty = 1, orphanW*b.computeMeanTreeWeight()
 	b.ranking.entryEdges = resetSlice(b.ranking.entryEdges, int(b.source), noEdge)
 	b.ranking.pathEdges = resetSlice(b.ranking.pathEdges, int(b.source), noEdge)
+	b.ranking.reattachWeights = resetSlice(b.ranking.reattachWeights, int(b.source), 0)
 	b.updateEntryEdges(b.edges[b.backupEntry].to)
 	for b.collectChoices(); len(b.ranking.choices) > 0; b.collectChoices() {
 		best := b.selectChoice()
@@ -81,6 +85,7 @@ func (b *blockBuilder) updateEntryEdges(ranked vertex) {
 	b.ranking.entryEdges[ranked] = noEdge
 	for _, e := range b.outgoing[ranked] {
 		to := b.edges[e].to
+		b.ranking.reattachWeights[to] = 0
 		if entry := &b.ranking.entryEdges[to]; b.isUnranked(to) && (*entry == noEdge || b.primaryPrice[e] < b.primaryPrice[*entry]) {
 			*entry = e
 		}
@@ -105,12 +110,13 @@ func (b *blockBuilder) collectChoices() {
 			b.search.relaxOutgoing(v, b.estimateBackupWeight)
 			continue
 		}
-		choice := rankChoice{relay: v, score: b.search.distance[v], leavesOrphaned: b.hasDependents(v)}
+		choice := rankChoice{relay: v, score: b.search.distance[v], needsMeasurement: b.hasDependents(v)}
 		if e := b.draft.parents[v]; e != noEdge {
 			choice.score -= b.lookahead[e]
 		}
-		if choice.leavesOrphaned {
+		if choice.needsMeasurement {
 			choice.score += b.ranking.reattachPenalty
+			choice.estimate = b.ranking.reattachWeights[v]
 		}
 		b.ranking.choices = append(b.ranking.choices, choice)
 	}
@@ -119,20 +125,23 @@ func (b *blockBuilder) collectChoices() {
 // selectChoice returns the relay with the lowest score, including the weight that
 // reattaching its orphans adds to the tree, or noVertex if no relay can be ranked.
 func (b *blockBuilder) selectChoice() vertex {
-	best := rankChoice{relay: noVertex, score: infinity}
-	slices.SortFunc(b.ranking.choices, func(first, second rankChoice) int { return cmp.Compare(first.score, second.score) })
-	for _, choice := range b.ranking.choices {
-		if choice.score >= best.score {
-			break
+	for {
+		best := &b.ranking.choices[0]
+		for offset := range b.ranking.choices {
+			if choice := &b.ranking.choices[offset]; choice.score+choice.estimate < best.score+best.estimate {
+				best = choice
+			}
 		}
-		if choice.leavesOrphaned {
-			choice.score += b.measureReattachment(choice.relay)
+		if best.score >= infinity {
+			return noVertex
 		}
-		if choice.score < best.score {
-			best = choice
+		if !best.needsMeasurement {
+			return best.relay
 		}
+		weight := b.measureReattachment(best.relay)
+		b.ranking.reattachWeights[best.relay] = min(weight, infinity/2)
+		*best = rankChoice{relay: best.relay, score: best.score + weight}
 	}
-	return best.relay
 }
 
 // measureReattachment returns the weight that ranking relay would add to the tree, or infinity.

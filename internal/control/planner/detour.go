@@ -2,6 +2,20 @@ package planner
 
 import "github.com/palomar-broadcast/treecast/internal/plan"
 
+// A detour's recovery time is the part of the delivery gap that follows detection:
+// its round trip, the processing at each hop, and the packet spacing. See journal/short-detours.md.
+var (
+	preferredRecoveryMs = tune("PREF", 58)
+	hopProcessingMs     = 2.0
+	// maxCountedSpacingMs keeps a very slow stream from paying for a gap that no detour can shorten.
+	maxCountedSpacingMs = 6.0
+
+	// excessPricePerMs is charged, in units of the median arc price, for each ms above preferredRecoveryMs.
+	excessPricePerMs = tune("EXW", 0.25)
+	// maxExcessPricePerMs is charged in addition for the slowest detour.
+	maxExcessPricePerMs = tune("MAXW", 4)
+)
+
 // findBypassed returns the root of the primary subtree that the detour of v must
 // leave: v's parent, or v itself if no path avoids that parent.
 func (n *network) findBypassed(s *solution, v vertex) vertex {
@@ -43,7 +57,8 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		current, delayMs = ev.edges[e].from, delayMs+ev.edges[e].delayMs
 		if ev.keepsStream(s, current, bypassed) {
 			s.detourHops[v] = hopCount
-			ev.chargeDetourDelay(s, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
+			ev.search.workCount += int(hopCount)
+			ev.chargeDetourDelay(s, hopCount, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
 			return true
 		}
 	}
@@ -51,17 +66,17 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 }
 
 // chargeDetourDelay scores a detour of delayMs that raises its node's delay from the source by increaseMs.
-func (ev *evaluator) chargeDetourDelay(s *solution, delayMs, increaseMs float64) {
-	// The gap holds a detour's round trip, so an increase counts like a detour of half its size.
-	if delayMs <= preferredDetourMs && increaseMs <= 2*preferredDetourMs {
-		return
-	}
-	equivalentMs, switchoverMs := increaseMs/2, increaseMs
+func (ev *evaluator) chargeDetourDelay(s *solution, hopCount int32, delayMs, increaseMs float64) {
+	recoveryMs, switchoverMs := increaseMs, increaseMs
 	if !ev.isHitless {
-		equivalentMs = max(equivalentMs, delayMs)
+		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(hopCount))
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
 	}
-	s.detourExcessMs += max(0, equivalentMs-preferredDetourMs)
+	if excessMs := recoveryMs + ev.packetSpacingMs - preferredRecoveryMs; excessMs > 0 {
+		// The longest gap is what counts. The other detours have a weight so that the local search sees progress.
+		s.detourPenalty += ev.medianPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
+		s.maxExcessMs = max(s.maxExcessMs, excessMs)
+	}
 	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {
 		s.exceedsGap = true
 	}

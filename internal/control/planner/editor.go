@@ -28,8 +28,8 @@ func (ed *editor) startEditing(s *solution) {
 }
 
 // improveSolution runs up to maxPassCount passes of local search on s, costliest
-// vertex first. It returns early when isFinished reports true.
-func (ed *editor) improveSolution(s *solution, maxPassCount int, isFinished func() bool) {
+// vertex first. It returns early when the work count passes workLimit.
+func (ed *editor) improveSolution(s *solution, workLimit int) {
 	if !s.isValid() {
 		return
 	}
@@ -38,7 +38,7 @@ func (ed *editor) improveSolution(s *solution, maxPassCount int, isFinished func
 	for range maxPassCount {
 		initialCost := s.cost
 		for _, v := range ed.sortVerticesByCost() {
-			if isFinished() {
+			if ed.search.workCount > workLimit {
 				return
 			}
 			ed.improveVertex(v)

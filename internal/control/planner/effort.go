@@ -2,114 +2,130 @@ package planner
 
 import (
 	"math"
+	"slices"
 
-	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 )
 
+// Work is counted by pathSearch.workCount, so limits do not depend on the machine.
+// See journal/planner-effort.md.
 var (
+	// lowWorkLimit applies if the first candidate is cheap, and highWorkLimit if it is costly.
+	lowWorkLimit  = int(tune("LOW", 60_000))
+	highWorkLimit = int(tune("HIGH", 400_000))
+	// costlyUtilization is the utilization of an edge above which a solution that uses it is costly.
+	costlyUtilization = tune("COSTLY", 0.4)
+
 	candidateCount = int(tune("CAND", 8))
 	maxPassCount   = int(tune("PASS", 3))
-	baseWork       = tune("BASE", 500_000)
-	repairWork     = int(tune("REPAIR", 3_000_000))
-	restartCount   = int(tune("RESTART", 0))
+	// maxRepairCount and maxShorteningCount limit the restarts for a solution
+	// that is infeasible, and for one that only has a long detour.
+	maxRepairCount     = 32
+	maxShorteningCount = int(tune("SHORT", 64))
+	shortW             = tune("SHW", 0.2)
 )
 
 // findBestSolution leaves a valid solution in s.best.
 func (s *solver) findBestSolution() {
-	s.search.workCount, s.delayWeight = 0, 0
 	s.best.reset(s.network)
-	if s.request.Previous != nil {
-		s.editor.editPlan(&s.best, &s.candidate, s.request.Previous)
-		s.editor.improveSolution(&s.best, maxPassCount, func() bool { return s.best.isFeasible() || s.search.workCount > repairWork })
-		if s.best.isFeasible() {
-			return
-		}
-		s.search.workCount = 0
+	s.delayWeight = 0
+	if s.request.Previous != nil && s.editPreviousPlan() {
+		return
 	}
 	if s.method == MethodGreedy {
 		s.addCandidate(0)
 		s.addCandidate(1)
+	} else {
+		s.searchNewTrees()
+	}
+	if !s.best.isFeasible() && (s.best.price >= timingPenalty || !s.isProvenInfeasible()) {
 		s.repairBest()
-		return
 	}
+}
+
+// editPreviousPlan reports whether a small edit of the previous plan is feasible.
+func (s *solver) editPreviousPlan() bool {
+	s.editor.editPlan(&s.best, &s.candidate, s.request.Previous)
+	if !s.best.isFeasible() {
+		s.editor.improveSolution(&s.best, s.computeWorkLimit(highWorkLimit/2))
+	}
+	return s.best.isFeasible()
+}
+
+// searchNewTrees builds candidates and runs the local search on the cheapest.
+func (s *solver) searchNewTrees() {
 	s.computeLookahead(s.search)
-	workLimit := int(baseWork)
-	if s.method == MethodFull {
-		workLimit = math.MaxInt
+	s.addCandidate(0)
+	work := lowWorkLimit
+	if s.isCostly(&s.best) {
+		work = highWorkLimit
 	}
-	for number := 0; number == 0 || (number < candidateCount && s.search.workCount < workLimit/2); number++ {
+	candidateLimit, workLimit := s.computeWorkLimit(work/2), s.computeWorkLimit(work)
+	for number := 1; number < candidateCount && s.search.workCount+s.candidateWork < candidateLimit; number++ {
 		s.addCandidate(number)
 	}
-	isFinished := func() bool { return s.search.workCount > workLimit }
-	s.editor.improveSolution(&s.best, maxPassCount, isFinished)
-	for number := range restartCount {
-		s.builder.buildCandidate(&s.candidate, number)
-		s.editor.improveSolution(&s.candidate, maxPassCount, func() bool { return false })
-		s.best.keepCheaper(&s.candidate)
+	s.editor.improveSolution(&s.best, workLimit)
+
+	workLimit = s.search.workCount + lowWorkLimit
+	s.delayWeight = shortW * s.medianPrice
+	for number := 0; number < maxShorteningCount && s.best.maxExcessMs > 1 && s.search.workCount+s.candidateWork < workLimit; number++ {
+		s.addImprovedCandidate(number, workLimit)
 	}
-	s.repairBest()
+}
+
+// isCostly reports whether more work on a solution is likely to matter.
+func (s *solver) isCostly(first *solution) bool {
+	isBusy := func(e edgeIndex) bool {
+		return e != noEdge && s.loads[e].computeUtilization(s.reservedBps) > costlyUtilization
+	}
+	return !first.isFeasible() || first.detourPenalty > 0 ||
+		slices.ContainsFunc(first.primary.parents, isBusy) || slices.ContainsFunc(first.backup.parents, isBusy)
+}
+
+// computeWorkLimit returns the work count at which a phase that may do work more must stop.
+func (s *solver) computeWorkLimit(work int) int {
+	if s.method == MethodFull {
+		return math.MaxInt
+	}
+	return s.search.workCount + work
 }
 
 func (s *solver) addCandidate(number int) {
+	initialWork := s.search.workCount
 	s.builder.buildCandidate(&s.candidate, number)
+	s.candidateWork = s.search.workCount - initialWork
 	s.best.keepCheaper(&s.candidate)
 }
 
-// repairBest runs the local search on further candidates while the best solution is infeasible.
+func (s *solver) addImprovedCandidate(number, workLimit int) {
+	s.builder.buildCandidate(&s.candidate, number)
+	s.editor.improveSolution(&s.candidate, workLimit)
+	s.best.keepCheaper(&s.candidate)
+}
+
+// repairBest restarts the search until the best solution is feasible.
 func (s *solver) repairBest() {
-	const maxRepairCount = 32
-	if s.best.isFeasible() || (s.best.price < timingPenalty && s.hasSaturatedCut()) {
-		return
-	}
-	workLimit := s.search.workCount + repairWork
-	isFinished := func() bool { return s.search.workCount > workLimit }
-	for number := 0; number < maxRepairCount && !s.best.isFeasible() && !isFinished(); number++ {
+	// While a delay limit is violated, each pair of candidates trades delay against load differently.
+	delayWeights := [...]float64{1000 * s.medianPrice, s.medianPrice, capacityPenalty, s.medianPrice / 10}
+	workLimit := s.computeWorkLimit(highWorkLimit)
+	const minRepairCount = 2
+	for number := range maxRepairCount {
 		s.delayWeight = 0
 		if s.best.exceedsDelay || s.best.exceedsGap {
 			s.delayWeight = delayWeights[number/2%len(delayWeights)]
 		}
-		s.builder.buildCandidate(&s.candidate, number)
-		s.editor.improveSolution(&s.candidate, maxPassCount, isFinished)
-		s.best.keepCheaper(&s.candidate)
+		s.addImprovedCandidate(number, s.computeWorkLimit(highWorkLimit/2))
+		if s.best.isFeasible() || (number+1 >= minRepairCount && s.search.workCount > workLimit) {
+			return
+		}
 	}
 }
 
-// delayWeights are tried in turn while a delay limit is violated. They range from
-// ignoring load, through a balance, to ignoring capacity.
-var delayWeights = [...]float64{maxPrice / 100, 10, capacityPenalty, 1}
-
-// hasSaturatedCut reports whether no plan can fit, because the arcs with enough free
-// capacity do not reach some receiver, without a failure or under one that blocks the best solution.
-func (s *solver) hasSaturatedCut() bool {
-	if s.isCutOff(topology.NoFailure) {
-		return true
-	}
+// isProvenInfeasible reports whether a failure that blocks the best solution blocks every solution.
+func (s *solver) isProvenInfeasible() bool {
 	const maxFailureCount = 4
 	shortfalls := s.listShortfalls(s.exportPlan())
-	for _, shortfall := range shortfalls[:min(len(shortfalls), maxFailureCount)] {
-		if s.isCutOff(shortfall.Failure) {
-			return true
-		}
-	}
-	return false
-}
-
-// isCutOff reports whether, under failure, every remaining path to some receiver lacks capacity.
-func (s *solver) isCutOff(failure topology.FailureIndex) bool {
-	s.search.searchFromSource(func(e edgeIndex) float64 {
-		edge, freeBps := s.edges[e], s.loads[e].freeBps
-		if failure == s.graph.LinkFailure(edge.arc.Link()) || (s.isRelay(edge.from) && failure == s.graph.RelayFailure(s.nodes[edge.from])) {
-			return infinity
-		}
-		if failure != topology.NoFailure && !s.isHitless {
-			freeBps += float64(s.ledger.MaxSpareBps(edge.arc) - s.ledger.SpareBps(edge.arc, failure))
-		}
-		return s.computePenalty(freeBps)
+	return slices.ContainsFunc(shortfalls[:min(len(shortfalls), maxFailureCount)], func(shortfall ledger.Shortfall) bool {
+		return HasSaturatedCut(s.fullLedger, s.request, shortfall.Failure)
 	})
-	for _, penalty := range s.search.distance[s.source+1:] {
-		if penalty > 0 && penalty < infinity {
-			return true
-		}
-	}
-	return false
 }

@@ -4,13 +4,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-var (
-	// preferredDetourMs is the one-way detour delay above which a solution's cost rises.
-	preferredDetourMs = tune("PREF", 25)
-	// detourExcessWeight is the relative rise of the cost for each ms above preferredDetourMs.
-	detourExcessWeight = tune("EXW", 0.02)
-)
-
 // timingPenalty is the least price of a violated delay limit. It outweighs any
 // lack of capacity, so a refusal names a delay only if no capacity would help.
 const timingPenalty = 1e4 * capacityPenalty
@@ -25,6 +18,7 @@ type evaluator struct {
 	maxPathDelayMs []float64 // by receiver
 	// maxSwitchoverMs is what I2 leaves for the terms that depend on the trees.
 	maxSwitchoverMs float64
+	packetSpacingMs float64
 
 	// backupCharge holds the price charged so far for each vertex's backup edge.
 	backupCharge []float64
@@ -32,6 +26,7 @@ type evaluator struct {
 
 func (ev *evaluator) reset(request Request) {
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
+	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
 	ev.backupCharge = resetSlice(ev.backupCharge, len(ev.nodes), 0)
 	ev.maxPathDelayMs = resetSlice(ev.maxPathDelayMs, len(ev.nodes), convertToMs(request.MaxDelay))
 	if request.MaxDelay == 0 {
@@ -54,7 +49,7 @@ func (ev *evaluator) evaluateSolution(s *solution, order relayOrder, costLimit f
 	s.score = score{cost: infinity}
 	s.primary.clearMembers(ev.network)
 	isConnected := s.primary.traceReceivers(ev.network)
-	ev.search.workCount += len(s.primary.relays) + len(ev.nodes)
+	ev.search.workCount += len(ev.nodes) / 2
 	if !isConnected {
 		return
 	}
@@ -70,7 +65,7 @@ func (s *score) computeCost() float64 {
 		return s.price
 	}
 	// A feasible solution always costs less than an infeasible one.
-	return min(s.price*(1+detourExcessWeight*s.detourExcessMs), capacityPenalty-1)
+	return min(s.price+s.detourPenalty, capacityPenalty-1)
 }
 
 func (ev *evaluator) chargePrimaryTree(s *solution) {

@@ -63,10 +63,6 @@ func FindPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, e
 	if err := validateRequest(l.Graph(), request); err != nil {
 		return nil, err
 	}
-	if len(request.Held) > 0 {
-		l = l.Clone()
-		l.Remove(request.Held)
-	}
 	s, _ := solverPool.Get().(*solver)
 	defer solverPool.Put(s)
 	return s.findPlan(l, request, options)

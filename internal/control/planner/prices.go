@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -15,6 +16,7 @@ var (
 	delayPricePerMs = tune("DELAY", 0.2)
 	// lookaheadWeight is the share of an edge's expected protection price that tree building charges.
 	lookaheadWeight = tune("LOOK", 0.4)
+	uFloor          = tune("UF", 0.3)
 	hardShare       = tune("HARD", 0.5)
 	softShare       = tune("SOFT", 0.5)
 	slackExp        = tune("SEXP", 8)
@@ -33,17 +35,19 @@ const (
 	// finite, so that the local search can repair a solution step by step.
 	capacityPenalty = 1e18
 
-	sparePriceCacheBits = 15
+	sparePriceCacheEntriesPerEdge = 32
 )
 
 // pricer prices the edges of a network for one stream.
 type pricer struct {
 	*network
+	// ledger holds the reservations of the other streams.
 	ledger      *ledger.Ledger
 	held        plan.Reservations
 	reservedBps float64
 	// isHitless prices backup edges like primary edges.
-	isHitless bool
+	isHitless   bool
+	medianPrice float64
 	// delayWeight is an extra weight for each ms, which steers path searches when a delay limit binds.
 	delayWeight float64
 
@@ -54,7 +58,7 @@ type pricer struct {
 	lookahead []float64
 
 	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
-	sparePriceCache [1 << sparePriceCacheBits]cachedPrice
+	sparePriceCache []cachedPrice
 }
 
 type edgeLoad struct {
@@ -72,20 +76,33 @@ type cachedPrice struct {
 }
 
 func (p *pricer) reset(l *ledger.Ledger, request Request, method Method) {
+	// A stream is sent once on an arc, so a plan that fits beside the other streams also fits beside its own old plan.
+	if len(request.Held) > 0 {
+		l = l.Clone()
+		l.Remove(request.Held)
+	}
 	p.ledger, p.held = l, request.Held
 	p.reservedBps = float64(plan.ComputeReservedBps(request.PayloadBps))
 	p.loads = resetSlice(p.loads, len(p.edges), edgeLoad{})
 	p.primaryPrice = resetSlice(p.primaryPrice, len(p.edges), 0)
 	p.lookahead = resetSlice(p.lookahead, len(p.edges), 0)
-	clear(p.sparePriceCache[:])
+	p.sparePriceCache = resetSlice(p.sparePriceCache, sparePriceCacheEntriesPerEdge*len(p.edges), cachedPrice{})
 
 	meanCapacityBps := p.computeMeanBackboneCapacity()
+	um := 0.0
+	for _, edge := range p.edges {
+		if p.isRelay(edge.to) && p.isRelay(edge.from) {
+			um = max(um, float64(l.LoadBps(edge.arc))/float64(l.ReservableBps(edge.arc)))
+		}
+	}
+	um = min(1, um)
+	k := loadExponent / max(um, uFloor)
 	for e, edge := range p.edges {
 		load := edgeLoad{capacityBps: float64(max(l.ReservableBps(edge.arc), 1)), price: 1}
 		load.freeBps = load.capacityBps - float64(l.LoadBps(edge.arc))
 		if method != MethodGreedy {
-			rise := math.Exp(loadExponent*load.computeUtilization(0)) * math.Expm1(loadExponent*min(1, p.reservedBps/load.capacityBps))
-			load.price = min(maxPrice, rise*meanCapacityBps/(loadExponent*p.reservedBps)*math.Pow(meanCapacityBps/load.capacityBps, capPower))
+			rise := math.Exp(loadExponent*um+k*(load.computeUtilization(0)-um)) * math.Expm1(k*min(1, p.reservedBps/load.capacityBps))
+			load.price = min(maxPrice, rise*meanCapacityBps/(k*p.reservedBps)*math.Pow(meanCapacityBps/load.capacityBps, capPower))
 		}
 		p.loads[e] = load
 		held, _ := p.held.FindArc(edge.arc)
@@ -94,6 +111,14 @@ func (p *pricer) reset(l *ledger.Ledger, request Request, method Method) {
 			p.primaryPrice[e] += delayPricePerMs * edge.delayMs
 		}
 	}
+	var ps []float64
+	for e, edge := range p.edges {
+		if p.isRelay(edge.to) {
+			ps = append(ps, p.loads[e].price+1)
+		}
+	}
+	slices.Sort(ps)
+	p.medianPrice = ps[len(ps)/2]
 }
 
 func (p *pricer) computeMeanBackboneCapacity() float64 {
@@ -137,7 +162,7 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	}
 	const fibonacciMultiplier = 0x9e3779b1
 	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
-	cached := &p.sparePriceCache[hash>>(32-sparePriceCacheBits)]
+	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache))>>32]
 	if cached.backup != backup || cached.protected != protected {
 		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, protected))}
 	}
@@ -173,7 +198,8 @@ func (p *pricer) computeLookahead(search *pathSearch) {
 			if p.edges[e].from == protected.from {
 				return infinity
 			}
-			return p.getSparePrice(e, edgeIndex(index))
+			// The tail's failure dominates the price, so its edges share one set of cached prices.
+			return p.getSparePrice(e, p.outgoing[protected.from][0])
 		}
 		last, settledCount := noVertex, 0
 		search.searchUpstream(protected.to, computeWeight, func(v vertex) bool {

@@ -93,8 +93,10 @@ type score struct {
 	cost float64
 	// price is the sum of the edge prices and the penalties.
 	price float64
-	// detourExcessMs sums the delays of detours above the preferred delay.
-	detourExcessMs float64
+	// detourPenalty is charged for the detours that recover more slowly than preferredRecoveryMs.
+	detourPenalty float64
+	// maxExcessMs is the most by which one of them does.
+	maxExcessMs float64
 	// exceedsDelay is set if a receiver's primary path is too long.
 	exceedsDelay bool
 	// exceedsGap is set if the solution violates I2.

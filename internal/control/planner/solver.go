@@ -14,9 +14,13 @@ type solver struct {
 	editor  editor
 	seed    *rand.PCG
 
+	// fullLedger includes request.Held.
+	fullLedger      *ledger.Ledger
 	request         Request
 	method          Method
 	best, candidate solution
+	// candidateWork is the work that the last candidate took.
+	candidateWork int
 }
 
 func newSolver() *solver {
@@ -32,7 +36,7 @@ func newSolver() *solver {
 }
 
 func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
-	s.request, s.method = request, options.Method
+	s.fullLedger, s.request, s.method = l, request, options.Method
 	s.seed.Seed(request.Seed, 0)
 	s.network.reset(l.Graph(), request)
 	if refusal := s.checkConnectivity(request.AllowExposed); refusal != nil {
