@@ -4,8 +4,6 @@ import (
 	"slices"
 )
 
-var orphanW = tune("ORPH", 1)
-
 // rankingState holds the buffers of rankByPrice.
 type rankingState struct {
 	nextRank float64
@@ -34,7 +32,7 @@ type rankChoice struct {
 // unranked relays and demands that depend on it to other branches of the primary
 // tree. It reports whether every relay in use got a rank.
 func (b *blockBuilder) rankByPrice() bool {
-	b.ranking.nextRank, b.ranking.reattachPenalty = 1, orphanW*b.computeMeanTreeWeight()
+	b.ranking.nextRank, b.ranking.reattachPenalty = 1, b.computeMeanTreeWeight()
 	b.ranking.entryEdges = resetSlice(b.ranking.entryEdges, int(b.source), noEdge)
 	b.ranking.pathEdges = resetSlice(b.ranking.pathEdges, int(b.source), noEdge)
 	b.ranking.reattachWeights = resetSlice(b.ranking.reattachWeights, int(b.source), 0)

@@ -13,7 +13,7 @@ type relayOrder []float64
 const unranked = infinity
 
 // noiseAmplitude bounds the natural logarithm of the factor that perturbs a weight.
-var noiseAmplitude = tune("NOISE", 1.5)
+const noiseAmplitude = 1.5
 
 // demand requires a block's primary tree to reach one of two relays, and its backup
 // tree the other. A demand for one relay on both trees names it twice.

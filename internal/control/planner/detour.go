@@ -4,16 +4,16 @@ import "github.com/palomar-broadcast/treecast/internal/plan"
 
 // A detour's recovery time is the part of the delivery gap that follows detection:
 // its round trip, the processing at each hop, and the packet spacing. See journal/short-detours.md.
-var (
-	preferredRecoveryMs = tune("PREF", 58)
+const (
+	preferredRecoveryMs = 58
 	hopProcessingMs     = 2.0
 	// maxCountedSpacingMs keeps a very slow stream from paying for a gap that no detour can shorten.
 	maxCountedSpacingMs = 6.0
 
 	// excessPricePerMs is charged, in units of the median arc price, for each ms above preferredRecoveryMs.
-	excessPricePerMs = tune("EXW", 0.25)
+	excessPricePerMs = 0.05
 	// maxExcessPricePerMs is charged in addition for the slowest detour.
-	maxExcessPricePerMs = tune("MAXW", 4)
+	maxExcessPricePerMs = 3
 )
 
 // findBypassed returns the root of the primary subtree that the detour of v must

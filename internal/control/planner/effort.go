@@ -9,20 +9,21 @@ import (
 
 // Work is counted by pathSearch.workCount, so limits do not depend on the machine.
 // See journal/planner-effort.md.
-var (
+const (
 	// lowWorkLimit applies if the first candidate is cheap, and highWorkLimit if it is costly.
-	lowWorkLimit  = int(tune("LOW", 60_000))
-	highWorkLimit = int(tune("HIGH", 400_000))
+	lowWorkLimit  = 60_000
+	highWorkLimit = 300_000
 	// costlyUtilization is the utilization of an edge above which a solution that uses it is costly.
-	costlyUtilization = tune("COSTLY", 0.4)
+	costlyUtilization = 0.4
 
-	candidateCount = int(tune("CAND", 8))
-	maxPassCount   = int(tune("PASS", 3))
+	candidateCount = 8
+	maxPassCount   = 3
 	// maxRepairCount and maxShorteningCount limit the restarts for a solution
 	// that is infeasible, and for one that only has a long detour.
 	maxRepairCount     = 32
-	maxShorteningCount = int(tune("SHORT", 64))
-	shortW             = tune("SHW", 0.2)
+	maxShorteningCount = 64
+	// shorteningDelayWeight is the weight of 1 ms in those restarts, in units of the median price.
+	shorteningDelayWeight = 0.2
 )
 
 // findBestSolution leaves a valid solution in s.best.
@@ -67,7 +68,7 @@ func (s *solver) searchNewTrees() {
 	s.editor.improveSolution(&s.best, workLimit)
 
 	workLimit = s.search.workCount + lowWorkLimit
-	s.delayWeight = shortW * s.medianPrice
+	s.delayWeight = shorteningDelayWeight * s.medianPrice
 	for number := 0; number < maxShorteningCount && s.best.maxExcessMs > 1 && s.search.workCount+s.candidateWork < workLimit; number++ {
 		s.addImprovedCandidate(number, workLimit)
 	}

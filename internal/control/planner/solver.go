@@ -35,22 +35,27 @@ func newSolver() *solver {
 	}
 }
 
-func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
-	s.fullLedger, s.request, s.method = l, request, options.Method
+// prepareRequest loads request, and refuses it if the topology alone rules it out.
+func (s *solver) prepareRequest(l *ledger.Ledger, request Request, method Method) *Refusal {
+	s.fullLedger, s.request, s.method = l, request, method
 	s.seed.Seed(request.Seed, 0)
 	s.network.reset(l.Graph(), request)
 	if refusal := s.checkConnectivity(request.AllowExposed); refusal != nil {
-		return nil, refusal
+		return refusal
 	}
 	s.search.reset()
-	s.pricer.reset(l, request, options.Method)
+	s.pricer.reset(l, request, method)
 	s.evaluator.reset(request)
-	if request.MaxDelay != 0 {
-		if refusal := s.checkPathDelays(s.computeShortestDelays(), "shortest path"); refusal != nil {
-			return nil, refusal
-		}
+	if request.MaxDelay == 0 {
+		return nil
 	}
+	return s.checkPathDelays(s.computeShortestDelays(), "shortest path")
+}
 
+func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
+	if refusal := s.prepareRequest(l, request, options.Method); refusal != nil {
+		return nil, refusal
+	}
 	s.isHitless, s.isRelaxed = request.Hitless || options.Method == MethodGreedy, false
 	s.findBestSolution()
 	switch {

@@ -1,0 +1,76 @@
+// Package topologytest builds small topologies for tests.
+package topologytest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"unicode"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// BuildTopology returns the topology of a space-separated list of links, each
+// "a:b[,capacity_mbps[,delay_ms[,mtu]]]". The defaults are 100 Mbit/s and 1 ms.
+// An id that starts with an upper-case letter is a site, and any other a relay.
+func BuildTopology(t testing.TB, links string) api.Topology {
+	t.Helper()
+	var network api.Topology
+	for text := range strings.FieldsSeq(links) {
+		link := api.TopologyLink{CapacityMbps: 100, DelayMs: 1}
+		fields := strings.FieldsFunc(text, func(character rune) bool { return character == ':' || character == ',' })
+		targets := []any{&link.A, &link.B, &link.CapacityMbps, &link.DelayMs, &link.MTU}
+		if _, err := fmt.Sscan(strings.Join(fields, " "), targets[:len(fields)]...); err != nil {
+			t.Fatalf("parse link %q: %v", text, err)
+		}
+		network.Links = append(network.Links, link)
+		for _, node := range []api.TopologyNode{{ID: link.A}, {ID: link.B}} {
+			nodes := &network.Relays
+			if unicode.IsUpper(rune(node.ID[0])) {
+				nodes = &network.Sites
+			}
+			if !slices.Contains(*nodes, node) {
+				*nodes = append(*nodes, node)
+			}
+		}
+	}
+	return network
+}
+
+// BuildGraph returns the graph of BuildTopology(t, links).
+func BuildGraph(t testing.TB, links string) *topology.Graph {
+	t.Helper()
+	return NewGraph(t, BuildTopology(t, links))
+}
+
+// NewGraph is topology.NewGraph that fails the test on an error.
+func NewGraph(t testing.TB, network api.Topology) *topology.Graph {
+	t.Helper()
+	graph, err := topology.NewGraph(network)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return graph
+}
+
+// FindNode returns the node with the given id, or fails the test.
+func FindNode(t testing.TB, graph *topology.Graph, id string) topology.NodeIndex {
+	t.Helper()
+	node, found := graph.FindNode(id)
+	if !found {
+		t.Fatalf("node %q is not in the graph", id)
+	}
+	return node
+}
+
+// FormatFailures returns the sorted ids of failures, separated by spaces.
+func FormatFailures(graph *topology.Graph, failures []topology.FailureIndex) string {
+	ids := make([]string, len(failures))
+	for offset, failure := range failures {
+		ids[offset] = graph.FailureID(failure)
+	}
+	slices.Sort(ids)
+	return strings.Join(ids, " ")
+}
