@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
@@ -61,7 +62,7 @@ func (s *Server) removeManager(ctx context.Context, input *IDParameter) (api.Sta
 
 // recordMembershipChange succeeds without the event, because a leader that has removed itself cannot commit it.
 func (s *Server) recordMembershipChange(ctx context.Context, event admission.RecordEvent) (api.Status, error) {
-	if _, err := (ChangeParameters{}).submitRequest(ctx, event); err != nil {
+	if err := getSession(ctx).Submit(ctx, leader.Change{Request: event, Actor: getActor(ctx)}); err != nil {
 		s.config.Logger.Warn("membership change is missing from the event log",
 			"kind", event.Kind, "manager", event.Subject, "actor", getActor(ctx), "error", err)
 	}

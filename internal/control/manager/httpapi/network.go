@@ -47,33 +47,34 @@ func getDrain(cluster view.View, input *objectRead) (api.Drain, error) {
 	return admission.DescribeDrain(cluster.State, input.ID)
 }
 
-func startDrain(ctx context.Context, input *drainInput) (api.Drain, error) {
+func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err error) {
 	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed}
-	if input.DryRun {
-		return leader.Preview(ctx, getSession(ctx), func(in admission.Input) (api.Drain, error) { return admission.PreviewDrain(in, request) })
+	if !input.DryRun {
+		return submitDrainChange(ctx, false, request, input.ID)
 	}
-	outcome, err := input.submitRequest(ctx, request)
-	if err != nil {
-		return api.Drain{}, err
-	}
-	return admission.DescribeDrain(outcome.After, input.ID)
+	err = getSession(ctx).Preview(ctx, func(in admission.Input) (err error) {
+		preview, err = admission.PreviewDrain(in, request)
+		return err
+	})
+	return preview, err
 }
 
 func endDrain(ctx context.Context, input *objectChange) (api.Drain, error) {
-	outcome, err := input.submitRequest(ctx, admission.Undrain{Target: input.ID})
-	if err != nil {
-		return api.Drain{}, err
-	}
-	return admission.DescribeDrain(outcome.After, input.ID)
+	return submitDrainChange(ctx, input.DryRun, admission.Undrain{Target: input.ID}, input.ID)
+}
+
+func submitDrainChange(ctx context.Context, isDryRun bool, request admission.Request, target string) (api.Drain, error) {
+	return submitChange(ctx, isDryRun, request, func(outcome leader.Outcome) api.Drain {
+		drain, _ := admission.DescribeDrain(outcome.After, target) // The accepted request has validated target.
+		return drain
+	})
 }
 
 func revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {
-	outcome, err := input.submitRequest(ctx, admission.RevokeNode{ID: input.ID})
-	if err != nil {
-		return api.Node{}, err
-	}
-	index, _ := outcome.After.Graph().FindNode(input.ID)
-	return getSession(ctx).BuildView(outcome.After).ListNodes()[index], nil
+	return submitChange(ctx, input.DryRun, admission.RevokeNode{ID: input.ID}, func(outcome leader.Outcome) api.Node {
+		index, _ := outcome.After.Graph().FindNode(input.ID)
+		return getSession(ctx).BuildView(outcome.After).ListNodes()[index]
+	})
 }
 
 // getTopology lists the current replicas in place of those that founded the cluster.
@@ -84,11 +85,9 @@ func (s *Server) getTopology(cluster view.View, _ *ReadParameters) (api.Topology
 }
 
 func applyTopology(ctx context.Context, input *applyTopologyInput) (api.TopologyDiff, error) {
-	outcome, err := input.submitRequest(ctx, admission.ApplyTopology{Topology: input.Body})
-	if err != nil {
-		return api.TopologyDiff{}, err
-	}
-	return admission.DiffTopology(outcome.Before, outcome.After), nil
+	return submitChange(ctx, input.DryRun, admission.ApplyTopology{Topology: input.Body}, func(outcome leader.Outcome) api.TopologyDiff {
+		return admission.DiffTopology(outcome.Before, outcome.After)
+	})
 }
 
 func predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {

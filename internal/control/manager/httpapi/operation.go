@@ -153,6 +153,13 @@ func (s *Server) readView(ctx context.Context) (view.View, error) {
 	return view.New(time.Now(), s.config.Store.Load(), &admission.Monitor{}), nil
 }
 
-func (p ChangeParameters) submitRequest(ctx context.Context, request admission.Request) (leader.Outcome, error) {
-	return getSession(ctx).Submit(ctx, leader.Change{Request: request, Actor: getActor(ctx), IsDryRun: p.DryRun})
+// submitChange commits or previews request, and returns what describe makes of the states before and after it.
+func submitChange[Result any](
+	ctx context.Context, isDryRun bool, request admission.Request, describe func(leader.Outcome) Result,
+) (result Result, err error) {
+	err = getSession(ctx).Submit(ctx, leader.Change{
+		Request: request, Actor: getActor(ctx), IsDryRun: isDryRun,
+		Describe: func(outcome leader.Outcome) { result = describe(outcome) },
+	})
+	return result, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
@@ -52,29 +53,23 @@ func getStream(cluster view.View, input *objectRead) (api.Stream, error) {
 }
 
 func createStream(ctx context.Context, input *createStreamInput) (*output[api.Stream], error) {
-	outcome, err := input.submitRequest(ctx, admission.CreateStream{ID: input.ID, Spec: input.Body})
-	if err != nil {
-		return nil, err
-	}
-	result := &output[api.Stream]{Status: http.StatusOK, Body: outcome.After.DescribeStream(outcome.After.FindStream(input.ID))}
-	if outcome.Before.FindStream(input.ID) == nil && !input.DryRun {
-		result.Status = http.StatusCreated
-	}
-	return result, nil
+	return submitChange(ctx, input.DryRun, admission.CreateStream{ID: input.ID, Spec: input.Body}, func(outcome leader.Outcome) *output[api.Stream] {
+		result := &output[api.Stream]{Status: http.StatusOK, Body: outcome.After.DescribeStream(outcome.After.FindStream(input.ID))}
+		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun {
+			result.Status = http.StatusCreated
+		}
+		return result
+	})
 }
 
 func updateStream(ctx context.Context, input *updateStreamInput) (api.Stream, error) {
-	outcome, err := input.submitRequest(ctx, admission.UpdateStream{ID: input.ID, Patch: input.Body})
-	if err != nil {
-		return api.Stream{}, err
-	}
-	return outcome.After.DescribeStream(outcome.After.FindStream(input.ID)), nil
+	return submitChange(ctx, input.DryRun, admission.UpdateStream{ID: input.ID, Patch: input.Body}, func(outcome leader.Outcome) api.Stream {
+		return outcome.After.DescribeStream(outcome.After.FindStream(input.ID))
+	})
 }
 
 func deleteStream(ctx context.Context, input *objectChange) (api.Stream, error) {
-	outcome, err := input.submitRequest(ctx, admission.DeleteStream{ID: input.ID})
-	if err != nil {
-		return api.Stream{}, err
-	}
-	return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID)), nil
+	return submitChange(ctx, input.DryRun, admission.DeleteStream{ID: input.ID}, func(outcome leader.Outcome) api.Stream {
+		return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID))
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
@@ -26,24 +27,20 @@ func listTokens(cluster view.View, _ *ReadParameters) (api.TokenList, error) {
 }
 
 func createToken(ctx context.Context, input *createTokenInput) (*output[api.Token], error) {
-	secret := rand.Text()
-	outcome, err := input.submitRequest(ctx, admission.CreateToken{Spec: input.Body, Secret: secret})
-	if err != nil {
-		return nil, err
-	}
-	token, _ := outcome.After.FindTokenByName(input.Body.Name)
-	if input.DryRun {
-		return &output[api.Token]{Status: http.StatusOK, Body: token}, nil
-	}
-	token.Secret = secret
-	return &output[api.Token]{Status: http.StatusCreated, Body: token}, nil
+	request := admission.CreateToken{Spec: input.Body, Secret: rand.Text()}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *output[api.Token] {
+		token, _ := outcome.After.FindTokenByName(input.Body.Name)
+		if input.DryRun {
+			return &output[api.Token]{Status: http.StatusOK, Body: token}
+		}
+		token.Secret = request.Secret
+		return &output[api.Token]{Status: http.StatusCreated, Body: token}
+	})
 }
 
 func revokeToken(ctx context.Context, input *objectChange) (api.Token, error) {
-	outcome, err := input.submitRequest(ctx, admission.RevokeToken{Name: input.ID})
-	if err != nil {
-		return api.Token{}, err
-	}
-	token, _ := outcome.Before.FindTokenByName(input.ID)
-	return token, nil
+	return submitChange(ctx, input.DryRun, admission.RevokeToken{Name: input.ID}, func(outcome leader.Outcome) api.Token {
+		token, _ := outcome.Before.FindTokenByName(input.ID)
+		return token
+	})
 }

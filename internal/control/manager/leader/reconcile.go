@@ -60,7 +60,7 @@ func (p *planningTasks) startRequest(ctx context.Context, request admission.Requ
 
 // submitOwnRequest only logs a failure, because the reconciler repeats what is still due.
 func (s *Session) submitOwnRequest(ctx context.Context, request admission.Request, pool *plannerPool) {
-	if _, err := s.executeChange(ctx, Change{Request: request}, pool); err != nil && ctx.Err() == nil {
+	if err := s.executeChange(ctx, Change{Request: request}, pool); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", request), "error", err)
 	}
 }

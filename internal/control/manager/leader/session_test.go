@@ -96,8 +96,7 @@ type call chan error
 func (l *manualLog) startCall(ctx context.Context, request admission.Request) call {
 	result := make(call, 1)
 	go func() {
-		_, err := l.session.Submit(ctx, Change{Request: request})
-		result <- err
+		result <- l.session.Submit(ctx, Change{Request: request})
 	}()
 	synctest.Wait()
 	return result

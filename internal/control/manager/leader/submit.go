@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -23,6 +24,15 @@ type Change struct {
 	// Actor is the name of the operator's token.
 	Actor    string
 	IsDryRun bool
+	// Describe, unless nil, builds the response. It is called before the commit, so that
+	// waiting requests keep no state in memory. Its result is valid only if Submit succeeds.
+	Describe func(Outcome)
+}
+
+func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
+	if c.Describe != nil && decision.Retry == nil {
+		c.Describe(outcome)
+	}
 }
 
 // Outcome holds the states just before and just after a request took effect.
@@ -33,11 +43,14 @@ type Outcome struct {
 
 // Submit decides change and returns once its command is applied. Every result,
 // a refusal included, is linearizable, except a problem with status 503.
-func (s *Session) Submit(ctx context.Context, change Change) (Outcome, error) {
+func (s *Session) Submit(ctx context.Context, change Change) error {
 	if change.IsDryRun {
-		return Preview(ctx, s, func(in admission.Input) (Outcome, error) {
+		return s.Preview(ctx, func(in admission.Input) error {
 			after, err := admission.DryRun(in, change.Request)
-			return Outcome{Before: in.State, After: after}, err
+			if err == nil {
+				change.describeOutcome(admission.Decision{}, Outcome{Before: in.State, After: after})
+			}
+			return err
 		})
 	}
 	switch request := change.Request.(type) {
@@ -53,46 +66,45 @@ func (s *Session) Submit(ctx context.Context, change Change) (Outcome, error) {
 }
 
 // Preview calls compute, which may run the planner, on a linearizable read of the state.
-func Preview[Result any](ctx context.Context, s *Session, compute func(admission.Input) (Result, error)) (result Result, err error) {
+func (s *Session) Preview(ctx context.Context, compute func(admission.Input) error) error {
 	if err := s.ConfirmLeadership(ctx); err != nil {
-		return result, err
+		return err
 	}
-	if poolErr := s.requestPool.run(ctx, func() { result, err = compute(s.buildInput(s.config.Store.Load(), "")) }); poolErr != nil {
-		return result, poolErr
-	}
-	return result, err
+	var computeErr error
+	poolErr := s.requestPool.run(ctx, func() { computeErr = compute(s.buildInput(s.config.Store.Load(), "")) })
+	return cmp.Or(poolErr, computeErr)
 }
 
 // changeStream runs one request for a stream at a time. Otherwise a client's
 // retry could be refused while its first attempt is still about to be admitted.
-func (s *Session) changeStream(ctx context.Context, id string, change Change, pool *plannerPool) (Outcome, error) {
+func (s *Session) changeStream(ctx context.Context, id string, change Change, pool *plannerPool) error {
 	release, err := s.streamLocks.acquire(ctx, id)
 	if err != nil {
-		return Outcome{}, newUnknownOutcomeProblem(err)
+		return newUnknownOutcomeProblem(err)
 	}
 	defer release()
-	outcome, err := s.executeChange(ctx, change, pool)
+	err = s.executeChange(ctx, change, pool)
 	if api.IsProblem(err, api.ProblemRefused) {
-		change.Request = admission.RecordEvent{Kind: api.EventStreamRefused, Subject: id, Message: err.Error()}
-		if _, eventErr := s.executeChange(ctx, change, nil); eventErr != nil {
+		event := admission.RecordEvent{Kind: api.EventStreamRefused, Subject: id, Message: err.Error()}
+		if eventErr := s.executeChange(ctx, Change{Request: event, Actor: change.Actor}, nil); eventErr != nil {
 			s.config.Logger.Warn("refusal is missing from the event log", "stream", id, "error", eventErr)
 		}
 	}
-	return outcome, err
+	return err
 }
 
 // executeChange repeats a request for as long as admission moves other streams to make room for it.
-func (s *Session) executeChange(ctx context.Context, change Change, pool *plannerPool) (Outcome, error) {
+func (s *Session) executeChange(ctx context.Context, change Change, pool *plannerPool) error {
 	for {
 		var staged stagedDecision
 		if err := pool.run(ctx, func() { staged = s.stageDecision(ctx, change) }); err != nil {
-			return Outcome{}, err
+			return err
 		}
 		if err := s.waitUntilFinal(ctx, staged); err != nil {
-			return Outcome{}, err
+			return err
 		}
 		if staged.Retry == nil {
-			return staged.outcome, staged.err
+			return staged.err
 		}
 		moveCtx, cancel := context.WithTimeout(ctx, moveTimeout)
 		s.config.Store.WaitUntil(moveCtx, func(current *state.State) bool { return current.IsSettled(staged.Await) })
@@ -104,9 +116,8 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 // stagedDecision is an answer that is final only once batch is applied.
 type stagedDecision struct {
 	admission.Decision
-	outcome Outcome
-	err     error
-	batch   *batch
+	err   error
+	batch *batch
 }
 
 func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecision {
@@ -120,13 +131,15 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			// The client has gone, and may already have retried on another replica.
 			return stagedDecision{err: newNoQuorumProblem(context.Cause(ctx)), batch: pending}
 		case decision.Command == nil:
-			return stagedDecision{Decision: decision, outcome: Outcome{basis, basis}, batch: pending}
+			change.describeOutcome(decision, Outcome{Before: basis, After: basis})
+			return stagedDecision{Decision: decision, batch: pending}
 		}
 		decision.Command.Analyze(basis)
 		outcome, pending, err := s.committer.stageCommand(decision.Command)
 		switch {
 		case err == nil:
-			return stagedDecision{Decision: decision, outcome: outcome, batch: pending}
+			change.describeOutcome(decision, outcome)
+			return stagedDecision{Decision: decision, batch: pending}
 		case !errors.Is(err, state.ErrConflict):
 			return stagedDecision{err: err, batch: pending}
 		case conflictCount == maxConflictCount:
