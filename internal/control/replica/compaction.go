@@ -1,7 +1,7 @@
 package replica
 
 // maxReplayBytes is the size of the applied entries that triggers a snapshot.
-const maxReplayBytes = 2 << 20
+const maxReplayBytes = 1 << 20
 
 // limitReplaySize bounds the time that a restart spends on the log. Raft's own
 // threshold counts entries, and one entry may hold a batch of any size.

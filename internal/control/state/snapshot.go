@@ -17,7 +17,7 @@ import (
 const snapshotFormatVersion = 1
 
 // streamsPerTask balances parallel decoding against the cost of adding up the tasks' ledgers.
-const streamsPerTask = 256
+const streamsPerTask = 128
 
 type snapshotFormat struct {
 	Version int `json:"treecast_state_version"`
