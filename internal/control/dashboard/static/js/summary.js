@@ -8,12 +8,13 @@ import { createBadge, getElement, updateChildren } from "./dom.js";
  */
 export function renderSummary({ status, nodes, streams }, target) {
   const onAirCount = streams.filter((stream) => stream.input_status?.state === "on-air").length;
+  const unreportedCount = streams.filter((stream) => !stream.input_status).length;
   updateChildren(getElement("summary"), [
     status.leader ? createBadge("up", `Leader ${status.leader}`) : createBadge("down", "No leader"),
     createHealthBadge("Relays", status.relays),
     createHealthBadge("Sites", status.gateways),
     createHealthBadge("Links", status.links),
-    createBadge(onAirCount > 0 ? "on-air" : "waiting", `Streams ${onAirCount}/${status.stream_count} on air`),
+    createBadge(onAirCount > 0 ? "on-air" : "waiting", `Streams ${onAirCount}/${status.stream_count} on air${formatUnknownCount(unreportedCount)}`),
     createBadge(status.exposed_stream_count > 0 ? "exposed" : "up", `${status.exposed_stream_count} exposed`),
   ]);
 
@@ -35,5 +36,14 @@ export function renderSummary({ status, nodes, streams }, target) {
  */
 function createHealthBadge(name, counts) {
   const worstState = /** @type {const} */ (["down", "unknown"]).find((state) => counts[state] > 0) ?? "up";
-  return createBadge(worstState, `${name} ${counts.up}/${counts.up + counts.down + counts.unknown} up`);
+  return createBadge(worstState, `${name} ${counts.up}/${counts.up + counts.down + counts.unknown} up${formatUnknownCount(counts.unknown)}`);
+}
+
+/**
+ * Without this suffix, a lack of reports would read as an outage.
+ * @param {number} count
+ * @returns {string}
+ */
+function formatUnknownCount(count) {
+  return count > 0 ? `, ${count} unknown` : "";
 }
