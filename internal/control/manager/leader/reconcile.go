@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -60,6 +61,13 @@ func (p *planningTasks) startRequest(ctx context.Context, request admission.Requ
 
 // submitOwnRequest only logs a failure, because the reconciler repeats what is still due.
 func (s *Session) submitOwnRequest(ctx context.Context, request admission.Request, pool *plannerPool) {
+	// Each new leader would repeat the request, so a panic in one decision would stop every replica.
+	// Recovery is safe because a decision modifies no shared state.
+	defer func() {
+		if value := recover(); value != nil {
+			s.config.Logger.Error("reconciler request panicked", "panic", value, "stack", string(debug.Stack()))
+		}
+	}()
 	if err := s.executeChange(ctx, Change{Request: request}, pool); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", request), "error", err)
 	}

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -118,7 +120,16 @@ func (c *Cluster) runManagerInProcess(ctx context.Context, nodeFile string) erro
 	if err != nil {
 		return err
 	}
-	return manager.Run(ctx, manager.Config{Node: node, Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+	logFile, err := os.Create(filepath.Join(c.directory, node.ID+".log"))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	err = manager.Run(ctx, manager.Config{Node: node, Credentials: credentials, Logger: slog.New(slog.NewTextHandler(logFile, nil))})
+	if log, _ := os.ReadFile(logFile.Name()); c.test.Failed() {
+		c.test.Logf("log of %s:\n%s", node.ID, log)
+	}
+	return err
 }
 
 // LoadNode returns the configuration of a manager, relay or gateway.
