@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/capacity"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
@@ -67,7 +68,7 @@ func runPlan(cmd *cobra.Command, values planFlags) error {
 	if values.options.Admission.Planner.Method == planner.MethodGreedy {
 		values.options.Admission.DisableDefragmentation = true
 	}
-	report, err := capacity.Replay(cmd.Context(), network, events, values.options)
+	report, err := capacity.Replay(cmd.Context(), network, listStreamRequests(events), values.options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", values.workloadFile, err)
 	}
@@ -75,6 +76,26 @@ func runPlan(cmd *cobra.Command, values planFlags) error {
 		return writeJSON(cmd.OutOrStdout(), report)
 	}
 	return writeCapacityReport(cmd.OutOrStdout(), report)
+}
+
+// listStreamRequests converts the creates, updates and deletes among events.
+func listStreamRequests(events []workload.Event) []capacity.Request {
+	var requests []capacity.Request
+	for _, event := range events {
+		request := capacity.Request{Line: event.Line}
+		switch event.Op {
+		case workload.OpCreate:
+			request.Change = admission.CreateStream{ID: event.ID, Spec: event.Spec}
+		case workload.OpUpdate:
+			request.Change = admission.UpdateStream{ID: event.ID, Patch: event.Patch}
+		case workload.OpDelete:
+			request.Change = admission.DeleteStream{ID: event.ID}
+		default:
+			continue
+		}
+		requests = append(requests, request)
+	}
+	return requests
 }
 
 func writeCapacityReport(output io.Writer, report capacity.Report) error {

@@ -38,12 +38,14 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 		timing.PathDelays[offset] = t.computePathDelay(node.Index)
 		timing.MaxPathDelay = max(timing.MaxPathDelay, timing.PathDelays[offset])
 	}
+	var switchover time.Duration
 	for _, detour := range t.listDetours() {
 		increase := t.computePathDelay(detour.Origin) + detour.Delay - t.computePathDelay(detour.Node)
 		timing.MaxDetourDelay = max(timing.MaxDetourDelay, detour.Delay)
 		timing.MaxDelayIncrease = max(timing.MaxDelayIncrease, increase)
+		// A detour that is faster than the primary leaves a gap when its node goes back to the primary.
+		switchover = max(switchover, increase.Abs())
 	}
-	switchover := timing.MaxDelayIncrease
 	if !p.Hitless {
 		switchover = max(switchover, DetectionTime+2*timing.MaxDetourDelay)
 	}

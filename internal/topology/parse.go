@@ -9,6 +9,7 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -50,7 +51,10 @@ func parseDocument(data []byte) (ast.Node, error) {
 	documents := slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool {
 		return document.Body == nil || document.Body.Type() == ast.DirectiveType
 	})
-	if len(documents) != 1 {
+	if len(documents) == 0 {
+		return nil, errors.New("file is empty")
+	}
+	if len(documents) > 1 {
 		return nil, fmt.Errorf("file has %d YAML or JSON documents, must have 1", len(documents))
 	}
 	return documents[0].Body, nil
@@ -59,7 +63,7 @@ func parseDocument(data []byte) (ast.Node, error) {
 func decodeDocument(root ast.Node, topology *api.Topology) error {
 	for _, node := range ast.Filter(ast.MappingValueType, root) {
 		if field, isField := node.(*ast.MappingValueNode); isField {
-			preserveIDText(field)
+			preserveSpelling(field)
 		}
 	}
 	if err := yaml.NodeToValue(root, topology, yaml.Strict()); err != nil {
@@ -71,14 +75,15 @@ func decodeDocument(root ast.Node, topology *api.Topology) error {
 	return requireDelays(root, *topology)
 }
 
-// preserveIDText makes an unquoted id such as 007 or 1.10 a string with its original spelling.
-func preserveIDText(field *ast.MappingValueNode) {
-	if key := field.Key.GetToken().Value; key != "id" && key != "a" && key != "b" {
-		return
-	}
+// preserveSpelling turns a scalar that YAML would reinterpret into a string: an
+// unquoted id such as 007 or 1.10, and a number such as 0200, which is not octal here.
+func preserveSpelling(field *ast.MappingValueNode) {
 	switch field.Value.(type) {
 	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
-		field.Value = ast.String(field.Value.GetToken())
+		key, value := field.Key.GetToken().Value, field.Value.GetToken()
+		if key == "id" || key == "a" || key == "b" || value.Type == token.OctetIntegerType {
+			field.Value = ast.String(value)
+		}
 	}
 }
 
@@ -117,6 +122,9 @@ func locateError(name string, root ast.Node, err error) error {
 
 // describeYAMLError names the field and the value of a type error, where the library names Go types.
 func describeYAMLError(root ast.Node, err yaml.Error) string {
+	if root == nil {
+		return fmt.Sprintf("invalid YAML or JSON near %.40q: %s", err.GetToken().Value, err.GetMessage())
+	}
 	typeErr, isTypeError := errors.AsType[*yaml.TypeError](err)
 	if !isTypeError {
 		return err.GetMessage()

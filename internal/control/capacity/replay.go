@@ -11,10 +11,15 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
-	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
+
+// Request is a create, an update or a delete, with its line number in the workload file.
+type Request struct {
+	Line   int
+	Change admission.Request
+}
 
 // Options configures Replay.
 type Options struct {
@@ -46,16 +51,16 @@ type Report struct {
 
 // RefusedRequest is a create or an update that admission refused.
 type RefusedRequest struct {
-	Line   int         `json:"line"`
-	Op     workload.Op `json:"op"`
-	ID     string      `json:"id"`
-	Reason string      `json:"reason"`
-	Detail string      `json:"detail"`
+	Line   int    `json:"line"`
+	Op     string `json:"op"`
+	ID     string `json:"id"`
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
 }
 
-// Replay submits the creates, updates and deletes among events in order, and ignores
-// the other events. An invalid request ends it with an *api.Problem and the line number.
-func Replay(ctx context.Context, network api.Topology, events []workload.Event, options Options) (Report, error) {
+// Replay submits requests in order, and skips those for a refused stream.
+// An invalid request ends it with an *api.Problem and the line number.
+func Replay(ctx context.Context, network api.Topology, requests []Request, options Options) (Report, error) {
 	options.Admission.DisableRateSearch = true
 	driver, err := admission.NewDriver(topology.ScaleBackbone(network, options.BackboneScale), options.Admission)
 	if err != nil {
@@ -66,12 +71,12 @@ func Replay(ctx context.Context, network api.Topology, events []workload.Event, 
 		BackboneScale: options.BackboneScale, OverheadFactor: plan.OverheadFactor,
 		Refusals: []RefusedRequest{}, Streams: []api.Stream{},
 	}}
-	for _, event := range events {
+	for _, request := range requests {
 		if err := ctx.Err(); err != nil {
-			return Report{}, fmt.Errorf("replay stopped at line %d: %w", event.Line, err)
+			return Report{}, fmt.Errorf("replay stopped at line %d: %w", request.Line, err)
 		}
-		if err := r.applyEvent(event); err != nil {
-			return Report{}, fmt.Errorf("line %d: %w", event.Line, err)
+		if err := r.submitRequest(request); err != nil {
+			return Report{}, fmt.Errorf("line %d: %w", request.Line, err)
 		}
 		r.peaks.recordLedger(driver.State().Ledger())
 	}
@@ -87,42 +92,41 @@ type replayer struct {
 	totalWeight, refusedWeight float64
 }
 
-func (r *replayer) applyEvent(event workload.Event) error {
-	isAdmitted := r.driver.State().FindStream(event.ID) != nil
-	switch event.Op {
-	case workload.OpCreate:
-		if isAdmitted {
-			return r.repeatCreate(event)
+func (r *replayer) submitRequest(request Request) error {
+	switch change := request.Change.(type) {
+	case admission.CreateStream:
+		if r.isAdmitted(change.ID) {
+			return r.repeatCreate(change)
 		}
-		return r.createStream(event)
-	case workload.OpUpdate:
-		return r.updateStream(event, isAdmitted)
-	case workload.OpDelete:
-		r.demand.endFlow(event.ID)
-		if isAdmitted {
-			return r.driver.Delete(event.ID)
+		return r.createStream(request.Line, change)
+	case admission.UpdateStream:
+		return r.updateStream(request.Line, change)
+	case admission.DeleteStream:
+		r.demand.endFlow(change.ID)
+		if !r.isAdmitted(change.ID) {
+			return nil
 		}
-		return nil
-	default:
-		return nil
 	}
+	return r.driver.Submit(request.Change)
 }
 
+func (r *replayer) isAdmitted(id string) bool { return r.driver.State().FindStream(id) != nil }
+
 // repeatCreate accepts the same specification again, and rejects any other as invalid input.
-func (r *replayer) repeatCreate(event workload.Event) error {
-	err := r.driver.Create(event.ID, event.Spec)
+func (r *replayer) repeatCreate(create admission.CreateStream) error {
+	err := r.driver.Submit(create)
 	if api.IsProblem(err, api.ProblemConflict) {
 		return api.NewProblem(api.ProblemInvalid, "duplicate id: %v", err)
 	}
 	return err
 }
 
-func (r *replayer) createStream(event workload.Event) error {
-	refusal, err := r.recordRefusal(event, r.driver.Create(event.ID, event.Spec))
+func (r *replayer) createStream(line int, create admission.CreateStream) error {
+	refusal, err := r.recordRefusal(RefusedRequest{Line: line, Op: "create", ID: create.ID}, r.driver.Submit(create))
 	if err != nil {
 		return err
 	}
-	weight := event.Spec.RateMbps * float64(len(event.Spec.Receivers))
+	weight := create.Spec.RateMbps * float64(len(create.Spec.Receivers))
 	r.totalWeight += weight
 	if refusal.Reason == "" {
 		r.report.AdmittedCount++
@@ -131,17 +135,17 @@ func (r *replayer) createStream(event workload.Event) error {
 		r.refusedWeight += weight
 	}
 	if dependsOnlyOnCapacity(refusal) {
-		r.demand.createFlow(event.ID, event.Spec, weight, refusal.Link)
+		r.demand.createFlow(create.ID, create.Spec, weight, refusal.Link)
 	}
 	return nil
 }
 
-func (r *replayer) updateStream(event workload.Event, isAdmitted bool) error {
-	if !isAdmitted {
-		r.demand.updateFlow(event.ID, event.Patch, "")
+func (r *replayer) updateStream(line int, update admission.UpdateStream) error {
+	if !r.isAdmitted(update.ID) {
+		r.demand.updateFlow(update.ID, update.Patch, "")
 		return nil
 	}
-	refusal, err := r.recordRefusal(event, r.driver.Update(event.ID, event.Patch))
+	refusal, err := r.recordRefusal(RefusedRequest{Line: line, Op: "update", ID: update.ID}, r.driver.Submit(update))
 	if err != nil {
 		return err
 	}
@@ -149,22 +153,21 @@ func (r *replayer) updateStream(event workload.Event, isAdmitted bool) error {
 		r.report.RefusedUpdateCount++
 	}
 	if dependsOnlyOnCapacity(refusal) {
-		r.demand.updateFlow(event.ID, event.Patch, refusal.Link)
+		r.demand.updateFlow(update.ID, update.Patch, refusal.Link)
 	}
 	return nil
 }
 
-// recordRefusal returns the zero Refusal if admission accepted event, and an error if it did not merely refuse it.
-func (r *replayer) recordRefusal(event workload.Event, admissionErr error) (api.Refusal, error) {
+// recordRefusal returns the zero Refusal if admissionErr is nil, and admissionErr if it is not a refusal.
+func (r *replayer) recordRefusal(request RefusedRequest, admissionErr error) (api.Refusal, error) {
 	refusal := api.Refusal{Reason: "address-in-use"}
 	if problem, isProblem := errors.AsType[*api.Problem](admissionErr); isProblem && problem.Refusal != nil {
 		refusal = *problem.Refusal
 	} else if !api.IsProblem(admissionErr, api.ProblemAddressInUse) {
 		return api.Refusal{}, admissionErr
 	}
-	r.report.Refusals = append(r.report.Refusals, RefusedRequest{
-		Line: event.Line, Op: event.Op, ID: event.ID, Reason: refusal.Reason, Detail: admissionErr.Error(),
-	})
+	request.Reason, request.Detail = refusal.Reason, admissionErr.Error()
+	r.report.Refusals = append(r.report.Refusals, request)
 	return refusal, nil
 }
 

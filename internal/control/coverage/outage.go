@@ -74,21 +74,10 @@ func (o *Outage) Intersects(p *plan.Plan) bool {
 // MarkReachable returns, by node index, whether a path from source avoids the
 // outage's relays and links. A site that is down counts as reachable.
 func (o *Outage) MarkReachable(source topology.NodeIndex) []bool {
-	isReachable := make([]bool, o.graph.NodeCount())
-	isReachable[source] = true
-	for queue := []topology.NodeIndex{source}; len(queue) > 0; queue = queue[1:] {
-		for _, neighbor := range o.graph.Neighbors(queue[0]) {
-			isRelay := o.graph.IsRelay(neighbor.Node)
-			if isReachable[neighbor.Node] || o.downLinks[neighbor.Arc.Link()] || (isRelay && o.downNodes[neighbor.Node]) {
-				continue
-			}
-			isReachable[neighbor.Node] = true
-			if isRelay {
-				queue = append(queue, neighbor.Node)
-			}
-		}
-	}
-	return isReachable
+	return o.graph.MarkReachable(source, func(arc topology.ArcIndex) bool {
+		head := o.graph.Arc(arc).To
+		return !o.downLinks[arc.Link()] && (!o.graph.IsRelay(head) || !o.downNodes[head])
+	})
 }
 
 // UsesFailure reports whether the relay or link of failure is on either tree of p.

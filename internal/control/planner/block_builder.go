@@ -7,6 +7,8 @@ type blockBuilder struct {
 	// weights holds the tree-building weight of each edge.
 	weights []float64
 	order   relayOrder
+	// isUnordered builds a primary tree without regard to I1.
+	isUnordered bool
 
 	blockID, root vertex
 	// backupEntry is the edge from the root that only the backup tree may use.
@@ -53,9 +55,9 @@ func (b *blockBuilder) buildBlock(block vertex, demands []demand, candidateNumbe
 			b.relayDemands[d.relays[1]] = append(b.relayDemands[d.relays[1]], int32(offset))
 		}
 	}
-	b.startDraft(b.selectBackupEntry(candidateNumber))
-	b.growTree()
-	if !b.rankByPrice() {
+	if b.isUnordered {
+		b.buildUnordered()
+	} else if !b.buildByPrice(candidateNumber) {
 		b.buildFromSTOrder()
 	}
 	for relay, e := range b.draft.parents {
@@ -78,10 +80,30 @@ func (b *blockBuilder) selectBackupEntry(candidateNumber int) edgeIndex {
 
 func (b *blockBuilder) startDraft(backupEntry edgeIndex) {
 	b.backupEntry = backupEntry
-	b.order[b.edges[backupEntry].to] = 0
+	if backupEntry != noEdge {
+		b.order[b.edges[backupEntry].to] = 0
+	}
 	b.draft.parents = resetSlice(b.draft.parents, int(b.source)+1, noEdge)
 	b.draft.useCounts = resetSlice(b.draft.useCounts, int(b.source)+1, 0)
 	b.draft.servers = resetSlice(b.draft.servers, len(b.demands), noVertex)
+}
+
+// buildByPrice reports whether it could rank every relay in use.
+func (b *blockBuilder) buildByPrice(candidateNumber int) bool {
+	b.startDraft(b.selectBackupEntry(candidateNumber))
+	b.growTree()
+	return b.rankByPrice()
+}
+
+// buildUnordered ranks only so that each receiver takes the primary from a home on the tree.
+func (b *blockBuilder) buildUnordered() {
+	b.startDraft(noEdge)
+	b.growTree()
+	for relay := range b.source {
+		if b.isInBlock(relay) && !b.isOnDraft(relay) {
+			b.order[relay] = 0
+		}
+	}
 }
 
 // buildFromSTOrder is the last resort. It orders relays without regard to price, and cannot fail.

@@ -40,13 +40,16 @@ type builder struct {
 	isRequired   []bool     // by relay: it has a demand of its own
 }
 
-// buildCandidate overwrites s with a valid solution. Candidates 0 and 1 use the true prices.
+// buildCandidate overwrites s with a solution, which is valid unless it is unordered.
+// Candidates 0 and 1 use the true prices.
 func (b *builder) buildCandidate(s *solution, number int) {
 	const unperturbedCount = 2
 	b.computeTreeWeights(number >= unperturbedCount)
 	b.collectDemands()
 	s.reset(b.network)
 	b.blockBuilder.order = resetSlice(b.blockBuilder.order, int(b.source)+1, unranked)
+	// Without I1, two candidates in three have no relay order. Their detours can block each other.
+	b.blockBuilder.isUnordered = b.isRelaxed && number%3 != 0
 	for block, demands := range b.blockDemands {
 		if len(demands) > 0 {
 			b.blockBuilder.buildBlock(vertex(block), demands, number, s.primary.parents)
@@ -57,6 +60,9 @@ func (b *builder) buildCandidate(s *solution, number int) {
 		side := attachment.selectPrimarySide(order)
 		receiver := b.edges[attachment.accessEdges[side]].to
 		s.primary.parents[receiver], s.backup.parents[receiver] = attachment.accessEdges[side], attachment.accessEdges[1-side]
+	}
+	if b.blockBuilder.isUnordered {
+		order = nil
 	}
 	b.evaluateSolution(s, order, infinity)
 }

@@ -1,19 +1,25 @@
 package planner
 
-import "github.com/palomar-broadcast/treecast/internal/plan"
+import (
+	"math"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
 
 // A detour's recovery time is the part of the delivery gap that follows detection:
 // its round trip, the processing at each hop, and the packet spacing. See journal/short-detours.md.
 const (
 	preferredRecoveryMs = 58
 	hopProcessingMs     = 2.0
+	// suspicionMs is a low estimate of the detection time, which a change of delay overlaps.
+	suspicionMs = 20
 	// maxCountedSpacingMs keeps a very slow stream from paying for a gap that no detour can shorten.
 	maxCountedSpacingMs = 6.0
 
-	// excessPricePerMs is charged, in units of the median arc price, for each ms above preferredRecoveryMs.
-	excessPricePerMs = 0.05
+	// excessPricePerMs is charged, in units of the typical price, for each ms above preferredRecoveryMs.
+	excessPricePerMs = 0.1
 	// maxExcessPricePerMs is charged in addition for the slowest detour.
-	maxExcessPricePerMs = 3
+	maxExcessPricePerMs = 7
 )
 
 // findBypassed returns the root of the primary subtree that the detour of v must
@@ -67,14 +73,15 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 
 // chargeDetourDelay scores a detour of delayMs that raises its node's delay from the source by increaseMs.
 func (ev *evaluator) chargeDetourDelay(s *solution, hopCount int32, delayMs, increaseMs float64) {
-	recoveryMs, switchoverMs := increaseMs, increaseMs
+	switchoverMs := math.Abs(increaseMs)
+	recoveryMs := switchoverMs - suspicionMs
 	if !ev.isHitless {
 		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(hopCount))
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
 	}
 	if excessMs := recoveryMs + ev.packetSpacingMs - preferredRecoveryMs; excessMs > 0 {
 		// The longest gap is what counts. The other detours have a weight so that the local search sees progress.
-		s.detourPenalty += ev.medianPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
+		s.detourPenalty += ev.typicalPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
 		s.maxExcessMs = max(s.maxExcessMs, excessMs)
 	}
 	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {

@@ -22,7 +22,7 @@ const (
 	// that is infeasible, and for one that only has a long detour.
 	maxRepairCount     = 32
 	maxShorteningCount = 64
-	// shorteningDelayWeight is the weight of 1 ms in those restarts, in units of the median price.
+	// shorteningDelayWeight is the weight of 1 ms in those restarts, in units of the typical price.
 	shorteningDelayWeight = 0.2
 )
 
@@ -68,7 +68,7 @@ func (s *solver) searchNewTrees() {
 	s.editor.improveSolution(&s.best, workLimit)
 
 	workLimit = s.search.workCount + lowWorkLimit
-	s.delayWeight = shorteningDelayWeight * s.medianPrice
+	s.delayWeight = shorteningDelayWeight * s.typicalPrice
 	for number := 0; number < maxShorteningCount && s.best.maxExcessMs > 1 && s.search.workCount+s.candidateWork < workLimit; number++ {
 		s.addImprovedCandidate(number, workLimit)
 	}
@@ -107,7 +107,7 @@ func (s *solver) addImprovedCandidate(number, workLimit int) {
 // repairBest restarts the search until the best solution is feasible.
 func (s *solver) repairBest() {
 	// While a delay limit is violated, each pair of candidates trades delay against load differently.
-	delayWeights := [...]float64{1000 * s.medianPrice, s.medianPrice, capacityPenalty, s.medianPrice / 10}
+	delayWeights := [...]float64{1000 * s.typicalPrice, s.typicalPrice, capacityPenalty, s.typicalPrice / 10}
 	workLimit := s.computeWorkLimit(highWorkLimit)
 	const minRepairCount = 2
 	for number := range maxRepairCount {

@@ -11,6 +11,7 @@ const (
 	loadExponent = 8
 	// minPeakUtilization limits how steep prices become on a nearly empty network.
 	minPeakUtilization = 0.3
+	minTypicalPrice    = 0.25
 )
 
 // edgeLoad is the state of an edge's arc in the ledger.
@@ -27,7 +28,7 @@ func (l edgeLoad) computeUtilization(addedBps float64) float64 {
 	return min(1, 1-(l.freeBps-addedBps)/l.capacityBps)
 }
 
-// priceLoads sets loads and medianPrice. A price is the rise of an exponential of
+// priceLoads sets loads and typicalPrice. A price is the rise of an exponential of
 // the utilization, which is what prevents fragmentation. The busiest edge costs about
 // exp(loadExponent * its utilization). The others are priced against it as if all
 // loads had grown until it is full, so a future bottleneck is avoided from the start.
@@ -49,7 +50,10 @@ func (p *pricer) priceLoads() {
 		return
 	}
 	slices.Sort(p.utilizations)
-	p.medianPrice = math.Exp(loadExponent * p.utilizations[len(p.utilizations)/2])
+	medianUtilization := p.utilizations[len(p.utilizations)/2]
+	// Where a few edges are far busier than the rest, delay preferences must not use them up.
+	evenness := medianUtilization / peakUtilization
+	p.typicalPrice = max(minTypicalPrice, math.Exp(loadExponent*medianUtilization)*evenness*evenness)
 
 	slope := loadExponent / max(peakUtilization, minPeakUtilization)
 	meanCapacityBps := totalCapacityBps / float64(len(p.utilizations))

@@ -37,8 +37,8 @@ type pricer struct {
 	reservedBps float64
 	// isHitless prices backup edges like primary edges.
 	isHitless bool
-	// medianPrice is the price of an edge at the median utilization. It is the unit of the delay preferences.
-	medianPrice float64
+	// typicalPrice follows the median edge. It is the unit of the delay preferences.
+	typicalPrice float64
 	// delayWeight is an extra weight for each ms, which steers path searches when a delay limit binds.
 	delayWeight float64
 

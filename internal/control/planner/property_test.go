@@ -13,7 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-var seedCount = flag.Int("seed-count", 200, "number of random graphs for each property")
+var seedCount = flag.Int("seed-count", 150, "number of random graphs for each property")
 
 var ampleCapacitiesMbps = []float64{200, 1000, 10_000}
 

@@ -25,7 +25,7 @@ const (
 type Refusal struct {
 	Reason  Reason
 	Message string
-	// Receivers lists the receivers that cause the refusal.
+	// Receivers lists the receivers that cause the refusal, except for ReasonGap.
 	Receivers []topology.NodeIndex
 	// Failures lists, for ReasonExposed, the relays and links that no plan can avoid.
 	Failures []topology.FailureIndex
@@ -99,8 +99,8 @@ func (ev *evaluator) checkPathDelays(delaysMs []float64, pathDescription string)
 
 func newGapRefusal(timing plan.Timing) *Refusal {
 	return &Refusal{Reason: ReasonGap, Message: fmt.Sprintf(
-		"a backup path is %.6g ms longer than its primary path, so even with hitless protection the predicted gap is %.0f ms, above the limit of %.0f ms",
-		convertToMs(timing.MaxDelayIncrease), convertToMs(timing.PredictedGap), convertToMs(plan.MaxGap))}
+		"the delays of the primary and backup paths differ so much that the predicted gap is %.0f ms even with hitless protection; the limit is %.0f ms",
+		convertToMs(timing.PredictedGap), convertToMs(plan.MaxGap))}
 }
 
 func newCapacityRefusal(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {

@@ -1,0 +1,71 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
+)
+
+func loadExample(t testing.TB, topologyFile, workloadFile []byte) (*topology.Graph, []Request) {
+	t.Helper()
+	network, err := topology.Parse("topology", topologyFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	events, err := workload.Parse("workload", workloadFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	graph := topologytest.NewGraph(t, network)
+	var requests []Request
+	for _, event := range events {
+		if event.Op == workload.OpCreate {
+			request := newRequest(t, graph, event.Spec.Source, event.Spec.Receivers...)
+			request.PayloadBps, request.Seed = topology.ConvertMbpsToBps(event.Spec.RateMbps), uint64(event.Line)
+			requests = append(requests, request)
+		}
+	}
+	return graph, requests
+}
+
+// admitAll plans requests in order on an empty ledger, and returns the longest detour.
+func admitAll(t testing.TB, graph *topology.Graph, requests []Request) time.Duration {
+	t.Helper()
+	l := ledger.New(graph)
+	var longestDetour time.Duration
+	for _, request := range requests {
+		p := requirePlan(t, l, request, Options{})
+		l.Add(computeReservations(graph, p, request.PayloadBps))
+		longestDetour = max(longestDetour, p.ComputeTiming(graph, request.PayloadBps).MaxDetourDelay)
+	}
+	if shortfalls := l.ListShortfalls(); len(shortfalls) > 0 {
+		t.Fatal(shortfalls[0].Describe(graph))
+	}
+	return longestDetour
+}
+
+func TestPeaksAreAdmittedWithShortDetours(t *testing.T) {
+	for name, files := range map[string][2][]byte{
+		"small":   {workload.SmallTopology, workload.SmallPeak},
+		"palomar": {workload.PalomarTopology, workload.PalomarPeak},
+	} {
+		graph, requests := loadExample(t, files[0], files[1])
+		if longestDetour := admitAll(t, graph, requests); longestDetour > 32*time.Millisecond {
+			t.Errorf("%s: the longest detour is %v", name, longestDetour)
+		}
+	}
+}
+
+func BenchmarkPalomarPeak(b *testing.B) {
+	graph, requests := loadExample(b, workload.PalomarTopology, workload.PalomarPeak)
+	var longestDetour time.Duration
+	for b.Loop() {
+		longestDetour = admitAll(b, graph, requests)
+	}
+	b.ReportMetric(convertToMs(b.Elapsed())/float64(b.N*len(requests)), "ms/request")
+	b.ReportMetric(convertToMs(longestDetour), "longest-detour-ms")
+}
