@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,13 +84,21 @@ func runEmulation(cmd *cobra.Command, flags emulateFlags, scenario player.Scenar
 	if err = cmp.Or(err, flags.validatePaths()); err != nil {
 		return wrapUsageError(err)
 	}
-	if flags.cluster.Directory == "" {
-		if flags.cluster.Directory, err = os.MkdirTemp("", "treecast-"); err != nil {
-			return err
-		}
-		defer os.RemoveAll(flags.cluster.Directory)
-	}
 	flags.cluster.Topology, flags.cluster.Logger = scenario.Topology, newProgressLogger(cmd)
+	if flags.cluster.Directory != "" {
+		return runHost(cmd, flags, scenario)
+	}
+	if flags.cluster.Directory, err = os.MkdirTemp("", "treecast-"); err != nil {
+		return err
+	}
+	err = runHost(cmd, flags, scenario)
+	if err != nil && cmd.Context().Err() == nil && getExitStatus(err) == exitFailure && cluster.HasCluster(flags.cluster.Directory) {
+		return fmt.Errorf("%w; the nodes' logs are kept in %s", err, flags.cluster.Directory)
+	}
+	return errors.Join(err, os.RemoveAll(flags.cluster.Directory))
+}
+
+func runHost(cmd *cobra.Command, flags emulateFlags, scenario player.Scenario) error {
 	if flags.hosts.index > 0 {
 		return flags.hosts.serveFirstHost(cmd.Context(), flags.cluster)
 	}

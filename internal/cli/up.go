@@ -82,5 +82,5 @@ func addLauncherFlags(cmd *cobra.Command, options *cluster.Options) {
 
 // newProgressLogger returns a logger that writes short lines for a person to the standard error of cmd.
 func newProgressLogger(cmd *cobra.Command) *slog.Logger {
-	return slog.New(tint.NewHandler(cmd.ErrOrStderr(), &tint.Options{TimeFormat: time.TimeOnly, NoColor: true}))
+	return slog.New(tint.NewTextHandler(cmd.ErrOrStderr(), &tint.Options{TimeFormat: time.TimeOnly, NoColor: true}))
 }

@@ -125,7 +125,7 @@ func (s stream) buildEntry(number uint32, parent string, children []string) node
 
 func (s stream) getSenderRate() probe.Rate {
 	if s.isGreedy {
-		return probe.Rate{PayloadBps: float64(s.rateBps * greedyFactor), IsOverload: true}
+		return probe.Rate{StreamBps: float64(s.rateBps), Factor: greedyFactor}
 	}
-	return probe.Rate{PayloadBps: float64(s.rateBps)}
+	return probe.Rate{StreamBps: float64(s.rateBps), Factor: 1}
 }

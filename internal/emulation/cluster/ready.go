@@ -21,7 +21,7 @@ const (
 	resumeLinkTimeout = 10 * time.Second
 )
 
-var errLinksDown = errors.New("not every link is up")
+var errDegraded = errors.New("the cluster is degraded")
 
 // Measure reads the counters of every host, and takes their observations since the previous call.
 func (c *Cluster) Measure(ctx context.Context) (history.Sample, history.Observations, error) {
@@ -47,8 +47,8 @@ func (c *Cluster) waitUntilReady(ctx context.Context, isNew bool) error {
 			return err
 		}
 		switch elapsed := time.Since(startedAt); {
-		case !isNew && errors.Is(err, errLinksDown) && elapsed > resumeLinkTimeout:
-			c.logger.Warn("resuming a degraded cluster", "reason", err)
+		case !isNew && errors.Is(err, errDegraded) && elapsed > resumeLinkTimeout:
+			c.logger.Warn("resuming without waiting longer", "reason", err)
 			return nil
 		case elapsed > readyTimeout:
 			return fmt.Errorf("the cluster in %s is not ready after %v: %w", c.Directory, readyTimeout, err)
@@ -63,8 +63,11 @@ func (c *Cluster) checkReadiness(ctx context.Context) error {
 	}
 	for _, counts := range []api.HealthCounts{status.Relays, status.Gateways, status.Links} {
 		if counts.Down+counts.Unknown > 0 {
-			return fmt.Errorf("%w: %d down, %d unknown", errLinksDown, status.Links.Down, status.Links.Unknown)
+			return fmt.Errorf("%w: %d links are down and %d unknown", errDegraded, status.Links.Down, status.Links.Unknown)
 		}
+	}
+	if count := len(c.listReplicaStatuses(ctx)); count < len(c.managers) {
+		return fmt.Errorf("%w: %d of %d managers answer", errDegraded, count, len(c.managers))
 	}
 	return nil
 }

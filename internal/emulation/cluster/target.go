@@ -39,7 +39,9 @@ func (c *Cluster) TakeSnapshot(ctx context.Context, source *client.Client) (hist
 
 // resolveTarget returns the node id or the "a:b" link that target stands for.
 func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target string) (string, error) {
-	c.refreshSnapshot(ctx)
+	if c.needsSnapshot(op, target) {
+		c.refreshSnapshot(ctx)
+	}
 	switch target {
 	case workload.TargetBusiestRelay:
 		return findBusiestRelay(c.faults.network, c.faults.snapshot.Streams), nil
@@ -70,6 +72,13 @@ func (c *Cluster) checkTarget(op workload.Op, target string) error {
 		return fmt.Errorf("%w: the cluster has no link %q", ErrUnknownTarget, target)
 	}
 	return nil
+}
+
+// needsSnapshot reports whether a fault may wait for a listing of the streams. A
+// failure in the data plane needs one, and so does the loss of the last manager.
+func (c *Cluster) needsSnapshot(op workload.Op, target string) bool {
+	isManager := target == workload.TargetLeader || target == workload.TargetFollower || c.managers[target] != nil
+	return op != workload.OpResume && op != workload.OpHeal && (!isManager || len(c.listRunningManagers()) == 1)
 }
 
 // refreshSnapshot lists the streams on the most advanced replica, which needs no quorum.

@@ -58,7 +58,7 @@ func (s *service) SetRate(request SenderRate, _ *procedure.None) error {
 }
 
 func (r SenderRate) applyTo(rates probe.Rates) {
-	if rates[r.Stream] = r.Rate; r.Rate.PayloadBps == 0 {
+	if rates[r.Stream] = r.Rate; r.Rate.StreamBps == 0 {
 		delete(rates, r.Stream)
 	}
 }

@@ -144,7 +144,7 @@ func (t *traffic) setSendingRate(ctx context.Context, rateMbps float64) {
 	t.sendingMbps = rateMbps
 	// Admission rounds to whole bit/s, and the sender must not exceed the result.
 	rateBps := int64(rateMbps * bpsPerMbps)
-	rate := probe.Rate{PayloadBps: float64(rateBps) * t.factor, IsOverload: t.factor > 1}
+	rate := probe.Rate{StreamBps: float64(rateBps), Factor: t.factor}
 	t.abortOnError(ctx, host.SetRate.Send(ctx, t.cluster.FindHost(t.sender.Site), host.SenderRate{Sender: t.sender, Rate: rate}))
 
 	demandBps := rateBps * int64(len(t.receivers))

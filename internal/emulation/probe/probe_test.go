@@ -52,7 +52,7 @@ func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
 	const duration = 10 * time.Second
 	for _, rateBps := range []float64{1e3, 2e4, 8e6, 25.3e6} {
 		set := NewSet(Clock{})
-		set.SetRates(Rates{testStream: {PayloadBps: rateBps}})
+		set.SetRates(Rates{testStream: {StreamBps: rateBps, Factor: 1}})
 		var sentBits float64
 		for now, opened := monotime.Time(0), set.openSender(0, testStream); now <= monotime.Time(duration); now = now.Add(4 * time.Millisecond) {
 			opened.emitMessages(now, func(dueAt monotime.Time, message []byte) bool {
@@ -71,14 +71,19 @@ func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
 func TestPolicerDropsTakeNoPositionAndAStallHasABoundedBacklog(t *testing.T) {
 	set := NewSet(Clock{})
 	opened := set.openSender(0, testStream)
-	for index, isOverload := range []bool{false, true} {
-		set.SetRates(Rates{testStream: {PayloadBps: 8 * MessageSize * 100, IsOverload: isOverload}})
+	for index, factor := range []float64{1, 10} {
+		set.SetRates(Rates{testStream: {StreamBps: 8000, Factor: factor}})
 		for _, hours := range []int{index, index + 1} {
-			opened.emitMessages(monotime.Time(hours)*monotime.Time(time.Hour), func(monotime.Time, []byte) bool { return false })
+			opened.emitMessages(monotime.Time(hours)*monotime.Time(time.Hour), func(_ monotime.Time, message []byte) bool {
+				if len(message) != 100 {
+					t.Fatalf("at factor %v a message has %d bytes, expected the 100 that the rate allows in 100 ms", factor, len(message))
+				}
+				return false
+			})
 		}
 	}
-	if record := opened.record; record.Next.Sequence != 0 || record.CompliantDropCount != 51 || record.OverloadDropCount != 51 {
-		t.Errorf("record is %+v, expected 51 drops of each kind at sequence 0", record)
+	if record := opened.record; record.Next.Sequence != 0 || record.CompliantDropCount != 6 || record.OverloadDropCount != 51 {
+		t.Errorf("record is %+v, expected 6 and 51 drops at sequence 0", record)
 	}
 }
 

@@ -14,10 +14,11 @@ const MaxBacklog = 500 * time.Millisecond
 
 // Rate tells a sender what to send. The zero value stops it.
 type Rate struct {
-	PayloadBps float64
-	// IsOverload is true if PayloadBps exceeds the stream's rate.
-	IsOverload bool
+	// The sender sends Factor times StreamBps, the stream's payload rate.
+	StreamBps, Factor float64
 }
+
+func (r Rate) isOverload() bool { return r.Factor > 1 }
 
 // sender emits the messages of one stream on an even schedule.
 type sender struct {
@@ -39,18 +40,18 @@ func (s *sender) emitMessages(now monotime.Time, offer func(dueAt monotime.Time,
 		s.rates = rates
 		s.setRate(now, (*rates)[s.record.Stream])
 	}
-	if s.rate.PayloadBps <= 0 {
+	if s.rate.StreamBps <= 0 {
 		return monotime.Never
 	}
 	s.sentAt = max(s.sentAt, now.Add(-MaxBacklog-s.spacing))
 	message := s.set.buffer[:s.size]
 	for s.sentAt.Add(s.spacing) <= now {
 		s.sentAt = s.sentAt.Add(s.spacing)
-		encodeMessage(message, s.record.Stream, header{s.record.Next, s.set.clock.ConvertTime(s.sentAt), s.rate.IsOverload})
+		encodeMessage(message, s.record.Stream, header{s.record.Next, s.set.clock.ConvertTime(s.sentAt), s.rate.isOverload()})
 		switch {
 		case offer(s.sentAt, message):
 			s.record.Next.Sequence++
-		case s.rate.IsOverload:
+		case s.rate.isOverload():
 			s.record.OverloadDropCount++
 		default:
 			s.record.CompliantDropCount++
@@ -63,12 +64,13 @@ func (s *sender) setRate(now monotime.Time, rate Rate) {
 	if rate == s.rate {
 		return
 	}
-	if s.rate = rate; rate.PayloadBps <= 0 {
+	if s.rate = rate; rate.StreamBps <= 0 {
 		return
 	}
-	bytesPerSecond := max(rate.PayloadBps/8, 1)
-	s.size = int(min(max(bytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), MessageSize))
-	s.spacing = time.Duration(math.Ceil(float64(s.size) / bytesPerSecond * float64(time.Second)))
+	// The size suits the rate that passes the policer, so an overload does not widen the spacing at the receivers.
+	deliveredBytesPerSecond := rate.StreamBps * min(rate.Factor, 1) / 8
+	s.size = int(min(max(deliveredBytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), MessageSize))
+	s.spacing = time.Duration(math.Ceil(float64(8*s.size) / max(rate.StreamBps*rate.Factor, 1) * float64(time.Second)))
 	s.record.MaxSpacing = max(s.record.MaxSpacing, s.spacing)
 	s.sentAt = max(s.sentAt, now.Add(-s.spacing))
 }

@@ -38,7 +38,7 @@ type Gap struct {
 	Stream     string  `json:"stream"`
 	Receiver   string  `json:"receiver"`
 	AtSeconds  float64 `json:"at_s"`
-	// Fault is the latest fault before the gap's end, if a failure was in effect.
+	// Fault is the latest fault that can have caused the gap, if a failure was in effect.
 	Fault string `json:"fault,omitempty"`
 }
 
@@ -99,13 +99,18 @@ func (b builder) listWorstGaps() []Gap {
 		gap, interval := b.receivers[key], intervals[key]
 		gap.DurationMs, gap.AtSeconds = convertToMs(interval.Duration()), b.ConvertToSeconds(interval.Start)
 		for _, fault := range b.Faults {
-			if fault.At <= interval.End && b.timeline.HasFailure(interval) {
+			if fault.At <= getLatestCause(interval) && b.timeline.HasFailure(interval) {
 				gap.Fault = fault.Describe(fault.Op)
 			}
 		}
 		gaps = append(gaps, gap)
 	}
 	return gaps
+}
+
+// getLatestCause returns the latest time of a fault that can have caused gap. It excludes the repair that ends a long gap.
+func getLatestCause(gap history.Interval) time.Duration {
+	return min(gap.End, gap.Start+history.MaxGap)
 }
 
 // mergeBuckets sums the timelines of all processes. The index of a bucket is its start divided by its duration.
@@ -160,18 +165,23 @@ func (b builder) listDisturbances() []disturbance {
 // listFaultEffects gives each disturbance the time until the next that is at least minEffectWindow later.
 func (b builder) listFaultEffects() []FaultEffect {
 	effects, disturbances := []FaultEffect{}, b.listDisturbances()
+	gaps := slices.Collect(maps.Values(b.findMaxGaps()))
+	for _, bucket := range b.series {
+		gaps = append(gaps, bucket.MaxGap)
+	}
 	for index, current := range disturbances {
 		window, later := history.Interval{Start: current.at, End: b.Run.End}, disturbances[index:]
 		if next := slices.IndexFunc(later, func(other disturbance) bool { return other.at >= current.at+minEffectWindow }); next >= 0 {
 			window.End = later[next].at
 		}
-		buckets := b.selectBuckets(window)
 		effect := FaultEffect{
 			AtSeconds: b.ConvertToSeconds(current.at), Fault: current.description,
-			RecoveryMs: convertToMs(max(0, findLatencyRecovery(buckets)-current.at)),
+			RecoveryMs: convertToMs(max(0, findLatencyRecovery(b.selectBuckets(window))-current.at)),
 		}
-		for _, bucket := range buckets {
-			effect.MaxGapMs = max(effect.MaxGapMs, convertToMs(bucket.MaxGap.Duration()))
+		for _, gap := range gaps {
+			if window.Contains(getLatestCause(gap)) {
+				effect.MaxGapMs = max(effect.MaxGapMs, convertToMs(gap.Duration()))
+			}
 		}
 		effects = append(effects, effect)
 	}

@@ -73,8 +73,8 @@ func TestLoadIsAveragedAtPeakAndSummedAcrossRestarts(t *testing.T) {
 
 func TestAdmissionPercentileIsTheNearestRank(t *testing.T) {
 	h := &history.History{}
-	for rank := range time.Duration(200) {
-		h.Requests = append(h.Requests, history.Request{Op: workload.OpCreate, Outcome: history.Acknowledged, Interval: history.Interval{End: (rank + 1) * time.Millisecond}})
+	for rank := range 200 {
+		h.Requests = append(h.Requests, history.Request{Op: workload.OpCreate, Outcome: history.Acknowledged, Interval: history.Interval{End: time.Duration(rank+1) * time.Millisecond}})
 	}
 	if r := BuildReport(h); r.AdmittedCount != 200 || r.AdmissionP99Ms != 198 {
 		t.Errorf("%d admitted with a percentile of %v ms, expected 200 and 198", r.AdmittedCount, r.AdmissionP99Ms)

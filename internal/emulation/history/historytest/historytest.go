@@ -97,7 +97,7 @@ func runProbes(t testing.TB, path Path) *probe.Set {
 	t.Helper()
 	clock := probe.NewClock(0)
 	set, ingress := probe.NewSet(clock), &pathIngress{path: path, origin: monotime.Time(-clock.ConvertTime(0))}
-	set.SetRates(probe.Rates{streamKey: {PayloadBps: RateMbps * 1e6}})
+	set.SetRates(probe.Rates{streamKey: {StreamBps: RateMbps * 1e6, Factor: 1}})
 	address, addressErr := endpoint.ParseOutput(probe.FormatOutputURL(streamKey, subscriptionKey))
 	input, inputErr := set.OpenInput(ingress.origin, nil, address)
 	output, outputErr := set.OpenOutput(ingress.origin, nil, address)
