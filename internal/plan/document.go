@@ -62,13 +62,25 @@ func FromAPI(graph *topology.Graph, sourceID string, document api.Plan) (*Plan, 
 // Reindex translates the plan to the indices of another graph. It fails if that
 // graph lacks one of the plan's nodes or links.
 func (p *Plan) Reindex(from, to *topology.Graph) (*Plan, error) {
-	reindexed, err := FromAPI(to, from.NodeID(p.Source), p.ToAPI(from))
-	if err != nil {
-		return nil, err
+	reindexNode := func(node topology.NodeIndex) topology.NodeIndex {
+		if node != topology.NoNode {
+			node, _ = to.FindNode(from.NodeID(node))
+		}
+		return node
 	}
-	reindexed.Hitless, reindexed.Relaxed = p.Hitless, p.Relaxed
-	if err := reindexed.Validate(to); err != nil {
-		return nil, err
+	reindexed := &Plan{Source: reindexNode(p.Source), Nodes: make([]Node, len(p.Nodes)), Hitless: p.Hitless, Relaxed: p.Relaxed}
+	for offset, node := range p.Nodes {
+		next := Node{reindexNode(node.Index), reindexNode(node.PrimaryParent), reindexNode(node.BackupParent), node.DetourHops}
+		if next.Index == topology.NoNode || to.IsRelay(next.Index) != from.IsRelay(node.Index) {
+			return nil, fmt.Errorf("plan uses node %q, which is not in the topology", from.NodeID(node.Index))
+		}
+		for _, parent := range [...][2]topology.NodeIndex{{node.PrimaryParent, next.PrimaryParent}, {node.BackupParent, next.BackupParent}} {
+			if _, found := to.FindArc(parent[1], next.Index); !found && parent[0] != topology.NoNode {
+				return nil, fmt.Errorf("plan uses link %s:%s, which is not in the topology", from.NodeID(parent[0]), from.NodeID(node.Index))
+			}
+		}
+		reindexed.Nodes[offset] = next
 	}
+	slices.SortFunc(reindexed.Nodes, func(a, b Node) int { return cmp.Compare(a.Index, b.Index) })
 	return reindexed, nil
 }

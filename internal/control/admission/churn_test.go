@@ -51,10 +51,10 @@ func (c *cluster) submitAllowingRefusal(request admission.Request) {
 	}
 }
 
-// disturbNetwork starts or ends a failure or a drain, or replaces the leader.
+// disturbNetwork starts or ends a failure or a drain, renumbers the topology, or replaces the leader.
 func (c *cluster) disturbNetwork(random *rand.Rand) {
 	target := c.Graph().FailureID(topology.FailureIndex(random.IntN(c.Graph().FailureCount())))
-	switch action := random.IntN(3); {
+	switch action := random.IntN(4); {
 	case action == 0 && len(c.down) < 2:
 		c.down = append(c.down, target)
 	case action == 0:
@@ -63,6 +63,12 @@ func (c *cluster) disturbNetwork(random *rand.Rand) {
 		c.mustSubmit(admission.Drain{Target: target, AllowExposed: random.IntN(2) == 0})
 	case action == 1:
 		c.mustSubmit(admission.Undrain{Target: c.ListDrains()[0].Target})
+	case action == 2:
+		network := c.ExportTopology()
+		slices.Reverse(network.Relays)
+		slices.Reverse(network.Links)
+		network.Links[0].CapacityMbps++
+		c.mustSubmit(admission.ApplyTopology{Topology: network})
 	default:
 		c.checkSnapshotLedger()
 		c.replaceLeader()

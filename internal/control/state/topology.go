@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,7 +15,7 @@ type topologyConflict struct{ error }
 
 func (topologyConflict) Is(target error) bool { return target == ErrConflict }
 
-// applyTopology translates every stream to the new graph and rebuilds the ledger.
+// applyTopology translates every stream and the ledger to the new graph.
 // It fails if a plan loses a node, a link or its MTU, or if I3 would not hold.
 func (s *State) applyTopology(command *Command) error {
 	if command.Topology == nil {
@@ -24,13 +25,13 @@ func (s *State) applyTopology(command *Command) error {
 	if err != nil {
 		return err
 	}
-	s.streams, s.ledger = slices.Clone(s.streams), ledger.New(graph)
+	s.streams = slices.Clone(s.streams)
 	for offset, stream := range s.streams {
 		if s.streams[offset], err = stream.reindex(s.graph, graph); err != nil {
 			return topologyConflict{fmt.Errorf("stream %s: %w", stream.ID, err)}
 		}
-		s.ledger.Add(s.streams[offset].ComputeReservations(graph))
 	}
+	s.ledger = reindexLedger(s.ledger, graph)
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))}
 	}
@@ -63,6 +64,32 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	}
 	slices.Sort(stream.UncoveredArcs)
 	return stream, nil
+}
+
+// reindexLedger is far cheaper than summing the plans again. It requires a graph
+// that has the relays and links of every plan, and so of every reservation.
+func reindexLedger(previous *ledger.Ledger, to *topology.Graph) *ledger.Ledger {
+	if previous == nil {
+		return ledger.New(to)
+	}
+	from, reindexed := previous.Graph(), ledger.New(to)
+	failures := make([]topology.FailureIndex, from.FailureCount())
+	for failure := range topology.FailureIndex(len(failures)) {
+		failures[failure], _ = to.FindFailure(from.FailureID(failure))
+	}
+	for arc := range topology.ArcIndex(from.ArcCount()) {
+		if previous.LoadBps(arc) == 0 {
+			continue
+		}
+		reservation := plan.ArcReservation{PrimaryBps: previous.PrimaryBps(arc)}
+		reservation.Arc, _ = reindexArc(from, to, arc)
+		for _, spare := range previous.ListSpare(arc) {
+			reservation.Spare = append(reservation.Spare, plan.SpareReservation{Failure: failures[spare.Failure], Bps: spare.Bps})
+		}
+		slices.SortFunc(reservation.Spare, func(a, b plan.SpareReservation) int { return cmp.Compare(a.Failure, b.Failure) })
+		reindexed.Add(plan.Reservations{reservation})
+	}
+	return reindexed
 }
 
 func reindexArc(from, to *topology.Graph, arc topology.ArcIndex) (topology.ArcIndex, bool) {
