@@ -29,6 +29,9 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	if !isRefusal {
 		return Decision{}, fmt.Errorf("plan stream %s: %w", refused.streamID, refused.err)
 	}
+	if releasing := listReleasingStreams(in.State, refusal.Shortfalls); len(releasing) > 0 && in.retryCount == 0 {
+		return Decision{Retry: in.newRetry(request, nil), Await: releasing}, nil
+	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
 		for closest := range in.iterateClosestPlans(refused.request, refusal) {
 			if decision, found := in.defragment(refused, closest); found {
@@ -38,6 +41,23 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 		}
 	}
 	return Decision{}, in.explainRefusal(refused, refusal)
+}
+
+// listReleasingStreams returns the ids of the streams on the short arcs that are
+// about to retire a generation, such as those that a former leader began to move.
+func listReleasingStreams(current *state.State, shortfalls []ledger.Shortfall) []string {
+	var ids []string
+	for _, stream := range current.ListStreams() {
+		isReleasing := stream.ConfirmedGeneration > 0 && len(stream.Generations) > len(stream.ListTargets())
+		if isReleasing && slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return usesArc(current.Graph(), stream, shortfall.Arc) }) {
+			ids = append(ids, stream.ID)
+		}
+	}
+	return ids
+}
+
+func usesArc(graph *topology.Graph, stream *state.Stream, arc topology.ArcIndex) bool {
+	return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool { return coverage.UsesArc(graph, generation.Plan, arc) })
 }
 
 func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *api.Problem {
@@ -75,9 +95,7 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 func listHolders(current *state.State, shortfall ledger.Shortfall, excludedID string) []*state.Stream {
 	var users []*state.Stream
 	for _, stream := range current.ListStreams() {
-		if stream.ID != excludedID && slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
-			return coverage.UsesArc(current.Graph(), generation.Plan, shortfall.Arc)
-		}) {
+		if stream.ID != excludedID && usesArc(current.Graph(), stream, shortfall.Arc) {
 			users = append(users, stream)
 		}
 	}

@@ -174,6 +174,13 @@ func TestCapacityRefusalIsActionable(t *testing.T) {
 	c.mustSubmit(admission.CreateStream{ID: "s", Spec: newSpec(refusal.MaxRateMbps, "west", "east")})
 }
 
+func TestRequestWaitsForCapacityThatAChangeIsReleasing(t *testing.T) {
+	c := newCluster(t, newTransitTopology(5000))
+	c.createActiveStream("s", newSpec(800, "west", "east"))
+	c.mustSubmit(newRateUpdate(100))
+	c.mustSubmit(admission.CreateStream{ID: "next", Spec: newSpec(700, "west", "east")})
+}
+
 func TestSingleHomedSiteNeedsAllowExposedUntilItGetsAnotherLink(t *testing.T) {
 	network := newTransitTopology(100)
 	network.Sites = append(network.Sites, api.TopologyNode{ID: "remote"})
