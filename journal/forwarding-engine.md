@@ -49,6 +49,15 @@ packet. All broke "no detour draws capacity that was not reserved for that failu
 | A detour that protects only a link (its parent relay is unavoidable) was reserved only under the link's failure. The node cannot tell, so the relay's failure activates it too, and it carries data when the relay returns. | Reserve it under both failures. |
 | A resumed relay's links come up one by one. It had a dependent (it was the origin of such a detour) before its parent's link was up, and claimed the spare capacity of its parent's failure. Wrong guess: I had thought that marking reversion subscriptions as non-dependent covered every case. | For 1 s after its first link comes up, a node's detours run on idle capacity only. |
 
+The first run of 10,000 schedules (76 s on 32 cores) then failed 23:
+
+| Finding | Fix |
+| --- | --- |
+| A pause of 97 to 99 ms takes down some of a relay's links and not others, so it detoured around its parent while its children detoured around it. | A link that goes down just after the node's own stall counts as the node's failure, for up to 10 s or until it is up. This replaced the 1 s rule above. |
+| After an outage, a relay on a hitless backup tree replayed all that it had missed. That tree then lagged for seconds, and the next failure gave gaps of 308 to 818 ms. | A relay that no receiver depends on rejoins at the live edge, and fetches what it missed only if a child asks. |
+| "Repair goes ahead of the backlog" let a 430 ms replay for one child stall an up-to-date receiver behind the same link for 368 ms. | At most three resends between two new packets. That alone did not help (380 ms): the receiver had reverted while its primary path lagged by 160 ms and was falling behind. Reversion now needs a lag that is small and steady, and any subscription that waited for a link starts at the live edge. |
+| A restarting relay looks like several link failures for a moment. The reconciler took a receiver for unreachable and made the stream active before a marker had reached it, so it lost its first packets. | In the reconciler: such a receiver is waited for. |
+
 A mistake in the tests: the first isolation topology was a diamond without a link between its two
 relays. The planner rightly made every stream hitless there, so "isolation during a failover" passed
 without one detour. The test that each check can fail exposed it, because "unreserved" never fired.

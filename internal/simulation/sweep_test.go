@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -45,6 +46,28 @@ func sweepFailures(t *testing.T, network *Network, first, stride int) {
 func TestEveryFailureOfTheSmallNetwork(t *testing.T) {
 	t.Parallel()
 	sweepFailures(t, startSmallPeak(t), 0, 1)
+}
+
+// TestMainJob leaves the busiest relay dead for long enough that every stream is re-protected.
+func TestMainJob(t *testing.T) {
+	network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, 0.1)
+	busiestID, mostBranches := "", 0
+	for _, node := range network.nodes[:network.graph.RelayCount()] {
+		branchCount := 0
+		if node.engine.VisitBranches(func(forwarding.BranchStatus) { branchCount++ }); branchCount > mostBranches {
+			busiestID, mostBranches = node.id, branchCount
+		}
+	}
+	t.Logf("without a fault: %+v", network.TakeExtremes())
+	network.Kill(busiestID)
+	for second := range 3 {
+		network.Run(time.Second)
+		t.Logf("second %d without %s: %+v", second+1, busiestID, network.TakeExtremes())
+	}
+	network.Restart(busiestID, false)
+	network.WaitForRecovery()
+	t.Logf("on reversion: %+v", network.TakeExtremes())
+	checkPromises(t, network)
 }
 
 func TestEveryFailureOfThePalomarNetwork(t *testing.T) {

@@ -15,11 +15,13 @@ const (
 	// detourTimeout is the silence after which a node stops relying on its detour.
 	detourTimeout = 600 * time.Millisecond
 
-	// The primary parent has a trial period in which to reach the log's position.
-	// A failed trial doubles the next one.
-	tentativeTrialTime  = 50 * time.Millisecond
-	guaranteedTrialTime = 300 * time.Millisecond
-	maxTrialTime        = 1200 * time.Millisecond
+	// A recovered primary parent has a trial period in which to reach the log's
+	// position. What it lags by becomes a gap, so the period grows only slowly.
+	firstTrialTime = 50 * time.Millisecond
+	trialTimeStep  = 25 * time.Millisecond
+	// A trial of at least lenientTrialTime passes even if the lag changed during it.
+	lenientTrialTime = 250 * time.Millisecond
+	maxTrialTime     = time.Second
 )
 
 // detourLevel tells whether a node uses its own detour, and with which entitlement.
@@ -40,7 +42,8 @@ type detour struct {
 	// The trial of a recovered primary parent runs while trialTime is positive.
 	trialStartedAt monotime.Time
 	trialTime      time.Duration
-	trialSequence  uint64
+	// trialSequence is where the log stood at the start of the trial, and trialLag how far behind it the parent was.
+	trialSequence, trialLag uint64
 }
 
 // getRequiredLevel returns the detour that the primary parent's health calls for.
@@ -73,23 +76,25 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Tim
 	return monotime.Never
 }
 
-// runTrial drops the detour once the primary parent keeps up with it.
+// runTrial drops the detour once the primary parent keeps pace with it: the parent
+// is neither falling behind nor still catching up.
 func (r *route) runTrial(now monotime.Time) monotime.Time {
-	d, parent := &r.detour, r.primary.upstream
+	d, parent, next := &r.detour, r.primary.upstream, r.stream.log.Next()
+	lag := next - min(next, parent.next)
+	isHeard := parent.heardAt > d.trialStartedAt
+	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/16
 	switch end := d.trialStartedAt.Add(d.trialTime); {
-	case d.trialTime == 0 && d.level == tentativeDetour:
-		d.trialTime = tentativeTrialTime
 	case d.trialTime == 0:
-		d.trialTime = guaranteedTrialTime
+		d.trialTime = firstTrialTime
 	case now < end:
 		return end
-	case parent.heardAt > d.trialStartedAt && parent.next >= d.trialSequence:
+	case isHeard && (lag == 0 || (parent.next >= d.trialSequence && (isSteady || d.trialTime >= lenientTrialTime))):
 		r.setDetourLevel(now, noDetour)
 		return monotime.Never
-	default:
-		d.trialTime = min(2*d.trialTime, maxTrialTime)
+	case isHeard:
+		d.trialTime = min(d.trialTime+trialTimeStep, maxTrialTime)
 	}
-	d.trialStartedAt, d.trialSequence = now, r.stream.log.Next()
+	d.trialStartedAt, d.trialSequence, d.trialLag = now, next, lag
 	return now.Add(d.trialTime)
 }
 

@@ -23,7 +23,10 @@ type subscription struct {
 	// pendingSerial identifies the request for demand until the parent acknowledges it.
 	pendingSerial uint64
 	// isAccepted is set once the parent serves the subscription.
-	isAccepted                      bool
+	isAccepted bool
+	// isRejoining is set if the demand has waited for the link to come up. It then
+	// starts at the newest packet, because another path has usually delivered the rest.
+	isRejoining                     bool
 	activatedAt, changedAt, retryAt monotime.Time
 }
 
@@ -42,10 +45,14 @@ func (s *subscription) isIgnored(now monotime.Time) bool {
 // requestDemand sends demand to a parent when it changes, repeats it until it is
 // acknowledged, and returns the time of the next repetition.
 func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wire.Demand) monotime.Time {
-	if parent.upstream == nil || parent.upstream.peer.health == link.Down {
+	if parent.upstream == nil {
 		return monotime.Never
 	}
 	engine, peer := r.stream.engine, parent.upstream.peer
+	parent.isRejoining = demand.Active && !parent.isAccepted && (parent.isRejoining || peer.health == link.Down)
+	if peer.health == link.Down {
+		return monotime.Never
+	}
 	parent.upstream.isSubscribed = parent.upstream.isSubscribed || demand.Active
 	if demand != parent.demand {
 		if demand.Active != parent.demand.Active {
@@ -62,8 +69,8 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 			From: r.stream.getPacketID(r.stream.log.Next()), Generation: r.entry.Generation,
 			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand,
 		}
-		if (parent.tree == wire.PrimaryTree && !demand.Dependent) || r.entry.Hitless {
-			request.From.Epoch = 0 // another path delivers what lies before the parent's newest packet
+		if parent.isRejoining {
+			request.From.Epoch = 0
 		}
 		peer.control.enqueue(now, request.Append(engine.sendBuffer[:0]))
 		parent.retryAt = now.Add(peer.session.RoundTrip() + retryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))

@@ -7,6 +7,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+// maxResendRun bounds the resends between two new packets. A long repair for one
+// receiver must not stall the others behind the same child.
+const maxResendRun = 3
+
 // Cursor is one child's position in a Log. It skips holes, and returns to them
 // when they are filled.
 type Cursor struct {
@@ -14,7 +18,8 @@ type Cursor struct {
 	start uint64
 	next  uint64
 	// resends holds sorted, disjoint ranges below next.
-	resends []Range
+	resends   []Range
+	resendRun int
 }
 
 // MoveTo moves the cursor to sequence and drops its resends.
@@ -53,14 +58,19 @@ func (c *Cursor) Resend(sequence uint64) {
 	}
 }
 
-// ReadResend returns the oldest queued packet that log still has, or nil.
+// ReadResend returns the oldest queued packet that log still has. It returns nil
+// if there is none, or if it is the turn of ReadNext.
 func (c *Cursor) ReadResend(log *Log) []byte {
+	if c.resendRun >= maxResendRun && c.next < log.next {
+		return nil
+	}
 	for len(c.resends) > 0 {
 		packet := log.Get(c.resends[0].From)
 		if c.resends[0].From++; c.resends[0].IsEmpty() {
 			c.resends = slices.Delete(c.resends, 0, 1)
 		}
 		if packet != nil {
+			c.resendRun++
 			return packet
 		}
 	}
@@ -69,6 +79,7 @@ func (c *Cursor) ReadResend(log *Log) []byte {
 
 // ReadNext advances past the next packet of log and returns it, or nil at the end.
 func (c *Cursor) ReadNext(log *Log) []byte {
+	c.resendRun = 0
 	for c.next = max(c.next, log.base); c.next < log.next; {
 		c.next++
 		if packet := log.Get(c.next - 1); packet != nil {

@@ -126,4 +126,10 @@ func TestCursorSkipsHolesAndRepairsOnce(t *testing.T) {
 
 	cursor.Repair(log, Range{3, 4}, 25)
 	check(3)
+
+	insertPackets(log, 30, 6, 7)
+	check(6, 7)
+	insertPackets(log, 30, 8)
+	cursor.Repair(log, Range{0, 5}, 35)
+	check(0, 1, 2, 8, 3, 4)
 }
