@@ -13,11 +13,32 @@ func (n *Network) checkLedger() {
 	}
 }
 
+// checkQueues checks that the node has driven no arc past its capacity.
+func (n *node) checkQueues() {
+	for _, arc := range n.outgoingArcs {
+		if dropCount := n.network.arcs[arc].Counters().QueueDropCount; dropCount > 0 {
+			n.network.recordViolation("overrun", "the queue of %s dropped %d datagrams", n.network.describeArc(arc), dropCount)
+		}
+	}
+}
+
+// branchInputs is all that the verdict of checkBranches depends on.
+type branchInputs struct {
+	engine       *forwarding.Engine
+	revision     uint64
+	installed    *state.State
+	failureCount int
+}
+
 // checkBranches checks that each guarantee in the node's schedulers is reserved,
-// as primary capacity or for a failure that is in progress, and that no arc is
-// driven past its capacity.
+// as primary capacity or for a failure that is in progress.
 func (n *node) checkBranches() {
 	network := n.network
+	inputs := branchInputs{n.engine, n.engine.BranchRevision(), n.installed, network.activeFailureCount}
+	if inputs == n.checkedInputs {
+		return
+	}
+	n.checkedInputs = inputs
 	clear(n.claimedBps)
 	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
 		if branch.Class == scheduler.Uncovered {
@@ -30,11 +51,8 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
-		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.countActiveFailures() <= 1 {
+		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.activeFailureCount <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
-		}
-		if dropCount := network.arcs[arc].Counters().QueueDropCount; dropCount > 0 {
-			network.recordViolation("overrun", "the queue of %s dropped %d datagrams", network.describeArc(arc), dropCount)
 		}
 	}
 }

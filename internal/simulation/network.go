@@ -44,10 +44,11 @@ type Network struct {
 	// streams holds every stream ever admitted, by number.
 	streams map[uint32]*stream
 	// failureEnds holds, by failure index, the time until which its detours may run.
-	failureEnds     []monotime.Time
-	violations      []string
-	violationCounts map[string]int
-	extremes        Extremes
+	failureEnds        []monotime.Time
+	activeFailureCount int
+	violations         []string
+	violationCounts    map[string]int
+	extremes           Extremes
 }
 
 // New starts a network, and returns when its links are up.
@@ -91,6 +92,7 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 			return false
 		}
 		n.now = n.now.Add(Period)
+		n.activeFailureCount = n.countActiveFailures()
 		n.stepManager()
 		for _, node := range n.nodes {
 			node.step()

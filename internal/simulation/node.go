@@ -39,8 +39,9 @@ type node struct {
 	reservations map[uint32]plan.Reservations
 	senders      []*stream
 	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
-	outgoingArcs []topology.ArcIndex
-	claimedBps   []int64
+	outgoingArcs  []topology.ArcIndex
+	claimedBps    []int64
+	checkedInputs branchInputs
 
 	// datagram is what the engine is writing for datagramArc.
 	datagram    []byte
@@ -137,6 +138,7 @@ func (n *node) step() {
 	n.engine.Step(now, n)
 	n.flushDatagram()
 	n.checkBranches()
+	n.checkQueues()
 }
 
 // Allocate implements forwarding.Transmitter.

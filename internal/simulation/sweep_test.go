@@ -13,8 +13,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-var palomarShardCount = flag.Int("palomar-shards", 0,
-	"fail every relay and link of the Palomar network, divided over this many parallel networks of 4 GiB each")
+var (
+	palomarShardCount = flag.Int("palomar-shards", 0,
+		"fail every relay and link of the Palomar network, divided over this many parallel networks of 2 GiB each")
+	palomarRateScale = flag.Float64("palomar-rate-scale", 0.04, "factor for the rates and capacities of the Palomar network")
+)
 
 // setFailed kills or restarts a relay, or cuts or heals an "a:b" link.
 func setFailed(network *Network, failureID string, isFailed bool) {
@@ -50,7 +53,7 @@ func TestEveryFailureOfTheSmallNetwork(t *testing.T) {
 
 // TestMainJob leaves the busiest relay dead for long enough that every stream is re-protected.
 func TestMainJob(t *testing.T) {
-	network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, 0.1)
+	network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale)
 	busiestID, mostBranches := "", 0
 	for _, node := range network.nodes[:network.graph.RelayCount()] {
 		branchCount := 0
@@ -77,7 +80,7 @@ func TestEveryFailureOfThePalomarNetwork(t *testing.T) {
 	for shard := range *palomarShardCount {
 		t.Run(fmt.Sprint("shard=", shard), func(t *testing.T) {
 			t.Parallel()
-			sweepFailures(t, startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, 0.1), shard, *palomarShardCount)
+			sweepFailures(t, startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale), shard, *palomarShardCount)
 		})
 	}
 }

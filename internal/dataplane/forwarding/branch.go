@@ -81,6 +81,7 @@ func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
 
 // reconfigure follows a change of the peer's subscriptions, and closes the branch after the last.
 func (b *branch) reconfigure() {
+	b.stream.engine.branchRevision++
 	if class, rateBps := b.getEntitlement(); rateBps > 0 {
 		b.peer.scheduler.Configure(&b.flow, class, rateBps)
 		return

@@ -65,6 +65,7 @@ type Engine struct {
 	poolTrimmedAt   monotime.Time
 	stalledAt       monotime.Time
 	subscribeSerial uint64
+	branchRevision  uint64
 
 	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte
 }

@@ -166,6 +166,9 @@ type BranchStatus struct {
 	RateBps int64
 }
 
+// BranchRevision changes whenever the result of VisitBranches may have changed.
+func (e *Engine) BranchRevision() uint64 { return e.branchRevision }
+
 // VisitBranches calls visit for each stream and peer that the node sends it to.
 func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
