@@ -138,6 +138,7 @@ func newPair(t *testing.T, latency time.Duration) *pair {
 
 func (p *pair) startSite(s *site) {
 	identity := link.Identity{PrivateKey: bytes.Repeat([]byte(s.id), 32), VerifyPeer: func(string, []byte, []byte) error { return nil }}
+	identity.GetCredential = func() []byte { return nil }
 	s.engine = forwarding.New(forwarding.Config{NodeID: s.id, Identity: identity, Random: p.random})
 	s.gateway = New(s.engine, Options{
 		Drivers: map[string]Driver{endpoint.SchemeUDP: p.endpoints, endpoint.SchemeProbe: p.endpoints},
