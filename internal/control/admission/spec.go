@@ -58,11 +58,14 @@ func normalizeSpec(spec api.StreamSpec) api.StreamSpec {
 	return spec
 }
 
-// matchesDefinition reports whether the normalized spec asks for what definition already is.
-func matchesDefinition(spec api.StreamSpec, definition *state.Definition) bool {
-	existing := definition.Spec
+// matchesStream reports whether the normalized spec repeats the request for stream, or the answer to it.
+func matchesStream(spec api.StreamSpec, stream *state.Stream) bool {
+	existing := stream.Spec
 	if spec.LatencyMs != nil {
-		existing.LatencyMs = new(definition.LatencyMs())
+		existing.LatencyMs = new(stream.LatencyMs())
+	}
+	if spec.Protection == api.ProtectionHitless && stream.Base().Plan.Hitless {
+		existing.Protection = api.ProtectionHitless
 	}
 	spec.Receivers = slices.Sorted(slices.Values(spec.Receivers))
 	existing.Receivers = slices.Sorted(slices.Values(existing.Receivers))

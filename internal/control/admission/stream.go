@@ -31,7 +31,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	if existing := in.State.FindStream(r.ID); existing != nil {
-		if !matchesDefinition(spec, &existing.Definition) {
+		if !matchesStream(spec, existing) {
 			return Decision{}, api.NewProblem(api.ProblemConflict, "stream %s exists with another specification; update or delete it", r.ID)
 		}
 		return Decision{}, nil

@@ -65,6 +65,20 @@ func TestRepeatedRequestsChangeNothing(t *testing.T) {
 	}
 }
 
+func TestAnswerShowsHitlessProtectionThatThePlannerChose(t *testing.T) {
+	network := newTransitTopology(100)
+	for offset := range network.Links {
+		network.Links[offset].DelayMs = 40
+	}
+	c := newCluster(t, network)
+	c.createActiveStream("s", newSpec(8, "west", "east"))
+	if protection := c.getStream("s").Protection; protection != api.ProtectionHitless {
+		t.Errorf("protection is %s, expected hitless", protection)
+	}
+	c.mustSubmit(admission.CreateStream{ID: "s", Spec: newSpec(8, "west", "east")})
+	c.mustSubmit(admission.CreateStream{ID: "s", Spec: c.getStream("s").StreamSpec})
+}
+
 func TestAutomaticLatencyIsFixedAtAdmission(t *testing.T) {
 	c := newSmallCluster(t)
 	spec := newSpec(8, "nyc-1", "was-1")

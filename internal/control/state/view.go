@@ -29,6 +29,9 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 		Generation: stream.Newest().Number, BaseGeneration: stream.Base().Number,
 	}
 	document.LatencyMs = new(stream.LatencyMs())
+	if stream.Base().Plan.Hitless {
+		document.Protection = api.ProtectionHitless // also where the planner chose it
+	}
 	if stream.IsActive {
 		document.State = api.StreamActive
 	}
