@@ -23,7 +23,7 @@ const (
 	// warmUpTime lets the links come up and the stream logs fill.
 	warmUpTime = 5 * time.Second
 	// The gateways' periods are no multiples of the relay's, so packets reach it in every phase of its loop.
-	sourcePeriod = 137 * time.Microsecond
+	sourcePeriod = 531 * time.Microsecond
 	sinkPeriod   = 1031 * time.Microsecond
 	mebibyte     = 1 << 20
 )
