@@ -18,16 +18,20 @@ const (
 
 // Run runs the event loop until ctx ends, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
+	n.iteratedAt = monotime.Now()
 	for ctx.Err() == nil {
-		if err := n.waitUntil(n.runIteration()); err != nil {
+		if isDrained := n.runIteration(); !isDrained {
+			continue
+		}
+		if err := n.ticker.wait(); err != nil {
 			return errors.Join(err, n.close())
 		}
 	}
 	return n.close()
 }
 
-// runIteration reads, updates, schedules and writes, and returns when the next iteration is due.
-func (n *Node) runIteration() monotime.Time {
+// runIteration reads, updates, schedules and writes, and reports whether it has read every waiting datagram.
+func (n *Node) runIteration() bool {
 	// The clock is read before the socket, so that the engine has seen everything
 	// that arrived until now when it judges a neighbour's silence.
 	now := monotime.Now()
@@ -42,12 +46,8 @@ func (n *Node) runIteration() monotime.Time {
 	n.engine.Step(now, &n.overlay)
 	n.overlay.writer.Flush()
 
-	n.counters.IterationCount++
-	n.counters.BusyTime += monotime.Now().Sub(now)
-	if !isDrained {
-		return now
-	}
-	return now.Add(n.options.Period) - now%monotime.Time(n.options.Period)
+	n.recordIteration(now)
+	return isDrained
 }
 
 // readSocket reports whether it has read every waiting datagram.
@@ -91,14 +91,4 @@ func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
 // Allocate implements forwarding.Transmitter. The engine seals straight into the send buffer.
 func (o *overlay) Allocate(peer forwarding.PeerIndex, size int) []byte {
 	return o.writer.Allocate(o.socket, o.addresses[peer], size)
-}
-
-func (n *Node) waitUntil(deadline monotime.Time) error {
-	timeout := deadline.Sub(monotime.Now())
-	if timeout <= 0 {
-		return nil
-	}
-	err := n.timer.sleep(timeout)
-	n.counters.MaxLateness = max(n.counters.MaxLateness, monotime.Now().Sub(deadline))
-	return err
 }

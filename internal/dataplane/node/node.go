@@ -87,9 +87,11 @@ type Node struct {
 	engine   *forwarding.Engine
 	gateway  Gateway
 	overlay  overlay
-	timer    *timer
+	ticker   *ticker
 	counters LoopCounters
 	rates    rateMeter
+	// iteratedAt is the start of the previous iteration.
+	iteratedAt monotime.Time
 }
 
 // New opens the overlay socket. The caller must call Run, which releases it.
@@ -109,12 +111,12 @@ func New(options Options) (*Node, error) {
 	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
 		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
 	}
-	timer, err := newTimer()
+	ticker, err := newTicker(options.Period)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, overlay: newOverlay(socket), timer: timer,
+		options: options, overlay: newOverlay(socket), ticker: ticker,
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
@@ -154,5 +156,5 @@ func (n *Node) close() error {
 	if n.gateway != nil {
 		n.gateway.Close()
 	}
-	return errors.Join(n.timer.close(), n.overlay.socket.Close())
+	return errors.Join(n.ticker.close(), n.overlay.socket.Close())
 }

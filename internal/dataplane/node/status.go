@@ -15,10 +15,17 @@ type LoopCounters struct {
 	IterationCount uint64
 	// BusyTime is the time spent in iterations, including any for which the thread was descheduled.
 	BusyTime time.Duration
-	// MaxLateness is the longest delay of a wake-up. A large value means that the host was saturated or paused.
+	// MaxLateness is the longest delay of an iteration. A large value means that the host was saturated or paused.
 	MaxLateness time.Duration
 	// UnknownSourceCount counts the datagrams from addresses that are not neighbours.
 	UnknownSourceCount uint64
+}
+
+func (n *Node) recordIteration(startedAt monotime.Time) {
+	n.counters.IterationCount++
+	n.counters.BusyTime += monotime.Now().Sub(startedAt)
+	n.counters.MaxLateness = max(n.counters.MaxLateness, startedAt.Sub(n.iteratedAt)-n.options.Period)
+	n.iteratedAt = startedAt
 }
 
 // Status is a consistent view of a node's counters and links.
