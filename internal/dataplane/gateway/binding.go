@@ -50,7 +50,7 @@ func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time 
 
 func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt monotime.Time) {
 	var err error
-	if driver := owner.options.Drivers[b.address.Scheme]; driver != nil {
+	if driver := owner.gateway.options.Drivers[b.address.Scheme]; driver != nil {
 		b.handle, err = b.openWith(driver, now, &owner.info, b.address)
 	} else {
 		err = fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)

@@ -70,7 +70,8 @@ type Output interface {
 	// Notify reports an event at the current position in the sequence of messages.
 	// Outputs behind the playout buffer get none: their protocols cannot express one.
 	Notify(now monotime.Time, event Event)
-	// Flush sends what Write has buffered. The gateway calls it in every Step.
+	// Flush sends what Write has buffered. The gateway calls it in the Step after a
+	// Write or a Notify, and in every Step for an output behind the playout buffer.
 	Flush(now monotime.Time)
 	// FillStatus sets every field but URL.
 	FillStatus(status *api.OutputStatus)

@@ -36,12 +36,16 @@ type Gateway struct {
 	options Options
 	// streams is ordered by number.
 	streams []*stream
+	sources []*source
+	// activeReceivers holds the receivers that the next Step must serve. Most of a
+	// site's receivers have no work in a given Step, and visiting one misses the cache.
+	activeReceivers []*receiver
 }
 
 // stream is the gateway's state for one stream. It has a source, a receiver, or neither.
 type stream struct {
 	info      StreamInfo
-	options   *Options
+	gateway   *Gateway
 	logger    *slog.Logger
 	forwarder *forwarding.Stream
 	source    *source
@@ -68,9 +72,23 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		entry := &update.Streams[index]
 		g.findOrAddStream(entry).configure(now, entry)
 	}
+	g.collectEndpoints()
 	// Endpoints open only now, because the update may move an address between streams.
 	if len(update.Streams) > 0 {
 		g.Step(now)
+	}
+}
+
+// collectEndpoints lists the sources and activates every receiver.
+func (g *Gateway) collectEndpoints() {
+	g.sources, g.activeReceivers = nil, make([]*receiver, 0, len(g.streams))
+	for _, s := range g.streams {
+		if s.source != nil {
+			g.sources = append(g.sources, s.source)
+		}
+		if s.receiver != nil {
+			s.receiver.isActive, g.activeReceivers = true, append(g.activeReceivers, s.receiver)
+		}
 	}
 }
 
@@ -79,7 +97,7 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 		return cmp.Compare(s.info.Number, number)
 	})
 	if !isFound {
-		added := &stream{options: &g.options, logger: g.options.Logger.With("stream", entry.ID), forwarder: g.engine.FindStream(entry.Number)}
+		added := &stream{gateway: g, logger: g.options.Logger.With("stream", entry.ID), forwarder: g.engine.FindStream(entry.Number)}
 		g.streams = slices.Insert(g.streams, index, added)
 	}
 	return g.streams[index]
@@ -89,14 +107,14 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 // of the next Step. Call it after the engine's Receive and before the engine's Step.
 func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
-	for _, s := range g.streams {
-		if s.source != nil {
-			deadline = min(deadline, s.source.step(now))
-		}
-		if s.receiver != nil {
-			deadline = min(deadline, s.receiver.step(now))
-		}
+	for _, source := range g.sources {
+		deadline = min(deadline, source.step(now))
 	}
+	g.activeReceivers = slices.DeleteFunc(g.activeReceivers, func(r *receiver) bool {
+		dueAt := r.step(now)
+		deadline, r.isActive = min(deadline, dueAt), dueAt != monotime.Never || len(r.timedOutputs) > 0
+		return !r.isActive
+	})
 	return deadline
 }
 

@@ -17,7 +17,10 @@ import (
 // receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
 type receiver struct {
-	stream   *stream
+	stream  *stream
+	gateway *Gateway
+	// isActive is set while the receiver is among the gateway's activeReceivers.
+	isActive bool
 	unpacker framing.Unpacker
 	playout  playout.Buffer
 	batch    [][]byte
@@ -32,8 +35,8 @@ type receiver struct {
 }
 
 func newReceiver(owner *stream) *receiver {
-	r := &receiver{stream: owner}
-	if owner.options.Drivers[endpoint.SchemeNative] != nil {
+	r := &receiver{stream: owner, gateway: owner.gateway}
+	if owner.gateway.options.Drivers[endpoint.SchemeNative] != nil {
 		r.directOutputs = []*binding[Output]{{address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput}}
 	}
 	owner.forwarder.SetSink(r)
@@ -71,8 +74,15 @@ func (r *receiver) listOutputs() []*binding[Output] {
 	return slices.Concat(r.timedOutputs, r.directOutputs)
 }
 
+func (r *receiver) activate() {
+	if !r.isActive {
+		r.isActive, r.gateway.activeReceivers = true, append(r.gateway.activeReceivers, r)
+	}
+}
+
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
+	r.activate()
 	if r.unpackErr = r.unpacker.Unpack(now, payload, r); r.unpackErr != nil {
 		r.notifyOutputs(now, EventLoss)
 	}
@@ -80,6 +90,7 @@ func (r *receiver) Deliver(now monotime.Time, payload []byte) {
 
 // Skip implements forwarding.Sink.
 func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuity) {
+	r.activate()
 	switch discontinuity.Reason {
 	case forwarding.ReasonNewEpoch:
 		r.playout.ResetClock()

@@ -65,7 +65,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
-	if !s.stream.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
+	if !s.stream.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
 		return false
