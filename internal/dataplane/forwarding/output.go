@@ -91,7 +91,7 @@ func (o *output) deliver(now monotime.Time, frame []byte) {
 // release delivers stored packets and skips the holes that have timed out. It
 // schedules and returns the timeout of the hole at which it stops.
 func (o *output) release(now monotime.Time) monotime.Time {
-	log := o.stream.log
+	log := &o.stream.log
 	for o.next < log.Next() {
 		if frame := log.Get(o.next); frame != nil {
 			o.deliver(now, frame)

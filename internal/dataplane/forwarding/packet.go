@@ -118,7 +118,7 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	if b.isClosed {
 		return 0, false
 	}
-	log, counters := b.stream.log, &b.peer.counters
+	log, counters := &b.stream.log, &b.peer.counters
 	frames := b.cursor.ReadResend(log)
 	if frames != nil {
 		counters.ResentCount++

@@ -24,7 +24,11 @@ const (
 type Stream struct {
 	engine *Engine
 	entry  nodeapi.Stream
-	log    *streamlog.Log
+	// The log and the first upstreams are stored inline, because each pointer that a
+	// packet follows is a cache miss on a node with hundreds of streams.
+	log            streamlog.Log
+	firstUpstreams [2]*upstream
+	firstUpstream  upstream
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
 	epoch, previousEpoch wire.Epoch
 	// heardAt is when a packet or marker of epoch last arrived.
@@ -44,7 +48,9 @@ type Stream struct {
 }
 
 func newStream(engine *Engine) *Stream {
-	return &Stream{engine: engine, log: streamlog.New(&engine.pool), deadline: monotime.Never}
+	stream := &Stream{engine: engine, log: *streamlog.New(&engine.pool), deadline: monotime.Never}
+	stream.upstreams = stream.firstUpstreams[:0]
+	return stream
 }
 
 func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {

@@ -43,7 +43,11 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 	}
 	peer := s.engine.getOrAddPeer(id)
 	if s.findUpstream(peer) == nil {
-		s.upstreams = append(s.upstreams, &upstream{peer: peer})
+		added := &s.firstUpstream
+		if added.peer != nil {
+			added = &upstream{}
+		}
+		added.peer, s.upstreams = peer, append(s.upstreams, added)
 	}
 	return s.findUpstream(peer)
 }

@@ -16,12 +16,14 @@ const (
 
 // binding ties a URL to its Input or Output, and retries opening it until that succeeds.
 type binding[T interface{ Close() }] struct {
+	// handle and isOpen share a cache line, because each message reads them.
+	handle T
+	isOpen bool
+
 	url      string
 	address  endpoint.Endpoint
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
 
-	handle  T
-	isOpen  bool
 	openErr error
 	retryAt monotime.Time
 }
