@@ -38,6 +38,8 @@ type Config struct {
 	Random io.Reader
 	// OnEvent, if set, is called synchronously. It must not call the engine.
 	OnEvent func(Event)
+	// Allocator, if set, supplies the memory of the stream logs in place of the Go heap.
+	Allocator streamlog.Allocator
 }
 
 // PeerIndex identifies a neighbour for the life of an Engine. Indices are dense from zero.
@@ -76,6 +78,7 @@ func New(config Config) *Engine {
 		config:    config,
 		peersByID: map[string]*peer{},
 		streams:   map[uint32]*Stream{},
+		pool:      streamlog.Pool{Allocator: config.Allocator},
 		deadline:  monotime.Never,
 	}
 }

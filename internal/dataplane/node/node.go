@@ -87,6 +87,7 @@ type Node struct {
 	engine   *forwarding.Engine
 	gateway  Gateway
 	overlay  overlay
+	slabs    *slabAllocator
 	ticker   *ticker
 	counters LoopCounters
 	rates    rateMeter
@@ -116,13 +117,16 @@ func New(options Options) (*Node, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, overlay: newOverlay(socket), ticker: ticker,
+		options: options, overlay: newOverlay(socket), ticker: ticker, slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
 	}
 	node.installed.Store(&nodeapi.Position{})
-	node.engine = forwarding.New(forwarding.Config{NodeID: options.ID, Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent})
+	node.engine = forwarding.New(forwarding.Config{
+		NodeID: options.ID, Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
+		Allocator: node.slabs,
+	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine)
 	}
@@ -156,5 +160,6 @@ func (n *Node) close() error {
 	if n.gateway != nil {
 		n.gateway.Close()
 	}
+	n.slabs.close()
 	return errors.Join(n.ticker.close(), n.overlay.socket.Close())
 }

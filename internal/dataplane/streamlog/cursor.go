@@ -37,7 +37,7 @@ func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 	previousStart := c.start
 	c.start = min(c.start, missing.From)
 	for sequence := max(missing.From, log.base); sequence < min(missing.To, log.next); sequence++ {
-		if entry := log.getSlot(sequence); entry.buffer != nil && (entry.filledAt <= inFlightSince || sequence < previousStart) {
+		if entry := log.getSlot(sequence); !entry.isHole() && (entry.filledAt <= inFlightSince || sequence < previousStart) {
 			c.Resend(sequence)
 		}
 	}

@@ -28,15 +28,17 @@ type Range struct{ From, To uint64 }
 // IsEmpty reports whether the range has no sequence.
 func (r Range) IsEmpty() bool { return r.From >= r.To }
 
-// slot is a packet, or a hole if buffer is nil.
+// slot is a packet or a hole.
 type slot struct {
-	buffer *buffer
+	buffer bufferID
 	size   int
 	// seenAt is when the log learnt that the packet exists.
 	seenAt monotime.Time
 	// filledAt is when the packet filled a hole. It is zero for a packet that arrived in order.
 	filledAt monotime.Time
 }
+
+func (s *slot) isHole() bool { return s.buffer.slabNumber == 0 }
 
 // Log is a window of consecutive sequences, each a packet or a hole.
 type Log struct {
@@ -85,8 +87,8 @@ func (l *Log) Get(sequence uint64) []byte {
 	if sequence < l.base || sequence >= l.next {
 		return nil
 	}
-	if entry := l.getSlot(sequence); entry.buffer != nil {
-		return entry.buffer[:entry.size]
+	if entry := l.getSlot(sequence); !entry.isHole() {
+		return l.pool.getBuffer(entry.buffer)[:entry.size]
 	}
 	return nil
 }
@@ -100,14 +102,14 @@ func (l *Log) Insert(now monotime.Time, sequence uint64, packet []byte) bool {
 	switch {
 	case sequence >= l.next:
 		l.ExtendTo(now, sequence+1)
-	case sequence < l.base || l.getSlot(sequence).buffer != nil:
+	case sequence < l.base || !l.getSlot(sequence).isHole():
 		return false
 	default:
 		l.getSlot(sequence).filledAt = now
 	}
 	entry := l.getSlot(sequence)
 	entry.buffer = l.pool.get()
-	entry.size = copy(entry.buffer[:], packet)
+	entry.size = copy(l.pool.getBuffer(entry.buffer), packet)
 	l.byteCount += entry.size
 	for l.byteCount > l.limits.MaxBytes {
 		l.DiscardBefore(l.base + 1)
@@ -160,10 +162,10 @@ func (l *Log) DiscardBefore(base uint64) {
 		return
 	}
 	for sequence := l.base; sequence < min(base, l.next); sequence++ {
-		if entry := l.getSlot(sequence); entry.buffer != nil {
+		if entry := l.getSlot(sequence); !entry.isHole() {
 			l.pool.put(entry.buffer)
 			l.byteCount -= entry.size
-			entry.buffer = nil
+			entry.buffer = bufferID{}
 		}
 	}
 	l.base, l.floor, l.next = base, base, max(l.next, base)
@@ -184,7 +186,7 @@ func (l *Log) Holes(bounds Range) iter.Seq[Range] {
 		end := min(bounds.To, l.next)
 		for from := max(bounds.From, l.base); from < end; from++ {
 			to := from
-			for to < end && l.getSlot(to).buffer == nil {
+			for to < end && l.getSlot(to).isHole() {
 				to++
 			}
 			if to > from && !yield(Range{from, to}) {
