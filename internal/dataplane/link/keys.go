@@ -10,6 +10,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+// aesKeySize selects AES-128, which has 10 rounds where AES-256 has 14.
+const aesKeySize = 16
+
 // keyPair is the result of one handshake.
 type keyPair struct {
 	id              uint16
@@ -22,7 +25,7 @@ type keyPair struct {
 // for each message and cannot use the header as the nonce.
 func newAEAD(state *noise.CipherState) (cipher.AEAD, error) {
 	key := state.UnsafeKey()
-	block, err := aes.NewCipher(key[:])
+	block, err := aes.NewCipher(key[:aesKeySize])
 	if err != nil {
 		return nil, err
 	}
