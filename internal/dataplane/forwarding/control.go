@@ -43,7 +43,7 @@ func (q *controlQueue) clear() {
 
 // SendNext implements scheduler.Sender.
 func (q *controlQueue) SendNext(now monotime.Time) (int, bool) {
-	frames := q.peer.engine.sendBuffer[:0]
+	frames := q.peer.sendBuffer[:0]
 	for _, queue := range [...]*[]byte{&q.subscriptions, &q.repairs} {
 		remaining := *queue
 		for {

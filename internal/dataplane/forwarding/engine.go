@@ -40,6 +40,10 @@ type Config struct {
 	OnEvent func(Event)
 	// Allocator, if set, supplies the memory of the stream logs in place of the Go heap.
 	Allocator streamlog.Allocator
+	// ForEachPeer, if set, replaces the loop over peers in which Step sends. It calls
+	// transmit once for each index below peerCount, and may do so concurrently. The
+	// Transmitter, Identity and Random must then be safe for that.
+	ForEachPeer func(peerCount int, transmit func(PeerIndex))
 }
 
 // PeerIndex identifies a neighbour for the life of an Engine. Indices are dense from zero.
@@ -62,7 +66,9 @@ type Engine struct {
 	pool      streamlog.Pool
 	counters  Counters
 
-	transmitter     Transmitter // set during Step
+	transmitter     Transmitter     // set during Step
+	transmit        func(PeerIndex) // allocated once
+	steppedAt       monotime.Time
 	deadline        monotime.Time
 	poolTrimmedAt   monotime.Time
 	stalledAt       monotime.Time
@@ -74,12 +80,23 @@ type Engine struct {
 
 // New returns an engine without links or streams.
 func New(config Config) *Engine {
-	return &Engine{
+	if config.ForEachPeer == nil {
+		config.ForEachPeer = visitPeersInOrder
+	}
+	engine := &Engine{
 		config:    config,
 		peersByID: map[string]*peer{},
 		streams:   map[uint32]*Stream{},
 		pool:      streamlog.Pool{Allocator: config.Allocator},
 		deadline:  monotime.Never,
+	}
+	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
+	return engine
+}
+
+func visitPeersInOrder(peerCount int, visit func(PeerIndex)) {
+	for index := range PeerIndex(peerCount) {
+		visit(index)
 	}
 }
 
@@ -154,10 +171,10 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		stream.deadline = max(stream.update(now), now+1)
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
+	e.steppedAt = now
+	e.config.ForEachPeer(len(e.peers), e.transmit)
 	for _, peer := range e.peers {
-		if peer.session != nil {
-			deadline = min(deadline, peer.transmit(now))
-		}
+		deadline = min(deadline, peer.transmitAt)
 	}
 	if now.Sub(e.poolTrimmedAt) >= poolTrimInterval {
 		e.poolTrimmedAt = now

@@ -29,10 +29,10 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64) {
 	}
 }
 
-// encodeMarkers returns the queued markers as frames in the engine's send buffer.
+// encodeMarkers returns the queued markers as frames in the peer's send buffer.
 func (b *branch) encodeMarkers() []byte {
 	b.hasMarker = false
-	frames := b.stream.engine.sendBuffer[:0]
+	frames := b.peer.sendBuffer[:0]
 	next := b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
 	for route, arc := range b.listSubscribedArcs() {
 		if arc.hasMarker {

@@ -27,6 +27,9 @@ type peer struct {
 	scheduler scheduler.Scheduler
 	control   controlQueue
 	counters  LinkCounters
+	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
+	transmitAt monotime.Time
+	sendBuffer [wire.MaxFramesSize]byte
 	// Until rejoinEnd, the link is down because of this node's own failure. The
 	// spare capacity for that failure belongs to the node's children.
 	rejoinEnd monotime.Time
@@ -84,12 +87,17 @@ func (p *peer) allocate(size int) []byte {
 	return p.engine.transmitter.Allocate(p.index, size)
 }
 
-// transmit sends hellos, which never wait for the pacer, and then the flows.
-func (p *peer) transmit(now monotime.Time) monotime.Time {
+// transmit sends hellos, which never wait for the pacer, and then the flows. It
+// modifies only the peer and its branches, so peers can transmit concurrently.
+func (p *peer) transmit(now monotime.Time) {
+	if p.session == nil {
+		p.transmitAt = monotime.Never
+		return
+	}
 	sentBytes := p.counters.SentBytes
 	deadline := p.session.Poll(now)
 	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
-	return min(deadline, p.scheduler.Run(now))
+	p.transmitAt = min(deadline, p.scheduler.Run(now))
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {

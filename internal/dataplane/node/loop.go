@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -43,8 +42,8 @@ func (n *Node) runIteration() bool {
 	if n.gateway != nil {
 		n.gateway.Step(now)
 	}
-	n.engine.Step(now, &n.overlay)
-	n.overlay.writer.Flush()
+	n.transmitter.selectMode(now)
+	n.engine.Step(now, n.transmitter)
 
 	n.recordIteration(now)
 	return isDrained
@@ -54,7 +53,7 @@ func (n *Node) runIteration() bool {
 func (n *Node) readSocket(now monotime.Time) bool {
 	byteCount := 0
 	for batchCount := 0; batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
-		messages := n.overlay.reader.Read(n.overlay.socket)
+		messages := n.reader.Read(n.socket)
 		for index := range messages {
 			byteCount += len(messages[index].Data)
 			n.receiveMessage(now, &messages[index])
@@ -67,7 +66,7 @@ func (n *Node) readSocket(now monotime.Time) bool {
 }
 
 func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
-	sender := n.overlay.neighboursByAddress[message.Source]
+	sender := n.neighboursByAddress[message.Source]
 	for datagram := range message.Datagrams() {
 		switch {
 		case sender == nil:
@@ -81,14 +80,9 @@ func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
 }
 
 func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
-	for _, sender := range n.overlay.emulatedNeighbours {
+	for _, sender := range n.emulatedNeighbours {
 		for datagram, ok := sender.emulator.Dequeue(now); ok; datagram, ok = sender.emulator.Dequeue(now) {
 			n.engine.Receive(now, sender.index, datagram)
 		}
 	}
-}
-
-// Allocate implements forwarding.Transmitter. The engine seals straight into the send buffer.
-func (o *overlay) Allocate(peer forwarding.PeerIndex, size int) []byte {
-	return o.writer.Allocate(o.socket, o.addresses[peer], size)
 }

@@ -84,13 +84,17 @@ type Node struct {
 	installed atomic.Pointer[nodeapi.Position]
 
 	// Only the event loop uses the remaining fields.
-	engine   *forwarding.Engine
-	gateway  Gateway
-	overlay  overlay
-	slabs    *slabAllocator
-	ticker   *ticker
-	counters LoopCounters
-	rates    rateMeter
+	engine              *forwarding.Engine
+	gateway             Gateway
+	socket              *udpbatch.Socket
+	reader              *udpbatch.Reader
+	transmitter         *transmitter
+	neighboursByAddress map[netip.AddrPort]*neighbour
+	emulatedNeighbours  []*neighbour
+	slabs               *slabAllocator
+	ticker              *ticker
+	counters            LoopCounters
+	rates               rateMeter
 	// iteratedAt is the start of the previous iteration.
 	iteratedAt monotime.Time
 }
@@ -117,7 +121,8 @@ func New(options Options) (*Node, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, overlay: newOverlay(socket), ticker: ticker, slabs: newSlabAllocator(),
+		options: options, socket: socket, reader: udpbatch.NewReader(), transmitter: startTransmitter(socket),
+		ticker: ticker, slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
@@ -125,7 +130,7 @@ func New(options Options) (*Node, error) {
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
-		Allocator: node.slabs,
+		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine)
@@ -134,7 +139,7 @@ func New(options Options) (*Node, error) {
 }
 
 // Address returns the address of the overlay socket.
-func (n *Node) Address() netip.AddrPort { return n.overlay.socket.LocalAddress() }
+func (n *Node) Address() netip.AddrPort { return n.socket.LocalAddress() }
 
 // Execute runs command on the event loop and waits for it. command must not block.
 // It does not run if Execute returns an error.
@@ -161,5 +166,5 @@ func (n *Node) close() error {
 		n.gateway.Close()
 	}
 	n.slabs.close()
-	return errors.Join(n.ticker.close(), n.overlay.socket.Close())
+	return errors.Join(n.ticker.close(), n.socket.Close())
 }

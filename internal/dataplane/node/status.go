@@ -45,7 +45,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	err := n.Execute(ctx, func(monotime.Time) {
 		status = Status{
 			Installed: n.GetInstalledPosition(), Links: n.engine.ListLinks(), DetouredStreamCount: len(n.engine.ListDetouredStreams()),
-			Engine: n.engine.Counters(), Socket: n.overlay.socket.Counters(), Loop: n.counters,
+			Engine: n.engine.Counters(), Socket: n.socket.Counters(), Loop: n.counters,
 		}
 	})
 	return status, err

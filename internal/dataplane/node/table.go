@@ -16,21 +16,6 @@ type neighbour struct {
 	emulator EmulatedLink
 }
 
-// overlay is the node's socket and the mapping between addresses and the engine's peers.
-type overlay struct {
-	socket *udpbatch.Socket
-	reader *udpbatch.Reader
-	writer *udpbatch.Writer
-	// addresses is indexed by forwarding.PeerIndex.
-	addresses           []netip.AddrPort
-	neighboursByAddress map[netip.AddrPort]*neighbour
-	emulatedNeighbours  []*neighbour
-}
-
-func newOverlay(socket *udpbatch.Socket) overlay {
-	return overlay{socket: socket, reader: udpbatch.NewReader(), writer: udpbatch.NewWriter()}
-}
-
 // Apply installs a snapshot or a delta of the node's table, which the caller must
 // not modify afterwards. A link whose address is not a numeric ip:port stays down.
 func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
@@ -51,22 +36,19 @@ func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 func (n *Node) GetInstalledPosition() nodeapi.Position { return *n.installed.Load() }
 
 func (n *Node) setNeighbours(links []nodeapi.Link) {
-	overlay := &n.overlay
-	overlay.neighboursByAddress, overlay.emulatedNeighbours = make(map[netip.AddrPort]*neighbour, len(links)), nil
+	n.neighboursByAddress, n.emulatedNeighbours = make(map[netip.AddrPort]*neighbour, len(links)), nil
 	for _, entry := range links {
 		index, _ := n.engine.FindPeer(entry.Peer)
 		address, err := netip.ParseAddrPort(entry.Address)
 		if err != nil {
 			n.options.Logger.Warn("neighbour has no usable address", "peer", entry.Peer, "address", entry.Address)
 		}
-		for len(overlay.addresses) <= int(index) {
-			overlay.addresses = append(overlay.addresses, netip.AddrPort{})
-		}
+		n.transmitter.setAddress(index, address)
 		added := &neighbour{index: index}
-		overlay.addresses[index], overlay.neighboursByAddress[udpbatch.Unmap(address)] = address, added
+		n.neighboursByAddress[udpbatch.Unmap(address)] = added
 		if n.options.EmulateLink != nil {
 			added.emulator = n.options.EmulateLink(entry)
-			overlay.emulatedNeighbours = append(overlay.emulatedNeighbours, added)
+			n.emulatedNeighbours = append(n.emulatedNeighbours, added)
 		}
 	}
 }

@@ -3,7 +3,7 @@
 //
 // No call blocks, and reading and writing do not allocate. The sockets are polled
 // by their owner, not by the Go runtime, so an arriving datagram wakes no thread.
-// No type is safe for concurrent use.
+// No type is safe for concurrent use, except that several Writers may use one Socket at once.
 package udpbatch
 
 import (
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,6 +48,8 @@ type Socket struct {
 	counters        Counters
 	kernelDropCount uint32
 	sendError       unix.Errno
+	// sendDropMutex orders the updates of concurrent Writers.
+	sendDropMutex sync.Mutex
 }
 
 // Listen opens a socket on address, a host:port.

@@ -133,6 +133,8 @@ func (w *Writer) handleSendError(index int, errno unix.Errno) {
 }
 
 func (s *Socket) countSendDrops(datagramCount int, errno unix.Errno) {
+	s.sendDropMutex.Lock()
+	defer s.sendDropMutex.Unlock()
 	s.counters.SendDropCount += uint64(datagramCount)
 	s.sendError = errno
 }

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// workerCount goroutines seal and send beside the event loop, but only above
+	// minParallelBps: at lower rates, waking them costs more than it saves.
+	workerCount    = 2
+	minParallelBps = 3.5e9
+	rateInterval   = 5 * time.Millisecond
+)
+
+// lane is the send buffer of one goroutine.
+type lane struct {
+	writer    *udpbatch.Writer
+	sentBytes int
+	_         cpu.CacheLinePad
+}
+
+// destination is the sending side of a link.
+type destination struct {
+	address netip.AddrPort
+	// lane belongs to the goroutine that serves the link in the current Step.
+	lane *lane
+}
+
+// transmitter implements forwarding.Transmitter on a socket. Sealing and sending
+// are most of a relay's work, so a busy one spreads its links over several cores.
+type transmitter struct {
+	socket *udpbatch.Socket
+	// destinations is indexed by forwarding.PeerIndex.
+	destinations []destination
+	// The first lane is the event loop's.
+	lanes      [1 + workerCount]lane
+	isParallel bool
+	measuredAt monotime.Time
+
+	transmit   func(forwarding.PeerIndex)
+	tasks      chan forwarding.PeerIndex
+	unfinished sync.WaitGroup
+}
+
+func startTransmitter(socket *udpbatch.Socket) *transmitter {
+	const taskQueueLength = 256
+	started := &transmitter{socket: socket, tasks: make(chan forwarding.PeerIndex, taskQueueLength)}
+	for index := range started.lanes {
+		started.lanes[index].writer = udpbatch.NewWriter()
+	}
+	for index := range workerCount {
+		go func() {
+			for peer := range started.tasks {
+				started.runTask(peer, &started.lanes[1+index])
+			}
+		}()
+	}
+	return started
+}
+
+// Allocate lets the engine seal straight into the send buffer.
+func (t *transmitter) Allocate(peer forwarding.PeerIndex, size int) []byte {
+	target := &t.destinations[peer]
+	target.lane.sentBytes += size
+	return target.lane.writer.Allocate(t.socket, target.address, size)
+}
+
+// forEachPeer is forwarding.Config.ForEachPeer. Every datagram is sent when it returns.
+func (t *transmitter) forEachPeer(peerCount int, transmit func(forwarding.PeerIndex)) {
+	t.addDestinations(peerCount)
+	if t.transmit = transmit; t.isParallel {
+		t.transmitInParallel(peerCount)
+		return
+	}
+	for peer := range forwarding.PeerIndex(peerCount) {
+		t.destinations[peer].lane = &t.lanes[0]
+		transmit(peer)
+	}
+	t.lanes[0].writer.Flush()
+}
+
+func (t *transmitter) transmitInParallel(peerCount int) {
+	t.unfinished.Add(peerCount)
+	for peer := range forwarding.PeerIndex(peerCount) {
+		t.tasks <- peer
+	}
+	for {
+		select {
+		case peer := <-t.tasks:
+			t.runTask(peer, &t.lanes[0])
+		default:
+			t.unfinished.Wait()
+			return
+		}
+	}
+}
+
+func (t *transmitter) runTask(peer forwarding.PeerIndex, own *lane) {
+	defer t.unfinished.Done()
+	t.destinations[peer].lane = own
+	t.transmit(peer)
+	own.writer.Flush()
+}
+
+// selectMode decides from the recent rate whether the next Step uses the workers.
+func (t *transmitter) selectMode(now monotime.Time) {
+	elapsed, sentBytes := now.Sub(t.measuredAt), 0
+	if elapsed < rateInterval {
+		return
+	}
+	for index := range t.lanes {
+		sentBytes += t.lanes[index].sentBytes
+		t.lanes[index].sentBytes = 0
+	}
+	t.isParallel, t.measuredAt = float64(sentBytes)*8 >= minParallelBps*elapsed.Seconds(), now
+}
+
+func (t *transmitter) setAddress(peer forwarding.PeerIndex, address netip.AddrPort) {
+	t.addDestinations(int(peer) + 1)
+	t.destinations[peer].address = address
+}
+
+func (t *transmitter) addDestinations(peerCount int) {
+	for len(t.destinations) < peerCount {
+		t.destinations = append(t.destinations, destination{})
+	}
+}
+
+func (t *transmitter) close() { close(t.tasks) }
