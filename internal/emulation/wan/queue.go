@@ -2,41 +2,55 @@ package wan
 
 import "github.com/palomar-broadcast/treecast/internal/monotime"
 
-// minBufferSize lets any buffer be reused for a full-size Ethernet datagram.
-const minBufferSize = 1500
+const chunkSize = 16 << 10
+
+// chunk stores consecutive datagrams side by side, so that the processor prefetches them.
+type chunk struct {
+	data          []byte
+	datagramCount int
+}
 
 type delayedDatagram struct {
-	dueAt monotime.Time
-	data  []byte
+	dueAt      monotime.Time
+	chunk      *chunk
+	start, end int32
 }
 
 // delayQueue holds copies of datagrams in order of their delivery time. Nearly all
 // arrive in that order, so a sorted slice is cheaper than a heap. The zero value is empty.
 type delayQueue struct {
 	// entries before headIndex have been popped.
-	entries     []delayedDatagram
-	headIndex   int
-	freeBuffers [][]byte
+	entries    []delayedDatagram
+	headIndex  int
+	openChunk  *chunk
+	freeChunks []*chunk
 }
 
 func (q *delayQueue) push(dueAt monotime.Time, datagram []byte) {
 	if q.headIndex > len(q.entries)/2 {
 		q.entries, q.headIndex = append(q.entries[:0], q.entries[q.headIndex:]...), 0
 	}
-	q.entries = append(q.entries, delayedDatagram{dueAt: dueAt, data: append(q.takeBuffer(), datagram...)})
+	if q.openChunk == nil || (q.openChunk.datagramCount > 0 && len(q.openChunk.data)+len(datagram) > chunkSize) {
+		q.openChunk = q.takeChunk()
+	}
+	open, start := q.openChunk, len(q.openChunk.data)
+	open.data = append(open.data, datagram...)
+	open.datagramCount++
+
+	q.entries = append(q.entries, delayedDatagram{dueAt: dueAt, chunk: open, start: int32(start), end: int32(len(open.data))})
 	for index := len(q.entries) - 1; index > q.headIndex && q.entries[index-1].dueAt > dueAt; index-- {
 		q.entries[index-1], q.entries[index] = q.entries[index], q.entries[index-1]
 	}
 }
 
-func (q *delayQueue) takeBuffer() []byte {
-	last := len(q.freeBuffers) - 1
+func (q *delayQueue) takeChunk() *chunk {
+	last := len(q.freeChunks) - 1
 	if last < 0 {
-		return make([]byte, 0, minBufferSize)
+		return &chunk{}
 	}
-	buffer := q.freeBuffers[last]
-	q.freeBuffers = q.freeBuffers[:last]
-	return buffer
+	taken := q.freeChunks[last]
+	q.freeChunks = q.freeChunks[:last]
+	return taken
 }
 
 func (q *delayQueue) getDeadline() monotime.Time {
@@ -46,10 +60,15 @@ func (q *delayQueue) getDeadline() monotime.Time {
 	return q.entries[q.headIndex].dueAt
 }
 
-// pop removes the first datagram. The next push reuses its buffer.
+// pop removes the first datagram. The next push may overwrite it.
 func (q *delayQueue) pop() []byte {
-	data := q.entries[q.headIndex].data
+	entry := q.entries[q.headIndex]
 	q.headIndex++
-	q.freeBuffers = append(q.freeBuffers, data[:0])
-	return data
+	owner, datagram := entry.chunk, entry.chunk.data[entry.start:entry.end]
+	if owner.datagramCount--; owner.datagramCount == 0 {
+		if owner.data = owner.data[:0]; owner != q.openChunk {
+			q.freeChunks = append(q.freeChunks, owner)
+		}
+	}
+	return datagram
 }
