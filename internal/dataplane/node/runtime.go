@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -15,12 +17,23 @@ const (
 	minGCPercent     = 8
 	maxGCPercent     = 400
 	minHeadroomBytes = 16 << 20
+
+	hugeHeapSize = 32 << 20
 )
 
 // TuneRuntime configures the Go runtime for a process whose job is to run one node.
 func TuneRuntime() {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+	reserveHugePages()
 	adjustGCPercent([]metrics.Sample{{Name: "/gc/heap/live:bytes"}})
+}
+
+// reserveHugePages marks the next part of the Go heap for huge pages, which saves
+// a TLB miss for each object that a packet touches. The reservation is never
+// written, and the collection frees its addresses for later allocations.
+func reserveHugePages() {
+	_ = unix.Madvise(make([]byte, hugeHeapSize), unix.MADV_HUGEPAGE) // Small pages work too.
+	runtime.GC()
 }
 
 // adjustGCPercent runs again after each collection, as the cleanup of an unreachable object.
