@@ -93,13 +93,8 @@ func TestExpiredPacketsReturnToThePool(t *testing.T) {
 	insertPackets(log, 1, 0, 2)
 	insertPackets(log, monotime.Time(time.Second), 3)
 	log.EvictExpired(monotime.Time(1500 * time.Millisecond))
-	if log.Base() != 3 || !log.ExtendFrom(0, 0).IsEmpty() || len(log.pool.free) != 2 {
-		t.Fatalf("base is %d with %d free buffers, expected 3 and 2", log.Base(), len(log.pool.free))
-	}
-	log.pool.Trim()
-	log.pool.Trim()
-	if len(log.pool.free) != 0 {
-		t.Fatalf("%d unused buffers survived Trim", len(log.pool.free))
+	if log.Base() != 3 || !log.ExtendFrom(0, 0).IsEmpty() || log.pool.slabs[0].usedCount != 1 {
+		t.Fatalf("base is %d with %d used buffers, expected 3 and 1", log.Base(), log.pool.slabs[0].usedCount)
 	}
 }
 

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+func TestParallelTransmissionKeepsEachPeersOrder(t *testing.T) {
+	const peerCount, stepCount, datagramsPerStep = 1 + workerCount, 20, 4
+	socket, err := udpbatch.Listen("127.0.0.1:0", udpbatch.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	sender := startTransmitter(socket)
+	defer sender.close()
+	for peer := range forwarding.PeerIndex(peerCount) {
+		sender.setAddress(peer, socket.LocalAddress())
+	}
+
+	var sentCounts, receivedCounts [peerCount]byte
+	reader, deadline := udpbatch.NewReader(), time.Now().Add(testTimeout)
+	for step := range stepCount {
+		sender.isParallel = step%4 != 0
+		var barrier sync.WaitGroup
+		barrier.Add(peerCount)
+		sender.forEachPeer(peerCount, func(peer forwarding.PeerIndex) {
+			if barrier.Done(); sender.isParallel {
+				barrier.Wait() // returns only if all peers are served at once
+			}
+			for range datagramsPerStep {
+				copy(sender.Allocate(peer, 2), []byte{byte(peer), sentCounts[peer]})
+				sentCounts[peer]++
+			}
+		})
+		for receivedCounts != sentCounts && time.Now().Before(deadline) {
+			countDatagramsInOrder(reader.Read(socket), receivedCounts[:])
+		}
+	}
+	if receivedCounts != sentCounts || sentCounts[0] != stepCount*datagramsPerStep {
+		t.Errorf("%v datagrams arrived in order of %v sent", receivedCounts, sentCounts)
+	}
+}
+
+func countDatagramsInOrder(messages []udpbatch.Message, counts []byte) {
+	for _, message := range messages {
+		for datagram := range message.Datagrams() {
+			if peer, number := datagram[0], datagram[1]; counts[peer] == number {
+				counts[peer]++
+			}
+		}
+	}
+}
+
+func TestWorkersServeOnlyHighRates(t *testing.T) {
+	var sender transmitter
+	var now monotime.Time
+	for _, test := range []struct {
+		gbps       int
+		isParallel bool
+	}{{1, false}, {8, true}, {2, false}} {
+		sender.lanes[0].sentBytes, now = test.gbps*1e9/8, now.Add(time.Second)
+		if sender.selectMode(now); sender.isParallel != test.isParallel {
+			t.Errorf("isParallel = %t at %d Gbit/s", sender.isParallel, test.gbps)
+		}
+	}
+}
