@@ -165,6 +165,6 @@ func (n *Node) close() error {
 	if n.gateway != nil {
 		n.gateway.Close()
 	}
-	n.slabs.close()
-	return errors.Join(n.ticker.close(), n.socket.Close())
+	n.transmitter.close()
+	return errors.Join(n.slabs.close(), n.ticker.close(), n.socket.Close())
 }

@@ -1,8 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
-	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,75 +11,88 @@ import (
 const (
 	// slabSize is one huge page.
 	slabSize = 2 << 20
-	// A node prepares one spare slab for each slabsPerSpare that it uses, up to maxSpareCount.
+	// Address space is mapped in regions, because a mapping waits for any slab that
+	// is being populated. The first region has small pages, for a node with little traffic.
+	firstRegionSize = 4 * slabSize
+	regionSize      = 256 * slabSize
+	// A node keeps one spare slab for each slabsPerSpare that it uses, up to maxSpareCount.
 	slabsPerSpare = 2
-	maxSpareCount = 8
+	maxSpareCount = 12
 )
 
 // slabAllocator implements streamlog.Allocator with memory outside the Go heap.
 //
 // The logs of a busy relay can grow by 75,000 pages a second, as after a failover.
-// Their page faults would saturate the event loop, so other goroutines take them
-// in advance.
+// Their page faults would saturate the event loop, so other threads take them in
+// advance. Each madvise call here only saves time or memory, so its error is ignored.
 type slabAllocator struct {
-	// used maps the first byte of each allocated slab to the slab.
-	used   map[*byte][]byte
+	regions [][]byte
+	// unused holds slabs without pages.
+	unused [][]byte
 	spares chan []byte
-	// spareCount includes the slabs that are still being prepared.
-	spareCount int
+	// spareCount includes the slabs that are still being populated.
+	usedCount, spareCount int
 }
 
 func newSlabAllocator() *slabAllocator {
-	return &slabAllocator{used: map[*byte][]byte{}, spares: make(chan []byte, maxSpareCount)}
+	return &slabAllocator{spares: make(chan []byte, maxSpareCount)}
 }
 
 func (a *slabAllocator) AllocateSlab() []byte {
-	var memory []byte
+	var slab []byte
 	select {
-	case memory = <-a.spares:
+	case slab = <-a.spares:
 		a.spareCount--
 	default:
-		memory = mapSlab()
+		slab = a.takeUnusedSlab()
 	}
-	a.used[&memory[0]] = memory
-	for ; a.spareCount < min(len(a.used)/slabsPerSpare, maxSpareCount); a.spareCount++ {
-		go func() { a.spares <- populateSlab(mapSlab()) }()
+	for a.usedCount++; a.spareCount < min(a.usedCount/slabsPerSpare, maxSpareCount); a.spareCount++ {
+		go a.populateSpare(a.takeUnusedSlab())
 	}
-	return memory
+	return slab
 }
 
-func (a *slabAllocator) ReleaseSlab(memory []byte) {
-	delete(a.used, &memory[0])
-	go unmapSlab(memory)
+func (a *slabAllocator) ReleaseSlab(slab []byte) {
+	_ = unix.Madvise(slab, unix.MADV_DONTNEED)
+	a.unused = append(a.unused, slab)
+	a.usedCount--
+}
+
+func (a *slabAllocator) populateSpare(slab []byte) {
+	_ = unix.Madvise(slab, unix.MADV_POPULATE_WRITE)
+	a.spares <- slab
+}
+
+func (a *slabAllocator) takeUnusedSlab() []byte {
+	if len(a.regions) == 0 {
+		a.mapRegion(firstRegionSize, unix.MADV_NOHUGEPAGE)
+	} else if len(a.unused) == 0 {
+		a.mapRegion(regionSize, unix.MADV_HUGEPAGE)
+	}
+	last := len(a.unused) - 1
+	slab := a.unused[last]
+	a.unused = a.unused[:last]
+	return slab
+}
+
+// mapRegion panics when the process is out of memory, as an allocation on the Go heap does.
+func (a *slabAllocator) mapRegion(size, advice int) {
+	region, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Errorf("map %d bytes for stream logs: %w", size, err))
+	}
+	_ = unix.Madvise(region, advice)
+	a.regions, a.unused = append(a.regions, region), slices.AppendSeq(a.unused, slices.Chunk(region, slabSize))
 }
 
 // close unmaps every slab. No log may be read afterwards.
-func (a *slabAllocator) close() {
+func (a *slabAllocator) close() error {
 	for range a.spareCount {
-		unmapSlab(<-a.spares)
+		<-a.spares
 	}
-	for _, memory := range a.used {
-		unmapSlab(memory)
+	var err error
+	for _, region := range a.regions {
+		err = errors.Join(err, unix.Munmap(region))
 	}
-}
-
-// mapSlab panics when the process is out of memory, as an allocation on the Go heap does.
-func mapSlab() []byte {
-	memory, err := unix.Mmap(-1, 0, slabSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		panic(fmt.Errorf("map %d bytes for stream logs: %w", slabSize, err))
-	}
-	return memory
-}
-
-func populateSlab(memory []byte) []byte {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Small pages work too.
-	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
-		memory[offset] = 0
-	}
-	return memory
-}
-
-func unmapSlab(memory []byte) {
-	_ = unix.Munmap(memory) // It fails only for memory that Mmap did not return.
+	return err
 }

@@ -4,7 +4,6 @@ import "testing"
 
 func TestSlabsAreDistinctAndSparesAreBounded(t *testing.T) {
 	allocator := newSlabAllocator()
-	defer allocator.close()
 	slabs := make([][]byte, 2*slabsPerSpare*maxSpareCount)
 	for index := range slabs {
 		slabs[index] = allocator.AllocateSlab()
@@ -17,6 +16,11 @@ func TestSlabsAreDistinctAndSparesAreBounded(t *testing.T) {
 		if slab[0] != byte(index) || slab[slabSize-1] != byte(index) {
 			t.Errorf("slab %d was overwritten", index)
 		}
-		allocator.ReleaseSlab(slab)
+		if allocator.ReleaseSlab(slab); slab[0] != 0 {
+			t.Errorf("slab %d kept its pages after its release", index)
+		}
+	}
+	if err := allocator.close(); err != nil {
+		t.Error(err)
 	}
 }
