@@ -16,6 +16,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 )
 
@@ -66,6 +67,9 @@ type worker struct {
 
 // Run plays a scenario.
 func Run(ctx context.Context, scenario Scenario, options Options) (Result, error) {
+	if err := prefault.TouchMemory(scenario.estimateMemoryBytes()); err != nil {
+		return Result{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var commands []*exec.Cmd
 	defer func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -83,6 +84,14 @@ func NewSaturatedScenario(seed uint64) Scenario {
 }
 
 func drawRate(random *rand.Rand) int64 { return streamRatesBps[random.IntN(len(streamRatesBps))] }
+
+func (s Scenario) estimateMemoryBytes() int {
+	size := (busySourceCount + 1 + busySinkCount) * prefault.NodeBytes
+	for _, current := range s.streams {
+		size += 2 * prefault.EstimateLogBytes(float64(current.rateBps)) // at the source and at the relay
+	}
+	return size
+}
 
 // buildAssignments returns each node's table, without addresses, and its senders' rates.
 func (s Scenario) buildAssignments() map[string]*assignment {

@@ -1,0 +1,76 @@
+// Package prefault touches memory before a run needs it.
+//
+// A virtual machine gets each page from its host on the first touch, which costs ten
+// to fifty times an ordinary page fault. A real relay pays that once after boot. A
+// whole emulated network on a fresh machine would pay it in the seconds that are
+// measured, and the stalls would look like failures.
+package prefault
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+const (
+	// NodeBytes is the memory of a node's process without its stream logs.
+	NodeBytes = 24 << 20
+	// logSeconds is the memory of a stream log in seconds of payload.
+	logSeconds = 4
+	// maxBytesPerCore is more than the logs of the traffic that one core can forward.
+	maxBytesPerCore = 768 << 20
+	chunkSize  = 16 << 20
+)
+
+// EstimateLogBytes returns the memory of the stream logs of a node that receives payloadBps.
+func EstimateLogBytes(payloadBps float64) int { return int(payloadBps / 8 * logSeconds) }
+
+// EstimateClusterBytes returns roughly the peak memory of a cluster that plays events.
+func EstimateClusterBytes(network api.Topology, events []workload.Event) int {
+	streamBytes, liveBytes, peakBytes := map[string]int{}, 0, 0
+	for _, event := range events {
+		if event.Op != workload.OpCreate && event.Op != workload.OpDelete {
+			continue
+		}
+		// A tree has its source, a short trunk, and about one relay for every two
+		// receivers. A delete has no rate, so it sets the stream's bytes to zero.
+		logCount := 1 + min(len(network.Relays), 2+len(event.Spec.Receivers)/2)
+		size := logCount * EstimateLogBytes(event.Spec.RateMbps*1e6)
+		liveBytes += size - streamBytes[event.ID]
+		streamBytes[event.ID], peakBytes = size, max(peakBytes, liveBytes)
+	}
+	return peakBytes + NodeBytes*(len(network.Relays)+len(network.Sites))
+}
+
+// TouchMemory writes to size bytes, and frees them again. It stops at half the
+// free memory, and at what the cores could use.
+func TouchMemory(size int) error {
+	var system unix.Sysinfo_t
+	if err := unix.Sysinfo(&system); err != nil {
+		return fmt.Errorf("read the free memory: %w", err)
+	}
+	size = min(size, int(system.Freeram)*int(system.Unit)/2, runtime.GOMAXPROCS(0)*maxBytesPerCore)
+	memory, err := unix.Mmap(-1, 0, max(size, chunkSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("map %d bytes: %w", size, err)
+	}
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Small pages only take longer.
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for chunk := range slices.Chunk(memory, chunkSize) {
+		group.Go(func() error {
+			for page := range slices.Chunk(chunk, unix.Getpagesize()) {
+				page[0] = 1
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), unix.Munmap(memory))
+}
