@@ -75,6 +75,7 @@ type Engine struct {
 	subscribeSerial uint64
 	branchRevision  uint64
 
+	streamCache               [streamCacheSize]*Stream
 	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte
 }
 
@@ -133,6 +134,7 @@ func (e *Engine) removeStream(now monotime.Time, number uint32) {
 		stream.close(now)
 		heap.Remove(&e.timers, stream.timerIndex)
 		delete(e.streams, number)
+		e.streamCache[number%streamCacheSize] = nil
 	}
 }
 

@@ -8,6 +8,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+const (
+	streamCacheSize = 512
+	// A log evicts at every evictionInterval-th packet, because its oldest slots are not in the cache.
+	evictionInterval = 16
+)
+
 // Receive processes one datagram from a neighbour. It may call a Sink, and it
 // neither retains nor modifies datagram. What it causes is sent by the next Step.
 func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagram []byte) {
@@ -39,7 +45,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	switch frameType {
 	case wire.FrameData:
 		data := wire.ParseData(frame)
-		if stream := e.streams[data.Stream]; stream != nil {
+		if stream := e.findCachedStream(data.Stream); stream != nil {
 			stream.receivePacket(now, peer, data.PacketID, frame)
 		}
 	case wire.FrameMarker:
@@ -73,6 +79,15 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	return rest, err
 }
 
+// findCachedStream is FindStream with one memory access in the common case.
+func (e *Engine) findCachedStream(number uint32) *Stream {
+	cached := &e.streamCache[number%streamCacheSize]
+	if *cached == nil || (*cached).entry.Number != number {
+		*cached = e.streams[number]
+	}
+	return *cached
+}
+
 // receivePacket takes a Data frame from a parent. A relay forwards it without
 // waiting for order; a receiving gateway releases it in order.
 func (s *Stream) receivePacket(now monotime.Time, peer *peer, id wire.PacketID, frame []byte) {
@@ -100,7 +115,7 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, frame []byte) b
 	if !s.log.Insert(now, sequence, frame) {
 		return false
 	}
-	if s.output == nil {
+	if s.output == nil && sequence%evictionInterval == 0 {
 		s.log.EvictExpired(now)
 	}
 	for _, branch := range s.branches {

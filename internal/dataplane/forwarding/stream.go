@@ -24,11 +24,7 @@ const (
 type Stream struct {
 	engine *Engine
 	entry  nodeapi.Stream
-	// The log and the first upstreams are stored inline, because each pointer that a
-	// packet follows is a cache miss on a node with hundreds of streams.
-	log            streamlog.Log
-	firstUpstreams [2]*upstream
-	firstUpstream  upstream
+	log    streamlog.Log
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
 	epoch, previousEpoch wire.Epoch
 	// heardAt is when a packet or marker of epoch last arrived.
@@ -42,6 +38,13 @@ type Stream struct {
 	source    *source // set at the source gateway
 	output    *output // set at a receiving gateway
 
+	// The fields above start out in this storage, because each further object that a
+	// packet touches is a cache miss on a node with hundreds of streams.
+	firstUpstreams [2]*upstream
+	firstUpstream  upstream
+	firstBranches  [4]*branch
+	outputStorage  output
+
 	repairCount uint64
 	deadline    monotime.Time
 	timerIndex  int
@@ -49,7 +52,7 @@ type Stream struct {
 
 func newStream(engine *Engine) *Stream {
 	stream := &Stream{engine: engine, log: *streamlog.New(&engine.pool), deadline: monotime.Never}
-	stream.upstreams = stream.firstUpstreams[:0]
+	stream.upstreams, stream.branches = stream.firstUpstreams[:0], stream.firstBranches[:0]
 	return stream
 }
 
@@ -73,7 +76,7 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 		s.output = nil
 	} else if s.output == nil {
 		s.clearEpoch()
-		s.output = &output{stream: s, sink: discardSink{}}
+		s.output, s.outputStorage = &s.outputStorage, output{stream: s, sink: discardSink{}}
 	}
 	s.scheduleUpdate(now)
 }
@@ -96,6 +99,9 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 	s.upstreams = slices.DeleteFunc(s.upstreams, func(upstream *upstream) bool {
 		return !slices.ContainsFunc(routes, func(r *route) bool { return r.primary.upstream == upstream || r.backup.upstream == upstream })
 	})
+	if !slices.Contains(s.upstreams, &s.firstUpstream) {
+		s.firstUpstream = upstream{}
+	}
 	for _, branch := range slices.Clone(s.branches) {
 		branch.reconfigure()
 	}

@@ -28,6 +28,9 @@ type upstream struct {
 }
 
 func (s *Stream) findUpstream(peer *peer) *upstream {
+	if s.firstUpstream.peer == peer {
+		return &s.firstUpstream
+	}
 	for _, upstream := range s.upstreams {
 		if upstream.peer == peer {
 			return upstream

@@ -111,8 +111,8 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 		deadline = min(deadline, source.step(now))
 	}
 	g.activeReceivers = slices.DeleteFunc(g.activeReceivers, func(r *receiver) bool {
-		dueAt := r.step(now)
-		deadline, r.isActive = min(deadline, dueAt), dueAt != monotime.Never || len(r.timedOutputs) > 0
+		deadline = min(deadline, r.step(now))
+		r.isActive = !r.onlyFlushes
 		return !r.isActive
 	})
 	return deadline

@@ -21,9 +21,13 @@ type receiver struct {
 	gateway *Gateway
 	// isActive is set while the receiver is among the gateway's activeReceivers.
 	isActive bool
-	unpacker framing.Unpacker
-	playout  playout.Buffer
-	batch    [][]byte
+	// onlyFlushes is set while a step has no playout to release and no output to open.
+	onlyFlushes bool
+	// openOutputs holds the handles of the open directOutputs. It starts in
+	// inlineOutputs, so that a message reaches them without a further cache miss.
+	openOutputs   []Output
+	inlineOutputs [2]Output
+	unpacker      framing.Unpacker
 	// timedOutputs get their messages through the playout buffer, and directOutputs on arrival.
 	timedOutputs, directOutputs []*binding[Output]
 
@@ -32,6 +36,9 @@ type receiver struct {
 	discontinuityCount, loggedDiscontinuityCount uint64
 	// unpackErr is the error of the latest packet.
 	unpackErr error
+
+	playout playout.Buffer
+	batch   [][]byte
 }
 
 func newReceiver(owner *stream) *receiver {
@@ -58,6 +65,17 @@ func (r *receiver) configure(entry *nodeapi.Output) {
 	for _, url := range entry.URLs {
 		if !slices.ContainsFunc(r.listOutputs(), func(output *binding[Output]) bool { return output.url == url }) {
 			r.addOutput(newOutputBinding(url))
+		}
+	}
+	r.onlyFlushes = false
+	r.collectOpenOutputs()
+}
+
+func (r *receiver) collectOpenOutputs() {
+	r.openOutputs = r.inlineOutputs[:0]
+	for _, output := range r.directOutputs {
+		if output.isOpen {
+			r.openOutputs = append(r.openOutputs, output.handle)
 		}
 	}
 }
@@ -108,10 +126,8 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	if len(r.timedOutputs) > 0 {
 		r.playout.Push(now, ingest, message)
 	}
-	for _, output := range r.directOutputs {
-		if output.isOpen {
-			output.handle.Write(now, message)
-		}
+	for _, output := range r.openOutputs {
+		output.Write(now, message)
 	}
 }
 
@@ -130,14 +146,18 @@ func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	if event != EventEnd {
 		r.discontinuityCount++
 	}
-	for _, output := range r.directOutputs {
-		if output.isOpen {
-			output.handle.Notify(now, event)
-		}
+	for _, output := range r.openOutputs {
+		output.Notify(now, event)
 	}
 }
 
 func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
+	if r.onlyFlushes {
+		for _, output := range r.openOutputs {
+			output.Flush(now)
+		}
+		return monotime.Never
+	}
 	r.batch, deadline = r.playout.Release(now, r.batch[:0])
 	for _, output := range r.timedOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, r.batch))
@@ -145,6 +165,8 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 	for _, output := range r.directOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, nil))
 	}
+	r.onlyFlushes = deadline == monotime.Never && len(r.timedOutputs) == 0
+	r.collectOpenOutputs()
 	return deadline
 }
 

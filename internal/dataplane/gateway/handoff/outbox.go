@@ -56,8 +56,8 @@ type Subscriber struct {
 	hasOverflowed bool
 }
 
-// NewOutbox returns an Outbox without subscribers.
-func NewOutbox(stream *gateway.StreamInfo) *Outbox { return &Outbox{stream: stream} }
+// NewOutbox returns an Outbox without subscribers, to be embedded in an output.
+func NewOutbox(stream *gateway.StreamInfo) Outbox { return Outbox{stream: stream} }
 
 // Subscribe returns a Subscriber that gets every later message.
 func (o *Outbox) Subscribe() (*Subscriber, error) {

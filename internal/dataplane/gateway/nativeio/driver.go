@@ -57,7 +57,7 @@ func (i *input) Close() {
 }
 
 type output struct {
-	*handoff.Outbox
+	handoff.Outbox
 	driver *Driver
 	key    endpointKey
 }

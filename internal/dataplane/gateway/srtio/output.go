@@ -20,7 +20,7 @@ const (
 
 // output implements gateway.Output.
 type output struct {
-	*handoff.Outbox
+	handoff.Outbox
 	service service
 }
 
