@@ -27,7 +27,6 @@ const timestampSize = 8
 type endpoints struct {
 	clock     probe.Clock
 	probes    *probe.Set
-	engine    *forwarding.Engine
 	arrivedAt monotime.Time
 	latencies *hdrhistogram.Histogram
 }
@@ -44,7 +43,6 @@ func newEndpoints() *endpoints {
 }
 
 func (e *endpoints) newGateway(engine *forwarding.Engine) node.Gateway {
-	e.engine = engine
 	return gateway.New(engine, gateway.Options{Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, DisablePolicer: true})
 }
 
@@ -59,10 +57,9 @@ func (e *endpoints) checkDelivery() error {
 	return nil
 }
 
-func (e *endpoints) Enqueue(arrivedAt monotime.Time, datagram []byte) {
-	const relayIndex = 0 // a gateway's only peer
-	e.arrivedAt = max(e.arrivedAt, arrivedAt)
-	e.engine.Receive(e.arrivedAt, relayIndex, datagram)
+func (e *endpoints) Offer(_, arrivedAt monotime.Time, _ []byte) bool {
+	e.arrivedAt = arrivedAt
+	return true
 }
 
 func (e *endpoints) Dequeue(monotime.Time) ([]byte, bool) { return nil, false }
@@ -100,7 +97,7 @@ type timingOutput struct {
 }
 
 func (o *timingOutput) Write(now monotime.Time, message []byte) {
-	latency := o.endpoints.clock.ConvertTime(now) - time.Duration(binary.LittleEndian.Uint64(message))
+	latency := o.endpoints.clock.ConvertTime(o.endpoints.arrivedAt) - time.Duration(binary.LittleEndian.Uint64(message))
 	_ = o.endpoints.latencies.RecordValue(max(latency.Microseconds(), 1)) // A run is shorter than the histogram's range.
 	o.Output.Write(now, message[timestampSize:])
 }

@@ -144,8 +144,9 @@ type recordingLink struct {
 	releasedCount int
 }
 
-func (l *recordingLink) Enqueue(_ monotime.Time, datagram []byte) {
+func (l *recordingLink) Offer(_, _ monotime.Time, datagram []byte) bool {
 	l.datagrams = append(l.datagrams, bytes.Clone(datagram))
+	return false
 }
 
 func (l *recordingLink) Dequeue(monotime.Time) ([]byte, bool) {

@@ -34,6 +34,7 @@ func (n *Node) runIteration() bool {
 	// The clock is read before the socket, so that the engine has seen everything
 	// that arrived until now when it judges a neighbour's silence.
 	now := monotime.Now()
+	n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
 	isDrained := n.readSocket(now)
 	n.releaseEmulatedDatagrams(now)
 	for range len(n.commands) {
@@ -68,12 +69,9 @@ func (n *Node) readSocket(now monotime.Time) bool {
 func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
 	sender := n.neighboursByAddress[message.Source]
 	for datagram := range message.Datagrams() {
-		switch {
-		case sender == nil:
+		if sender == nil {
 			n.counters.UnknownSourceCount++
-		case sender.emulator != nil:
-			sender.emulator.Enqueue(message.ArrivedAt, datagram)
-		default:
+		} else if sender.emulator == nil || sender.emulator.Offer(now, message.ArrivedAt, datagram) {
 			n.engine.Receive(now, sender.index, datagram)
 		}
 	}

@@ -69,8 +69,9 @@ type Gateway interface {
 
 // EmulatedLink delays and drops the datagrams from one neighbour.
 type EmulatedLink interface {
-	// Enqueue copies a datagram that reached the socket at arrivedAt.
-	Enqueue(arrivedAt monotime.Time, datagram []byte)
+	// Offer takes a datagram that reached the socket at arrivedAt. It returns true
+	// if the datagram is already due, and otherwise copies or drops it.
+	Offer(now, arrivedAt monotime.Time, datagram []byte) (isDue bool)
 	// Dequeue returns the next datagram that is due.
 	Dequeue(now monotime.Time) (datagram []byte, ok bool)
 }

@@ -94,27 +94,42 @@ func (l *Link) Counters() Counters {
 }
 
 // Enqueue copies a datagram that entered the link at sentAt, unless the link drops it.
-func (l *Link) Enqueue(sentAt monotime.Time, datagram []byte) {
-	conditions, wireSize := l.conditions.Load(), len(datagram)+wire.UDPOverhead
+func (l *Link) Enqueue(sentAt monotime.Time, datagram []byte) { l.Offer(0, sentAt, datagram) }
+
+// Offer is Enqueue, except for a datagram that Dequeue(now) would return at once.
+// It then saves the copy and returns true, and the caller delivers the datagram.
+func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
+	conditions := l.conditions.Load()
+	if !l.transmit(sentAt, len(datagram)+wire.UDPOverhead, conditions) {
+		return false
+	}
+	dueAt := l.drawDeliveryTime(l.idleAt, conditions)
+	if isDue = dueAt < now && dueAt < l.inFlight.getDeadline(); !isDue {
+		l.inFlight.push(dueAt, datagram)
+	}
+	if l.drawEvent(conditions.DuplicatePercent) {
+		l.inFlight.push(dueAt, datagram)
+	}
+	return isDue
+}
+
+// transmit passes a datagram through the queue, and reports whether it survives.
+func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditions) bool {
 	if wireSize > l.mtu || (conditions.MTU > 0 && wireSize > conditions.MTU) {
 		l.mtuDropCount.Add(1)
-		return
+		return false
 	}
 	transmittedAt := max(l.idleAt, sentAt).Add(l.getTransmissionTime(wireSize))
 	if transmittedAt.Sub(sentAt) > l.queueLimit {
 		l.queueDropCount.Add(1)
-		return
+		return false
 	}
 	l.idleAt = transmittedAt
 	if conditions.Cut || l.drawEvent(conditions.LossPercent) {
 		l.faultDropCount.Add(1)
-		return
+		return false
 	}
-	dueAt := l.drawDeliveryTime(transmittedAt, conditions)
-	l.inFlight.push(dueAt, datagram)
-	if l.drawEvent(conditions.DuplicatePercent) {
-		l.inFlight.push(dueAt, datagram)
-	}
+	return true
 }
 
 // Dequeue returns the next datagram that is due at now. It is valid until the next Enqueue.

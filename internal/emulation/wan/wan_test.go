@@ -56,6 +56,19 @@ func TestBurstLeavesAtTheCapacityAfterTheDelay(t *testing.T) {
 	}
 }
 
+func TestOfferPassesOnlyADueDatagramThatOvertakesNone(t *testing.T) {
+	link, datagram, later := NewLink(testLink, 1), make([]byte, datagramSize), startTime.Add(time.Second)
+	if !link.Offer(later, startTime, datagram) || link.GetDeadline() != monotime.Never {
+		t.Error("a due datagram on an empty link was queued")
+	}
+	if link.Offer(startTime.Add(testLink.Delay), startTime, datagram) {
+		t.Error("a datagram passed before it was due")
+	}
+	if link.Offer(later, startTime, datagram) {
+		t.Error("a datagram overtook a queued one")
+	}
+}
+
 func TestConditions(t *testing.T) {
 	for _, test := range []struct {
 		name             string
