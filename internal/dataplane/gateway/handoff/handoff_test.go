@@ -75,7 +75,7 @@ func TestSilentSenderIsDisplaced(t *testing.T) {
 }
 
 func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
-	outbox := NewOutbox(gatewaytest.NewStreamInfo())
+	outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
 	output, slow, fast := gatewaytest.Output{Output: outbox}, mustSucceed(outbox.Subscribe()), mustSucceed(outbox.Subscribe())
 	sent := gatewaytest.BuildMessages("m", 100, api.MaxMessageSize)
 	for _, message := range sent {
@@ -97,7 +97,7 @@ func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
 }
 
 func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
-	outbox, now := NewOutbox(gatewaytest.NewStreamInfo()), monotime.Now()
+	outbox, now := new(NewOutbox(gatewaytest.NewStreamInfo())), monotime.Now()
 	outbox.Write(now, []byte("missed"))
 	subscriber := mustSucceed(outbox.Subscribe())
 	outbox.Write(now, []byte("seen"))
@@ -107,7 +107,7 @@ func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
 }
 
 func TestSubscriberCountIsLimited(t *testing.T) {
-	outbox := NewOutbox(gatewaytest.NewStreamInfo())
+	outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
 	for range MaxSubscriberCount {
 		mustSucceed(outbox.Subscribe()).Release()
 		mustSucceed(outbox.Subscribe())
