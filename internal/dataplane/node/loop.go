@@ -22,7 +22,7 @@ func (n *Node) Run(ctx context.Context) error {
 		if isDrained := n.runIteration(); !isDrained {
 			continue
 		}
-		if err := errors.Join(n.ticker.wait(), n.waitForArrival()); err != nil {
+		if err := n.ticker.wait(); err != nil {
 			return errors.Join(err, n.close())
 		}
 	}
@@ -44,7 +44,7 @@ func (n *Node) runIteration() bool {
 		n.gateway.Step(now)
 	}
 	n.transmitter.selectMode(now)
-	n.engineDeadline = n.engine.Step(now, n.transmitter)
+	n.engine.Step(now, n.transmitter)
 
 	n.recordIteration(now)
 	return isDrained
@@ -83,11 +83,4 @@ func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
 			n.engine.Receive(now, sender.index, datagram)
 		}
 	}
-}
-
-func (n *Node) waitForArrival() error {
-	if timeout := n.engineDeadline.Sub(monotime.Now()); n.arrivals != nil && timeout > 0 {
-		return n.arrivals.wait(timeout)
-	}
-	return nil
 }

@@ -96,9 +96,6 @@ type Node struct {
 	ticker              *ticker
 	counters            LoopCounters
 	rates               rateMeter
-	// arrivals is set on a relay without emulated links, which sleeps until engineDeadline if no datagram arrives.
-	arrivals       *arrivalWaiter
-	engineDeadline monotime.Time
 	// iteratedAt is the start of the previous iteration.
 	iteratedAt monotime.Time
 }
@@ -138,10 +135,8 @@ func New(options Options) (*Node, error) {
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine)
-	} else if options.EmulateLink == nil {
-		node.arrivals, err = newArrivalWaiter(socket.Descriptor())
 	}
-	return node, err
+	return node, nil
 }
 
 // Address returns the address of the overlay socket.

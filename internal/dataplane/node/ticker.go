@@ -46,36 +46,3 @@ func readExpirations(descriptor uintptr) (hasExpired bool) {
 }
 
 func (t *ticker) close() error { return t.file.Close() }
-
-// arrivalWaiter sleeps until a datagram arrives or a timeout ends. It waits on an
-// epoll instance that holds a timerfd and, only during a wait, the socket.
-type arrivalWaiter struct {
-	connection                        syscall.RawConn
-	timerDescriptor, socketDescriptor int
-}
-
-func newArrivalWaiter(socketDescriptor int) (*arrivalWaiter, error) {
-	timerDescriptor, timerErr := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
-	poller, pollerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err := errors.Join(timerErr, pollerErr, unix.SetNonblock(poller, true),
-		unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, timerDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN}),
-		unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, socketDescriptor, &unix.EpollEvent{})); err != nil {
-		return nil, fmt.Errorf("create epoll instance: %w", err)
-	}
-	connection, err := os.NewFile(uintptr(poller), "epoll").SyscallConn()
-	return &arrivalWaiter{connection: connection, timerDescriptor: timerDescriptor, socketDescriptor: socketDescriptor}, err
-}
-
-func (w *arrivalWaiter) wait(timeout time.Duration) error {
-	isArmed := false
-	return w.connection.Read(func(poller uintptr) bool {
-		var event unix.EpollEvent
-		if isArmed = !isArmed; isArmed {
-			event.Events = unix.EPOLLIN
-			setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timeout))}
-			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-		}
-		_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, poller, unix.EPOLL_CTL_MOD, uintptr(w.socketDescriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
-		return !isArmed
-	})
-}

@@ -151,6 +151,3 @@ func (s *Socket) Close() error {
 func Unmap(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 }
-
-// Descriptor returns the socket's file descriptor, for epoll.
-func (s *Socket) Descriptor() int { return s.descriptor }
