@@ -45,7 +45,10 @@ func newChain(mode api.Mode) *chain {
 	for index, id := range chainIDs {
 		c.engines[index] = New(Config{
 			NodeID: id, Random: rand.NewChaCha8([32]byte{byte(index)}),
-			Identity: link.Identity{PrivateKey: bytes.Repeat([]byte(id), 8), VerifyPeer: func(string, []byte, []byte) error { return nil }},
+			Identity: link.Identity{
+				PrivateKey: bytes.Repeat([]byte(id), 8), GetCredential: func() []byte { return nil },
+				VerifyPeer: func(string, []byte, []byte) error { return nil },
+			},
 		})
 		stream := nodeapi.Stream{Number: testStream, RateBps: 400e6, MTU: 1500, Routes: []nodeapi.Route{{Generation: 1, ReservedBps: 470e6}}}
 		var links []nodeapi.Link
