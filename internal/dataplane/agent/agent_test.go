@@ -84,6 +84,20 @@ func TestReportsFollowChangesAndTheMeasurementInterval(t *testing.T) {
 	})
 }
 
+func TestBurstOfChangesSharesReports(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, _ *openWatch) {
+		const extraCount = 2
+		for end := time.Now().Add(extraCount*sustainedReportInterval + time.Millisecond); time.Now().Before(end); time.Sleep(time.Millisecond) {
+			if len(f.changes) == 0 {
+				f.changes <- struct{}{}
+			}
+		}
+		if count := len(f.listReports()); count != reportBurst+extraCount {
+			t.Errorf("the node sent %d reports, expected %d", count, reportBurst+extraCount)
+		}
+	})
+}
+
 func TestRejectedReportIsSentAgain(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, _ *openWatch) {
 		f.isRejectingReports.Store(true)

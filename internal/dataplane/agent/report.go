@@ -4,21 +4,25 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 const (
 	measurementInterval = time.Second
-	// minReportInterval joins the changes of a burst into one report.
-	minReportInterval = 50 * time.Millisecond
-	reportRetryDelay  = 200 * time.Millisecond
-	reportTimeout     = watchTimeout
+	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
+	reportBurst             = 6
+	sustainedReportInterval = 300 * time.Millisecond
+	reportRetryDelay        = 200 * time.Millisecond
+	reportTimeout           = watchTimeout
 )
 
 // sendReports sends a report soon after each change, and one with measurements every second.
 func (a *Agent) sendReports(ctx context.Context) {
 	measurementTicker := time.NewTicker(measurementInterval)
 	defer measurementTicker.Stop()
+	limiter := rate.NewLimiter(rate.Every(sustainedReportInterval), reportBurst)
 	var retry <-chan time.Time
 	for {
 		hasMeasurements := false
@@ -30,12 +34,13 @@ func (a *Agent) sendReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		retry = nil
+		if retry = nil; limiter.Wait(ctx) != nil {
+			return
+		}
 		if err := a.sendReport(ctx, hasMeasurements); err != nil && a.IsConnected() {
 			a.options.Logger.Debug("report failed", "error", err)
 			retry = time.After(reportRetryDelay)
 		}
-		sleep(ctx, minReportInterval)
 	}
 }
 

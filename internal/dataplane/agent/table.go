@@ -23,8 +23,9 @@ const (
 	tableFileVersion = 1
 	// tableFileMode keeps the SRT passphrases in a gateway's table private.
 	tableFileMode = 0o600
-	// minSaveInterval bounds the disk writes during a burst of changes.
-	minSaveInterval = 500 * time.Millisecond
+	// During a burst of changes, saves are spaced by the size of the table.
+	saveDelayPerStream = 50 * time.Millisecond
+	maxSaveDelay       = 5 * time.Second
 )
 
 // table is the node's slice of one committed state.
@@ -127,19 +128,19 @@ func (a *Agent) saveTables(ctx context.Context) {
 	for ctx.Err() == nil || len(a.saveRequests) > 0 {
 		select {
 		case <-a.saveRequests:
-			if err := a.saveTable(); err != nil {
+			a.mutex.Lock()
+			snapshot := a.table.buildSnapshot()
+			a.mutex.Unlock()
+			if err := a.saveTable(snapshot); err != nil {
 				a.options.Logger.Error("cannot save the table", "path", a.tablePath, "error", err)
 			}
-			sleep(ctx, minSaveInterval)
+			sleep(ctx, min(time.Duration(1+len(snapshot.Streams))*saveDelayPerStream, maxSaveDelay))
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (a *Agent) saveTable() error {
-	a.mutex.Lock()
-	snapshot := a.table.buildSnapshot()
-	a.mutex.Unlock()
+func (a *Agent) saveTable(snapshot *nodeapi.Update) error {
 	data, err := encodeTableFile(snapshot)
 	if err != nil {
 		return err
