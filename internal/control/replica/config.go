@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// heartbeatTimeout is the silence after which a follower may campaign and a
-	// leader steps down. Raft notices it after one to three times this long.
-	heartbeatTimeout = 350 * time.Millisecond
+	// heartbeatTimeout is the silence after which a leader steps down. A follower
+	// campaigns after one to three times this long, unless failoverMonitor is faster.
+	heartbeatTimeout = time.Second
 	// commitTimeout is how long an idle leader waits before it sends the commit
 	// index, and so how far a watch on a follower lags.
 	commitTimeout = 25 * time.Millisecond

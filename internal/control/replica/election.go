@@ -24,7 +24,7 @@ func (r *Replica) checkClaim(term uint64, last nodeapi.Position) error {
 		return err
 	}
 	// Raft ignores a denial, and the term in it, that arrives after the election timeout.
-	ctx, cancel := context.WithTimeout(r.lifetime, heartbeatTimeout)
+	ctx, cancel := context.WithTimeout(r.lifetime, heartbeatTimeout*9/10)
 	defer cancel()
 	return r.witnesses.CheckClaim(ctx, quorum, unpackTerm(term), last)
 }

@@ -87,6 +87,7 @@ func (r *Replica) start() error {
 	r.witnesses = witness.NewClient(r.config.ID, localWitness, r.config.Dial, r.config.ClientTLS)
 	streams := newNetwork(r.lifetime, r.config, localWitness)
 	gates := &transport{replica: r, requests: make(chan raft.RPC, 1)}
+	gates.monitor = &failoverMonitor{transport: gates, replica: r}
 	gates.NetworkTransport = raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: streams, MaxPool: pooledConnectionCount, Timeout: networkTimeout, Logger: r.warnings,
 	})
@@ -96,6 +97,7 @@ func (r *Replica) start() error {
 	close(r.started)
 	r.tasks.Go(func() { r.stop(streams.serve()) })
 	r.tasks.Go(gates.forwardRequests)
+	r.tasks.Go(gates.monitor.run)
 	r.tasks.Go(r.watchElections)
 	r.tasks.Go(r.limitReplaySize)
 	return nil

@@ -17,6 +17,7 @@ import (
 type transport struct {
 	*raft.NetworkTransport
 	replica  *Replica
+	monitor  *failoverMonitor
 	requests chan raft.RPC
 }
 

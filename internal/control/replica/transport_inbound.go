@@ -19,6 +19,7 @@ func (t *transport) handleHeartbeat(call raft.RPC) {
 		t.forwardRequest(call)
 		return
 	}
+	t.monitor.recordMessage(request.Term)
 	call.Respond(&raft.AppendEntriesResponse{Term: request.Term, Success: true}, nil)
 	select {
 	case t.requests <- raft.RPC{Command: request, RespChan: make(chan raft.RPCResponse, 1)}:
@@ -44,7 +45,18 @@ func (t *transport) forwardRequest(call raft.RPC) {
 		call.Respond(nil, err)
 		return
 	}
-	if request, ok := call.Command.(*raft.AppendEntriesRequest); ok {
+	switch request := call.Command.(type) {
+	case *raft.RequestPreVoteRequest:
+		if request.Term == pollTerm {
+			call.Respond(t.monitor.answerPoll(request), nil)
+			return
+		}
+	case *raft.RequestVoteRequest:
+		t.monitor.recordMessage(request.Term)
+	case *raft.InstallSnapshotRequest:
+		t.monitor.recordMessage(request.Term)
+	case *raft.AppendEntriesRequest:
+		t.monitor.recordMessage(request.Term)
 		t.replica.catchUpIndex.CompareAndSwap(0, request.LeaderCommitIndex)
 		// The library limits the commit index by the end of the local log, but
 		// only the entries up to the end of this request are known to match.
