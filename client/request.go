@@ -152,21 +152,26 @@ func (c *Client) sendAttempt(ctx context.Context, method, target string, body []
 		return attemptResult{err: fmt.Errorf("manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: isConnected.Load()}
 	}
 	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		problem := decodeProblem(response)
-		return attemptResult{err: problem, isOutcomeUnknown: problem.Type == api.ProblemUnknownOutcome || problem.Type == api.ProblemInternal}
+	isError := response.StatusCode >= http.StatusMultipleChoices
+	var reader io.Reader = response.Body
+	if isError {
+		reader = io.LimitReader(reader, maxProblemBytes)
 	}
-	data, err := io.ReadAll(response.Body)
+	data, err := io.ReadAll(reader)
 	if err != nil {
 		return attemptResult{err: fmt.Errorf("read response of manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: true}
+	}
+	if isError {
+		problem := decodeProblem(response, data)
+		return attemptResult{err: problem, isOutcomeUnknown: problem.Type == api.ProblemUnknownOutcome || problem.Type == api.ProblemInternal}
 	}
 	return attemptResult{body: data}
 }
 
 // decodeProblem returns the problem document of an error response, or one that states only its status.
-func decodeProblem(response *http.Response) *api.Problem {
+func decodeProblem(response *http.Response, body []byte) *api.Problem {
 	problem := &api.Problem{}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem); err != nil || problem.Detail == "" {
+	if err := json.Unmarshal(body, problem); err != nil || problem.Detail == "" {
 		problem = &api.Problem{Type: "about:blank", Detail: "unexpected response status " + response.Status}
 	}
 	problem.Status = response.StatusCode

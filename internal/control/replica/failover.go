@@ -56,7 +56,14 @@ func (m *failoverMonitor) mayCampaign() bool {
 // run blocks until the replica stops.
 func (m *failoverMonitor) run() {
 	var isBusy atomic.Bool
-	for sleep(m.replica.lifetime, tickInterval) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.replica.Done():
+			return
+		case <-ticker.C:
+		}
 		if m.replica.raft.State() == raft.Leader {
 			m.silentTicks.Store(0)
 		}
