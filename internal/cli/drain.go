@@ -80,7 +80,7 @@ func writeDrain(output io.Writer, drain api.Drain, verb string) error {
 	case len(drain.BlockedStreams) > 0:
 		verdict = "unsafe to power off: the blocked streams have no plan without it"
 	case len(drain.ExposedStreams) > 0:
-		verdict = "unsafe to power off until no stream is moving and --allow-exposed accepts the exposed streams"
+		verdict = "unsafe to power off: the exposed streams lose protection (--allow-exposed --wait accepts that)"
 	}
 	table.addRow(fmt.Sprintf("%s %s %s.", drain.Target, verb, verdict))
 	return table.flush()

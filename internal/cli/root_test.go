@@ -108,6 +108,7 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 		{"stream create s --source a", 2, "missing --receivers, --rate-mbps"},
 		{"stream create s --file spec.json", 2, `spec.json: json: unknown field "rate"`},
 		{"stream create s --file spec.json --source a", 2, "[file source] were all set"},
+		{"stream update s", 2, "at least one of the flags"},
 		{"stream update s --label a", 2, `--label is "a"`},
 		{"stream update s --output srt://a:1?passphrase=secret", 2, "--output number 1 must be SITE=URL"},
 		{"link drain nyc", 2, "must be a link"},

@@ -25,7 +25,8 @@ type streamFlags struct {
 }
 
 // addTo must be called after the command's own request flags are added, so that --file excludes them too.
-func (f *streamFlags) addTo(cmd *cobra.Command) {
+// It returns the names of all the flags that describe the request.
+func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rateMbps, "rate-mbps", 0, "payload `rate` in Mbit/s, container overhead included")
 	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream) or hitless")
@@ -40,6 +41,7 @@ func (f *streamFlags) addTo(cmd *cobra.Command) {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	f.addChangeFlags(cmd, "the stream is active")
+	return append(requestFlagNames, "file")
 }
 
 // parseOutputs adds the --output flags to outputs.
@@ -172,7 +174,7 @@ func newStreamUpdateCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&flags.patch.RemoveReceivers, "remove-receivers", nil, "comma-separated `sites` to remove")
 	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed")
 	cmd.Flags().StringArrayVar(&flags.removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
-	flags.addTo(cmd)
+	cmd.MarkFlagsOneRequired(flags.addTo(cmd)...)
 	return cmd
 }
 
