@@ -66,9 +66,20 @@ func (p *process) superviseCommand(started chan<- error, onExit func(status stri
 	if started <- err; err != nil {
 		return
 	}
+	inheritNiceValue(p.command.Process.Pid)
 	_ = p.command.Wait() // ProcessState has the result.
 	if !p.isStopping.Load() {
 		onExit(p.command.ProcessState.String())
+	}
+}
+
+// inheritNiceValue makes "nice treecast" apply to a node. Linux divides the CPU between
+// sessions first (see autogroup in sched(7)), and a new session starts at nice 0.
+func inheritNiceValue(pid int) {
+	const defaultPriority = 20 // getpriority(2) returns this minus the nice value
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil && priority != defaultPriority {
+		// The kernel may have no autogroups, and limits how often an unprivileged user changes one.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, defaultPriority-priority), privateFileMode)
 	}
 }
 
