@@ -73,11 +73,12 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
 	if next := s.log.Next(); id.Sequence > next {
+		isAfterOutage := s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
 		s.log.ExtendTo(now, id.Sequence)
 		dueAt := now.Add(peer.session.ReorderWindow())
 		// The receivers usually got what a relay missed in an outage by another
 		// path. Fetching it unasked would make this path lag for seconds.
-		if s.output == nil && id.Sequence-next > smallHoleSize && now.Sub(s.heardAt) >= plan.DetectionTime {
+		if s.output == nil && id.Sequence-next > smallHoleSize && isAfterOutage {
 			dueAt = monotime.Never
 		}
 		s.addHole(streamlog.Range{From: next, To: id.Sequence}, dueAt)
