@@ -61,7 +61,7 @@ func unwrapDialer(dialer srt.Conn, hook *shutdownHook) (*connection, error) {
 	connected := hook.track(getUnexportedField[srt.Conn](dialer, "conn"))
 	socketErrors := getUnexportedField[chan error](dialer, "doneChan")
 	go func() {
-		defer dialer.Close()
+		defer func() { _ = dialer.Close() }()
 		select {
 		case <-socketErrors:
 			connected.drain()

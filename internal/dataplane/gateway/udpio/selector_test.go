@@ -28,11 +28,11 @@ func TestOneSenderAtATime(t *testing.T) {
 		selector, arrivals := senderSelector{maxHeldSize: 200}, strings.Fields(test.arrivals)
 		for _, datagram := range arrivals {
 			var port uint16
-			var milliseconds time.Duration
+			var milliseconds int
 			if _, err := fmt.Sscanf(datagram, "%c%d", &port, &milliseconds); err != nil {
 				t.Fatal(err)
 			}
-			from := origin{sender: netip.AddrPortFrom(netip.IPv6Loopback(), port), arrival: monotime.Time(time.Hour + milliseconds*time.Millisecond)}
+			from := origin{sender: netip.AddrPortFrom(netip.IPv6Loopback(), port), arrival: monotime.Time(time.Hour + time.Duration(milliseconds)*time.Millisecond)}
 			selector.receive(from, []byte(datagram), &recorder)
 		}
 		selector.switchIfSilent(monotime.Time(2*time.Hour), &recorder)

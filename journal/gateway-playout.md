@@ -1,0 +1,42 @@
+# Gateway: playout without a shared clock
+
+## Problem
+
+An output must release at ingest time plus a latency. The two gateways' clocks have an unknown offset
+and drift, and the 32-bit microsecond timestamp wraps every 71 minutes.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Take the offset from the first packet | 100 ppm is 360 ms an hour, and a first packet that was queued adds its wait for ever |
+| Average the transit times | A burst queues for up to 900 ms, and would move the clock |
+| Sum each relay's residence time into the packet | Relays would have to rewrite what they forward |
+| Minimum transit over 5 to 10 s, less the planned path delay | Chosen |
+
+The offset may jump until the first release, and afterwards slews at 500 ppm, or 2% to shed more than
+50 ms. Release times are computed at release, not on arrival, so a late first packet is corrected before
+anyone sees it. The receiver unwraps the transit time, not the timestamp, which also works after hours
+of silence.
+
+In virtual time (`TestOutputSpacingMatchesInputSpacing`), three hours at plus or minus 100 ppm stay within
+1 ms of the latency, and a 300 ms hole moves no release by more than 10 microseconds.
+
+With real processes, on two cores of a 32-core machine, 36 faults in six runs gave output gaps of 4.5 to
+12.2 ms. The longest gap ahead of the buffer was 92 to 128 ms for each stream. The floor is the event
+loop's 4 ms tick.
+
+## Pacing
+
+With `latency_ms: 0`, a filled hole releases its backlog at once: 100 ms at 25 Mbit/s is 237 datagrams,
+more than a default socket buffer of 208 KiB holds. A limit in bytes a second alone would have to be tight,
+and would then flatten every key frame. So the main limit is in time: a backlog is replayed at twice its
+ingest speed. A loose byte limit remains for the sender's own bursts. In one run on a busy two-core
+machine, a Python receiver with the default buffer got all 9,119 datagrams of a 24 Mbit/s stream through a kill.
+
+## Tests and timing
+
+The 20 ms limit depends on the host's scheduler, so it is behind `-max-output-gap`. The default run
+requires exact delivery and that no message missed its playout time.
