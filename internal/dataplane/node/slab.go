@@ -12,8 +12,9 @@ const (
 	// slabSize is one huge page.
 	slabSize = 2 << 20
 	// Address space is mapped in regions, because a mapping waits for any slab that
-	// is being populated. The first region has small pages, for a node with little traffic.
-	firstRegionSize = 4 * slabSize
+	// is being populated. The first region has small pages: on a virtual machine a huge
+	// page is usually cold, and a slow fault stalls the whole process (journal/startup-stalls.md).
+	firstRegionSize = 64 * slabSize
 	regionSize      = 256 * slabSize
 	// A node keeps one spare slab for each slabsPerSpare that it uses, up to maxSpareCount.
 	slabsPerSpare = 2
