@@ -20,7 +20,9 @@ const (
 	maxClosestPlanCount = 4
 	maxMoveCount        = 8
 	maxMoveTrialCount   = 16
-	maxExaminedCount    = 400
+	// maxTrialRelayCount bounds the trials times the graph's relays, because each trial runs the planner.
+	maxTrialRelayCount = 1000
+	maxExaminedCount   = 400
 )
 
 // defragmenter searches for moves of other streams after which a refused plan fits.
@@ -102,7 +104,7 @@ func isForcedArc(graph *topology.Graph, arc topology.ArcIndex) bool {
 func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall) bool {
 	graph := d.State.Graph()
 	for _, holder := range d.movable {
-		if d.trialCount == maxMoveTrialCount || len(d.isExamined) == maxExaminedCount {
+		if d.trialCount >= min(maxMoveTrialCount, 1+maxTrialRelayCount/graph.RelayCount()) || len(d.isExamined) == maxExaminedCount {
 			break
 		}
 		if d.isExamined[holder] || !coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) {

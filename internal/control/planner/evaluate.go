@@ -24,7 +24,7 @@ type evaluator struct {
 	backupCharge []float64
 }
 
-func (ev *evaluator) reset(request Request) {
+func (ev *evaluator) resetLimits(request Request) {
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
 	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
 	ev.backupCharge = resetSlice(ev.backupCharge, len(ev.nodes), 0)

@@ -45,7 +45,7 @@ type network struct {
 	blockTree
 }
 
-func (n *network) reset(graph *topology.Graph, request Request) {
+func (n *network) resetNetwork(graph *topology.Graph, request Request) {
 	n.graph, n.source = graph, vertex(graph.RelayCount())
 	n.nodes = n.nodes[:0]
 	for relay := range n.source {

@@ -138,7 +138,7 @@ func TestRelaxedDisjointnessIsALastResort(t *testing.T) {
 	}
 	request.MaxDelay = 5 * time.Millisecond
 	_, err := FindPlan(l, request, Options{})
-	requireRefusal(t, err, ReasonDelay)
+	_ = requireRefusal(t, err, ReasonDelay)
 	if p := requirePlan(t, l, request, relaxed); !p.Relaxed || verifyProtection(t, graph.Topology(), graph, request, p) > 0 {
 		t.Errorf("plan is %+v", p)
 	}

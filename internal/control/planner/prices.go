@@ -5,15 +5,12 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
 	// delayPricePerMs is charged for every use of an edge.
 	delayPricePerMs = 0.2
-	// lookaheadWeight is the share of an edge's expected protection price that tree building charges.
-	lookaheadWeight = 0.4
-	// lookaheadRelayCount is how many relays the search for that price settles.
-	lookaheadRelayCount = 4
 	// heldDiscount is the share of the price waived on capacity that the stream holds already.
 	heldDiscount = 0.9
 
@@ -47,6 +44,8 @@ type pricer struct {
 	primaryPrice []float64
 	// lookahead is the weighted estimate of the price of protecting each edge.
 	lookahead []float64
+	// tailPrices is the cache of computeLookahead.
+	tailPrices []float32
 
 	utilizations []float64 // a buffer of priceLoads
 	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
@@ -59,7 +58,7 @@ type cachedPrice struct {
 	price             float32
 }
 
-func (p *pricer) reset(l *ledger.Ledger, request Request, method Method) {
+func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	// A stream is sent once on an arc, so a plan that fits beside the other streams also fits beside its own old plan.
 	if len(request.Held) > 0 {
 		l = l.Clone()
@@ -112,48 +111,26 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	return float64(cached.price)
 }
 
-// computeSparePrice charges for the part of the rate that raises the arc's highest
-// spare, and for how close the activating failures come to that highest spare.
 func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {
-	arc, load := p.edges[backup].arc, p.loads[backup]
+	arc := p.edges[backup].arc
 	failure := p.graph.LinkFailure(p.edges[protected].arc.Link())
 	spareBps := p.ledger.SpareBps(arc, failure)
 	if parent := p.edges[protected].from; p.isRelay(parent) {
 		failure = p.graph.RelayFailure(p.nodes[parent])
 		spareBps = max(spareBps, p.ledger.SpareBps(arc, failure))
 	}
-	slackBps := float64(p.ledger.MaxSpareBps(arc) - spareBps)
-	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
-	if held, found := p.held.FindArc(arc); found {
-		price = p.discountHeld(price, held.PrimaryBps+held.SpareBps(failure))
-	}
-	return price + delayPricePerMs*p.edges[backup].delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
+	return p.priceSpareAbove(backup, failure, spareBps)
 }
 
-// computeLookahead estimates the price of protecting each backbone edge as the
-// highest spare price on a short path into its head that avoids its tail.
-func (p *pricer) computeLookahead(search *pathSearch) {
-	for index, protected := range p.edges {
-		if !p.isRelay(protected.to) || protected.from == p.dominator[protected.to] {
-			continue
-		}
-		computeWeight := func(e edgeIndex) float64 {
-			if p.edges[e].from == protected.from {
-				return infinity
-			}
-			// The tail's failure dominates the price, so its edges share one set of cached prices.
-			return p.getSparePrice(e, p.outgoing[protected.from][0])
-		}
-		last, settledCount := noVertex, 0
-		search.searchUpstream(protected.to, computeWeight, func(v vertex) bool {
-			last = v
-			settledCount++
-			return v == p.source || settledCount > lookaheadRelayCount
-		})
-		highestPrice := 0.0
-		for e := search.via[last]; e != noEdge; e = search.via[p.edges[e].to] {
-			highestPrice = max(highestPrice, computeWeight(e))
-		}
-		p.lookahead[index] = lookaheadWeight * highestPrice
+// priceSpareAbove prices an edge that carries spareBps under failure. It charges for the part
+// of the rate that raises the edge's highest spare, and for how close spareBps comes to that.
+func (p *pricer) priceSpareAbove(backup edgeIndex, failure topology.FailureIndex, spareBps int64) float64 {
+	edge, load := &p.edges[backup], &p.loads[backup]
+	slackBps := float64(p.ledger.MaxSpareBps(edge.arc) - spareBps)
+	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
+	if len(p.held) > 0 {
+		held, _ := p.held.FindArc(edge.arc)
+		price = p.discountHeld(price, held.PrimaryBps+held.SpareBps(failure))
 	}
+	return price + delayPricePerMs*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
 }

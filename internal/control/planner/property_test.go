@@ -78,7 +78,7 @@ func TestSTOrderGivesEachRelayAnEarlierAndALaterNeighbor(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		graph := buildRandomGraph(t, random, graphShape{true, 2, 3, ampleCapacitiesMbps})
 		var n network
-		n.reset(graph, buildRandomRequest(random, graph))
+		n.resetNetwork(graph, buildRandomRequest(random, graph))
 		order := append(n.computeSTOrder(n.block[0]), n.source)
 		if len(order) != graph.RelayCount()+1 {
 			t.Fatalf("order %v lacks relays", order)
@@ -101,7 +101,7 @@ func TestPlansAreExposedOnlyToUnavoidableFailures(t *testing.T) {
 		sourceID := graph.NodeID(request.Source)
 		hasPath := floodArcs(sourceID, listUsableArcs(graph.Topology(), sourceID), oracleFailure{})
 		if slices.ContainsFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !hasPath[graph.NodeID(receiver)] }) {
-			requireRefusal(t, strictErr, ReasonUnreachable)
+			_ = requireRefusal(t, strictErr, ReasonUnreachable)
 			return
 		}
 		request.AllowExposed = true
@@ -147,7 +147,7 @@ func TestChurnKeepsTheLedgerEqualToTheOracle(t *testing.T) {
 		for range 24 {
 			stream := &streams[random.IntN(len(streams))]
 			if err := changeStream(t, l, stream, buildRandomRequest(random, graph), options); err != nil {
-				requireRefusal(t, err, ReasonCapacity)
+				_ = requireRefusal(t, err, ReasonCapacity)
 				refusalCount++
 			}
 		}

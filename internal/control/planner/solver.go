@@ -39,13 +39,13 @@ func newSolver() *solver {
 func (s *solver) prepareRequest(l *ledger.Ledger, request Request, method Method) *Refusal {
 	s.fullLedger, s.request, s.method = l, request, method
 	s.seed.Seed(request.Seed, 0)
-	s.network.reset(l.Graph(), request)
+	s.resetNetwork(l.Graph(), request)
 	if refusal := s.checkConnectivity(request.AllowExposed); refusal != nil {
 		return refusal
 	}
 	s.search.reset()
-	s.pricer.reset(l, request, method)
-	s.evaluator.reset(request)
+	s.resetPrices(l, request, method)
+	s.resetLimits(request)
 	if request.MaxDelay == 0 {
 		return nil
 	}
