@@ -26,7 +26,9 @@ In virtual time (`TestOutputSpacingMatchesInputSpacing`), three hours at plus or
 
 With real processes, on two cores of a 32-core machine, 36 faults in six runs gave output gaps of 4.5 to
 12.2 ms. The longest gap ahead of the buffer was 92 to 128 ms for each stream. The floor is the event
-loop's 4 ms tick.
+loop's 4 ms tick. Six more runs had one gap of 24.9 ms, with the automatic latency. No message was late,
+so the failover did not cause it. That run's virtual CPUs waited 0.53 s for their host, against 0.05 to
+0.15 s in the other five, which suggests a stall of the sender or the gateway.
 
 ## Pacing
 

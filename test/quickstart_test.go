@@ -23,7 +23,9 @@ func readQuickStartScript(t *testing.T) string {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
 		script += string(block[1])
 	}
-	script = regexp.MustCompile(`ffplay (.*) &`).ReplaceAllString(script, "ffmpeg -nostdin $1 -progress decoder.txt -f null - &")
+	// SIGTERM ends ffplay, but not an ffmpeg that waits for input. timeout follows it with SIGKILL.
+	const nullSink = "timeout --foreground --kill-after 1s 5m ffmpeg -nostdin $1 -progress decoder.txt -f null - &"
+	script = regexp.MustCompile(`ffplay (.*) &`).ReplaceAllString(script, nullSink)
 	return strings.NewReplacer("127.0.0.1:5000", harness.FindFreeUDPAddress(t), "127.0.0.1:6000", harness.FindFreeUDPAddress(t)).Replace(script)
 }
 
