@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
@@ -17,7 +18,7 @@ import (
 type sample struct {
 	CPUCores, IterationsPerSecond  float64
 	SentPayloadBps, BusiestLinkBps float64
-	PeakMemoryBytes                int64
+	PeakMemoryBytes                uint64
 	AllocationCount                uint64
 	ResentCount, SuspicionCount    uint64
 	Latencies                      *hdrhistogram.Snapshot
@@ -28,6 +29,7 @@ type reading struct {
 	takenAt time.Time
 	status  node.Status
 	usage   unix.Rusage
+	process procfs.ProcStatus
 	memory  runtime.MemStats
 }
 
@@ -35,7 +37,10 @@ func takeReading(ctx context.Context, running *node.Node) (*reading, error) {
 	status, err := running.GetStatus(ctx)
 	taken := &reading{takenAt: time.Now(), status: status}
 	runtime.ReadMemStats(&taken.memory)
-	return taken, errors.Join(err, unix.Getrusage(unix.RUSAGE_SELF, &taken.usage))
+	var processErr error
+	self, selfErr := procfs.Self()
+	taken.process, processErr = self.NewStatus()
+	return taken, errors.Join(err, selfErr, processErr, unix.Getrusage(unix.RUSAGE_SELF, &taken.usage))
 }
 
 func (r *reading) getCPUTime() time.Duration {
@@ -56,7 +61,7 @@ func compareReadings(first, last *reading) sample {
 	result := sample{
 		CPUCores:            (last.getCPUTime() - first.getCPUTime()).Seconds() / seconds,
 		IterationsPerSecond: float64(last.status.Loop.IterationCount-first.status.Loop.IterationCount) / seconds,
-		PeakMemoryBytes:     last.usage.Maxrss << 10,
+		PeakMemoryBytes:     last.process.VmHWM,
 		AllocationCount:     last.memory.Mallocs - first.memory.Mallocs,
 	}
 	for index := range min(len(first.status.Links), len(last.status.Links)) {
