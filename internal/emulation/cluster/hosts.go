@@ -23,6 +23,8 @@ const (
 	sharedLoopPeriod           = 2 * time.Millisecond
 	oversubscribedLoopPeriod   = 4 * time.Millisecond
 	oversubscribedNodesPerCore = 4
+	// A host with minBatchNodeCount nodes is taken to be dedicated to the cluster.
+	minBatchNodeCount = 48
 )
 
 func (c *Cluster) connectHosts(options Options) {
@@ -56,9 +58,10 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 	}
 	for index, connection := range c.hosts {
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
-			ClockOrigin:    origin + clockOffsets[index],
-			LoopPeriod:     cmp.Or(options.LoopPeriod, selectLoopPeriod(nodeCounts[index], coreCounts[index])),
-			DisablePolicer: options.DisablePolicer,
+			ClockOrigin:      origin + clockOffsets[index],
+			LoopPeriod:       cmp.Or(options.LoopPeriod, selectLoopPeriod(nodeCounts[index], coreCounts[index])),
+			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
+			DisablePolicer:   options.DisablePolicer,
 		})
 		if err != nil {
 			return fmt.Errorf("host %d: %w", index, err)

@@ -45,9 +45,12 @@ func measureProcessors() (history.HostSample, error) {
 	}
 	statistics, err := fileSystem.Stat()
 	total := statistics.CPUTotal
+	// The kernel measures idle time exactly, but samples busy time at its own tick,
+	// which has a fixed phase against the nodes' ticks.
+	idleSeconds := total.Idle + total.Iowait
 	return history.HostSample{
 		CoreCount:   len(statistics.CPU),
-		BusySeconds: total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal,
-		IdleSeconds: total.Idle + total.Iowait,
+		BusySeconds: float64(len(statistics.CPU))*probe.ReadHostClock().Seconds() - idleSeconds,
+		IdleSeconds: idleSeconds,
 	}, err
 }

@@ -65,7 +65,7 @@ func (n *node) startProcess(disk workload.Disk) error {
 	if command.Stdout, command.Stderr = log, log; hasInstrument {
 		command.Args = append(command.Args, "--emulated")
 	}
-	started, err := startProcess(command, hasInstrument, n.onExit)
+	started, err := startProcess(command, scheduling{role: n.role, isBatch: n.settings.IsBatchScheduled}, hasInstrument, n.onExit)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.id, err)
 	}

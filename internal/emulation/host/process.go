@@ -39,7 +39,7 @@ func newCommand(arguments ...string) *exec.Cmd {
 }
 
 // startProcess starts command. onExit is called if the process ends without a call of stop.
-func startProcess(command *exec.Cmd, hasInstrument bool, onExit func(status string)) (*process, error) {
+func startProcess(command *exec.Cmd, policy scheduling, hasInstrument bool, onExit func(status string)) (*process, error) {
 	p := &process{command: command, exited: make(chan struct{})}
 	if hasInstrument {
 		connection, inherited, err := openSocketPair()
@@ -50,36 +50,24 @@ func startProcess(command *exec.Cmd, hasInstrument bool, onExit func(status stri
 		command.ExtraFiles, p.client = []*os.File{inherited}, rpc.NewClient(connection)
 	}
 	started := make(chan error)
-	go p.superviseCommand(started, onExit)
+	go p.superviseCommand(policy, started, onExit)
 	return p, <-started
 }
 
-func (p *process) superviseCommand(started chan<- error, onExit func(status string)) {
+func (p *process) superviseCommand(policy scheduling, started chan<- error, onExit func(status string)) {
 	// The kernel sends Pdeathsig when the thread that started the process ends.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	defer close(p.exited)
 	if p.client != nil {
 		defer p.client.Close()
 	}
-	err := p.command.Start()
+	err := policy.startCommand(p.command)
 	if started <- err; err != nil {
 		return
 	}
-	inheritNiceValue(p.command.Process.Pid)
 	_ = p.command.Wait() // ProcessState has the result.
 	if !p.isStopping.Load() {
 		onExit(p.command.ProcessState.String())
-	}
-}
-
-// inheritNiceValue makes "nice treecast" apply to a node. Linux divides the CPU between
-// sessions first (see autogroup in sched(7)), and a new session starts at nice 0.
-func inheritNiceValue(pid int) {
-	const defaultPriority = 20 // getpriority(2) returns this minus the nice value
-	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil && priority != defaultPriority {
-		// The kernel may have no autogroups, and limits how often an unprivileged user changes one.
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, defaultPriority-priority), privateFileMode)
 	}
 }
 

@@ -28,7 +28,9 @@ const (
 type StartOptions struct {
 	// ClockOrigin is the argument of probe.NewClock on the node's host.
 	ClockOrigin time.Duration
-	LoopPeriod  time.Duration
+	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH.
+	IsBatchScheduled bool
+	LoopPeriod       time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 }

@@ -26,7 +26,7 @@ const (
 	logSeconds = 4
 	// maxBytesPerCore is more than the logs of the traffic that one core can forward.
 	maxBytesPerCore = 768 << 20
-	chunkSize  = 16 << 20
+	chunkSize       = 16 << 20
 )
 
 // EstimateLogBytes returns the memory of the stream logs of a node that receives payloadBps.
