@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,11 +29,16 @@ const (
 // advance. Each madvise call here only saves time or memory, so its error is ignored.
 type slabAllocator struct {
 	regions [][]byte
-	// unused holds slabs without pages.
-	unused [][]byte
-	spares chan []byte
+	spares  chan []byte
 	// spareCount includes the slabs that are still being populated.
 	usedCount, spareCount int
+
+	// releases run one at a time, under releaseMutex, so that they occupy one processor.
+	releases     sync.WaitGroup
+	releaseMutex sync.Mutex
+	// unused holds slabs without pages.
+	unused      [][]byte
+	unusedMutex sync.Mutex
 }
 
 func newSlabAllocator() *slabAllocator {
@@ -54,9 +60,15 @@ func (a *slabAllocator) AllocateSlab() []byte {
 }
 
 func (a *slabAllocator) ReleaseSlab(slab []byte) {
-	_ = unix.Madvise(slab, unix.MADV_DONTNEED)
-	a.unused = append(a.unused, slab)
 	a.usedCount--
+	a.releases.Go(func() {
+		a.releaseMutex.Lock()
+		defer a.releaseMutex.Unlock()
+		_ = unix.Madvise(slab, unix.MADV_DONTNEED)
+		a.unusedMutex.Lock()
+		defer a.unusedMutex.Unlock()
+		a.unused = append(a.unused, slab)
+	})
 }
 
 func (a *slabAllocator) populateSpare(slab []byte) {
@@ -65,6 +77,8 @@ func (a *slabAllocator) populateSpare(slab []byte) {
 }
 
 func (a *slabAllocator) takeUnusedSlab() []byte {
+	a.unusedMutex.Lock()
+	defer a.unusedMutex.Unlock()
 	if len(a.regions) == 0 {
 		a.mapRegion(firstRegionSize, unix.MADV_NOHUGEPAGE)
 	} else if len(a.unused) == 0 {
@@ -88,6 +102,7 @@ func (a *slabAllocator) mapRegion(size, advice int) {
 
 // close unmaps every slab. No log may be read afterwards.
 func (a *slabAllocator) close() error {
+	a.releases.Wait()
 	for range a.spareCount {
 		<-a.spares
 	}

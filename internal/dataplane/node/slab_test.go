@@ -16,7 +16,8 @@ func TestSlabsAreDistinctAndSparesAreBounded(t *testing.T) {
 		if slab[0] != byte(index) || slab[slabSize-1] != byte(index) {
 			t.Errorf("slab %d was overwritten", index)
 		}
-		if allocator.ReleaseSlab(slab); slab[0] != 0 {
+		allocator.ReleaseSlab(slab)
+		if allocator.releases.Wait(); slab[0] != 0 {
 			t.Errorf("slab %d kept its pages after its release", index)
 		}
 	}
