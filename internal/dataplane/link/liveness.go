@@ -41,6 +41,10 @@ const (
 	suspicionStep      = 4 * time.Millisecond
 	suspicionDecayTime = 2 * time.Second
 
+	// A node's own stall predicts its neighbours' on a shared host, where detours
+	// would add to the overload. It widens the margin for stallMarginTime.
+	stallMarginTime = 500 * time.Millisecond
+
 	requiredProbeCount = 3
 
 	// A link that fails more than freeFlapCount times, without staying up for
@@ -62,6 +66,8 @@ type liveness struct {
 
 	// marginExpiresAt is when the margin from false suspicions will have decayed to zero.
 	marginExpiresAt monotime.Time
+	stallMargin     time.Duration
+	stallMarginEnd  monotime.Time
 
 	upAt          monotime.Time
 	flapCount     int
@@ -79,10 +85,16 @@ func (s *Session) Reason() Reason { return s.reason }
 func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
 	s.heardAt = min(now, s.heardAt.Add(stall))
 	s.mtu.missingSince = min(now, s.mtu.missingSince.Add(stall))
+	if now >= s.stallMarginEnd || 2*stall > s.stallMargin {
+		s.stallMargin, s.stallMarginEnd = 2*stall, now.Add(stallMarginTime)
+	}
 }
 
 func (s *Session) getSuspicionTime(now monotime.Time) time.Duration {
 	margin := max(0, s.marginExpiresAt.Sub(now)) / (suspicionDecayTime / suspicionStep)
+	if now < s.stallMarginEnd {
+		margin = max(margin, s.stallMargin)
+	}
 	return min(minSuspicionTime+margin, plan.DetectionTime)
 }
 

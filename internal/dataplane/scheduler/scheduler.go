@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// burstSeconds is the pacer's depth. It covers a late wake-up of the event loop.
-	burstSeconds = 0.010
+	// burstSeconds is the pacer's depth. After a late wake-up of the event loop it
+	// grows to the time since the last Run, up to maxBurstSeconds, or a busy host
+	// would lose part of the link's capacity and starve the backup class.
+	burstSeconds    = 0.010
+	maxBurstSeconds = 0.024
 	// idleShareLimit is the load at which a link stops lending capacity. The rest
 	// drains the queue that a burst leaves in the network, so greedy flows add no
 	// standing delay to compliant ones.
@@ -28,6 +31,7 @@ type Scheduler struct {
 	spare       []*Flow
 	borrowers   flowHeap
 	virtualTime float64
+	ranAt       monotime.Time
 }
 
 // SetCapacity sets the link's wire rate.
@@ -52,8 +56,16 @@ func (s *Scheduler) Activate(now monotime.Time, flow *Flow) {
 		return
 	}
 	flow.isActive = true
-	flow.refill(now, idleCreditSeconds)
+	flow.refill(now, s.extendCredit(now, idleCreditSeconds))
 	s.active[flow.class] = append(s.active[flow.class], flow)
+}
+
+// extendCredit returns seconds, or more after a late wake-up.
+func (s *Scheduler) extendCredit(now monotime.Time, seconds float64) float64 {
+	if elapsed := float64(now-s.ranAt) * 1e-9; elapsed > seconds {
+		return min(elapsed, maxBurstSeconds)
+	}
+	return seconds
 }
 
 // Charge accounts for size bytes that were sent on the link outside any flow.
@@ -64,7 +76,8 @@ func (s *Scheduler) Charge(size int) {
 
 // Run sends what the link's capacity allows, and returns when it can send more.
 func (s *Scheduler) Run(now monotime.Time) monotime.Time {
-	depth := s.pacer.Rate * burstSeconds
+	depth := s.pacer.Rate * s.extendCredit(now, burstSeconds)
+	s.ranAt = now
 	s.pacer.Refill(now, depth)
 	s.idlePacer.Refill(now, depth)
 	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt.

@@ -41,7 +41,7 @@ func measureRates(specs []flowSpec, period time.Duration) []float64 {
 		senders[index].flow.Sender = &senders[index]
 		scheduler.Configure(&senders[index].flow, spec.class, int64(spec.reservedMbps*1e6))
 	}
-	for now := monotime.Time(0); now < monotime.Time(duration); now = now.Add(period) {
+	for now := monotime.Time(period); now <= monotime.Time(duration); now = now.Add(period) {
 		for index, spec := range specs {
 			senders[index].backlogBytes += spec.offeredMbps * 1e6 / 8 * period.Seconds()
 			scheduler.Activate(now, &senders[index].flow)
@@ -63,7 +63,7 @@ func TestShares(t *testing.T) {
 		"uncovered flows take no guarantee":  {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Uncovered, 500, 500, 8}},
 		"control is first but capped":        {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
 	} {
-		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond} {
+		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond, 20 * time.Millisecond} {
 			for index, actual := range measureRates(specs, period) {
 				if expected := specs[index].expectedMbps; math.Abs(actual-expected) > 0.01*expected {
 					t.Errorf("%s, period %v: flow %d got %.2f Mbit/s, expected %.2f", name, period, index, actual, expected)
