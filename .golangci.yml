@@ -44,6 +44,7 @@ linters:
             - "!${base-path}/internal/cli/**"
             - "!${base-path}/internal/emulation/**"
             - "!${base-path}/internal/simulation/**"
+            - "!${base-path}/internal/benchmark/**"
             - "!${base-path}/internal/daemon/**"
             - "!${base-path}/internal/doctor/**"
             - "!${base-path}/internal/control/**"
@@ -59,6 +60,7 @@ linters:
             - "!${base-path}/internal/cli/**"
             - "!${base-path}/internal/emulation/**"
             - "!${base-path}/internal/simulation/**"
+            - "!${base-path}/internal/benchmark/**"
             - "!$test"
           deny:
             - {pkg: github.com/palomar-broadcast/treecast/internal/emulation, desc: it is a higher layer}
