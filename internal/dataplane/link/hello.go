@@ -61,7 +61,11 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		frame = s.probe
 	}
 	s.Send(now, frame)
-	s.helloSentAt, s.largestSent = now, 0
+	s.largestSent = 0
+	// A probe does not replace the next small hello, which is all that an MTU black hole passes.
+	if !isProbe {
+		s.helloSentAt = now
+	}
 }
 
 func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) {
