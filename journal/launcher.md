@@ -54,3 +54,23 @@ Every fault first waited for a listing of the streams, on connections that were 
 The leader kill that `small-peak.jsonl` puts at 0.1 s came at 0.26 to 0.41 s on a loaded machine,
 after the request burst that it is meant to hit. Faults on managers now skip the listing, and the
 readiness check opens the connections.
+
+## What the process tests found
+
+The test of a path that drops only full-size datagrams passed three times and then failed: the link
+went down for `timeout`, not `mtu`. On a busy link each full-size probe postponed the next small hello,
+so the peer heard nothing. The test in virtual time missed it because both of its directions were busy,
+which spaces the probes further apart. A probe no longer postpones a hello.
+
+## Each relay's failover, timed from outside
+
+Three runs of `BenchmarkRelayFailoverGap` on two AMD EPYC cores, with a 4 ms loop period, gave worst
+gaps of 113, 112 and 124 ms, always for `chi`. The other relays had 75 to 107 ms. The machine had a
+load average of 37 to 54 from other work, with the test's session at nice -15, and gaps without a
+fault reached 54 to 56 ms. Restarting a relay gave gaps of 108 to 121 ms, which is not explained: on
+the tests' small mesh a resume or a heal shows about 12 ms. An earlier run, with the sender at normal
+priority, gave 180 ms for `chi`, 208 ms without a fault and 771 ms during a restart.
+
+The same streams and kills under `emulate --outside-streams 10` gave 77 to 97 ms, 41 ms without a
+fault, and 31 to 81 ms in the 6.5 s after each restart. A return from a shorter path to a longer one
+would show as such a gap, and so would the load. A run on an idle machine would tell them apart.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/rand"
+	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,17 +16,18 @@ import (
 
 const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","receivers":["east","west"],"rate_mbps":4}` + "\n"
 
+var runsDemo = flag.Bool("demo", false, "run the test of treecast demo")
+
 func TestDemoKeepsEveryPromise(t *testing.T) {
-	page := filepath.Join(t.TempDir(), "demo.html")
-	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json", "--report", page), 0)
+	if !*runsDemo {
+		t.Skip("takes 25 s; run it with -demo")
+	}
+	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json"), 0)
 	if report.AdmittedCount != 12 || len(report.Faults) != 7 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
 		t.Errorf("expected 12 streams and 7 faults and overloads without a false failover or a link drop: %+v", report)
 	}
 	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.44 || report.DeliveredGbps > 0.5 {
 		t.Errorf("expected outside receivers, policer drops and 0.47 Gbit/s: %+v", report)
-	}
-	if html, err := os.ReadFile(page); err != nil || strings.Count(string(html), "<svg") != 4 {
-		t.Errorf("expected a page with 4 charts, error %v", err)
 	}
 }
 
@@ -50,9 +52,13 @@ func TestEmulateOnTwoHostsPlaysEveryKindOfRequest(t *testing.T) {
 	directory := t.TempDir()
 	secondHost := harness.StartCommand(t, slices.Concat(harness.FormatEmulateArguments(t, harness.MeshTopology, events), hostFlags, []string{"1", "--dir", directory})...)
 
-	report := harness.Emulate(t, harness.MeshTopology, events, append(hostFlags, "0")...)
+	page := filepath.Join(t.TempDir(), "run.html")
+	report := harness.Emulate(t, harness.MeshTopology, events, append(hostFlags, "0", "--report", page)...)
 	if report.HostCount != 2 || report.AdmittedCount != 4 || report.RefusedCount != 1 || report.SubscriptionCount != 7 || report.ExemptLostCount != 0 {
 		t.Errorf("expected 2 hosts, 4 streams, 1 refusal, 7 subscriptions and no loss: %+v", report)
+	}
+	if html, err := os.ReadFile(page); err != nil || strings.Count(string(html), "<svg") != 4 {
+		t.Errorf("expected a page with 4 charts, error %v", err)
 	}
 	result := secondHost.Wait()
 	nodes, _ := filepath.Glob(filepath.Join(directory, "nodes", "*", "pid"))

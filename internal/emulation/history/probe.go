@@ -10,7 +10,7 @@ const (
 	// that exceeds the receiver's lowest by more.
 	MaxGap = 300 * time.Millisecond
 	// MaxMessageSpacing is the spacing above which a probe sends smaller messages.
-	MaxMessageSpacing = 100 * time.Millisecond
+	MaxMessageSpacing = 60 * time.Millisecond
 	// BucketDuration is the resolution of the delivery timeline.
 	BucketDuration = 50 * time.Millisecond
 )

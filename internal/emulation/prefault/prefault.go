@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -27,6 +28,8 @@ const (
 	// maxBytesPerCore is more than the logs of the traffic that one core can forward.
 	maxBytesPerCore = 768 << 20
 	chunkSize       = 16 << 20
+	// touchTimeout bounds the delay of a run on a host that supplies pages slowly.
+	touchTimeout = 5 * time.Second
 )
 
 // EstimateLogBytes returns the memory of the stream logs of a node that receives payloadBps.
@@ -50,7 +53,7 @@ func EstimateClusterBytes(network api.Topology, events []workload.Event) int {
 }
 
 // TouchMemory writes to size bytes, and frees them again. It stops at half the
-// free memory, and at what the cores could use.
+// free memory, at what the cores could use, and after touchTimeout.
 func TouchMemory(size int) error {
 	var system unix.Sysinfo_t
 	if err := unix.Sysinfo(&system); err != nil {
@@ -64,7 +67,11 @@ func TouchMemory(size int) error {
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Small pages only take longer.
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	deadline := time.Now().Add(touchTimeout)
 	for chunk := range slices.Chunk(memory, chunkSize) {
+		if time.Now().After(deadline) {
+			break
+		}
 		group.Go(func() error {
 			for page := range slices.Chunk(chunk, unix.Getpagesize()) {
 				page[0] = 1

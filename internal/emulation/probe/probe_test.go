@@ -49,7 +49,7 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
-	const duration = 10 * time.Second
+	const duration = 12 * time.Second
 	for _, rateBps := range []float64{1e3, 2e4, 8e6, 25.3e6} {
 		set := NewSet(Clock{})
 		set.SetRates(Rates{testStream: {StreamBps: rateBps, Factor: 1}})
@@ -62,7 +62,7 @@ func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
 				return true
 			})
 		}
-		if expected := rateBps * duration.Seconds(); sentBits < 0.998*expected {
+		if expected := rateBps * duration.Seconds(); sentBits < expected-8*min(MessageSize, max(headerSize, rateBps/8*history.MaxMessageSpacing.Seconds())) {
 			t.Errorf("at %v bit/s: %v bits, expected %v", rateBps, sentBits, expected)
 		}
 	}
@@ -75,15 +75,15 @@ func TestPolicerDropsTakeNoPositionAndAStallHasABoundedBacklog(t *testing.T) {
 		set.SetRates(Rates{testStream: {StreamBps: 8000, Factor: factor}})
 		for _, hours := range []int{index, index + 1} {
 			opened.emitMessages(monotime.Time(hours)*monotime.Time(time.Hour), func(_ monotime.Time, message []byte) bool {
-				if len(message) != 100 {
-					t.Fatalf("at factor %v a message has %d bytes, expected the 100 that the rate allows in 100 ms", factor, len(message))
+				if len(message) != 60 {
+					t.Fatalf("at factor %v a message has %d bytes, expected the 60 that the rate allows in 60 ms", factor, len(message))
 				}
 				return false
 			})
 		}
 	}
-	if record := opened.record; record.Next.Sequence != 0 || record.CompliantDropCount != 6 || record.OverloadDropCount != 51 {
-		t.Errorf("record is %+v, expected 6 and 51 drops at sequence 0", record)
+	if record := opened.record; record.Next.Sequence != 0 || record.CompliantDropCount != 9 || record.OverloadDropCount != 85 {
+		t.Errorf("record is %+v, expected 9 and 85 drops at sequence 0", record)
 	}
 }
 
