@@ -23,7 +23,7 @@ type LowerBound struct {
 const (
 	toleratedRefusalFraction = 0.01
 	// maxGrownSetSize limits the sets that grow from each relay. Their complements are tried too.
-	maxGrownSetSize = 40
+	maxGrownSetSize = 150
 	// refinedCutCount is how many of the tightest cuts get a local search.
 	refinedCutCount = 8
 	// minRelativeUtilization drops the cuts that are far from the tightest found so far.

@@ -1,0 +1,30 @@
+# Defragmentation
+
+## Problem
+
+Before a refusal, admission adds the closest plan to a copy of the ledger, which overbooks it, and
+plans some holders of the overbooked arc again. The first version tried the 12 fastest holders. On
+janos-us at scale 1.71 it still refused 3.4% of demand. Of the many streams on the blocking arc only
+about five did not need it, and they were not the fastest.
+
+## Options
+
+| Change | Refused demand |
+| --- | --- |
+| Skip a holder if a graph traversal proves that it cannot leave the arc, take the rest in random order, and allow 8 moves | janos-us at 1.71: 3.4% to 0.77% |
+| Also try plans that avoid each link that has blocked so far. Palomar's tightest cut has four arcs, and the movable stream may be on any | Palomar at 0.79: 2.11% to 1.28% |
+| Favor high rates in the random order | germany50 at 1.37: 0.67 to 1.50%, against 0.67 to 1.97%. Within the noise, so not kept |
+| Fewer trials on large graphs | A refusal at 300 relays took about 2 s of CPU; the slowest request of a 1,000-stream run now takes 0.8 s |
+
+Together they lower the backbone needed by 3 to 9% (docs/planning.md).
+
+## What is left
+
+Moves are not chained: a holder that could leave only if a third stream moved stays. That probably
+limits cost266, where six links are full at once at scale 1.79.
+
+We also replayed the requests against the tightest cut alone, with no waste, refusing only what does
+not fit. That refuses 1.25% of cost266 at 1.79 and 1.26% of Palomar's day at 0.87. So those two goals
+need luck, or the refusal of small requests that fit. The day does come out at 0.94% at 0.87, and at
+1.00% at 0.88, which is that luck. For Palomar's peak at 0.80 the same replay gives 0.23%, which the
+planner matches.

@@ -1,0 +1,30 @@
+# Short detours
+
+## Problem
+
+The delivery gap is the detection time plus the longest detour's round trip, over all streams. Priced
+for capacity alone, the longest detour at scale 1 is 74 ms one way on Palomar and 58 ms on the small
+network. The simulation showed a 126 ms gap on the small one with the first planner.
+
+## Options
+
+Longest detour in ms at scale 1. A range is over several seeds.
+
+| Cost of a long detour | Small | Palomar | Remark |
+| --- | --- | --- | --- |
+| None | 58 | 74 | |
+| Multiply the whole price by the summed excess over 25 ms (80c6d4f, removed in 6ea6984) | 34 | 33 | One costly arc scales the penalty, so the plan spends any other arc |
+| Add a quadratic penalty for each detour, in units of the median price | 31 to 37 | 29 to 35 | The range is over three weights; cost266 at 1.85 refused 7 to 13% |
+| Cubic, counting hops and packet spacing, with four restarts | 35 | 25 | A sum trades one long detour for several shorter ones |
+| Penalize the longest detour, with up to 64 restarts (26f4981) | 26 | 26 | cost266 at 1.95 refused 3.8% |
+| The same, fading with the square of median over peak utilization | 29 to 31 | 26 | cost266 at 1.95 refused 0.2 to 0.7% |
+
+No weight or number of restarts got the small network below 26 ms.
+
+## Choice
+
+The last row. Where a few arcs are far busier than the rest, short detours use up the bottleneck, and
+25 ms is mostly out of reach there anyway. Against no preference at all, it costs nothing on Palomar
+at 0.80 (0.23% against 0.46% refused), because defragmentation lengthens some detours when the network
+fills: the longest is then 56 ms. On cost266 at 1.85 it costs 4.35% against 1.72%. The fading costs
+the small network 3 to 5 ms.
