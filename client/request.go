@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 // ErrOutcomeUnknown is wrapped by the error of a change if one of its attempts may have
@@ -112,20 +113,11 @@ func waitForRetry(ctx context.Context, delay time.Duration, deadline time.Time, 
 	if time.Until(deadline) < delay {
 		return fmt.Errorf("no manager completed the request: %w", cause)
 	}
-	err := sleepContext(ctx, delay)
+	err := ctxtime.Sleep(ctx, delay)
 	if err != nil && !errors.Is(cause, err) {
 		return fmt.Errorf("%w after: %w", err, cause)
 	}
 	return err
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 type attemptResult struct {

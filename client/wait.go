@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -29,7 +30,7 @@ func pollUntil(ctx context.Context, check func() error) error {
 	for {
 		err := check()
 		if (ctx.Err() == nil || pending == "") && errors.As(err, &pending) {
-			if err = sleepContext(ctx, pollInterval); err == nil {
+			if err = ctxtime.Sleep(ctx, pollInterval); err == nil {
 				continue
 			}
 		}

@@ -59,3 +59,7 @@ func writeManagersText(output io.Writer, status api.Status) error {
 	}
 	return table.flush()
 }
+
+func collectManagerIDs(managers []api.TopologyManager) []string {
+	return collectIDs(managers, func(manager api.TopologyManager) string { return manager.ID })
+}

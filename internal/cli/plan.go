@@ -12,7 +12,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/capacity"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 type planFlags struct {
@@ -54,21 +53,14 @@ func runPlan(cmd *cobra.Command, values planFlags) error {
 	if scale := values.options.BackboneScale; scale <= 0 || math.IsNaN(scale) || math.IsInf(scale, 0) {
 		return newUsageError("--backbone-scale is %v, must be positive and finite", scale)
 	}
-	network, err := topology.Load(values.topologyFile)
+	scenario, err := loadScenario(values.topologyFile, values.workloadFile)
 	if err != nil {
-		return wrapUsageError(err)
-	}
-	events, err := workload.Load(values.workloadFile)
-	if err != nil {
-		return wrapUsageError(err)
-	}
-	if err := workload.CheckReferences(values.workloadFile, events, network); err != nil {
 		return wrapUsageError(err)
 	}
 	if values.options.Admission.Planner.Method == planner.MethodGreedy {
 		values.options.Admission.DisableDefragmentation = true
 	}
-	report, err := capacity.Replay(cmd.Context(), network, listStreamRequests(events), values.options)
+	report, err := capacity.Replay(cmd.Context(), scenario.Topology, listStreamRequests(scenario.Events), values.options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", values.workloadFile, err)
 	}

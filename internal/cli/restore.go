@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -103,7 +102,7 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	result := recoveryResult{
 		RecoveryResult: epoch,
 		StreamCount:    len(recovered.Load().ListStreams()),
-		Managers:       collectIDs(node.Managers, func(manager api.TopologyManager) string { return manager.ID }),
+		Managers:       collectManagerIDs(node.Managers),
 	}
 	if f.isJSON {
 		return writeJSON(cmd.OutOrStdout(), result)

@@ -36,7 +36,7 @@ func newStatusCommand() *cobra.Command {
 func writeStatus(output io.Writer, status api.Status) error {
 	table := newTextTable(output)
 	table.addRow("Leader:", status.Leader)
-	table.addRow("Managers:", formatIDList(collectIDs(status.Managers, func(manager api.TopologyManager) string { return manager.ID })))
+	table.addRow("Managers:", formatIDList(collectManagerIDs(status.Managers)))
 	table.addRow("Replica:", fmt.Sprintf("%s, version %s", status.Replica, status.Version))
 	table.addRow("Log:", fmt.Sprintf("epoch %d, term %d, index %d", status.Epoch, status.Term, status.AppliedIndex))
 	table.addRow("Topology:", fmt.Sprintf("version %d", status.TopologyVersion))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -25,17 +26,9 @@ func newTopology() api.Topology {
 	}
 }
 
-// must panics on an error in a test's setup.
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func createCluster(t testing.TB) string {
 	directory := t.TempDir()
-	must(config.WriteBundles(directory, newTopology()))
+	must.Get(config.WriteBundles(directory, newTopology()))
 	return directory
 }
 
@@ -46,8 +39,8 @@ func TestBundleIsSelfContained(t *testing.T) {
 		if err := os.Rename(config.GetBundleDirectory(directory, id), destination); err != nil {
 			t.Fatal(err)
 		}
-		node := must(config.LoadNode(filepath.Join(destination, config.NodeFileName)))
-		if identity := must(node.LoadCredentials()).Identity; identity != (pki.Identity{ID: id, Role: role}) {
+		node := must.Get(config.LoadNode(filepath.Join(destination, config.NodeFileName)))
+		if identity := must.Get(node.LoadCredentials()).Identity; identity != (pki.Identity{ID: id, Role: role}) {
 			t.Errorf("identity of %s is %v", id, identity)
 		}
 		if node.DataDirectory != filepath.Join(destination, "data") || node.Managers[0].RaftAddress != "manager.example:7401" {
@@ -59,16 +52,16 @@ func TestBundleIsSelfContained(t *testing.T) {
 func TestSecretsArePrivateAndBootstrapHasOnlyTokenHash(t *testing.T) {
 	directory := createCluster(t)
 	for _, name := range []string{"ca.key", "admin.token", "nodes/nyc/node.key", "nodes/manager-1/node.key"} {
-		if mode := must(os.Stat(filepath.Join(directory, name))).Mode(); mode != 0o600 {
+		if mode := must.Get(os.Stat(filepath.Join(directory, name))).Mode(); mode != 0o600 {
 			t.Errorf("%s has mode %v, expected 0600", name, mode)
 		}
 	}
-	token := []byte(must(config.ReadToken(filepath.Join(directory, config.TokenFileName))))
-	path := must(config.LoadNode(config.GetNodeFile(directory, "manager-1"))).BootstrapFile
-	if digest := must(config.LoadBootstrap(path)).AdminTokenSHA256; digest != fmt.Sprintf("%x", sha256.Sum256(token)) {
+	token := []byte(must.Get(config.ReadToken(filepath.Join(directory, config.TokenFileName))))
+	path := must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-1"))).BootstrapFile
+	if digest := must.Get(config.LoadBootstrap(path)).AdminTokenSHA256; digest != fmt.Sprintf("%x", sha256.Sum256(token)) {
 		t.Errorf("admin_token_sha256 %s is not the digest of the token", digest)
 	}
-	if bytes.Contains(must(os.ReadFile(path)), token) {
+	if bytes.Contains(must.Get(os.ReadFile(path)), token) {
 		t.Errorf("%s contains the token", path)
 	}
 }
@@ -94,7 +87,7 @@ func TestInvalidDeploymentWritesNothing(t *testing.T) {
 		if _, err := config.SyncBundles(directory, network, 0); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("error is %v, expected %q", err, expectedError)
 		}
-		if entries := must(os.ReadDir(directory)); len(entries) > 0 {
+		if entries := must.Get(os.ReadDir(directory)); len(entries) > 0 {
 			t.Errorf("%s: directory has %v, expected nothing", expectedError, entries)
 		}
 	}
@@ -102,25 +95,25 @@ func TestInvalidDeploymentWritesNothing(t *testing.T) {
 
 func TestSyncBundlesAddsNodesAndKeepsKeys(t *testing.T) {
 	directory, network := createCluster(t), newTopology()
-	oldRelay := must(must(config.LoadNode(config.GetNodeFile(directory, "nyc"))).LoadCredentials())
+	oldRelay := must.Get(must.Get(config.LoadNode(config.GetNodeFile(directory, "nyc"))).LoadCredentials())
 	network.Managers = append(network.Managers, api.TopologyManager{ID: "manager-2", Address: "192.0.2.9:7400"})
-	for _, summary := range must(config.SyncBundles(directory, network, 7410)) {
+	for _, summary := range must.Get(config.SyncBundles(directory, network, 7410)) {
 		if summary.IsIssued != (summary.ID == "manager-2") {
 			t.Errorf("summary is %+v, expected only manager-2 to be issued", summary)
 		}
 	}
-	relay := must(config.LoadNode(config.GetNodeFile(directory, "nyc")))
+	relay := must.Get(config.LoadNode(config.GetNodeFile(directory, "nyc")))
 	if len(relay.Managers) != 2 || relay.MetricsAddress != "192.0.2.1:7410" {
 		t.Errorf("relay configuration is %+v", relay)
 	}
-	if !bytes.Equal(must(relay.LoadCredentials()).LinkPrivateKey(), oldRelay.LinkPrivateKey()) {
+	if !bytes.Equal(must.Get(relay.LoadCredentials()).LinkPrivateKey(), oldRelay.LinkPrivateKey()) {
 		t.Error("the relay's key changed")
 	}
-	added := must(config.LoadNode(config.GetNodeFile(directory, "manager-2")))
+	added := must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-2")))
 	if _, err := pki.LoadCredentials(relay.CAFile, added.CertificateFile, added.KeyFile); err != nil || added.BootstrapFile != "" {
 		t.Errorf("added manager has bootstrap_file %q and credential error %v, expected neither", added.BootstrapFile, err)
 	}
-	cluster := must(config.LoadCluster(filepath.Join(directory, config.ClusterFileName)))
+	cluster := must.Get(config.LoadCluster(filepath.Join(directory, config.ClusterFileName)))
 	if cluster.API["manager-2"] != "https://192.0.2.9:7400" || cluster.CAFile != filepath.Join(directory, config.CAFileName) {
 		t.Errorf("cluster.json is %+v", cluster)
 	}
@@ -129,17 +122,17 @@ func TestSyncBundlesAddsNodesAndKeepsKeys(t *testing.T) {
 func TestRenewCertificates(t *testing.T) {
 	directory := createCluster(t)
 	getRemainingHours := func(id string) int {
-		expiry := must(must(config.LoadNode(config.GetNodeFile(directory, id))).LoadCredentials()).Expiry()
+		expiry := must.Get(must.Get(config.LoadNode(config.GetNodeFile(directory, id))).LoadCredentials()).Expiry()
 		return int(time.Until(expiry).Round(time.Hour).Hours())
 	}
-	must(config.RenewCertificates(directory, nil, 10*time.Hour))
-	must(config.RenewCertificates(directory, []string{"nyc"}, 20*time.Hour))
+	must.Get(config.RenewCertificates(directory, nil, 10*time.Hour))
+	must.Get(config.RenewCertificates(directory, []string{"nyc"}, 20*time.Hour))
 	for id, expected := range map[string]int{"manager-1": 10, "bos-1": 10, "nyc": 20} {
 		if actual := getRemainingHours(id); actual != expected {
 			t.Errorf("certificate of %s expires in %d h, expected %d h", id, actual, expected)
 		}
 	}
-	certificate := must(pki.LoadCertificate(filepath.Join(directory, "nodes/manager-1/node.crt")))
+	certificate := must.Get(pki.LoadCertificate(filepath.Join(directory, "nodes/manager-1/node.crt")))
 	if err := certificate.VerifyHostname("manager.example"); err != nil {
 		t.Error(err)
 	}
@@ -150,7 +143,7 @@ func TestRenewCertificates(t *testing.T) {
 
 func TestLoadNodeNamesTheCause(t *testing.T) {
 	path := config.GetNodeFile(createCluster(t), "nyc")
-	valid := string(must(os.ReadFile(path)))
+	valid := string(must.Get(os.ReadFile(path)))
 	tests := []struct{ original, replacement, expectedError string }{
 		{"{", "\uFEFF{\r", ""},
 		{`"version": 1`, `"version": 2, "new_field": 0`, "version is 2"},
@@ -177,7 +170,7 @@ func TestLoadNodeNamesTheCause(t *testing.T) {
 
 func FuzzLoadNode(f *testing.F) {
 	path := config.GetNodeFile(createCluster(f), "manager-1")
-	f.Add(must(os.ReadFile(path)))
+	f.Add(must.Get(os.ReadFile(path)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)

@@ -12,15 +12,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-// must panics on an error in a test's setup.
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/palomar-broadcast/treecast/internal/must"
+)
 
 type testAuthority struct {
 	*Authority
@@ -28,19 +22,19 @@ type testAuthority struct {
 }
 
 func newTestAuthority() testAuthority {
-	authority := must(ParseAuthority(must(GenerateAuthority(time.Now().Add(-5 * DefaultValidity)))))
+	authority := must.Get(ParseAuthority(must.Get(GenerateAuthority(time.Now().Add(-5 * DefaultValidity)))))
 	roots := x509.NewCertPool()
 	roots.AddCert(authority.certificate)
 	return testAuthority{authority, roots}
 }
 
 func (a testAuthority) issueCredentials(id string, role Role) *Credentials {
-	return must(ParseCredentials(a.roots, must(a.IssueKeyPair(Identity{id, role}, nil, time.Now(), DefaultValidity))))
+	return must.Get(ParseCredentials(a.roots, must.Get(a.IssueKeyPair(Identity{id, role}, nil, time.Now(), DefaultValidity))))
 }
 
 // renewAt returns the certificate of credentials, valid for one year from offset after now.
 func (a testAuthority) renewAt(credentials *Credentials, offset time.Duration) *x509.Certificate {
-	return must(parseCertificate(must(a.RenewCertificate(credentials.certificate.Load().Leaf, time.Now().Add(offset), DefaultValidity))))
+	return must.Get(parseCertificate(must.Get(a.RenewCertificate(credentials.certificate.Load().Leaf, time.Now().Add(offset), DefaultValidity))))
 }
 
 func getLinkPublicKey(credentials *Credentials) []byte {
@@ -168,6 +162,6 @@ func TestAuthorityRejectsInvalidInput(t *testing.T) {
 	checkError(t, "foreign certificate", err, "not issued by this CA")
 	_, err = authority.RenewCertificate(certificate, time.Now(), authorityValidity)
 	checkError(t, "validity past the CA's", err, "before the CA expires")
-	_, err = ParseAuthority(KeyPair{encodeCertificate(authority.certificate.Raw), must(GenerateAuthority(time.Now())).PrivateKey})
+	_, err = ParseAuthority(KeyPair{encodeCertificate(authority.certificate.Raw), must.Get(GenerateAuthority(time.Now())).PrivateKey})
 	checkError(t, "wrong CA key", err, "does not match")
 }

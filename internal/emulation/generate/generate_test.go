@@ -14,18 +14,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 var shapes = []generate.Shape{generate.ShapeMesh, generate.ShapeRing, generate.ShapeOcean}
-
-// must panics on an error in a test's setup.
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func newOptions(shape generate.Shape, relayCount int, seed uint64) generate.TopologyOptions {
 	return generate.TopologyOptions{
@@ -51,7 +44,7 @@ func TestBackboneIsValidAndTwoConnected(t *testing.T) {
 		for relayCount := 6; relayCount <= 40; relayCount++ {
 			options := newOptions(shape, relayCount, uint64(relayCount))
 			options.HomeCounts = []int{1, 3}
-			graph := must(topology.NewGraph(must(generate.BuildTopology(options))))
+			graph := must.Get(topology.NewGraph(must.Get(generate.BuildTopology(options))))
 			for node := range topology.NodeIndex(graph.NodeCount()) {
 				if graph.IsRelay(node) && countConnectedRelays(graph, node) != relayCount-1 {
 					t.Errorf("%s of %d relays: %s is an articulation relay", shape, relayCount, graph.NodeID(node))
@@ -69,7 +62,7 @@ func TestLinkCountIsExact(t *testing.T) {
 	for shape, counts := range linkCounts {
 		options := newOptions(shape, 12, 1)
 		for _, options.LinkCount = range counts {
-			network := must(generate.BuildTopology(options))
+			network := must.Get(generate.BuildTopology(options))
 			if actual := len(network.Links) - 2*options.SiteCount; actual != options.LinkCount || topology.Validate(network) != nil {
 				t.Errorf("%s has %d backbone links and error %v, expected %d", shape, actual, topology.Validate(network), options.LinkCount)
 			}
@@ -79,10 +72,10 @@ func TestLinkCountIsExact(t *testing.T) {
 
 func TestSeedDeterminesResult(t *testing.T) {
 	for _, shape := range shapes {
-		buildTopology := func(seed uint64) any { return must(generate.BuildTopology(newOptions(shape, 20, seed))) }
+		buildTopology := func(seed uint64) any { return must.Get(generate.BuildTopology(newOptions(shape, 20, seed))) }
 		buildWorkload := func(seed uint64) any {
 			options := generate.WorkloadOptions{Seed: seed, Traffic: generate.Traffic{StreamCount: 20}, RequestRate: 1}
-			return must(generate.BuildWorkload(buildTopology(1).(api.Topology), options))
+			return must.Get(generate.BuildWorkload(buildTopology(1).(api.Topology), options))
 		}
 		for _, build := range []func(uint64) any{buildTopology, buildWorkload} {
 			if first := build(1); !reflect.DeepEqual(first, build(1)) || reflect.DeepEqual(first, build(2)) {
@@ -95,10 +88,10 @@ func TestSeedDeterminesResult(t *testing.T) {
 func TestCapacitiesAdmitThePeakAndNotFourTimesThePeak(t *testing.T) {
 	for _, shape := range shapes {
 		options := newOptions(shape, 12, 1)
-		network := must(generate.BuildTopology(options))
+		network := must.Get(generate.BuildTopology(options))
 		peakCount := options.Traffic.StreamCount
-		events := must(generate.BuildWorkload(network, generate.WorkloadOptions{Traffic: generate.Traffic{StreamCount: 4 * peakCount}, RequestRate: 50}))
-		driver := must(admission.NewDriver(network, admission.Options{}))
+		events := must.Get(generate.BuildWorkload(network, generate.WorkloadOptions{Traffic: generate.Traffic{StreamCount: 4 * peakCount}, RequestRate: 50}))
+		driver := must.Get(admission.NewDriver(network, admission.Options{}))
 		firstRefusedIndex := slices.IndexFunc(events, func(event workload.Event) bool {
 			return driver.Submit(admission.CreateStream{ID: event.ID, Spec: event.Spec}) != nil
 		})
@@ -110,9 +103,9 @@ func TestCapacitiesAdmitThePeakAndNotFourTimesThePeak(t *testing.T) {
 
 func TestTrafficMatchesPalomar(t *testing.T) {
 	const streamCount = 4000
-	network := must(topology.Parse("palomar", workload.PalomarTopology))
+	network := must.Get(topology.Parse("palomar", workload.PalomarTopology))
 	var meanRateMbps, meanReceiverCount, firstSiteFraction float64
-	for _, event := range must(generate.BuildWorkload(network, generate.WorkloadOptions{Traffic: generate.Traffic{StreamCount: streamCount}, RequestRate: 50})) {
+	for _, event := range must.Get(generate.BuildWorkload(network, generate.WorkloadOptions{Traffic: generate.Traffic{StreamCount: streamCount}, RequestRate: 50})) {
 		if count := len(event.Spec.Receivers); count < 10 || count > 120 || slices.Contains(event.Spec.Receivers, event.Spec.Source) {
 			t.Fatalf("stream is %+v, expected 10 to 120 receivers other than the source", event.Spec)
 		}
@@ -129,14 +122,14 @@ func TestTrafficMatchesPalomar(t *testing.T) {
 }
 
 func TestWorkloadWithEveryOperationParses(t *testing.T) {
-	network := must(generate.BuildTopology(newOptions(generate.ShapeMesh, 3, 1)))
+	network := must.Get(generate.BuildTopology(newOptions(generate.ShapeMesh, 3, 1)))
 	var file bytes.Buffer
-	if err := workload.Write(&file, must(generate.BuildWorkload(network, generate.WorkloadOptions{
+	if err := workload.Write(&file, must.Get(generate.BuildWorkload(network, generate.WorkloadOptions{
 		Traffic: generate.Traffic{StreamCount: 500}, RequestRate: 10, MeanLifetime: 5 * time.Second, UpdateFraction: 1, FaultInterval: time.Second,
 	}))); err != nil {
 		t.Fatal(err)
 	}
-	events := must(workload.Parse("generated", file.Bytes()))
+	events := must.Get(workload.Parse("generated", file.Bytes()))
 	if err := workload.CheckReferences("generated", events, network); err != nil {
 		t.Fatal(err)
 	}

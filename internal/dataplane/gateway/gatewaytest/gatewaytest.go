@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
 // Timeout bounds each wait. Only a failing test reaches it.
@@ -26,11 +27,7 @@ func NewStreamInfo() *gateway.StreamInfo {
 // WaitUntil polls isMet, and fails the test after Timeout.
 func WaitUntil(t testing.TB, condition string, isMet func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !isMet(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", condition)
-		}
-	}
+	testwait.PollUntil(t, Timeout, time.Millisecond, condition, isMet)
 }
 
 // FindFreePort returns a UDP port that no loopback socket is bound to.

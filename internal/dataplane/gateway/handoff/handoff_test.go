@@ -12,18 +12,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
-
-func mustSucceed[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []gateway.Event) {
 	t.Helper()
-	for batch := mustSucceed(subscriber.TakeBatch(t.Context())); batch.Len() > 0; {
+	for batch := must.Get(subscriber.TakeBatch(t.Context())); batch.Len() > 0; {
 		if event, message := batch.Pop(); len(message) > 0 {
 			messages = append(messages, string(message))
 		} else {
@@ -35,7 +29,7 @@ func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, event
 
 func TestBackpressureBlocksSenderAndDropsNothing(t *testing.T) {
 	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Now().Add(time.Hour)}
-	sender, pushedCount := mustSucceed(inbox.Claim(t.Context(), "a")), 0
+	sender, pushedCount := must.Get(inbox.Claim(t.Context(), "a")), 0
 	for message := make([]byte, 1024); sender.attemptPush(monotime.Now(), message); pushedCount++ {
 		if retryAt := inbox.Poll(monotime.Now(), &recorder); retryAt != recorder.AdmissionTime || pushedCount*len(message) > 2*maxInboxSize {
 			t.Fatalf("after %d messages Poll returns %d, expected a bounded inbox that waits for the policer", pushedCount, retryAt)
@@ -56,10 +50,10 @@ func TestBackpressureBlocksSenderAndDropsNothing(t *testing.T) {
 
 func TestSilentSenderIsDisplaced(t *testing.T) {
 	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{}
-	first := mustSucceed(inbox.Claim(t.Context(), "a"))
+	first := must.Get(inbox.Claim(t.Context(), "a"))
 	_ = first.Push(monotime.Now(), []byte("old"))
 	inbox.Poll(monotime.Now(), &recorder)
-	second := mustSucceed(inbox.Claim(t.Context(), "b"))
+	second := must.Get(inbox.Claim(t.Context(), "b"))
 	if err := first.Push(monotime.Now(), []byte("late")); err == nil || !strings.Contains(err.Error(), "sender at b took over") {
 		t.Errorf("got error %v, expected a takeover", err)
 	}
@@ -76,7 +70,7 @@ func TestSilentSenderIsDisplaced(t *testing.T) {
 
 func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
 	outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
-	output, slow, fast := gatewaytest.Output{Output: outbox}, mustSucceed(outbox.Subscribe()), mustSucceed(outbox.Subscribe())
+	output, slow, fast := gatewaytest.Output{Output: outbox}, must.Get(outbox.Subscribe()), must.Get(outbox.Subscribe())
 	sent := gatewaytest.BuildMessages("m", 100, api.MaxMessageSize)
 	for _, message := range sent {
 		output.WriteMessages(message)
@@ -99,7 +93,7 @@ func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
 func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
 	outbox, now := new(NewOutbox(gatewaytest.NewStreamInfo())), monotime.Now()
 	outbox.Write(now, []byte("missed"))
-	subscriber := mustSucceed(outbox.Subscribe())
+	subscriber := must.Get(outbox.Subscribe())
 	outbox.Write(now, []byte("seen"))
 	if messages, events := takeRecords(t, subscriber); len(messages) != 1 || !slices.Equal(events, []gateway.Event{gateway.EventJoin}) {
 		t.Errorf("got %q and events %v, expected one message and a join", messages, events)
@@ -109,8 +103,8 @@ func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
 func TestSubscriberCountIsLimited(t *testing.T) {
 	outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
 	for range MaxSubscriberCount {
-		mustSucceed(outbox.Subscribe()).Release()
-		mustSucceed(outbox.Subscribe())
+		must.Get(outbox.Subscribe()).Release()
+		must.Get(outbox.Subscribe())
 	}
 	if _, err := outbox.Subscribe(); err == nil {
 		t.Errorf("subscriber %d was accepted", MaxSubscriberCount+1)

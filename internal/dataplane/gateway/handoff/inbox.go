@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -69,10 +70,8 @@ func (i *Inbox) Claim(ctx context.Context, address string) (*Sender, error) {
 		if sender, err := i.attemptClaim(address, deadline); sender != nil || err != nil {
 			return sender, err
 		}
-		select {
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, claimRetryInterval) != nil {
 			return nil, context.Cause(ctx)
-		case <-time.After(claimRetryInterval):
 		}
 	}
 }
