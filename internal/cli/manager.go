@@ -18,7 +18,7 @@ func newManagerCommand() *cobra.Command {
 		Short: "Run a manager replica",
 		Long: `Run one replica of the control plane: admission, the HTTPS API and the dashboard.
 With an empty data directory, the replica waits until a leader sends it the state.`,
-		Example: "  treecast manager --config /etc/treecast/node.json",
+		Example: "  treecast manager --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, credentials, err := flags.loadNode(pki.RoleManager)
@@ -44,7 +44,7 @@ func newManagerBootstrapCommand() *cobra.Command {
 		Short: "Prepare a manager of a new cluster for its first start",
 		Long: `Prepare a manager's data directory to found a new cluster. Run it once on each
 manager before the first start, and never on a manager that has lost its disk.`,
-		Example: "  treecast manager bootstrap --config /etc/treecast/node.json",
+		Example: "  treecast manager bootstrap --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, _, err := flags.loadNode(pki.RoleManager)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +27,7 @@ func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     string(role) + " --config FILE",
 		Short:   summary,
-		Example: "  treecast " + string(role) + " --config /etc/treecast/node.json",
+		Example: fmt.Sprintf("  treecast %[1]s --config /etc/treecast/%[1]s/node.json --data-dir /var/lib/treecast/%[1]s", role),
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := validateLoopPeriod(period); err != nil {

@@ -21,7 +21,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Start a new cluster epoch with the state in a backup. Changes made after the
 backup are lost. Stop every manager, run this on one of them, and then start all
 the managers that its node.json lists. Relays and gateways keep running.`,
-		Example: "  treecast restore --config /etc/treecast/node.json treecast.backup",
+		Example: "  treecast restore --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager treecast.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			backup, err := os.Open(arguments[0])
@@ -51,7 +51,7 @@ func newManagerNewEpochCommand() *cobra.Command {
 most witnesses are lost for good. Changes that this manager has not stored are lost.
 Stop every manager, run this on one of them, and then start all the managers that
 its node.json lists.`,
-		Example: "  treecast manager new-epoch --config /etc/treecast/node.json",
+		Example: "  treecast manager new-epoch --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return flags.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
