@@ -48,7 +48,7 @@ func (c *Client) connectGateway(ctx context.Context, id string, spec api.TicketR
 			return connection, nil
 		}
 		if canRetry {
-			err = waitForRetry(ctx, pollInterval, deadline, err)
+			err = waitForRetry(ctx, pki.RoleGateway, pollInterval, deadline, err)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("connect to the gateway of site %s: %w", ticket.Site, err)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // ErrOutcomeUnknown is wrapped by the error of a change if one of its attempts may have
@@ -73,7 +74,7 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 		err := result.err
 		if isRetryable(err, attemptCount < len(c.baseURLs)) {
 			c.replicaIndex.CompareAndSwap(index, (index+1)%int64(len(c.baseURLs)))
-			if err = waitForRetry(ctx, delay, deadline, err); err == nil {
+			if err = waitForRetry(ctx, pki.RoleManager, delay, deadline, err); err == nil {
 				continue
 			}
 		}
@@ -109,9 +110,10 @@ func isRetryable(err error, hasUntriedReplica bool) bool {
 }
 
 // waitForRetry sleeps for delay. If deadline or ctx forbids a retry, it returns an error that wraps cause.
-func waitForRetry(ctx context.Context, delay time.Duration, deadline time.Time, cause error) error {
+// serverRole is the role of the node that the request is for.
+func waitForRetry(ctx context.Context, serverRole pki.Role, delay time.Duration, deadline time.Time, cause error) error {
 	if time.Until(deadline) < delay {
-		return fmt.Errorf("no manager completed the request: %w", cause)
+		return fmt.Errorf("no %s completed the request: %w", serverRole, cause)
 	}
 	err := ctxtime.Sleep(ctx, delay)
 	if err != nil && !errors.Is(cause, err) {
