@@ -8,9 +8,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 )
 
-// AdminTokenName is the name of the token in admin.token.
-const AdminTokenName = "admin"
-
 // Bootstrap is the content of bootstrap.json: the initial state of a new cluster.
 // The file stays in the bundle, so its presence never implies that a replica may bootstrap.
 type Bootstrap struct {

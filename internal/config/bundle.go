@@ -36,14 +36,14 @@ func WriteBundles(directory string, topology api.Topology) (api.ClusterConfig, e
 
 // BuildClusterConfig returns the client configuration of the cluster in directory.
 func BuildClusterConfig(directory string, managers []api.TopologyManager) (api.ClusterConfig, error) {
-	cluster := BuildRelativeClusterConfig(managers)
+	cluster := buildRelativeClusterConfig(managers)
 	err := resolvePaths(filepath.Join(directory, ClusterFileName), &cluster.CAFile, &cluster.TokenFile)
 	return cluster, err
 }
 
-// BuildRelativeClusterConfig returns a client configuration whose paths are relative to
+// buildRelativeClusterConfig returns a client configuration whose paths are relative to
 // the cluster directory, so that it can be copied with the two files that it names.
-func BuildRelativeClusterConfig(managers []api.TopologyManager) api.ClusterConfig {
+func buildRelativeClusterConfig(managers []api.TopologyManager) api.ClusterConfig {
 	cluster := api.ClusterConfig{API: map[string]string{}, CAFile: CAFileName, TokenFile: TokenFileName}
 	for _, manager := range managers {
 		cluster.API[manager.ID] = "https://" + manager.Address

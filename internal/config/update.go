@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
@@ -51,7 +49,7 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 			return nil, err
 		}
 	}
-	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), BuildRelativeClusterConfig(topology.Managers))
+	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
 }
 
 func (w *bundleWriter) syncBundle(node Node, metricsPort uint16) (BundleSummary, error) {
@@ -76,52 +74,20 @@ func (w *bundleWriter) syncBundle(node Node, metricsPort uint16) (BundleSummary,
 	return summarizeBundle(w.directory, node.ID, isNew)
 }
 
-// RenewCertificates replaces node.crt in the bundle of each of ids, or in every bundle if
-// ids is empty. The keys do not change, and the bundles need not hold them.
-func RenewCertificates(directory string, ids []string, validity time.Duration) ([]BundleSummary, error) {
+// AddBundles writes a bundle for each node of topology that the cluster in directory
+// does not have yet. It changes no existing file.
+func AddBundles(directory string, topology api.Topology) error {
+	nodes, err := listNodes(&topology)
+	if err != nil {
+		return err
+	}
 	writer, err := loadAuthority(directory)
-	if err != nil {
-		return nil, err
-	}
-	if len(ids) == 0 {
-		if ids, err = listBundleIDs(directory); err != nil {
-			return nil, err
+	for _, node := range nodes {
+		if err == nil && isMissing(GetBundleDirectory(directory, node.ID)) {
+			err = writer.writeBundle(node)
 		}
 	}
-	summaries := make([]BundleSummary, len(ids))
-	for index, id := range ids {
-		if err := writer.renewCertificate(id, validity); err != nil {
-			return nil, fmt.Errorf("node %s: %w", id, err)
-		}
-		if summaries[index], err = summarizeBundle(directory, id, true); err != nil {
-			return nil, err
-		}
-	}
-	return summaries, nil
-}
-
-func (w *bundleWriter) renewCertificate(id string, validity time.Duration) error {
-	path := filepath.Join(GetBundleDirectory(w.directory, id), CertificateFileName)
-	certificate, err := pki.LoadCertificate(path)
-	if err != nil {
-		return err
-	}
-	renewed, err := w.authority.RenewCertificate(certificate, time.Now(), validity)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, renewed, publicFileMode)
-}
-
-func listBundleIDs(directory string) ([]string, error) {
-	entries, err := os.ReadDir(filepath.Join(directory, nodesDirectoryName))
-	var ids []string
-	for _, entry := range entries {
-		if entry.IsDir() {
-			ids = append(ids, entry.Name())
-		}
-	}
-	return ids, err
+	return err
 }
 
 // loadAuthority returns a writer for the existing cluster in directory.
