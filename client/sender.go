@@ -13,9 +13,9 @@ import (
 // Finish must not be called concurrently.
 type Sender struct {
 	connection *gatewayConnection
-	// done is closed when answer is set: nil if the gateway confirmed the end.
-	done   chan struct{}
-	answer error
+	// done is closed when err is set: nil if the gateway confirmed the end.
+	done chan struct{}
+	err  error
 }
 
 // OpenSender waits until a stream without an input URL is active, and becomes its
@@ -30,7 +30,7 @@ func (c *Client) OpenSender(ctx context.Context, id string) (*Sender, error) {
 	}
 	sender := &Sender{connection: connection, done: make(chan struct{})}
 	go func() {
-		_, _, sender.answer = connection.readFrame() // the gateway sends one frame, its last
+		_, _, sender.err = connection.readFrame() // the gateway sends one frame, its last
 		close(sender.done)
 		connection.close()
 	}()
@@ -63,7 +63,7 @@ func (s *Sender) Done() <-chan struct{} { return s.done }
 // Err waits for Done and returns why the connection ended, or nil if Finish ended it.
 func (s *Sender) Err() error {
 	<-s.done
-	return s.answer
+	return s.err
 }
 
 // Close ends the connection. Unless Finish has succeeded, the receivers get a discontinuity.
@@ -75,7 +75,7 @@ func (s *Sender) sendFrames(frameType native.FrameType, payloads ...[]byte) erro
 		err = cmp.Or(err, s.connection.writer.WriteFrame(frameType, payload))
 	}
 	if err = cmp.Or(err, s.connection.writer.Flush()); err != nil {
-		return cmp.Or(s.Err(), err) // the gateway's answer explains a failed write
+		return cmp.Or(s.Err(), err) // the gateway's last frame explains a failed write
 	}
 	return nil
 }

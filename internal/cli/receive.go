@@ -23,7 +23,7 @@ func newReceiveCommand() *cobra.Command {
 		Long: `Write a stream from a receiving gateway to standard output.
 
 The command waits for the sender, and returns when 'treecast send' has finished or on
-Ctrl-C. It reports each discontinuity on standard error and carries on. If the sender
+Ctrl-C. It reports each discontinuity on standard error and continues. If the sender
 finishes and the output is incomplete, the exit status is 1.`,
 		Example: `  treecast receive match-1 --site lax-1 --dir /tmp/cluster > match.ts
   treecast receive match-1 --site lax-1 --dir /tmp/cluster --follow | ffplay -`,

@@ -48,7 +48,7 @@ func newManagerNewEpochCommand() *cobra.Command {
 		Use:   "new-epoch",
 		Short: "Recover a cluster from the disk of one manager",
 		Long: `Start a new cluster epoch with this manager's stored state, after most managers or
-most witnesses are lost for good. Changes that this manager has not stored are lost.
+most witnesses are permanently lost. Changes that this manager has not stored are lost.
 Stop every manager, run this on one of them, and then start all the managers that
 its node.json lists.`,
 		Example: "  treecast manager new-epoch --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",

@@ -83,7 +83,7 @@ func createAuthority(directory string, topology api.Topology) (*bundleWriter, er
 
 func (w *bundleWriter) writeBundle(node Node) error {
 	var files []fileContent
-	// Only a manager is certified for its host, so that a relay on the same host cannot pose as the API.
+	// Only a manager is certified for its host, so that a relay on the same host cannot impersonate the API.
 	var hosts []string
 	if node.Role == pki.RoleManager {
 		host, _, err := splitAddress("address", node.ListenAddress)

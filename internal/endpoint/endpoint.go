@@ -1,5 +1,5 @@
 // Package endpoint parses the URLs of stream inputs and outputs. The manager
-// uses it to validate requests and to redact answers, and the gateway to open sockets.
+// uses it to validate requests and to redact responses, and the gateway to open sockets.
 package endpoint
 
 import (

@@ -83,7 +83,7 @@ func parseStreamIDOption(e *Endpoint, value string) error {
 
 func parsePassphrase(e *Endpoint, value string) error {
 	if value == RedactedValue {
-		return errors.New("is the placeholder from an API answer, send the real value")
+		return errors.New("is the placeholder from an API response, send the real value")
 	}
 	if len(value) < minPassphraseLength || len(value) > maxPassphraseLength {
 		return fmt.Errorf("must have %d to %d bytes", minPassphraseLength, maxPassphraseLength)

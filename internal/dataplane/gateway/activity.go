@@ -13,7 +13,7 @@ const (
 	pauseFactor      = 4
 )
 
-// SenderActivity decides when a silent sender has gone, so that another may take
+// SenderActivity decides when a silent sender has timed out, so that another may take
 // over its input. The zero value has already timed out.
 type SenderActivity struct {
 	lastArrival  monotime.Time
@@ -28,7 +28,7 @@ func (a *SenderActivity) Record(arrival monotime.Time) {
 	a.lastArrival = max(a.lastArrival, arrival)
 }
 
-// GetTimeout returns when the sender has gone unless another message arrives.
-func (a *SenderActivity) GetTimeout() monotime.Time {
+// GetDeadline returns when the sender times out unless another message arrives.
+func (a *SenderActivity) GetDeadline() monotime.Time {
 	return a.lastArrival.Add(min(max(pauseFactor*a.longestPause, minSenderTimeout), maxSenderTimeout))
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// ErrPending is a Driver's answer while it prepares an endpoint in the
-// background, for example during a DNS lookup. The gateway soon asks again.
+// ErrPending is a Driver's result while it prepares an endpoint in the
+// background, for example during a DNS lookup. The gateway retries after pendingRetryInterval.
 var ErrPending = errors.New("endpoint is not ready yet")
 
 // Driver opens the inputs and outputs of one URL scheme. The event loop calls

@@ -20,7 +20,7 @@ import (
 const (
 	// maxInboxSize also bounds what one Poll takes from the event loop.
 	maxInboxSize = 1 << 20
-	// claimTimeout outlasts a dead sender's timeout, and ends before an SRT caller gives up.
+	// claimTimeout exceeds a silent sender's timeout, and is below an SRT caller's connection timeout.
 	claimTimeout       = 2 * time.Second
 	claimRetryInterval = 10 * time.Millisecond
 )
@@ -86,7 +86,7 @@ func (i *Inbox) attemptClaim(address string, deadline monotime.Time) (sender *Se
 		err = ErrClosed
 	case current == nil || current.hasTimedOut(now):
 		if current != nil {
-			current.leave(fmt.Errorf("the sender at %s took over the input while this one was silent", address))
+			current.releaseInbox(fmt.Errorf("the sender at %s took over the input while this one was silent", address))
 		}
 		sender = newSender(i, now, address)
 		i.sender = sender
@@ -111,7 +111,7 @@ func (i *Inbox) takePending(now monotime.Time) {
 	defer i.mutex.Unlock()
 	if i.sender != nil && i.pending.Size() >= maxInboxSize {
 		i.sender.activity.Record(now) // it was blocked, not silent
-		signal(i.sender.hasRoom)
+		signal(i.sender.spaceAvailable)
 	}
 	i.taken, i.pending = i.pending, i.taken
 }
@@ -150,7 +150,7 @@ func (i *Inbox) Close() {
 	defer i.mutex.Unlock()
 	i.isClosed = true
 	if i.sender != nil {
-		i.sender.leave(ErrClosed)
+		i.sender.releaseInbox(ErrClosed)
 	}
 }
 

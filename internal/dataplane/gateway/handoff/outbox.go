@@ -31,11 +31,11 @@ type Batch = messagequeue.Queue[gateway.Event]
 // Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
 // own bounded queue, so a slow one affects no other.
 type Outbox struct {
-	// stream, lastWriteAt and hasNews belong to the event loop.
+	// stream, lastWriteAt and needsFlush belong to the event loop.
 	stream      *gateway.StreamInfo
 	lastWriteAt monotime.Time
-	hasNews     bool
-	// hasSubscribers spares an unused output the mutex.
+	needsFlush  bool
+	// hasSubscribers lets an unused output skip the mutex.
 	hasSubscribers atomic.Bool
 
 	mutex       sync.Mutex
@@ -92,7 +92,7 @@ func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
 }
 
 func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
-	o.hasNews = true
+	o.needsFlush = true
 	maxSize := max(o.stream.ComputeBufferSize(maxLag), minQueueSize)
 	if len(message) == 0 {
 		maxSize *= 2 // a slow subscriber still learns that the sender has finished
@@ -119,8 +119,8 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 
 // Flush implements gateway.Output.
 func (o *Outbox) Flush(monotime.Time) {
-	if o.hasNews {
-		o.hasNews = false
+	if o.needsFlush {
+		o.needsFlush = false
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		o.wakeSubscribers()

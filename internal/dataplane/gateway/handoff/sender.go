@@ -9,11 +9,11 @@ import (
 
 // Sender is the right of one connection to write to an Inbox.
 type Sender struct {
-	inbox   *Inbox
-	address string
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	hasRoom chan struct{}
+	inbox          *Inbox
+	address        string
+	ctx            context.Context
+	cancel         context.CancelCauseFunc
+	spaceAvailable chan struct{}
 
 	// The inbox's mutex guards the remaining fields.
 	activity gateway.SenderActivity
@@ -23,7 +23,7 @@ type Sender struct {
 }
 
 func newSender(inbox *Inbox, now monotime.Time, address string) *Sender {
-	sender := &Sender{inbox: inbox, address: address, hasRoom: make(chan struct{}, 1)}
+	sender := &Sender{inbox: inbox, address: address, spaceAvailable: make(chan struct{}, 1)}
 	sender.ctx, sender.cancel = context.WithCancelCause(context.Background())
 	sender.activity.Record(now)
 	return sender
@@ -35,7 +35,7 @@ func (s *Sender) Context() context.Context { return s.ctx }
 // Push queues a copy of message. It blocks while the inbox is full.
 func (s *Sender) Push(arrival monotime.Time, message []byte) error {
 	for !s.attemptPush(arrival, message) {
-		if err := s.waitFor(s.hasRoom); err != nil {
+		if err := s.waitFor(s.spaceAvailable); err != nil {
 			return err
 		}
 	}
@@ -71,16 +71,16 @@ func (s *Sender) Release() {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	if s.inbox.sender == s {
-		s.leave(context.Canceled)
+		s.releaseInbox(context.Canceled)
 	}
 }
 
 func (s *Sender) hasTimedOut(now monotime.Time) bool {
-	return !s.isFinishing && s.inbox.pending.Len() == 0 && now >= s.activity.GetTimeout()
+	return !s.isFinishing && s.inbox.pending.Len() == 0 && now >= s.activity.GetDeadline()
 }
 
-// leave reports an abort only under Backpressure, because a live protocol has no way to finish.
-func (s *Sender) leave(cause error) {
+// releaseInbox reports an abort only under Backpressure, because a live protocol has no way to finish.
+func (s *Sender) releaseInbox(cause error) {
 	if s.isUnfinished && s.inbox.policy == Backpressure {
 		s.inbox.pending.Push(inboxRecord{ended: make(chan struct{})}, nil)
 	}

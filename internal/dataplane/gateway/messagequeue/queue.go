@@ -30,7 +30,7 @@ type Queue[T any] struct {
 	byteCount    int
 }
 
-// entrySize is what Size charges for a message's entry, so that tiny messages cannot evade a limit.
+// entrySize is what Size charges for a message's entry, so that tiny messages cannot bypass a limit.
 const entrySize = 32
 
 // Len returns the number of messages.

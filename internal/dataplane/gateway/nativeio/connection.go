@@ -19,7 +19,7 @@ import (
 // writeTimeout frees the queue of a receiver that has stopped reading.
 const writeTimeout = time.Minute
 
-var errReceiverLeft = errors.New("the receiver closed the connection")
+var errReceiverClosed = errors.New("the receiver closed the connection")
 
 var discontinuityReasons = map[gateway.Event]api.DiscontinuityReason{
 	gateway.EventLoss:          api.DiscontinuityLoss,
@@ -92,7 +92,7 @@ func (c *connection) writeMessages(ctx context.Context, subscriber *handoff.Subs
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		_, _, _ = c.reader.ReadFrame() // a receiver sends nothing, so this ends with the connection
-		cancel(errReceiverLeft)
+		cancel(errReceiverClosed)
 	}()
 	for {
 		batch, err := subscriber.TakeBatch(ctx)

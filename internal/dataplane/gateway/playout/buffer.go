@@ -58,8 +58,8 @@ type Buffer struct {
 // Configure sets or changes the stream's parameters.
 func (b *Buffer) Configure(config Config) {
 	b.config = config
-	longestStay := config.Latency + config.Burst + maxPacingDelay
-	b.capacity = minCapacity + capacityFactor*int(float64(config.RateBps)/8*longestStay.Seconds())
+	maxBufferingTime := config.Latency + config.Burst + maxPacingDelay
+	b.capacity = minCapacity + capacityFactor*int(float64(config.RateBps)/8*maxBufferingTime.Seconds())
 	b.pacer.setRate(config.RateBps)
 }
 

@@ -9,9 +9,9 @@ import (
 
 const (
 	// windowDuration is the length of each of the two windows of the minimum filter.
-	// It outlasts the queueing after a burst or a failover.
+	// It exceeds the queueing after a burst or a failover.
 	windowDuration = 5 * time.Second
-	// slewDivisor limits corrections to 500 ppm, which outruns the drift between any two working clocks.
+	// slewDivisor limits corrections to 500 ppm, which exceeds the drift between any two working clocks.
 	slewDivisor = 2000
 	// fastSlewDivisor removes excess latency above fastSlewThreshold at 2%.
 	fastSlewDivisor   = 50

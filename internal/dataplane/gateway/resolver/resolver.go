@@ -15,7 +15,7 @@ import (
 
 const (
 	lookupTimeout = 10 * time.Second
-	// resultLifetime only has to last until the gateway asks again.
+	// resultLifetime must exceed the gateway's retry interval.
 	resultLifetime = 2 * time.Second
 )
 

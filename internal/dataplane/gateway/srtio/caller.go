@@ -53,7 +53,7 @@ func (s *service) dialPeer(address string) (*connection, error) {
 }
 
 // unwrapDialer uses unexported fields of gosrt's dialer, because its API offers
-// neither of two things that a caller needs in order not to lose packets. One is a
+// neither of two features that a caller needs in order not to lose packets. One is a
 // socket buffer that holds a key frame. The other is to keep reading after the
 // ICMP refusal that follows a sender's exit, on which the dialer discards the
 // packets that still wait for their latency.

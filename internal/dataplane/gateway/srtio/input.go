@@ -84,7 +84,7 @@ func (i *input) Close() {
 }
 
 // packetTracker recovers the sender's spacing, which gosrt rounds to its 10 ms
-// tick, and counts the packets that SRT gave up on.
+// tick, and counts the packets that SRT did not recover.
 type packetTracker struct {
 	// origin is the local time of zero on the connection's clock.
 	origin       monotime.Time

@@ -40,7 +40,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 			datagramCount += max(i.receive(&batch[index], ingress), 1)
 		}
 		if len(batch) < udpbatch.ReadBatchSize {
-			// Silence is judged by now only on a drained socket.
+			// The sender's deadline is compared with now only on a drained socket.
 			return i.selector.switchIfSilent(now, ingress)
 		}
 	}

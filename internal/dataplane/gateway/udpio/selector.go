@@ -15,7 +15,7 @@ type origin struct {
 
 // senderSelector lets one sender at a time into a stream.
 //
-// The first datagram of a restarted encoder looks like that of an intruder. Only
+// The first datagram of a restarted encoder looks like that of a second sender. Only
 // the current sender's next datagram, or its absence, tells them apart. So the
 // datagrams of other senders are held until then, and a restart loses none.
 type senderSelector struct {
@@ -46,7 +46,7 @@ func (s *senderSelector) receive(from origin, datagram []byte, ingress gateway.I
 // has timed out by now. It returns when to check again.
 func (s *senderSelector) switchIfSilent(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	for s.held.Len() > 0 {
-		if timeoutAt := s.activity.GetTimeout(); timeoutAt > now {
+		if timeoutAt := s.activity.GetDeadline(); timeoutAt > now {
 			return timeoutAt
 		}
 		successor, _ := s.held.Peek()
