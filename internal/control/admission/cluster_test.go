@@ -104,14 +104,14 @@ func (c *cluster) mustSubmit(request admission.Request) {
 	}
 }
 
-func (c *cluster) expectProblem(request admission.Request, expected api.ProblemType) *api.Problem {
+func (c *cluster) expectProblem(request admission.Request, expected api.ProblemType) api.Problem {
 	c.t.Helper()
 	err := c.submitRequest(request)
 	problem, isProblem := errors.AsType[*api.Problem](err)
 	if !isProblem || problem.Type != expected {
 		c.t.Fatalf("%T returned %#v, expected %s", request, err, expected)
 	}
-	return problem
+	return *problem
 }
 
 func (c *cluster) createActiveStream(id string, spec api.StreamSpec) {

@@ -31,7 +31,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
-	changes := append(planChanges, describeOtherChanges(previous.Spec, stream.Spec)...)
+	changes := slices.Concat(planChanges, describeOtherChanges(previous.Spec, stream.Spec))
 	if len(changes) == 0 {
 		return Decision{}, nil
 	}
