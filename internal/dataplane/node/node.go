@@ -22,10 +22,11 @@ import (
 )
 
 const (
-	// DefaultPeriod keeps the latency that a relay adds under 1 ms.
+	// DefaultPeriod keeps the latency that a relay adds to about 1 ms.
 	DefaultPeriod = 500 * time.Microsecond
-	// MinPeriod and MaxPeriod bound Options.Period. A longer period would delay hellos.
+	// MinPeriod is the lowest Options.Period.
 	MinPeriod = 50 * time.Microsecond
+	// MaxPeriod is the highest Options.Period. A longer one would delay hellos.
 	MaxPeriod = link.HelloInterval / 2
 	// SocketBufferSize is the buffer that a node requests for each direction of its
 	// overlay socket. It holds 50 ms of a busy relay's inflow.
@@ -44,7 +45,7 @@ type Options struct {
 	// Address is the host:port of the overlay socket.
 	Address  string
 	Identity link.Identity
-	// Period is the time between two iterations of a busy event loop. A longer one
+	// Period is the time between two iterations of the event loop. A longer one
 	// makes larger batches, which saves CPU and adds latency. Zero means DefaultPeriod.
 	Period time.Duration
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
@@ -61,7 +62,8 @@ type Options struct {
 // Gateway is the inputs and outputs of a site, driven by the event loop.
 type Gateway interface {
 	Apply(now monotime.Time, update *nodeapi.Update)
-	// Step moves the messages that are ready and returns when it must run again.
+	// Step moves the messages that are ready and returns when it has work again.
+	// The event loop calls it at every tick regardless.
 	Step(now monotime.Time) monotime.Time
 	Measure(now monotime.Time, measurements *nodeapi.Measurements)
 	Close()

@@ -1,0 +1,77 @@
+# Where the data path's CPU time went
+
+## Problem
+
+I expected the cipher to dominate. The first run of Palomar's 400 creates on 32 cores took 19 cores at a
+rate scale of only 0.08, and collapsed at 0.2. That is 10 µs for each packet and hop, against a roofline
+of 1.2 µs. The cipher was 15% of the busy time. Functions that only follow a pointer, such as
+`followUpstream` and an idle output's `Flush`, were more: six processes share each core, so each finds its
+caches cold at every tick. One relay alone also collapsed at 8 Gbit/s, with page faults and the garbage
+collector at the top of its profile.
+
+## Each change by itself
+
+The creates at 0.08, one run each, in this order on one machine. Its host took up to a fifth of the CPU time
+and every run had false failovers, so a step under one core is not significant.
+
+| Change | Cores |
+| --- | --- |
+| Before | 24.5 |
+| [Aligned ticks](event-loop.md) | 22.9 |
+| A gateway steps only the receivers that have work | 19.0 |
+| The log and the first upstream inside the stream's struct | 18.2 |
+| Logs in slabs outside the Go heap | 18.1 |
+| [AES-128](link-cipher.md) | 17.8 |
+| The emulator stores delayed datagrams contiguously | 16.8 |
+| The Go heap on huge pages (`0ff47cc`, removed in `6653d85`) | 16.2 |
+
+Slabs saved no CPU here, but took the longest gap from 687 to 262 ms. Huge pages for the heap lost because
+their faults land on the event loop. Four later changes were measured only together with the rest: more
+inline state, no copy of an emulated datagram that is already due, fewer reports and table saves, and
+touching memory before a run.
+
+All together, alternating with `3c43d60` at 0.1 on a quiet machine: 26.5, 21.6 and 21.1 cores before, and
+14.9, 15.4 and 13.9 after. False suspicions fell from 3,507, 155 and 183 to 0, 1 and 0. A scale of 0.2 also
+needed a change of [scheduling](host-scheduling.md). For 120 streams through one relay, alternating with
+`4775c7e`: 1.79, 2.08 and 2.23 Gbit/s for each core before (3.0, 3.6 and 4.0 times SRT), and 2.86, 2.71 and
+2.83 after.
+
+## Page faults
+
+| First touch of 4 KiB on the 32-core virtual machine | µs |
+| --- | --- |
+| In a huge page that the guest has used before | 0.2 to 0.5 |
+| A small page that the guest has used before | 2.1 to 2.5 |
+| Memory that the guest has never used | 10 to 20 |
+
+A busy relay's logs grow by 75,000 pages a second for three seconds. Other threads now populate slabs
+ahead of the loop. My first version touched the pages from goroutines, which can hold every processor of the
+runtime; `MADV_POPULATE_WRITE` releases the processor. `emulate` also touches a run's memory before the
+nodes start. [startup-stalls.md](startup-stalls.md) has the reason for small pages on small nodes.
+
+With the logs on the heap, the memory limit needed a GC percentage of 8 (`fc95c73`, removed in `6653d85`),
+and marking took 18% of a relay's time while its logs grew. Off the heap, a fixed 200 is enough.
+
+## More than one core for a relay
+
+One loop used 0.47 to 0.59 cores at 3 Gbit/s out, so it could not reach 8. Sharding streams over several
+loops would split each link's scheduler, session and liveness, so I did not build it. Sealing and sending are
+most of the work and touch only one peer's state, so above 3.5 Gbit/s the loop shares the peers of each step
+with two workers. That holds 8.1 Gbit/s on 1.7 to 1.8 cores, against a goal of 1.5.
+
+## Headroom that is left
+
+- Receiving is still serial, and the loop waits for the workers. At 8 Gbit/s an iteration takes 1 to 1.7 ms,
+  so latency there is several times that of a relay at 1 Gbit/s.
+- A hop costs 3.7 µs in the 120-stream run and 4.4 µs at Palomar's size, about a third of the roofline.
+  Decrypting a batch first and then prefetching the state of its streams would overlap the remaining cache
+  misses. I did not try it.
+- On the machine of the roofline, the cipher and the kernel alone need 15 cores at a scale of 0.5 and 30 at 1.
+
+## Memory over 30 minutes
+
+One soak ran (`treecast-bench soak --rate-scale 0.2 --seed 2415368901` at `834ef5c`), on two cores that other
+work kept at a load average of up to 38. The nodes were starved: 2,173 false failovers, 5,648 violations and
+gaps of up to 36 s. It therefore does not count as a pass. In its six periods, the relays' mean resident memory was
+39, 46, 47, 49, 51 and 51 MiB, and the highest was 61 MiB. That is within the limit, but it does not prove that
+memory is flat. The soak needs repeating on a quiet machine.

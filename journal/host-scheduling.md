@@ -1,0 +1,43 @@
+# Two hundred nodes on 32 cores
+
+## Problem
+
+After the changes in [forwarding-cost.md](forwarding-cost.md), Palomar's peak took 14 to 15 cores at a
+rate scale of 0.1. At 0.2 it should have taken about 23, but it collapsed in three runs of three, with
+252 to 430 false failovers. In a traced run, the first links went down while only 20 cores were busy.
+
+My guesses were page faults and the garbage collector. I logged `getrusage` for each iteration that
+ended over 30 ms after the previous one. A typical line for a relay was 35 ms long, with 4 ms of CPU, 33 page
+faults, no new collection and 14 involuntary context switches. Each gateway that woke preempted the relay,
+which has the most work and so never gets the credit of a sleeper. A silent relay is suspected, its children
+start detours, and the duplicates (link load 48 instead of 41 Gbit/s) take the rest of the machine.
+
+## Options
+
+The 400 creates of the peak at a rate scale of 0.16, one run each on the same machine:
+
+| Scheduling | Cores | Longest gap, ms | False suspicions | False failovers |
+| --- | --- | --- | --- | --- |
+| Default, a session for each node | 27.7 | 2,771 | 2,038 | 21 |
+| Default, one session | 28.0 | 1,641 | 2,402 | 8 |
+| Gateways and managers at nice 8 | 22.3 | 451 | 443 | 8 |
+| `SCHED_BATCH` for all | 20.9 | 139 | 35 | 0 |
+| Both | 20.0 | 73 | 18 | 0 |
+| `SCHED_RR`, relays above gateways | 21.4 | 64 | 0 | 0 |
+
+The first two rows include the tracing.
+
+## Choice
+
+Both `SCHED_BATCH` and the nice value, on a host with 48 nodes or more. `SCHED_RR` is smoother, but it
+needs root, and 200 real-time processes in overload would lock the user out. Smaller clusters keep the
+default, because they usually share their machine with other work, and a batch task cannot preempt that.
+I did not measure the change on them.
+
+With these settings the whole peak, faults included, held at 0.2: 22.3 cores, no violation and no false failover.
+The gaps were 136 ms at the kill and 120 ms at the cut, but 215 ms at the end of the burst of creates.
+
+## Left open
+
+Overload still has positive feedback: suspicion adds traffic, and so do repairs after socket overflows.
+A host that is a little too small therefore fails badly instead of slightly.
