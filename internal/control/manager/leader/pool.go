@@ -55,12 +55,6 @@ func (p *plannerPool) run(ctx context.Context, task func()) error {
 	return nil
 }
 
-// estimateQueueDelay returns how long a caller would wait now.
-func (p *plannerPool) estimateQueueDelay() time.Duration {
-	_, queueDelay := p.addCallers(0)
-	return queueDelay
-}
-
 func (p *plannerPool) addCallers(count int) (queueLength int, queueDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

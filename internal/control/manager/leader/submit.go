@@ -16,9 +16,6 @@ const (
 	maxConflictCount = 16
 	// moveTimeout bounds the wait for the streams that defragmentation moves.
 	moveTimeout = 3 * time.Second
-	// maxRateSearchQueueDelay is the backlog above which a refusal omits the highest rate that
-	// would fit, because that search costs several plans. See journal/admission-pipeline.md.
-	maxRateSearchQueueDelay = 500 * time.Millisecond
 )
 
 // Change is an operator's request.
@@ -126,11 +123,7 @@ type stagedDecision struct {
 func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecision {
 	for conflictCount := 0; ; conflictCount++ {
 		basis, pending := s.committer.getStagedState()
-		in := s.buildInput(basis, change.Actor)
-		if s.requestPool.estimateQueueDelay() > maxRateSearchQueueDelay {
-			in.Options.DisableRateSearch = true
-		}
-		decision, err := admission.Decide(in, change.Request)
+		decision, err := admission.Decide(s.buildInput(basis, change.Actor), change.Request)
 		switch {
 		case err != nil:
 			return stagedDecision{err: err, batch: pending}
