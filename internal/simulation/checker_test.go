@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
 func (n *Network) listViolationKinds() []string { return slices.Sorted(maps.Keys(n.violationCounts)) }
@@ -49,4 +50,17 @@ func TestEachCheckCanFail(t *testing.T) {
 
 func getPrimaryRelay(network *Network) string {
 	return network.State().FindStream("s0").Base().Plan.ToAPI(network.graph).Primary["out"]
+}
+
+func TestOverbookingIsCheckedWhileARestartedRelayHasALinkDown(t *testing.T) {
+	t.Parallel()
+	network := startFullDiamond(t)
+	network.Restart("north", true)
+	network.SetLinkConditions("north", "south", wan.Conditions{Cut: true})
+	network.Run(time.Second)
+	editTable(network, "in", func(table *nodeapi.Update) { table.Streams[0].Routes[0].ReservedBps *= 10 })
+	network.Run(time.Second)
+	if kinds := network.listViolationKinds(); !slices.Contains(kinds, "overbooked") {
+		t.Errorf("violations are %v, expected overbooked among them", kinds)
+	}
 }

@@ -73,16 +73,23 @@ func (n *Network) failNode(nodeID string) *node {
 // relay has returned, as flap damping can make it. That link is then the failure.
 func (n *Network) trackHeldDownLinks() {
 	for _, failure := range n.state.Outage().Failures() {
-		link, isLink := n.graph.FailedLink(failure)
-		if !isLink {
-			continue
-		}
-		for _, arc := range link.Arcs() {
-			if end := n.graph.Arc(arc).From; n.graph.IsRelay(end) {
-				n.failureEnds[failure] = max(n.failureEnds[failure], n.failureEnds[n.graph.RelayFailure(end)])
-			}
+		n.failureEnds[failure] = max(n.failureEnds[failure], n.getAdjacentRelayFailureEnd(failure))
+	}
+}
+
+// getAdjacentRelayFailureEnd returns the latest end of a failure of a relay at
+// either end of a failed link, and zero if failure is not a link's.
+func (n *Network) getAdjacentRelayFailureEnd(failure topology.FailureIndex) (end monotime.Time) {
+	link, isLink := n.graph.FailedLink(failure)
+	if !isLink {
+		return 0
+	}
+	for _, arc := range link.Arcs() {
+		if from := n.graph.Arc(arc).From; n.graph.IsRelay(from) {
+			end = max(end, n.failureEnds[n.graph.RelayFailure(from)])
 		}
 	}
+	return end
 }
 
 // WaitForRecovery runs until every link is up and every detour is dropped. Call it

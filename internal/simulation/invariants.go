@@ -52,7 +52,7 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
-		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.activeFailureCount <= 1 {
+		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
 		}
 	}
@@ -74,6 +74,16 @@ func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
 func (n *Network) countActiveFailures() (count int) {
 	for failure := range topology.FailureIndex(len(n.failureEnds)) {
 		if n.isFailureActive(failure) {
+			count++
+		}
+	}
+	return count
+}
+
+// countIndependentFailures counts a relay and any of its own links as one failure.
+func (n *Network) countIndependentFailures() (count int) {
+	for failure := range topology.FailureIndex(len(n.failureEnds)) {
+		if n.isFailureActive(failure) && n.now > n.getAdjacentRelayFailureEnd(failure) {
 			count++
 		}
 	}
