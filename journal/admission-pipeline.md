@@ -1,0 +1,72 @@
+# The admission pipeline
+
+Problem: admit 100 to 500 requests a second at 300 relays, 1,000 sites and 4,000 streams, where one
+plan takes 35 to 65 ms. A stream must never be acknowledged twice for the same capacity, and an
+unknown outcome must never look like a refusal.
+
+Figures come from `go test ./test/admission -bench . -benchtime 1x` on a 32-core AMD EPYC virtual
+machine, which runs all three managers and the 1,300 simulated nodes. The machine was a new one for
+each group of runs, and equal code varied by about 10% between them.
+
+## Design
+
+- **Optimistic parallel planning.** One planner at a time is limited to about 25 requests a second
+  by the plan time alone, so it was not built. Each request plans on an immutable staged state, its
+  command is checked against the newest one under a mutex, and a conflict plans again.
+- **One log entry in flight.** What is staged meanwhile forms the next entry. There is no batch
+  timer, and after a failed commit there is only one batch with an unknown outcome and one unsent.
+- **A refusal is a read.** It may rest on a staged command that never commits, so it waits for that
+  command and then for proof of leadership. `TestFailedCommitIsNeverReportedAsRefusal` covers it.
+- **One request for each stream id at a time.** Otherwise a retry can be refused while its first
+  attempt is still planning, and a refused stream exists.
+- **Overload is judged by expected wait, not by queue length,** because plan time differs by orders
+  of magnitude between topologies. Deletes use no planner, and re-protection has its own pool.
+- **Watches hold no queue.** Each sends the difference between two immutable states. The hub pauses
+  200 µs for each watch that it wakes, which joins a burst's commits. That value was not tuned.
+
+## What limited it
+
+The first guess was that the planner would. It did not: the machine was 40% idle. `State.Apply` took
+about 4 ms for a create, once under the staging mutex and once in Raft's apply loop, and a restart
+repeated it for every stream, because 4,000 batched creates were fewer entries than Raft's snapshot
+threshold.
+
+| Step | Requests/s | Peak RSS, MiB | Follower restart, s |
+| --- | --- | --- | --- |
+| First version, seed 1 | 160 | 1,329 | 12.8 |
+| Split ledger rows (b6f95ce), parallel validation and snapshot decoding (9c36357), snapshot by bytes (db796cb) | 214 | 1,081 | 2.6 |
+| The same with 48 clients in place of 128 | 184 | 784 | 3.0 |
+| The same with 128 clients, seed 11 | 260 | 1,022 | 2.4 |
+| Response built before the commit (9d4a03c), smaller restore tasks and replay bound (d01b7ac), a newer planner | 283, 290 | 795, 802 | 3.2, 2.6 |
+
+The three changes of the second row were timed together. By the first profile, validation and
+reservations were 37% of `Apply` and now run in parallel, the ledger's check was 19% and now rarely
+searches, and the ledger's addition was 35% and is still most of what remains.
+
+That memory followed the number of clients showed its cause: each request that waited for its commit
+kept its own copy-on-write version of the ledger, only to describe one stream afterwards.
+
+Alternating runs of the first version and of the last row, whose planners differ too:
+
+| Seed | Requests/s | Peak RSS, MiB | Follower restart, s | Restart of all three, s |
+| --- | --- | --- | --- | --- |
+| 11 | 180 → 283 | 1,270 → 795 | 13.1 → 3.2 | 14.7 → 5.3 |
+| 12, with 351 refusals | over the 80 s limit → 92 | → 1,516 | → 2.0 | → 3.2 |
+| 13 | 212 → 307 | 1,341 → 780 | 11.4 → 2.4 | 13.0 → 4.3 |
+
+## What did not work
+
+- **Skipping the rate search under a backlog** (4515c1a, removed in 08a106b). Seed 12 lacks capacity,
+  and the guess was that finding each refusal's highest rate made it slow. It gave 94 and 99
+  requests a second against 97. The profile, taken afterwards, put 55% of the leader's time in
+  defragmentation. Skipping that under a backlog would make refusals depend on load, and was not measured.
+- **Halving the restore task size and the replay bound** (d01b7ac) changed the restart time by less
+  than the noise.
+- **`GOGC=40`** gave 568 MiB in place of 775, but 185 requests a second in place of 264. The default stays.
+
+## Headroom
+
+At 290 requests a second the machine is 85% busy: the planner has 10 cores, the rest of the leader
+6, the two followers 7 and the simulated nodes 3.5. `Apply` takes about 1.6 ms, which limits any
+machine to about 600 a second. Reaching 500 here needs a plan in under 15 ms, and cheaper validation,
+which every replica repeats.
