@@ -70,3 +70,8 @@ At 290 requests a second the machine is 85% busy: the planner has 10 cores, the 
 6, the two followers 7 and the simulated nodes 3.5. `Apply` takes about 1.6 ms, which limits any
 machine to about 600 a second. Reaching 500 here needs a plan in under 15 ms, and cheaper validation,
 which every replica repeats.
+
+A full network is the open problem. With the planner of 4d61b83, which tries fewer moves for each
+refusal, seed 12 gave 75 requests a second in one run on a noisy machine, still below the 100 that is
+required. The next thing to measure is whether concurrent requests choose the same streams to move
+and so waste their work in conflicts; one defragmentation at a time for each link would avoid that.
