@@ -111,9 +111,6 @@ func (n *Network) AreLinksUp() bool {
 	return true
 }
 
-// GetEngine returns the engine of a node, or nil while the node is dead.
-func (n *Network) GetEngine(nodeID string) *forwarding.Engine { return n.getNode(nodeID).engine }
-
 // Violations returns the first violations of each kind.
 func (n *Network) Violations() []string { return n.violations }
 

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -25,14 +26,6 @@ const (
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// must panics on an error in a test's setup.
-func must[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestDeploymentPage(t *testing.T) {
 	if os.Getenv(isolationVariable) == "" {
 		runIsolated(t)
@@ -40,7 +33,7 @@ func TestDeploymentPage(t *testing.T) {
 	}
 	n := newNetwork(t)
 	n.runSection("Describe the network")
-	deployment := must(topology.Load(filepath.Join(n.directory, "topology.yaml")))
+	deployment := must.Get(topology.Load(filepath.Join(n.directory, "topology.yaml")))
 	for _, node := range slices.Concat(deployment.Relays, deployment.Sites) {
 		n.startHost(node.ID, node.Address)
 	}
@@ -106,7 +99,7 @@ func checkAlertMetricsExist(n *network, managers []api.TopologyManager) {
 	for _, manager := range managers {
 		metrics.WriteString(n.runScript(fmt.Sprintf(scrapeManager, manager.Address)))
 	}
-	rules := must(os.ReadFile(filepath.Join(n.checkout, "packaging/prometheus/alerts.yml")))
+	rules := must.Get(os.ReadFile(filepath.Join(n.checkout, "packaging/prometheus/alerts.yml")))
 	for _, name := range regexp.MustCompile(`treecast_\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(metrics.String(), "# TYPE "+name+" ") {
 			n.t.Errorf("an alert rule uses %s, which no manager exports", name)

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -57,8 +58,8 @@ type network struct {
 }
 
 func newNetwork(t *testing.T) *network {
-	n := &network{t: t, checkout: must(filepath.Abs("../..")), directory: t.TempDir(), hosts: map[string]*exec.Cmd{}}
-	t.Setenv("PATH", strings.Join([]string{must(filepath.Abs("testdata/bin")), os.Getenv("PATH")}, ":"))
+	n := &network{t: t, checkout: must.Get(filepath.Abs("../..")), directory: t.TempDir(), hosts: map[string]*exec.Cmd{}}
+	t.Setenv("PATH", strings.Join([]string{must.Get(filepath.Abs("testdata/bin")), os.Getenv("PATH")}, ":"))
 	t.Setenv("HOSTS_DIRECTORY", n.directory)
 	t.Setenv("CHECKOUT", n.checkout)
 	n.runScript(`ip link set lo up
@@ -83,7 +84,7 @@ func (n *network) runScript(script string) string {
 // readSection returns the shell blocks under a heading of the deployment page.
 func (n *network) readSection(heading string) string {
 	n.t.Helper()
-	_, section, _ := strings.Cut(string(must(os.ReadFile(filepath.Join(n.checkout, "docs/deployment.md")))), "\n## "+heading+"\n")
+	_, section, _ := strings.Cut(string(must.Get(os.ReadFile(filepath.Join(n.checkout, "docs/deployment.md")))), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	var script strings.Builder
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
@@ -109,7 +110,7 @@ func (n *network) startHost(id, nodeAddress string) {
 	host := exec.Command("run-host", n.t.TempDir())
 	host.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
 	host.Stderr = os.Stderr
-	stdout := must(host.StdoutPipe())
+	stdout := must.Get(host.StdoutPipe())
 	if err := host.Start(); err != nil {
 		n.t.Fatal(err)
 	}

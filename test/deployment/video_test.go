@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -27,7 +28,7 @@ type videoFlow struct {
 
 func startVideoFlow(t *testing.T, inputAddress, outputAddress string) *videoFlow {
 	flow := &videoFlow{t: t, sentFile: filepath.Join(t.TempDir(), "sent.ts")}
-	socket := must(net.ListenUDP("udp", must(net.ResolveUDPAddr("udp", outputAddress))))
+	socket := must.Get(net.ListenUDP("udp", must.Get(net.ResolveUDPAddr("udp", outputAddress))))
 	t.Cleanup(func() { socket.Close() })
 	if err := socket.SetReadBuffer(4 << 20); err != nil {
 		t.Fatal(err)
@@ -38,7 +39,7 @@ func startVideoFlow(t *testing.T, inputAddress, outputAddress string) *videoFlow
 		"-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency", "-b:v", "2M", "-threads", "1",
 		"-map", "0", "-f", "tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)
 	flow.encoder.Stderr = os.Stderr
-	flow.stdin = must(flow.encoder.StdinPipe())
+	flow.stdin = must.Get(flow.encoder.StdinPipe())
 	if err := flow.encoder.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -74,11 +75,11 @@ func (f *videoFlow) waitForDelivery() {
 // stopAndVerify stops the encoder and requires that the receiver has exactly its output.
 func (f *videoFlow) stopAndVerify() {
 	f.t.Helper()
-	must(io.WriteString(f.stdin, "q"))
+	must.Get(io.WriteString(f.stdin, "q"))
 	if err := f.encoder.Wait(); err != nil {
 		f.t.Fatalf("ffmpeg: %v", err)
 	}
-	sent := must(os.ReadFile(f.sentFile))
+	sent := must.Get(os.ReadFile(f.sentFile))
 	harness.WaitUntil(f.t, "the receiver has all the video or differs from it", func() bool {
 		received := f.getReceived()
 		return len(received) == len(sent) || !bytes.HasPrefix(sent, received)

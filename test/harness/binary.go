@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
 const (
@@ -79,9 +81,5 @@ func WriteFile(t testing.TB, name string, data []byte) string {
 // WaitUntil polls isMet, and fails the test if it is still false after Timeout.
 func WaitUntil(t testing.TB, condition string, isMet func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !isMet(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v while waiting until %s", Timeout, condition)
-		}
-	}
+	testwait.PollUntil(t, Timeout, pollInterval, condition, isMet)
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestRolesLimitOperations(t *testing.T) {
 	admin := startFixture(t, 1)
 	viewer, operator := admin, admin
-	viewer.token = mustSucceed(admin.Client.CreateToken(t.Context(), api.TokenSpec{Name: "wall", Role: api.RoleViewer})).Secret
-	operator.token = mustSucceed(admin.Client.CreateToken(t.Context(), api.TokenSpec{Name: "desk", Role: api.RoleOperator})).Secret
+	viewer.token = must.Get(admin.Client.CreateToken(t.Context(), api.TokenSpec{Name: "wall", Role: api.RoleViewer})).Secret
+	operator.token = must.Get(admin.Client.CreateToken(t.Context(), api.TokenSpec{Name: "desk", Role: api.RoleOperator})).Secret
 
 	viewer.expectResponse("GET /v1/streams", "", http.StatusOK)
 	viewer.expectResponse("GET /metrics", "", http.StatusOK)
@@ -73,7 +74,7 @@ func TestNodeCredentialsActOnlyAsThatNode(t *testing.T) {
 
 	relay.httpClient.Transport = headerTransport{relay.httpClient.Transport, "Treecast-Forwarded-Node", "r2"}
 	relay.expectResponse("POST "+nodeapi.ReportPath, `{"measurements": {"sent_bps": {"studio": 777}}}`, http.StatusOK)
-	for _, node := range mustSucceed(admin.Client.ListNodes(t.Context())) {
+	for _, node := range must.Get(admin.Client.ListNodes(t.Context())) {
 		if (node.MeasuredBps == 777) != (node.ID == "r1") {
 			t.Errorf("after a report with the certificate of r1, %s has measured_bps %d", node.ID, node.MeasuredBps)
 		}

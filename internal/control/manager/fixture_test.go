@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/managertest"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -49,18 +50,11 @@ type fixture struct {
 func startFixture(t *testing.T, managerCount int) fixture {
 	t.Helper()
 	t.Parallel()
-	network := mustSucceed(topology.Parse("mesh", []byte(meshTopology)))
+	network := must.Get(topology.Parse("mesh", []byte(meshTopology)))
 	cluster := managertest.StartCluster(t, managertest.Options{Topology: network, ManagerCount: managerCount})
-	transport := &http.Transport{TLSClientConfig: pki.NewAnonymousTLSConfig(mustSucceed(pki.LoadRoots(cluster.Config.CAFile)), "")}
+	transport := &http.Transport{TLSClientConfig: pki.NewAnonymousTLSConfig(must.Get(pki.LoadRoots(cluster.Config.CAFile)), "")}
 	t.Cleanup(transport.CloseIdleConnections)
-	return fixture{cluster, t, &http.Client{Transport: transport}, "manager-1", mustSucceed(config.ReadToken(cluster.Config.TokenFile))}
-}
-
-func mustSucceed[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
+	return fixture{cluster, t, &http.Client{Transport: transport}, "manager-1", must.Get(config.ReadToken(cluster.Config.TokenFile))}
 }
 
 type response struct {
@@ -72,7 +66,7 @@ type response struct {
 // sendRequest takes a request line such as "GET /v1/status".
 func (f fixture) sendRequest(requestLine, body string) response {
 	method, target, _ := strings.Cut(requestLine, " ")
-	request := mustSucceed(http.NewRequestWithContext(f.test.Context(), method, f.Config.API[f.managerID]+target, strings.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(f.test.Context(), method, f.Config.API[f.managerID]+target, strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded") // as curl sends it
 	if f.token != "" {
 		request.Header.Set("Authorization", "Bearer "+f.token)
@@ -82,7 +76,7 @@ func (f fixture) sendRequest(requestLine, body string) response {
 		return response{body: err.Error()}
 	}
 	defer answer.Body.Close()
-	return response{answer.StatusCode, answer.Header, string(mustSucceed(io.ReadAll(answer.Body)))}
+	return response{answer.StatusCode, answer.Header, string(must.Get(io.ReadAll(answer.Body)))}
 }
 
 func (f fixture) expectResponse(requestLine, body string, status int, fragments ...string) response {
@@ -111,13 +105,13 @@ func (f fixture) expectProblem(requestLine, body string, problemType api.Problem
 }
 
 func (f fixture) createActiveStream(id string, spec api.StreamSpec) api.Stream {
-	mustSucceed(f.Client.CreateStream(f.test.Context(), id, spec))
+	must.Get(f.Client.CreateStream(f.test.Context(), id, spec))
 	return f.waitUntilActive(id)
 }
 
 func (f fixture) waitUntilActive(id string) (stream api.Stream) {
 	f.WaitUntil(id+" is active", func() bool {
-		stream = mustSucceed(f.Client.GetStream(f.test.Context(), id))
+		stream = must.Get(f.Client.GetStream(f.test.Context(), id))
 		return stream.State == api.StreamActive
 	})
 	return stream

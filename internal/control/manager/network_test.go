@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestNodeFailureAndRecoveryAreReported(t *testing.T) {
@@ -45,7 +46,7 @@ func TestDrainEndsSafeToPowerOff(t *testing.T) {
 func TestTopologyChangeChecksVersionAndReservations(t *testing.T) {
 	f := startFixture(t, 1)
 	f.createActiveStream("news", newStreamSpec("east"))
-	exported := mustSucceed(f.Client.GetTopology(t.Context()))
+	exported := must.Get(f.Client.GetTopology(t.Context()))
 	accessLink := &exported.Links[slices.IndexFunc(exported.Links, func(link api.TopologyLink) bool { return link.A == "studio" })]
 
 	accessLink.CapacityMbps = 5
@@ -53,8 +54,8 @@ func TestTopologyChangeChecksVersionAndReservations(t *testing.T) {
 		t.Errorf("a capacity below the reservations gives %v, expected a refusal", err)
 	}
 	accessLink.CapacityMbps = 200
-	preview := mustSucceed(f.Client.WithDryRun().ApplyTopology(t.Context(), exported))
-	applied := mustSucceed(f.Client.ApplyTopology(t.Context(), exported))
+	preview := must.Get(f.Client.WithDryRun().ApplyTopology(t.Context(), exported))
+	applied := must.Get(f.Client.ApplyTopology(t.Context(), exported))
 	for _, diff := range []api.TopologyDiff{preview, applied} {
 		if diff.Version != exported.Version+1 || !slices.Equal(diff.ChangedLinks, []string{"studio:r1"}) {
 			t.Errorf("diff is %+v, expected the next version with studio:r1 changed", diff)
@@ -69,9 +70,9 @@ func TestTopologyChangeChecksVersionAndReservations(t *testing.T) {
 func TestEventListWaitsForNextEvent(t *testing.T) {
 	f := startFixture(t, 1)
 	f.waitForResponse("GET /v1/events", string(api.EventLeaderElected))
-	last := mustSucceed(f.Client.ListEvents(t.Context(), 1))[0]
+	last := must.Get(f.Client.ListEvents(t.Context(), 1))[0]
 	followed := make(chan []api.Event, 1)
-	go func() { followed <- mustSucceed(f.Client.ListEventsAfter(t.Context(), last.Sequence, time.Minute)) }()
+	go func() { followed <- must.Get(f.Client.ListEventsAfter(t.Context(), last.Sequence, time.Minute)) }()
 	f.createActiveStream("news", newStreamSpec("east"))
 	if events := <-followed; len(events) != 1 || events[0].Sequence != last.Sequence+1 || events[0].Subject != "news" {
 		t.Errorf("events after %d are %+v, expected the creation of news", last.Sequence, events)

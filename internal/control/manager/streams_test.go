@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestStreamLifecycle(t *testing.T) {
@@ -34,7 +35,7 @@ func TestStreamLifecycle(t *testing.T) {
 	f.expectResponse("DELETE /v1/streams/news?dry_run=true", "", http.StatusOK, `"id":"news"`)
 	f.expectResponse("DELETE /v1/streams/news", "", http.StatusOK, `"id":"news"`)
 	f.expectProblem("DELETE /v1/streams/news", "", api.ProblemNotFound)
-	for _, node := range mustSucceed(f.Client.ListNodes(t.Context())) {
+	for _, node := range must.Get(f.Client.ListNodes(t.Context())) {
 		if node.ReservedBps != 0 || node.StreamCount != 0 {
 			t.Errorf("node is %+v after the last deletion", node)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/pki/pkitest"
+	"github.com/palomar-broadcast/treecast/internal/testwait"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -178,11 +179,7 @@ func (c *testCluster) eraseDisk(id string) { c.require(os.RemoveAll(c.getDataDir
 
 func (c *testCluster) waitUntil(description string, isSatisfied func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(2 * settleTime); !isSatisfied(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timeout: %s", description)
-		}
-	}
+	testwait.PollUntil(c.t, 2*settleTime, 5*time.Millisecond, description, isSatisfied)
 }
 
 // findLeader returns the id of the leader with the highest term, or "".

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -106,14 +105,4 @@ func (a *Agent) post(ctx context.Context, path string, document any) (io.ReadClo
 		return nil, fmt.Errorf("POST %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(detail))
 	}
 	return response.Body, nil
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

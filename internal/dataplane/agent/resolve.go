@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // refreshAddresses follows the DNS records of neighbours that the topology names by host name.
 func (a *Agent) refreshAddresses(ctx context.Context) {
-	for sleep(ctx, resolveInterval) {
+	for ctxtime.Sleep(ctx, resolveInterval) == nil {
 		if _, hasTable := a.getPosition(); !hasTable {
 			continue
 		}

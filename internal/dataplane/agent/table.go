@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -134,7 +135,7 @@ func (a *Agent) saveTables(ctx context.Context) {
 			if err := a.saveTable(snapshot); err != nil {
 				a.options.Logger.Error("cannot save the table", "path", a.tablePath, "error", err)
 			}
-			sleep(ctx, min(time.Duration(1+len(snapshot.Streams))*saveDelayPerStream, maxSaveDelay))
+			_ = ctxtime.Sleep(ctx, min(time.Duration(1+len(snapshot.Streams))*saveDelayPerStream, maxSaveDelay)) // The loop checks ctx.
 		case <-ctx.Done():
 		}
 	}

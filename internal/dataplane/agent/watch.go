@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -42,7 +43,7 @@ func (a *Agent) watchTable(ctx context.Context) {
 		a.managerIndex.Add(1)
 		if failureCount%managerCount == 0 {
 			delay := min(time.Duration(failureCount/managerCount)*retryDelayStep, maxRetryDelay)
-			sleep(ctx, delay/2+rand.N(delay/2))
+			_ = ctxtime.Sleep(ctx, delay/2+rand.N(delay/2)) // The loop checks ctx.
 		}
 	}
 }

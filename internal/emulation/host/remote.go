@@ -16,6 +16,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -70,9 +72,7 @@ func DialHost(ctx context.Context, address netip.AddrPort, config *tls.Config) (
 		if errors.As(err, new(*tls.CertificateVerificationError)) {
 			return nil, fmt.Errorf("the launcher at %s has another secret", address)
 		}
-		select {
-		case <-time.After(dialRetryInterval):
-		case <-ctx.Done():
+		if ctxtime.Sleep(ctx, dialRetryInterval) != nil {
 			return nil, fmt.Errorf("connect to the launcher at %s: %w", address, err)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -60,7 +61,7 @@ func (s *Server) routeToLeader(next handlerFunc) handlerFunc {
 					return err
 				}
 			}
-			if !waitForPoll(ctx) {
+			if ctxtime.Sleep(ctx, leaderPollInterval) != nil {
 				return api.NewProblem(api.ProblemNoQuorum, "%s has reached no leader for %v", s.config.Credentials.ID, leaderTimeout)
 			}
 		}
@@ -98,7 +99,7 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 }
 
 func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error {
-	for waitForPoll(ctx) {
+	for ctxtime.Sleep(ctx, leaderPollInterval) == nil {
 		if leader, found := s.config.Replica.GetLeader(); found && leader.ID != leaderID {
 			return errLeaderChanged
 		}
@@ -111,14 +112,4 @@ func (s *Server) isFromReplica(request *http.Request) bool {
 	sender, _ := pki.GetPeerIdentity(request.TLS)
 	return sender.Role == pki.RoleManager &&
 		slices.ContainsFunc(s.config.Replica.ListMembers(), func(member api.TopologyManager) bool { return member.ID == sender.ID })
-}
-
-// waitForPoll reports whether leaderPollInterval passed before ctx ended.
-func waitForPoll(ctx context.Context) bool {
-	select {
-	case <-time.After(leaderPollInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/manager"
+	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
 const (
@@ -182,11 +183,7 @@ func (c *Cluster) GetStatus() api.Status {
 // WaitUntil polls isMet, and fails the test if it stays false.
 func (c *Cluster) WaitUntil(condition string, isMet func() bool) {
 	c.test.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isMet(); time.Sleep(pollInterval) {
-		if time.Now().After(deadline) {
-			c.test.Fatalf("timeout of %v while waiting until %s", waitTimeout, condition)
-		}
-	}
+	testwait.PollUntil(c.test, waitTimeout, pollInterval, condition, isMet)
 }
 
 func (c *Cluster) requireSuccess(err error) {
