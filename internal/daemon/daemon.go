@@ -1,5 +1,5 @@
 // Package daemon assembles the process of a relay or a gateway: the event loop,
-// the agent that talks to the managers, the control endpoint and the metrics.
+// the agent that connects to the managers, the control endpoint and the metrics.
 package daemon
 
 import (

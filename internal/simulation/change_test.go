@@ -27,7 +27,7 @@ var changes = []struct {
 	{"defragmentation", startDefragmentation},
 }
 
-// changeStep is how far a change has come when the fault strikes.
+// changeStep is how far a change has come when the fault occurs.
 type changeStep int
 
 const (

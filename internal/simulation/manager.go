@@ -11,7 +11,7 @@ import (
 
 const (
 	managerPeriod = 10 * Period
-	// syncProbability is the chance that a node installs and reports in one
+	// syncProbability is the probability that a node installs and reports in one
 	// managerPeriod, so nodes see each change at different times.
 	syncProbability = 0.5
 	settleTimeout   = 10 * time.Second

@@ -32,7 +32,7 @@ func (n *Network) TakeExtremes() (extremes Extremes) {
 type receiver struct {
 	stream *stream
 	id     string
-	// While isRequired, the receiver is owed the packets from index requiredFrom on.
+	// While isRequired, the receiver must get the packets from index requiredFrom on.
 	isRequired      bool
 	requiredFrom    uint64
 	nextIndex       uint64
@@ -41,12 +41,12 @@ type receiver struct {
 	sentAt          monotime.Time
 }
 
-func (r *receiver) isOwed(index uint64) bool {
+func (r *receiver) isPacketRequired(index uint64) bool {
 	return r.isRequired && !r.stream.isExempt && r.stream.committed != nil && index >= r.requiredFrom
 }
 
 func (r *receiver) isComplete() bool {
-	return r.nextIndex == r.stream.sentCount || !r.isOwed(r.stream.sentCount-1)
+	return r.nextIndex == r.stream.sentCount || !r.isPacketRequired(r.stream.sentCount-1)
 }
 
 // Skip implements forwarding.Sink.
@@ -62,11 +62,11 @@ func (r *receiver) Deliver(_ monotime.Time, payload []byte) {
 		r.recordViolation("duplicate or reordered", "got packet %d after %d", index, r.nextIndex-1)
 	case index > r.nextIndex && !r.isSkipAnnounced && r.nextIndex > 0:
 		r.recordViolation("silent gap", "got packet %d, expected %d", index, r.nextIndex)
-	case index > r.nextIndex && r.isOwed(index-1):
+	case index > r.nextIndex && r.isPacketRequired(index-1):
 		r.recordViolation("lost", "got packet %d, expected %d", index, r.nextIndex)
 	}
 	r.nextIndex, r.isSkipAnnounced = index+1, false
-	if r.isOwed(index) {
+	if r.isPacketRequired(index) {
 		r.checkTiming(monotime.Time(binary.BigEndian.Uint64(payload[8:])))
 	}
 }

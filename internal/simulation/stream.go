@@ -87,7 +87,7 @@ func (n *Network) Finish() []string {
 
 func (n *Network) getStream(id string) *stream { return n.streams[n.state.FindStream(id).Number] }
 
-// trackStreams follows the committed state. A receiver is owed every packet that
+// trackStreams follows the committed state. A receiver must get every packet that
 // is sent after its stream became active with it.
 func (n *Network) trackStreams() {
 	for _, stream := range n.streams {

@@ -25,8 +25,8 @@ type Term struct {
 	Number uint64 `json:"number"`
 }
 
-// GetTerm returns the term in which the entry at position was created.
-func GetTerm(position nodeapi.Position) Term {
+// getTerm returns the term in which the entry at position was created.
+func getTerm(position nodeapi.Position) Term {
 	return Term{Epoch: position.Epoch, Number: position.Term}
 }
 

@@ -83,7 +83,7 @@ func (t *tally) evaluate() error {
 	for _, result := range t.responses {
 		highest.raise(result.Mark)
 		if (complete && !intact) || result.Stored.Epoch > t.request.Term.Epoch {
-			highest.raise(Mark{Term: GetTerm(result.Stored), Position: result.Stored})
+			highest.raise(Mark{Term: getTerm(result.Stored), Position: result.Stored})
 		}
 	}
 	isSave := t.request.Operation == operationSave

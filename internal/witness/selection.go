@@ -11,7 +11,7 @@ const (
 	// relayMemberCount is the number of relays among the members. With three or
 	// five replicas, a majority survives the loss of every replica's mark.
 	relayMemberCount = 6
-	// relaySampleCount bounds the relays that one call probes to fill vacancies.
+	// relaySampleCount bounds the relays that one call probes to replace missing members.
 	relaySampleCount = 2 * relayMemberCount
 )
 
@@ -32,19 +32,19 @@ func (c *Client) SelectMembers(ctx context.Context, term Term, current []Member,
 	if err != nil {
 		return nil, err
 	}
-	vacancyCount := relayMemberCount
+	missingMemberCount := relayMemberCount
 	for _, member := range members {
 		if slices.Contains(retained, member.Node) {
-			vacancyCount--
+			missingMemberCount--
 		}
 	}
-	if vacancyCount > 0 {
+	if missingMemberCount > 0 {
 		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		added, err := c.findUsable(ctx, term, others[:min(len(others), relaySampleCount)])
 		if err != nil {
 			return nil, err
 		}
-		members = append(members, added[:min(len(added), vacancyCount)]...)
+		members = append(members, added[:min(len(added), missingMemberCount)]...)
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return members, nil

@@ -111,11 +111,11 @@ func TestChangesLoseNoPacket(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := startLoadedCluster(t, test.topology)
-			for victimIndex, findVictim := range []func(*loadedCluster) string{findLeader, findPrimaryTransit} {
+			for targetIndex, findTarget := range []func(*loadedCluster) string{findLeader, findPrimaryTransit} {
 				for stepIndex, step := range steps {
-					if *runsAllFaults || stepIndex == (1+changeIndex+victimIndex)%len(steps) {
+					if *runsAllFaults || stepIndex == (1+changeIndex+targetIndex)%len(steps) {
 						c.moveToShortPaths()
-						runRound(c, test.prepare(c), step, findVictim(c))
+						runRound(c, test.prepare(c), step, findTarget(c))
 					}
 				}
 			}
@@ -126,7 +126,7 @@ func TestChangesLoseNoPacket(t *testing.T) {
 	}
 }
 
-func runRound(c *loadedCluster, change change, killStep step, victim string) {
+func runRound(c *loadedCluster, change change, killStep step, targetID string) {
 	before, result := c.listStreams(), make(chan error, 1)
 	go func() { result <- change.submit() }()
 	if killStep != stepRequested {
@@ -140,12 +140,12 @@ func runRound(c *loadedCluster, change change, killStep step, victim string) {
 	case stepRetired:
 		c.pollStreams("the change is complete", areAllActive)
 	}
-	c.killNode(victim)
+	c.killNode(targetID)
 
 	c.checkError(<-result)
-	harness.WaitUntil(c.t, "the change is complete without "+victim, func() bool { return areAllActive(c.listStreams()) })
-	checkGap(c, fmt.Sprintf("%s killed at step %q", victim, killStep))
-	c.ApplyFault("restart", victim)
+	harness.WaitUntil(c.t, "the change is complete without "+targetID, func() bool { return areAllActive(c.listStreams()) })
+	checkGap(c, fmt.Sprintf("%s killed at step %q", targetID, killStep))
+	c.ApplyFault("restart", targetID)
 	c.WaitUntilHealthy()
 	change.undo()
 }

@@ -23,7 +23,7 @@ type Options struct {
 	// DisableDefragmentation refuses a request without moving other streams, to measure a planner by itself.
 	DisableDefragmentation bool
 	// DisableRateSearch leaves api.Refusal.MaxRateMbps zero, which saves up to
-	// maxRateProbeCount plans for each refusal where nobody reads that field.
+	// maxRateProbeCount plans for each refusal where no caller reads that field.
 	DisableRateSearch bool
 }
 

@@ -162,7 +162,7 @@ func (c *cluster) replayRequests(events []workload.Event) {
 func TestDefragmentationAdmitsWhatWouldBeRefused(t *testing.T) {
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(3, 4))
 	c.options.DisableRateSearch = true
-	rescuedCount := 0
+	defragmentedCount := 0
 	for range 600 {
 		request, input := drawRequest(random, c.State), c.newInput()
 		input.Options.DisableDefragmentation = true
@@ -170,13 +170,13 @@ func TestDefragmentationAdmitsWhatWouldBeRefused(t *testing.T) {
 		before := c.Clone()
 		switch err := c.submitRequest(request); {
 		case err == nil && refusal != nil:
-			rescuedCount++
+			defragmentedCount++
 		case err != nil && !slices.Equal(before.ListStreams(), c.ListStreams()):
 			t.Fatalf("streams were moved for a request that was then refused: %v", err)
 		}
 		c.runFor(2 * stepInterval)
 	}
-	if t.Logf("defragmentation admitted %d requests", rescuedCount); rescuedCount == 0 {
+	if t.Logf("defragmentation admitted %d requests", defragmentedCount); defragmentedCount == 0 {
 		t.Error("defragmentation admitted no request")
 	}
 }

@@ -86,8 +86,8 @@ func (d *defragmenter) clearShortfalls() bool {
 		if len(shortfalls) == 0 {
 			return true
 		}
-		isHopeless := slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return isForcedArc(d.State.Graph(), shortfall.Arc) })
-		if isHopeless || len(d.moves) == maxMoveCount || !d.moveOneHolder(shortfalls[0]) {
+		isInfeasible := slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return isForcedArc(d.State.Graph(), shortfall.Arc) })
+		if isInfeasible || len(d.moves) == maxMoveCount || !d.moveOneHolder(shortfalls[0]) {
 			return false
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Health is an immutable judgement of the nodes' reports, in the indices of the graph that it was assessed on.
+// Health is an immutable assessment of the nodes' reports, in the indices of the graph that it was assessed on.
 type Health struct {
 	graph   *topology.Graph
 	records []*nodeRecord
@@ -42,7 +42,7 @@ func newHealth(now time.Time, current *state.State, records []*nodeRecord, unres
 		}
 	}
 	for node := range topology.NodeIndex(len(records)) {
-		h.nodes = append(h.nodes, h.judgeNode(node))
+		h.nodes = append(h.nodes, h.assessNode(node))
 	}
 	h.outage = coverage.NewOutage(graph, h.listDownIDs(current.Outage())...)
 	h.stalledRelays = listNodeIDs(graph, slices.DeleteFunc(unresponsiveRelays, h.outage.ContainsNode))
@@ -89,7 +89,7 @@ func (h *Health) hasLinkInState(node topology.NodeIndex, health api.Health) bool
 	})
 }
 
-func (h *Health) judgeNode(node topology.NodeIndex) api.Health {
+func (h *Health) assessNode(node topology.NodeIndex) api.Health {
 	if h.hasLinkInState(node, api.HealthUp) {
 		return api.HealthUp
 	}

@@ -83,7 +83,7 @@ func (m *Monitor) markOverdue(nodeID string, position nodeapi.Position) {
 	}
 }
 
-// AssessHealth judges the nodes and links of current. It returns nil if current has no topology.
+// AssessHealth classifies the nodes and links of current. It returns nil if current has no topology.
 func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 	if !current.HasTopology() {
 		return nil
@@ -114,10 +114,10 @@ func (m *Monitor) measureOutageAge(now time.Time, downIDs []string) time.Duratio
 }
 
 func (m *Monitor) isUnresponsive(now time.Time, nodeID string) bool {
-	heardAt := m.firstReportAt
+	reportedAt := m.firstReportAt
 	if record := m.records[nodeID]; record != nil {
-		heardAt = record.receivedAt
+		reportedAt = record.receivedAt
 	}
 	_, isOverdue := m.overdue[nodeID]
-	return isOverdue || (m.records != nil && now.Sub(heardAt) >= ReportTimeout)
+	return isOverdue || (m.records != nil && now.Sub(reportedAt) >= ReportTimeout)
 }

@@ -36,7 +36,7 @@ type pricer struct {
 	isHitless bool
 	// typicalPrice follows the median edge. It is the unit of the delay preferences.
 	typicalPrice float64
-	// delayWeight is an extra weight for each ms, which steers path searches when a delay limit binds.
+	// delayWeight is an extra weight for each ms, which biases path searches when a delay limit binds.
 	delayWeight float64
 
 	// These are indexed by edge.

@@ -17,7 +17,7 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// warmUpTickCount is the silence after which a follower connects to the witnesses.
 	warmUpTickCount = 6
-	// silenceTickCount is the silence after which a follower takes the leader for dead.
+	// silenceTickCount is the silence after which a follower treats the leader as failed.
 	silenceTickCount = 12
 	// campaignTickCount is the time that a campaign gets before this replica starts another.
 	campaignTickCount = 12
@@ -27,7 +27,7 @@ const (
 	pollTerm = 0
 )
 
-// failoverMonitor starts an election as soon as a majority has stopped hearing the
+// failoverMonitor starts an election as soon as a majority no longer receives from the
 // leader, and on one replica only: the one with the longest log. Raft's random
 // timers, which remain as the fallback, take up to five times their timeout and
 // split votes. The monitor affects only when an election starts, not its safety.
@@ -142,8 +142,8 @@ func (m *failoverMonitor) pollVoter(peer raft.Server) bool {
 	return m.transport.NetworkTransport.RequestPreVote(peer.ID, peer.Address, &request, &response) == nil && response.Granted
 }
 
-// answerPoll supports a replica that has a longer log, or an equal log and a lower id.
-func (m *failoverMonitor) answerPoll(request *raft.RequestPreVoteRequest) *raft.RequestPreVoteResponse {
+// handlePoll supports a replica that has a longer log, or an equal log and a lower id.
+func (m *failoverMonitor) handlePoll(request *raft.RequestPreVoteRequest) *raft.RequestPreVoteResponse {
 	isBetter := cmp.Or(
 		unpackPosition(request.LastLogTerm, request.LastLogIndex).Compare(m.replica.storage.getLastPosition()),
 		cmp.Compare(m.replica.config.ID, string(request.ID)),

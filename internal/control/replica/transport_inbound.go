@@ -48,7 +48,7 @@ func (t *transport) forwardRequest(call raft.RPC) {
 	switch request := call.Command.(type) {
 	case *raft.RequestPreVoteRequest:
 		if request.Term == pollTerm {
-			call.Respond(t.monitor.answerPoll(request), nil)
+			call.Respond(t.monitor.handlePoll(request), nil)
 			return
 		}
 	case *raft.RequestVoteRequest:

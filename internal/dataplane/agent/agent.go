@@ -76,7 +76,7 @@ func (a *Agent) Run(ctx context.Context) {
 	group.Wait()
 }
 
-// IsConnected reports whether the node hears from a replica that is in contact with a leader.
+// IsConnected reports whether the node receives from a replica that is in contact with a leader.
 func (a *Agent) IsConnected() bool { return a.isConnected.Load() }
 
 func (a *Agent) getManagerURL() string {

@@ -64,9 +64,9 @@ func TestNewEpochReplacesALaterIndex(t *testing.T) {
 
 func TestSilentReplicaIsReplaced(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, first *openWatch) {
-		heardAt := time.Now()
-		if second := <-f.watches; second.host == first.host || time.Since(heardAt) != watchTimeout || f.agent.IsConnected() {
-			t.Errorf("watch on %s after %v, expected another replica after %v", second.host, time.Since(heardAt), watchTimeout)
+		receivedAt := time.Now()
+		if second := <-f.watches; second.host == first.host || time.Since(receivedAt) != watchTimeout || f.agent.IsConnected() {
+			t.Errorf("watch on %s after %v, expected another replica after %v", second.host, time.Since(receivedAt), watchTimeout)
 		}
 	})
 }

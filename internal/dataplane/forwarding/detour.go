@@ -42,7 +42,7 @@ type detour struct {
 	// The trial of a recovered primary parent runs while trialTime is positive.
 	trialStartedAt monotime.Time
 	trialTime      time.Duration
-	// trialSequence is where the log stood at the start of the trial, and trialLag how far behind it the parent was.
+	// trialSequence is the log's position at the start of the trial, and trialLag how far behind it the parent was.
 	trialSequence, trialLag uint64
 }
 
@@ -60,7 +60,7 @@ func (r *route) getRequiredLevel(now monotime.Time) detourLevel {
 // updateDetour starts, upgrades or drops the detour, and returns the time of its next timer.
 func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Time {
 	// Without dependents, a detour would draw capacity that is reserved for the node's children.
-	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 || r.stream.engine.isCutOff() {
+	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 || r.stream.engine.isIsolated() {
 		r.setDetourLevel(now, noDetour)
 		return monotime.Never
 	}
@@ -81,17 +81,17 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Tim
 func (r *route) runTrial(now monotime.Time) monotime.Time {
 	d, parent, next := &r.detour, r.primary.upstream, r.stream.log.Next()
 	lag := next - min(next, parent.next)
-	isHeard := parent.heardAt > d.trialStartedAt
+	hasDelivered := parent.receivedAt > d.trialStartedAt
 	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/16
 	switch end := d.trialStartedAt.Add(d.trialTime); {
 	case d.trialTime == 0:
 		d.trialTime = firstTrialTime
 	case now < end:
 		return end
-	case isHeard && (lag == 0 || (parent.next >= d.trialSequence && (isSteady || d.trialTime >= lenientTrialTime))):
+	case hasDelivered && (lag == 0 || (parent.next >= d.trialSequence && (isSteady || d.trialTime >= lenientTrialTime))):
 		r.setDetourLevel(now, noDetour)
 		return monotime.Never
-	case isHeard:
+	case hasDelivered:
 		d.trialTime = min(d.trialTime+trialTimeStep, maxTrialTime)
 	}
 	d.trialStartedAt, d.trialSequence, d.trialLag = now, next, lag
@@ -106,7 +106,7 @@ func (r *route) setDetourLevel(now monotime.Time, level detourLevel) {
 			r.stream.engine.counters.DetourCount++
 		}
 		r.detour = detour{startedAt: now}
-		r.stream.engine.emit(event)
+		r.stream.engine.emitEvent(event)
 	}
 	r.detour.level = level
 }
@@ -118,7 +118,7 @@ func (r *route) isDetourWorking(now monotime.Time) bool {
 		return false
 	}
 	parent := r.backup.upstream
-	return parent.peer.health != link.Down && now.Sub(max(parent.heardAt, r.detour.startedAt)) < detourTimeout
+	return parent.peer.health != link.Down && now.Sub(max(parent.receivedAt, r.detour.startedAt)) < detourTimeout
 }
 
 // addDetourDemand merges the node's own detour into the demand that it passes on.

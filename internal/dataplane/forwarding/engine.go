@@ -166,7 +166,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		if now.Add(-normalLateness) > e.deadline {
 			peer.session.DiscountStall(now, now.Sub(e.deadline)-normalLateness)
 		}
-		deadline = min(deadline, peer.session.Judge(now))
+		deadline = min(deadline, peer.session.UpdateHealth(now))
 	}
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
@@ -191,7 +191,7 @@ func (e *Engine) hasJustStalled(now monotime.Time) bool {
 	return now.Add(-longStall) > e.deadline || now.Sub(e.stalledAt) < stallEffectTime
 }
 
-func (e *Engine) emit(event Event) {
+func (e *Engine) emitEvent(event Event) {
 	if e.config.OnEvent != nil {
 		e.config.OnEvent(event)
 	}

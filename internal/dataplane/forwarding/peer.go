@@ -53,13 +53,13 @@ func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
 	}
 	for _, entry := range links {
 		if err := e.getOrAddPeer(entry.Peer).configure(entry); err != nil {
-			e.emit(Event{Time: now, Kind: LinkDown, Peer: entry.Peer, Reason: err.Error()})
+			e.emitEvent(Event{Time: now, Kind: LinkDown, Peer: entry.Peer, Reason: err.Error()})
 		}
 	}
 }
 
-// isCutOff reports whether every link is down.
-func (e *Engine) isCutOff() bool {
+// isIsolated reports whether every link is down.
+func (e *Engine) isIsolated() bool {
 	return !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.health != link.Down })
 }
 
@@ -112,14 +112,14 @@ func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
 	case previous == link.Down:
 		event.Kind = LinkUp
 	}
-	p.engine.emit(event)
+	p.engine.emitEvent(event)
 	p.setHealth(now, p.session.Health())
 }
 
 // trackRejoin runs before the link changes to health. A node has itself failed if it
 // had no link, or if it stalled for long enough that neighbours timed out.
 func (p *peer) trackRejoin(now monotime.Time, health link.Health) {
-	if p.engine.isCutOff() {
+	if p.engine.isIsolated() {
 		for _, other := range p.engine.peers {
 			other.rejoinEnd = now.Add(rejoinTime)
 		}

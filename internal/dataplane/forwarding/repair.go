@@ -126,7 +126,7 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 		if upstream.peer.health == link.Up {
 			score++
 		}
-		if score > bestScore || (score == bestScore && upstream.heardAt > best.heardAt) {
+		if score > bestScore || (score == bestScore && upstream.receivedAt > best.receivedAt) {
 			best, bestScore = upstream, score
 		}
 	}
@@ -134,7 +134,7 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 }
 
 // fetchRange prepares the log to serve peer the needed packets. It asks further up
-// for those that nobody has asked for yet, and tells peer which are gone.
+// for those that are not yet requested, and tells peer which are gone.
 func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Range) {
 	if floor := max(s.log.Floor(), s.repair.floor); needed.From < floor && s.log.Get(needed.From) == nil {
 		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))

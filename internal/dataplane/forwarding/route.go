@@ -75,7 +75,7 @@ func (r *route) listSubscriptions() [2]*subscription {
 	return [...]*subscription{&r.primary, &r.backup}
 }
 
-func (r *route) forgetPeer(peer *peer) {
+func (r *route) clearPeerSubscriptions(peer *peer) {
 	for index := range r.children {
 		if arc := &r.children[index]; arc.peer == peer {
 			arc.serial, arc.demand, arc.hasMarker = 0, wire.Demand{}, false

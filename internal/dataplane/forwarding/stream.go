@@ -27,8 +27,8 @@ type Stream struct {
 	log    streamlog.Log
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
 	epoch, previousEpoch wire.Epoch
-	// heardAt is when a packet or marker of epoch last arrived.
-	heardAt monotime.Time
+	// receivedAt is when a packet or marker of epoch last arrived.
+	receivedAt monotime.Time
 
 	routes []*route
 	// upstreams and branches have one element for each peer, however many routes use it.
@@ -139,7 +139,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 		return
 	}
 	for _, route := range s.routes {
-		route.forgetPeer(peer)
+		route.clearPeerSubscriptions(peer)
 	}
 	if branch != nil {
 		branch.reconfigure()

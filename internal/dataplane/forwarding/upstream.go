@@ -21,10 +21,10 @@ const (
 type upstream struct {
 	peer         *peer
 	isSubscribed bool
-	// epoch, next and heardAt describe what the peer has delivered.
-	epoch   wire.Epoch
-	next    uint64
-	heardAt monotime.Time
+	// epoch, next and receivedAt describe what the peer has delivered.
+	epoch      wire.Epoch
+	next       uint64
+	receivedAt monotime.Time
 }
 
 func (s *Stream) findUpstream(peer *peer) *upstream {
@@ -66,7 +66,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		// Epochs are random, so only their order on one upstream, or the silence
 		// of the current one, shows which is newer.
 		isSuccessor := upstream.epoch == s.epoch && id.Epoch != s.previousEpoch
-		if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.heardAt) < epochTimeout) {
+		if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 			return nil
 		}
 		s.startEpoch(now, id)
@@ -83,7 +83,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		}
 		s.addHole(streamlog.Range{From: next, To: id.Sequence}, dueAt)
 	}
-	upstream.heardAt, s.heardAt = now, now
+	upstream.receivedAt, s.receivedAt = now, now
 	return upstream
 }
 
@@ -103,7 +103,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 
 // clearEpoch drops the packets and everything that is known about their epoch.
 func (s *Stream) clearEpoch() {
-	s.previousEpoch, s.epoch, s.heardAt = s.epoch, 0, 0
+	s.previousEpoch, s.epoch, s.receivedAt = s.epoch, 0, 0
 	s.log.Reset(0)
 	s.repair.holes, s.repair.floor = nil, 0
 	for _, upstream := range s.upstreams {

@@ -63,7 +63,7 @@ func (s *Session) pollHandshake(now monotime.Time) {
 		copy(s.config.Allocate(len(h.response)), h.response)
 	}
 	hasWorkingKey := s.keys.current != nil && now.Sub(s.keys.current.createdAt) < rekeyInterval &&
-		now.Sub(s.heardAt) < plan.DetectionTime
+		now.Sub(s.receivedAt) < plan.DetectionTime
 	if hasWorkingKey || !s.isInitiator() || now.Sub(h.sentAt) < max(handshakeRetryInterval, s.probeInterval) {
 		return
 	}

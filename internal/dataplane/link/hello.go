@@ -41,7 +41,7 @@ func (s *Session) pollHello(now monotime.Time) monotime.Time {
 	if now >= s.getHelloDeadline() {
 		s.sendHello(now, false)
 	}
-	isComingUp := s.health == Down && now.Sub(s.heardAt) < plan.DetectionTime
+	isComingUp := s.health == Down && now.Sub(s.receivedAt) < plan.DetectionTime
 	if (isComingUp || s.isProbeRequested) && now.Sub(s.probeSentAt) >= s.probeInterval {
 		s.isProbeRequested, s.probeSentAt = false, now
 		s.sendHello(now, true)
@@ -54,7 +54,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		State:        s.state,
 		RequestProbe: s.mtu.missingSize > 0,
 		LargestSent:  uint16(s.largestSent),
-		Timestamp:    toTimestamp(now),
+		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
 	}.Append(s.probe[:0])
 	if isProbe {

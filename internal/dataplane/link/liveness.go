@@ -60,7 +60,7 @@ type liveness struct {
 	state        wire.SessionState
 	health       Health
 	reason       Reason
-	heardAt      monotime.Time
+	receivedAt   monotime.Time
 	helloCounter uint64
 	probeCount   int
 
@@ -83,7 +83,7 @@ func (s *Session) Reason() Reason { return s.reason }
 // DiscountStall excludes from the peer's silence a time in which the local
 // process did not run. The peer may share the stalled host.
 func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
-	s.heardAt = min(now, s.heardAt.Add(stall))
+	s.receivedAt = min(now, s.receivedAt.Add(stall))
 	s.mtu.missingSince = min(now, s.mtu.missingSince.Add(stall))
 	if now >= s.stallMarginEnd || 2*stall > s.stallMargin {
 		s.stallMargin, s.stallMarginEnd = 2*stall, now.Add(stallMarginTime)
@@ -98,34 +98,34 @@ func (s *Session) getSuspicionTime(now monotime.Time) time.Duration {
 	return min(minSuspicionTime+margin, plan.DetectionTime)
 }
 
-// Judge updates Health and returns when silence would next change it. Pass every
+// UpdateHealth updates Health and returns when silence would next change it. Pass every
 // waiting datagram to Receive first.
-func (s *Session) Judge(now monotime.Time) monotime.Time {
+func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	if s.state == wire.StateDown {
 		return monotime.Never
 	}
-	if reason := s.findSymptom(now, plan.DetectionTime, s.loss.isSustained); reason != "" {
-		s.goDown(now, reason)
+	if reason := s.detectFailure(now, plan.DetectionTime, s.loss.isSustained); reason != "" {
+		s.enterDownState(now, reason)
 	}
 	if s.health == Down {
 		return monotime.Never
 	}
 	suspicionTime := s.getSuspicionTime(now)
-	if reason := s.findSymptom(now, suspicionTime, s.loss.isElevated()); reason != "" {
+	if reason := s.detectFailure(now, suspicionTime, s.loss.isElevated()); reason != "" {
 		s.setHealth(now, Suspected, reason)
-		return s.heardAt.Add(plan.DetectionTime)
+		return s.receivedAt.Add(plan.DetectionTime)
 	}
 	if s.reason == ReasonTimeout {
 		s.marginExpiresAt = max(now, s.marginExpiresAt).Add(suspicionDecayTime)
 	}
 	s.setHealth(now, Up, "")
-	return s.heardAt.Add(suspicionTime)
+	return s.receivedAt.Add(suspicionTime)
 }
 
-// findSymptom returns the kind of failure that has lasted for timeout, or "".
-func (s *Session) findSymptom(now monotime.Time, timeout time.Duration, isLossy bool) Reason {
+// detectFailure returns the kind of failure that has lasted for timeout, or "".
+func (s *Session) detectFailure(now monotime.Time, timeout time.Duration, isLossy bool) Reason {
 	switch {
-	case now.Sub(s.heardAt) >= timeout:
+	case now.Sub(s.receivedAt) >= timeout:
 		return ReasonTimeout
 	case isLossy:
 		return ReasonLoss
@@ -137,7 +137,7 @@ func (s *Session) findSymptom(now monotime.Time, timeout time.Duration, isLossy 
 
 func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState) {
 	if s.state == wire.StateUp && peerState == wire.StateDown {
-		s.goDown(now, ReasonPeerDown)
+		s.enterDownState(now, ReasonPeerDown)
 	}
 	isPathProven := s.probeCount >= requiredProbeCount && !s.loss.isElevated() && now >= s.holdDownUntil
 	// An end stays down until the peer has left StateUp, so both clear their subscriptions.
@@ -151,7 +151,7 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 	}
 }
 
-func (s *Session) goDown(now monotime.Time, reason Reason) {
+func (s *Session) enterDownState(now monotime.Time, reason Reason) {
 	s.setState(wire.StateDown)
 	s.probeCount, s.mtu, s.handshakeError = 0, mtuMonitor{}, nil
 	if s.health == Down {

@@ -110,18 +110,18 @@ type roundTripMonitor struct {
 	hasPeerOffset bool
 }
 
-func toTimestamp(now monotime.Time) uint32 { return uint32(now.Sub(0).Microseconds()) }
+func convertToTimestamp(now monotime.Time) uint32 { return uint32(now.Sub(0).Microseconds()) }
 
 func (m *roundTripMonitor) getEcho(now monotime.Time) uint32 {
 	if !m.hasPeerOffset {
 		return 0
 	}
-	return toTimestamp(now) + m.peerOffset
+	return convertToTimestamp(now) + m.peerOffset
 }
 
 func (m *roundTripMonitor) observe(now monotime.Time, hello wire.Hello) {
-	m.peerOffset, m.hasPeerOffset = hello.Timestamp-toTimestamp(now), true
-	if sample := time.Duration(int32(toTimestamp(now)-hello.Echo)) * time.Microsecond; hello.Echo != 0 && sample >= 0 {
+	m.peerOffset, m.hasPeerOffset = hello.Timestamp-convertToTimestamp(now), true
+	if sample := time.Duration(int32(convertToTimestamp(now)-hello.Echo)) * time.Microsecond; hello.Echo != 0 && sample >= 0 {
 		m.smoothed += min((sample-m.smoothed)/8, maxRoundTripStep)
 	}
 }

@@ -32,7 +32,7 @@ type Config struct {
 	Delay time.Duration
 	// Allocate returns the buffer for one outgoing datagram of size bytes.
 	Allocate func(size int) []byte
-	// OnHealthChange is called from Receive and Judge after Health has changed.
+	// OnHealthChange is called from Receive and UpdateHealth after Health has changed.
 	OnHealthChange func(now monotime.Time, previous Health)
 }
 
@@ -109,7 +109,7 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) ([]byte, e
 	if !s.replay.accept(header.Counter) {
 		return nil, ErrReplayed
 	}
-	s.heardAt = now
+	s.receivedAt = now
 	s.loss.observe(now, header.Counter, previousHighest)
 	s.reorder.observe(now, header.Counter, previousHighest)
 	s.mtu.observe(len(datagram))
@@ -124,12 +124,12 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) ([]byte, e
 	return frames, nil
 }
 
-// resetPeer forgets the previous incarnation of the peer.
+// resetPeer clears the state of the previous incarnation of the peer.
 func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
 	s.replay = replayFilter{highest: firstCounter}
 	s.loss, s.reorder = lossMonitor{}, reorderMonitor{}
 	s.helloCounter = 0
-	s.goDown(now, ReasonPeerRestart)
+	s.enterDownState(now, ReasonPeerRestart)
 }
 
 // Send seals frames into one datagram and returns its size on the wire. The link must not be Down.

@@ -101,7 +101,7 @@ func (l *testLink) run(duration time.Duration) {
 					l.receiveError = l.receive(index, datagram)
 				}
 			}
-			session.Judge(l.now)
+			session.UpdateHealth(l.now)
 			if session.Poll(l.now); session.Health() != Down {
 				session.Send(l.now, dataFrame)
 			}
@@ -264,7 +264,7 @@ func TestLocalStallIsNotSilence(t *testing.T) {
 	l.now = l.now.Add(3 * plan.DetectionTime)
 	l.ends[0].DiscountStall(l.now, 3*plan.DetectionTime)
 	for index, expected := range []Health{Up, Down} {
-		if l.ends[index].Judge(l.now); l.ends[index].Health() != expected {
+		if l.ends[index].UpdateHealth(l.now); l.ends[index].Health() != expected {
 			t.Errorf("end %d has health %d, expected %d", index, l.ends[index].Health(), expected)
 		}
 	}

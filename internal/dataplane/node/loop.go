@@ -32,7 +32,7 @@ func (n *Node) Run(ctx context.Context) error {
 // runIteration reads, updates, schedules and writes, and reports whether it has read every waiting datagram.
 func (n *Node) runIteration() bool {
 	// The clock is read before the socket, so that the engine has seen everything
-	// that arrived until now when it judges a neighbour's silence.
+	// that arrived until now when it measures a neighbour's silence.
 	now := monotime.Now()
 	n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
 	isDrained := n.readSocket(now)

@@ -15,7 +15,7 @@ type Bucket struct {
 	updatedAt monotime.Time
 }
 
-// Refill adds the tokens earned since the last call, up to depth.
+// Refill adds the tokens accrued since the last call, up to depth.
 func (b *Bucket) Refill(now monotime.Time, depth float64) {
 	b.Tokens += b.Rate * float64(now-b.updatedAt) * 1e-9
 	if b.Tokens > depth {

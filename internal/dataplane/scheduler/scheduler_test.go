@@ -57,11 +57,11 @@ func measureRates(specs []flowSpec, period time.Duration) []float64 {
 
 func TestShares(t *testing.T) {
 	for name, specs := range map[string][]flowSpec{
-		"full link with overloads":           {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
-		"idle capacity in proportion":        {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
-		"overbooked backups hurt no primary": {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
-		"uncovered flows take no guarantee":  {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Uncovered, 500, 500, 8}},
-		"control is first but capped":        {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
+		"full link with overloads":               {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
+		"idle capacity in proportion":            {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
+		"overbooked backups throttle no primary": {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
+		"uncovered flows take no guarantee":      {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Uncovered, 500, 500, 8}},
+		"control is first but capped":            {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
 	} {
 		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond, 20 * time.Millisecond} {
 			for index, actual := range measureRates(specs, period) {

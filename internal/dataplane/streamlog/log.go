@@ -156,7 +156,7 @@ func (l *Log) reserveSlots(count uint64) {
 	l.slots = grown
 }
 
-// DiscardBefore evicts every sequence below base for good.
+// DiscardBefore evicts every sequence below base permanently.
 func (l *Log) DiscardBefore(base uint64) {
 	if base <= l.base {
 		return

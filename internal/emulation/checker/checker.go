@@ -1,4 +1,4 @@
-// Package checker judges the promises P1 to P4 on the history of a run. It uses
+// Package checker verifies the promises P1 to P4 on the history of a run. It uses
 // only what clients sent and received, and shares no code with the ledger or the planner.
 package checker
 

@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 )
 
-// receiverChecker judges what one receiver got (P2, P3, P4).
+// receiverChecker verifies what one receiver got (P2, P3, P4).
 type receiverChecker struct {
 	*checker
 	stream       *history.Stream
@@ -110,7 +110,7 @@ func (r *receiverChecker) checkIntegrity(reception history.Reception) {
 	}
 }
 
-// checkTiming judges gaps and rate. The sender is evenly paced, so a receiver that
+// checkTiming verifies gaps and rate. The sender is evenly paced, so a receiver that
 // gets less than the rate sees its latency grow. A switchover may add one gap and one longer path.
 func (r *receiverChecker) checkTiming(reception history.Reception) {
 	for _, gap := range reception.LongGaps {

@@ -116,7 +116,7 @@ func (n *node) sendSettings() {
 	settings.Conditions, settings.Rates = maps.Clone(settings.Conditions), maps.Clone(settings.Rates)
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	if !current.canAnswer() {
+	if !current.canRespond() {
 		cancel()
 	}
 	_ = instrument.Configure.Send(ctx, current.client, settings)
@@ -145,7 +145,7 @@ func (n *node) refreshRecords() {
 // queryNode calls a method of the node's instrument, and reports whether the node answered.
 func queryNode[Request, Response any](n *node, method procedure.Method[Request, Response], request Request) (response Response, ok bool) {
 	current := n.process.Load()
-	if !current.canAnswer() {
+	if !current.canRespond() {
 		return response, false
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)

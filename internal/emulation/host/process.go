@@ -95,8 +95,8 @@ func (p *process) hasExited() bool {
 	}
 }
 
-// canAnswer reports whether a call of the process's instrument can be expected to return.
-func (p *process) canAnswer() bool { return p.client != nil && !p.isPaused.Load() && !p.hasExited() }
+// canRespond reports whether a call of the process's instrument can be expected to return.
+func (p *process) canRespond() bool { return p.client != nil && !p.isPaused.Load() && !p.hasExited() }
 
 func (p *process) setPaused(isPaused bool) error {
 	signal := syscall.SIGCONT

@@ -63,7 +63,7 @@ func (s *Server) recordReport(response http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-// identifyReporter accepts another replica's statement of the sender. Nobody else may speak for a node.
+// identifyReporter accepts another replica's statement of the sender. No other client may report for a node.
 func (s *Server) identifyReporter(request *http.Request) (string, error) {
 	if s.isFromReplica(request) {
 		return request.Header.Get(forwardedNodeHeader), nil

@@ -27,15 +27,15 @@ func (s *Session) runReconciler(ctx context.Context) {
 			return
 		}
 		// The next step would repeat a request that does not plan, so it waits until those are applied.
-		var bookkeeping sync.WaitGroup
+		var inlineRequests sync.WaitGroup
 		for _, request := range reconciler.Step(time.Now(), s.config.Store.Load()) {
 			if admission.IsPlanningRequest(request) {
 				planning.startRequest(ctx, request)
 			} else {
-				bookkeeping.Go(func() { s.submitOwnRequest(ctx, request, nil) })
+				inlineRequests.Go(func() { s.submitOwnRequest(ctx, request, nil) })
 			}
 		}
-		bookkeeping.Wait()
+		inlineRequests.Wait()
 	}
 }
 
