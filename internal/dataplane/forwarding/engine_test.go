@@ -161,6 +161,32 @@ func TestRemovedStreamFreesItsLog(t *testing.T) {
 	}
 }
 
+func TestRelayFetchesWhatItReleasedFromTheSource(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	c.onDatagram = func(to int, _ []byte) bool { return to != receiverIndex }
+	const packetCount = 1500
+	for range packetCount {
+		c.publish(1)
+	}
+	storedCount := c.engines[relayIndex].FindStream(testStream).Status().StoredBytes / len(testPayload)
+	c.onDatagram = nil
+	c.run(time.Second)
+	if storedCount > packetCount/3 || c.deliveredCount != packetCount || len(c.discontinuities) > 0 {
+		t.Fatalf("the relay kept %d of %d packets; %d were delivered, with discontinuities %v", storedCount, packetCount, c.deliveredCount, c.discontinuities)
+	}
+}
+
+func TestRelayKeepsABurstUntilASlowLinkCouldHaveSentIt(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	const packetCount = 38_000 // one second at the stream's rate
+	c.publish(packetCount)
+	c.run(1200 * time.Millisecond)
+	c.publish(2 * evictionInterval)
+	if log := &c.engines[relayIndex].FindStream(testStream).log; log.Get(packetCount-1) == nil {
+		t.Fatalf("the relay's log starts at %d, after the burst of %d packets", log.Base(), packetCount)
+	}
+}
+
 // fillLogs runs until the logs evict as fast as they store.
 func (c *chain) fillLogs(batchSize int) {
 	for range 3000 {

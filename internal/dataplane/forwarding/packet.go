@@ -115,8 +115,9 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, frame []byte) b
 	if !s.log.Insert(now, sequence, frame) {
 		return false
 	}
-	if s.output == nil && sequence%evictionInterval == 0 {
-		s.log.EvictExpired(now)
+	s.cache.recordPacket(now, len(frame)-wire.DataHeaderSize+wire.PacketOverhead)
+	if s.output == nil && sequence%evictionInterval == 0 && sequence+1 == s.log.Next() {
+		s.evictPackets(now)
 	}
 	for _, branch := range s.branches {
 		if sequence < branch.cursor.Next() {

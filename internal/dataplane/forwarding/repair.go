@@ -139,7 +139,10 @@ func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Rang
 	if floor := max(s.log.Floor(), s.repair.floor); needed.From < floor && s.log.Get(needed.From) == nil {
 		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))
 	}
-	s.addHole(s.log.ExtendFrom(now, needed.From), now)
+	if older := s.log.ExtendFrom(now, needed.From); !older.IsEmpty() {
+		s.addHole(older, now)
+		s.cache.extend(now, relayCacheTime) // so that they can be repaired in turn
+	}
 	for index, deferred := range s.repair.holes {
 		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
 		if deferred.dueAt == monotime.Never && !overlap.IsEmpty() {
@@ -162,8 +165,8 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 }
 
 func (s *Stream) receiveExpired(now monotime.Time, peer *peer, expired wire.Expired) {
-	if s.findUpstream(peer) != nil && expired.Floor.Epoch == s.epoch {
-		s.repair.floor = max(s.repair.floor, expired.Floor.Sequence)
+	if s.findUpstream(peer) != nil && expired.Floor.Epoch == s.epoch && expired.Floor.Sequence > s.repair.floor {
+		s.repair.floor = expired.Floor.Sequence
 		s.scheduleUpdate(now)
 	}
 }

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// retentionTime is how much a log holds beyond the stream's burst.
-	retentionTime = 2 * time.Second
 	// minRetentionBytes lets the log of a slow stream hold two messages of the largest size.
 	minRetentionBytes = 144 << 10
 	maxUpdateInterval = time.Second
@@ -34,6 +32,7 @@ type Stream struct {
 	// upstreams and branches have one element for each peer, however many routes use it.
 	upstreams []*upstream
 	branches  []*branch
+	cache     relayCache
 	repair    repairState
 	source    *source // set at the source gateway
 	output    *output // set at a receiving gateway
@@ -65,6 +64,7 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	maxAge := s.getRetention()
 	s.log.SetLimits(streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
 	s.repair.setRate(reservedBps)
+	s.cache.nanosecondsPerByte = 8 * float64(time.Second) / float64(reservedBps)
 	s.setRoutes(now, entry.Routes)
 
 	if entry.Input == nil {
@@ -122,8 +122,6 @@ func (s *Stream) findRoute(generation uint32) *route {
 	return nil
 }
 
-func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retentionTime }
-
 func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
 	return wire.PacketID{Stream: s.entry.Number, Epoch: s.epoch, Sequence: sequence}
 }
@@ -158,7 +156,7 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	}
 	switch {
 	case s.source != nil:
-		s.log.EvictExpired(now)
+		s.evictPackets(now)
 		return min(deadline, s.sendMarkers(now))
 	case s.output != nil:
 		deadline = min(deadline, s.output.release(now))
@@ -166,7 +164,7 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 		// A relay that is out of the stream must not later ask for all that it missed.
 		s.clearEpoch()
 	default:
-		s.log.EvictExpired(now)
+		s.evictPackets(now)
 	}
 	return min(deadline, s.requestRepairs(now))
 }

@@ -30,6 +30,14 @@ func (c *Cursor) MoveTo(sequence uint64) {
 // Next returns the first sequence that the cursor has not passed.
 func (c *Cursor) Next() uint64 { return c.next }
 
+// FirstUnsent returns the lowest sequence that the cursor has yet to read.
+func (c *Cursor) FirstUnsent() uint64 {
+	if len(c.resends) > 0 {
+		return c.resends[0].From
+	}
+	return c.next
+}
+
 // Repair queues the packets that a child lacks, and makes the cursor follow the
 // holes among them. It leaves out a packet that filled a hole after inFlightSince:
 // that one has been resent already, and crossed the request.

@@ -180,6 +180,17 @@ func (l *Log) EvictExpired(now monotime.Time) {
 	l.DiscardBefore(base)
 }
 
+// Release frees the sequences below end that the log learnt of before seenBefore.
+// Unlike evicted ones, ExtendFrom can add them again.
+func (l *Log) Release(end uint64, seenBefore monotime.Time) {
+	base, floor := l.base, l.floor
+	for base < min(end, l.next) && l.SeenAt(base) < seenBefore {
+		base++
+	}
+	l.DiscardBefore(base)
+	l.floor = floor
+}
+
 // Holes yields the runs of holes that lie within the window and within bounds.
 func (l *Log) Holes(bounds Range) iter.Seq[Range] {
 	return func(yield func(Range) bool) {
