@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+var (
+	leaderChangeCount = flag.Int("leader-changes", 0,
+		"replace the leader this often and require that admission resumes within 2 s (default: once for each fault, untimed)")
+	stableDuration = flag.Duration("stable-duration", 0, "run TestLeaderIsStableUnderLoad for this long")
+)
+
+const (
+	maxResumeDelay = 2 * time.Second
+	// changesBetweenFaults makes sure that each fault finds entries that a saved disk or a cut manager lacks.
+	changesBetweenFaults = 6
+)
+
+// faultRun is one fault on a healthy cluster under load.
+type faultRun struct {
+	*proxiedCluster
+	load        *load
+	leaderID    string
+	followerIDs []string
+	// resumeDelay is the time from the fault to the first acknowledgement. It stays zero if a majority was lost.
+	resumeDelay time.Duration
+}
+
+var faults = []struct {
+	name  string
+	apply func(*faultRun)
+}{
+	{"kill", (*faultRun).killLeader},
+	{"pause", (*faultRun).pauseLeader},
+	{"partition", (*faultRun).partitionLeader},
+	{"empty disk", func(f *faultRun) { f.restartLeader(f.eraseDisk) }},
+	{"stale disk", func(f *faultRun) { f.restartLeader(f.rollBackDisk) }},
+	{"kill while a relay is cut off", (*faultRun).killLeaderWithRelayCutOff},
+	{"majority with an empty disk", func(f *faultRun) { f.leaveOutdatedMajority(f.eraseDisk) }},
+	{"majority with a stale disk", func(f *faultRun) { f.leaveOutdatedMajority(f.rollBackDisk) }},
+}
+
+// measureFailover calls injectFault, and waits until another term acknowledges changes.
+func (f *faultRun) measureFailover(injectFault func()) {
+	follower := f.clients[f.followerIDs[0]]
+	before := f.waitForStatus("the cluster has a leader", follower, func(api.Status) bool { return true })
+	start := f.load.getTime()
+	injectFault()
+	injected := f.load.getTime()
+	f.resumeDelay = injected - start + f.load.waitForChanges(injected, changesBetweenFaults)
+	f.waitForStatus("the term has changed", follower, func(status api.Status) bool { return status.Term > before.Term })
+}
+
+func (f *faultRun) killLeader() {
+	f.measureFailover(func() { f.killNodes(f.leaderID) })
+	f.saveDisk(f.leaderID)
+	f.startNodes(f.leaderID)
+}
+
+func (f *faultRun) pauseLeader() {
+	f.measureFailover(func() { f.sendSignal(f.leaderID, syscall.SIGSTOP) })
+	f.sendSignal(f.leaderID, syscall.SIGCONT)
+}
+
+// partitionLeader leaves the old leader in contact with the clients and the relays.
+func (f *faultRun) partitionLeader() {
+	f.measureFailover(func() { f.network.cutNode(f.leaderID, f.followerIDs...) })
+}
+
+// restartLeader restarts the leader at once, so that it votes in the election of its successor.
+func (f *faultRun) restartLeader(loseDisk func(id string)) {
+	f.measureFailover(func() {
+		f.killNodes(f.leaderID)
+		loseDisk(f.leaderID)
+		f.startNodes(f.leaderID)
+	})
+}
+
+// killLeaderWithRelayCutOff cuts a relay's watch and reports. Its links stay up.
+func (f *faultRun) killLeaderWithRelayCutOff() {
+	f.network.cutNode("r3", managerIDs...)
+	f.killLeader()
+}
+
+// leaveOutdatedMajority runs only two managers that both lack acknowledged changes. Plain Raft would elect one of them.
+func (f *faultRun) leaveOutdatedMajority(loseDisk func(id string)) {
+	laggingID, rolledBackID := f.followerIDs[0], f.followerIDs[1]
+	f.network.cutNode(laggingID, f.leaderID)
+	f.load.waitForChanges(f.load.getTime(), changesBetweenFaults)
+	f.killNodes(f.leaderID, rolledBackID)
+	loseDisk(rolledBackID)
+	f.startNodes(rolledBackID)
+	// This waits for as long as an election takes. If one succeeds, the history shows the lost changes.
+	_, _ = f.clients[laggingID].GetStatus(f.t.Context())
+	f.startNodes(f.leaderID)
+}
+
+func TestAdmissionIsLinearizableUnderManagerFaults(t *testing.T) {
+	cluster := startProxiedCluster(t)
+	requests := startLoad(cluster)
+	resumeDelays := map[string][]time.Duration{}
+	faultCount := max(*leaderChangeCount, len(faults))
+	for number := range faultCount {
+		run := faultRun{proxiedCluster: cluster, load: requests, leaderID: cluster.waitUntilHealthy().Leader}
+		run.followerIDs = slices.DeleteFunc(slices.Clone(managerIDs), func(id string) bool { return id == run.leaderID })
+		fault := faults[number%len(faults)]
+		t.Logf("%s: %s, leader %s", time.Now().Format("15:04:05.000"), fault.name, run.leaderID)
+		fault.apply(&run)
+		cluster.network.healAll()
+		requests.waitForChanges(requests.getTime(), changesBetweenFaults)
+		if run.resumeDelay > 0 {
+			resumeDelays[fault.name] = append(resumeDelays[fault.name], run.resumeDelay.Round(time.Millisecond))
+		}
+		if *leaderChangeCount > 0 && run.resumeDelay > maxResumeDelay {
+			t.Errorf("%s: admission resumed after %v, expected at most %v", fault.name, run.resumeDelay, maxResumeDelay)
+		}
+	}
+	t.Logf("%d faults, final term %d", faultCount, cluster.waitUntilHealthy().Term)
+	for _, name := range slices.Sorted(maps.Keys(resumeDelays)) {
+		delays := slices.Sorted(slices.Values(resumeDelays[name]))
+		t.Logf("%s: admission resumed after a median of %v and at most %v (%d faults)", name, delays[len(delays)/2], slices.Max(delays), len(delays))
+	}
+	verifyHistory(t, requests)
+}
+
+// TestLeaderIsStableUnderLoad is meant to run beside programs that saturate the host.
+func TestLeaderIsStableUnderLoad(t *testing.T) {
+	if *stableDuration == 0 {
+		t.Skip("set -stable-duration to run this timing-dependent test")
+	}
+	cluster := startProxiedCluster(t)
+	before := cluster.waitUntilHealthy()
+	requests := startLoad(cluster)
+	time.Sleep(*stableDuration)
+	verifyHistory(t, requests)
+	if after := cluster.waitUntilHealthy(); after.Term != before.Term {
+		t.Errorf("the term rose from %d to %d without a fault", before.Term, after.Term)
+	}
+}
+
+func verifyHistory(t *testing.T, requests *load) {
+	t.Helper()
+	history := requests.finish()
+	outcomeCounts := map[outcome]int{}
+	for _, request := range history {
+		outcomeCounts[request.outcome]++
+	}
+	t.Logf("%d requests in %v for a capacity of %d streams: %v", len(history), requests.getTime().Round(time.Second), requests.capacity, outcomeCounts)
+	if outcomeCounts[created] <= requests.capacity || outcomeCounts[refused] == 0 {
+		t.Error("the requests did not compete for capacity")
+	}
+	var text bytes.Buffer
+	for _, request := range history {
+		fmt.Fprintln(&text, request.start, request.end, request.outcome, request.id, request.listedIDs)
+	}
+	requests.cluster.require(os.WriteFile(filepath.Join(t.ArtifactDir(), "history.txt"), text.Bytes(), 0o600))
+	if result := checkHistory(history, requests.capacity); result != porcupine.Ok {
+		t.Errorf("linearizability check = %s; -artifacts keeps the history and the logs", result)
+	}
+}
