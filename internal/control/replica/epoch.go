@@ -102,7 +102,9 @@ func replayStorage(store *storage, target *applier) error {
 		if err := store.GetLog(index, &entry); err != nil {
 			return err
 		}
-		target.Apply(&entry)
+		if entry.Type == raft.LogCommand {
+			target.Apply(&entry)
+		}
 	}
 	return target.err
 }

@@ -76,7 +76,9 @@ func TestRestoreReplacesLongerLogsOfTheOldEpoch(t *testing.T) {
 func TestNewEpochResumesAfterEveryDiskIsRolledBack(t *testing.T) {
 	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
 		c.commitUntilCompacted()
-		c.commit("after the snapshot")
+		c.stopReplicas("m1", "m2", "m3")
+		c.startReplicas("m1", "m2", "m3")
+		c.commit("after the snapshot and an election")
 		c.waitForConvergence()
 		c.stopReplicas("m1", "m2", "m3")
 		rollBack, surviving := c.saveDisk("m1"), slices.Clone(c.acknowledged)
