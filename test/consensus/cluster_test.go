@@ -5,7 +5,9 @@ package consensus
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -28,14 +30,18 @@ func TestMain(m *testing.M) { harness.RunTests(m) }
 // bottleneckMbps is the capacity of the studio's two access links. Each must be able to carry all its streams.
 const bottleneckMbps = 13
 
+// These ports are below those of "treecast up" and of outgoing connections, so a killed node keeps its own.
+const firstPort, portCount = 5000, 5000
+
 var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
 
 // proxiedCluster runs each node of harness.MeshTopology as a process, with the managers behind a proxyNetwork.
 type proxiedCluster struct {
-	t         *testing.T
-	directory string
-	network   proxyNetwork
-	processes map[string]*exec.Cmd
+	t          *testing.T
+	directory  string
+	network    proxyNetwork
+	processes  map[string]*exec.Cmd
+	portOffset int
 	// clients has a client for each manager that reaches it directly and makes one attempt.
 	clients map[string]*client.Client
 }
@@ -43,6 +49,7 @@ type proxiedCluster struct {
 func startProxiedCluster(t *testing.T) *proxiedCluster {
 	t.Helper()
 	c := &proxiedCluster{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}, clients: map[string]*client.Client{}}
+	c.portOffset = rand.IntN(portCount)
 	network := c.buildTopology()
 	cluster, err := config.WriteBundles(c.directory, network)
 	c.require(err)
@@ -88,14 +95,29 @@ func (c *proxiedCluster) buildTopology() api.Topology {
 	}
 	for _, nodes := range [][]api.TopologyNode{network.Relays, network.Sites} {
 		for index := range nodes {
-			nodes[index].Address = harness.FindFreeUDPAddress(c.t)
+			nodes[index].Address = c.findFreeAddress()
 		}
 	}
 	for _, id := range managerIDs {
 		network.Managers = append(network.Managers,
-			api.TopologyManager{ID: id, Address: harness.FindFreeUDPAddress(c.t), RaftAddress: harness.FindFreeUDPAddress(c.t)})
+			api.TopologyManager{ID: id, Address: c.findFreeAddress(), RaftAddress: c.findFreeAddress()})
 	}
 	return network
+}
+
+// findFreeAddress returns a loopback address that is free for TCP and UDP.
+func (c *proxiedCluster) findFreeAddress() (address string) {
+	harness.WaitUntil(c.t, "a port is free", func() bool {
+		c.portOffset++
+		address = fmt.Sprint("127.0.0.1:", firstPort+c.portOffset%portCount)
+		listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", address)
+		if err != nil || listener.Close() != nil {
+			return false
+		}
+		socket, err := new(net.ListenConfig).ListenPacket(c.t.Context(), "udp", address)
+		return err == nil && socket.Close() == nil
+	})
+	return address
 }
 
 func (c *proxiedCluster) loadNode(id string) *config.Node {
@@ -111,7 +133,7 @@ func (c *proxiedCluster) insertProxy(id string) string {
 		listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", *address)
 		c.require(err)
 		c.t.Cleanup(func() { _ = listener.Close() })
-		*address = harness.FindFreeUDPAddress(c.t)
+		*address = c.findFreeAddress()
 		go c.network.serve(c.t.Context(), listener, id, *address)
 	}
 	data, err := json.Marshal(node)

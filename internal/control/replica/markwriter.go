@@ -47,14 +47,19 @@ func (w *markWriter) setConfiguration(configuration witness.Configuration) {
 	w.configuration = configuration
 }
 
-// waitUntilWitnessed records that followerID has stored the log up to index, and
-// blocks until a majority has too and the witnesses have saved that.
-func (w *markWriter) waitUntilWitnessed(followerID string, index uint64) error {
+// recordMatch notes that followerID has stored the log up to index. Responses
+// can be out of order, because Raft goes on replicating to a removed member for a while.
+func (w *markWriter) recordMatch(followerID string, index uint64) {
 	w.mutex.Lock()
-	w.matchIndices[followerID] = index
+	defer w.mutex.Unlock()
 	// Raft stores an entry locally before it sends it.
-	w.matchIndices[w.localID] = max(w.matchIndices[w.localID], index)
-	w.mutex.Unlock()
+	for _, id := range []string{followerID, w.localID} {
+		w.matchIndices[id] = max(w.matchIndices[id], index)
+	}
+}
+
+// waitUntilWitnessed blocks until a majority has stored the log up to index and the witnesses have saved that.
+func (w *markWriter) waitUntilWitnessed(index uint64) error {
 	return w.waitUntil(w.lifetime, func() bool { return w.witnessedIndex >= index })
 }
 

@@ -88,14 +88,18 @@ func (t *transport) AppendEntries(id raft.ServerID, target raft.ServerAddress,
 	if err := t.appendWithRetries(leader.lifetime, id, target, request, response); err != nil {
 		return err
 	}
-	if !response.Success || len(request.Entries) == 0 {
-		return nil
+	lastTerm, lastIndex := request.PrevLogTerm, request.PrevLogEntry
+	if count := len(request.Entries); count > 0 {
+		lastTerm, lastIndex = request.Entries[count-1].Term, request.Entries[count-1].Index
 	}
-	last := request.Entries[len(request.Entries)-1]
-	if last.Term != request.Term {
+	if !response.Success || lastTerm != request.Term {
 		return nil // Raft commits entries of earlier terms only together with one of its own.
 	}
-	return leader.waitUntilWitnessed(string(id), last.Index)
+	leader.recordMatch(string(id), lastIndex)
+	if len(request.Entries) == 0 {
+		return nil // Raft derives no commit from such a response.
+	}
+	return leader.waitUntilWitnessed(lastIndex)
 }
 
 // appendWithRetries hides network errors from Raft, whose backoff grows to 10 s.
