@@ -37,7 +37,7 @@
 
 #define REPLICA_COUNT 3
 #define RELAY_COUNT 2
-#define NODE_COUNT 5
+#define WITNESS_COUNT 5
 #define ALL_REPLICAS 7 /* nodes 0, 1 and 2 */
 #define OLD_MEMBERS 25 /* nodes 0, 3 and 4 */
 #define NEW_MEMBERS 22 /* nodes 1, 2 and 4 */
@@ -80,7 +80,7 @@ typedef Process {
 
 Log disk[REPLICA_COUNT];
 Process process[REPLICA_COUNT];
-byte mark_term[NODE_COUNT], mark_position[NODE_COUNT];
+byte mark_term[WITNESS_COUNT], mark_position[WITNESS_COUNT];
 /* The members that still run in their recorded incarnation. */
 byte old_intact = OLD_MEMBERS, new_intact;
 bool new_members_selected;
@@ -89,6 +89,8 @@ Log committed;
 /* Set when no disk holds the committed log. Replicas cannot substitute for witnesses then. */
 bool every_copy_lost;
 byte campaign_count, restart_count;
+
+#define MAY_RESTART (restart_count < MAX_RESTART_COUNT)
 
 hidden byte i, j, count, is_equal, is_stored_compatible;
 
@@ -221,9 +223,16 @@ inline send_request(node) {
 	fi
 }
 
+#ifdef BREAK_SECOND_ACCEPTANCE
+#define STILL_ACCEPTS(r) true
+#else
+#define STILL_ACCEPTS(r) \
+	(process[self].term >= MAX(mark_term[r], LAST_TERM(r)) && (process[self].state == SAVING || REACHES(LAST_POSITION(r))))
+#endif
+
 inline confirm_substitution(replica_id) {
 	d_step {
-		HAS_SUBSTITUTES && !IS_CONFIRMED && process[self].restarted == 0 ->
+		HAS_SUBSTITUTES && !IS_CONFIRMED && process[self].restarted == 0 && STILL_ACCEPTS(replica_id) ->
 		process[self].confirmed = process[self].confirmed | BIT(replica_id)
 	}
 }
@@ -315,11 +324,11 @@ inline become_follower() {
 	enter_state(FOLLOWER)
 }
 
-/* After the last campaign, a follower's log matters only to Raft's majorities. */
+/* After the last campaign, a follower's log matters only to Raft's majorities and to every_copy_lost. */
 #ifdef RAFT_MAJORITIES
 #define MAY_REPLICATE (ACCEPTED_NODES == 0)
 #else
-#define MAY_REPLICATE (ACCEPTED_NODES == 0 && campaign_count < MAX_CAMPAIGN_COUNT)
+#define MAY_REPLICATE (ACCEPTED_NODES == 0 && (campaign_count < MAX_CAMPAIGN_COUNT || (WITH_SUBSTITUTION && MAY_RESTART)))
 #endif
 
 /* Receives the first entry of leader's log that this replica lacks. */
@@ -359,8 +368,6 @@ inline restart_replica() {
 	}
 	restart_witness(self)
 }
-
-#define MAY_RESTART (restart_count < MAX_RESTART_COUNT)
 
 inline roll_back_disk(new_length) {
 	d_step {

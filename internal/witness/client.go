@@ -75,7 +75,7 @@ func (c *Client) runRound(ctx context.Context, quorum Quorum, message request) e
 	if err := c.collectResponses(ctx, nodes, &votes); err != nil || votes.hasMajorities(true) {
 		return err
 	}
-	return c.confirmIncarnations(ctx, &votes)
+	return c.confirmSubstitution(ctx, &votes)
 }
 
 func (c *Client) collectResponses(ctx context.Context, nodes []Node, votes *tally) error {
@@ -101,19 +101,22 @@ func (c *Client) collectResponses(ctx context.Context, nodes []Node, votes *tall
 	return err
 }
 
-// confirmIncarnations verifies that no replica has restarted since it accepted.
-// It could otherwise have forgotten the request and made a conflicting one.
-func (c *Client) confirmIncarnations(ctx context.Context, votes *tally) error {
+// confirmSubstitution verifies that every replica still accepts and has not
+// restarted. A conflicting round may otherwise have succeeded in the meantime,
+// on nodes that forgot it before this round reached them.
+func (c *Client) confirmSubstitution(ctx context.Context, votes *tally) error {
 	confirmedCount := 0
 	for _, result := range c.probeNodes(ctx, votes.quorum.Replicas) {
 		if result.response.Incarnation == votes.responses[result.node].Incarnation {
 			confirmedCount++
+			result.response.Accepted = true // evaluate compares the mark and the stored position again.
+			votes.responses[result.node] = result.response
 		}
 	}
 	if confirmedCount < len(votes.quorum.Replicas) {
 		return fmt.Errorf("%w (a replica stopped or restarted during the round)", ErrNoQuorum)
 	}
-	return nil
+	return votes.evaluate()
 }
 
 type outcome struct {
