@@ -1,0 +1,90 @@
+# Independent check of the promises
+
+The project's checker shares authors and assumptions with the product. So a model that wrote none of
+the product checked it from outside, with a Python client that uses only the CLI, the HTTP API and
+UDP sockets. The client is not in the repository.
+
+## Promises and their checks
+
+| Promise | Check on the clients' record |
+| --- | --- |
+| P1, I5: acknowledged changes survive, reads are linearizable, refusals and `no-quorum` have no effect | A search for a legal order of each stream id's requests. A list reads every id. An unknown outcome may apply at any later time |
+| P1, I3: no link is overbooked under any single failure | Primary and spare load recomputed from the listed plans, and the sums in `/v1/links` |
+| I1: a receiver's two paths are disjoint | Traced in the listed plans |
+| I6: an empty or stale replica catches up first | A majority of one such replica and one lagging replica answers nothing |
+| P2: a compliant sender gets its rate | No loss and no growing latency at 99% of the rate. A sender at 20 times its rate delivers its rate plus one burst |
+| P3: gaps of at most 300 ms; exactly once and in order | Every byte and sequence number, with kernel arrival times and `latency_ms: 0` |
+| P3: best-effort loss only in a switchover; 3% link loss is repaired | The send time of each lost message |
+| P3: a second failure is covered after 10 s | A link outside `exposed_failures` is cut while a relay is dead |
+| P4, I7: streams, failover and reversion need no manager | The same delivery checks, and no final response without a quorum |
+| I4: updates and drains cost no packet; all that is sent after `active` arrives | One stream changes its receivers, rate and protection throughout |
+| `up` resumes its streams and leaves no process or `cluster.json` | The same state checks across its restart; no loss from 2 s after it is ready |
+
+## Method
+
+`treecast up` runs the default topology. Six streams send 50 messages a second each, and a seventh
+overloads. Four clients race to create, update and delete the same ids, with idle streams of 5 to
+70 Mbit/s that reserve up to 98% of a link. A run takes about 150 s:
+
+1. Relays are killed, paused, and restarted on kept, empty and stale disks. Links are cut fully, one
+   way, and with 3% and 25% loss.
+2. Managers are killed, paused, and restarted on each kind of disk, two at once included.
+3. With every manager dead, a link and then a relay fail and return.
+4. A relay is drained, killed and undrained. The racing clients stop during the drain. `up` restarts.
+5. A relay flaps. Another dies, and a link follows 10 s later.
+6. Each link shrinks to its reservations, so that real traffic fills it. A relay dies, and then a
+   link loses 12%.
+
+The checker can fail. Each run detects 11 edits of its own record, such as a lost message, a missing
+stream and an overbooked link. It also detects real loss and a real gap when both homes of a site
+are paused.
+
+## Results
+
+On two cores shared with other work. Run 1 lacked steps 5 and 6, and did not print uncorrected gaps.
+
+| Run | Host load | Messages | Requests | Violations of loss, order or state | Longest gap | Sender's stall in that phase |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, `b540404` | 29 | 99,989 | 2,147 | 0 | | |
+| 2 | 6 to 27 | 144,121 | 2,328 | 0 | 235 ms | 209 ms |
+| 3, `5ccec52` | 19 | 140,002 | 2,358 | 0 | 629 ms | 600 ms |
+| 4, `5159c41` | 4 | 143,585 | 2,299 | 0 | 349 ms | 325 ms |
+
+In run 4, the longest gap in a phase with a relay or link fault was 136 ms, with 20 ms between
+messages. Each gap above 300 ms falls below that limit once the sender's own stall is subtracted.
+Such a gap counts as inconclusive, because a stall can also hide a real gap. In runs 2 to 4 the
+longest stalls came while managers restarted. Their cause was not found.
+
+Not checked: SRT, multicast, gateway restarts and discontinuities (I9), isolation without the policer
+(I8), partitions between managers, restore, and any large topology or rate. The API lists only a
+stream's newest plan, so the recomputed load is a lower bound.
+
+## Interface
+
+All 44 `--help` pages that were checked have an example. Each invalid topology or workload gave exit
+status 2, and an error with the file and, where they apply, the line, field and value. Of 145 checks
+of the API, the CLI and the report on a cluster, 141 passed. The other four are small, and were left:
+
+- A response omits `allow_exposed` and `max_delay_ms` when they have their defaults.
+- A list of one output URL comes back as a string.
+- One error says `receiver` for the field `receivers`.
+- `events --json` writes JSON Lines, as its help says. The check expected one document.
+
+## Review of a test change
+
+Commit `6c32a8a` lets detours in the simulation use the spare capacity of a link that stays down
+after its relay has returned. Its message does not mention that change.
+
+**Was the old check wrong?** In principle, yes. A returned relay with one link still down may need
+its own detour, which is reserved for that link's failure and not for the relay's. But the review
+could not reproduce a false violation. The old check passed about 1,200 schedules at that commit
+without an `unreserved` violation, and on later code about 1,700, and 65 that damp a link on purpose.
+
+**Was the new one as strict?** No. The link counted as a second failure, and the check that a
+node's guarantees fit its arcs runs only under at most one. So that check was off until the recovery
+ended, in 26 of 320 schedules. No damping is needed: it is enough that a relay's links are reported
+up at different times. Commit `47404db` counts a relay and its own links as one failure, with a test
+that fails without it. The restored check finds no overbooking in those schedules.
+
+The entitlement itself is still wider than damping requires. It is limited to a failed relay's own
+links that the manager has recorded as down, and it ends with that relay's failure.
