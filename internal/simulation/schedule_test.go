@@ -112,6 +112,14 @@ func TestRandomFaultSchedules(t *testing.T) {
 	}
 }
 
+// Each of these seeds once broke a promise or an invariant.
+func TestSchedulesThatFoundDefects(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{416, 1680, 3823, 4711, 6094, 8489, 8813} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runSchedule(t, seed) })
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	var traces [2]string
 	for index := range traces {

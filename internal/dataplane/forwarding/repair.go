@@ -140,7 +140,10 @@ func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Rang
 		peer.control.enqueue(now, wire.Expired{Floor: s.getPacketID(floor)}.Append(s.engine.sendBuffer[:0]))
 	}
 	if older := s.log.ExtendFrom(now, needed.From); !older.IsEmpty() {
-		s.addHole(older, now)
+		s.addHole(older, monotime.Never)
+		for _, branch := range s.branches {
+			branch.cursor.ExcludeBefore(older.To) // the log may have had and sent them before
+		}
 		s.cache.extend(now, relayCacheTime) // so that they can be repaired in turn
 	}
 	for index, deferred := range s.repair.holes {

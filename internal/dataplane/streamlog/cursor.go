@@ -38,6 +38,9 @@ func (c *Cursor) FirstUnsent() uint64 {
 	return c.next
 }
 
+// ExcludeBefore stops the cursor from following the holes before sequence, until Repair names them.
+func (c *Cursor) ExcludeBefore(sequence uint64) { c.start = max(c.start, sequence) }
+
 // Repair queues the packets that a child lacks, and makes the cursor follow the
 // holes among them. It leaves out a packet that filled a hole after inFlightSince:
 // that one has been resent already, and crossed the request.
