@@ -58,6 +58,15 @@ The first run of 10,000 schedules (76 s on 32 cores) then failed 23:
 | "Repair goes ahead of the backlog" let a 430 ms replay for one child stall an up-to-date receiver behind the same link for 368 ms. | At most three resends between two new packets. That alone did not help (380 ms): the receiver had reverted while its primary path lagged by 160 ms and was falling behind. Reversion now needs a lag that is small and steady, and any subscription that waited for a link starts at the live edge. |
 | A restarting relay looks like several link failures for a moment. The reconciler took a receiver for unreachable and made the stream active before a marker had reached it, so it lost its first packets. | In the reconciler: such a receiver is waited for. |
 
+Two of those seeds, 3823 and 6094, failed again in two later runs, each time because a hitless backup
+tree lagged for a new reason:
+
+| Finding | Fix |
+| --- | --- |
+| After an outage a marker arrives before the first packet, so the relay below no longer saw the outage and fetched all of it. | Measure the outage by the log, not by the last frame. |
+| With the [short relay logs](failure-detection.md#overload), a request for one old packet fetched everything since, and sent it to every child again. | Fetch only the requested range, and send it only to the children that asked. |
+| A relay that had been starved for 2.5 s installed a new generation and subscribed from its old position. | After 300 ms without a feed, a relay subscribes at the live edge. |
+
 A mistake in the tests: the first isolation topology was a diamond without a link between its two
 relays. The planner rightly made every stream hitless there, so "isolation during a failover" passed
 without one detour. The test that each check can fail exposed it, because "unreserved" never fired.

@@ -69,7 +69,7 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 			From: r.stream.getPacketID(r.stream.log.Next()), Generation: r.entry.Generation,
 			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand,
 		}
-		if parent.isRejoining {
+		if parent.isRejoining || r.stream.isStarvedRelay(now) {
 			request.From.Epoch = 0
 		}
 		peer.control.enqueue(now, request.Append(engine.sendBuffer[:0]))

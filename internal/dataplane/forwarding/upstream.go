@@ -87,6 +87,12 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	return upstream
 }
 
+// isStarvedRelay reports whether a relay has had no feed for longer than a failover
+// takes. Its position then says nothing about what the receivers still need.
+func (s *Stream) isStarvedRelay(now monotime.Time) bool {
+	return s.output == nil && s.receivedAt != 0 && now.Sub(s.receivedAt) > plan.MaxGap
+}
+
 // startEpoch restarts the log, the branches and the output at packet first.
 func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	isRestart := s.epoch != 0
