@@ -120,14 +120,14 @@ func validateReceivers(current *state.State, spec api.StreamSpec) error {
 	}
 	isListed := make(map[string]bool, len(spec.Receivers))
 	for _, id := range spec.Receivers {
-		if err := validateSite(current, "receiver", id); err != nil {
+		if err := validateSite(current, "receivers:", id); err != nil {
 			return err
 		}
 		if id == spec.Source {
-			return newInvalidProblem("receiver %q is also the source", id)
+			return newInvalidProblem("receivers: %q is also the source", id)
 		}
 		if isListed[id] {
-			return newInvalidProblem("receiver %q is listed twice", id)
+			return newInvalidProblem("receivers: %q is listed twice", id)
 		}
 		isListed[id] = true
 	}

@@ -17,7 +17,7 @@ func TestInvalidSpecNamesTheFieldAndValue(t *testing.T) {
 	for expectedDetail, edit := range map[string]func(*api.StreamSpec){
 		"source is empty":                  func(s *api.StreamSpec) { s.Source = "" },
 		`source "nyc" is a relay`:          func(s *api.StreamSpec) { s.Source = "nyc" },
-		`receiver "bos-9" is not in`:       func(s *api.StreamSpec) { s.Receivers = []string{"bos-9"} },
+		`receivers: "bos-9" is not in`:     func(s *api.StreamSpec) { s.Receivers = []string{"bos-9"} },
 		`"nyc-1" is also the source`:       func(s *api.StreamSpec) { s.Receivers = []string{"nyc-1"} },
 		`"lax-1" is listed twice`:          func(s *api.StreamSpec) { s.Receivers = []string{"lax-1", "lax-1"} },
 		"receivers has 0 sites":            func(s *api.StreamSpec) { s.Receivers = nil },
