@@ -20,6 +20,8 @@ const (
 	maxClosestPlanCount = 4
 	maxMoveCount        = 8
 	maxMoveTrialCount   = 16
+	// maxPlanRelayCount bounds the closest plans times the graph's relays.
+	maxPlanRelayCount = 400
 	// maxTrialRelayCount bounds the trials times the graph's relays, because each trial runs the planner.
 	maxTrialRelayCount = 1000
 	maxExaminedCount   = 400
@@ -44,7 +46,8 @@ type defragmenter struct {
 func (in Input) iterateClosestPlans(request planner.Request, first *planner.Refusal) iter.Seq[*plan.Plan] {
 	return func(yield func(*plan.Plan) bool) {
 		graph := in.State.Graph()
-		for refusal, planCount := first, 1; yield(refusal.Plan) && planCount < maxClosestPlanCount; planCount++ {
+		planLimit := min(maxClosestPlanCount, maxPlanRelayCount/graph.RelayCount())
+		for refusal, planCount := first, 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
 			request.Avoid = append(slices.Clip(request.Avoid), graph.LinkFailure(refusal.Shortfalls[0].Arc.Link()))
 			_, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
 			if !errors.As(err, &refusal) || refusal.Plan == nil || addsExposure(graph, first.Plan, refusal.Plan) {
