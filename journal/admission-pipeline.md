@@ -71,7 +71,7 @@ At 290 requests a second the machine is 85% busy: the planner has 10 cores, the 
 machine to about 600 a second. Reaching 500 here needs a plan in under 15 ms, and cheaper validation,
 which every replica repeats.
 
-A full network is the open problem. With the planner of 4d61b83, which tries fewer moves for each
-refusal, seed 12 gave 75 requests a second in one run on a noisy machine, still below the 100 that is
-required. The next thing to measure is whether concurrent requests choose the same streams to move
+A full network is the slowest case. Seed 12 once gave 75 requests a second on a noisy machine. On
+another, [fewer closest plans](defragmentation.md) took the median from 141 to 208.
+The next thing to measure is whether concurrent requests choose the same streams to move
 and so waste their work in conflicts; one defragmentation at a time for each link would avoid that.

@@ -18,6 +18,22 @@ about five did not need it, and they were not the fastest.
 
 Together they lower the backbone needed by 3 to 9% (docs/planning.md).
 
+## Large graphs
+
+Each closest plan costs one planner run and its own round of trials. Their number is now 400 divided
+by the relay count, from one to four, so nothing changes up to 100 relays. At 300 relays, on 32 cores:
+
+    go test ./test/admission -bench Growth -benchtime 1x -args -seed 12
+
+| Closest plans | Requests/s | Refused, of 4,000 | 99th percentile in s |
+| --- | --- | --- | --- |
+| 4 (15bec76) | 120, 143, 141 | 365, 342, 368 | 9.3, 7.1, 6.6 |
+| 2 | 163, 170 | 353, 362 | 5.2, 4.8 |
+| 1 (kept) | 204, 211, 208 | 351, 347, 361 | 3.1, 3.0, 3.0 |
+
+An earlier run with four plans gave 75 on a noisy host, so compare only within this table. The
+benchmark counts refused requests, not refused demand, and only this seed was measured.
+
 ## What is left
 
 Moves are not chained: a holder that could leave only if a third stream moved stays. That probably
