@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/cluster"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/player"
-	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -84,9 +83,6 @@ func runEmulation(cmd *cobra.Command, flags emulateFlags, scenario player.Scenar
 	scenario, err := scenario.ApplyRateScale(flags.rateScale)
 	if err = cmp.Or(err, flags.validatePaths()); err != nil {
 		return wrapUsageError(err)
-	}
-	if err := prefault.TouchMemory(prefault.EstimateClusterBytes(scenario.Topology, scenario.Events)); err != nil {
-		return err
 	}
 	flags.cluster.Topology, flags.cluster.Logger = scenario.Topology, newProgressLogger(cmd)
 	if flags.cluster.Directory != "" {
