@@ -16,7 +16,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 )
 

@@ -82,7 +82,7 @@ func TestDeadlinesPaceABacklog(t *testing.T) {
 	scheduler.Activate(0, &sender.flow)
 	scheduler.Configure(&sender.flow, Backup, 1e6)
 	var finishedAt monotime.Time
-	for now := finishedAt; now != monotime.Never; now = scheduler.Run(now) {
+	for now, runCount := finishedAt, 0; now != monotime.Never && runCount < 1e6; now, runCount = scheduler.Run(now), runCount+1 {
 		finishedAt = now
 	}
 	if actual := finishedAt.Sub(0).Seconds(); math.Abs(actual-1/idleShareLimit) > 0.001 {

@@ -2,7 +2,7 @@
 //
 // A virtual machine gets each page from its host on the first touch, which costs ten
 // to fifty times an ordinary page fault. A real relay pays that once after boot. A
-// whole emulated network on a fresh machine would pay it in the seconds that are
+// benchmark of a busy relay on a fresh machine would pay it in the seconds that are
 // measured, and the stalls would look like failures.
 package prefault
 
@@ -15,9 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 const (
@@ -34,23 +31,6 @@ const (
 
 // EstimateLogBytes returns the memory of the stream logs of a node that receives payloadBps.
 func EstimateLogBytes(payloadBps float64) int { return int(payloadBps / 8 * logSeconds) }
-
-// EstimateClusterBytes returns roughly the peak memory of a cluster that plays events.
-func EstimateClusterBytes(network api.Topology, events []workload.Event) int {
-	streamBytes, liveBytes, peakBytes := map[string]int{}, 0, 0
-	for _, event := range events {
-		if event.Op != workload.OpCreate && event.Op != workload.OpDelete {
-			continue
-		}
-		// A tree has its source, a short trunk, and about one relay for every two
-		// receivers. A delete has no rate, so it sets the stream's bytes to zero.
-		logCount := 1 + min(len(network.Relays), 2+len(event.Spec.Receivers)/2)
-		size := logCount * EstimateLogBytes(event.Spec.RateMbps*1e6)
-		liveBytes += size - streamBytes[event.ID]
-		streamBytes[event.ID], peakBytes = size, max(peakBytes, liveBytes)
-	}
-	return peakBytes + NodeBytes*(len(network.Relays)+len(network.Sites))
-}
 
 // TouchMemory writes to size bytes, and frees them again. It stops at half the
 // free memory, at what the cores could use, and after touchTimeout.
