@@ -70,8 +70,13 @@ with two workers. That holds 8.1 Gbit/s on 1.7 to 1.8 cores, against a goal of 1
 
 ## Memory over 30 minutes
 
-One soak ran (`treecast-bench soak --rate-scale 0.2 --seed 2415368901` at `834ef5c`), on two cores that other
+The first soak ran (`treecast-bench soak --rate-scale 0.2 --seed 2415368901` at `834ef5c`), on two cores that other
 work kept at a load average of up to 38. The nodes were starved: 2,173 false failovers, 5,648 violations and
 gaps of up to 36 s. It therefore does not count as a pass. In its six periods, the relays' mean resident memory was
 39, 46, 47, 49, 51 and 51 MiB, and the highest was 61 MiB. That is within the limit, but it does not prove that
-memory is flat. The soak needs repeating on a quiet machine.
+memory is flat.
+
+The second (`--rate-scale 0.2`, seed 3628450118, at `ec06507`) had an idle 4-core virtual machine and passed: 1,080
+streams, 60 faults, no violation, no false failover and a longest gap of 120 ms. The mean resident memory was 29.7,
+32.4, 33.0, 33.6, 34.7 and 34.8 MiB, and the highest was 37.9 MiB. The mean still rose in every period, by 2.4 MiB
+from the second to the last, so 30 minutes cannot exclude a slow leak.
