@@ -63,7 +63,7 @@ func unwrapDialer(dialer srt.Conn, hook *shutdownHook) (*connection, error) {
 	go func() {
 		defer func() { _ = dialer.Close() }()
 		select {
-		case <-socketErrors:
+		case <-socketErrors: //nolint:errcheck // Any socket error ends the connection in the same way.
 			connected.drain()
 		case <-connected.ctx.Done():
 		}

@@ -1,0 +1,51 @@
+# Failure detection, the gap, and the baseline
+
+## Problem
+
+The gap is detection time + the detour's round trip + packet spacing. On a shared host a healthy
+neighbour is silent for over 40 ms, so one timeout is either slow or often wrong.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| One fixed timeout of 50 ms | Not built. Event loops were 61 to 70 ms late in Palomar runs that kept every promise, so it would have failed over falsely in them. |
+| Suspect at 24 ms and start the detour on idle capacity; declare the link down at 100 ms | Built. Those runs had 16 to 321 false suspicions and no false failover. |
+| Add 4 ms for each false suspicion, decaying by 2 ms a second | Built with it, so not measured by itself. I preferred it to a multiple of the longest silence, which lets one stall lengthen the next real gap. |
+| Add twice the node's own latest stall, for 500 ms (`26eb29a`, with a deeper pacer after a late wake-up) | At scale 0.2, alternating with `baseline`: 5,549 to 11,196 false suspicions against 11,655 to 21,332. All six runs still collapsed. |
+| Flood a suspicion, so that a detour's origin pushes and half the round trip is saved | Not built. Each false suspicion would start every detour around two nodes. |
+
+That leaves the detour as most of the gap. The planner's first plans gave 126 ms on the small network
+in simulation; [shorter detours](short-detours.md) give 101 to 105 ms on real processes. The goal of
+80 ms needs detours of 24 ms, and the planner's best there was 26.
+
+## Baseline
+
+The tag `baseline` is `f6111d5`. Palomar's peak at scale 0.1 on 32 cores, three runs: gaps of 161.8, 157.8
+and 156.7 ms, 15.7 to 17.5 cores, at most 196 MiB a node, no violation and no false failover.
+
+It is the first commit that I saw hold that run, and it already has most of the
+[speed work](forwarding-cost.md). Four runs of earlier commits at 0.1 all had violations (gaps of 289 ms,
+457 ms, 5 s and 20 s), on virtual machines whose host withheld CPU time. Comparisons with unoptimized
+code use `4775c7e`.
+
+## Overload
+
+Scale 0.2 held once, with a prototype. Every later run failed: 17 from `baseline` on, most by collapse.
+
+| Guess | Trial | Result |
+| --- | --- | --- |
+| Gateways wake too often | An 8 ms period for gateways | Collapsed (one run) |
+| Nice 8 starves the busy source gateways | That, and nice 3 | Collapsed; lateness fell from 966 to 261 ms (one run) |
+| Runtime threads | That, and one processor | Collapsed (one run) |
+| Logs that grow: page allocation was 1% of a steady profile and 11% in a collapse | Relays keep 450 ms instead of 3 s, and fetch older packets from the source (`ec06507`) | At 0.1 the largest node fell from 193 to 78 MiB, with no change in CPU or gap. At 0.2, two of nine runs no longer collapsed, but had violations |
+| Touching and freeing memory before the run stalls the guest ([seen on several hosts](multiple-hosts.md)) | Removed (`e8c1486` added it, `9d7ef94` removed it) | No difference at 0.2 in three alternating runs. The two failed runs at 0.1 were the first two on a fresh machine, so cold memory may have had a part in them; I did not separate that from the host's other tenants |
+
+The steady profile at 0.2 has 19% idle, 21% cipher, and a long tail of cache misses: a stream has 0.7
+packets a tick, so nearly every packet finds its state cold. In a collapse, sealing doubles to 22%, probably
+because backlogs and repairs are read from cold memory. The backbone also carries about 12 Gbit/s at scale
+0.1, where 8 was expected; short detours and re-protection generations both add traffic.
+
+Next: prefetch the streams' state for a whole batch, stop requesting repairs while the socket overflows,
+and keep re-protection generations idle until a second failure. The gap at the return to the base plan
+(up to 175 ms) is unexplained and is now the longest of a clean run.
