@@ -60,7 +60,11 @@ func (f *faultRun) measureFailover(injectFault func()) {
 	start := f.load.getTime()
 	injectFault()
 	injected := f.load.getTime()
-	f.resumeDelay = injected - start + f.load.waitForChanges(injected, changesBetweenFaults)
+	changed := injected + f.load.waitForChanges(injected, changesBetweenFaults)
+	blockedTime := f.load.measureBlockedTime(f.clients[f.leaderID], injected, changed)
+	if f.resumeDelay = changed - start - blockedTime; blockedTime > 0 {
+		f.t.Logf("the load allowed no change for %v of the %v until the first one", blockedTime, changed-start)
+	}
 	f.waitForStatus("the term has changed", follower, func(status api.Status) bool { return status.Term > before.Term })
 }
 

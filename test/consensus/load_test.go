@@ -37,10 +37,15 @@ type load struct {
 	// existingIDs holds the streams that were seen and are not yet known to be deleted, oldest first.
 	existingIDs []string
 	isSeen      map[string]bool
+	// pendingDeleteCounts counts the unanswered deletes at each manager. From blockedFrom
+	// to blockedUntil, blockedManager held those of all the streams that fit.
+	pendingDeleteCounts       map[*client.Client]int
+	blockedManager            *client.Client
+	blockedFrom, blockedUntil time.Duration
 }
 
 func startLoad(c *proxiedCluster) *load {
-	l := &load{cluster: c, origin: time.Now(), isSeen: map[string]bool{}}
+	l := &load{cluster: c, origin: time.Now(), isSeen: map[string]bool{}, pendingDeleteCounts: map[*client.Client]int{}}
 	l.findCapacity()
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var requests sync.WaitGroup
@@ -120,7 +125,9 @@ func (l *load) deleteStream(ctx context.Context, manager *client.Client, id stri
 	if !exists {
 		return l.listStreams(ctx, manager, id)
 	}
+	l.countPendingDeletes(manager, 1)
 	_, err := manager.DeleteStream(ctx, id)
+	l.countPendingDeletes(manager, -1)
 	switch {
 	case err == nil:
 		return record{outcome: deleted, id: id}, nil
@@ -134,6 +141,35 @@ func (l *load) deleteStream(ctx context.Context, manager *client.Client, id stri
 		return record{outcome: maybeDeleted, id: id}, err
 	}
 	return record{outcome: noEffect}, err
+}
+
+func (l *load) countPendingDeletes(manager *client.Client, change int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pendingDeleteCounts[manager] == l.capacity {
+		l.blockedUntil = l.getTime()
+	}
+	if l.pendingDeleteCounts[manager] += change; l.pendingDeleteCounts[manager] == l.capacity {
+		l.blockedFrom, l.blockedManager = l.getTime(), manager
+	}
+}
+
+// measureBlockedTime returns the time between since and until in which the load
+// allowed no change although admission worked: a leader was refusing creates for
+// lack of capacity, and the delete of every stream was waiting at the failed manager.
+func (l *load) measureBlockedTime(failed *client.Client, since, until time.Duration) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.blockedManager != failed {
+		return 0
+	}
+	firstRefusal := until
+	for _, request := range l.history {
+		if request.start > since && request.outcome == refused {
+			firstRefusal = min(firstRefusal, request.end)
+		}
+	}
+	return max(0, min(until, l.blockedUntil)-max(firstRefusal, l.blockedFrom))
 }
 
 func (l *load) listStreams(ctx context.Context, manager *client.Client, _ string) (record, error) {
