@@ -31,7 +31,7 @@ code use `4775c7e`.
 
 ## Overload
 
-Scale 0.2 held once, with a prototype. Every later run failed: 17 from `baseline` on, most by collapse.
+Scale 0.2 held once, with a prototype. All 17 later runs of the whole workload failed, most by collapse.
 
 | Guess | Trial | Result |
 | --- | --- | --- |

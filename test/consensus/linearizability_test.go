@@ -54,18 +54,16 @@ var faults = []struct {
 }
 
 // measureFailover calls injectFault, and waits until another term acknowledges changes.
-func (f *faultRun) measureFailover(injectFault func()) {
+func (f *faultRun) measureFailover(injectFault func()) (injected, changed time.Duration) {
 	follower := f.clients[f.followerIDs[0]]
 	before := f.waitForStatus("the cluster has a leader", follower, func(api.Status) bool { return true })
 	start := f.load.getTime()
 	injectFault()
-	injected := f.load.getTime()
-	changed := injected + f.load.waitForChanges(injected, changesBetweenFaults)
-	blockedTime := f.load.measureBlockedTime(f.clients[f.leaderID], injected, changed)
-	if f.resumeDelay = changed - start - blockedTime; blockedTime > 0 {
-		f.t.Logf("the load allowed no change for %v of the %v until the first one", blockedTime, changed-start)
-	}
+	injected = f.load.getTime()
+	changed = injected + f.load.waitForChanges(injected, changesBetweenFaults)
+	f.resumeDelay = changed - start
 	f.waitForStatus("the term has changed", follower, func(status api.Status) bool { return status.Term > before.Term })
+	return injected, changed
 }
 
 func (f *faultRun) killLeader() {
@@ -75,7 +73,11 @@ func (f *faultRun) killLeader() {
 }
 
 func (f *faultRun) pauseLeader() {
-	f.measureFailover(func() { f.sendSignal(f.leaderID, syscall.SIGSTOP) })
+	paused, changed := f.measureFailover(func() { f.sendSignal(f.leaderID, syscall.SIGSTOP) })
+	if blockedTime := f.load.measureBlockedTime(f.clients[f.leaderID], paused, changed); blockedTime > 0 {
+		f.t.Logf("the load allowed no change for %v of the %v until the first one", blockedTime, f.resumeDelay)
+		f.resumeDelay -= blockedTime
+	}
 	f.sendSignal(f.leaderID, syscall.SIGCONT)
 }
 

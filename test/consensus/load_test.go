@@ -37,11 +37,15 @@ type load struct {
 	// existingIDs holds the streams that were seen and are not yet known to be deleted, oldest first.
 	existingIDs []string
 	isSeen      map[string]bool
-	// pendingDeleteCounts counts the unanswered deletes at each manager. From blockedFrom
-	// to blockedUntil, blockedManager held those of all the streams that fit.
-	pendingDeleteCounts       map[*client.Client]int
-	blockedManager            *client.Client
-	blockedFrom, blockedUntil time.Duration
+	// pendingDeleteCounts counts the unanswered deletes at each manager.
+	pendingDeleteCounts map[*client.Client]int
+	blockedIntervals    []blockedInterval
+}
+
+// blockedInterval is a time in which one manager held the deletes of all the streams that fit.
+type blockedInterval struct {
+	manager    *client.Client
+	start, end time.Duration
 }
 
 func startLoad(c *proxiedCluster) *load {
@@ -147,29 +151,31 @@ func (l *load) countPendingDeletes(manager *client.Client, change int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.pendingDeleteCounts[manager] == l.capacity {
-		l.blockedUntil = l.getTime()
+		l.blockedIntervals[len(l.blockedIntervals)-1].end = l.getTime()
 	}
 	if l.pendingDeleteCounts[manager] += change; l.pendingDeleteCounts[manager] == l.capacity {
-		l.blockedFrom, l.blockedManager = l.getTime(), manager
+		l.blockedIntervals = append(l.blockedIntervals, blockedInterval{manager: manager, start: l.getTime()})
 	}
 }
 
 // measureBlockedTime returns the time between since and until in which the load
 // allowed no change although admission worked: a leader was refusing creates for
-// lack of capacity, and the delete of every stream was waiting at the failed manager.
-func (l *load) measureBlockedTime(failed *client.Client, since, until time.Duration) time.Duration {
+// lack of capacity, and the delete of every stream was waiting at the paused manager.
+func (l *load) measureBlockedTime(paused *client.Client, since, until time.Duration) (total time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.blockedManager != failed {
-		return 0
-	}
 	firstRefusal := until
 	for _, request := range l.history {
 		if request.start > since && request.outcome == refused {
 			firstRefusal = min(firstRefusal, request.end)
 		}
 	}
-	return max(0, min(until, l.blockedUntil)-max(firstRefusal, l.blockedFrom))
+	for _, blocked := range l.blockedIntervals {
+		if blocked.manager == paused {
+			total += max(0, min(until, blocked.end)-max(firstRefusal, blocked.start))
+		}
+	}
+	return total
 }
 
 func (l *load) listStreams(ctx context.Context, manager *client.Client, _ string) (record, error) {
