@@ -88,3 +88,13 @@ that fails without it. The restored check finds no overbooking in those schedule
 
 The entitlement itself is still wider than damping requires. It is limited to a failed relay's own
 links that the manager has recorded as down, and it ends with that relay's failure.
+
+## After the last fixes
+
+The same script passed on the final binary: 140,887 messages, 2,337 requests, no inconclusive gap.
+
+A second model that had written none of the code then checked, once each, what the script leaves out:
+gateway restarts; SRT, multicast and `send`/`receive` through a relay kill; playout and hitless
+protection; token roles, file modes and passphrase redaction; backup and restore. All held. It found that
+a follower accepts a revoked token for about 50 ms on a `stale=true` read, which is how far its state
+lags. That is left as it is, and the API page says so.
