@@ -10,9 +10,9 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/managertest"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/test/harness"
+	"github.com/palomar-broadcast/treecast/test/managertest"
 )
 
 // startSelectedCluster starts a manager with simulated nodes, selects it in the

@@ -1,6 +1,6 @@
 // Package admission_test measures admission through the HTTPS API. Three manager
-// processes write their logs with fsync. Every relay and gateway is simulated: it
-// holds a watch and sends reports, and carries no stream data.
+// processes write their logs with fsync. Every relay and gateway is a real agent,
+// which holds a watch and sends reports, on a simulated node that carries no stream data.
 //
 //	go test ./test/admission -bench . -benchtime 1x -timeout 30m
 package admission_test
@@ -19,7 +19,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/test/harness"
+	"github.com/palomar-broadcast/treecast/test/managertest"
 )
+
+const palomarRequestInterval = time.Second / 50
 
 var (
 	seed              = flag.Uint64("seed", 1, "seed of the growth topology and workload")
@@ -29,14 +32,19 @@ var (
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// BenchmarkPalomar sends the creates of Palomar's peak open-loop, at 50 a second.
-func BenchmarkPalomar(b *testing.B) {
+func parsePalomarPeak(b *testing.B) (api.Topology, []workload.Event) {
 	network, err := topology.Parse("palomar.topology.json", workload.PalomarTopology)
 	requireSuccess(b, err)
 	events, err := workload.Parse("palomar-peak.jsonl", workload.PalomarPeak)
 	requireSuccess(b, err)
-	cluster := startProcessCluster(b, network)
-	cluster.measureCreates(events, time.Second/50, len(events))
+	return network, events
+}
+
+// BenchmarkPalomar sends the creates of Palomar's peak open-loop, at 50 a second.
+func BenchmarkPalomar(b *testing.B) {
+	network, events := parsePalomarPeak(b)
+	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
+	cluster.measureCreates(events, palomarRequestInterval, len(events))
 	cluster.measureMemory()
 }
 
@@ -49,7 +57,7 @@ func BenchmarkGrowth(b *testing.B) {
 	requireSuccess(b, err)
 	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *seed, Traffic: traffic, RequestRate: 500})
 	requireSuccess(b, err)
-	cluster := startProcessCluster(b, network)
+	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
 	cluster.measureCreates(events, 0, *clientCount)
 	cluster.measureMemory()
 	cluster.measureRestarts()

@@ -11,10 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/managertest"
 	"github.com/palomar-broadcast/treecast/test/harness"
+	"github.com/palomar-broadcast/treecast/test/managertest"
 )
 
 var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
@@ -32,9 +31,10 @@ type processCluster struct {
 	pids  []int
 }
 
-func startProcessCluster(b *testing.B, network api.Topology) *processCluster {
+func startProcessCluster(b *testing.B, options managertest.Options) *processCluster {
 	c := &processCluster{benchmark: b, binary: harness.GetBinary(b)}
-	c.Cluster = managertest.StartCluster(b, managertest.Options{Topology: network, ManagerCount: len(managerIDs), RunManager: c.runProcess})
+	options.ManagerCount, options.RunManager = len(managerIDs), c.runProcess
+	c.Cluster = managertest.StartCluster(b, options)
 	c.initialTerm = c.GetStatus().Term
 	for _, id := range managerIDs {
 		config := c.Config

@@ -9,10 +9,10 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/managertest"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/test/managertest"
 )
 
 // meshTopology has room for eight streams of 10 Mbit/s from one site.

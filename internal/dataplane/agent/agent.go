@@ -29,13 +29,14 @@ type Node interface {
 	Changes() <-chan struct{}
 }
 
-// Options describes an Agent. All fields are required.
+// Options describes an Agent. All fields but DataDirectory are required.
 type Options struct {
 	Node Node
 	// ManagerURLs has the base URL of each replica.
 	ManagerURLs []string
 	// Client authenticates the node to the managers and them to it. It must have no timeout.
-	Client        *http.Client
+	Client *http.Client
+	// DataDirectory holds the saved table. If it is empty, no table is saved or loaded.
 	DataDirectory string
 	Logger        *slog.Logger
 }

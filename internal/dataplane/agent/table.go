@@ -94,7 +94,7 @@ func decodeTableFile(data []byte) (*nodeapi.Update, error) {
 // installSavedTable does nothing if the node has a table. A file that cannot be
 // used is no reason to stop: the next snapshot from a manager replaces it.
 func (a *Agent) installSavedTable(ctx context.Context) {
-	if _, hasTable := a.getPosition(); hasTable {
+	if _, hasTable := a.getPosition(); hasTable || a.options.DataDirectory == "" {
 		return
 	}
 	switch err := a.loadTable(ctx); {

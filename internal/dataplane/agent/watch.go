@@ -117,7 +117,7 @@ func (a *Agent) installUpdate(ctx context.Context, update *nodeapi.Update) error
 		a.table = newTable()
 	}
 	a.table.apply(update)
-	if hasChanges {
+	if hasChanges && a.options.DataDirectory != "" {
 		a.requestSave()
 	}
 	return nil

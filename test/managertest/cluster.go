@@ -1,5 +1,5 @@
-// Package managertest runs real managers with simulated relays and gateways, for
-// tests and benchmarks of the control plane. No stream data flows.
+// Package managertest runs real managers for tests and benchmarks of the control
+// plane. Each relay and gateway is a real agent on a simulated node, so no stream data flows.
 package managertest
 
 import (
@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ type Options struct {
 	ManagerCount int
 	// RunManager runs the manager of a node.json until ctx ends. By default it runs in this process.
 	RunManager func(ctx context.Context, nodeFile string) error
+	// SavesTables makes each agent save its table with fsync.
+	SavesTables bool
+	// HasRelayWitnesses makes each relay serve the witness protocol.
+	HasRelayWitnesses bool
 }
 
 // Cluster is a running cluster, which stops when its test ends. A method fails the test on any error.
@@ -44,6 +49,10 @@ type Cluster struct {
 	Config api.ClusterConfig
 	// Client has the admin token.
 	Client *client.Client
+	// UpdateCount and ReportCount count the updates that all nodes have applied and the reports that they have built.
+	UpdateCount, ReportCount atomic.Int64
+	// StreamsChangedAt is when a node last got a new or changed stream.
+	StreamsChangedAt atomic.Pointer[time.Time]
 
 	test      testing.TB
 	options   Options
@@ -143,15 +152,12 @@ func (c *Cluster) LoadNode(id string) *config.Node {
 
 // StartManager starts a stopped manager on its data directory.
 func (c *Cluster) StartManager(id string) {
-	c.startTask(id, func(ctx context.Context) {
+	c.startTasks(id, func(ctx context.Context) {
 		if err := c.options.RunManager(ctx, config.GetNodeFile(c.directory, id)); ctx.Err() == nil {
 			c.test.Errorf("%s stopped by itself: %v", id, err)
 		}
 	})
 }
-
-// StartNode starts a stopped relay or gateway with an empty table.
-func (c *Cluster) StartNode(id string) { c.startTask(id, newSimulatedNode(c, id).run) }
 
 // Stop stops a manager or a node. The neighbours of a stopped node report their links to it down.
 func (c *Cluster) Stop(id string) {
@@ -161,13 +167,15 @@ func (c *Cluster) Stop(id string) {
 	}
 }
 
-func (c *Cluster) startTask(id string, run func(context.Context)) {
+func (c *Cluster) startTasks(id string, tasks ...func(context.Context)) {
 	ctx, cancel := context.WithCancel(c.test.Context())
-	var task sync.WaitGroup
-	task.Go(func() { run(ctx) })
+	var group sync.WaitGroup
+	for _, task := range tasks {
+		group.Go(func() { task(ctx) })
+	}
 	c.stopFuncs.Store(id, func() {
 		cancel()
-		task.Wait()
+		group.Wait()
 	})
 	c.test.Cleanup(func() { c.Stop(id) })
 }
