@@ -8,11 +8,13 @@ package watch
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/coalesce"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
@@ -22,9 +24,11 @@ const (
 	heartbeatPeriod = nodeapi.HeartbeatInterval * 9 / 10
 	// catchUpTimeout is how long a new watch waits for a replica that is behind the node.
 	catchUpTimeout = nodeapi.HeartbeatInterval
-	// pausePerWakeup caps the rate of deltas over all watches, so that a burst of
-	// commits is joined into fewer deltas and leaves the processors to the planner.
-	pausePerWakeup = 200 * time.Microsecond
+	// After burstWakeupCount deltas, a burst of commits gives each node one delta in each
+	// deltaPeriod. That must stay below the 500 ms for which a node waits for its parent
+	// to accept a subscription. See journal/control-plane-cpu.md.
+	burstWakeupCount = 256
+	deltaPeriod      = 200 * time.Millisecond
 )
 
 var errRevoked = errors.New("the node was revoked")
@@ -34,26 +38,30 @@ type Hub struct {
 	store     *store.Store
 	isCurrent func() bool
 
-	mutex sync.Mutex
-	// nodeIDs maps the wakeup channel of each watch to its node.
-	nodeIDs map[chan struct{}]string
+	mutex   sync.Mutex
+	watches watchSet
 }
+
+// watchSet maps the wakeup channel of each watch to the id of its node.
+type watchSet map[chan struct{}]string
 
 // NewHub returns a Hub. isCurrent reports whether the replica has caught up and is in contact with a leader.
 func NewHub(applied *store.Store, isCurrent func() bool) *Hub {
-	return &Hub{store: applied, isCurrent: isCurrent, nodeIDs: map[chan struct{}]string{}}
+	return &Hub{store: applied, isCurrent: isCurrent, watches: watchSet{}}
 }
 
 // Run wakes the watches whose tables have changed, until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
+	throttle := coalesce.Throttle{Period: deltaPeriod, BurstCost: burstWakeupCount}
 	for previous := state.New(); ctx.Err() == nil; {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
-		wakeupCount := h.wakeWatches(current.ListAffectedNodes(previous))
-		previous = current
-		select {
-		case <-time.After(time.Duration(wakeupCount) * pausePerWakeup):
-		case <-ctx.Done():
+		if affected := h.listAffectedWatches(previous, current); len(affected) > 0 {
+			throttle.Wait(ctx, len(affected))
+			previous, current = current, h.store.Load()
+			maps.Copy(affected, h.listAffectedWatches(previous, current))
+			wakeWatches(affected)
 		}
+		previous = current
 	}
 }
 
@@ -61,7 +69,7 @@ func (h *Hub) Run(ctx context.Context) {
 func (h *Hub) CountWatches() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return len(h.nodeIDs)
+	return len(h.watches)
 }
 
 // ServeWatch calls send with a snapshot at or after position, and then with
@@ -123,31 +131,34 @@ func (h *Hub) addWatch(nodeID string) chan struct{} {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	wakeups := make(chan struct{}, 1)
-	h.nodeIDs[wakeups] = nodeID
+	h.watches[wakeups] = nodeID
 	return wakeups
 }
 
 func (h *Hub) removeWatch(wakeups chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.nodeIDs, wakeups)
+	delete(h.watches, wakeups)
 }
 
-func (h *Hub) wakeWatches(affectedIDs []string, affectsAll bool) (wakeupCount int) {
+func (h *Hub) listAffectedWatches(previous, current *state.State) watchSet {
+	affectedIDs, affectsAll := current.ListAffectedNodes(previous)
 	isAffected := make(map[string]bool, len(affectedIDs))
 	for _, id := range affectedIDs {
 		isAffected[id] = true
 	}
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for wakeups, nodeID := range h.nodeIDs {
-		if affectsAll || isAffected[nodeID] {
-			select {
-			case wakeups <- struct{}{}:
-				wakeupCount++
-			default:
-			}
+	affected := maps.Clone(h.watches)
+	h.mutex.Unlock()
+	maps.DeleteFunc(affected, func(_ chan struct{}, nodeID string) bool { return !affectsAll && !isAffected[nodeID] })
+	return affected
+}
+
+func wakeWatches(watches watchSet) {
+	for wakeups := range watches {
+		select {
+		case wakeups <- struct{}{}:
+		default:
 		}
 	}
-	return wakeupCount
 }

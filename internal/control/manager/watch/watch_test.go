@@ -71,7 +71,7 @@ func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
 		if !snapshot.Snapshot || delta.Previous != snapshot.Position || len(delta.Streams) != 2 || len(delta.RemovedStreams) != 0 {
 			t.Errorf("updates are %+v and %+v, expected a snapshot and a delta with two streams", snapshot, delta)
 		}
-		if delay := time.Since(start); delay > pausePerWakeup {
+		if delay := time.Since(start); delay > 0 {
 			t.Errorf("the delta waited for %v", delay)
 		}
 	})
