@@ -4,9 +4,18 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/control/manager/coalesce"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// After backgroundBurstCount entries, the reconciler's commands share one entry in each
+// backgroundCommitPeriod, because an entry costs six syncs and eight witness requests.
+const (
+	backgroundBurstCount   = 4
+	backgroundCommitPeriod = 100 * time.Millisecond
 )
 
 // batch is the commands of one log entry.
@@ -37,9 +46,10 @@ func (b *batch) wait(ctx context.Context) error {
 // committer orders commands and proposes them. One entry is in flight at a time,
 // and what is staged meanwhile forms the next, so batches grow with the load.
 type committer struct {
-	log     Log
-	store   *store.Store
-	wakeups chan struct{}
+	log   Log
+	store *store.Store
+	// backgroundWakeups become wakeups after a delay that coalesces them.
+	wakeups, backgroundWakeups chan struct{}
 
 	mutex sync.Mutex
 	// staged is immutable. It becomes the applied state when the batch last is done.
@@ -48,7 +58,10 @@ type committer struct {
 }
 
 func newCommitter(log Log, applied *store.Store) *committer {
-	c := &committer{log: log, store: applied, wakeups: make(chan struct{}, 1), staged: applied.Load(), open: newBatch(), last: newBatch()}
+	c := &committer{
+		log: log, store: applied, wakeups: make(chan struct{}, 1), backgroundWakeups: make(chan struct{}, 1),
+		staged: applied.Load(), open: newBatch(), last: newBatch(),
+	}
 	c.last.finish(nil)
 	return c
 }
@@ -61,7 +74,7 @@ func (c *committer) getStagedState() (*state.State, *batch) {
 }
 
 // stageCommand adds command to the open batch, unless the staged state rejects it.
-func (c *committer) stageCommand(command *state.Command) (Outcome, *batch, error) {
+func (c *committer) stageCommand(command *state.Command, isBackground bool) (Outcome, *batch, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	outcome := Outcome{Before: c.staged, After: c.staged.Clone()}
@@ -70,11 +83,33 @@ func (c *committer) stageCommand(command *state.Command) (Outcome, *batch, error
 	}
 	c.open.commands = append(c.open.commands, command)
 	c.staged, c.last = outcome.After, c.open
-	select {
-	case c.wakeups <- struct{}{}:
-	default:
+	if isBackground {
+		sendWakeup(c.backgroundWakeups)
+	} else {
+		sendWakeup(c.wakeups)
 	}
 	return outcome, c.open, nil
+}
+
+func sendWakeup(wakeups chan<- struct{}) {
+	select {
+	case wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// forwardBackgroundWakeups runs until ctx ends.
+func (c *committer) forwardBackgroundWakeups(ctx context.Context) error {
+	throttle := coalesce.Throttle{Period: backgroundCommitPeriod, BurstCost: backgroundBurstCount}
+	for {
+		select {
+		case <-c.backgroundWakeups:
+			throttle.Wait(ctx, 1)
+			sendWakeup(c.wakeups)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // run returns at the first failure. The open batch then fails too, and stays open, so all later commands fail.
@@ -82,7 +117,7 @@ func (c *committer) run(ctx context.Context) (err error) {
 	for err == nil {
 		select {
 		case <-c.wakeups:
-			err = c.commitBatches(ctx)
+			err = c.commitOpenBatch(ctx)
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
@@ -94,15 +129,26 @@ func (c *committer) run(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *committer) commitBatches(ctx context.Context) error {
-	for closed := c.closeBatch(); closed != nil; closed = c.closeBatch() {
-		err := c.proposeCommands(ctx, closed.commands)
-		closed.finish(err)
-		if err != nil {
-			return err
-		}
+func (c *committer) commitOpenBatch(ctx context.Context) error {
+	closed := c.closeBatch()
+	if closed == nil {
+		return nil
 	}
-	return nil
+	err := c.proposeCommands(ctx, closed.commands)
+	if err == nil {
+		c.shareAppliedState()
+	}
+	closed.finish(err)
+	return err
+}
+
+// shareAppliedState frees the staged state's streams if it equals the applied state but for log positions.
+func (c *committer) shareAppliedState() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.open.commands) == 0 {
+		c.staged = c.store.Load()
+	}
 }
 
 // closeBatch returns the open batch and opens another, or returns nil if it is empty.
@@ -110,8 +156,6 @@ func (c *committer) closeBatch() *batch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.open.commands) == 0 {
-		// The two states are now equal but for log positions. Sharing one frees the other's streams.
-		c.staged = c.store.Load()
 		return nil
 	}
 	closed := c.open

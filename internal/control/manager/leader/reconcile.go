@@ -68,7 +68,7 @@ func (s *Session) submitOwnRequest(ctx context.Context, request admission.Reques
 			s.config.Logger.Error("reconciler request panicked", "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
-	if err := s.executeChange(ctx, Change{Request: request}, pool); err != nil && ctx.Err() == nil {
+	if err := s.executeChange(ctx, Change{Request: request, isBackground: true}, pool); err != nil && ctx.Err() == nil {
 		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", request), "error", err)
 	}
 }

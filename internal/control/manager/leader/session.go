@@ -72,6 +72,7 @@ func NewSession(config Config) *Session {
 func (s *Session) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.committer.run(ctx) })
+	tasks.Go(func() error { return s.committer.forwardBackgroundWakeups(ctx) })
 	tasks.Go(func() error {
 		s.submitOwnRequest(ctx, admission.RecordEvent{Kind: api.EventLeaderElected, Subject: s.config.ID, Message: "is the leader"}, nil)
 		s.runReconciler(ctx)

@@ -27,6 +27,9 @@ type Change struct {
 	// Describe, unless nil, builds the response. It is called before the commit, so that
 	// waiting requests keep no state in memory. Its result is valid only if Submit succeeds.
 	Describe func(Outcome)
+
+	// isBackground marks a request of the reconciler, whose commit may be delayed.
+	isBackground bool
 }
 
 func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
@@ -135,7 +138,7 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			return stagedDecision{Decision: decision, batch: pending}
 		}
 		decision.Command.Analyze(basis)
-		outcome, pending, err := s.committer.stageCommand(decision.Command)
+		outcome, pending, err := s.committer.stageCommand(decision.Command, change.isBackground)
 		switch {
 		case err == nil:
 			change.describeOutcome(decision, outcome)
