@@ -13,7 +13,7 @@ const (
 	measurementInterval = time.Second
 	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
 	reportBurst             = 6
-	sustainedReportInterval = 300 * time.Millisecond
+	sustainedReportInterval = 500 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
 	reportTimeout           = watchTimeout
 )
@@ -37,10 +37,22 @@ func (a *Agent) sendReports(ctx context.Context) {
 		if retry = nil; limiter.Wait(ctx) != nil {
 			return
 		}
+		// One report serves all signals that arrived during the wait.
+		tryReceive(a.options.Node.Changes())
+		hasMeasurements = tryReceive(measurementTicker.C) || hasMeasurements
 		if err := a.sendReport(ctx, hasMeasurements); err != nil && a.IsConnected() {
 			a.options.Logger.Debug("report failed", "error", err)
 			retry = time.After(reportRetryDelay)
 		}
+	}
+}
+
+func tryReceive[T any](channel <-chan T) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
 	}
 }
 
