@@ -58,12 +58,20 @@ func (h *Health) GetLinkHealth(link topology.LinkIndex) (health api.Health, down
 	return h.links[link].state, h.links[link].downReason
 }
 
-// GetReport returns the node's latest report, whatever its age. Without one, receivedAt is zero.
+// GetReport returns the node's latest report without measurements, whatever its age. Without one, receivedAt is zero.
 func (h *Health) GetReport(node topology.NodeIndex) (report nodeapi.Report, receivedAt time.Time) {
 	if record := h.records[node]; record != nil {
 		return record.report, record.receivedAt
 	}
 	return nodeapi.Report{}, time.Time{}
+}
+
+// GetMeasurements returns the node's latest measurements, whatever their age.
+func (h *Health) GetMeasurements(node topology.NodeIndex) nodeapi.Measurements {
+	if record := h.records[node]; record != nil && record.getMeasurements != nil {
+		return record.getMeasurements()
+	}
+	return nodeapi.Measurements{}
 }
 
 func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record *nodeRecord) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -37,13 +38,27 @@ type Monitor struct {
 type nodeRecord struct {
 	report     nodeapi.Report
 	receivedAt time.Time
+	// getMeasurements is nil until the node has sent measurements.
+	getMeasurements func() nodeapi.Measurements
 	// startingSince holds, for each peer whose link has never been up, when that was first reported.
 	startingSince map[string]time.Time
 }
 
-// RecordReport stores report, which the caller must not modify afterwards. A
-// report without measurements keeps those of the previous one.
+// EncodedReport is a report whose measurements are still JSON. They are most of
+// its size, and are decoded only if a request reads them.
+type EncodedReport struct {
+	nodeapi.Report
+	Measurements json.RawMessage `json:"measurements"`
+}
+
+// RecordReport is RecordEncodedReport for a report without measurements.
 func (m *Monitor) RecordReport(now time.Time, nodeID string, report nodeapi.Report) {
+	m.RecordEncodedReport(now, nodeID, EncodedReport{Report: report})
+}
+
+// RecordEncodedReport stores report, which the caller must not modify afterwards. A
+// report without measurements keeps those of the previous one.
+func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report EncodedReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.records == nil {
@@ -53,10 +68,13 @@ func (m *Monitor) RecordReport(now time.Time, nodeID string, report nodeapi.Repo
 	if previous == nil {
 		previous = &nodeRecord{}
 	}
-	if report.Measurements == nil {
-		report.Measurements = previous.report.Measurements
+	record := &nodeRecord{report: report.Report, receivedAt: now, getMeasurements: previous.getMeasurements, startingSince: map[string]time.Time{}}
+	if encoded := report.Measurements; encoded != nil {
+		record.getMeasurements = sync.OnceValue(func() (measurements nodeapi.Measurements) {
+			_ = json.Unmarshal(encoded, &measurements) // A field of the wrong type stays zero.
+			return measurements
+		})
 	}
-	record := &nodeRecord{report: report, receivedAt: now, startingSince: map[string]time.Time{}}
 	for _, link := range report.Links {
 		if !link.Up && link.DownReason == linkStarting {
 			record.startingSince[link.Peer] = now

@@ -69,7 +69,8 @@ func encodeTableFile(snapshot *nodeapi.Update) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(tableFile{Version: tableFileVersion, Checksum: crc32.ChecksumIEEE(encoded), Snapshot: encoded})
+	// json.Marshal of a tableFile would scan encoded again, which costs as much as encoding it.
+	return fmt.Appendf(nil, `{"version":%d,"checksum":%d,"snapshot":%s}`, tableFileVersion, crc32.ChecksumIEEE(encoded), encoded), nil
 }
 
 func decodeTableFile(data []byte) (*nodeapi.Update, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -55,7 +56,7 @@ func (s *Server) recordReport(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	var report nodeapi.Report
+	var report admission.EncodedReport
 	if err := decodeBody(response, request, maxReportBytes, &report); err != nil {
 		return err
 	}

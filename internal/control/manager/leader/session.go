@@ -82,8 +82,8 @@ func (s *Session) Run(ctx context.Context) error {
 }
 
 // RecordReport stores a node's report, which the caller must not modify afterwards.
-func (s *Session) RecordReport(nodeID string, report nodeapi.Report) {
-	s.monitor.RecordReport(time.Now(), nodeID, report)
+func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) {
+	s.monitor.RecordEncodedReport(time.Now(), nodeID, report)
 }
 
 // ConfirmLeadership makes a following read of the store linearizable.

@@ -53,9 +53,8 @@ func (v View) BuildStatus() api.Status {
 
 // getMeasurements returns empty measurements for a node without a recent report.
 func (v View) getMeasurements(node topology.NodeIndex) nodeapi.Measurements {
-	report, receivedAt := v.health.GetReport(node)
-	if report.Measurements == nil || v.now.Sub(receivedAt) >= admission.ReportTimeout {
+	if _, receivedAt := v.health.GetReport(node); v.now.Sub(receivedAt) >= admission.ReportTimeout {
 		return nodeapi.Measurements{}
 	}
-	return *report.Measurements
+	return v.health.GetMeasurements(node)
 }
