@@ -19,14 +19,17 @@ const (
 	coverageRefreshInterval = 5 * time.Second
 	// returnDelay keeps a bypass after a recovery until the nodes have dropped their detours.
 	returnDelay = 3 * time.Second
+	// returnDuration is the time in which the bypass of every stream can be retired.
+	returnDuration = 1500 * time.Millisecond
 )
 
 // Reconciler finds the requests that bring the state in line with the nodes'
 // reports. It holds only timers, so a new leader starts with a new Reconciler
 // and finishes what the last one began. It is not safe for concurrent use.
 type Reconciler struct {
-	monitor *Monitor
-	replans replanSchedule
+	monitor     *Monitor
+	replans     replanSchedule
+	returnPacer pacer
 	// waitingSince holds when each installing or returning stream was first seen at its version.
 	waitingSince map[state.Version]time.Time
 
@@ -96,9 +99,11 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 		r.waitingSince[stream.Version] = since
 		return now.Sub(since) >= duration
 	}
+	r.returnPacer.refillTokens(now, len(applied.ListStreams()), returnDuration)
 	for _, stream := range applied.ListStreams() {
 		if stream.IsActive {
-			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && health.canReturnToBase(stream) {
+			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && r.returnPacer.hasToken() && health.canReturnToBase(stream) {
+				r.returnPacer.takeToken()
 				progress = append(progress, state.StreamChange{ID: stream.ID, Expected: stream.Version, Retire: []uint32{stream.Newest().Number}})
 			}
 			continue

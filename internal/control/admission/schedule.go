@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
@@ -15,14 +13,14 @@ const (
 	// A stream that found no better plan tries again after a backoff that doubles.
 	minReplanBackoff = 2 * time.Second
 	maxReplanBackoff = time.Minute
-	// replanRate covers 4,000 streams within the 10 s allowed for re-protection.
-	replanRate  = 640
-	replanBurst = 32
+	// replanDuration is the time in which every stream can be planned again. It leaves
+	// 3 s of the 10 s allowed for re-protection for the last installation.
+	replanDuration = 5 * time.Second
 )
 
 // replanSchedule decides when each stream gets a ReplanStream.
 type replanSchedule struct {
-	limiter *rate.Limiter
+	pacer pacer
 	// conditions identifies everything but load that determines a stream's best plan.
 	conditions string
 	timers     map[uint32]*replanTimer
@@ -37,9 +35,7 @@ type replanTimer struct {
 }
 
 func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
-	if s.limiter == nil {
-		s.limiter = rate.NewLimiter(replanRate, replanBurst)
-	}
+	s.pacer.refillTokens(now, len(applied.ListStreams()), replanDuration)
 	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied))
 	hasNewConditions := conditions != s.conditions
 	previous := s.timers
@@ -62,7 +58,8 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 			timer = newReplanTimer(now, applied, stream)
 		}
 		s.timers[stream.Number] = timer
-		if timer.isDue(now, applied, stream) && s.limiter.AllowN(now, 1) {
+		if timer.isDue(now, applied, stream) && s.pacer.hasToken() {
+			s.pacer.takeToken()
 			requests = append(requests, ReplanStream{ID: stream.ID, isRetry: timer.backoff > 0})
 			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
 			timer.dueAt, timer.releaseCount = now.Add(timer.backoff), applied.ReleaseCount()
