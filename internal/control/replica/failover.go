@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -113,7 +114,7 @@ func (m *failoverMonitor) pollVoters() bool {
 	for _, peer := range peers {
 		go func() {
 			for !m.pollVoter(peer) {
-				if !sleep(ctx, tickInterval) {
+				if ctxtime.Sleep(ctx, tickInterval) != nil {
 					return
 				}
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -61,7 +62,7 @@ func (l *leadership) maintainWitnesses() error {
 			return err
 		}
 		l.wake() // A membership change may have completed a majority without a new response.
-		if !sleep(l.lifetime, witnessCheckInterval) {
+		if ctxtime.Sleep(l.lifetime, witnessCheckInterval) != nil {
 			return context.Cause(l.lifetime)
 		}
 	}

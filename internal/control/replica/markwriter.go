@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -159,7 +160,7 @@ func (w *markWriter) saveIndex(quorum witness.Quorum, index uint64) error {
 	defer cancel()
 	for {
 		err := w.client.SavePosition(ctx, quorum, unpackTerm(w.term), position)
-		if !errors.Is(err, witness.ErrNoQuorum) || !sleep(ctx, retryInterval) {
+		if !errors.Is(err, witness.ErrNoQuorum) || ctxtime.Sleep(ctx, retryInterval) != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -107,7 +108,7 @@ func (r *Replica) AddMember(ctx context.Context, member api.TopologyManager) err
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		for leader.getMatchIndex(member.ID) < requiredIndex {
-			if !sleep(ctx, retryInterval) || leader.lifetime.Err() != nil {
+			if ctxtime.Sleep(ctx, retryInterval) != nil || leader.lifetime.Err() != nil {
 				return fmt.Errorf("%w: manager %s has no vote yet, because it has not stored the log", ErrUnknownOutcome, member.ID)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -110,7 +111,7 @@ func (t *transport) appendWithRetries(ctx context.Context, id raft.ServerID, tar
 	hasTarget := func(server raft.Server) bool { return server.Address == target }
 	for {
 		err := t.NetworkTransport.AppendEntries(id, target, request, response)
-		if err == nil || !sleep(ctx, retryInterval) || !slices.ContainsFunc(t.replica.listServers(), hasTarget) {
+		if err == nil || ctxtime.Sleep(ctx, retryInterval) != nil || !slices.ContainsFunc(t.replica.listServers(), hasTarget) {
 			return err
 		}
 	}
