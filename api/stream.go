@@ -38,7 +38,7 @@ type StreamSpec struct {
 	Input        string             `json:"input,omitempty"`
 	Outputs      map[string]URLList `json:"outputs,omitempty"`
 	Labels       map[string]string  `json:"labels,omitempty"`
-	AllowExposed bool               `json:"allow_exposed,omitempty"`
+	AllowExposed bool               `json:"allow_exposed" required:"false"`
 	BurstMs      *float64           `json:"burst_ms,omitempty"`
 	MaxDelayMs   *float64           `json:"max_delay_ms,omitempty"`
 	LatencyMs    *float64           `json:"latency_ms,omitempty"`

@@ -21,7 +21,7 @@ func TestStreamLifecycle(t *testing.T) {
 	f.expectProblem("GET /v1/streams/news", "", api.ProblemNotFound, "news")
 
 	f.expectResponse("PUT /v1/streams/news", streamJSON, http.StatusCreated, `"state":"installing"`, `"mode":"reliable"`, `"exposed_failures":[]`)
-	f.expectResponse("PUT /v1/streams/news", streamJSON, http.StatusOK)
+	f.expectResponse("PUT /v1/streams/news", streamJSON, http.StatusOK, `"allow_exposed":false`, `"burst_ms":1000`)
 	f.expectProblem("PUT /v1/streams/news", strings.Replace(streamJSON, "10", "11", 1), api.ProblemConflict)
 	f.waitUntilActive("news")
 
