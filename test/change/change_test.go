@@ -1,7 +1,6 @@
 package change
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -62,10 +61,7 @@ func newDrainChange(c *loadedCluster, relay string) change {
 
 // prepareBusiestDrain drains a home relay, around which the streams get a bypass.
 func prepareBusiestDrain(c *loadedCluster) change {
-	nodes, err := c.Client.ListNodes(c.t.Context())
-	c.checkError(err)
-	nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return node.Role != api.NodeRelay })
-	return newDrainChange(c, slices.MaxFunc(nodes, func(a, b api.Node) int { return cmp.Compare(a.ReservedBps, b.ReservedBps) }).ID)
+	return newDrainChange(c, c.listRelaysByLoad()[0].ID)
 }
 
 // prepareTransitDrain drains a relay that the streams can leave altogether.
@@ -127,11 +123,17 @@ func TestChangesLoseNoPacket(t *testing.T) {
 }
 
 func runRound(c *loadedCluster, change change, killStep step, targetID string) {
-	before, result := c.listStreams(), make(chan error, 1)
+	generations, result := map[string]uint32{}, make(chan error, 1)
+	for _, stream := range c.listStreams() {
+		generations[stream.ID] = stream.Generation
+	}
 	go func() { result <- change.submit() }()
 	if killStep != stepRequested {
 		c.pollStreams("a generation is committed", func(streams []api.Stream) bool {
-			return streams[0].Generation > before[0].Generation || streams[1].Generation > before[1].Generation
+			return slices.ContainsFunc(streams, func(stream api.Stream) bool {
+				previous, existed := generations[stream.ID]
+				return existed && stream.Generation > previous
+			})
 		})
 	}
 	switch killStep {

@@ -2,6 +2,7 @@
 package change
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"testing"
@@ -51,13 +52,14 @@ links:
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// loadedCluster carries one verified flow from west to east in each delivery mode, named after the mode.
+// loadedCluster is a cluster with verified flows.
 type loadedCluster struct {
 	*harness.Cluster
 	t     *testing.T
 	flows []*harness.Flow
 }
 
+// startLoadedCluster starts one flow from west to east in each delivery mode, named after the mode.
 func startLoadedCluster(t *testing.T, topology string) *loadedCluster {
 	c := &loadedCluster{Cluster: harness.StartCluster(t, topology), t: t}
 	for _, mode := range []api.Mode{api.ModeReliable, api.ModeBestEffort} {
@@ -79,6 +81,21 @@ func (c *loadedCluster) listStreams() []api.Stream {
 	streams, err := c.Client.ListStreams(c.t.Context(), client.StreamFilter{})
 	c.checkError(err)
 	return streams
+}
+
+func (c *loadedCluster) listNodes() []api.Node {
+	c.t.Helper()
+	nodes, err := c.Client.ListNodes(c.t.Context())
+	c.checkError(err)
+	return nodes
+}
+
+// listRelaysByLoad returns the relays in descending order of reserved rate.
+func (c *loadedCluster) listRelaysByLoad() []api.Node {
+	c.t.Helper()
+	relays := slices.DeleteFunc(c.listNodes(), func(node api.Node) bool { return node.Role != api.NodeRelay })
+	slices.SortStableFunc(relays, func(a, b api.Node) int { return cmp.Compare(b.ReservedBps, a.ReservedBps) })
+	return relays
 }
 
 // pollStreams polls without a pause, because a step of a change lasts only milliseconds.
@@ -135,8 +152,9 @@ func (c *loadedCluster) moveToShortPaths() {
 // verifyDelivery requires every datagram sent so far, and returns the longest gap since the previous call.
 func (c *loadedCluster) verifyDelivery() (maxGap time.Duration) {
 	c.t.Helper()
+	c.flows[0].WaitForDelivery(100 * time.Millisecond) // The other flows send during this time too.
 	for _, flow := range c.flows {
-		flow.WaitForDelivery(100 * time.Millisecond)
+		flow.WaitForDelivery(0)
 		maxGap = max(maxGap, flow.TakeMaxGap())
 	}
 	return maxGap

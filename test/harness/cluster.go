@@ -111,17 +111,10 @@ func (c *Cluster) ApplyFault(op, target string, flags ...string) string {
 // CreateStream admits a stream and waits until it is active.
 func (c *Cluster) CreateStream(id string, spec api.StreamSpec) api.Stream {
 	c.t.Helper()
-	c.admitStream(id, spec)
-	return c.WaitUntilActive(id)
-}
-
-func (c *Cluster) admitStream(id string, spec api.StreamSpec) api.Stream {
-	c.t.Helper()
-	stream, err := c.Client.CreateStream(c.t.Context(), id, spec)
-	if err != nil {
+	if _, err := c.Client.CreateStream(c.t.Context(), id, spec); err != nil {
 		c.t.Fatalf("create stream %s: %v", id, err)
 	}
-	return stream
+	return c.WaitUntilActive(id)
 }
 
 // WaitUntilActive returns a stream once its state is active.

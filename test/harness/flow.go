@@ -59,6 +59,16 @@ func (c *Cluster) StartFlow(id string, spec api.StreamSpec, sizes ...int) *Flow 
 // CreateFlow is the first half of StartFlow. It returns when the stream is admitted.
 func (c *Cluster) CreateFlow(id string, spec api.StreamSpec, sizes ...int) *Flow {
 	c.t.Helper()
+	flow, err := c.TryCreateFlow(id, spec, sizes...)
+	if err != nil {
+		c.t.Fatalf("create stream %s: %v", id, err)
+	}
+	return flow
+}
+
+// TryCreateFlow is CreateFlow for a request that may be refused.
+func (c *Cluster) TryCreateFlow(id string, spec api.StreamSpec, sizes ...int) (*Flow, error) {
+	c.t.Helper()
 	if len(sizes) == 0 {
 		sizes = []int{defaultDatagramSize}
 	}
@@ -67,8 +77,9 @@ func (c *Cluster) CreateFlow(id string, spec api.StreamSpec, sizes ...int) *Flow
 	for _, site := range spec.Receivers {
 		spec.Outputs[site] = api.URLList{"udp://" + flow.startReceiver(site)}
 	}
-	flow.Stream = c.admitStream(id, spec)
-	return flow
+	var err error
+	flow.Stream, err = c.Client.CreateStream(c.t.Context(), id, spec)
+	return flow, err
 }
 
 // StartWhenActive is the second half of StartFlow.
@@ -118,6 +129,9 @@ func (f *Flow) WaitForDelivery(duration time.Duration) {
 	}
 	f.waitForCount(count)
 }
+
+// StopSender stops the sender, and verifies nothing.
+func (f *Flow) StopSender() { f.stopSending() }
 
 // StopAndVerify stops the sender and waits until every receiver has every datagram.
 func (f *Flow) StopAndVerify() {
