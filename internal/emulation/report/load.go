@@ -13,6 +13,7 @@ const (
 	saturatedCPUPercent = 90
 	saturatedLateness   = 50 * time.Millisecond
 	bytesPerGigabit     = 1e9 / 8
+	rateDecimalCount    = 6
 )
 
 // Load holds the figures of the links and the hosts.
@@ -52,38 +53,33 @@ func listNodeIntervals(before, after history.Sample) []nodeInterval {
 	return intervals
 }
 
-func (b builder) summarizeLoad() Load {
+func (b builder) summarizeLoad(periods []Period) Load {
 	var load Load
-	b.averagePeak(&load)
+	load.averagePeak(periods)
 	b.sumNodeCounters(&load)
 	b.measureHosts(&load)
 	load.IsHostSaturated = load.MaxHostCPUPercent >= saturatedCPUPercent || load.MaxLoopLatenessMs >= convertToMs(saturatedLateness) || load.SocketOverflowCount > 0
 	return load
 }
 
-// averagePeak averages the rates over the sample intervals with the highest
-// demand. The highest single second would measure a burst instead.
-func (b builder) averagePeak(load *Load) {
-	var peakDemandBps, intervalCount float64
-	getDemandBps := func(index int) float64 { return min(b.Samples[index-1].DemandBps, b.Samples[index].DemandBps) }
-	for index := 1; index < len(b.Samples); index++ {
-		peakDemandBps = max(peakDemandBps, getDemandBps(index))
+// averagePeak averages the rates over the periods with the highest demand. The
+// highest single second would measure a burst instead.
+func (l *Load) averagePeak(periods []Period) {
+	var peakDemandBps, peakPeriodCount float64
+	for _, period := range periods {
+		peakDemandBps = max(peakDemandBps, period.demandBps)
+		l.MaxHostCPUPercent = max(l.MaxHostCPUPercent, period.HostCPUPercent)
 	}
-	for index := 1; index < len(b.Samples); index++ {
-		before, after := b.Samples[index-1], b.Samples[index]
-		buckets := b.selectBuckets(history.Interval{Start: before.At, End: after.At})
-		if getDemandBps(index) < peakDemandShare*peakDemandBps || len(buckets) == 0 {
-			continue
-		}
-		intervalCount++
-		load.DeliveredGbps += computeDeliveredGbps(buckets)
-		for _, node := range listNodeIntervals(before, after) {
-			load.LinkGbps += node.computeRate(float64(node.after.SentPayloadBytes-node.before.SentPayloadBytes) / bytesPerGigabit)
-			load.CPUCores += node.computeRate((node.after.CPUTime - node.before.CPUTime).Seconds())
+	for _, period := range periods {
+		if period.demandBps >= peakDemandShare*peakDemandBps {
+			peakPeriodCount++
+			l.DeliveredGbps += period.DeliveredGbps
+			l.LinkGbps += period.LinkGbps
+			l.CPUCores += period.CPUCores
 		}
 	}
-	for _, sum := range []*float64{&load.DeliveredGbps, &load.LinkGbps, &load.CPUCores} {
-		*sum = roundToDecimals(*sum/max(intervalCount, 1), 6)
+	for _, sum := range []*float64{&l.DeliveredGbps, &l.LinkGbps, &l.CPUCores} {
+		*sum = roundToDecimals(*sum/max(peakPeriodCount, 1), rateDecimalCount)
 	}
 }
 
@@ -127,9 +123,6 @@ func (b builder) measureHosts(load *Load) {
 			before := b.Samples[index-1].Hosts[hostIndex]
 			load.HostCoreCount += after.CoreCount
 			load.SocketOverflowCount += after.SocketOverflowCount - before.SocketOverflowCount
-			if busy, idle := after.BusySeconds-before.BusySeconds, after.IdleSeconds-before.IdleSeconds; busy > 0 && b.Samples[index].At <= b.Run.End {
-				load.MaxHostCPUPercent = max(load.MaxHostCPUPercent, roundToDecimals(100*busy/(busy+idle), 1))
-			}
 		}
 	}
 }

@@ -35,6 +35,7 @@ type Report struct {
 
 	Faults     []FaultEffect       `json:"faults"`
 	WorstGaps  []Gap               `json:"worst_gaps"`
+	Timeline   []Period            `json:"timeline"`
 	Warnings   []string            `json:"warnings"`
 	Violations []checker.Violation `json:"violations"`
 }
@@ -52,10 +53,11 @@ type builder struct {
 // BuildReport checks the promises on a history and computes its figures.
 func BuildReport(h *history.History) *Report {
 	b, verdict := newBuilder(h), checker.CheckPromises(h)
+	periods := b.listPeriods()
 	r := &Report{
 		RateScale: h.RateScale, DurationSeconds: h.ConvertToSeconds(h.Run.End),
 		ProcessCount: len(h.Topology.Managers) + len(h.Topology.Relays) + len(h.Topology.Sites),
-		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(), Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
+		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
 		Warnings: append([]string{}, h.Warnings...), Violations: verdict.Violations,
