@@ -14,7 +14,7 @@ import (
 )
 
 // frameSize is the plaintext of a packet that carries one message of 1,316 bytes.
-const frameSize = 1342
+const frameSize, packetHeaderSize = 1341, 16
 
 func newGCM(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
@@ -36,8 +36,8 @@ func BenchmarkCipher(b *testing.B) {
 			b.Fatal(err)
 		}
 		b.Run(suite.name+"/encrypt-all", func(b *testing.B) { benchmarkAEAD(b, aead, frameSize, 0) })
-		b.Run(suite.name+"/authenticate-payload", func(b *testing.B) { benchmarkAEAD(b, aead, wire.DataHeaderSize, frameSize-wire.DataHeaderSize) })
-		b.Run(suite.name+"/header-only", func(b *testing.B) { benchmarkAEAD(b, aead, wire.DataHeaderSize, 0) })
+		b.Run(suite.name+"/authenticate-payload", func(b *testing.B) { benchmarkAEAD(b, aead, packetHeaderSize, frameSize-packetHeaderSize) })
+		b.Run(suite.name+"/header-only", func(b *testing.B) { benchmarkAEAD(b, aead, packetHeaderSize, 0) })
 	}
 }
 

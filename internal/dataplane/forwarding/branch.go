@@ -19,8 +19,11 @@ type branch struct {
 	hasMarker   bool
 	hasCaughtUp bool
 	isClosed    bool
-	flow        scheduler.Flow
-	cursor      streamlog.Cursor
+	// sentKeyNumber is the number of the latest payload key that the peer was sent, if hasSentKey is set.
+	hasSentKey    bool
+	sentKeyNumber uint8
+	flow          scheduler.Flow
+	cursor        streamlog.Cursor
 }
 
 func (s *Stream) findBranch(peer *peer) *branch {

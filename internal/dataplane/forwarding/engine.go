@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -75,8 +76,9 @@ type Engine struct {
 	subscribeSerial uint64
 	branchRevision  uint64
 
-	streamCache               [streamCacheSize]*Stream
-	receiveBuffer, sendBuffer [wire.MaxFramesSize]byte
+	streamCache                              [streamCacheSize]*Stream
+	nonce                                    streamkey.Nonce
+	receiveBuffer, payloadBuffer, sendBuffer [wire.MaxFramesSize]byte
 }
 
 // New returns an engine without links or streams.

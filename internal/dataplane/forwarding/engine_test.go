@@ -117,7 +117,7 @@ func TestOnlyBestEffortGivesUpOnAHole(t *testing.T) {
 		c := newChain(mode)
 		const droppedSize = 500
 		c.onDatagram = func(_ int, datagram []byte) bool {
-			return len(datagram)+wire.UDPOverhead != droppedSize+wire.PacketOverhead
+			return len(datagram) < droppedSize || len(datagram) > len(testPayload)
 		}
 		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, testPayload[:droppedSize])
 		c.publish(2)
@@ -145,6 +145,32 @@ func TestBadDatagramsAreDroppedAndCounted(t *testing.T) {
 	expected := Counters{MalformedCount: 1, UnauthenticatedCount: 2, ReplayedCount: 1}
 	if actual := c.engines[receiverIndex].Counters(); actual != expected || c.deliveredCount != 1 {
 		t.Fatalf("%d packets and counters %+v, expected 1 and %+v", c.deliveredCount, actual, expected)
+	}
+}
+
+func TestKeysRotateAndALostKeyIsSentAgain(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	const rotationCount = 3
+	secrets := map[wire.Key]bool{}
+	for range rotationCount {
+		hasDropped := [len(chainIDs)]bool{}
+		c.onDatagram = func(to int, datagram []byte) bool {
+			if bytes.Contains(datagram, testPayload[:32]) {
+				t.Fatal("a datagram has the payload in clear text")
+			}
+			isDropped := wire.DatagramType(datagram[1]) == wire.KeyedPacket && !hasDropped[to]
+			hasDropped[to] = hasDropped[to] || isDropped
+			return !isDropped
+		}
+		c.publish(3)
+		source := c.engines[sourceIndex].FindStream(testStream)
+		secrets[wire.Key{Secret: source.keys.FindKey(source.log.Get(source.log.Next() - 1)).Secret}] = true
+		if c.run(minKeyLifetime); !hasDropped[relayIndex] || !hasDropped[receiverIndex] {
+			t.Fatalf("dropped a key: %v, expected one on each link", hasDropped)
+		}
+	}
+	if len(secrets) != rotationCount || c.deliveredCount != 3*rotationCount || len(c.discontinuities) > 0 {
+		t.Fatalf("%d keys, %d packets and discontinuities %v after %d rotations", len(secrets), c.deliveredCount, c.discontinuities, rotationCount)
 	}
 }
 
@@ -202,7 +228,7 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 	}
 }
 
-// BenchmarkChain measures two hops without sockets: two seals, two opens and two logs.
+// BenchmarkChain measures two hops without sockets.
 func BenchmarkChain(b *testing.B) {
 	const batchSize = 32
 	c := newChain(api.ModeReliable)
@@ -218,8 +244,10 @@ func FuzzFrames(f *testing.F) {
 	epoch := newChain(api.ModeReliable).engines[sourceIndex].FindStream(testStream).epoch
 	for _, sequence := range []uint64{0, 9, maxSequence, maxSequence * 2} {
 		id := wire.PacketID{Stream: testStream, Epoch: epoch, Sequence: sequence}
-		f.Add(wire.Data{PacketID: id}.Append(wire.Marker{Next: id, Generation: 1, Serial: 99}.Append(nil)))
+		f.Add(wire.Marker{Next: id, Generation: 1, Serial: 99}.Append(nil))
 		f.Add(wire.RepairRequest{From: id, Count: 1 << 31}.Append(wire.Expired{Floor: id}.Append(nil)))
+		header, _ := (&wire.PacketHeader{PacketID: id, HasKey: true}).Append(nil)
+		f.Add(append(header, make([]byte, wire.SealOverhead)...))
 		cancel := wire.Subscribe{From: id, Generation: 1, Serial: 98}.Append(nil)
 		f.Add(wire.Subscribe{From: id, Generation: 1, Serial: 99, Demand: wire.Demand{Active: true, Hops: 3}}.Append(cancel))
 	}
@@ -228,7 +256,13 @@ func FuzzFrames(f *testing.F) {
 		c.publish(5)
 		for _, engine := range c.engines {
 			for _, peer := range engine.peers {
-				for frames := input[:min(len(input), wire.MaxFramesSize)]; len(frames) > 0; {
+				frames := input[:min(len(input), wire.MaxFramesSize)]
+				if len(frames) >= wire.MaxPacketHeaderSize+wire.SealOverhead {
+					packet := receivedPacket{sealed: frames[wire.MaxPacketHeaderSize:]}
+					packet.Parse(frames)
+					engine.FindStream(testStream).receivePacket(c.now, peer, &packet)
+				}
+				for len(frames) > 0 {
 					frames, _ = engine.receiveFrame(c.now, peer, frames)
 				}
 			}

@@ -29,8 +29,8 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64) {
 	}
 }
 
-// encodeMarkers returns the queued markers as frames in the peer's send buffer.
-func (b *branch) encodeMarkers() []byte {
+// sendMarkers sends the queued markers, and returns their size on the wire.
+func (b *branch) sendMarkers(now monotime.Time) int {
 	b.hasMarker = false
 	frames := b.peer.sendBuffer[:0]
 	next := b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
@@ -40,5 +40,8 @@ func (b *branch) encodeMarkers() []byte {
 			frames = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(frames)
 		}
 	}
-	return frames
+	if len(frames) == 0 {
+		return 0
+	}
+	return b.peer.session.Send(now, frames)
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -76,14 +75,14 @@ func (o *output) start(now monotime.Time, sequence uint64, isRestart bool) {
 }
 
 // deliverNext releases the awaited packet without copying it into the log.
-func (o *output) deliverNext(now monotime.Time, frame []byte) {
+func (o *output) deliverNext(now monotime.Time, payload []byte) {
 	o.advancedAt = now
-	o.deliver(now, frame)
+	o.deliver(now, payload)
 	o.release(now)
 }
 
-func (o *output) deliver(now monotime.Time, frame []byte) {
-	o.sink.Deliver(now, frame[wire.DataHeaderSize:])
+func (o *output) deliver(now monotime.Time, payload []byte) {
+	o.sink.Deliver(now, payload)
 	o.next++
 	o.stream.log.DiscardBefore(o.next)
 }
@@ -93,8 +92,8 @@ func (o *output) deliver(now monotime.Time, frame []byte) {
 func (o *output) release(now monotime.Time) monotime.Time {
 	log := &o.stream.log
 	for o.next < log.Next() {
-		if frame := log.Get(o.next); frame != nil {
-			o.deliver(now, frame)
+		if payload := log.Get(o.next); payload != nil {
+			o.deliver(now, payload)
 			continue
 		}
 		end := max(o.next, log.Base())

@@ -14,6 +14,13 @@ const (
 	evictionInterval = 16
 )
 
+// receivedPacket is a stream packet whose header the link has authenticated.
+type receivedPacket struct {
+	wire.PacketHeader
+	// sealed is the end of datagram.
+	datagram, sealed []byte
+}
+
 // Receive processes one datagram from a neighbour. It may call a Sink, and it
 // neither retains nor modifies datagram. What it causes is sent by the next Step.
 func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagram []byte) {
@@ -22,7 +29,15 @@ func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagram []byte) {
 		e.counters.UnauthenticatedCount++
 		return
 	}
-	frames, err := peer.session.Receive(now, datagram, e.receiveBuffer[:])
+	frames, sealed, err := peer.session.Receive(now, datagram, e.receiveBuffer[:])
+	if sealed != nil {
+		packet := receivedPacket{datagram: datagram, sealed: sealed}
+		packet.Parse(frames)
+		if stream := e.findCachedStream(packet.Stream); stream != nil {
+			stream.receivePacket(now, peer, &packet)
+		}
+		frames = nil
+	}
 	for err == nil && len(frames) > 0 {
 		frames, err = e.receiveFrame(now, peer, frames)
 	}
@@ -43,11 +58,6 @@ func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagram []byte) {
 func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]byte, error) {
 	frameType, frame, rest, err := wire.SplitFrame(frames)
 	switch frameType {
-	case wire.FrameData:
-		data := wire.ParseData(frame)
-		if stream := e.findCachedStream(data.Stream); stream != nil {
-			stream.receivePacket(now, peer, data.PacketID, frame)
-		}
 	case wire.FrameMarker:
 		marker := wire.ParseMarker(frame)
 		if stream := e.streams[marker.Next.Stream]; stream != nil {
@@ -88,35 +98,46 @@ func (e *Engine) findCachedStream(number uint32) *Stream {
 	return *cached
 }
 
-// receivePacket takes a Data frame from a parent. A relay forwards it without
+// receivePacket takes a packet from a parent. A relay forwards it without
 // waiting for order; a receiving gateway releases it in order.
-func (s *Stream) receivePacket(now monotime.Time, peer *peer, id wire.PacketID, frame []byte) {
-	upstream := s.followUpstream(now, peer, id)
+func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPacket) {
+	sequence, upstream := packet.Sequence, s.followUpstream(now, peer, packet.PacketID)
 	if upstream == nil {
 		return
 	}
-	if id.Sequence < upstream.next && id.Sequence >= s.log.Base() && s.log.Get(id.Sequence) == nil {
+	if packet.HasKey {
+		s.keys.Add(packet.Key)
+	}
+	isRepair := sequence < upstream.next
+	upstream.next = max(upstream.next, sequence+1)
+	if sequence < s.log.Base() || s.log.Get(sequence) != nil {
+		s.engine.counters.DuplicateCount++
+		return
+	}
+	payload, isAccepted := s.checkPayload(now, peer, packet)
+	if !isAccepted {
+		s.followUpstream(now, peer, s.getPacketID(sequence+1))
+		return
+	}
+	if isRepair {
 		s.repairCount++
 	}
-	upstream.next = max(upstream.next, id.Sequence+1)
-
 	switch {
-	case s.output != nil && id.Sequence == s.output.next:
-		s.output.deliverNext(now, frame)
-	case !s.storePacket(now, id.Sequence, frame):
-		s.engine.counters.DuplicateCount++
-	case s.output != nil:
+	case s.output == nil:
+		s.storePacket(now, sequence, payload)
+	case sequence == s.output.next:
+		s.output.deliverNext(now, payload)
+	default:
+		s.log.Insert(now, sequence, payload)
 		s.output.release(now)
 	}
 }
 
 // storePacket puts a new packet in the log and offers it to every branch.
-func (s *Stream) storePacket(now monotime.Time, sequence uint64, frame []byte) bool {
-	if !s.log.Insert(now, sequence, frame) {
-		return false
-	}
-	s.cache.recordPacket(now, len(frame)-wire.DataHeaderSize+wire.PacketOverhead)
-	if s.output == nil && sequence%evictionInterval == 0 && sequence+1 == s.log.Next() {
+func (s *Stream) storePacket(now monotime.Time, sequence uint64, sealed []byte) {
+	s.log.Insert(now, sequence, sealed)
+	s.cache.recordPacket(now, len(sealed)-wire.SealOverhead+wire.PacketOverhead)
+	if sequence%evictionInterval == 0 && sequence+1 == s.log.Next() {
 		s.evictPackets(now)
 	}
 	for _, branch := range s.branches {
@@ -125,7 +146,6 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, frame []byte) b
 		}
 		branch.activate(now)
 	}
-	return true
 }
 
 // SendNext implements scheduler.Sender. Repairs go first, then markers, then the backlog.
@@ -135,16 +155,25 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 		return 0, false
 	}
 	log, counters := &b.stream.log, &b.peer.counters
-	frames := b.cursor.ReadResend(log)
-	if frames != nil {
+	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
+		b.hasSentKey = false // the child may lack the packet because it lacks the key
+		size = b.sendPacket(now, sequence, sealed)
 	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
-		frames, b.hasCaughtUp = b.encodeMarkers(), true
-	} else if frames = b.cursor.ReadNext(log); frames != nil {
-		counters.SentPayloadBytes += uint64(len(frames) - wire.DataHeaderSize)
-	}
-	if len(frames) > 0 {
-		size = b.peer.session.Send(now, frames)
+		size, b.hasCaughtUp = b.sendMarkers(now), true
+	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
+		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
+		size = b.sendPacket(now, sequence, sealed)
 	}
 	return size, b.hasMarker || b.cursor.HasBacklog(log)
+}
+
+// sendPacket adds the payload's key if the previous packet had another.
+func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {
+	header := wire.PacketHeader{PacketID: b.stream.getPacketID(sequence)}
+	if key := b.stream.keys.FindKey(sealed); key != nil && (!b.hasSentKey || b.sentKeyNumber != key.Number) {
+		header.HasKey, header.Key = true, *key
+		b.hasSentKey, b.sentKeyNumber = true, key.Number
+	}
+	return b.peer.session.SendPacket(now, &header, sealed)
 }

@@ -22,11 +22,13 @@ type peer struct {
 	index  PeerIndex
 	id     string
 	// session is nil while the table has no link to the neighbour.
-	session   *link.Session
-	health    link.Health
-	scheduler scheduler.Scheduler
-	control   controlQueue
-	counters  LinkCounters
+	session *link.Session
+	health  link.Health
+	// Until verificationEnd, a relay authenticates every payload from the neighbour.
+	verificationEnd monotime.Time
+	scheduler       scheduler.Scheduler
+	control         controlQueue
+	counters        LinkCounters
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
 	transmitAt monotime.Time
 	sendBuffer [wire.MaxFramesSize]byte

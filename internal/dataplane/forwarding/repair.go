@@ -163,6 +163,7 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
 	s.fetchRange(now, peer, needed)
+	s.replaceAlteredPackets(now, needed)
 	branch.cursor.Repair(&s.log, needed, now.Add(-peer.session.RoundTrip()))
 	branch.activate(now)
 }

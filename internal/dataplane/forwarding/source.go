@@ -3,6 +3,7 @@ package forwarding
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -17,6 +18,11 @@ const (
 	busyMarkerInterval = time.Second
 	// tailTimeout is the pause in the input after which a marker follows the last packet.
 	tailTimeout = 60 * time.Millisecond
+
+	// A node that leaves a stream can read it from the network only until the source
+	// replaces its key. A key outlasts several retentions, so a log never needs three.
+	minKeyLifetime   = 10 * time.Second
+	retentionsPerKey = 3
 )
 
 // source is the state that only the source gateway has.
@@ -25,14 +31,15 @@ type source struct {
 	// isTailUnmarked is set while no marker has followed the newest packet.
 	isTailUnmarked bool
 	markerSerial   uint64
+	keyNumber      uint8
+	keyExpiresAt   monotime.Time
 }
 
 func (s *Stream) startSource(now monotime.Time) {
+	var encoded [4]byte
 	var epoch wire.Epoch
-	for epoch == 0 {
-		if err := binary.Read(s.engine.config.Random, binary.BigEndian, &epoch); err != nil {
-			panic(fmt.Errorf("forwarding: Config.Random failed: %w", err))
-		}
+	for ; epoch == 0; epoch = wire.Epoch(binary.BigEndian.Uint32(encoded[:])) {
+		s.engine.readRandom(encoded[:])
 	}
 	s.source = &source{}
 	s.startEpoch(now, wire.PacketID{Epoch: epoch})
@@ -46,8 +53,24 @@ func (s *Stream) Publish(now monotime.Time, payload []byte) {
 		return
 	}
 	s.source.publishedAt, s.source.isTailUnmarked = now, true
-	data := wire.Data{PacketID: s.getPacketID(s.log.Next()), Payload: payload}
-	s.storePacket(now, data.Sequence, data.Append(s.engine.sendBuffer[:0]))
+	if now >= s.source.keyExpiresAt {
+		s.replaceKey(now)
+	}
+	id := s.getPacketID(s.log.Next())
+	s.storePacket(now, id.Sequence, s.keys.Seal(s.engine.payloadBuffer[:0], &s.engine.nonce, s.source.keyNumber, id, payload))
+}
+
+func (s *Stream) replaceKey(now monotime.Time) {
+	key := wire.Key{Number: s.source.keyNumber + 1}
+	s.engine.readRandom(key.Secret[:])
+	s.keys.Add(key)
+	s.source.keyNumber, s.source.keyExpiresAt = key.Number, now.Add(max(minKeyLifetime, retentionsPerKey*s.getRetention()))
+}
+
+func (e *Engine) readRandom(buffer []byte) {
+	if _, err := io.ReadFull(e.config.Random, buffer); err != nil {
+		panic(fmt.Errorf("forwarding: Config.Random failed: %w", err))
+	}
 }
 
 // sendMarkers starts a marker on every generation if one is due, and returns the next time to check.

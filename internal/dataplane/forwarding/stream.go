@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -27,6 +28,7 @@ type Stream struct {
 	epoch, previousEpoch wire.Epoch
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
+	keys       streamkey.Ring
 
 	routes []*route
 	// upstreams and branches have one element for each peer, however many routes use it.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -101,6 +102,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	s.log.Reset(first.Sequence)
 	for _, branch := range s.branches {
 		branch.cursor.MoveTo(first.Sequence)
+		branch.hasSentKey = false
 	}
 	if s.output != nil {
 		s.output.start(now, first.Sequence, isRestart)
@@ -111,6 +113,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 func (s *Stream) clearEpoch() {
 	s.previousEpoch, s.epoch, s.receivedAt = s.epoch, 0, 0
 	s.log.Reset(0)
+	s.keys = streamkey.Ring{}
 	s.repair.holes, s.repair.floor = nil, 0
 	for _, upstream := range s.upstreams {
 		upstream.next = 0

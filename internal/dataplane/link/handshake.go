@@ -76,7 +76,7 @@ func (s *Session) pollHandshake(now monotime.Time) {
 		}
 	}
 	if s.keys.pending != nil {
-		s.seal(s.keys.pending, nil)
+		s.seal(s.keys.pending, wire.Transport, nil, nil)
 		return
 	}
 	copy(s.config.Allocate(len(h.request)), h.request)

@@ -29,7 +29,7 @@ func newAEAD(state *noise.CipherState) (cipher.AEAD, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCM(block)
+	return cipher.NewGCMWithTagSize(block, wire.TagSize)
 }
 
 // keyRing holds a session's keys. An end sends under a new key only after the

@@ -33,6 +33,10 @@ func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64
 	if counter > previousHighest {
 		change = float64(min(counter-previousHighest-1, maxCountedGap))*(1-tolerableLoss) - tolerableLoss
 	}
+	m.addToScore(now, change)
+}
+
+func (m *lossMonitor) addToScore(now monotime.Time, change float64) {
 	m.score = min(max(m.score+change, 0), maxLossScore)
 	if !m.isElevated() {
 		m.normalAt, m.isSustained = now, false

@@ -29,3 +29,10 @@ func (f *replayFilter) accept(counter uint64) bool {
 	*word |= bit
 	return isNew
 }
+
+// release makes accept take a recently accepted counter again.
+func (f *replayFilter) release(counter uint64) {
+	if f.highest-counter <= replayWindowSize {
+		f.words[counter/64%replayWordCount] &^= 1 << (counter % 64)
+	}
+}

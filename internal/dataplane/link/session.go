@@ -44,9 +44,10 @@ type Session struct {
 	handshake        handshake
 	handshakeError   error
 
-	keys        keyRing
-	sendCounter uint64
-	replay      replayFilter
+	keys         keyRing
+	sendCounter  uint64
+	headerBuffer [wire.MaxPacketHeaderSize]byte
+	replay       replayFilter
 
 	liveness
 	helloTimers
@@ -83,50 +84,66 @@ func (s *Session) SetPath(mtu int, capacityBps int64) {
 	s.probeInterval = max(minProbeInterval, 4*time.Duration(mtu*8)*time.Second/time.Duration(max(capacityBps, 1)))
 }
 
-// Receive processes one datagram from the peer and returns the frames that the
-// caller must handle, if any. They alias buffer, which holds wire.MaxFramesSize bytes.
-func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) ([]byte, error) {
+// Receive processes one datagram from the peer and returns what the caller must handle,
+// if anything: frames, or the header of a stream packet and its sealed payload. The
+// plaintext aliases buffer, which holds wire.MaxFramesSize bytes. The payload aliases
+// datagram, and the link does not authenticate it.
+func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext, payload []byte, err error) {
 	header, err := wire.ParseHeader(datagram)
 	switch {
 	case err != nil:
 		if !errors.Is(err, wire.ErrMalformed) {
 			s.handshakeError = err
 		}
-		return nil, err
+		return nil, nil, err
 	case header.Type == wire.HandshakeRequest:
-		return nil, s.receiveRequest(now, header.KeyID, datagram)
+		return nil, nil, s.receiveRequest(now, header.KeyID, datagram)
 	case header.Type == wire.HandshakeResponse:
-		return nil, s.receiveResponse(now, header.KeyID, datagram)
+		return nil, nil, s.receiveResponse(now, header.KeyID, datagram)
+	case header.Type != wire.Transport:
+		payload = datagram[header.Type.GetPayloadOffset():]
 	}
-	frames, key := s.keys.open(header.KeyID, datagram, buffer)
+	plaintext, key := s.keys.open(header.KeyID, datagram[:len(datagram)-len(payload)], buffer)
 	if key == nil {
-		return nil, ErrUnauthenticated
+		return nil, nil, ErrUnauthenticated
 	}
 	if key == s.keys.pending && s.keys.promotePending() {
 		s.resetPeer(now, header.Counter)
 	}
 	previousHighest := s.replay.highest
 	if !s.replay.accept(header.Counter) {
-		return nil, ErrReplayed
+		return nil, nil, ErrReplayed
 	}
-	s.receivedAt = now
+	if header.Counter > previousHighest { // a datagram that RejectPayload released is no sign of life
+		s.receivedAt = now
+	}
 	s.loss.observe(now, header.Counter, previousHighest)
 	s.reorder.observe(now, header.Counter, previousHighest)
 	s.mtu.observe(len(datagram))
 
-	if frameType, frame, _, err := wire.SplitFrame(frames); err == nil && frameType == wire.FrameHello {
-		s.receiveHello(now, header.Counter, frame)
-		return nil, nil
+	if payload == nil {
+		if frameType, frame, _, err := wire.SplitFrame(plaintext); err == nil && frameType == wire.FrameHello {
+			s.receiveHello(now, header.Counter, frame)
+			return nil, nil, nil
+		}
 	}
 	if s.health == Down {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return frames, nil
+	return plaintext, payload, nil
+}
+
+// RejectPayload treats a datagram that Receive accepted as lost, because its
+// payload was altered. Receive will accept the unaltered datagram.
+func (s *Session) RejectPayload(now monotime.Time, datagram []byte) {
+	header, _ := wire.ParseHeader(datagram)
+	s.replay.release(header.Counter)
+	s.loss.addToScore(now, 1)
 }
 
 // resetPeer clears the state of the previous incarnation of the peer.
 func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
-	s.replay = replayFilter{highest: firstCounter}
+	s.replay = replayFilter{highest: firstCounter - 1}
 	s.loss, s.reorder = lossMonitor{}, reorderMonitor{}
 	s.helloCounter = 0
 	s.enterDownState(now, ReasonPeerRestart)
@@ -134,16 +151,25 @@ func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
 
 // Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
 func (s *Session) Send(now monotime.Time, frames []byte) int {
-	size := s.seal(s.keys.current, frames)
-	s.sentAt, s.largestSent = now, max(s.largestSent, size)
-	return size + wire.UDPOverhead
+	return s.recordSend(now, s.seal(s.keys.current, wire.Transport, frames, nil))
 }
 
-func (s *Session) seal(key *keyPair, frames []byte) int {
+// SendPacket is Send for a stream packet, whose payload the source has sealed.
+func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, payload []byte) int {
+	plaintext, datagramType := header.Append(s.headerBuffer[:0])
+	return s.recordSend(now, s.seal(s.keys.current, datagramType, plaintext, payload))
+}
+
+func (s *Session) recordSend(now monotime.Time, datagramSize int) (wireSize int) {
+	s.sentAt, s.largestSent = now, max(s.largestSent, datagramSize)
+	return datagramSize + wire.UDPOverhead
+}
+
+func (s *Session) seal(key *keyPair, datagramType wire.DatagramType, plaintext, payload []byte) int {
 	s.sendCounter++
-	datagram := s.config.Allocate(wire.HeaderSize + len(frames) + wire.TagSize)
-	header := wire.Header{Type: wire.Transport, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
-	key.send.Seal(header, header, frames, nil)
+	datagram := s.config.Allocate(wire.HeaderSize + len(plaintext) + wire.TagSize + len(payload))
+	header := wire.Header{Type: datagramType, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
+	copy(datagram[len(key.send.Seal(header, header, plaintext, nil)):], payload)
 	return len(datagram)
 }
 

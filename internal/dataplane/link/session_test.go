@@ -18,7 +18,7 @@ const testDelay = 5 * time.Millisecond
 
 var (
 	errWrongCredential = errors.New("credential names another node")
-	dataFrame          = wire.Data{Payload: make([]byte, 1316)}.Append(nil)
+	dataFrame          = bytes.Repeat(wire.Marker{}.Append(nil), 46)
 )
 
 type flight struct {
@@ -82,7 +82,7 @@ func (l *testLink) startEnd(index int, credential string) {
 }
 
 func (l *testLink) receive(index int, datagram []byte) error {
-	frames, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
+	frames, _, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
 	if bytes.Equal(frames, dataFrame) {
 		l.frameCounts[index]++
 	}

@@ -71,33 +71,33 @@ func (c *Cursor) Resend(sequence uint64) {
 
 // ReadResend returns the oldest queued packet that log still has. It returns nil
 // if there is none, or if it is the turn of ReadNext.
-func (c *Cursor) ReadResend(log *Log) []byte {
+func (c *Cursor) ReadResend(log *Log) (sequence uint64, packet []byte) {
 	if c.resendRun >= maxResendRun && c.next < log.next {
-		return nil
+		return 0, nil
 	}
 	for len(c.resends) > 0 {
-		packet := log.Get(c.resends[0].From)
+		sequence = c.resends[0].From
 		if c.resends[0].From++; c.resends[0].IsEmpty() {
 			c.resends = slices.Delete(c.resends, 0, 1)
 		}
-		if packet != nil {
+		if packet = log.Get(sequence); packet != nil {
 			c.resendRun++
-			return packet
+			return sequence, packet
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // ReadNext advances past the next packet of log and returns it, or nil at the end.
-func (c *Cursor) ReadNext(log *Log) []byte {
+func (c *Cursor) ReadNext(log *Log) (sequence uint64, packet []byte) {
 	c.resendRun = 0
 	for c.next = max(c.next, log.base); c.next < log.next; {
 		c.next++
-		if packet := log.Get(c.next - 1); packet != nil {
-			return packet
+		if packet = log.Get(c.next - 1); packet != nil {
+			return c.next - 1, packet
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 // HasBacklog reports whether a read might return a packet.

@@ -31,7 +31,9 @@ func (r Range) IsEmpty() bool { return r.From >= r.To }
 // slot is a packet or a hole.
 type slot struct {
 	buffer bufferID
-	size   int
+	size   int32
+	// isValidated is set once RemoveInvalid has accepted the packet.
+	isValidated bool
 	// seenAt is when the log learnt that the packet exists.
 	seenAt monotime.Time
 	// filledAt is when the packet filled a hole. It is zero for a packet that arrived in order.
@@ -109,8 +111,8 @@ func (l *Log) Insert(now monotime.Time, sequence uint64, packet []byte) bool {
 	}
 	entry := l.getSlot(sequence)
 	entry.buffer = l.pool.get()
-	entry.size = copy(l.pool.getBuffer(entry.buffer), packet)
-	l.byteCount += entry.size
+	entry.size = int32(copy(l.pool.getBuffer(entry.buffer), packet))
+	l.byteCount += int(entry.size)
 	for l.byteCount > l.limits.MaxBytes {
 		l.DiscardBefore(l.base + 1)
 	}
@@ -163,12 +165,33 @@ func (l *Log) DiscardBefore(base uint64) {
 	}
 	for sequence := l.base; sequence < min(base, l.next); sequence++ {
 		if entry := l.getSlot(sequence); !entry.isHole() {
-			l.pool.put(entry.buffer)
-			l.byteCount -= entry.size
-			entry.buffer = bufferID{}
+			l.freePacket(entry)
 		}
 	}
 	l.base, l.floor, l.next = base, base, max(l.next, base)
+}
+
+func (l *Log) freePacket(entry *slot) {
+	l.pool.put(entry.buffer)
+	l.byteCount -= int(entry.size)
+	entry.buffer = bufferID{}
+}
+
+// RemoveInvalid turns the packets within bounds that isValid rejects into holes, and
+// returns the range that spans them. It passes each packet to isValid at most once.
+func (l *Log) RemoveInvalid(bounds Range, isValid func(sequence uint64, packet []byte) bool) Range {
+	removed := Range{From: l.next}
+	for sequence := max(bounds.From, l.base); sequence < min(bounds.To, l.next); sequence++ {
+		entry := l.getSlot(sequence)
+		if entry.isHole() || entry.isValidated {
+			continue
+		}
+		if entry.isValidated = isValid(sequence, l.Get(sequence)); !entry.isValidated {
+			l.freePacket(entry)
+			removed = Range{From: min(removed.From, sequence), To: sequence + 1}
+		}
+	}
+	return removed
 }
 
 // EvictExpired evicts the packets and holes that are older than Limits.MaxAge.

@@ -32,9 +32,9 @@ func insertPackets(log *Log, now monotime.Time, sequences ...uint64) {
 
 func readAll(cursor *Cursor, log *Log) (sequences []uint64) {
 	for cursor.HasBacklog(log) {
-		packet := cursor.ReadResend(log)
+		_, packet := cursor.ReadResend(log)
 		if packet == nil {
-			packet = cursor.ReadNext(log)
+			_, packet = cursor.ReadNext(log)
 		}
 		if packet != nil {
 			sequences = append(sequences, binary.BigEndian.Uint64(packet))

@@ -3,10 +3,9 @@ package wire
 // FrameType is the first byte of a frame.
 type FrameType uint8
 
-// Frame types. A Data or Hello frame fills its datagram; the others can share one.
+// Frame types. A Hello frame fills its datagram; the others can share one.
 const (
-	FrameData FrameType = iota + 1
-	FrameHello
+	FrameHello FrameType = iota + 1
 	FrameMarker
 	FrameSubscribe
 	FrameSubscribeAck
@@ -18,7 +17,6 @@ const (
 type Epoch uint32
 
 var minFrameSizes = [...]int{
-	FrameData:          DataHeaderSize,
 	FrameHello:         helloSize,
 	FrameMarker:        markerSize,
 	FrameSubscribe:     subscribeSize,
@@ -38,7 +36,7 @@ func SplitFrame(frames []byte) (frameType FrameType, frame, rest []byte, err err
 	if len(frames) < size {
 		return 0, nil, nil, ErrMalformed
 	}
-	if frameType == FrameData || frameType == FrameHello {
+	if frameType == FrameHello {
 		size = len(frames)
 	}
 	return frameType, frames[:size], frames[size:], nil

@@ -1,6 +1,7 @@
 // Package wire encodes and decodes the datagrams of an overlay link.
 //
-// A datagram is a Header followed by a handshake message or by sealed frames.
+// A datagram is a Header followed by a handshake message, by sealed frames, or by
+// a sealed PacketHeader and a payload that the stream's source has sealed.
 // Integers are big-endian.
 package wire
 
@@ -11,16 +12,16 @@ import (
 )
 
 // Version is the wire format version. It is the first byte of each datagram.
-const Version = 1
+const Version = 2
 
 // Sizes in bytes.
 const (
 	HeaderSize = 12
-	TagSize    = 16
+	TagSize    = 12
 	// UDPOverhead is the IPv4 and UDP headers, which count against link capacity.
 	UDPOverhead = 28
 	// PacketOverhead is what one stream packet costs on the wire beyond its payload.
-	PacketOverhead = UDPOverhead + HeaderSize + TagSize + DataHeaderSize
+	PacketOverhead = UDPOverhead + HeaderSize + packetIDSize + TagSize + SealOverhead
 	// MaxDatagramSize is the largest UDP payload on any link.
 	MaxDatagramSize = maxMTU - ipv6UDPOverhead
 	// MaxFramesSize is the largest plaintext of one datagram on any link.
@@ -46,7 +47,7 @@ func MaxPlaintextSize(mtu int) int {
 }
 
 // MaxPayloadSize returns the largest stream packet payload for a link MTU.
-func MaxPayloadSize(mtu int) int { return MaxPlaintextSize(mtu) - DataHeaderSize }
+func MaxPayloadSize(mtu int) int { return MaxPlaintextSize(mtu) - MaxPacketHeaderSize - SealOverhead }
 
 // DatagramType tells what follows a Header.
 type DatagramType uint8
@@ -55,15 +56,27 @@ type DatagramType uint8
 const (
 	HandshakeRequest DatagramType = iota + 1
 	HandshakeResponse
+	// Transport carries frames.
 	Transport
+	// Packet carries one stream packet, and KeyedPacket also the key of its payload.
+	Packet
+	KeyedPacket
 )
+
+// GetPayloadOffset returns where a datagram's sealed payload starts, or zero if it has none.
+func (t DatagramType) GetPayloadOffset() int {
+	if t < Packet {
+		return 0
+	}
+	return HeaderSize + packetIDSize + int(t-Packet)*keySize + TagSize
+}
 
 // Header is the cleartext start of a datagram. Its encoding is also the AEAD
 // nonce, which authenticates it.
 type Header struct {
 	Type  DatagramType
 	KeyID uint16
-	// Counter numbers a sender's Transport datagrams. It continues across keys.
+	// Counter numbers a sender's sealed datagrams. It continues across keys.
 	Counter uint64
 }
 
@@ -87,7 +100,7 @@ func ParseHeader(datagram []byte) (Header, error) {
 		KeyID:   binary.BigEndian.Uint16(datagram[2:]),
 		Counter: binary.BigEndian.Uint64(datagram[4:]),
 	}
-	if header.Type < HandshakeRequest || header.Type > Transport {
+	if header.Type < HandshakeRequest || header.Type > KeyedPacket || len(datagram) < header.Type.GetPayloadOffset()+SealOverhead {
 		return Header{}, ErrMalformed
 	}
 	return header, nil

@@ -12,7 +12,6 @@ type appender interface{ Append([]byte) []byte }
 var (
 	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
 	sampleFrames = []appender{
-		Data{PacketID: sampleID, Payload: []byte("payload")},
 		Hello{State: StateInit, RequestProbe: true, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
 		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, Hops: 5, GuaranteedHops: 2}},
@@ -24,7 +23,6 @@ var (
 
 func parseFrame(frameType FrameType, frame []byte) appender {
 	return map[FrameType]func() appender{
-		FrameData:          func() appender { return ParseData(frame) },
 		FrameHello:         func() appender { return ParseHello(frame) },
 		FrameMarker:        func() appender { return ParseMarker(frame) },
 		FrameSubscribe:     func() appender { return ParseSubscribe(frame) },
@@ -48,6 +46,16 @@ func checkRoundTrip(t *testing.T, expected appender) {
 func TestFramesRoundTrip(t *testing.T) {
 	for _, frame := range sampleFrames {
 		checkRoundTrip(t, frame)
+	}
+}
+
+func TestPacketHeadersRoundTrip(t *testing.T) {
+	for _, expected := range []PacketHeader{{PacketID: sampleID}, {PacketID: sampleID, HasKey: true, Key: Key{Number: 7, Secret: [secretSize]byte{1, 15: 2}}}} {
+		plaintext, datagramType := expected.Append(nil)
+		var actual PacketHeader
+		if actual.Parse(plaintext); actual != expected || datagramType.GetPayloadOffset() != HeaderSize+len(plaintext)+TagSize {
+			t.Errorf("parsed %+v with payload offset %d, expected %+v", actual, datagramType.GetPayloadOffset(), expected)
+		}
 	}
 }
 
@@ -77,8 +85,9 @@ func TestParseHeader(t *testing.T) {
 		"valid":           {valid, nil},
 		"truncated":       {valid[:len(valid)-1], ErrMalformed},
 		"oversized":       {append(bytes.Clone(valid), make([]byte, MaxDatagramSize)...), ErrMalformed},
+		"no payload":      {replaceByte(1, byte(Packet)), ErrMalformed},
 		"unknown type":    {replaceByte(1, 9), ErrMalformed},
-		"unknown version": {replaceByte(0, 2), VersionError(2)},
+		"unknown version": {replaceByte(0, 1), VersionError(1)},
 	} {
 		actual, err := ParseHeader(test.datagram)
 		if !errors.Is(err, test.expected) || (err == nil && actual != header) {

@@ -7,6 +7,7 @@
 package wan
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,8 @@ const (
 	maxQueueDelay = 50 * time.Millisecond
 	minQueueBytes = 64 << 10
 	// ReorderDelay is the extra delay of a reordered datagram.
-	ReorderDelay = 5 * time.Millisecond
+	ReorderDelay     = 5 * time.Millisecond
+	corruptionOffset = 200
 )
 
 // Conditions are the faults of one direction of a link. The zero value is a healthy link.
@@ -34,6 +36,8 @@ type Conditions struct {
 	// ReorderPercent is the share of datagrams that later ones overtake.
 	ReorderPercent   float64 `json:"reorder_percent,omitempty"`
 	DuplicatePercent float64 `json:"duplicate_percent,omitempty"`
+	// CorruptPercent is the share of datagrams above corruptionOffset bytes that have that byte inverted.
+	CorruptPercent float64 `json:"corrupt_percent,omitempty"`
 	// MTU, if positive, silently drops larger IP packets that the link's own MTU allows.
 	MTU int `json:"mtu,omitempty"`
 }
@@ -102,6 +106,10 @@ func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
 	conditions := l.conditions.Load()
 	if !l.transmit(sentAt, len(datagram)+wire.UDPOverhead, conditions) {
 		return false
+	}
+	if len(datagram) > corruptionOffset && l.drawEvent(conditions.CorruptPercent) {
+		datagram = bytes.Clone(datagram)
+		datagram[corruptionOffset] ^= 0xff
 	}
 	dueAt := l.drawDeliveryTime(l.idleAt, conditions)
 	if isDue = dueAt < now && dueAt < l.inFlight.getDeadline(); !isDue {

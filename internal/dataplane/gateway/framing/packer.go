@@ -21,7 +21,7 @@ const (
 	minOverheadDepth  = 4 * wire.PacketOverhead
 
 	// minFillPercent is how full a packet must be to go out without a fragment of the next message.
-	minFillPercent = 85
+	minFillPercent = 90
 )
 
 // Publisher takes the packets of a Packer. The payload is valid only during the call.
@@ -58,6 +58,11 @@ func (p *Packer) Append(now monotime.Time, ingest Timestamp, message []byte) {
 	fitsOnePacket := packetHeaderSize+recordHeaderSize+len(message) <= cap(p.packet)
 	if fitsOnePacket && len(message) > p.getFreeSize() && len(p.packet)*100 >= cap(p.packet)*minFillPercent {
 		p.publish(now)
+	}
+	// The end of a long message need not wait: even then its headers stay within overheadShare.
+	maxOverheadSize := (len(message)/cap(p.packet) + 2) * (wire.PacketOverhead + packetHeaderSize + recordHeaderSize)
+	if float64(maxOverheadSize) <= overheadShare*float64(len(message)) {
+		defer p.publish(now)
 	}
 	partialKind, finalKind := kindFirstFragment, kindWhole
 	for {

@@ -1,0 +1,65 @@
+// Package streamkey encrypts a stream's payloads from its source to its receivers,
+// so that a relay forwards them without a cipher operation.
+//
+//	sealed payload: key number (1) | ciphertext | tag
+package streamkey
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+)
+
+const keyCount = 2
+
+// Ring holds two keys of a stream with consecutive numbers. The zero value is empty.
+type Ring struct {
+	// ciphers are built on first use, because a relay rarely needs one.
+	ciphers [keyCount]cipher.AEAD
+	isSet   [keyCount]bool
+	keys    [keyCount]wire.Key
+}
+
+// Nonce is a buffer for Seal and Open. It lets them run without an allocation.
+type Nonce [wire.NonceSize]byte
+
+// Add replaces the key whose number has the same parity.
+func (r *Ring) Add(key wire.Key) {
+	if index := key.Number % keyCount; !r.isSet[index] || r.keys[index] != key {
+		r.keys[index], r.isSet[index], r.ciphers[index] = key, true, nil
+	}
+}
+
+// FindKey returns the key that a sealed payload names, or nil.
+func (r *Ring) FindKey(sealed []byte) *wire.Key {
+	if index := sealed[0] % keyCount; r.isSet[index] && r.keys[index].Number == sealed[0] {
+		return &r.keys[index]
+	}
+	return nil
+}
+
+// Seal appends the sealed payload of packet id to buffer. The ring must have key keyNumber.
+func (r *Ring) Seal(buffer []byte, nonce *Nonce, keyNumber uint8, id wire.PacketID, payload []byte) []byte {
+	return r.getCipher(keyNumber).Seal(append(buffer, keyNumber), id.AppendNonce(nonce[:0]), payload, nil)
+}
+
+// Open appends the payload of packet id to buffer. It reports false unless the
+// source sealed exactly these bytes for id, under a key of the ring.
+func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte) ([]byte, bool) {
+	if r.FindKey(sealed) == nil {
+		return nil, false
+	}
+	payload, err := r.getCipher(sealed[0]).Open(buffer, id.AppendNonce(nonce[:0]), sealed[1:], nil)
+	return payload, err == nil
+}
+
+func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
+	index := keyNumber % keyCount
+	if r.ciphers[index] == nil {
+		// Both calls fail only for an invalid size.
+		block, _ := aes.NewCipher(r.keys[index].Secret[:])
+		r.ciphers[index], _ = cipher.NewGCMWithTagSize(block, wire.TagSize)
+	}
+	return r.ciphers[index]
+}

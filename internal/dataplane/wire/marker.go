@@ -1,0 +1,30 @@
+package wire
+
+import "encoding/binary"
+
+const markerSize = packetIDEnd + 12
+
+// Marker travels from the source along one plan generation. It proves that the
+// path works and reveals tail loss.
+type Marker struct {
+	// Next is the first packet that the sender has not yet sent or skipped on this link.
+	Next       PacketID
+	Generation uint32
+	// Serial numbers the source's markers, so that a node forwards each once.
+	Serial uint64
+}
+
+// Append appends the encoded frame to buffer.
+func (m Marker) Append(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(m.Next.append(buffer, FrameMarker), m.Generation)
+	return binary.BigEndian.AppendUint64(buffer, m.Serial)
+}
+
+// ParseMarker decodes a Marker frame.
+func ParseMarker(frame []byte) Marker {
+	return Marker{
+		Next:       parsePacketID(frame),
+		Generation: binary.BigEndian.Uint32(frame[packetIDEnd:]),
+		Serial:     binary.BigEndian.Uint64(frame[packetIDEnd+4:]),
+	}
+}
