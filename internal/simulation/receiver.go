@@ -49,6 +49,9 @@ func (r *receiver) isComplete() bool {
 	return r.nextIndex == r.stream.sentCount || !r.isPacketRequired(r.stream.sentCount-1)
 }
 
+// Prefetch implements forwarding.Sink.
+func (*receiver) Prefetch() {}
+
 // Skip implements forwarding.Sink.
 func (r *receiver) Skip(monotime.Time, forwarding.Discontinuity) { r.isSkipAnnounced = true }
 

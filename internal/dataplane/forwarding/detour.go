@@ -100,7 +100,7 @@ func (r *route) runTrial(now monotime.Time) monotime.Time {
 
 func (r *route) setDetourLevel(now monotime.Time, level detourLevel) {
 	if (level == noDetour) != (r.detour.level == noDetour) {
-		event := Event{Time: now, Kind: DetourStopped, Peer: r.entry.PrimaryParent, Stream: r.stream.entry.Number}
+		event := Event{Time: now, Kind: DetourStopped, Peer: r.entry.PrimaryParent, Stream: r.stream.number}
 		if level != noDetour {
 			event.Kind = DetourStarted
 			r.stream.engine.counters.DetourCount++

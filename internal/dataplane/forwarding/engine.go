@@ -77,6 +77,8 @@ type Engine struct {
 	branchRevision  uint64
 
 	streamCache                              [streamCacheSize]*Stream
+	batch                                    [maxBatchSize]receivedPacket
+	batchSize                                int
 	nonce                                    streamkey.Nonce
 	receiveBuffer, payloadBuffer, sendBuffer [wire.MaxFramesSize]byte
 }
@@ -124,7 +126,7 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 		// A cluster that was restored from a backup can give a number to another stream.
 		if stream := e.streams[entry.Number]; stream == nil || stream.entry.ID != entry.ID {
 			e.removeStream(now, entry.Number)
-			e.streams[entry.Number] = newStream(e)
+			e.streams[entry.Number] = newStream(e, entry.Number)
 			heap.Push(&e.timers, e.streams[entry.Number])
 		}
 		e.streams[entry.Number].configure(now, entry)

@@ -67,6 +67,8 @@ func newChain(mode api.Mode) *chain {
 	return c
 }
 
+func (*chain) Prefetch() {}
+
 func (c *chain) Deliver(monotime.Time, []byte) { c.deliveredCount++ }
 
 func (c *chain) Skip(_ monotime.Time, discontinuity Discontinuity) {

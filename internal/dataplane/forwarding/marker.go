@@ -13,7 +13,7 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 	route.forwardMarker(now, marker.Serial)
 	if s.output != nil && !route.isConfirmed {
 		route.isConfirmed = true
-		s.engine.emitEvent(Event{Time: now, Kind: GenerationConfirmed, Peer: peer.id, Stream: s.entry.Number})
+		s.engine.emitEvent(Event{Time: now, Kind: GenerationConfirmed, Peer: peer.id, Stream: s.number})
 	}
 }
 

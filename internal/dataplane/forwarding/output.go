@@ -34,6 +34,8 @@ type Discontinuity struct {
 // Sink takes a stream's packets at a receiving gateway, in order and once each.
 // Its methods must not call the engine.
 type Sink interface {
+	// Prefetch announces a call of Deliver, so that the sink can prefetch what that will touch.
+	Prefetch()
 	// Deliver passes the next packet. The payload is valid only during the call.
 	Deliver(now monotime.Time, payload []byte)
 	// Skip announces that the next packet does not follow the previous one.
@@ -42,6 +44,7 @@ type Sink interface {
 
 type discardSink struct{}
 
+func (discardSink) Prefetch()                         {}
 func (discardSink) Deliver(monotime.Time, []byte)     {}
 func (discardSink) Skip(monotime.Time, Discontinuity) {}
 

@@ -6,37 +6,39 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
-const (
-	streamCacheSize = 512
-	// A log evicts at every evictionInterval-th packet, because its oldest slots are not in the cache.
-	evictionInterval = 16
-)
+// A log evicts at every evictionInterval-th packet, because its oldest slots are not in the cache.
+const evictionInterval = 16
 
-// receivedPacket is a stream packet whose header the link has authenticated.
-type receivedPacket struct {
-	wire.PacketHeader
-	// sealed is the end of datagram.
-	datagram, sealed []byte
-}
-
-// Receive processes one datagram from a neighbour. It may call a Sink, and it
-// neither retains nor modifies datagram. What it causes is sent by the next Step.
-func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagram []byte) {
+// Receive processes datagrams from a neighbour, in order. It may call a Sink, and it
+// neither retains nor modifies datagrams. What it causes is sent by the next Step.
+func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagrams ...[]byte) {
 	peer := e.peers[index]
 	if peer.session == nil {
-		e.counters.UnauthenticatedCount++
+		e.counters.UnauthenticatedCount += uint64(len(datagrams))
 		return
 	}
+	for _, datagram := range datagrams {
+		// A rejected payload changes how the link treats the next datagram.
+		if e.receiveDatagram(now, peer, datagram); e.batchSize == maxBatchSize || now < peer.verificationEnd {
+			e.receiveBatch(now, peer)
+		}
+	}
+	e.receiveBatch(now, peer)
+}
+
+func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte) {
 	frames, sealed, err := peer.session.Receive(now, datagram, e.receiveBuffer[:])
 	if sealed != nil {
-		packet := receivedPacket{datagram: datagram, sealed: sealed}
+		packet := &e.batch[e.batchSize]
 		packet.Parse(frames)
-		if stream := e.findCachedStream(packet.Stream); stream != nil {
-			stream.receivePacket(now, peer, &packet)
-		}
-		frames = nil
+		packet.datagram, packet.sealed, frames = datagram, sealed, nil
+		prefetch.Value(&e.streamCache[packet.Stream%streamCacheSize])
+		e.batchSize++
+	} else if len(frames) > 0 {
+		e.receiveBatch(now, peer) // a marker must not overtake the packets before it
 	}
 	for err == nil && len(frames) > 0 {
 		frames, err = e.receiveFrame(now, peer, frames)
@@ -87,15 +89,6 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		err = wire.ErrMalformed // only valid as a datagram's first frame, which the session takes
 	}
 	return rest, err
-}
-
-// findCachedStream is FindStream with one memory access in the common case.
-func (e *Engine) findCachedStream(number uint32) *Stream {
-	cached := &e.streamCache[number%streamCacheSize]
-	if *cached == nil || (*cached).entry.Number != number {
-		*cached = e.streams[number]
-	}
-	return *cached
 }
 
 // receivePacket takes a packet from a parent. A relay forwards it without

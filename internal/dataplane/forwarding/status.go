@@ -110,7 +110,7 @@ func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 	for _, stream := range e.timers {
 		for _, route := range stream.routes {
 			if stream.output != nil && !route.isConfirmed {
-				unconfirmed = append(unconfirmed, nodeapi.StreamGeneration{Stream: stream.entry.Number, Generation: route.entry.Generation})
+				unconfirmed = append(unconfirmed, nodeapi.StreamGeneration{Stream: stream.number, Generation: route.entry.Generation})
 			}
 		}
 	}
@@ -124,7 +124,7 @@ func (e *Engine) ListDetouredStreams() []uint32 {
 	var numbers []uint32
 	for _, stream := range e.timers {
 		if slices.ContainsFunc(stream.routes, func(r *route) bool { return r.detour.level == guaranteedDetour }) {
-			numbers = append(numbers, stream.entry.Number)
+			numbers = append(numbers, stream.number)
 		}
 	}
 	slices.Sort(numbers)
@@ -174,7 +174,7 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
 		for _, branch := range stream.branches {
 			class, rateBps := branch.getEntitlement()
-			visit(BranchStatus{Stream: stream.entry.Number, Peer: branch.peer.index, Class: class, RateBps: rateBps})
+			visit(BranchStatus{Stream: stream.number, Peer: branch.peer.index, Class: class, RateBps: rateBps})
 		}
 	}
 }

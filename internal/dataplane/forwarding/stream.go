@@ -21,39 +21,40 @@ const (
 
 // Stream is one node's state for one stream. All generations share its log.
 type Stream struct {
+	// The fields before entry are those that each packet touches. receiveBatch prefetches them.
 	engine *Engine
-	entry  nodeapi.Stream
-	log    streamlog.Log
+	number uint32
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
-	epoch, previousEpoch wire.Epoch
+	epoch wire.Epoch
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
+	log        streamlog.Log
 	keys       streamkey.Ring
+	cache      relayCache
+	output     *output // set at a receiving gateway
+	// branches and upstreams have one element for each peer, however many routes use it.
+	branches []*branch
+	// These are the first storage of output, branches and upstreams, because each
+	// further object that a packet touches is a cache miss.
+	outputStorage output
+	firstBranches [4]*branch
+	firstUpstream upstream
 
-	routes []*route
-	// upstreams and branches have one element for each peer, however many routes use it.
-	upstreams []*upstream
-	branches  []*branch
-	cache     relayCache
-	repair    repairState
-	source    *source // set at the source gateway
-	output    *output // set at a receiving gateway
-
-	// The fields above start out in this storage, because each further object that a
-	// packet touches is a cache miss on a node with hundreds of streams.
-	firstUpstreams [2]*upstream
-	firstUpstream  upstream
-	firstBranches  [4]*branch
-	outputStorage  output
+	entry         nodeapi.Stream
+	previousEpoch wire.Epoch
+	routes        []*route
+	upstreams     []*upstream
+	repair        repairState
+	source        *source // set at the source gateway
 
 	repairCount uint64
 	deadline    monotime.Time
 	timerIndex  int
 }
 
-func newStream(engine *Engine) *Stream {
-	stream := &Stream{engine: engine, log: *streamlog.New(&engine.pool), deadline: monotime.Never}
-	stream.upstreams, stream.branches = stream.firstUpstreams[:0], stream.firstBranches[:0]
+func newStream(engine *Engine, number uint32) *Stream {
+	stream := &Stream{engine: engine, number: number, log: *streamlog.New(&engine.pool), deadline: monotime.Never}
+	stream.branches = stream.firstBranches[:0]
 	return stream
 }
 
@@ -125,7 +126,7 @@ func (s *Stream) findRoute(generation uint32) *route {
 }
 
 func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
-	return wire.PacketID{Stream: s.entry.Number, Epoch: s.epoch, Sequence: sequence}
+	return wire.PacketID{Stream: s.number, Epoch: s.epoch, Sequence: sequence}
 }
 
 // handleLinkChange reacts to a change of peer's health. A link that goes down

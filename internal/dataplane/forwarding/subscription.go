@@ -102,7 +102,7 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 	if arc == nil || request.Serial < arc.serial {
 		return
 	}
-	ack := wire.SubscribeAck{Stream: s.entry.Number, Generation: request.Generation, Serial: request.Serial}
+	ack := wire.SubscribeAck{Stream: s.number, Generation: request.Generation, Serial: request.Serial}
 	peer.control.enqueue(now, ack.Append(s.engine.sendBuffer[:0]))
 	arc.serial, arc.demand = request.Serial, request.Demand
 	if branch := s.findBranch(peer); branch != nil {

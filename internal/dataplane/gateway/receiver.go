@@ -12,12 +12,16 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
+
+// outputPrefetchSize is how much of an Output a Write is expected to touch.
+const outputPrefetchSize = 2 * prefetch.LineSize
 
 // receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
 type receiver struct {
-	stream  *stream
+	// The fields before stream are those that each packet touches.
 	gateway *Gateway
 	// isActive is set while the receiver is among the gateway's activeReceivers.
 	isActive bool
@@ -27,15 +31,18 @@ type receiver struct {
 	// inlineOutputs, so that a message reaches them without a further cache miss.
 	openOutputs   []Output
 	inlineOutputs [2]Output
-	unpacker      framing.Unpacker
 	// timedOutputs get their messages through the playout buffer, and directOutputs on arrival.
-	timedOutputs, directOutputs []*binding[Output]
-
-	delivered                                    meter
-	maxGap                                       time.Duration
-	discontinuityCount, loggedDiscontinuityCount uint64
+	timedOutputs []*binding[Output]
+	maxGap       time.Duration
 	// unpackErr is the error of the latest packet.
 	unpackErr error
+	delivered meter
+
+	stream        *stream
+	directOutputs []*binding[Output]
+	unpacker      framing.Unpacker
+
+	discontinuityCount, loggedDiscontinuityCount uint64
 
 	playout playout.Buffer
 	batch   [][]byte
@@ -95,6 +102,13 @@ func (r *receiver) listOutputs() []*binding[Output] {
 func (r *receiver) activate() {
 	if !r.isActive {
 		r.isActive, r.gateway.activeReceivers = true, append(r.gateway.activeReceivers, r)
+	}
+}
+
+// Prefetch implements forwarding.Sink.
+func (r *receiver) Prefetch() {
+	for _, output := range r.openOutputs {
+		prefetch.Referent(output, outputPrefetchSize)
 	}
 }
 

@@ -129,6 +129,8 @@ func (g *countingGateway) Step(now monotime.Time) monotime.Time {
 	return monotime.Never
 }
 
+func (*countingGateway) Prefetch() {}
+
 func (g *countingGateway) Deliver(_ monotime.Time, payload []byte) {
 	number := binary.BigEndian.Uint64(payload)
 	g.deliveredCount.CompareAndSwap(number, number+1)

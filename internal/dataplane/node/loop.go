@@ -68,19 +68,29 @@ func (n *Node) readSocket(now monotime.Time) bool {
 
 func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
 	sender := n.neighboursByAddress[message.Source]
+	n.datagrams = n.datagrams[:0]
 	for datagram := range message.Datagrams() {
 		if sender == nil {
 			n.counters.UnknownSourceCount++
 		} else if sender.emulator == nil || sender.emulator.Offer(now, message.ArrivedAt, datagram) {
-			n.engine.Receive(now, sender.index, datagram)
+			n.datagrams = append(n.datagrams, datagram)
 		}
 	}
+	n.passDatagrams(now, sender)
 }
 
 func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
 	for _, sender := range n.emulatedNeighbours {
+		n.datagrams = n.datagrams[:0]
 		for datagram, ok := sender.emulator.Dequeue(now); ok; datagram, ok = sender.emulator.Dequeue(now) {
-			n.engine.Receive(now, sender.index, datagram)
+			n.datagrams = append(n.datagrams, datagram)
 		}
+		n.passDatagrams(now, sender)
+	}
+}
+
+func (n *Node) passDatagrams(now monotime.Time, sender *neighbour) {
+	if len(n.datagrams) > 0 {
+		n.engine.Receive(now, sender.index, n.datagrams...)
 	}
 }

@@ -74,7 +74,7 @@ type EmulatedLink interface {
 	// Offer takes a datagram that reached the socket at arrivedAt. It returns true
 	// if the datagram is already due, and otherwise copies or drops it.
 	Offer(now, arrivedAt monotime.Time, datagram []byte) (isDue bool)
-	// Dequeue returns the next datagram that is due.
+	// Dequeue returns the next datagram that is due. It is valid until the next Offer.
 	Dequeue(now monotime.Time) (datagram []byte, ok bool)
 }
 
@@ -94,6 +94,7 @@ type Node struct {
 	transmitter         *transmitter
 	neighboursByAddress map[netip.AddrPort]*neighbour
 	emulatedNeighbours  []*neighbour
+	datagrams           [][]byte // a buffer for the arguments of Engine.Receive
 	slabs               *slabAllocator
 	ticker              *ticker
 	counters            LoopCounters

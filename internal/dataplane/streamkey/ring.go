@@ -9,9 +9,14 @@ import (
 	"crypto/cipher"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
-const keyCount = 2
+const (
+	keyCount = 2
+	// cipherSize is the size of the round keys and hash tables of crypto/cipher's GCM.
+	cipherSize = 760
+)
 
 // Ring holds two keys of a stream with consecutive numbers. The zero value is empty.
 type Ring struct {
@@ -53,6 +58,9 @@ func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte
 	payload, err := r.getCipher(sealed[0]).Open(buffer, id.AppendNonce(nonce[:0]), sealed[1:], nil)
 	return payload, err == nil
 }
+
+// Prefetch prepares for an Open of a sealed payload.
+func (r *Ring) Prefetch(sealed []byte) { prefetch.Referent(r.ciphers[sealed[0]%keyCount], cipherSize) }
 
 func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
 	index := keyNumber % keyCount

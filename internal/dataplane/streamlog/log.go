@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
@@ -93,6 +94,13 @@ func (l *Log) Get(sequence uint64) []byte {
 		return l.pool.getBuffer(entry.buffer)[:entry.size]
 	}
 	return nil
+}
+
+// Prefetch prepares for an Insert of sequence.
+func (l *Log) Prefetch(sequence uint64) {
+	if len(l.slots) > 0 {
+		prefetch.Value(l.getSlot(sequence))
+	}
 }
 
 // SeenAt returns when the log learnt of a sequence in its window.

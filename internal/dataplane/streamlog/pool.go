@@ -4,17 +4,20 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
-	bufferSize = wire.MaxFramesSize
+	bufferSize = (wire.MaxFramesSize + prefetch.LineSize - 1) / prefetch.LineSize * prefetch.LineSize
+	// prefetchDistance is how many packets ahead a Pool prefetches a free buffer.
+	prefetchDistance = 3
 	// heapSlabSize is the slab size of a Pool without an Allocator.
 	heapSlabSize = 16 * bufferSize
 )
 
 // Allocator supplies the memory of a Pool.
 type Allocator interface {
-	// AllocateSlab returns memory for 1 to 65,536 packets of wire.MaxFramesSize bytes.
+	// AllocateSlab returns memory for 1 to 65,536 packets of 1,472 bytes.
 	AllocateSlab() []byte
 	// ReleaseSlab takes back a result of AllocateSlab.
 	ReleaseSlab(memory []byte)
@@ -60,6 +63,9 @@ func (p *Pool) get() bufferID {
 	id := p.free[last]
 	p.free, p.unusedCount = p.free[:last], min(p.unusedCount, last)
 	p.getSlab(id).usedCount++
+	if last >= prefetchDistance {
+		prefetch.Bytes(&p.getBuffer(p.free[last-prefetchDistance])[0], bufferSize)
+	}
 	return id
 }
 

@@ -1,6 +1,11 @@
 package wan
 
-import "github.com/palomar-broadcast/treecast/internal/monotime"
+import (
+	"unsafe"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
+)
 
 const chunkSize = 16 << 10
 
@@ -65,6 +70,7 @@ func (q *delayQueue) pop() []byte {
 	entry := q.entries[q.headIndex]
 	q.headIndex++
 	owner, datagram := entry.chunk, entry.chunk.data[entry.start:entry.end]
+	prefetch.Bytes(unsafe.SliceData(datagram), 1) // the receiver reads the headers of a whole batch first
 	if owner.datagramCount--; owner.datagramCount == 0 {
 		if owner.data = owner.data[:0]; owner != q.openChunk {
 			q.freeChunks = append(q.freeChunks, owner)
