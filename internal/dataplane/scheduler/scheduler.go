@@ -16,6 +16,9 @@ const (
 	// would lose part of the link's capacity and starve the backup class.
 	burstSeconds    = 0.010
 	maxBurstSeconds = 0.024
+	// Idle capacity is lent for the time since the last Run, or for idleBurstSeconds. A
+	// deeper burst would queue in the network, ahead of the first packets of a later detour.
+	idleBurstSeconds = 0.001
 	// idleShareLimit is the load at which a link stops lending capacity. The rest
 	// drains the queue that a burst leaves in the network, so greedy flows add no
 	// standing delay to compliant ones.
@@ -77,9 +80,10 @@ func (s *Scheduler) Charge(size int) {
 // Run sends what the link's capacity allows, and returns when it can send more.
 func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 	depth := s.pacer.Rate * s.extendCredit(now, burstSeconds)
+	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
 	s.ranAt = now
 	s.pacer.Refill(now, depth)
-	s.idlePacer.Refill(now, depth)
+	s.idlePacer.Refill(now, idleDepth)
 	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt.
 	s.idlePacer.Tokens = max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth)
 
