@@ -89,17 +89,18 @@ func (p *peer) allocate(size int) []byte {
 	return p.engine.transmitter.Allocate(p.index, size)
 }
 
-// transmit sends hellos, which never wait for the pacer, and then the flows. It
+// transmit serves the flows and then sends hellos, which never wait for the pacer. In
+// that order a hello ends a batch of the kernel instead of starting another. It
 // modifies only the peer and its branches, so peers can transmit concurrently.
 func (p *peer) transmit(now monotime.Time) {
 	if p.session == nil {
 		p.transmitAt = monotime.Never
 		return
 	}
+	deadline := p.scheduler.Run(now)
 	sentBytes := p.counters.SentBytes
-	deadline := p.session.Poll(now)
+	p.transmitAt = min(deadline, p.session.Poll(now))
 	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
-	p.transmitAt = min(deadline, p.scheduler.Run(now))
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {

@@ -72,22 +72,18 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		entry := &update.Streams[index]
 		g.findOrAddStream(entry).configure(now, entry)
 	}
-	g.collectEndpoints()
+	g.collectSources()
 	// Endpoints open only now, because the update may move an address between streams.
 	if len(update.Streams) > 0 {
 		g.Step(now)
 	}
 }
 
-// collectEndpoints lists the sources and activates every receiver.
-func (g *Gateway) collectEndpoints() {
-	g.sources, g.activeReceivers = nil, make([]*receiver, 0, len(g.streams))
+func (g *Gateway) collectSources() {
+	g.sources = g.sources[:0]
 	for _, s := range g.streams {
 		if s.source != nil {
 			g.sources = append(g.sources, s.source)
-		}
-		if s.receiver != nil {
-			s.receiver.isActive, g.activeReceivers = true, append(g.activeReceivers, s.receiver)
 		}
 	}
 }

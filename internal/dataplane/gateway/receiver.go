@@ -76,6 +76,7 @@ func (r *receiver) configure(entry *nodeapi.Output) {
 	}
 	r.onlyFlushes = false
 	r.collectOpenOutputs()
+	r.activate()
 }
 
 func (r *receiver) collectOpenOutputs() {
@@ -236,6 +237,7 @@ func measureOutput(output *binding[Output]) api.OutputStatus {
 
 func (r *receiver) close() {
 	r.stream.forwarder.SetSink(nil)
+	r.gateway.activeReceivers = slices.DeleteFunc(r.gateway.activeReceivers, func(other *receiver) bool { return other == r })
 	for _, output := range r.listOutputs() {
 		output.close()
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/client"
 )
 
-const activationPollInterval = 50 * time.Millisecond
+const activationPollInterval = 100 * time.Millisecond
 
 // activationWatcher waits for any number of streams to become active, with one request in each interval.
 type activationWatcher struct {
