@@ -66,6 +66,7 @@ type Engine struct {
 	timers    streamHeap
 	pool      streamlog.Pool
 	counters  Counters
+	overload  overloadMonitor
 
 	transmitter     Transmitter     // set during Step
 	transmit        func(PeerIndex) // allocated once
@@ -159,6 +160,7 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
+	e.overload.update(now)
 	if now.Add(-longStall) > e.deadline {
 		e.stalledAt = now
 	}
@@ -169,6 +171,9 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		}
 		if now.Add(-normalLateness) > e.deadline {
 			peer.session.DiscountStall(now, now.Sub(e.deadline)-normalLateness)
+		}
+		if e.overload.isBehind() {
+			peer.session.DiscountLoss()
 		}
 		deadline = min(deadline, peer.session.UpdateHealth(now))
 	}

@@ -97,6 +97,8 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
+	p.session.SetOverloaded(p.engine.IsOverloaded())
+	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
 	sentBytes := p.counters.SentBytes
 	p.transmitAt = min(deadline, p.session.Poll(now))

@@ -82,7 +82,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	isFilling := missingCount < current.missingCount
 	current.missingCount, current.dueAt = missingCount, now.Add(retryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
-	if isFilling || preferred == nil || s.repair.requests.Tokens <= 0 {
+	if isFilling || s.engine.overload.isBehind() || preferred == nil || s.repair.requests.Tokens <= 0 {
 		return true
 	}
 	for _, upstream := range s.upstreams {

@@ -24,10 +24,21 @@ type helloTimers struct {
 	sentAt, helloSentAt, probeSentAt monotime.Time
 	largestSent                      int
 	isProbeRequested                 bool
+	isOverloaded, isPeerOverloaded   bool
 	probeInterval                    time.Duration
 	// probe is a full-size plaintext: a Hello, then zeros.
 	probe []byte
 }
+
+// SetOverloaded sets whether the local node lacks CPU time. The next Poll tells the peer of a change.
+func (s *Session) SetOverloaded(isOverloaded bool) {
+	if isOverloaded != s.isOverloaded {
+		s.isOverloaded, s.helloSentAt = isOverloaded, 0
+	}
+}
+
+// HasOverloadedEnd reports whether either node lacks CPU time.
+func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOverloaded }
 
 func (s *Session) getHelloDeadline() monotime.Time {
 	deadline := min(s.sentAt.Add(HelloInterval), s.helloSentAt.Add(busyHelloInterval))
@@ -53,6 +64,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 	frame := wire.Hello{
 		State:        s.state,
 		RequestProbe: s.mtu.missingSize > 0,
+		IsOverloaded: s.isOverloaded,
 		LargestSent:  uint16(s.largestSent),
 		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
@@ -77,7 +89,7 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	}
 	s.helloCounter = counter
 	hello := wire.ParseHello(frame)
-	s.isProbeRequested = hello.RequestProbe
+	s.isProbeRequested, s.isPeerOverloaded = hello.RequestProbe, hello.IsOverloaded
 	s.roundTrip.observe(now, hello)
 	if s.health != Down {
 		s.mtu.compare(now, int(hello.LargestSent))

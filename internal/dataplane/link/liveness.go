@@ -90,6 +90,9 @@ func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
 	}
 }
 
+// DiscountLoss discards the loss that has been observed, because the local socket may have caused it.
+func (s *Session) DiscountLoss() { s.loss.score, s.loss.isSustained, s.mtu.missingSize = 0, false, 0 }
+
 func (s *Session) getSuspicionTime(now monotime.Time) time.Duration {
 	margin := max(0, s.marginExpiresAt.Sub(now)) / (suspicionDecayTime / suspicionStep)
 	if now < s.stallMarginEnd {

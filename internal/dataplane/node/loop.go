@@ -31,12 +31,9 @@ func (n *Node) Run(ctx context.Context) error {
 
 // runIteration reads, updates, schedules and writes, and reports whether it has read every waiting datagram.
 func (n *Node) runIteration() bool {
-	// The clock is read before the socket, so that the engine has seen everything
-	// that arrived until now when it measures a neighbour's silence.
-	now := monotime.Now()
-	n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
-	isDrained := n.readSocket(now)
-	n.releaseEmulatedDatagrams(now)
+	startedAt := monotime.Now()
+	now, isDrained := n.readSocket()
+	n.engine.SetUnreadDatagrams(!isDrained)
 	for range len(n.commands) {
 		(<-n.commands)(now)
 	}
@@ -46,24 +43,26 @@ func (n *Node) runIteration() bool {
 	n.transmitter.selectMode(now)
 	n.engine.Step(now, n.transmitter)
 
-	n.recordIteration(now)
+	n.recordIteration(startedAt)
 	return isDrained
 }
 
-// readSocket reports whether it has read every waiting datagram.
-func (n *Node) readSocket(now monotime.Time) bool {
+// readSocket reports whether it has read every waiting datagram. It reads the clock before
+// the socket, so the engine has then seen all that arrived until now when it measures a silence.
+func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
 	byteCount := 0
-	for batchCount := 0; batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
+	for batchCount := 0; !isDrained && batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
+		now = monotime.Now()
+		n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
 		messages := n.reader.Read(n.socket)
 		for index := range messages {
 			byteCount += len(messages[index].Data)
 			n.receiveMessage(now, &messages[index])
 		}
-		if len(messages) < udpbatch.ReadBatchSize {
-			return true
-		}
+		isDrained = len(messages) < udpbatch.ReadBatchSize
 	}
-	return false
+	n.releaseEmulatedDatagrams(now)
+	return now, isDrained
 }
 
 func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {

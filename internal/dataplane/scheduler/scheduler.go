@@ -30,11 +30,12 @@ type Scheduler struct {
 	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
 	pacer, idlePacer Bucket
 	// active holds each class's flows that may have a backlog, in round-robin order.
-	active      [Uncovered + 1][]*Flow
-	spare       []*Flow
-	borrowers   flowHeap
-	virtualTime float64
-	ranAt       monotime.Time
+	active               [Uncovered + 1][]*Flow
+	spare                []*Flow
+	borrowers            flowHeap
+	virtualTime          float64
+	ranAt                monotime.Time
+	servesOnlyGuarantees bool
 }
 
 // SetCapacity sets the link's wire rate.
@@ -42,6 +43,9 @@ func (s *Scheduler) SetCapacity(capacityBps int64) {
 	s.pacer.Rate = float64(capacityBps) / 8
 	s.idlePacer.Rate = s.pacer.Rate * idleShareLimit
 }
+
+// SetLending sets whether flows may use idle capacity, as they do at first.
+func (s *Scheduler) SetLending(isLending bool) { s.servesOnlyGuarantees = !isLending }
 
 // Configure sets a flow's class and its positive wire rate.
 func (s *Scheduler) Configure(flow *Flow, class Class, rateBps int64) {
@@ -92,7 +96,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 {
+	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
 		s.shareIdleCapacity(now)
 	}
 	return s.getDeadline()

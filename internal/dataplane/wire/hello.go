@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-const helloSize = 13
+const helloSize = 14
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
 type SessionState uint8
@@ -19,6 +19,8 @@ type Hello struct {
 	State SessionState
 	// RequestProbe asks the peer for a probe.
 	RequestProbe bool
+	// IsOverloaded asks the peer to send only what is guaranteed.
+	IsOverloaded bool
 	// LargestSent is the size of the largest datagram since the sender's previous Hello.
 	LargestSent uint16
 	// Timestamp is the sender's clock in microseconds, modulo 2^32.
@@ -29,7 +31,7 @@ type Hello struct {
 
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe))
+	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	return binary.BigEndian.AppendUint32(buffer, h.Echo)
@@ -40,8 +42,9 @@ func ParseHello(frame []byte) Hello {
 	return Hello{
 		State:        SessionState(frame[1]),
 		RequestProbe: frame[2] != 0,
-		LargestSent:  binary.BigEndian.Uint16(frame[3:]),
-		Timestamp:    binary.BigEndian.Uint32(frame[5:]),
-		Echo:         binary.BigEndian.Uint32(frame[9:]),
+		IsOverloaded: frame[3] != 0,
+		LargestSent:  binary.BigEndian.Uint16(frame[4:]),
+		Timestamp:    binary.BigEndian.Uint32(frame[6:]),
+		Echo:         binary.BigEndian.Uint32(frame[10:]),
 	}
 }
