@@ -138,6 +138,8 @@ func New(options Options) (*Node, error) {
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine)
+	} else {
+		node.slabs.populateFirstSpares()
 	}
 	return node, nil
 }

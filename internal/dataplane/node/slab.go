@@ -45,6 +45,16 @@ func newSlabAllocator() *slabAllocator {
 	return &slabAllocator{spares: make(chan []byte, maxSpareCount)}
 }
 
+// populateFirstSpares takes a relay's first page faults before it has a link, when
+// slow ones do no harm. Those slabs can therefore be huge pages.
+func (a *slabAllocator) populateFirstSpares() {
+	a.mapRegion(firstRegionSize, unix.MADV_NOHUGEPAGE)
+	a.mapRegion(maxSpareCount*slabSize, unix.MADV_HUGEPAGE)
+	for ; a.spareCount < maxSpareCount; a.spareCount++ {
+		a.populateSpare(a.takeUnusedSlab())
+	}
+}
+
 func (a *slabAllocator) AllocateSlab() []byte {
 	var slab []byte
 	select {

@@ -51,7 +51,7 @@ func (q *delayQueue) push(dueAt monotime.Time, datagram []byte) {
 func (q *delayQueue) takeChunk() *chunk {
 	last := len(q.freeChunks) - 1
 	if last < 0 {
-		return &chunk{}
+		return &chunk{data: make([]byte, 0, chunkSize)}
 	}
 	taken := q.freeChunks[last]
 	q.freeChunks = q.freeChunks[:last]
