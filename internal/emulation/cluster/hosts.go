@@ -19,7 +19,7 @@ const (
 	clockReadingCount = 16
 
 	// Nodes that share cores need a longer loop period than a real node, because
-	// wake-ups are most of their CPU time.
+	// wake-ups are most of their CPU time. Only gateways get the longest: a path has many relays.
 	sharedLoopPeriod           = 2 * time.Millisecond
 	oversubscribedLoopPeriod   = 4 * time.Millisecond
 	oversubscribedNodesPerCore = 4
@@ -58,10 +58,11 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 	}
 	for index, connection := range c.hosts {
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
-			ClockOrigin:      origin + clockOffsets[index],
-			LoopPeriod:       cmp.Or(options.LoopPeriod, selectLoopPeriod(nodeCounts[index], coreCounts[index])),
-			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
-			DisablePolicer:   options.DisablePolicer,
+			ClockOrigin:       origin + clockOffsets[index],
+			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, sharedLoopPeriod),
+			GatewayLoopPeriod: cmp.Or(options.LoopPeriod, selectGatewayLoopPeriod(nodeCounts[index], coreCounts[index])),
+			IsBatchScheduled:  nodeCounts[index] >= minBatchNodeCount,
+			DisablePolicer:    options.DisablePolicer,
 		})
 		if err != nil {
 			return fmt.Errorf("host %d: %w", index, err)
@@ -90,7 +91,7 @@ func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, cl
 	return coreCount, clockOffset, nil
 }
 
-func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
+func selectGatewayLoopPeriod(nodeCount, coreCount int) time.Duration {
 	if nodeCount > oversubscribedNodesPerCore*coreCount {
 		return oversubscribedLoopPeriod
 	}

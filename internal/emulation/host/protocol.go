@@ -15,7 +15,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // The methods that a launcher calls on a host.
 const (

@@ -23,6 +23,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // service implements the methods of protocol.go.
@@ -72,7 +73,9 @@ func Run(ctx context.Context, options daemon.Options) error {
 }
 
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
-	options.Period = s.options.LoopPeriod
+	if options.Period = s.options.GatewayLoopPeriod; options.Config.Role == pki.RoleRelay {
+		options.Period = s.options.RelayLoopPeriod
+	}
 	options.EmulateLink = func(link nodeapi.Link) node.EmulatedLink { return s.network.ConfigureLink(link) }
 	options.OnEvent = s.recordEvent
 	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}

@@ -29,8 +29,8 @@ type StartOptions struct {
 	// ClockOrigin is the argument of probe.NewClock on the node's host.
 	ClockOrigin time.Duration
 	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH.
-	IsBatchScheduled bool
-	LoopPeriod       time.Duration
+	IsBatchScheduled                   bool
+	RelayLoopPeriod, GatewayLoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 }
