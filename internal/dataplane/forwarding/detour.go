@@ -16,12 +16,15 @@ const (
 	detourTimeout = 600 * time.Millisecond
 
 	// A recovered primary parent has a trial period in which to reach the log's
-	// position. What it lags by becomes a gap, so the period grows only slowly.
+	// position. What it lags by becomes a gap, and a lag that comes from a backlog
+	// shrinks, so the period grows only slowly: to lenientTrialTime in about 1.5 s.
 	firstTrialTime = 50 * time.Millisecond
-	trialTimeStep  = 25 * time.Millisecond
 	// A trial of at least lenientTrialTime passes even if the lag changed during it.
 	lenientTrialTime = 250 * time.Millisecond
 	maxTrialTime     = time.Second
+	// A period is the sum of the failed ones over trialDivisor, and above lenientTrialTime over lenientTrialDivisor.
+	trialDivisor        = 5
+	lenientTrialDivisor = 20
 )
 
 // detourLevel tells whether a node uses its own detour, and with which entitlement.
@@ -40,8 +43,8 @@ type detour struct {
 	level     detourLevel
 	startedAt monotime.Time
 	// The trial of a recovered primary parent runs while trialTime is positive.
-	trialStartedAt monotime.Time
-	trialTime      time.Duration
+	trialStartedAt             monotime.Time
+	trialTime, failedTrialTime time.Duration
 	// trialSequence is the log's position at the start of the trial, and trialLag how far behind it the parent was.
 	trialSequence, trialLag uint64
 }
@@ -85,14 +88,15 @@ func (r *route) runTrial(now monotime.Time) monotime.Time {
 	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/16
 	switch end := d.trialStartedAt.Add(d.trialTime); {
 	case d.trialTime == 0:
-		d.trialTime = firstTrialTime
+		d.trialTime, d.failedTrialTime = firstTrialTime, 0
 	case now < end:
 		return end
 	case hasDelivered && (lag == 0 || (parent.next >= d.trialSequence && (isSteady || d.trialTime >= lenientTrialTime))):
 		r.setDetourLevel(now, noDetour)
 		return monotime.Never
 	case hasDelivered:
-		d.trialTime = min(d.trialTime+trialTimeStep, maxTrialTime)
+		d.failedTrialTime += d.trialTime
+		d.trialTime = max(firstTrialTime, min(d.failedTrialTime/trialDivisor, lenientTrialTime), min(d.failedTrialTime/lenientTrialDivisor, maxTrialTime))
 	}
 	d.trialStartedAt, d.trialSequence, d.trialLag = now, next, lag
 	return now.Add(d.trialTime)
