@@ -42,6 +42,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	samples.writeCounter("node_detours_total", "Detours started, on suspicion or on failure.", float64(status.Engine.DetourCount))
 	samples.writeCounter("node_loop_iterations_total", "Iterations of the event loop.", float64(status.Loop.IterationCount))
 	samples.writeCounter("node_loop_busy_seconds_total", "Time in the event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())
+	samples.writeCounter("node_overload_seconds_total", "Time in which the node lacked CPU time and served only guarantees.", status.Engine.OverloadTime.Seconds())
 	samples.writeGauge("node_loop_max_lateness_seconds", "Longest delay of a wake-up of the event loop.", status.Loop.MaxLateness.Seconds())
 	writeDropMetrics(metrics, status)
 	for _, link := range status.Links {

@@ -160,7 +160,9 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
-	e.overload.update(now)
+	if e.overload.update(now); e.overload.isOverloaded {
+		e.counters.OverloadTime += now.Sub(e.steppedAt)
+	}
 	if now.Add(-longStall) > e.deadline {
 		e.stalledAt = now
 	}

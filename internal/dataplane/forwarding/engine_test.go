@@ -215,6 +215,29 @@ func TestRelayKeepsABurstUntilASlowLinkCouldHaveSentIt(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
+	const duration, reservedPacketCount = 100 * time.Millisecond, 4200
+	for name, overloadedIndices := range map[string][]int{"neither": nil, "sender": {sourceIndex}, "receiver": {receiverIndex}} {
+		c := newChain(api.ModeReliable)
+		measureBurst := func(isOverloaded bool) int {
+			for _, index := range overloadedIndices {
+				c.engines[index].SetUnreadDatagrams(isOverloaded)
+			}
+			c.run(3 * duration)
+			c.deliveredCount = 0
+			c.publish(2 * reservedPacketCount)
+			c.run(duration)
+			return c.deliveredCount * 100 / reservedPacketCount
+		}
+		if percent := measureBurst(true); percent < 100 || (percent < 110) != (overloadedIndices != nil) {
+			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate", name, percent)
+		}
+		if percent := measureBurst(false); percent != 200 {
+			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate afterwards, expected 200%%", name, percent)
+		}
+	}
+}
+
 // fillLogs runs until the logs evict as fast as they store.
 func (c *chain) fillLogs(batchSize int) {
 	for range 3000 {

@@ -29,10 +29,10 @@ func (e *Engine) SetUnreadDatagrams(hasUnreadDatagrams bool) {
 	e.overload.hasUnreadDatagrams = hasUnreadDatagrams
 }
 
-// IsOverloaded reports whether the latest Step found that the node lacks CPU time.
-func (e *Engine) IsOverloaded() bool { return e.overload.isOverloaded }
-
 func (m *overloadMonitor) update(now monotime.Time) {
+	if m.drainedAt == 0 {
+		m.drainedAt = now
+	}
 	lateness := min(max(0, m.lateness+now.Sub(m.drainedAt)-normalDrainInterval), maxLateness)
 	// One stall is no overload, and what waited during it should leave at once.
 	m.isOverloaded = lateness >= overloadLateness && (m.hasUnreadDatagrams || m.lateness > 0)

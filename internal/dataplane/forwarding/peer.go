@@ -97,7 +97,7 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	p.session.SetOverloaded(p.engine.IsOverloaded())
+	p.session.SetOverloaded(p.engine.overload.isOverloaded)
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
 	sentBytes := p.counters.SentBytes

@@ -46,6 +46,8 @@ type Counters struct {
 	DuplicateCount   uint64
 	ControlDropCount uint64
 	DetourCount      uint64
+	// OverloadTime is how long the node has lacked CPU time.
+	OverloadTime time.Duration
 }
 
 // Counters returns the engine's counters.

@@ -20,6 +20,8 @@ const (
 	// A node keeps one spare slab for each slabsPerSpare that it uses, up to maxSpareCount.
 	slabsPerSpare = 2
 	maxSpareCount = 12
+	// firstSpareCount slabs hold the logs of a relay with an inflow of 250 Mbit/s.
+	firstSpareCount = 8
 )
 
 // slabAllocator implements streamlog.Allocator with memory outside the Go heap.
@@ -49,8 +51,8 @@ func newSlabAllocator() *slabAllocator {
 // slow ones do no harm. Those slabs can therefore be huge pages.
 func (a *slabAllocator) populateFirstSpares() {
 	a.mapRegion(firstRegionSize, unix.MADV_NOHUGEPAGE)
-	a.mapRegion(maxSpareCount*slabSize, unix.MADV_HUGEPAGE)
-	for ; a.spareCount < maxSpareCount; a.spareCount++ {
+	a.mapRegion(firstSpareCount*slabSize, unix.MADV_HUGEPAGE)
+	for ; a.spareCount < firstSpareCount; a.spareCount++ {
 		a.populateSpare(a.takeUnusedSlab())
 	}
 }
