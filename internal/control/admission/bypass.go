@@ -32,7 +32,11 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		request.Held = outage.DegradeReservations(request.Held)
 		reserved.Add(request.Held)
 	}
-	found, err := planner.FindPlan(reserved, request, in.Options.Planner)
+	find := findPartialPlan
+	if len(listDecommissioned(in.State)) > 0 {
+		find = planner.FindPlan
+	}
+	found, err := find(reserved, request, in.Options.Planner)
 	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
 }
 
