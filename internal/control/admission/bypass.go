@@ -32,11 +32,12 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		request.Held = outage.DegradeReservations(request.Held)
 		reserved.Add(request.Held)
 	}
-	find := findPartialPlan
-	if len(listDecommissioned(in.State)) > 0 {
-		find = planner.FindPlan
+	findPlan := findPartialPlan
+	if in.State.Excluded().Intersects(base.Plan) {
+		// Powering off must cost no receiver a packet. Otherwise the drain reports the stream as blocked.
+		findPlan = planner.FindPlan
 	}
-	found, err := find(reserved, request, in.Options.Planner)
+	found, err := findPlan(reserved, request, in.Options.Planner)
 	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
 }
 

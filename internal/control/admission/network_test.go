@@ -180,3 +180,28 @@ func TestPredictFailure(t *testing.T) {
 	prediction, _ = admission.PredictFailure(c.State, "e2")
 	expectIDs(t, "interrupted streams", prediction.InterruptedStreams, "s")
 }
+
+func TestDrainMovesOtherStreamsToMakeRoom(t *testing.T) {
+	network := api.Topology{Sites: []api.TopologyNode{{ID: "west"}, {ID: "east"}}}
+	for offset, id := range []string{"wide", "shared", "narrow", "drained"} {
+		network.Relays = append(network.Relays, api.TopologyNode{ID: id})
+		for _, site := range network.Sites {
+			network.Links = append(network.Links, api.TopologyLink{A: site.ID, B: id, CapacityMbps: []float64{100, 12, 6, 12}[offset], DelayMs: 1})
+		}
+		if offset > 0 {
+			network.Links = append(network.Links, api.TopologyLink{A: "wide", B: id, CapacityMbps: 100, DelayMs: 1})
+		}
+	}
+	c := newCluster(t, network)
+	c.mustSubmit(admission.Drain{Target: "narrow"})
+	c.mustSubmit(admission.Drain{Target: "drained"})
+	c.createActiveStream("slow", newSpec(4, "west", "east"))
+	c.mustSubmit(admission.Undrain{Target: "drained"})
+	c.createActiveStream("fast", newSpec(9, "west", "east"))
+	c.mustSubmit(admission.Undrain{Target: "narrow"})
+
+	c.mustSubmit(admission.Drain{Target: "drained", AllowExposed: true})
+
+	c.runUntil(10*time.Second, "the end of the drain", func() bool { return c.getDrain("drained").SafeToPowerOff })
+	expectIDs(t, "streams moved to make room", c.listEventSubjects(api.EventStreamReplanned), "slow")
+}

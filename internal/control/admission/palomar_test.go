@@ -42,6 +42,27 @@ func (c *cluster) countExposures() (totalCount, avoidableCount int) {
 	return totalCount, avoidableCount
 }
 
+// countReceiverExposures counts the pairs of a subscription and a further failure that would cut it off.
+func (c *cluster) countReceiverExposures() (count int) {
+	for _, stream := range c.ListStreams() {
+		for receiver := range slices.Chunk(stream.Base().Plan.ListReceivers(c.Graph()), 1) {
+			count += len(c.Outage().ListExposedFailures(state.ListPlans(stream.Generations), receiver, stream.UncoveredArcs))
+		}
+	}
+	return count
+}
+
+// sumActiveGbps returns the reserved rate of everything that is sent during the outage, over all arcs.
+func (c *cluster) sumActiveGbps() (gbps float64) {
+	degraded := c.Outage().DegradeLedger(c.Ledger())
+	for arc := range topology.ArcIndex(c.Graph().ArcCount()) {
+		if !c.Outage().BlocksArc(arc) {
+			gbps += float64(degraded.PrimaryBps(arc)) / 1e9
+		}
+	}
+	return gbps
+}
+
 func TestAmpleCapacityLeavesOnlyUnavoidableExposure(t *testing.T) {
 	c, _ := startPeak(t, workload.SmallTopology, workload.SmallPeak, 5)
 	avoidableCountOnDetours := 0
@@ -73,6 +94,7 @@ func TestPalomarReprotectionAndDrain(t *testing.T) {
 		c.runFor(duration)
 		totalCount, avoidableCount := c.countExposures()
 		t.Logf("%s is down for %v more: %d bypasses, %d exposed failures, %d of them avoidable", busiest, duration, countBypasses(), totalCount, avoidableCount)
+		t.Logf("%d exposed failures summed over receivers, %.0f Gbit/s on active arcs", c.countReceiverExposures(), c.sumActiveGbps())
 	}
 	c.down = nil
 	c.runUntil(5*time.Second, "the return to the base plans", func() bool { return countBypasses() == 0 })

@@ -1,8 +1,8 @@
 package admission
 
 import (
+	"cmp"
 	"errors"
-	"os"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
@@ -10,73 +10,46 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-var xStrip, xDrop, xGraft, xDefrag = os.Getenv("STRIP") != "", os.Getenv("DROP") != "", os.Getenv("GRAFT") != "", os.Getenv("DEFRAG") != ""
+// maxPartialPlanCount bounds the runs of the planner for one bypass.
+const maxPartialPlanCount = 3
 
+// findPartialPlan is planner.FindPlan for a bypass. If the plan lacks capacity, it omits the detours
+// that do not fit, or else the receivers behind the full arc. The base generation still serves those.
 func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options planner.Options) (*plan.Plan, error) {
-	if xGraft {
-		g := reserved.Graph()
-		p := *request.Previous
-		bad := func(n plan.Node, backup bool) bool {
-			for n.Index != p.Source {
-				parent := n.PrimaryParent
-				if backup {
-					parent = n.BackupParent
-				}
-				arc, ok := g.FindArc(parent, n.Index)
-				if !ok {
-					return true
-				}
-				for _, f := range request.Avoid {
-					if g.DisablesArc(f, arc) {
-						return true
-					}
-				}
-				n, _ = request.Previous.FindNode(parent)
-			}
-			return false
-		}
-		p.Nodes = slices.DeleteFunc(slices.Clone(p.Nodes), func(n plan.Node) bool { return !g.IsRelay(n.Index) && (bad(n, false) || bad(n, true)) })
-		request.Previous = &p
-	}
-	for i := 0; ; i++ {
+	var firstErr error
+	for planCount := 0; planCount < maxPartialPlanCount && len(request.Receivers) > 0; planCount++ {
 		found, err := planner.FindPlan(reserved, request, options)
 		refusal, isRefusal := errors.AsType[*planner.Refusal](err)
-		if !isRefusal || refusal.Plan == nil {
+		if !isRefusal || refusal.Reason != planner.ReasonCapacity {
 			return found, err
 		}
-		if xStrip {
-			others := reserved.Clone()
-			others.Remove(request.Held)
-			if p, ok := removeOverbookedDetours(others, refusal.Plan, plan.ComputeReservedBps(request.PayloadBps)); ok {
-				return p, nil
-			}
+		others := reserved.Clone()
+		others.Remove(request.Held)
+		if partial, fits := removeOverbookedDetours(others, refusal.Plan, plan.ComputeReservedBps(request.PayloadBps)); fits {
+			return partial, nil
 		}
-		request.Receivers = subtractIDs(request.Receivers, refusal.Receivers)
-		if !xDrop || i == 2 || len(request.Receivers) == 0 {
-			return nil, err
-		}
+		firstErr, request.Receivers = cmp.Or(firstErr, err), subtractIDs(request.Receivers, refusal.Receivers)
 	}
+	return nil, firstErr
 }
 
-// removeOverbookedDetours returns closest without the detours that do not fit beside others, and whether the rest fits.
-func removeOverbookedDetours(others *ledger.Ledger, closest *plan.Plan, reservedBps int64) (*plan.Plan, bool) {
+// removeOverbookedDetours returns closest without the detours that do not fit beside others, if the rest fits.
+func removeOverbookedDetours(others *ledger.Ledger, closest *plan.Plan, reservedBps int64) (partial *plan.Plan, fits bool) {
 	graph, partial := others.Graph(), new(*closest)
 	partial.Nodes = slices.Clone(closest.Nodes)
-	for {
+	for !partial.Hitless {
 		shortfalls := others.Check(plan.ComputeReservations(graph, plan.Generation{Plan: partial, ReservedBps: reservedBps}))
 		if len(shortfalls) == 0 {
 			return partial, true
 		}
 		detours := partial.ListDetours(graph)
 		offset := slices.IndexFunc(detours, func(detour plan.Detour) bool {
-			node, _ := partial.FindNode(detour.Node)
-			primaryArc, _ := graph.FindArc(node.PrimaryParent, node.Index)
-			return slices.Contains(detour.Arcs, shortfalls[0].Arc) &&
-				(graph.LinkFailure(primaryArc.Link()) == shortfalls[0].Failure || (graph.IsRelay(node.PrimaryParent) && graph.RelayFailure(node.PrimaryParent) == shortfalls[0].Failure))
+			return slices.Contains(detour.Arcs, shortfalls[0].Arc) && slices.Contains(detour.Failures, shortfalls[0].Failure)
 		})
-		if offset < 0 || partial.Hitless {
-			return nil, false
+		if offset < 0 {
+			break
 		}
 		partial.Nodes[slices.IndexFunc(partial.Nodes, func(node plan.Node) bool { return node.Index == detours[offset].Node })].DetourHops = 0
 	}
+	return nil, false
 }

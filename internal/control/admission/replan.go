@@ -23,7 +23,17 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if stream == nil || !canAddGenerations(stream) {
 		return Decision{}, nil
 	}
-	generations, err := r.planGenerations(in, stream)
+	moved, refused := in.planMove(stream)
+	if refused != nil && stream.ReplanRefusal == "" {
+		in.Options.DisableRateSearch = true
+		if decision, err := in.defragmentOrRefuse(r, refused); err == nil {
+			return decision, nil
+		}
+	}
+	generations, err := r.addBypass(in, stream, moved)
+	if refused != nil {
+		err = refused.err
+	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Add: generations}
 	if len(generations) > 0 {
 		return commitChanges(change), nil
@@ -36,9 +46,8 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	return Decision{}, nil
 }
 
-// planGenerations returns a moved base, a bypass, both or neither. The error explains what is missing.
-func (r ReplanStream) planGenerations(in Input, stream *state.Stream) ([]state.Generation, error) {
-	generations, moveErr := in.planMove(stream)
+// addBypass appends a bypass to the result of planMove if stream needs one. The error explains a missing one.
+func (r ReplanStream) addBypass(in Input, stream *state.Stream, generations []state.Generation) ([]state.Generation, error) {
 	base, replaced := stream.Base(), stream.Base()
 	if len(generations) > 0 {
 		base, replaced = generations[0], generations[0]
@@ -46,13 +55,13 @@ func (r ReplanStream) planGenerations(in Input, stream *state.Stream) ([]state.G
 		replaced = stream.Newest()
 	}
 	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {
-		return generations, moveErr
+		return generations, nil
 	}
 	bypass, err := in.planBypass(stream, base)
 	if err == nil && (len(generations) > 0 || isImprovement(in.State, stream, bypass)) {
 		generations = append(generations, bypass)
 	}
-	return generations, cmp.Or(moveErr, err)
+	return generations, err
 }
 
 // needsCover reports whether other streams' failover has left stream with uncovered detours and no bypass.
@@ -71,8 +80,8 @@ func usesDecommissioned(current *state.State, stream *state.Stream) bool {
 	})
 }
 
-// planMove returns a better base generation, if there is one. It returns an error only if the stream has to move.
-func (in Input) planMove(stream *state.Stream) ([]state.Generation, error) {
+// planMove returns a better base generation, if there is one. It returns a refusal only if the stream has to move.
+func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	graph, base := in.State.Graph(), stream.Base()
 	if in.State.Excluded().Intersects(base.Plan) {
 		moved, refused := in.planPreferred(stream, in.State.Excluded().Failures())
@@ -84,9 +93,10 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, error) {
 	request := newPlanRequest(graph, stream)
 	request.Avoid, request.AllowExposed = listDecommissioned(in.State), true
 	if usesDecommissioned(in.State, stream) {
+		request.Previous = cmp.Or(in.clearedPlan, request.Previous)
 		moved, err := in.findGeneration(state.Moved, request)
 		if err != nil {
-			return nil, err
+			return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 		}
 		return []state.Generation{moved}, nil
 	}
