@@ -1,4 +1,4 @@
-// Command treecast-bench repeats the forwarding measurements of docs/performance.md.
+// Command treecast-bench repeats the measurements of docs/performance.md.
 package main
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/comparison"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/failover"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/relayload"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/soak"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
@@ -22,7 +23,7 @@ const workerCommandName = "worker"
 
 func main() {
 	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast's data plane", SilenceUsage: true}
-	root.AddCommand(newPeersCommand(), newRelayCommand(), newLatencyCommand(), newSoakCommand(), &cobra.Command{
+	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newSoakCommand(), &cobra.Command{
 		Use: workerCommandName, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
@@ -54,6 +55,20 @@ func newBenchmarkCommand(name, summary string, duration time.Duration, run bench
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the traffic (default a fresh one)")
 	cmd.Flags().DurationVar(&duration, "duration", duration, "length of the measurement")
+	return cmd
+}
+
+func newFailoverCommand() *cobra.Command {
+	var options failover.Options
+	cmd := newBenchmarkCommand("failover", "Measure the gaps on Palomar's topology, with --duration between faults", 8*time.Second,
+		func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
+			options.Seed, options.FaultInterval = seed, duration
+			return failover.Run(ctx, options)
+		})
+	addBinaryFlag(cmd, &options.Binary)
+	cmd.Flags().IntVar(&options.StreamCount, "streams", 400, "number of streams")
+	cmd.Flags().Float64Var(&options.RateScale, "rate-scale", 0.2, "factor for all rates and capacities")
+	cmd.Flags().BoolVar(&options.IsSilent, "silent-faults", false, "pause the busiest relay instead of killing it, and cut the busiest link one way")
 	return cmd
 }
 

@@ -28,13 +28,16 @@ type Options struct {
 
 // Report is the part of the command's report that benchmarks use.
 type Report struct {
-	AdmittedCount      int               `json:"admitted_count"`
-	RefusedCount       int               `json:"refused_count"`
-	MaxGapMs           float64           `json:"max_gap_ms"`
-	FalseFailoverCount int               `json:"false_failover_count"`
-	LinkGbps           float64           `json:"link_gbps"`
-	CPUCores           float64           `json:"cpu_cores"`
-	Violations         []json.RawMessage `json:"violations"`
+	AdmittedCount        int               `json:"admitted_count"`
+	RefusedCount         int               `json:"refused_count"`
+	MaxGapMs             float64           `json:"max_gap_ms"`
+	MaxGapWithoutFaultMs float64           `json:"max_gap_without_fault_ms"`
+	MaxLatencyMs         float64           `json:"max_latency_ms"`
+	FalseFailoverCount   int               `json:"false_failover_count"`
+	LinkGbps             float64           `json:"link_gbps"`
+	CPUCores             float64           `json:"cpu_cores"`
+	Faults               []json.RawMessage `json:"faults"`
+	Violations           []json.RawMessage `json:"violations"`
 }
 
 // Run plays a workload. It returns the report together with an error if the run

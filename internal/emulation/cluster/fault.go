@@ -37,6 +37,9 @@ func (c *Cluster) ApplyFault(ctx context.Context, op workload.Op, fault workload
 	applied := history.Fault{Op: op, Fault: fault}
 	var err error
 	if applied.Target, err = c.resolveTarget(ctx, op, fault.Target); err == nil {
+		if op == workload.OpKill || op == workload.OpPause || op == workload.OpCut {
+			applied.StreamCount = countCarriedStreams(applied.Target, c.faults.snapshot.Streams)
+		}
 		if op.IsLinkFault() {
 			err = c.applyLinkFault(ctx, &applied)
 		} else {

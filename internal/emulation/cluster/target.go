@@ -161,6 +161,19 @@ func (c *Cluster) findFollower(ctx context.Context) (string, error) {
 	return "", errors.New("no follower is running")
 }
 
+// countCarriedStreams returns how many primary trees contain a node or an "a:b" link.
+func countCarriedStreams(target string, streams []api.Stream) (streamCount int) {
+	for _, stream := range streams {
+		for child, parent := range stream.Plan.Primary {
+			if slices.Contains([]string{parent, child, parent + ":" + child, child + ":" + parent}, target) {
+				streamCount++
+				break
+			}
+		}
+	}
+	return streamCount
+}
+
 // sumPrimaryRates returns the payload Mbit/s on each "from:to" arc of the streams' primary trees.
 func sumPrimaryRates(streams []api.Stream) map[string]float64 {
 	rates := map[string]float64{}

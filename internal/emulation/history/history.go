@@ -115,6 +115,8 @@ type Fault struct {
 	At time.Duration
 	Op workload.Op
 	workload.Fault
+	// StreamCount is the number of streams that a kill, pause or cut found on its target.
+	StreamCount int
 }
 
 // Snapshot is one listing of all streams, without their measurements.

@@ -44,10 +44,11 @@ type Gap struct {
 
 // FaultEffect is what the receivers saw from one fault or overload until the next.
 type FaultEffect struct {
-	AtSeconds  float64 `json:"at_s"`
-	Fault      string  `json:"fault"`
-	MaxGapMs   float64 `json:"max_gap_ms"`
-	RecoveryMs float64 `json:"latency_recovery_ms"`
+	AtSeconds   float64 `json:"at_s"`
+	Fault       string  `json:"fault"`
+	StreamCount int     `json:"stream_count,omitempty"`
+	MaxGapMs    float64 `json:"max_gap_ms"`
+	RecoveryMs  float64 `json:"latency_recovery_ms"`
 }
 
 func (b builder) summarizeDelivery() Delivery {
@@ -144,17 +145,18 @@ func (b builder) selectBuckets(interval history.Interval) []history.Bucket {
 type disturbance struct {
 	at          time.Duration
 	description string
+	streamCount int
 }
 
 func (b builder) listDisturbances() []disturbance {
 	var disturbances []disturbance
 	for _, fault := range b.Faults {
-		disturbances = append(disturbances, disturbance{fault.At, fault.Describe(fault.Op)})
+		disturbances = append(disturbances, disturbance{fault.At, fault.Describe(fault.Op), fault.StreamCount})
 	}
 	for _, stream := range b.Streams {
 		for _, overload := range stream.Overloads {
-			if disturbances = append(disturbances, disturbance{overload.Start, "overload " + stream.ID}); overload.End < b.Run.End {
-				disturbances = append(disturbances, disturbance{overload.End, "end of overload " + stream.ID})
+			if disturbances = append(disturbances, disturbance{overload.Start, "overload " + stream.ID, 0}); overload.End < b.Run.End {
+				disturbances = append(disturbances, disturbance{overload.End, "end of overload " + stream.ID, 0})
 			}
 		}
 	}
@@ -175,7 +177,7 @@ func (b builder) listFaultEffects() []FaultEffect {
 			window.End = later[next].at
 		}
 		effect := FaultEffect{
-			AtSeconds: b.ConvertToSeconds(current.at), Fault: current.description,
+			AtSeconds: b.ConvertToSeconds(current.at), Fault: current.description, StreamCount: current.streamCount,
 			RecoveryMs: convertToMs(max(0, findLatencyRecovery(b.selectBuckets(window))-current.at)),
 		}
 		for _, gap := range gaps {
