@@ -3,7 +3,6 @@ package node
 import (
 	"net/netip"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -13,11 +12,11 @@ import (
 )
 
 const (
-	// workerCount goroutines seal and send beside the event loop, but only above
-	// minParallelBps: at lower rates, waking them costs more than it saves.
-	workerCount    = 2
-	minParallelBps = 3.5e9
-	rateInterval   = 5 * time.Millisecond
+	// workerCount goroutines seal and send beside the event loop. Waking them costs nearly
+	// as much as they save, so they join only a loop whose batches have grown at a high rate.
+	workerCount          = 2
+	minParallelBps       = 5e9
+	minParallelBatchSize = 768 << 10
 )
 
 // lane is the send buffer of one goroutine.
@@ -110,17 +109,14 @@ func (t *transmitter) runTask(peer forwarding.PeerIndex, own *lane) {
 	own.writer.Flush()
 }
 
-// selectMode decides from the recent rate whether the next Step uses the workers.
+// selectMode decides from the previous Step whether the next one uses the workers.
 func (t *transmitter) selectMode(now monotime.Time) {
 	elapsed, sentBytes := now.Sub(t.measuredAt), 0
-	if elapsed < rateInterval {
-		return
-	}
 	for index := range t.lanes {
 		sentBytes += t.lanes[index].sentBytes
 		t.lanes[index].sentBytes = 0
 	}
-	t.isParallel, t.measuredAt = float64(sentBytes)*8 >= minParallelBps*elapsed.Seconds(), now
+	t.isParallel, t.measuredAt = sentBytes >= minParallelBatchSize && float64(sentBytes)*8 >= minParallelBps*elapsed.Seconds(), now
 }
 
 func (t *transmitter) setAddress(peer forwarding.PeerIndex, address netip.AddrPort) {
