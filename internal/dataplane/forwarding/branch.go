@@ -22,8 +22,10 @@ type branch struct {
 	// sentKeyNumber is the number of the latest payload key that the peer was sent, if hasSentKey is set.
 	hasSentKey    bool
 	sentKeyNumber uint8
-	flow          scheduler.Flow
-	cursor        streamlog.Cursor
+	// repairsNeedKey is set while the peer asks for packets that it could not open.
+	repairsNeedKey bool
+	flow           scheduler.Flow
+	cursor         streamlog.Cursor
 }
 
 func (s *Stream) findBranch(peer *peer) *branch {

@@ -8,7 +8,7 @@ import (
 )
 
 // A link authenticates a packet's header, and a receiver its payload. A relay checks
-// a payload only when a child asks for it again. If it was altered, the relay checks
+// a payload only when a child could not open it. If it was altered, the relay checks
 // every payload from the stream's parents for verificationTime. The checks thus move
 // up to the link that alters payloads, where they count as its loss.
 const verificationTime = 30 * time.Second
@@ -17,8 +17,8 @@ const verificationTime = 30 * time.Second
 // receiver, and the sealed payload at a relay. It reports false for a packet that must be repaired.
 func (s *Stream) checkPayload(now monotime.Time, peer *peer, packet *receivedPacket) ([]byte, bool) {
 	isKeyKnown := s.keys.FindKey(packet.sealed) != nil
-	if !isKeyKnown && !packet.HasKey {
-		return nil, false // the datagram with the key was lost, and each repair has it
+	if !isKeyKnown && !packet.HasKey && now >= peer.verificationEnd {
+		return nil, false // the datagram with the key was lost
 	}
 	if isKeyKnown && s.output == nil && now >= peer.verificationEnd {
 		return packet.sealed, true
@@ -55,6 +55,7 @@ func (s *Stream) replaceAlteredPackets(now monotime.Time, bounds streamlog.Range
 	if removed.IsEmpty() {
 		return
 	}
+	s.repair.hasUnreadable = true
 	s.addHole(removed, now)
 	for _, upstream := range s.upstreams {
 		upstream.peer.verificationEnd = now.Add(verificationTime)

@@ -29,19 +29,30 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64) {
 	}
 }
 
-// sendMarkers sends the queued markers, and returns their size on the wire.
-func (b *branch) sendMarkers(now monotime.Time) int {
+// queueMarkers passes the branch's markers to its peer, and returns their size. The
+// markers of all streams share a datagram, because each short one ends a batch of the kernel.
+func (b *branch) queueMarkers(now monotime.Time) (size int) {
 	b.hasMarker = false
-	frames := b.peer.sendBuffer[:0]
-	next := b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
+	peer, next := b.peer, b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
 	for route, arc := range b.listSubscribedArcs() {
-		if arc.hasMarker {
-			arc.hasMarker = false
-			frames = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(frames)
+		if !arc.hasMarker {
+			continue
 		}
+		if len(peer.markers)+wire.MarkerSize > peer.control.datagramSize {
+			peer.sendMarkers(now)
+		}
+		if len(peer.markers) == 0 {
+			size += wire.TransportOverhead
+		}
+		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(peer.markers)
+		arc.hasMarker, size = false, size+wire.MarkerSize
 	}
-	if len(frames) == 0 {
-		return 0
+	return size
+}
+
+func (p *peer) sendMarkers(now monotime.Time) {
+	if len(p.markers) > 0 {
+		p.session.Send(now, p.markers)
+		p.markers = p.markers[:0]
 	}
-	return b.peer.session.Send(now, frames)
 }

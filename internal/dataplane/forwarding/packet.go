@@ -109,6 +109,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	}
 	payload, isAccepted := s.checkPayload(now, peer, packet)
 	if !isAccepted {
+		s.repair.hasUnreadable = true
 		s.followUpstream(now, peer, s.getPacketID(sequence+1))
 		return
 	}
@@ -150,10 +151,10 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	log, counters := &b.stream.log, &b.peer.counters
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
-		b.hasSentKey = false // the child may lack the packet because it lacks the key
+		b.hasSentKey = b.hasSentKey && !b.repairsNeedKey
 		size = b.sendPacket(now, sequence, sealed)
 	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
-		size, b.hasCaughtUp = b.sendMarkers(now), true
+		size, b.hasCaughtUp = b.queueMarkers(now), true
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed)

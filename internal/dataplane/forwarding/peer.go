@@ -29,6 +29,8 @@ type peer struct {
 	scheduler       scheduler.Scheduler
 	control         controlQueue
 	counters        LinkCounters
+	// markers holds the frames that transmit sends after the packets.
+	markers []byte
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
 	transmitAt monotime.Time
 	sendBuffer [wire.MaxFramesSize]byte
@@ -100,6 +102,7 @@ func (p *peer) transmit(now monotime.Time) {
 	p.session.SetOverloaded(p.engine.overload.isOverloaded)
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
+	p.sendMarkers(now)
 	sentBytes := p.counters.SentBytes
 	p.transmitAt = min(deadline, p.session.Poll(now))
 	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))

@@ -37,6 +37,8 @@ type hole struct {
 // repairState is what a node still asks its upstreams for.
 type repairState struct {
 	holes []hole
+	// hasUnreadable is set if a hole may stand for a payload that the node could not open.
+	hasUnreadable bool
 	// floor is the sequence below which an upstream has reported the packets expired.
 	floor    uint64
 	requests scheduler.Bucket
@@ -64,7 +66,7 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 			deadline = min(deadline, current.dueAt)
 		}
 	}
-	s.repair.holes = open
+	s.repair.holes, s.repair.hasUnreadable = open, s.repair.hasUnreadable && len(open) > 0
 	return deadline
 }
 
@@ -105,7 +107,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
 	for run := range s.log.Holes(bounds) {
 		s.repair.requests.Tokens--
-		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From)}
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }
@@ -163,7 +165,9 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
 	s.fetchRange(now, peer, needed)
-	s.replaceAlteredPackets(now, needed)
+	if branch.repairsNeedKey = request.WasUnreadable; request.WasUnreadable {
+		s.replaceAlteredPackets(now, needed)
+	}
 	branch.cursor.Repair(&s.log, needed, now.Add(-peer.session.RoundTrip()))
 	branch.activate(now)
 }

@@ -18,7 +18,7 @@ type Epoch uint32
 
 var minFrameSizes = [...]int{
 	FrameHello:         helloSize,
-	FrameMarker:        markerSize,
+	FrameMarker:        MarkerSize,
 	FrameSubscribe:     subscribeSize,
 	FrameSubscribeAck:  subscribeAckSize,
 	FrameRepairRequest: repairRequestSize,

@@ -20,8 +20,10 @@ const (
 	TagSize    = 12
 	// UDPOverhead is the IPv4 and UDP headers, which count against link capacity.
 	UDPOverhead = 28
+	// TransportOverhead is what a datagram of frames costs on the wire beyond them.
+	TransportOverhead = UDPOverhead + HeaderSize + TagSize
 	// PacketOverhead is what one stream packet costs on the wire beyond its payload.
-	PacketOverhead = UDPOverhead + HeaderSize + packetIDSize + TagSize + SealOverhead
+	PacketOverhead = TransportOverhead + packetIDSize + SealOverhead
 	// MaxDatagramSize is the largest UDP payload on any link.
 	MaxDatagramSize = maxMTU - ipv6UDPOverhead
 	// MaxFramesSize is the largest plaintext of one datagram on any link.

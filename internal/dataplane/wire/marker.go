@@ -2,7 +2,8 @@ package wire
 
 import "encoding/binary"
 
-const markerSize = packetIDEnd + 12
+// MarkerSize is the size of a Marker frame.
+const MarkerSize = packetIDEnd + 12
 
 // Marker travels from the source along one plan generation. It proves that the
 // path works and reveals tail loss.

@@ -16,7 +16,7 @@ var (
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
 		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, Hops: 5, GuaranteedHops: 2}},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
-		RepairRequest{From: sampleID, Count: 70_000},
+		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true},
 		Expired{Floor: sampleID},
 	}
 )
