@@ -11,8 +11,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// nonRelayNiceIncrement gives a relay six times the CPU share of another node.
-const nonRelayNiceIncrement = 8
+// niceIncrements give a relay twice the CPU share of a gateway, and six times that of a manager.
+var niceIncrements = map[pki.Role]int{pki.RoleGateway: 3, pki.RoleManager: 8}
 
 // scheduling is how a node's process competes for the host's cores.
 type scheduling struct {
@@ -39,10 +39,7 @@ func (s scheduling) startCommand(command *exec.Cmd) error {
 func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 	// Nice values apply only within a session. A process group also keeps the terminal's signals away.
 	command.SysProcAttr.Setsid, command.SysProcAttr.Setpgid = false, true
-	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(getNiceValue())}
-	if s.role != pki.RoleRelay {
-		attributes.Nice += nonRelayNiceIncrement
-	}
+	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(getNiceValue() + niceIncrements[s.role])}
 	_ = unix.SchedSetAttr(0, &attributes, 0) // The child inherits them. A sandbox may forbid the call.
 }
 
