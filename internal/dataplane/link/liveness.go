@@ -34,17 +34,6 @@ const (
 )
 
 const (
-	// A link is suspected after minSuspicionTime of silence. Each false suspicion
-	// adds suspicionStep, which decays over suspicionDecayTime. A noisy link thus
-	// converges on one false suspicion in that time.
-	minSuspicionTime   = 24 * time.Millisecond
-	suspicionStep      = 4 * time.Millisecond
-	suspicionDecayTime = 2 * time.Second
-
-	// A node's own stall predicts its neighbours' on a shared host, where detours
-	// would add to the overload. It widens the margin for stallMarginTime.
-	stallMarginTime = 500 * time.Millisecond
-
 	requiredProbeCount = 3
 
 	// A link that fails more than freeFlapCount times, without staying up for
@@ -64,10 +53,7 @@ type liveness struct {
 	helloCounter uint64
 	probeCount   int
 
-	// marginExpiresAt is when the margin from false suspicions will have decayed to zero.
-	marginExpiresAt monotime.Time
-	stallMargin     time.Duration
-	stallMarginEnd  monotime.Time
+	suspicion suspicionTimer
 
 	upAt          monotime.Time
 	flapCount     int
@@ -85,21 +71,11 @@ func (s *Session) Reason() Reason { return s.reason }
 func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
 	s.receivedAt = min(now, s.receivedAt.Add(stall))
 	s.mtu.missingSince = min(now, s.mtu.missingSince.Add(stall))
-	if now >= s.stallMarginEnd || 2*stall > s.stallMargin {
-		s.stallMargin, s.stallMarginEnd = 2*stall, now.Add(stallMarginTime)
-	}
+	s.suspicion.recordStall(now, stall)
 }
 
 // DiscountLoss discards the loss that has been observed, because the local socket may have caused it.
 func (s *Session) DiscountLoss() { s.loss.score, s.loss.isSustained, s.mtu.missingSize = 0, false, 0 }
-
-func (s *Session) getSuspicionTime(now monotime.Time) time.Duration {
-	margin := max(0, s.marginExpiresAt.Sub(now)) / (suspicionDecayTime / suspicionStep)
-	if now < s.stallMarginEnd {
-		margin = max(margin, s.stallMargin)
-	}
-	return min(minSuspicionTime+margin, plan.DetectionTime)
-}
 
 // UpdateHealth updates Health and returns when silence would next change it. Pass every
 // waiting datagram to Receive first.
@@ -113,13 +89,14 @@ func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	if s.health == Down {
 		return monotime.Never
 	}
-	suspicionTime := s.getSuspicionTime(now)
+	s.suspicion.observeSilence(now, now.Sub(s.receivedAt))
+	suspicionTime := s.suspicion.getTimeout(now)
 	if reason := s.detectFailure(now, suspicionTime, s.loss.isElevated()); reason != "" {
 		s.setHealth(now, Suspected, reason)
 		return s.receivedAt.Add(plan.DetectionTime)
 	}
 	if s.reason == ReasonTimeout {
-		s.marginExpiresAt = max(now, s.marginExpiresAt).Add(suspicionDecayTime)
+		s.suspicion.recordFalseSuspicion(now)
 	}
 	s.setHealth(now, Up, "")
 	return s.receivedAt.Add(suspicionTime)
@@ -156,7 +133,7 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 
 func (s *Session) enterDownState(now monotime.Time, reason Reason) {
 	s.setState(wire.StateDown)
-	s.probeCount, s.mtu, s.handshakeError = 0, mtuMonitor{}, nil
+	s.probeCount, s.suspicion.silence, s.mtu, s.handshakeError = 0, 0, mtuMonitor{}, nil
 	if s.health == Down {
 		return
 	}

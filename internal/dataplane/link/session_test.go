@@ -244,18 +244,25 @@ func TestFlappingLinkIsDamped(t *testing.T) {
 
 func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
 	l := newTestLink(t)
-	suspicionCount, start := 0, l.now
+	suspicionCount := 0
 	for range 50 {
 		l.filter = dropRandomly(1)
-		if l.run(minSuspicionTime + 2*suspicionStep); l.ends[1].Health() == Suspected {
+		if l.run(maxBaseSuspicionTime + 2*suspicionStep); l.ends[1].Health() == Suspected {
 			suspicionCount++
 		}
 		l.filter = nil
 		l.run(200 * time.Millisecond)
 	}
-	limit := 3 + int(l.now.Sub(start)/suspicionDecayTime)
-	if suspicionCount < 2 || suspicionCount > limit || len(l.downReasons[1]) > 0 {
-		t.Fatalf("%d suspicions and down reasons %v, expected 2 to %d and none", suspicionCount, l.downReasons[1], limit)
+	if suspicionCount != 1 || len(l.downReasons[1]) > 0 {
+		t.Fatalf("%d suspicions and down reasons %v, expected 1 and none", suspicionCount, l.downReasons[1])
+	}
+	for _, test := range []struct{ quietTime, timeout time.Duration }{{2 * time.Second, maxBaseSuspicionTime}, {30 * time.Second, minSuspicionTime}} {
+		l.filter = nil
+		l.run(test.quietTime)
+		l.filter = dropRandomly(1)
+		if l.run(test.timeout); l.ends[1].Health() != Suspected {
+			t.Errorf("after %v without a silence, one of %v caused no suspicion", test.quietTime, test.timeout)
+		}
 	}
 }
 
