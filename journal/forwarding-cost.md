@@ -80,3 +80,31 @@ The second (`--rate-scale 0.2`, seed 3628450118, at `ec06507`) had an idle 4-cor
 streams, 60 faults, no violation, no false failover and a longest gap of 120 ms. The mean resident memory was 29.7,
 32.4, 33.0, 33.6, 34.7 and 34.8 MiB, and the highest was 37.9 MiB. The mean still rose in every period, by 2.4 MiB
 from the second to the last, so 30 minutes cannot exclude a slow leak.
+
+## Second round
+
+Palomar's creates at a scale of 0.2 on 32-core Zen 5 virtual machines. The same binary took 15 to 24 cores on different
+machines, so each pair of figures is from one machine.
+
+| Change | Before | After |
+| --- | --- | --- |
+| [Seal at the source](link-cipher.md#sealing-once) | 19.1 cores | 17.5 |
+| Authenticate a batch's headers first, then prefetch its streams' state in three passes | 17.5 | 15.3, 15.5 |
+| Relays at a 2 ms period, not 4 ms ([why](failure-detection.md#from-155-to-100-ms)) | 18.4, 18.5 | 19.3 |
+| Gateways on alternate ticks (not kept) | 19.3 | 20.3 |
+| Each process pinned to four cores (not kept) | 18.7 | 18.8 |
+| Each process pinned to one core (not kept) | 18.7 | Collapsed: the load is too uneven |
+
+With 100 streams at full rate, none of these moved the total beyond the noise (18.4 to 19.5 cores): markers that share a
+datagram, `REP MOVSB` for the copies into logs and into the emulator, and prefetching whole delayed datagrams. The shared
+datagram stays, because a burst of generations multiplies the markers.
+
+Gateways stalled for up to 165 ms with 1,000 page faults in one iteration. A preempted loop kept its old clock reading, so
+every newer datagram looked early and was copied into emulator chunks that grew by `append`. The loop now reads the clock for
+each batch. A relay also populates its first 16 MiB of logs before it has links.
+
+Without the cipher, the two send workers cost more than they saved: 8.1 Gbit/s took 1.39 cores with them and 0.78 without,
+with a 99th percentile of 3.5 and 4.6 ms. They now join only when one loop's batches have grown.
+
+What is left has no peak. Of 17 cores, the kernel has 6.4, opening payloads at the receivers 1.5, sealing and opening headers
+1.3, copies 1.0, and waiting for prefetches 1.2. An idle cluster takes 3.4 at a 4 ms period.

@@ -37,7 +37,16 @@ I did not measure the change on them.
 With these settings the whole peak, faults included, held at 0.2: 22.3 cores, no violation and no false failover.
 The gaps were 136 ms at the kill and 120 ms at the cut, but 215 ms at the end of the burst of creates.
 
-## Left open
+## Again, with cheaper relays
 
-Overload still has positive feedback: suspicion adds traffic, and so do repairs after socket overflows.
-A host that is a little too small therefore fails badly instead of slightly.
+Nearly every stall of over 28 ms was now a gateway that waited for a core, and a source's stall is a gap at all its receivers.
+One run each on one machine, with the busiest relay killed:
+
+| Gateways' nice value | Stalls over 16 ms at 0.2 | At 0.3 | Longest gap at 0.3, ms |
+| --- | --- | --- | --- |
+| 0 | 268 | 1,325 | 300 |
+| 3 | 128 | 1,091 | 167 |
+| 8 | 273 | 3,097 | 596 |
+
+Gateways now run at 3, and managers stay at 8. On another machine `SCHED_RR` took 24.5 cores against 21.4, and the default policy
+collapsed. [overload.md](overload.md) has the positive feedback that made a slightly small host fail badly.

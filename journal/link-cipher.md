@@ -39,7 +39,40 @@ would store a payload that was corrupted on the path, drop the good copy as a du
 to its whole subtree. That breaks reliable delivery. The last design has no such hole against outsiders. It
 saves 6%, and needs 16 more bytes in each packet and a key for each stream that all its nodes share.
 
-## Choice
+## First choice
 
 Encrypt at each hop. Cache misses and scheduling had far more to give
-([forwarding-cost.md](forwarding-cost.md)). The cost is that relays see the payload.
+([forwarding-cost.md](forwarding-cost.md)).
+
+## Sealing once
+
+Once those were taken, the cipher was 6.2 of 18 cores in Palomar's peak at a scale of 0.2 (Zen 5). The hole in
+the third design can be closed without a cost on the normal path: a receiver that cannot open a payload says so in
+its repair request, its parent then verifies its own copy, and the checks move upstream until they reach the link that
+alters payloads. There they count as loss, and the usual failover follows.
+
+| Palomar's creates at 0.2, one Zen 5 machine | Cores | Of those, cipher |
+| --- | --- | --- |
+| Encrypt at each hop | 19.1 | 6.2 (on another machine) |
+| Encrypt at the source | 17.5 | 2.7 |
+
+The gain is less than the cipher's share, because the cipher had been hiding cache misses that a copy now takes.
+
+| How a receiver gets the key | Verdict |
+| --- | --- |
+| From the manager, in its table | Relays could be kept from reading. But they could then not verify either, saved tables would hold secrets, and a 32-bit epoch is too short to keep nonces unique under a long-lived key |
+| In every packet's header | No state, but 1.2% of the backbone |
+| One key for each source gateway | Warm in the cache, but a receiver of one stream could read the others |
+| With the first packet of a branch, and on request | Built. A lost key is an ordinary hole |
+
+Encryption at each hop had also locked a removed site out at once. The source therefore replaces its key every 10 s.
+Both tags have 96 bits, so a packet grew by only 8 bytes.
+
+Three mistakes on the way:
+
+- An altered copy that arrived first used up the datagram's counter, so the true one was dropped as a replay. An
+  existing test caught it. A rejected payload now releases its counter.
+- Every repair carried the key. Datagrams of two sizes then alternated, which cuts the kernel's batches to four
+  packets just when a node is overloaded. Only a request that says "unreadable" now gets the key.
+- The smaller packet moved the end of a 65,507-byte message below the fill limit, and it waited 18 ms. The old size had
+  avoided that by luck. The end of a long message now leaves at once.
