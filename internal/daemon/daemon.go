@@ -111,8 +111,6 @@ func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
 	}
 	return agent.New(agent.Options{
 		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
-		Client: &http.Client{Transport: &http.Transport{
-			TLSClientConfig: options.Credentials.NewClientTLSConfig(pki.AnyManager), TLSHandshakeTimeout: handshakeTimeout,
-		}},
+		Client: agent.NewClient(options.Credentials.NewClientTLSConfig(pki.AnyManager)),
 	})
 }

@@ -27,9 +27,9 @@ func (c *Cluster) NewNodeClient(id string) *http.Client {
 	c.test.Helper()
 	credentials, err := c.LoadNode(id).LoadCredentials()
 	c.requireSuccess(err)
-	transport := &http.Transport{TLSClientConfig: credentials.NewClientTLSConfig(pki.AnyManager)}
-	c.test.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport}
+	nodeClient := agent.NewClient(credentials.NewClientTLSConfig(pki.AnyManager))
+	c.test.Cleanup(nodeClient.CloseIdleConnections)
+	return nodeClient
 }
 
 // StartNode starts a stopped relay or gateway.

@@ -6,20 +6,29 @@ package agent
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-const maxErrorBodySize = 512
+const (
+	maxErrorBodySize = 512
+	handshakeTimeout = 5 * time.Second
+	// maxConnectionCount is one for the watch and one for reports. Without this limit,
+	// each retry starts another TLS handshake on a replica that is already overloaded.
+	maxConnectionCount = 2
+)
 
 // Node is the data plane that an Agent serves.
 type Node interface {
@@ -34,11 +43,19 @@ type Options struct {
 	Node Node
 	// ManagerURLs has the base URL of each replica.
 	ManagerURLs []string
-	// Client authenticates the node to the managers and them to it. It must have no timeout.
+	// Client is the result of NewClient, or another client without a timeout.
 	Client *http.Client
 	// DataDirectory holds the saved table. If it is empty, no table is saved or loaded.
 	DataDirectory string
 	Logger        *slog.Logger
+}
+
+// NewClient returns the HTTP client of an Agent. tlsConfig authenticates the node to the managers and them to it.
+func NewClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext: (&net.Dialer{Timeout: watchTimeout}).DialContext, MaxConnsPerHost: maxConnectionCount,
+		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: handshakeTimeout,
+	}}
 }
 
 // Agent keeps one node in step with the managers.
