@@ -23,6 +23,7 @@ type Ledger struct {
 func New(graph *topology.Graph) *Ledger {
 	l := &Ledger{graph: graph, reservableBps: make([]int64, graph.ArcCount()), rows: make([]row, graph.ArcCount())}
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
+		l.rows[arc].spare = emptySpareTable
 		capacityBps := graph.Arc(arc).CapacityBps
 		l.reservableBps[arc] = max(0, capacityBps-plan.ComputeControlBps(capacityBps))
 	}
@@ -45,15 +46,19 @@ func (l *Ledger) PrimaryBps(arc topology.ArcIndex) int64 { return l.rows[arc].pr
 
 // SpareBps returns the additional rate reserved on arc under failure.
 func (l *Ledger) SpareBps(arc topology.ArcIndex, failure topology.FailureIndex) int64 {
-	return l.rows[arc].getSpareBps(failure)
+	table := l.rows[arc].spare
+	if offset, found := table.findOffset(failure); found {
+		return table.ratesBps[offset]
+	}
+	return 0
 }
 
 // ListSpare returns the positive spare rates on arc in order of failure.
 func (l *Ledger) ListSpare(arc topology.ArcIndex) []plan.SpareReservation {
-	r := &l.rows[arc]
-	spare := make([]plan.SpareReservation, len(r.failures))
-	for offset, failure := range r.failures {
-		spare[offset] = plan.SpareReservation{Failure: failure, Bps: r.spareBps[offset]}
+	table := l.rows[arc].spare
+	spare := make([]plan.SpareReservation, len(table.failures))
+	for offset, failure := range table.failures {
+		spare[offset] = plan.SpareReservation{Failure: failure, Bps: table.ratesBps[offset]}
 	}
 	return spare
 }
@@ -66,16 +71,16 @@ func (l *Ledger) LoadBps(arc topology.ArcIndex) int64 { return l.PrimaryBps(arc)
 
 // FindWorstFailure returns the failure with the highest spare rate on arc, or topology.NoFailure.
 func (l *Ledger) FindWorstFailure(arc topology.ArcIndex) topology.FailureIndex {
-	r := &l.rows[arc]
-	if offset := slices.Index(r.spareBps, r.maxSpareBps); offset >= 0 {
-		return r.failures[offset]
+	table := l.rows[arc].spare
+	if offset := slices.Index(table.ratesBps, l.MaxSpareBps(arc)); offset >= 0 {
+		return table.failures[offset]
 	}
 	return topology.NoFailure
 }
 
 // IsEmpty reports whether nothing is reserved.
 func (l *Ledger) IsEmpty() bool {
-	return !slices.ContainsFunc(l.rows, func(r row) bool { return r.primaryBps != 0 || len(r.failures) > 0 })
+	return !slices.ContainsFunc(l.rows, func(r row) bool { return r.primaryBps != 0 || len(r.spare.failures) > 0 })
 }
 
 // Add records reservations, whether or not they fit. Call Check first to keep I3.
@@ -84,19 +89,8 @@ func (l *Ledger) Add(reservations plan.Reservations) { l.addWithSign(reservation
 // Remove releases reservations that were added before.
 func (l *Ledger) Remove(reservations plan.Reservations) { l.addWithSign(reservations, -1) }
 
-// AddLedger records all the reservations of other, which must have the same graph.
-func (l *Ledger) AddLedger(other *Ledger) {
-	for arc := range topology.ArcIndex(len(l.rows)) {
-		l.Add(plan.Reservations{{Arc: arc, PrimaryBps: other.PrimaryBps(arc), Spare: other.ListSpare(arc)}})
-	}
-}
-
 func (l *Ledger) addWithSign(reservations plan.Reservations, sign int64) {
 	for _, reservation := range reservations {
-		r := &l.rows[reservation.Arc]
-		r.primaryBps += sign * reservation.PrimaryBps
-		if len(reservation.Spare) > 0 && (sign < 0 || !r.tryRaiseSpare(reservation.Spare)) {
-			r.mergeSpare(reservation.Spare, sign)
-		}
+		l.rows[reservation.Arc].addReservation(reservation, sign, new(ownsNothing))
 	}
 }

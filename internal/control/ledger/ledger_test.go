@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -59,17 +61,34 @@ func TestClonesMatchDenseSumsThroughRandomChanges(t *testing.T) {
 		held   []plan.Reservations
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	graph := topologytest.BuildGraph(t, triangleLinks)
+	const relayCount = 50 // A row then spans several index blocks.
+	ringLinks := make([]string, relayCount)
+	for index := range ringLinks {
+		ringLinks[index] = fmt.Sprintf("r%d:r%d", index, (index+1)%relayCount)
+	}
+	graph := topologytest.BuildGraph(t, strings.Join(ringLinks, " "))
+	drawReservations := func() plan.Reservations {
+		return reserveSpare(topology.FailureIndex(random.IntN(graph.FailureCount())), 1+random.Int64N(9))
+	}
 	versions := []version{{ledger: New(graph)}}
 	for range 2000 {
 		switch v := &versions[random.IntN(len(versions))]; {
 		case random.IntN(50) == 0:
-			versions = append(versions, version{v.ledger.Clone(), slices.Clone(v.held)})
+			editor, held := NewEditor(v.ledger), slices.Clone(v.held)
+			for range random.IntN(2 * minIndexedCount) {
+				held = append(held, drawReservations())
+				editor.Add(held[len(held)-1])
+			}
+			for range random.IntN(1 + len(held)/2) {
+				editor.Remove(held[0])
+				held = held[1:]
+			}
+			versions = append(versions, version{editor.Result, held})
 		case len(v.held) > 0 && random.IntN(2) == 0:
 			v.ledger.Remove(v.held[0])
 			v.held = v.held[1:]
 		default:
-			v.held = append(v.held, reserveSpare(topology.FailureIndex(random.IntN(graph.FailureCount())), 1+random.Int64N(9)))
+			v.held = append(v.held, drawReservations())
 			v.ledger.Add(v.held[len(v.held)-1])
 		}
 	}

@@ -4,60 +4,58 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// row is the sum of all reservations on one arc. Its slices are replaced rather
-// than modified, so clones share them. They are separate so that a search reads
-// few cache lines, and so that most additions copy only the rates.
+// row is the sum of all reservations on one arc.
 type row struct {
 	primaryBps, maxSpareBps int64
-	// failures is sorted. spareBps is parallel to it and holds no zero.
-	failures []topology.FailureIndex
-	spareBps []int64
+	// spare is never nil. Clones of the ledger share it.
+	spare *spareTable
 }
 
-func (r *row) getSpareBps(failure topology.FailureIndex) int64 {
-	if offset, found := slices.BinarySearch(r.failures, failure); found {
-		return r.spareBps[offset]
-	}
-	return 0
-}
+// ownership tells how much of a row's spareTable no other ledger shares.
+type ownership uint8
 
-// tryRaiseSpare adds changes if the row already has each of their failures.
-func (r *row) tryRaiseSpare(changes []plan.SpareReservation) bool {
-	if slices.ContainsFunc(changes, func(change plan.SpareReservation) bool { return r.getSpareBps(change.Failure) == 0 }) {
-		return false
-	}
-	r.spareBps = slices.Clone(r.spareBps)
-	for _, change := range changes {
-		offset, _ := slices.BinarySearch(r.failures, change.Failure)
-		r.spareBps[offset] += change.Bps
-		r.maxSpareBps = max(r.maxSpareBps, r.spareBps[offset])
-	}
-	return true
-}
+const (
+	ownsNothing ownership = iota
+	ownsRates
+	ownsFailures
+)
 
-// mergeSpare adds sign * changes.
-func (r *row) mergeSpare(changes []plan.SpareReservation, sign int64) {
-	capacity := len(r.failures) + len(changes)
-	failures, spareBps := make([]topology.FailureIndex, 0, capacity), make([]int64, 0, capacity)
-	start := 0
-	for _, change := range changes {
-		end, found := slices.BinarySearch(r.failures, change.Failure)
-		failures, spareBps = append(failures, r.failures[start:end]...), append(spareBps, r.spareBps[start:end]...)
+// addReservation adds sign * reservation. It first copies the shared parts that it modifies, and records that in owned.
+func (r *row) addReservation(reservation plan.ArcReservation, sign int64, owned *ownership) {
+	r.primaryBps += sign * reservation.PrimaryBps
+	if len(reservation.Spare) == 0 {
+		return
+	}
+	if *owned == ownsNothing {
+		r.spare, *owned = new(*r.spare), ownsRates
+		r.spare.ratesBps = slices.Clone(r.spare.ratesBps)
+	}
+	table := r.spare
+	for _, change := range reservation.Spare {
+		offset, found := table.findOffset(change.Failure)
 		totalBps := sign * change.Bps
-		if start = end; found {
-			totalBps += r.spareBps[end]
-			start++
+		if found {
+			totalBps += table.ratesBps[offset]
 		}
-		if totalBps != 0 {
-			failures, spareBps = append(failures, change.Failure), append(spareBps, totalBps)
+		r.maxSpareBps = max(r.maxSpareBps, totalBps)
+		if found && totalBps != 0 {
+			table.ratesBps[offset] = totalBps
+			continue
+		}
+		if *owned != ownsFailures {
+			table.failures, table.index, *owned = slices.Clone(table.failures), slices.Clone(table.index), ownsFailures
+		}
+		if found {
+			table.deleteEntry(offset)
+		} else if totalBps != 0 {
+			table.insertEntry(offset, change.Failure, totalBps)
 		}
 	}
-	r.failures, r.spareBps = append(failures, r.failures[start:]...), append(spareBps, r.spareBps[start:]...)
-	r.maxSpareBps = 0
-	if len(r.spareBps) > 0 {
-		r.maxSpareBps = max(0, slices.Max(r.spareBps))
+	if len(table.failures) == 0 {
+		r.spare, r.maxSpareBps, *owned = emptySpareTable, 0, ownsNothing
+	} else if sign < 0 {
+		r.maxSpareBps = max(0, slices.Max(table.ratesBps))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -15,29 +16,46 @@ import (
 // ErrConflict rejects a command that was decided on another state. The request may be decided again.
 var ErrConflict = errors.New("the state changed after the decision")
 
-// Apply checks command against the current state and applies all of it or,
-// with an error, none of it. The result depends only on the state and the arguments.
-func (s *State) Apply(position nodeapi.Position, command *Command) error {
+// Apply checks each command against the state that precedes it, and applies all of them or,
+// with an error, nothing. The result depends only on the state and the arguments.
+func (s *State) Apply(position nodeapi.Position, commands ...*Command) error {
 	s.metadata.Applied = position
+	next := s.Clone()
+	for _, command := range commands {
+		if err := next.applyCommand(command); err != nil {
+			return err
+		}
+	}
+	next.ledgerEditor = nil
+	*s = *next
+	return nil
+}
+
+func (s *State) applyCommand(command *Command) error {
 	if command.TopologyVersion != s.TopologyVersion() {
 		return fmt.Errorf("%w: topology version is %d, expected %d", ErrConflict, s.TopologyVersion(), command.TopologyVersion)
 	}
 	if command.Topology == nil && !s.HasTopology() {
 		return errors.New("the first command must hold a topology")
 	}
-	next := s.Clone()
-	for _, applyPart := range []func(*Command) error{
-		next.applyTopology, next.applyExclusions, next.applyTokens, next.applyStreams, next.applyOutage,
-	} {
+	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyExclusions, s.applyTokens, s.applyStreams, s.applyOutage} {
 		if err := applyPart(command); err != nil {
 			return err
 		}
 	}
 	for _, event := range command.Events {
-		next.events.appendEvent(event)
+		s.events.appendEvent(event)
 	}
-	*s = *next
 	return nil
+}
+
+// editLedger replaces s.ledger by a clone, unless this call of Apply has already done so.
+func (s *State) editLedger() *ledger.Editor {
+	if s.ledgerEditor == nil || s.ledgerEditor.Result != s.ledger {
+		s.ledgerEditor = ledger.NewEditor(s.ledger)
+		s.ledger = s.ledgerEditor.Result
+	}
+	return s.ledgerEditor
 }
 
 // SkipTo advances the position past a log entry that holds no command. A new
@@ -57,9 +75,6 @@ func (s *State) applyStreams(command *Command) error {
 		return nil
 	}
 	s.streams = slices.Clone(s.streams)
-	if slices.ContainsFunc(command.Streams, StreamChange.changesReservations) {
-		s.ledger = s.ledger.Clone()
-	}
 	for _, change := range command.Streams {
 		if err := s.applyStreamChange(change); err != nil {
 			return fmt.Errorf("stream %s: %w", change.ID, err)
@@ -82,7 +97,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, previous.Version, change.Expected)
 	}
 	if change.changesReservations() {
-		s.ledger.Remove(previous.ComputeReservations(s.graph))
+		s.editLedger().Remove(previous.ComputeReservations(s.graph))
 	}
 	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
 		s.metadata.ReleaseCount++
@@ -108,7 +123,7 @@ func (s *State) reserveCapacity(reservations plan.Reservations) error {
 	if shortfalls := s.ledger.Check(reservations); len(shortfalls) > 0 {
 		return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
 	}
-	s.ledger.Add(reservations)
+	s.editLedger().Add(reservations)
 	return nil
 }
 

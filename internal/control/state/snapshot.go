@@ -2,22 +2,22 @@ package state
 
 import (
 	"bufio"
-	"cmp"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// A snapshot is a sequence of JSON values: a snapshotFormat, a snapshotHeader, and each Stream in order of id.
+// A snapshot is JSON Lines: a snapshotFormat, a snapshotHeader, and each Stream in order of id.
 const snapshotFormatVersion = 1
 
-// streamsPerTask balances parallel decoding against the cost of adding up the tasks' ledgers.
-const streamsPerTask = 128
+// streamsPerChunk bounds the streams that are decoded in parallel, whose reservations are in memory together.
+const streamsPerChunk = 256
 
 type snapshotFormat struct {
 	Version int `json:"treecast_state_version"`
@@ -80,9 +80,8 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, erro
 	if s.graph, err = topology.NewGraph(*header.Topology); err != nil {
 		return nil, fmt.Errorf("snapshot topology: %w", err)
 	}
-	s.ledger = ledger.New(s.graph)
 	s.indexOutages()
-	if err := s.readStreams(decoder, header.StreamCount, runTasks); err != nil {
+	if err := s.readStreams(bufio.NewReader(io.MultiReader(decoder.Buffered(), reader)), header.StreamCount, runTasks); err != nil {
 		return nil, err
 	}
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
@@ -106,52 +105,63 @@ func readSnapshotHeader(decoder *json.Decoder) (*snapshotHeader, error) {
 	return &header, nil
 }
 
-func (s *State) readStreams(decoder *json.Decoder, streamCount int, runTasks TaskRunner) error {
-	var documents []json.RawMessage
-	for offset := range streamCount {
-		documents = append(documents, nil)
-		if err := decoder.Decode(&documents[offset]); err != nil {
-			return fmt.Errorf("snapshot stream %d of %d: %w", offset+1, streamCount, err)
-		}
-	}
-	groups := slices.Collect(slices.Chunk(documents, streamsPerTask))
-	partialStates, errs := make([]State, len(groups)), make([]error, len(groups))
-	runTasks(len(groups), func(index int) {
-		partialStates[index] = State{graph: s.graph, ledger: ledger.New(s.graph)}
-		for offset, document := range groups[index] {
-			if err := partialStates[index].decodeStream(document); err != nil {
-				errs[index] = fmt.Errorf("snapshot stream %d of %d: %w", index*streamsPerTask+offset+1, streamCount, err)
-				return
-			}
-		}
-	})
-	for _, partial := range partialStates {
-		s.streams = append(s.streams, partial.streams...)
-		s.ledger.AddLedger(partial.ledger)
-	}
-	for offset := 1; offset < len(s.streams); offset++ {
-		if s.streams[offset-1].ID >= s.streams[offset].ID {
-			return fmt.Errorf("snapshot stream id %q is out of order", s.streams[offset].ID)
-		}
-	}
-	return cmp.Or(errs...)
+// storedStream is one line of a snapshot and what is derived from it.
+type storedStream struct {
+	line         []byte
+	stream       *Stream
+	reservations plan.Reservations
+	err          error
 }
 
-func (s *State) decodeStream(document json.RawMessage) error {
+func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks TaskRunner) error {
+	editor := ledger.NewEditor(ledger.New(s.graph))
+	s.ledger = editor.Result
+	for len(s.streams) < streamCount {
+		chunk := make([]storedStream, min(streamsPerChunk, streamCount-len(s.streams)))
+		for index := range chunk {
+			chunk[index].line, chunk[index].err = readNonblankLine(reader)
+		}
+		runTasks(len(chunk), func(index int) {
+			if stored := &chunk[index]; stored.err == nil {
+				stored.err = stored.decodeLine(s.graph)
+			}
+		})
+		for _, stored := range chunk {
+			if stored.err != nil {
+				return fmt.Errorf("snapshot stream %d of %d: %w", len(s.streams)+1, streamCount, stored.err)
+			}
+			if len(s.streams) > 0 && s.streams[len(s.streams)-1].ID >= stored.stream.ID {
+				return fmt.Errorf("snapshot stream id %q is out of order", stored.stream.ID)
+			}
+			s.streams = append(s.streams, stored.stream)
+			editor.Add(stored.reservations)
+		}
+	}
+	return nil
+}
+
+func readNonblankLine(reader *bufio.Reader) ([]byte, error) {
+	for {
+		if line, err := reader.ReadBytes('\n'); err != nil || len(bytes.TrimSpace(line)) > 0 {
+			return line, err
+		}
+	}
+}
+
+func (s *storedStream) decodeLine(graph *topology.Graph) error {
 	stream := new(Stream)
-	if err := json.Unmarshal(document, stream); err != nil {
+	if err := json.Unmarshal(s.line, stream); err != nil {
 		return err
 	}
 	if err := stream.checkRequiredFields(); err != nil {
 		return err
 	}
 	for _, generation := range stream.Generations {
-		if err := generation.validate(s.graph); err != nil {
+		if err := generation.validate(graph); err != nil {
 			return err
 		}
 	}
-	stream.setDefinition(s.graph, stream.Definition)
-	s.streams = append(s.streams, stream)
-	s.ledger.Add(stream.ComputeReservations(s.graph))
-	return checkArcRange(s.graph, stream.UncoveredArcs)
+	stream.setDefinition(graph, stream.Definition)
+	s.stream, s.reservations = stream, stream.ComputeReservations(graph)
+	return checkArcRange(graph, stream.UncoveredArcs)
 }

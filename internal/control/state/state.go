@@ -27,6 +27,8 @@ type State struct {
 	metadata metadata
 	graph    *topology.Graph
 	ledger   *ledger.Ledger
+	// ledgerEditor is nil except during Apply.
+	ledgerEditor *ledger.Editor
 	// streams is sorted by id.
 	streams []*Stream
 	events  eventLog

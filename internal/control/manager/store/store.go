@@ -60,9 +60,12 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 	}
 	next := s.Load().Clone()
 	runInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
-	rejections := make([]error, len(commands))
-	for index, command := range commands {
-		rejections[index] = next.Apply(position, command)
+	var rejections []error
+	// One call copies far less of the ledger, but one rejected command must not reject the others.
+	if next.Apply(position, commands...) != nil {
+		for _, command := range commands {
+			rejections = append(rejections, next.Apply(position, command))
+		}
 	}
 	s.publishState(next)
 	return errors.Join(rejections...), nil

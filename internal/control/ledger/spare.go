@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+const (
+	// minIndexedCount is the number of failures from which a spareTable has an index. Access arcs have fewer.
+	minIndexedCount  = 16
+	failuresPerBlock = 32
+)
+
+// spareTable holds the spare rate of one arc under each failure.
+type spareTable struct {
+	// index replaces the binary search of failures, which was a quarter of the planner's time on large graphs.
+	index []indexBlock
+	// ratesBps is parallel to failures and holds no zero. failures is sorted.
+	ratesBps []int64
+	failures []topology.FailureIndex
+}
+
+var emptySpareTable = new(spareTable)
+
+// indexBlock describes failuresPerBlock consecutive failures.
+type indexBlock struct {
+	// mask has a bit for each of them that is in the table.
+	mask uint32
+	// firstOffset counts the table's failures in earlier blocks.
+	firstOffset int32
+}
+
+// findOffset returns the offset that failure has or would have in t.failures.
+func (t *spareTable) findOffset(failure topology.FailureIndex) (offset int, found bool) {
+	blockNumber, bit := uint(failure)/failuresPerBlock, uint32(1)<<(uint(failure)%failuresPerBlock)
+	if blockNumber >= uint(len(t.index)) {
+		return slices.BinarySearch(t.failures, failure)
+	}
+	block := t.index[blockNumber]
+	return int(block.firstOffset) + bits.OnesCount32(block.mask&(bit-1)), block.mask&bit != 0
+}
+
+func (t *spareTable) insertEntry(offset int, failure topology.FailureIndex, rateBps int64) {
+	t.failures, t.ratesBps = slices.Insert(t.failures, offset, failure), slices.Insert(t.ratesBps, offset, rateBps)
+	t.updateIndex(failure, 1)
+}
+
+func (t *spareTable) deleteEntry(offset int) {
+	failure := t.failures[offset]
+	t.failures, t.ratesBps = slices.Delete(t.failures, offset, offset+1), slices.Delete(t.ratesBps, offset, offset+1)
+	t.updateIndex(failure, -1)
+}
+
+// updateIndex follows the insertion (countChange 1) or deletion (countChange -1) of failure.
+func (t *spareTable) updateIndex(failure topology.FailureIndex, countChange int32) {
+	if len(t.failures) < minIndexedCount {
+		t.index = nil
+		return
+	}
+	blockCount := int(t.failures[len(t.failures)-1])/failuresPerBlock + 1
+	if blockCount == len(t.index) {
+		t.toggleBit(failure, countChange)
+		return
+	}
+	t.index = make([]indexBlock, blockCount)
+	for _, present := range t.failures {
+		t.toggleBit(present, 1)
+	}
+}
+
+func (t *spareTable) toggleBit(failure topology.FailureIndex, countChange int32) {
+	blocks := t.index[failure/failuresPerBlock:]
+	blocks[0].mask ^= 1 << (failure % failuresPerBlock)
+	for later := 1; later < len(blocks); later++ {
+		blocks[later].firstOffset += countChange
+	}
+}
