@@ -84,8 +84,7 @@ func ComputeReservations(graph *topology.Graph, generations ...Generation) Reser
 	for offset, generation := range generations {
 		uses = generation.Plan.expandTrees(graph).appendArcUses(uses, offset)
 	}
-	slices.Sort(uses)
-	uses = slices.Compact(uses)
+	uses = slices.Compact(sortArcUses(graph, uses))
 
 	arcCount, spareCount := countArcUses(uses)
 	reservations := make(Reservations, 0, arcCount)
@@ -105,6 +104,28 @@ func ComputeReservations(graph *topology.Graph, generations ...Generation) Reser
 		reservations = append(reservations, reservation)
 	}
 	return reservations
+}
+
+// sortArcUses is a radix sort of uses, which must be in order of generation.
+func sortArcUses(graph *topology.Graph, uses []arcUse) []arcUse {
+	sorted := make([]arcUse, len(uses))
+	for field, valueCount := range [...]int{graph.FailureCount() + 1, graph.ArcCount()} {
+		shift, offsets := (field+1)*arcUseFieldBits, make([]int32, valueCount)
+		for _, use := range uses {
+			offsets[use>>shift&arcUseFieldMask]++
+		}
+		var total int32
+		for value, count := range offsets {
+			offsets[value], total = total, total+count
+		}
+		for _, use := range uses {
+			offset := &offsets[use>>shift&arcUseFieldMask]
+			sorted[*offset] = use
+			*offset++
+		}
+		uses, sorted = sorted, uses
+	}
+	return uses
 }
 
 func countArcUses(uses []arcUse) (arcCount, spareCount int) {
