@@ -58,7 +58,7 @@ func (t trees) traceDetour(node Node, detour *Detour) {
 		}
 	}
 	detour.Failures = append(detour.Failures, t.graph.LinkFailure(t.primary[node.Index].Link()))
-	if !crossesParent && !t.isInSubtree(t.primary, detour.Origin, node.PrimaryParent) {
+	if !crossesParent && !t.primarySubtrees.containsNode(node.PrimaryParent, detour.Origin) {
 		detour.Failures = append(detour.Failures, t.graph.RelayFailure(node.PrimaryParent))
 	}
 }

@@ -14,6 +14,7 @@ type trees struct {
 	*Plan
 	graph           *topology.Graph
 	primary, backup tree
+	primarySubtrees subtrees
 }
 
 // expandTrees requires node indices within the graph. A parent without a link becomes topology.NoArc.
@@ -27,6 +28,7 @@ func (p *Plan) expandTrees(graph *topology.Graph) trees {
 		t.primary[node.Index], _ = graph.FindArc(node.PrimaryParent, node.Index)
 		t.backup[node.Index], _ = graph.FindArc(node.BackupParent, node.Index)
 	}
+	t.primarySubtrees = t.numberSubtrees(t.primary)
 	return t
 }
 
@@ -45,19 +47,6 @@ func (t trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topolog
 			}
 		}
 	}
-}
-
-// isInSubtree reports whether node is root or one of its descendants in parents.
-func (t trees) isInSubtree(parents tree, node, root topology.NodeIndex) bool {
-	if node == root {
-		return true
-	}
-	for _, ancestor := range t.walkPath(parents, node) {
-		if ancestor == root {
-			return true
-		}
-	}
-	return false
 }
 
 // walkPathFailures yields the links and relays between node and the source.

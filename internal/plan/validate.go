@@ -16,8 +16,9 @@ func (p *Plan) Validate(graph *topology.Graph) error {
 		return err
 	}
 	t := p.expandTrees(graph)
+	backupSubtrees := t.numberSubtrees(t.backup)
 	for _, node := range p.Nodes {
-		if err := t.validateNode(node); err != nil {
+		if err := t.validateNode(node, backupSubtrees); err != nil {
 			return fmt.Errorf("plan node %s: %w", graph.NodeID(node.Index), err)
 		}
 	}
@@ -51,7 +52,7 @@ func (p *Plan) validateIndices(graph *topology.Graph) error {
 	return nil
 }
 
-func (t trees) validateNode(node Node) error {
+func (t trees) validateNode(node Node, backupSubtrees subtrees) error {
 	if err := t.validateParent(node.PrimaryParent, t.primary[node.Index]); err != nil {
 		return fmt.Errorf("primary %w", err)
 	}
@@ -63,9 +64,9 @@ func (t trees) validateNode(node Node) error {
 	switch {
 	case isReceiver && (!isOnPrimary || !isOnBackup):
 		return errors.New("a receiver must have a primary and a backup parent")
-	case isOnPrimary && !t.isInSubtree(t.primary, node.Index, t.Source):
+	case isOnPrimary && !t.primarySubtrees.containsNode(t.Source, node.Index):
 		return errors.New("primary path does not reach the source")
-	case isOnBackup && !t.Relaxed && !t.isInSubtree(t.backup, node.Index, t.Source):
+	case isOnBackup && !t.Relaxed && !backupSubtrees.containsNode(t.Source, node.Index):
 		return errors.New("backup path does not reach the source")
 	case node.DetourHops < 0 || int(node.DetourHops) >= len(t.Nodes):
 		return fmt.Errorf("detour_hops is %d, must be from 0 to %d", node.DetourHops, len(t.Nodes)-1)
@@ -100,7 +101,7 @@ func (t trees) validateDetour(detour Detour) error {
 		return fmt.Errorf("crosses link %s, which it must bypass", t.graph.LinkID(primaryArc.Link()))
 	case detour.Origin != t.Source && t.primary[detour.Origin] == topology.NoArc:
 		return fmt.Errorf("origin %s is not on the primary tree", t.graph.NodeID(detour.Origin))
-	case t.isInSubtree(t.primary, detour.Origin, detour.Node):
+	case t.primarySubtrees.containsNode(detour.Node, detour.Origin):
 		return fmt.Errorf("origin %s is in the node's own subtree", t.graph.NodeID(detour.Origin))
 	}
 	return nil
