@@ -126,7 +126,8 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 				stored.err = stored.decodeLine(s.graph)
 			}
 		})
-		for _, stored := range chunk {
+		reservations := make([]plan.Reservations, len(chunk))
+		for index, stored := range chunk {
 			if stored.err != nil {
 				return fmt.Errorf("snapshot stream %d of %d: %w", len(s.streams)+1, streamCount, stored.err)
 			}
@@ -134,8 +135,9 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 				return fmt.Errorf("snapshot stream id %q is out of order", stored.stream.ID)
 			}
 			s.streams = append(s.streams, stored.stream)
-			editor.Add(stored.reservations)
+			reservations[index] = stored.reservations
 		}
+		editor.AddInParallel(reservations, runTasks)
 	}
 	return nil
 }
