@@ -34,9 +34,8 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
 		for closest := range in.iterateClosestPlans(refused.request, refusal) {
-			if decision, found := in.defragment(refused, closest); found {
-				decision.Retry = in.newRetry(request, closest)
-				return decision, nil
+			if moves, found := in.findMoves(refused, closest); found {
+				return moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, closest)}.decide(in)
 			}
 		}
 	}

@@ -54,17 +54,25 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		if e == protected || ev.edges[e].from == bypassed {
 			return false
 		}
-		price := ev.getSparePrice(e, protected)
+		cached := &ev.recentPrices[v][hopCount&3]
+		if cached.backup != e || cached.protected != protected || ev.isHitless {
+			*cached = cachedPrice{e, protected, float32(ev.getSparePrice(e, protected))}
+		}
+		price := float64(cached.price)
 		s.vertexCost[v] += price
-		if price > ev.backupCharge[current] {
-			s.price += price - ev.backupCharge[current]
-			ev.backupCharge[current] = price
+		use := &s.backupUses[current]
+		if *zGamma > 0 && use.price > 0 && !ev.isHitless && ev.edges[s.primary.parents[use.payer]].from != ev.edges[protected].from && ev.isRelay(v) {
+			s.price += *zGamma*min(price, use.price, maxPrice)
+		}
+		if price > use.price {
+			s.price += price - use.price
+			use.price, use.payer = price, v
 		}
 		current, delayMs = ev.edges[e].from, delayMs+ev.edges[e].delayMs
 		if ev.keepsStream(s, current, bypassed) {
 			s.detourHops[v] = hopCount
 			ev.search.workCount += int(hopCount)
-			ev.chargeDetourDelay(s, hopCount, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
+			ev.chargeDetourDelay(s, v, hopCount, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
 			return true
 		}
 	}
@@ -72,17 +80,23 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 }
 
 // chargeDetourDelay scores a detour of delayMs that raises its node's delay from the source by increaseMs.
-func (ev *evaluator) chargeDetourDelay(s *solution, hopCount int32, delayMs, increaseMs float64) {
+func (ev *evaluator) chargeDetourDelay(s *solution, v vertex, hopCount int32, delayMs, increaseMs float64) {
 	switchoverMs := math.Abs(increaseMs)
 	recoveryMs := switchoverMs - suspicionMs
 	if !ev.isHitless {
 		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(hopCount))
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
 	}
-	if excessMs := recoveryMs + ev.packetSpacingMs - preferredRecoveryMs; excessMs > 0 {
+	if excessMs := recoveryMs + ev.packetSpacingMs - (*zPref); excessMs > 0 {
 		// The longest gap is what counts. The other detours have a weight so that the local search sees progress.
-		s.detourPenalty += ev.typicalPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
-		s.maxExcessMs = max(s.maxExcessMs, excessMs)
+		s.detourPenalty += ev.typicalPrice * ((*zEx)*excessMs + (*zMaxex)*max(0, excessMs-s.maxExcessMs))
+		s.vertexCost[v] += ev.typicalPrice * (*zMaxex) * excessMs
+		for u, hop := v, int32(0); hop < hopCount; u, hop = ev.edges[s.backup.parents[u]].from, hop+1 {
+			s.backupUses[u].isSlow = true
+		}
+		if excessMs > s.maxExcessMs {
+			s.maxExcessMs, s.slowest = excessMs, v
+		}
 	}
 	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {
 		s.exceedsGap = true
@@ -97,7 +111,7 @@ func (ev *evaluator) completeDetour(s *solution, v vertex, order relayOrder) boo
 		if fixed := s.backup.parents[edge.to]; edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
 			return infinity
 		}
-		return max(0, ev.getSparePrice(e, protected)-ev.backupCharge[edge.to]) + ev.delayWeight*edge.delayMs
+		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs
 	}
 	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.keepsStream(s, u, bypassed) })
 	if origin != noVertex {

@@ -35,7 +35,7 @@ func (ed *editor) improveSolution(s *solution, workLimit int) {
 	}
 	ed.startEditing(s)
 	ed.computeConflicts()
-	for range maxPassCount {
+	for range int(*zPass) {
 		initialCost := s.cost
 		for _, v := range ed.sortVerticesByCost() {
 			if ed.search.workCount > workLimit {

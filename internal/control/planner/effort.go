@@ -29,8 +29,9 @@ const (
 // findBestSolution leaves a valid solution in s.best.
 func (s *solver) findBestSolution() {
 	s.best.reset(s.network)
-	s.delayWeight = 0
-	if s.request.Previous != nil && s.editPreviousPlan() {
+	s.delayWeight = *zDw*s.typicalPrice
+	if s.method == MethodGreedy { s.delayWeight = 0 }
+	if s.request.Previous != nil && (s.editPreviousPlan() || (s.request.EditOnly && s.best.isValid())) {
 		return
 	}
 	if s.method == MethodGreedy {
@@ -44,34 +45,42 @@ func (s *solver) findBestSolution() {
 	}
 }
 
-// editPreviousPlan reports whether a small edit of the previous plan is feasible.
+// editPreviousPlan reports whether an edit of the previous plan is feasible.
 func (s *solver) editPreviousPlan() bool {
 	s.editor.editPlan(&s.best, &s.candidate, s.request.Previous)
 	if !s.best.isFeasible() {
-		s.editor.improveSolution(&s.best, s.computeWorkLimit(highWorkLimit/2))
+		s.improveSolution(&s.best, s.computeWorkLimit(int(*zLow)))
 	}
 	return s.best.isFeasible()
 }
 
-// searchNewTrees builds candidates and runs the local search on the cheapest.
+// searchNewTrees builds candidates and improves the cheapest. Work that is left goes to restarts.
 func (s *solver) searchNewTrees() {
-	s.computeLookahead(s.search)
+	if *zLa > 0 { s.computeLookahead(s.search) }
 	s.addCandidate(0)
-	work := lowWorkLimit
+	work := int(*zLow)
 	if s.isCostly(&s.best) {
-		work = highWorkLimit
+		work = int(*zWork)
 	}
-	candidateLimit, workLimit := s.computeWorkLimit(work/2), s.computeWorkLimit(work)
-	for number := 1; number < candidateCount && s.search.workCount+s.candidateWork < candidateLimit; number++ {
-		s.addCandidate(number)
+	candidateLimit, workLimit := s.computeWorkLimit(work/3), s.computeWorkLimit(work)
+	bestNumber := 0
+	for number := 1; number < int(*zCand) && s.search.workCount+s.candidateWork < candidateLimit; number++ {
+		if s.addCandidate(number) {
+			bestNumber = number
+		}
 	}
-	s.editor.improveSolution(&s.best, workLimit)
+	s.improveSolution(&s.best, workLimit)
+	// The next number starts the backup tree at another home of the source, which no local change does.
+	for restart := 1; restart < int(*zStarts) && s.search.workCount+3*s.candidateWork < workLimit; restart++ {
+		s.addImprovedCandidate(bestNumber+restart, workLimit)
+	}
+}
 
-	workLimit = s.search.workCount + lowWorkLimit
-	s.delayWeight = shorteningDelayWeight * s.typicalPrice
-	for number := 0; number < maxShorteningCount && s.best.maxExcessMs > 1 && s.search.workCount+s.candidateWork < workLimit; number++ {
-		s.addImprovedCandidate(number, workLimit)
-	}
+// improveSolution divides the work up to workLimit between the local search and the rebuilding of regions.
+func (s *solver) improveSolution(target *solution, workLimit int) {
+	s.editor.improveSolution(target, s.search.workCount+(workLimit-s.search.workCount)/2)
+	s.region.editor, s.region.random = &s.editor, s.builder.random
+	s.region.run(target, &s.region.base, workLimit)
 }
 
 // isCostly reports whether more work on a solution is likely to matter.
@@ -91,16 +100,16 @@ func (s *solver) computeWorkLimit(work int) int {
 	return s.search.workCount + work
 }
 
-func (s *solver) addCandidate(number int) {
+func (s *solver) addCandidate(number int) bool {
 	initialWork := s.search.workCount
 	s.builder.buildCandidate(&s.candidate, number)
 	s.candidateWork = s.search.workCount - initialWork
-	s.best.keepCheaper(&s.candidate)
+	return s.best.keepCheaper(&s.candidate)
 }
 
 func (s *solver) addImprovedCandidate(number, workLimit int) {
 	s.builder.buildCandidate(&s.candidate, number)
-	s.editor.improveSolution(&s.candidate, workLimit)
+	s.improveSolution(&s.candidate, workLimit)
 	s.best.keepCheaper(&s.candidate)
 }
 
@@ -108,7 +117,8 @@ func (s *solver) addImprovedCandidate(number, workLimit int) {
 func (s *solver) repairBest() {
 	// While a delay limit is violated, each pair of candidates trades delay against load differently.
 	delayWeights := [...]float64{1000 * s.typicalPrice, s.typicalPrice, capacityPenalty, s.typicalPrice / 10}
-	workLimit := s.computeWorkLimit(highWorkLimit)
+	workLimit := s.computeWorkLimit(int(*zRepair))
+	if *zRepair == 0 && s.best.price < timingPenalty && s.best.isValid() {return}
 	const minRepairCount = 2
 	for number := range maxRepairCount {
 		s.delayWeight = 0

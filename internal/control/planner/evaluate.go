@@ -19,15 +19,13 @@ type evaluator struct {
 	// maxSwitchoverMs is what I2 leaves for the terms that depend on the trees.
 	maxSwitchoverMs float64
 	packetSpacingMs float64
-
-	// backupCharge holds the price charged so far for each vertex's backup edge.
-	backupCharge []float64
+	recentPrices [][4]cachedPrice
 }
 
 func (ev *evaluator) resetLimits(request Request) {
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
 	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
-	ev.backupCharge = resetSlice(ev.backupCharge, len(ev.nodes), 0)
+	ev.recentPrices = resetSlice(ev.recentPrices, len(ev.nodes), [4]cachedPrice{})
 	ev.maxPathDelayMs = resetSlice(ev.maxPathDelayMs, len(ev.nodes), convertToMs(request.MaxDelay))
 	if request.MaxDelay == 0 {
 		for v, delayMs := range ev.computeShortestDelays() {
@@ -86,6 +84,7 @@ func (ev *evaluator) chargePrimaryTree(s *solution) {
 		receiver := ev.edges[e].to
 		if s.chargeExcess(s.pathDelayMs[receiver], ev.maxPathDelayMs[receiver]) {
 			s.exceedsDelay = true
+			s.vertexCost[receiver] += timingPenalty
 		}
 		if ev.edges[e].needsHitless && !ev.isHitless {
 			s.price += timingPenalty
@@ -108,14 +107,14 @@ func (s *score) chargeExcess(delayMs, limitMs float64) bool {
 }
 
 func (ev *evaluator) chargeDetours(s *solution, order relayOrder, costLimit float64) bool {
-	clear(ev.backupCharge)
+	clear(s.backupUses)
 	for _, relay := range s.primary.relays {
-		if s.price >= costLimit || !ev.chargeDetour(s, relay, order) {
+		if s.computeCost() >= costLimit || !ev.chargeDetour(s, relay, order) {
 			return false
 		}
 	}
 	for receiver := ev.source + 1; receiver < ev.vertexCount(); receiver++ {
-		if s.primary.parents[receiver] != noEdge && (s.price >= costLimit || !ev.chargeDetour(s, receiver, order)) {
+		if s.primary.parents[receiver] != noEdge && (s.computeCost() >= costLimit || !ev.chargeDetour(s, receiver, order)) {
 			return false
 		}
 	}
@@ -127,7 +126,7 @@ func (ev *evaluator) traceBackupTree(s *solution) bool {
 	s.backup.clearMembers(ev.network)
 	if ev.isRelaxed {
 		for relay := range ev.source {
-			s.backup.isMember[relay] = s.primary.isMember[relay] || ev.backupCharge[relay] > 0
+			s.backup.isMember[relay] = s.primary.isMember[relay] || s.backupUses[relay].price > 0
 		}
 		s.backup.pruneNonMembers()
 		return true

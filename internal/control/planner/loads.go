@@ -20,7 +20,7 @@ type edgeLoad struct {
 	// freeBps is what the primary rate and the highest spare rate leave of capacityBps.
 	freeBps float64
 	// price is charged for raising the load by the stream's reserved rate.
-	price float64
+	price, mult float64
 }
 
 // computeUtilization returns the share of the capacity in use after adding addedBps, at most 1.
@@ -53,14 +53,28 @@ func (p *pricer) priceLoads() {
 	medianUtilization := p.utilizations[len(p.utilizations)/2]
 	// Where a few edges are far busier than the rest, delay preferences must not use them up.
 	evenness := medianUtilization / peakUtilization
-	p.typicalPrice = max(minTypicalPrice, math.Exp(loadExponent*medianUtilization)*evenness*evenness)
+	var cn, cs, ci float64
+	for e, edge := range p.edges { if p.isRelay(edge.to) && p.isRelay(edge.from) { cn++; cs += p.loads[e].capacityBps; ci += 1/p.loads[e].capacityBps } }
+	p.typicalPrice = max(*zMintyp, math.Exp(*zTop*medianUtilization)*math.Pow(evenness, *zFade)**zTyp*math.Pow(cn*cn/cs/ci, *zCf))
 
-	slope := loadExponent / max(peakUtilization, minPeakUtilization)
+	slope := (*zExp + *zUneven*max(0,1-evenness/.7)) / max(peakUtilization, *zMinpeak)
+	p.spareSlope = *zSexp
+	if *zSslope > 0 { p.spareSlope = *zSslope*slope }
 	meanCapacityBps := totalCapacityBps / float64(len(p.utilizations))
 	for e := range p.loads {
 		load := &p.loads[e]
-		level := math.Exp(loadExponent*peakUtilization - slope*(peakUtilization-load.computeUtilization(0)))
+		f := func(slope float64) float64 {
+		level := math.Exp(*zTop*peakUtilization - slope*(peakUtilization-load.computeUtilization(0)))
 		rise := level * math.Expm1(slope*min(1, p.reservedBps/load.capacityBps))
-		load.price = min(maxPrice, rise*meanCapacityBps/(slope*p.reservedBps))
+		return rise*meanCapacityBps/(slope*p.reservedBps) }
+		price := f(slope)
+		load.mult = 1
+		if arc := p.edges[e].arc; *zMult > 0 && p.isRelay(p.edges[e].to) && load.computeUtilization(0) > .7*peakUtilization {
+			var a, b int64
+			for _, sp := range p.ledger.ListSpare(arc) { if int(sp.Failure) < p.graph.RelayCount() { b = max(b, min(a, sp.Bps)); a = max(a, sp.Bps) } }
+			load.mult += *zMult*(math.Exp(-slope*float64(a-b)/load.capacityBps)-math.Exp(-slope*float64(a)/load.capacityBps))
+		}
+		if *zSteep > 0 { price += *zSteep*f(*zSk/max(peakUtilization,.3)) }
+		load.price = min(maxPrice, price)
 	}
 }

@@ -37,11 +37,48 @@ func (ed *editor) tryPrimaryEdge(e edgeIndex) {
 }
 
 func (ed *editor) tryBackupEdge(e edgeIndex) {
+	v := ed.edges[e].to
+	if ed.current.backupUses[v].price == 0 {
+		return // No detour crosses v, so the cost cannot change.
+	}
 	ed.startTrial()
-	ed.excludeConflicts(&ed.backupConflicts, ed.edges[e].to)
-	if ed.connectBackup(e) {
+	ed.excludeConflicts(&ed.backupConflicts, v)
+	if ed.connectBackup(e) && (*zFilter == 0 || ed.current.backupUses[v].isSlow || ed.lowersDetourPrice(v)) {
 		ed.finishTrial()
 	}
+}
+
+// lowersDetourPrice reports whether the trial's backup path to v is cheaper for the
+// costliest detour that crosses v. It rejects most trials without a full evaluation.
+func (ed *editor) lowersDetourPrice(v vertex) bool {
+	return ed.estimateDetourPrice(ed.trial.backup.parents, v) < ed.estimateDetourPrice(ed.current.backup.parents, v)
+}
+
+// estimateDetourPrice returns what that detour adds to the price from v upstream if it follows parents, or infinity.
+func (ed *editor) estimateDetourPrice(parents []edgeIndex, v vertex) float64 {
+	s := ed.current
+	payer := s.backupUses[v].payer
+	protected, bypassed := s.primary.parents[payer], ed.findBypassed(s, payer)
+	total := 0.0
+	for range ed.source + 1 {
+		e := parents[v]
+		if e == noEdge {
+			return 0 // Only the evaluator can complete the detour.
+		}
+		if e == protected || ed.edges[e].from == bypassed {
+			break
+		}
+		price := ed.getSparePrice(e, protected)
+		if use := s.backupUses[v]; use.payer != payer {
+			price = max(0, price-use.price)
+		}
+		total += price
+		ed.search.workCount++
+		if v = ed.edges[e].from; ed.keepsStream(s, v, bypassed) {
+			return total
+		}
+	}
+	return infinity
 }
 
 // swapParents exchanges the primary and the backup edge of v in the trial.

@@ -44,6 +44,8 @@ type Request struct {
 
 	// Previous is the stream's current plan. A small edit of it is preferred to new trees.
 	Previous *plan.Plan
+	// EditOnly refuses the request if Previous is valid but no edit of it fits, which bounds the work.
+	EditOnly bool
 	// Held is what the stream has in the ledger already. The new plan may reuse it.
 	Held plan.Reservations
 	// Avoid lists relays and links that are treated as absent from the graph.

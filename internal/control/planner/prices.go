@@ -21,6 +21,8 @@ const (
 	// capacityPenalty is below the price of any edge that does not fit. It is
 	// finite, so that the local search can repair a solution step by step.
 	capacityPenalty = 1e18
+	// maxPenaltyFactor limits the multiple of capacityPenalty that an overbooked edge costs.
+	maxPenaltyFactor = 12
 
 	sparePriceCacheEntriesPerEdge = 32
 )
@@ -36,6 +38,7 @@ type pricer struct {
 	isHitless bool
 	// typicalPrice follows the median edge. It is the unit of the delay preferences.
 	typicalPrice float64
+	spareSlope float64
 	// delayWeight is an extra weight for each ms, which biases path searches when a delay limit binds.
 	delayWeight float64
 
@@ -74,7 +77,8 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 		price := 1.0 // MethodGreedy counts hops
 		if method != MethodGreedy {
 			held, _ := p.held.FindArc(edge.arc)
-			price = p.discountHeld(p.loads[e].price, held.PrimaryBps) + delayPricePerMs*edge.delayMs + minPrice
+			price = p.discountHeld(p.loads[e].price**zPmul*p.loads[e].mult, held.PrimaryBps) + *zDp*edge.delayMs + minPrice
+			if p.isRelay(edge.to) { price += *zHop*min(*zHopcap,p.typicalPrice) }
 		}
 		p.primaryPrice[e] = price + p.computePenalty(p.loads[e].freeBps)
 	}
@@ -89,7 +93,7 @@ func (p *pricer) computePenalty(freeBps float64) float64 {
 	if freeBps >= p.reservedBps {
 		return 0
 	}
-	return capacityPenalty * (3 - max(0, freeBps)/p.reservedBps)
+	return capacityPenalty * min(3-freeBps/p.reservedBps, maxPenaltyFactor)
 }
 
 // computeTreeWeight returns the weight of e in searches for primary paths.
@@ -127,10 +131,10 @@ func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {
 func (p *pricer) priceSpareAbove(backup edgeIndex, failure topology.FailureIndex, spareBps int64) float64 {
 	edge, load := &p.edges[backup], &p.loads[backup]
 	slackBps := float64(p.ledger.MaxSpareBps(edge.arc) - spareBps)
-	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
+	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-p.spareSlope*slackBps/load.capacityBps)) / 2
 	if len(p.held) > 0 {
 		held, _ := p.held.FindArc(edge.arc)
 		price = p.discountHeld(price, held.PrimaryBps+held.SpareBps(failure))
 	}
-	return price + delayPricePerMs*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
+	return price + *zSdp*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
 }

@@ -84,7 +84,18 @@ type solution struct {
 	pathDelayMs []float64
 	// vertexCost is the price of a vertex's primary edge and its whole detour.
 	vertexCost []float64
+	// backupUses is indexed by vertex.
+	backupUses []backupUse
 	score
+}
+
+// backupUse summarizes the detours that cross one backup edge.
+type backupUse struct {
+	// price is the highest that any of them pays for the edge, and payer is the vertex whose detour pays it.
+	price float64
+	payer vertex
+	// isSlow is set if one of them has a penalty for its delay.
+	isSlow bool
 }
 
 // score summarizes a solution.
@@ -97,6 +108,7 @@ type score struct {
 	detourPenalty float64
 	// maxExcessMs is the most by which one of them does.
 	maxExcessMs float64
+	slowest vertex
 	// exceedsDelay is set if a receiver's primary path is too long.
 	exceedsDelay bool
 	// exceedsGap is set if the solution violates I2.
@@ -116,6 +128,7 @@ func (s *solution) reset(n *network) {
 	s.detourHops = resetSlice(s.detourHops, len(n.nodes), 0)
 	s.pathDelayMs = resetSlice(s.pathDelayMs, len(n.nodes), 0)
 	s.vertexCost = resetSlice(s.vertexCost, len(n.nodes), 0)
+	s.backupUses = resetSlice(s.backupUses, len(n.nodes), backupUse{})
 	s.score = score{cost: infinity}
 }
 

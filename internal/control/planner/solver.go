@@ -12,6 +12,7 @@ type solver struct {
 	*evaluator
 	builder builder
 	editor  editor
+	region regionRebuilder
 	seed    *rand.PCG
 
 	// fullLedger includes request.Held.
