@@ -1,11 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"errors"
 	"iter"
-	"cmp"
-"math"
-"github.com/palomar-broadcast/treecast/internal/zztune"
 	"math/rand/v2"
 	"slices"
 
@@ -20,29 +18,36 @@ import (
 // Bounds on one round of defragmentation. See journal/defragmentation.md.
 const (
 	maxClosestPlanCount = 4
-	maxMoveCount        = 8
-	maxMoveTrialCount   = 16
 	// maxPlanRelayCount bounds the closest plans times the graph's relays.
 	maxPlanRelayCount = 400
-	// maxTrialRelayCount bounds the trials times the graph's relays, because each trial runs the planner.
-	maxTrialRelayCount = 1000
-	maxExaminedCount   = 400
+	maxMoveCount      = 12
+	// maxChainCount bounds the blocked moves for which one shortfall tries to make room.
+	maxChainCount = 8
+	// Each trial runs the planner. maxTrialCount bounds those of a round, and maxMoveTrialCount those of one move.
+	maxTrialCount     = 160
+	maxMoveTrialCount = 24
+	// maxTrialWork bounds the trials times the square of the graph's relays.
+	maxTrialWork = 720_000
+	// maxExaminedPerTrial bounds the holders that a round examines, for each trial that it may make.
+	maxExaminedPerTrial = 100
 )
 
 // defragmenter searches for a sequence of moves of other streams after which a refused plan fits.
 type defragmenter struct {
 	Input
-	random     *rand.Rand
-	movable    []*state.Stream
-	isExamined map[holding]bool
-	trialCount int
+	random  *rand.Rand
+	movable []*state.Stream
+	// isImmovable holds the holdings that were examined without a move.
+	isImmovable            map[holding]bool
+	trialCount, trialLimit int
 	arrangement
 }
 
-// holding is a stream's reservation on one arc.
+// holding is a stream's reservation on one arc under one failure.
 type holding struct {
-	stream *state.Stream
-	arc    topology.ArcIndex
+	stream  *state.Stream
+	arc     topology.ArcIndex
+	failure topology.FailureIndex
 }
 
 // arrangement is the result of the moves so far. Its ledgers are replaced rather than modified, so a copy is a snapshot.
@@ -59,52 +64,66 @@ type blockedMove struct {
 	holder  *state.Stream
 	refusal *planner.Refusal
 }
-var (zChain=zztune.I("CHAIN",4); zTrials=zztune.I("TRIALS",16); zTotal=zztune.I("TOTAL",48); zMoves=zztune.I("MOVES",8); zEdit=zztune.I("EDIT",0); zRate=zztune.F("RATE",1))
 
-// iterateClosestPlans yields the refused plan, and then plans that also avoid each link
+// iterateClosestPlans yields the refused plan, and then plans that also avoid each shortfall
 // that has blocked so far. The stream that can make room may be on any arc of a full cut.
-func (in Input) iterateClosestPlans(request planner.Request, first *planner.Refusal) iter.Seq[*plan.Plan] {
+func (in Input) iterateClosestPlans(request planner.Request, refusal *planner.Refusal) iter.Seq[*plan.Plan] {
 	return func(yield func(*plan.Plan) bool) {
-		graph := in.State.Graph()
-		planLimit := min(maxClosestPlanCount, maxPlanRelayCount/graph.RelayCount())
-		for refusal, planCount := first, 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
-			request.Avoid = append(slices.Clip(request.Avoid), graph.LinkFailure(refusal.Shortfalls[0].Arc.Link()))
-			_, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
-			if !errors.As(err, &refusal) || refusal.Plan == nil || addsExposure(graph, first.Plan, refusal.Plan) {
+		blocked, planLimit := in.State.Ledger(), min(maxClosestPlanCount, maxPlanRelayCount/in.State.Graph().RelayCount())
+		for planCount := 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
+			blocked = blockArc(blocked, refusal.Shortfalls[0])
+			found, err := planner.FindPlan(blocked, request, in.Options.Planner)
+			if err == nil {
+				yield(found)
+			}
+			if !errors.As(err, &refusal) || !canUnblock(blocked, refusal) {
 				return
 			}
 		}
 	}
 }
 
-// findMoves returns the moves that make room for closest, in order, if there are enough of them.
-func (in Input) findMoves(refused *refusedPlan, closest *plan.Plan) ([]state.StreamChange, bool) {
-	generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
-	if requester := in.State.FindStream(refused.streamID); requester != nil {
-		generations = append(generations, requester.Generations...)
-	}
-	requested := plan.ComputeReservations(in.State.Graph(), state.ListReservedPlans(generations)...)
-	random := rand.New(rand.NewPCG(refused.request.Seed, uint64(len(closest.Nodes))))
+// findMoves returns a plan for the refused request and the moves that make room for it, in order.
+// The plan is nil if no moves were found that are enough.
+func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan.Plan, []state.StreamChange) {
+	graph, random := in.State.Graph(), rand.New(rand.NewPCG(refused.request.Seed, 0))
 	d := defragmenter{
-		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random), isExamined: map[holding]bool{},
-		arrangement: arrangement{actual: in.State.Ledger(), overbooked: replaceReservations(in.State.Ledger(), refused.request.Held, requested)},
+		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random), isImmovable: map[holding]bool{},
+		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount())),
 	}
+	for closest := range in.iterateClosestPlans(refused.request, refusal) {
+		generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
+		if requester := in.State.FindStream(refused.streamID); requester != nil {
+			generations = append(generations, requester.Generations...)
+		}
+		requested := plan.ComputeReservations(graph, state.ListReservedPlans(generations)...)
+		d.arrangement = arrangement{actual: in.State.Ledger(), overbooked: replaceReservations(in.State.Ledger(), refused.request.Held, requested)}
+		if d.clearShortfalls() {
+			return closest, d.moves
+		}
+		if d.trialCount == d.trialLimit {
+			break
+		}
+	}
+	return nil, nil
+}
+
+func (d *defragmenter) clearShortfalls() bool {
 	for {
 		shortfalls := d.overbooked.ListShortfalls()
 		if len(shortfalls) == 0 {
-			return d.moves, true
+			return true
 		}
-		if d.hasForcedArc(shortfalls) {
-			return nil, false
+		if hasForcedArc(d.State.Graph(), shortfalls) {
+			return false
 		}
-		isMoved, blocked := d.moveOneHolder(shortfalls[0], nil)
-		if !isMoved && !d.unblockOneMove(blocked) {
-			return nil, false
+		if isMoved, blocked := d.moveOneHolder(shortfalls[0], nil); !isMoved && !d.unblockOneMove(blocked) {
+			return false
 		}
 	}
 }
 
-// replaceReservations returns a copy of l.
+// replaceReservations returns a copy of l with added instead of removed.
 func replaceReservations(l *ledger.Ledger, removed, added plan.Reservations) *ledger.Ledger {
 	l = l.Clone()
 	l.Remove(removed)
@@ -112,43 +131,40 @@ func replaceReservations(l *ledger.Ledger, removed, added plan.Reservations) *le
 	return l
 }
 
-func (d *defragmenter) hasForcedArc(shortfalls []ledger.Shortfall) bool {
-	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return isForcedArc(d.State.Graph(), shortfall.Arc) })
-}
-
-// isForcedArc reports whether arc belongs to a site with at most two links, which all its streams must reserve.
-func isForcedArc(graph *topology.Graph, arc topology.ArcIndex) bool {
-	site := max(graph.Arc(arc).From, graph.Arc(arc).To)
-	return !graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2
+// hasForcedArc reports whether a shortfall is at a site with at most two links, which all its streams must reserve.
+func hasForcedArc(graph *topology.Graph, shortfalls []ledger.Shortfall) bool {
+	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
+		site := max(graph.Arc(shortfall.Arc).From, graph.Arc(shortfall.Arc).To)
+		return !graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2
+	})
 }
 
 // moveOneHolder moves one stream other than excluded off the shortfall's arc. Most holders of a
 // full arc cannot leave it, and a saturated cut shows that far more cheaply than the planner.
 func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state.Stream) (isMoved bool, blocked []blockedMove) {
-	graph := d.State.Graph()
-	trialLimit := min(d.trialCount+zTrials, zTotal, 1+zTotal*50/graph.RelayCount())
+	graph, trialLimit := d.State.Graph(), min(d.trialCount+maxMoveTrialCount, d.trialLimit)
 	for _, holder := range d.movable {
-		if d.trialCount >= trialLimit || len(d.isExamined) == 2*maxExaminedCount || len(d.moves) >= zMoves {
+		if d.trialCount == trialLimit || len(d.isImmovable) == maxExaminedPerTrial*d.trialLimit || len(d.moves) == maxMoveCount {
 			break
 		}
-		key := holding{holder, shortfall.Arc}
-		if holder == excluded || d.isExamined[key] || !coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) || d.isMoved(holder) {
+		key := holding{holder, shortfall.Arc, shortfall.Failure}
+		if holder == excluded || !coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) || d.isImmovable[key] || d.isMoved(holder) {
 			continue
 		}
-		d.isExamined[key] = true
+		d.isImmovable[key] = true
 		request := newPlanRequest(graph, holder)
 		request.Avoid = d.State.Unavailable().Failures()
 		if computeHeldBps(request.Held, shortfall) == 0 || planner.HasSaturatedCut(d.overbooked, request, shortfall.Failure) {
 			continue
 		}
 		d.trialCount++
-		zztune.Count["trial"]++
-		request.Seed, request.EditOnly = d.random.Uint64(), zEdit > 0
+		request.Seed, request.IsOptional = d.random.Uint64(), true
 		found, err := planner.FindPlan(blockArc(d.overbooked, shortfall), request, d.Options.Planner)
 		if err == nil && d.addMove(holder, found) {
+			delete(d.isImmovable, key) // The move may be rolled back, and then be of use again.
 			return true, nil
 		}
-		if refusal, isRefusal := errors.AsType[*planner.Refusal](err); isRefusal && d.canUnblock(refusal) {
+		if refusal, isRefusal := errors.AsType[*planner.Refusal](err); isRefusal && canUnblock(d.overbooked, refusal) {
 			blocked = append(blocked, blockedMove{holder, refusal})
 		}
 	}
@@ -161,29 +177,27 @@ func (d *defragmenter) isMoved(stream *state.Stream) bool {
 
 // blockArc returns a copy of l in which shortfall is so large that the planner prefers any other shortfall to it.
 func blockArc(l *ledger.Ledger, shortfall ledger.Shortfall) *ledger.Ledger {
-	reservation := plan.ArcReservation{Arc: shortfall.Arc, PrimaryBps: l.ReservableBps(shortfall.Arc)}
+	reservation := plan.ArcReservation{Arc: shortfall.Arc, PrimaryBps: l.ReservableBps(shortfall.Arc) + shortfall.Bps}
 	if shortfall.Failure != topology.NoFailure {
 		reservation.PrimaryBps, reservation.Spare = 0, []plan.SpareReservation{{Failure: shortfall.Failure, Bps: reservation.PrimaryBps}}
 	}
 	return replaceReservations(l, nil, plan.Reservations{reservation})
 }
 
-// canUnblock reports whether refusal lacks only capacity that other streams may release, on arcs that are not overbooked yet.
-func (d *defragmenter) canUnblock(refusal *planner.Refusal) bool {
+// canUnblock reports whether refusal lacks only capacity that other streams may release, on arcs that l does not overbook.
+func canUnblock(l *ledger.Ledger, refusal *planner.Refusal) bool {
 	isOverbooked := func(shortfall ledger.Shortfall) bool {
-		return d.overbooked.LoadBps(shortfall.Arc) > d.overbooked.ReservableBps(shortfall.Arc)
+		return l.LoadBps(shortfall.Arc) > l.ReservableBps(shortfall.Arc)
 	}
-	return refusal.Plan != nil && !d.hasForcedArc(refusal.Shortfalls) && !slices.ContainsFunc(refusal.Shortfalls, isOverbooked)
+	return refusal.Plan != nil && !hasForcedArc(l.Graph(), refusal.Shortfalls) && !slices.ContainsFunc(refusal.Shortfalls, isOverbooked)
 }
 
 // unblockOneMove makes one of the blocked moves, after the moves of other streams that make room for it.
 func (d *defragmenter) unblockOneMove(blocked []blockedMove) bool {
 	slices.SortStableFunc(blocked, func(a, b blockedMove) int { return cmp.Compare(len(a.refusal.Shortfalls), len(b.refusal.Shortfalls)) })
 	snapshot := d.arrangement
-	for _, move := range blocked[:min(len(blocked), zChain)] {
-		zztune.Count["chain"]++
+	for _, move := range blocked[:min(len(blocked), maxChainCount)] {
 		if d.makeRoom(move) && d.addMove(move.holder, move.refusal.Plan) {
-			zztune.Count["chainok"]++
 			return true
 		}
 		d.arrangement = snapshot
@@ -206,15 +220,13 @@ func (d *defragmenter) makeRoom(move blockedMove) bool {
 	}
 }
 
-// listMovableStreams returns the settled streams in a random order that favors high
-// rates, so that the holders that one refusal failed to move do not stop the next.
+// listMovableStreams returns the settled streams in a random order, so that
+// the holders that one refusal failed to move do not stop the next.
 func listMovableStreams(current *state.State, requesterID string, random *rand.Rand) []*state.Stream {
 	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool {
 		return stream.ID == requesterID || !stream.IsActive || len(stream.Generations) > 1
 	})
-	keys := map[*state.Stream]float64{}
-	for _, s := range streams { keys[s] = random.ExpFloat64()/math.Pow(s.Spec.RateMbps, zRate) }
-	slices.SortFunc(streams, func(a, b *state.Stream) int { return cmp.Compare(keys[a], keys[b]) })
+	random.Shuffle(len(streams), func(a, b int) { streams[a], streams[b] = streams[b], streams[a] })
 	return streams
 }
 
@@ -222,7 +234,7 @@ func listMovableStreams(current *state.State, requesterID string, random *rand.R
 func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	graph, base := d.State.Graph(), holder.Base()
 	moved := state.Generation{Kind: state.Moved, Plan: target, RateBps: base.RateBps}
-	if len(d.moves) >= zMoves || addsExposure(graph, base.Plan, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
+	if len(d.moves) == maxMoveCount || addsExposure(graph, base.Plan, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}
 	held, needed := holder.ComputeReservations(graph), plan.ComputeReservations(graph, plan.Generation{Plan: target, ReservedBps: moved.ReservedBps()})

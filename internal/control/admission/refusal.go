@@ -33,10 +33,8 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 		return Decision{Retry: in.newRetry(request, nil), Await: releasing}, nil
 	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
-		for closest := range in.iterateClosestPlans(refused.request, refusal) {
-			if moves, found := in.findMoves(refused, closest); found {
-				return moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, closest)}.decide(in)
-			}
+		if cleared, moves := in.findMoves(refused, refusal); cleared != nil {
+			return moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
 		}
 	}
 	return Decision{}, in.explainRefusal(refused, refusal)

@@ -49,13 +49,17 @@ func admitAll(t testing.TB, graph *topology.Graph, requests []Request) time.Dura
 }
 
 func TestPeaksAreAdmittedWithShortDetours(t *testing.T) {
-	for name, files := range map[string][2][]byte{
-		"small":   {workload.SmallTopology, workload.SmallPeak},
-		"palomar": {workload.PalomarTopology, workload.PalomarPeak},
+	for name, example := range map[string]struct {
+		topologyFile, workloadFile []byte
+		maxDetour                  time.Duration
+	}{
+		// No plan for the small peak has a longest detour below 26.3 ms.
+		"small":   {workload.SmallTopology, workload.SmallPeak, 28 * time.Millisecond},
+		"palomar": {workload.PalomarTopology, workload.PalomarPeak, 26 * time.Millisecond},
 	} {
-		graph, requests := loadExample(t, files[0], files[1])
-		if longestDetour := admitAll(t, graph, requests); longestDetour > 32*time.Millisecond {
-			t.Errorf("%s: the longest detour is %v", name, longestDetour)
+		graph, requests := loadExample(t, example.topologyFile, example.workloadFile)
+		if longestDetour := admitAll(t, graph, requests); longestDetour > example.maxDetour {
+			t.Errorf("%s: the longest detour is %v, expected at most %v", name, longestDetour, example.maxDetour)
 		}
 	}
 }

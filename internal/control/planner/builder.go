@@ -1,9 +1,6 @@
 package planner
 
-import (
-	"math"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
 // relayOrder holds a rank for each relay. Within a block, primary edges lead to
 // lower ranks and backup edges to higher ranks. A receiver takes the primary from
@@ -11,9 +8,6 @@ import (
 type relayOrder []float64
 
 const unranked = infinity
-
-// noiseAmplitude bounds the natural logarithm of the factor that perturbs a weight.
-const noiseAmplitude = 1.5
 
 // demand requires a block's primary tree to reach one of two relays, and its backup
 // tree the other. A demand for one relay on both trees names it twice.
@@ -77,12 +71,13 @@ func (d *demand) selectPrimarySide(order relayOrder) int {
 }
 
 func (b *builder) computeTreeWeights(isPerturbed bool) {
+	var weightNoise noise
+	if isPerturbed {
+		weightNoise = drawNoise(b.random)
+	}
 	weights := resetSlice(b.blockBuilder.weights, len(b.edges), 0)
-	for e := range weights {
-		weights[e] = b.computeTreeWeight(edgeIndex(e))
-		if isPerturbed {
-			weights[e] *= math.Exp(noiseAmplitude * (2*b.random.Float64() - 1))
-		}
+	for e := range edgeIndex(len(weights)) {
+		weights[e] = b.computeTreeWeight(e) * weightNoise.getFactor(e)
 	}
 	b.blockBuilder.weights = weights
 	b.search.workCount += len(weights)

@@ -9,7 +9,7 @@ import (
 // A detour's recovery time is the part of the delivery gap that follows detection:
 // its round trip, the processing at each hop, and the packet spacing. See journal/short-detours.md.
 const (
-	preferredRecoveryMs = 58
+	preferredRecoveryMs = 56
 	hopProcessingMs     = 2.0
 	// suspicionMs is a low estimate of the detection time, which a change of delay overlaps.
 	suspicionMs = 20
@@ -54,17 +54,9 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		if e == protected || ev.edges[e].from == bypassed {
 			return false
 		}
-		cached := &ev.recentPrices[v][hopCount&3]
-		if cached.backup != e || cached.protected != protected || ev.isHitless {
-			*cached = cachedPrice{e, protected, float32(ev.getSparePrice(e, protected))}
-		}
-		price := float64(cached.price)
+		price := ev.getSparePrice(e, protected)
 		s.vertexCost[v] += price
-		use := &s.backupUses[current]
-		if *zGamma > 0 && use.price > 0 && !ev.isHitless && ev.edges[s.primary.parents[use.payer]].from != ev.edges[protected].from && ev.isRelay(v) {
-			s.price += *zGamma*min(price, use.price, maxPrice)
-		}
-		if price > use.price {
+		if use := &s.backupUses[current]; price > use.price {
 			s.price += price - use.price
 			use.price, use.payer = price, v
 		}
@@ -72,30 +64,29 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		if ev.keepsStream(s, current, bypassed) {
 			s.detourHops[v] = hopCount
 			ev.search.workCount += int(hopCount)
-			ev.chargeDetourDelay(s, v, hopCount, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
+			ev.chargeDetourDelay(s, v, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
 			return true
 		}
 	}
 	return false // the backup parents form a cycle
 }
 
-// chargeDetourDelay scores a detour of delayMs that raises its node's delay from the source by increaseMs.
-func (ev *evaluator) chargeDetourDelay(s *solution, v vertex, hopCount int32, delayMs, increaseMs float64) {
+// chargeDetourDelay scores the detour of v, which takes delayMs and raises v's delay from the source by increaseMs.
+func (ev *evaluator) chargeDetourDelay(s *solution, v vertex, delayMs, increaseMs float64) {
 	switchoverMs := math.Abs(increaseMs)
 	recoveryMs := switchoverMs - suspicionMs
 	if !ev.isHitless {
-		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(hopCount))
+		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(s.detourHops[v]))
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
 	}
-	if excessMs := recoveryMs + ev.packetSpacingMs - (*zPref); excessMs > 0 {
+	if excessMs := recoveryMs + ev.packetSpacingMs - preferredRecoveryMs; excessMs > 0 {
 		// The longest gap is what counts. The other detours have a weight so that the local search sees progress.
-		s.detourPenalty += ev.typicalPrice * ((*zEx)*excessMs + (*zMaxex)*max(0, excessMs-s.maxExcessMs))
-		s.vertexCost[v] += ev.typicalPrice * (*zMaxex) * excessMs
-		for u, hop := v, int32(0); hop < hopCount; u, hop = ev.edges[s.backup.parents[u]].from, hop+1 {
-			s.backupUses[u].isSlow = true
-		}
-		if excessMs > s.maxExcessMs {
-			s.maxExcessMs, s.slowest = excessMs, v
+		s.detourPenalty += ev.typicalPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
+		s.maxExcessMs = max(s.maxExcessMs, excessMs)
+		s.vertexCost[v] += ev.typicalPrice * maxExcessPricePerMs * excessMs
+		for range s.detourHops[v] {
+			s.backupUses[v].isSlow = true
+			v = ev.edges[s.backup.parents[v]].from
 		}
 	}
 	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {

@@ -27,15 +27,15 @@ func (ed *editor) startEditing(s *solution) {
 	ed.excluded = resetSlice(ed.excluded, s.primary.paths.wordCount, 0)
 }
 
-// improveSolution runs up to maxPassCount passes of local search on s, costliest
+// runLocalSearch runs up to maxPassCount passes of local search on s, costliest
 // vertex first. It returns early when the work count passes workLimit.
-func (ed *editor) improveSolution(s *solution, workLimit int) {
+func (ed *editor) runLocalSearch(s *solution, workLimit int) {
 	if !s.isValid() {
 		return
 	}
 	ed.startEditing(s)
 	ed.computeConflicts()
-	for range int(*zPass) {
+	for range maxPassCount {
 		initialCost := s.cost
 		for _, v := range ed.sortVerticesByCost() {
 			if ed.search.workCount > workLimit {
@@ -90,7 +90,11 @@ func (ed *editor) loadAvoidablePath(set relaySet, t *tree, accessEdge edgeIndex)
 	home := ed.edges[accessEdge].from
 	copy(set, t.paths.getSet(home))
 	set.add(home)
-	for dominator := ed.dominator[ed.edges[accessEdge].to]; dominator != ed.source; dominator = ed.dominator[dominator] {
+	ed.removeDominators(set, ed.edges[accessEdge].to)
+}
+
+func (n *network) removeDominators(set relaySet, v vertex) {
+	for dominator := n.dominator[v]; dominator != n.source; dominator = n.dominator[dominator] {
 		set.remove(dominator)
 	}
 }

@@ -12,26 +12,33 @@ import (
 const (
 	// lowWorkLimit applies if the first candidate is cheap, and highWorkLimit if it is costly.
 	lowWorkLimit  = 60_000
-	highWorkLimit = 300_000
+	highWorkLimit = 150_000
+	// shorteningWorkLimit applies in addition while a detour exceeds its preferred time by more than toleratedExcessMs.
+	shorteningWorkLimit = 200_000
+	toleratedExcessMs   = 1
+	// repairWorkLimit applies in addition while the best solution is infeasible.
+	repairWorkLimit = 300_000
 	// costlyUtilization is the utilization of an edge above which a solution that uses it is costly.
 	costlyUtilization = 0.4
+	// maxLookaheadNetworkSize is the relay count above which the lookahead gains less than the same work in other searches.
+	maxLookaheadNetworkSize = 150
 
-	candidateCount = 8
-	maxPassCount   = 3
-	// maxRepairCount and maxShorteningCount limit the restarts for a solution
-	// that is infeasible, and for one that only has a long detour.
-	maxRepairCount     = 32
-	maxShorteningCount = 64
-	// shorteningDelayWeight is the weight of 1 ms in those restarts, in units of the typical price.
-	shorteningDelayWeight = 0.2
+	maxPassCount = 3
+	// maxRestartCount limits the restarts of every request, and maxRepairCount those that follow while it is infeasible.
+	maxRestartCount = 5
+	maxRepairCount  = 32
+	// defaultDelayWeight is the weight of 1 ms in path searches, in units of the typical price.
+	defaultDelayWeight = 1.0
 )
 
 // findBestSolution leaves a valid solution in s.best.
 func (s *solver) findBestSolution() {
 	s.best.reset(s.network)
-	s.delayWeight = *zDw*s.typicalPrice
-	if s.method == MethodGreedy { s.delayWeight = 0 }
-	if s.request.Previous != nil && (s.editPreviousPlan() || (s.request.EditOnly && s.best.isValid())) {
+	s.delayWeight = defaultDelayWeight * s.typicalPrice
+	if s.method == MethodGreedy {
+		s.delayWeight = 0
+	}
+	if s.request.Previous != nil && s.editPreviousPlan() {
 		return
 	}
 	if s.method == MethodGreedy {
@@ -40,47 +47,72 @@ func (s *solver) findBestSolution() {
 	} else {
 		s.searchNewTrees()
 	}
-	if !s.best.isFeasible() && (s.best.price >= timingPenalty || !s.isProvenInfeasible()) {
+	if s.needsRepair() {
 		s.repairBest()
 	}
+}
+
+func (s *solver) needsRepair() bool {
+	if !s.best.isValid() || s.best.price >= timingPenalty {
+		return true
+	}
+	return !s.best.isFeasible() && !s.request.IsOptional && !s.isProvenInfeasible()
 }
 
 // editPreviousPlan reports whether an edit of the previous plan is feasible.
 func (s *solver) editPreviousPlan() bool {
 	s.editor.editPlan(&s.best, &s.candidate, s.request.Previous)
 	if !s.best.isFeasible() {
-		s.improveSolution(&s.best, s.computeWorkLimit(int(*zLow)))
+		s.improveSolution(&s.best, s.computeWorkLimit(lowWorkLimit))
 	}
 	return s.best.isFeasible()
 }
 
-// searchNewTrees builds candidates and improves the cheapest. Work that is left goes to restarts.
+// searchNewTrees builds up to two candidates and improves the cheaper. The remaining work goes to restarts.
 func (s *solver) searchNewTrees() {
-	if *zLa > 0 { s.computeLookahead(s.search) }
-	s.addCandidate(0)
-	work := int(*zLow)
-	if s.isCostly(&s.best) {
-		work = int(*zWork)
+	if s.method == MethodFull || s.source <= maxLookaheadNetworkSize {
+		s.computeLookahead(s.search)
 	}
-	candidateLimit, workLimit := s.computeWorkLimit(work/3), s.computeWorkLimit(work)
-	bestNumber := 0
-	for number := 1; number < int(*zCand) && s.search.workCount+s.candidateWork < candidateLimit; number++ {
-		if s.addCandidate(number) {
-			bestNumber = number
-		}
+	s.addCandidate(0)
+	work := lowWorkLimit
+	if s.isCostly(&s.best) {
+		work = highWorkLimit
+	}
+	workLimit, nextNumber := s.computeWorkLimit(work), 1
+	if s.hasWorkForCandidate(workLimit) && s.addCandidate(1) {
+		nextNumber = 2
 	}
 	s.improveSolution(&s.best, workLimit)
-	// The next number starts the backup tree at another home of the source, which no local change does.
-	for restart := 1; restart < int(*zStarts) && s.search.workCount+3*s.candidateWork < workLimit; restart++ {
-		s.addImprovedCandidate(bestNumber+restart, workLimit)
+	s.restartSearch(nextNumber, workLimit)
+}
+
+// restartSearch improves further candidates. firstNumber follows the best candidate's number, so
+// that its backup tree starts at another home of the source. Local changes rarely achieve that.
+func (s *solver) restartSearch(firstNumber, workLimit int) {
+	for restart := range maxRestartCount {
+		restartLimit := workLimit
+		if s.best.maxExcessMs > toleratedExcessMs && s.method != MethodFull {
+			restartLimit += shorteningWorkLimit
+		}
+		if !s.hasWorkForCandidate(restartLimit) {
+			s.improveSolution(&s.best, restartLimit)
+			return
+		}
+		s.addImprovedCandidate(firstNumber+restart, restartLimit)
 	}
 }
 
-// improveSolution divides the work up to workLimit between the local search and the rebuilding of regions.
+// hasWorkForCandidate reports whether another candidate would leave twice its own work for its improvement.
+func (s *solver) hasWorkForCandidate(workLimit int) bool {
+	return s.search.workCount+3*s.candidateWork < workLimit
+}
+
+// improveSolution gives the local search up to half of the work below workLimit, and the region search the rest.
 func (s *solver) improveSolution(target *solution, workLimit int) {
-	s.editor.improveSolution(target, s.search.workCount+(workLimit-s.search.workCount)/2)
-	s.region.editor, s.region.random = &s.editor, s.builder.random
-	s.region.run(target, &s.region.base, workLimit)
+	s.editor.runLocalSearch(target, s.search.workCount+(workLimit-s.search.workCount)/2)
+	if s.method != MethodGreedy {
+		s.regions.rebuildRegions(target, workLimit)
+	}
 }
 
 // isCostly reports whether more work on a solution is likely to matter.
@@ -100,6 +132,7 @@ func (s *solver) computeWorkLimit(work int) int {
 	return s.search.workCount + work
 }
 
+// addCandidate reports whether the candidate is the best so far.
 func (s *solver) addCandidate(number int) bool {
 	initialWork := s.search.workCount
 	s.builder.buildCandidate(&s.candidate, number)
@@ -117,15 +150,14 @@ func (s *solver) addImprovedCandidate(number, workLimit int) {
 func (s *solver) repairBest() {
 	// While a delay limit is violated, each pair of candidates trades delay against load differently.
 	delayWeights := [...]float64{1000 * s.typicalPrice, s.typicalPrice, capacityPenalty, s.typicalPrice / 10}
-	workLimit := s.computeWorkLimit(int(*zRepair))
-	if *zRepair == 0 && s.best.price < timingPenalty && s.best.isValid() {return}
+	workLimit := s.computeWorkLimit(repairWorkLimit)
 	const minRepairCount = 2
 	for number := range maxRepairCount {
 		s.delayWeight = 0
 		if s.best.exceedsDelay || s.best.exceedsGap {
 			s.delayWeight = delayWeights[number/2%len(delayWeights)]
 		}
-		s.addImprovedCandidate(number, s.computeWorkLimit(highWorkLimit/2))
+		s.addImprovedCandidate(number, s.computeWorkLimit(repairWorkLimit/2))
 		if s.best.isFeasible() || (number+1 >= minRepairCount && s.search.workCount > workLimit) {
 			return
 		}

@@ -19,13 +19,11 @@ type evaluator struct {
 	// maxSwitchoverMs is what I2 leaves for the terms that depend on the trees.
 	maxSwitchoverMs float64
 	packetSpacingMs float64
-	recentPrices [][4]cachedPrice
 }
 
 func (ev *evaluator) resetLimits(request Request) {
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
 	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
-	ev.recentPrices = resetSlice(ev.recentPrices, len(ev.nodes), [4]cachedPrice{})
 	ev.maxPathDelayMs = resetSlice(ev.maxPathDelayMs, len(ev.nodes), convertToMs(request.MaxDelay))
 	if request.MaxDelay == 0 {
 		for v, delayMs := range ev.computeShortestDelays() {

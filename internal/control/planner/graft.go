@@ -1,6 +1,10 @@
 package planner
 
-import "github.com/palomar-broadcast/treecast/internal/plan"
+import (
+	"iter"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
 
 // editPlan overwrites s with previous, pruned of the receivers that have left and
 // with the new receivers grafted on. It leaves s invalid if what remains of previous
@@ -28,24 +32,60 @@ func (ed *editor) editPlan(s, scratch *solution, previous *plan.Plan) {
 // graftReceiver overwrites best with the cheapest extension of the current solution to receiver.
 func (ed *editor) graftReceiver(receiver vertex, best *solution) {
 	best.cost = infinity
-	for _, primary := range ed.incoming[receiver] {
-		for _, backup := range ed.incoming[receiver] {
-			if (primary != backup || ed.edges[primary].isBridge) && ed.connectReceiver(primary, backup) {
-				ed.evaluateSolution(&ed.trial, nil, best.cost)
-				best.keepCheaper(&ed.trial)
+	for pair := range ed.iterateAccessPairs(receiver) {
+		ed.startTrial()
+		if ed.connectReceiver(pair, primarySide, 0) < infinity {
+			ed.evaluateSolution(&ed.trial, nil, best.cost)
+			best.keepCheaper(&ed.trial)
+		}
+	}
+}
+
+// accessPair holds a receiver's access edges, by side.
+type accessPair [2]edgeIndex
+
+func (n *network) iterateAccessPairs(receiver vertex) iter.Seq[accessPair] {
+	return func(yield func(accessPair) bool) {
+		for _, primary := range n.incoming[receiver] {
+			for _, backup := range n.incoming[receiver] {
+				if (primary != backup || n.edges[primary].isBridge) && !yield(accessPair{primary, backup}) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// connectReceiver starts a trial with disjoint paths to a receiver's two access edges.
-func (ed *editor) connectReceiver(primary, backup edgeIndex) bool {
-	ed.startTrial()
-	ed.loadAvoidablePath(ed.excluded, &ed.current.backup, backup)
-	ed.trial.primary.clearMembers(ed.network)
-	if !ed.connectPrimary(primary) || !ed.trial.primary.tracePath(ed.network, ed.edges[primary].from) {
-		return false
+// connectReceiver stores in the trial two disjoint paths from the current trees to pair,
+// starting with the path on side first. It returns their weight, or infinity if one is blocked.
+func (ed *editor) connectReceiver(pair accessPair, first side, weightNoise noise) float64 {
+	ed.search.workCount += len(pair)
+	ed.loadAvoidablePath(ed.excluded, ed.current.getTree(first.getOpposite()), pair[first.getOpposite()])
+	total := 0.0
+	for _, pathSide := range [...]side{first, first.getOpposite()} {
+		t, other, parents := ed.current.getTree(pathSide), ed.current.getTree(pathSide.getOpposite()), ed.trial.getTree(pathSide).parents
+		computeWeight := func(e edgeIndex) float64 {
+			switch edge := &ed.edges[e]; {
+			case other.parents[edge.to] == e && !edge.isBridge:
+				return infinity
+			case pathSide == primarySide:
+				return ed.computeTreeWeight(e) * weightNoise.getFactor(e)
+			default:
+				return (ed.getSparePrice(e, pair[primarySide]) + ed.delayWeight*edge.delayMs) * weightNoise.getFactor(e)
+			}
+		}
+		e := pair[pathSide]
+		if !ed.connectEdge(e, t, parents, computeWeight) {
+			return infinity
+		}
+		clear(ed.excluded)
+		for ; !t.isMember[ed.edges[e].from]; e = parents[ed.edges[e].from] {
+			total += computeWeight(e)
+			ed.excluded.add(ed.edges[e].from)
+		}
+		total += computeWeight(e)
+		ed.excluded.addAll(t.paths.getSet(ed.edges[e].from))
+		ed.removeDominators(ed.excluded, ed.edges[pair[pathSide]].to)
 	}
-	ed.loadAvoidablePath(ed.excluded, &ed.trial.primary, primary)
-	return ed.connectBackup(backup)
+	return total
 }

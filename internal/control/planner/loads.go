@@ -10,8 +10,10 @@ const (
 	// loadExponent is the natural logarithm of the ratio between the prices of a full and an empty edge.
 	loadExponent = 8
 	// minPeakUtilization limits how steep prices become on a nearly empty network.
-	minPeakUtilization = 0.3
-	minTypicalPrice    = 0.25
+	minPeakUtilization = 0.4
+	minTypicalPrice    = 0.06
+	// forwardingWeight is the forwarding price of an empty network, in units of the typical price.
+	forwardingWeight = 2
 )
 
 // edgeLoad is the state of an edge's arc in the ledger.
@@ -20,7 +22,7 @@ type edgeLoad struct {
 	// freeBps is what the primary rate and the highest spare rate leave of capacityBps.
 	freeBps float64
 	// price is charged for raising the load by the stream's reserved rate.
-	price, mult float64
+	price float64
 }
 
 // computeUtilization returns the share of the capacity in use after adding addedBps, at most 1.
@@ -53,28 +55,15 @@ func (p *pricer) priceLoads() {
 	medianUtilization := p.utilizations[len(p.utilizations)/2]
 	// Where a few edges are far busier than the rest, delay preferences must not use them up.
 	evenness := medianUtilization / peakUtilization
-	var cn, cs, ci float64
-	for e, edge := range p.edges { if p.isRelay(edge.to) && p.isRelay(edge.from) { cn++; cs += p.loads[e].capacityBps; ci += 1/p.loads[e].capacityBps } }
-	p.typicalPrice = max(*zMintyp, math.Exp(*zTop*medianUtilization)*math.Pow(evenness, *zFade)**zTyp*math.Pow(cn*cn/cs/ci, *zCf))
+	p.typicalPrice = max(minTypicalPrice, math.Exp(loadExponent*medianUtilization)*evenness*evenness)
+	p.forwardingPrice = forwardingWeight * (1 - peakUtilization) * p.typicalPrice
 
-	slope := (*zExp + *zUneven*max(0,1-evenness/.7)) / max(peakUtilization, *zMinpeak)
-	p.spareSlope = *zSexp
-	if *zSslope > 0 { p.spareSlope = *zSslope*slope }
+	slope := loadExponent / max(peakUtilization, minPeakUtilization)
 	meanCapacityBps := totalCapacityBps / float64(len(p.utilizations))
 	for e := range p.loads {
 		load := &p.loads[e]
-		f := func(slope float64) float64 {
-		level := math.Exp(*zTop*peakUtilization - slope*(peakUtilization-load.computeUtilization(0)))
+		level := math.Exp(loadExponent*peakUtilization - slope*(peakUtilization-load.computeUtilization(0)))
 		rise := level * math.Expm1(slope*min(1, p.reservedBps/load.capacityBps))
-		return rise*meanCapacityBps/(slope*p.reservedBps) }
-		price := f(slope)
-		load.mult = 1
-		if arc := p.edges[e].arc; *zMult > 0 && p.isRelay(p.edges[e].to) && load.computeUtilization(0) > .7*peakUtilization {
-			var a, b int64
-			for _, sp := range p.ledger.ListSpare(arc) { if int(sp.Failure) < p.graph.RelayCount() { b = max(b, min(a, sp.Bps)); a = max(a, sp.Bps) } }
-			load.mult += *zMult*(math.Exp(-slope*float64(a-b)/load.capacityBps)-math.Exp(-slope*float64(a)/load.capacityBps))
-		}
-		if *zSteep > 0 { price += *zSteep*f(*zSk/max(peakUtilization,.3)) }
-		load.price = min(maxPrice, price)
+		load.price = min(maxPrice, rise*meanCapacityBps/(slope*p.reservedBps))
 	}
 }

@@ -26,7 +26,7 @@ func (p *pricer) computeLookahead(search *pathSearch) {
 		}
 		for _, e := range p.outgoing[tail] {
 			if head := p.edges[e].to; tail != p.dominator[head] {
-				p.lookahead[e] = *zLaw * search.findHighestUpstreamWeight(head, getPrice)
+				p.lookahead[e] = lookaheadWeight * search.findHighestUpstreamWeight(head, getPrice)
 			}
 		}
 	}
@@ -39,7 +39,7 @@ func (s *pathSearch) findHighestUpstreamWeight(head vertex, computeWeight weight
 	s.searchUpstream(head, computeWeight, func(v vertex) bool {
 		last = v
 		settledCount++
-		return v == s.source || settledCount > int(*zLa)
+		return v == s.source || settledCount > lookaheadRelayCount
 	})
 	highestWeight := 0.0
 	for e := s.via[last]; e != noEdge; e = s.via[s.edges[e].to] {

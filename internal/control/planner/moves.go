@@ -39,11 +39,11 @@ func (ed *editor) tryPrimaryEdge(e edgeIndex) {
 func (ed *editor) tryBackupEdge(e edgeIndex) {
 	v := ed.edges[e].to
 	if ed.current.backupUses[v].price == 0 {
-		return // No detour crosses v, so the cost cannot change.
+		return // v is behind a bridge, and has no detour.
 	}
 	ed.startTrial()
 	ed.excludeConflicts(&ed.backupConflicts, v)
-	if ed.connectBackup(e) && (*zFilter == 0 || ed.current.backupUses[v].isSlow || ed.lowersDetourPrice(v)) {
+	if ed.connectBackup(e) && (ed.current.backupUses[v].isSlow || ed.lowersDetourPrice(v)) {
 		ed.finishTrial()
 	}
 }

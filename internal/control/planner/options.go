@@ -13,7 +13,7 @@ type Method int
 const (
 	// MethodAdaptive is the default. It spends more work where its first plan is costly.
 	MethodAdaptive Method = iota
-	// MethodFull builds every candidate and finishes the local search on any size of network.
+	// MethodFull builds every candidate and finishes every search on any size of network.
 	MethodFull
 	// MethodGreedy is the baseline for comparisons: two fewest-hop trees, both reserved.
 	MethodGreedy

@@ -3,12 +3,13 @@
 //
 // A request passes through these types:
 //
-//	network    the usable part of the graph, and its biconnected blocks
-//	pricer     the price of each edge as primary or spare capacity
-//	builder    candidate solutions that meet I1 by construction
-//	evaluator  a solution's validity, detours and cost
-//	editor     local search, and small edits of a previous plan
-//	solver     how much work each of those gets
+//	network       the usable part of the graph, and its biconnected blocks
+//	pricer        the price of each edge as primary or spare capacity
+//	builder       candidate solutions that meet I1 by construction
+//	evaluator     a solution's validity, detours and cost
+//	editor        local search, and small edits of a previous plan
+//	regionSearch  larger changes, by removing receivers and connecting them again
+//	solver        how much work each of those gets
 //
 // The result depends only on the arguments, never on a clock or on earlier calls.
 package planner
@@ -44,12 +45,12 @@ type Request struct {
 
 	// Previous is the stream's current plan. A small edit of it is preferred to new trees.
 	Previous *plan.Plan
-	// EditOnly refuses the request if Previous is valid but no edit of it fits, which bounds the work.
-	EditOnly bool
 	// Held is what the stream has in the ledger already. The new plan may reuse it.
 	Held plan.Reservations
 	// Avoid lists relays and links that are treated as absent from the graph.
 	Avoid []topology.FailureIndex
+	// IsOptional saves the restarts that precede a refusal for capacity.
+	IsOptional bool
 	// Seed selects the random perturbations of prices.
 	Seed uint64
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// delayPricePerMs is charged for every use of an edge.
-	delayPricePerMs = 0.2
+	delayPricePerMs = 0.05
 	// heldDiscount is the share of the price waived on capacity that the stream holds already.
 	heldDiscount = 0.9
 
@@ -36,10 +36,11 @@ type pricer struct {
 	reservedBps float64
 	// isHitless prices backup edges like primary edges.
 	isHitless bool
-	// typicalPrice follows the median edge. It is the unit of the delay preferences.
+	// typicalPrice follows the median edge. It is the unit of the preferences for short detours and small trees.
 	typicalPrice float64
-	spareSlope float64
-	// delayWeight is an extra weight for each ms, which biases path searches when a delay limit binds.
+	// forwardingPrice is charged for the CPU time that each primary edge takes.
+	forwardingPrice float64
+	// delayWeight is an extra weight for each ms, which biases path searches but is no part of the cost.
 	delayWeight float64
 
 	// These are indexed by edge.
@@ -77,8 +78,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 		price := 1.0 // MethodGreedy counts hops
 		if method != MethodGreedy {
 			held, _ := p.held.FindArc(edge.arc)
-			price = p.discountHeld(p.loads[e].price**zPmul*p.loads[e].mult, held.PrimaryBps) + *zDp*edge.delayMs + minPrice
-			if p.isRelay(edge.to) { price += *zHop*min(*zHopcap,p.typicalPrice) }
+			price = p.discountHeld(p.loads[e].price, held.PrimaryBps) + p.forwardingPrice + delayPricePerMs*edge.delayMs + minPrice
 		}
 		p.primaryPrice[e] = price + p.computePenalty(p.loads[e].freeBps)
 	}
@@ -106,7 +106,6 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	if p.isHitless {
 		return p.primaryPrice[backup]
 	}
-	const fibonacciMultiplier = 0x9e3779b1
 	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
 	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache))>>32]
 	if cached.backup != backup || cached.protected != protected {
@@ -131,10 +130,10 @@ func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {
 func (p *pricer) priceSpareAbove(backup edgeIndex, failure topology.FailureIndex, spareBps int64) float64 {
 	edge, load := &p.edges[backup], &p.loads[backup]
 	slackBps := float64(p.ledger.MaxSpareBps(edge.arc) - spareBps)
-	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-p.spareSlope*slackBps/load.capacityBps)) / 2
+	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
 	if len(p.held) > 0 {
 		held, _ := p.held.FindArc(edge.arc)
 		price = p.discountHeld(price, held.PrimaryBps+held.SpareBps(failure))
 	}
-	return price + *zSdp*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
+	return price + delayPricePerMs*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
 }

@@ -66,6 +66,7 @@ func TestEveryCandidateIsValid(t *testing.T) {
 			return
 		}
 		s.computeLookahead(s.search)
+		const candidateCount = 8
 		for number := range candidateCount {
 			if s.builder.buildCandidate(&s.candidate, number); !s.candidate.isValid() {
 				t.Errorf("candidate %d is invalid", number)

@@ -1,173 +1,158 @@
 package planner
 
-import (
-	"math"
-	"math/rand/v2"
+import "math/rand/v2"
+
+// See journal/region-search.md for the measurements behind these constants.
+const (
+	// maxStallCount ends the search after this many rebuilds in a row that gain less than minRelativeGain.
+	maxStallCount   = 80
+	minRelativeGain = 0.001
+	// A region of more than maxRegionSize receivers is drawn again, up to maxRegionDrawCount times in all.
+	maxRegionSize      = 40
+	maxRegionDrawCount = 4
+	// perturbedShare is the share of the rebuilds that perturb the weights. Independently,
+	// the same share gives the first receiver's primary path to a random home.
+	perturbedShare = 0.7
 )
 
-type regionRebuilder struct {
+// regionSearch is a large neighborhood search. Each step removes all the receivers that depend on
+// one relay and connects them again. Unlike the editor's moves, that can reverse the direction of a ring.
+type regionSearch struct {
 	*editor
-	random    *rand.Rand
+	random *rand.Rand
+	// rebuilt is the editor's current solution during the search.
+	rebuilt solution
+	// receivers lists the receivers of the region.
 	receivers []vertex
-	salt      uint32
-	changed []vertex
-	base solution
 }
 
-var noiseFactors = func() (factors [256]float64) {
-	for index := range factors {
-		factors[index] = math.Exp(noiseAmplitude * (2*float64(index)/float64(len(factors)-1) - 1))
+// rebuildRegions improves best until it stalls or the work count passes workLimit.
+func (r *regionSearch) rebuildRegions(best *solution, workLimit int) {
+	if !best.isValid() || len(best.primary.relays) == 0 {
+		return
 	}
-	return factors
-}()
-
-func (r *regionRebuilder) noise(e edgeIndex) float64 {
-	if r.salt == 0 { return 1 }
-	h := (uint32(e)+1)*r.salt
-	return noiseFactors[(h^h>>15)*0x9e3779b1>>24]
-}
-
-func (r *regionRebuilder) run(best, scratch *solution, workLimit int) {
-	if !best.isValid() || r.vertexCount() == r.source+1 { return }
-	scratch.reset(r.network)
-	r.startEditing(scratch)
-	dw := r.delayWeight
-	defer func() { r.delayWeight = dw }()
-	for stall := 0; stall < int(*zStall) && r.search.workCount < workLimit; stall++ {
-		r.delayWeight = dw*[...]float64{0,1,4}[r.random.IntN(3)]
-		r.salt = 0
-		if r.random.Float64() < *zNoise { r.salt = r.random.Uint32()|1 }
-		r.removeRegion(best)
-		zN[0]++
-		if !r.reconnect() { continue }
-		r.evaluateSolution(scratch, nil, best.cost*(1-1e-13))
-		if !scratch.isValid() { continue }
-		if *zPolish > 0 {
-			r.changed = r.changed[:0]
-			for v := range r.source {
-				if scratch.primary.parents[v] != best.primary.parents[v] || scratch.backup.parents[v] != best.backup.parents[v] {
-					r.changed = append(r.changed, v)
-				}
-			}
-			r.computeConflicts()
-			for _, v := range r.changed { if r.search.workCount < workLimit {r.improveVertex(v)} }
+	r.rebuilt.reset(r.network)
+	r.startEditing(&r.rebuilt)
+	delayWeights := [...]float64{r.delayWeight, 0, 4 * r.delayWeight}
+	for stallCount := 0; stallCount < maxStallCount && r.search.workCount < workLimit; stallCount++ {
+		r.delayWeight = delayWeights[r.random.IntN(len(delayWeights))]
+		r.selectRegion(best)
+		r.copyWithoutRegion(best)
+		if !r.connectRegion() {
+			continue
 		}
-		if scratch.cost < .999*best.cost { stall = 0 }
-		if best.keepCheaper(scratch) { zN[3]++ }
+		r.evaluateSolution(&r.rebuilt, nil, best.cost)
+		if r.rebuilt.cost < (1-minRelativeGain)*best.cost {
+			stallCount = 0
+		}
+		best.keepCheaper(&r.rebuilt)
+	}
+	r.delayWeight = delayWeights[0]
+}
+
+// selectRegion draws a relay, and lists the receivers below it on one tree or on both.
+func (r *regionSearch) selectRegion(s *solution) {
+	for range maxRegionDrawCount {
+		center, first, second := r.drawRelayAbove(s, r.drawCostlyVertex(s)), r.drawTree(s), r.drawTree(s)
+		r.receivers = r.receivers[:0]
+		for receiver := r.source + 1; receiver < r.vertexCount(); receiver++ {
+			isBelowCenter := func(t *tree) bool { return t.paths.getSet(r.edges[t.parents[receiver]].from).contains(center) }
+			if isBelowCenter(first) || isBelowCenter(second) {
+				r.receivers = append(r.receivers, receiver)
+			}
+		}
+		r.search.workCount += len(r.nodes) / 4
+		if len(r.receivers) > 0 && len(r.receivers) <= maxRegionSize {
+			return
+		}
 	}
 }
-var zN [4]int
 
-func (r *regionRebuilder) selectCenter(s *solution) vertex {
-	weight := func(v vertex) float64 {
-		if s.primary.parents[v] == noEdge { return 0 }
-		if *zBias == 0 { return 1 }
-		if *zBias == 1 { return s.vertexCost[v] }
-		return math.Sqrt(s.vertexCost[v])
-	}
+func (r *regionSearch) drawTree(s *solution) *tree { return s.getTree(side(r.random.IntN(2))) }
+
+// drawCostlyVertex draws a vertex of the primary tree in proportion to its cost.
+func (r *regionSearch) drawCostlyVertex(s *solution) vertex {
 	total := 0.0
-	for v := range r.vertexCount() { total += weight(v) }
-	if *zBias == 2 && s.detourPenalty > 0 { total *= 1.5 }
-	remaining, v := total*r.random.Float64(), s.slowest
-	for u := range r.vertexCount() {
-		if remaining -= weight(u); remaining < 0 { v = u; break }
+	for v, e := range s.primary.parents {
+		if e != noEdge {
+			total += s.vertexCost[v]
+		}
 	}
-	t := &s.primary
-	if r.random.IntN(2) == 0 { t = &s.backup }
-	for !r.isRelay(v) || r.random.IntN(2) == 0 {
-		p := r.edges[t.parents[v]].from
-		if p == r.source { break }
-		v = p
+	remaining := total * r.random.Float64()
+	for v, e := range s.primary.parents {
+		if e != noEdge {
+			if remaining -= s.vertexCost[v]; remaining < 0 {
+				return vertex(v)
+			}
+		}
+	}
+	return r.vertexCount() - 1
+}
+
+// drawRelayAbove returns v or one of its nearest ancestors on either tree.
+func (r *regionSearch) drawRelayAbove(s *solution, v vertex) vertex {
+	t := r.drawTree(s)
+	for r.edges[t.parents[v]].from != r.source && (!r.isRelay(v) || r.random.IntN(2) == 0) {
+		v = r.edges[t.parents[v]].from
 	}
 	return v
 }
 
-func (r *regionRebuilder) removeRegion(best *solution) {
-	s := r.current
-	copy(s.primary.parents, best.primary.parents)
-	copy(s.backup.parents, best.backup.parents)
-	for range 4 {
-		center, mode := r.selectCenter(best), r.random.IntN(3)
-		r.receivers = r.receivers[:0]
-		r.search.workCount += len(r.nodes)/4
-		for v := r.source + 1; v < r.vertexCount(); v++ {
-			if (mode != 0 && best.primary.paths.getSet(r.edges[s.primary.parents[v]].from).contains(center)) ||
-				(mode != 1 && best.backup.paths.getSet(r.edges[s.backup.parents[v]].from).contains(center)) {
-				r.receivers = append(r.receivers, v)
-			}
+// copyWithoutRegion overwrites rebuilt with the part of s that the other receivers need.
+func (r *regionSearch) copyWithoutRegion(s *solution) {
+	for _, treeSide := range [...]side{primarySide, backupSide} {
+		t := r.rebuilt.getTree(treeSide)
+		copy(t.parents, s.getTree(treeSide).parents)
+		for _, receiver := range r.receivers {
+			t.parents[receiver] = noEdge
 		}
-		if len(r.receivers) > 0 && len(r.receivers) <= int(*zRegion) { break }
+		t.clearMembers(r.network)
+		t.traceReceivers(r.network)
+		for _, relay := range r.rebuilt.primary.relays {
+			t.tracePath(r.network, relay)
+		}
+		t.pruneNonMembers()
 	}
-	for _, v := range r.receivers { s.primary.parents[v], s.backup.parents[v] = noEdge, noEdge }
-	r.search.workCount += len(r.nodes)/2
-	s.primary.clearMembers(r.network)
-	s.primary.traceReceivers(r.network)
-	s.backup.clearMembers(r.network)
-	s.backup.traceReceivers(r.network)
+	r.search.workCount += len(r.nodes) / 2
 }
 
-func (r *regionRebuilder) reconnect() bool {
-	s := r.current
-	kept := s.primary.relays
-	keep := func() { for _, relay := range kept { s.backup.tracePath(r.network, relay) } }
-	if r.random.Float64() < *zKeep { keep() }
+// connectRegion adds the region's receivers to rebuilt in a random order, and reports whether each found two paths.
+func (r *regionSearch) connectRegion() bool {
+	var weightNoise noise
+	if r.random.Float64() < perturbedShare {
+		weightNoise = drawNoise(r.random)
+	}
 	r.random.Shuffle(len(r.receivers), func(a, b int) { r.receivers[a], r.receivers[b] = r.receivers[b], r.receivers[a] })
-	for i, v := range r.receivers {
-		isRandom := i == 0 && r.random.Float64() < *zFlip
-		bestW, bestPair, first := infinity, [2]edgeIndex{}, r.random.IntN(2)
-		var last [2]edgeIndex
-		for try := 0; try < 2 && bestW == infinity; try++ {
-			first = 1 - first
-			for _, p := range r.incoming[v] {
-				for _, b := range r.incoming[v] {
-					if p == b && !r.edges[p].isBridge { continue }
-					last = [2]edgeIndex{p, b}
-					w := r.connectPair(last, first)
-					if w < infinity && isRandom { w = r.random.Float64() }
-					if w < bestW { bestW, bestPair = w, last }
-				}
-			}
-		}
-		if bestW == infinity { return false }
-		if last != bestPair { r.connectPair(bestPair, first) }
-		for side, t := range [2]*tree{&s.primary, &s.backup} {
-			parents := r.trial.primary.parents
-			if side == 1 { parents = r.trial.backup.parents }
-			t.parents[v] = bestPair[side]
-			home := r.edges[bestPair[side]].from
-			for u := home; !t.isMember[u]; u = r.edges[parents[u]].from { t.parents[u] = parents[u] }
-			t.tracePath(r.network, home)
+	for offset, receiver := range r.receivers {
+		// The path that is found first may block the other.
+		first, isRandom := side(r.random.IntN(2)), offset == 0 && r.random.Float64() < perturbedShare
+		if !r.addReceiver(receiver, first, weightNoise, isRandom) && !r.addReceiver(receiver, first.getOpposite(), weightNoise, isRandom) {
+			return false
 		}
 	}
-	keep()
-	s.backup.pruneNonMembers()
 	return true
 }
 
-func (r *regionRebuilder) connectPair(pair [2]edgeIndex, side int) float64 {
-	trees := [2]*tree{&r.current.primary, &r.current.backup}
-	parents := [2][]edgeIndex{r.trial.primary.parents, r.trial.backup.parents}
-	weight := func(e edgeIndex) float64 {
-		if e == trees[1-side].parents[r.edges[e].to] && r.isRelay(r.edges[e].to) && trees[1-side].isMember[r.edges[e].to] && !r.edges[e].isBridge { return infinity }
-		if side == 0 { return r.computeTreeWeight(e)*r.noise(e) }
-		return (r.getSparePrice(e, pair[0]) + r.delayWeight*r.edges[e].delayMs)*r.noise(e)
-	}
-	total := 0.0
-	r.search.workCount += 2
-	r.loadAvoidablePath(r.excluded, trees[1-side], pair[1-side])
-	for range 2 {
-		t, e := trees[side], pair[side]
-		if !r.connectEdge(e, t, parents[side], weight) { return infinity }
-		clear(r.excluded)
-		for {
-			total += weight(e)
-			u := r.edges[e].from
-			if t.isMember[u] { r.excluded.addAll(t.paths.getSet(u)); break }
-			r.excluded.add(u)
-			e = parents[side][u]
+// addReceiver connects receiver over its lightest pair of access edges, or over a random pair if isRandom is set.
+func (r *regionSearch) addReceiver(receiver vertex, first side, weightNoise noise, isRandom bool) bool {
+	var best, last accessPair
+	bestWeight := infinity
+	for last = range r.iterateAccessPairs(receiver) {
+		weight := r.connectReceiver(last, first, weightNoise)
+		if weight < infinity && isRandom {
+			weight = r.random.Float64()
 		}
-		for d := r.dominator[r.edges[pair[0]].to]; d != r.source; d = r.dominator[d] { r.excluded.remove(d) }
-		side = 1 - side
+		if weight < bestWeight {
+			best, bestWeight = last, weight
+		}
 	}
-	return total
+	if bestWeight == infinity {
+		return false
+	}
+	if best != last {
+		r.connectReceiver(best, first, weightNoise)
+	}
+	r.rebuilt.primary.copyPath(r.network, &r.trial.primary, receiver)
+	r.rebuilt.backup.copyPath(r.network, &r.trial.backup, receiver)
+	return true
 }

@@ -67,6 +67,14 @@ func (t *tree) traceReceivers(n *network) bool {
 	return true
 }
 
+// copyPath adds the path to receiver in other, from the last member of t on it.
+func (t *tree) copyPath(n *network, other *tree, receiver vertex) {
+	for v := receiver; v == receiver || !t.isMember[v]; v = n.edges[t.parents[v]].from {
+		t.parents[v] = other.parents[v]
+	}
+	t.tracePath(n, n.edges[t.parents[receiver]].from)
+}
+
 // pruneNonMembers removes the parents of the relays that are not members.
 func (t *tree) pruneNonMembers() {
 	for relay, isMember := range t.isMember {
@@ -82,16 +90,34 @@ type solution struct {
 	// These are indexed by vertex, and valid on the primary tree.
 	detourHops  []int32
 	pathDelayMs []float64
-	// vertexCost is the price of a vertex's primary edge and its whole detour.
+	// vertexCost is the price of a vertex's primary edge and its whole detour, with the
+	// penalties for their delays. The searches use it to select what to change.
 	vertexCost []float64
-	// backupUses is indexed by vertex.
+	// backupUses is indexed by the head of the backup edge.
 	backupUses []backupUse
 	score
 }
 
+// side selects one of a solution's trees.
+type side int
+
+const (
+	primarySide side = iota
+	backupSide
+)
+
+func (s side) getOpposite() side { return 1 - s }
+
+func (s *solution) getTree(treeSide side) *tree {
+	if treeSide == primarySide {
+		return &s.primary
+	}
+	return &s.backup
+}
+
 // backupUse summarizes the detours that cross one backup edge.
 type backupUse struct {
-	// price is the highest that any of them pays for the edge, and payer is the vertex whose detour pays it.
+	// price is the edge's highest price for any of them, and payer is the vertex whose detour has it.
 	price float64
 	payer vertex
 	// isSlow is set if one of them has a penalty for its delay.
@@ -108,7 +134,6 @@ type score struct {
 	detourPenalty float64
 	// maxExcessMs is the most by which one of them does.
 	maxExcessMs float64
-	slowest vertex
 	// exceedsDelay is set if a receiver's primary path is too long.
 	exceedsDelay bool
 	// exceedsGap is set if the solution violates I2.

@@ -11,8 +11,8 @@ import (
 type solver struct {
 	*evaluator
 	builder builder
-	editor  editor
-	region regionRebuilder
+	editor  *editor
+	regions regionSearch
 	seed    *rand.PCG
 
 	// fullLedger includes request.Held.
@@ -28,10 +28,12 @@ func newSolver() *solver {
 	n := new(network)
 	ev := &evaluator{pricer: &pricer{network: n}, search: &pathSearch{network: n}}
 	seed := new(rand.PCG)
+	random, ed := rand.New(seed), &editor{evaluator: ev}
 	return &solver{
 		evaluator: ev,
-		builder:   builder{evaluator: ev, random: rand.New(seed), blockBuilder: blockBuilder{pricer: ev.pricer, search: ev.search}},
-		editor:    editor{evaluator: ev},
+		builder:   builder{evaluator: ev, random: random, blockBuilder: blockBuilder{pricer: ev.pricer, search: ev.search}},
+		editor:    ed,
+		regions:   regionSearch{editor: ed, random: random},
 		seed:      seed,
 	}
 }
