@@ -31,12 +31,12 @@ func (e *Engine) receiveBatch(now monotime.Time, peer *peer) {
 	batch := e.batch[:e.batchSize]
 	e.batchSize = 0
 	for index := range batch {
-		prefetch.Bytes(e.streamCache[batch[index].Stream%streamCacheSize], unsafe.Offsetof(Stream{}.entry))
+		e.streamCache[batch[index].Stream%streamCacheSize].Prefetch()
 	}
 	for index := range batch {
 		packet := &batch[index]
 		if packet.stream = e.findCachedStream(packet.Stream); packet.stream != nil {
-			packet.stream.prefetchState(packet)
+			packet.stream.prefetchDependencies(packet.Sequence, packet.sealed[0])
 		}
 	}
 	for index := range batch {
@@ -60,13 +60,23 @@ func (e *Engine) findCachedStream(number uint32) *Stream {
 	return *cached
 }
 
-func (s *Stream) prefetchState(packet *receivedPacket) {
+// Prefetch prepares for a packet of the stream, which may be nil.
+func (s *Stream) Prefetch() { prefetch.Bytes(s, unsafe.Offsetof(Stream{}.entry)) }
+
+// PrefetchPublish follows Prefetch, and prepares for a Publish.
+func (s *Stream) PrefetchPublish() {
+	if s.source != nil {
+		s.prefetchDependencies(s.log.Next(), s.source.keyNumber)
+	}
+}
+
+func (s *Stream) prefetchDependencies(sequence uint64, keyNumber uint8) {
+	s.keys.Prefetch(keyNumber)
 	if s.output != nil {
 		prefetch.Referent(s.output.sink, sinkPrefetchSize)
-		s.keys.Prefetch(packet.sealed)
 		return
 	}
-	s.log.Prefetch(packet.Sequence)
+	s.log.Prefetch(sequence)
 	for _, branch := range s.branches {
 		prefetch.Value(branch)
 	}

@@ -31,6 +31,7 @@ type Stream struct {
 	log        streamlog.Log
 	keys       streamkey.Ring
 	cache      relayCache
+	source     *source // set at the source gateway
 	output     *output // set at a receiving gateway
 	// branches and upstreams have one element for each peer, however many routes use it.
 	branches []*branch
@@ -45,7 +46,6 @@ type Stream struct {
 	routes        []*route
 	upstreams     []*upstream
 	repair        repairState
-	source        *source // set at the source gateway
 
 	repairCount uint64
 	deadline    monotime.Time

@@ -103,7 +103,8 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 // of the next Step. Call it after the engine's Receive and before the engine's Step.
 func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
-	for _, source := range g.sources {
+	for index, source := range g.sources {
+		prefetchSources(g.sources[index+1:])
 		deadline = min(deadline, source.step(now))
 	}
 	g.activeReceivers = slices.DeleteFunc(g.activeReceivers, func(r *receiver) bool {

@@ -15,8 +15,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
-// outputPrefetchSize is how much of an Output a Write is expected to touch.
-const outputPrefetchSize = 2 * prefetch.LineSize
+// endpointPrefetchSize is how much of an Input or Output a message is expected to touch.
+const endpointPrefetchSize = 2 * prefetch.LineSize
 
 // receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
@@ -109,7 +109,7 @@ func (r *receiver) activate() {
 // Prefetch implements forwarding.Sink.
 func (r *receiver) Prefetch() {
 	for _, output := range r.openOutputs {
-		prefetch.Referent(output, outputPrefetchSize)
+		prefetch.Referent(output, endpointPrefetchSize)
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
@@ -20,10 +22,11 @@ const (
 
 // source moves one stream's messages from its input to the engine. It implements Ingress.
 type source struct {
-	stream  *stream
-	input   *binding[Input]
-	policer policer
-	packer  *framing.Packer
+	stream    *stream
+	forwarder *forwarding.Stream
+	input     *binding[Input]
+	policer   policer
+	packer    *framing.Packer
 	// now is the time of the current step.
 	now monotime.Time
 
@@ -33,7 +36,7 @@ type source struct {
 }
 
 func newSource(owner *stream, mtu int) *source {
-	return &source{stream: owner, input: newInputBinding(""), packer: framing.NewPacker(owner.forwarder, mtu, owner.info.RateBps)}
+	return &source{stream: owner, forwarder: owner.forwarder, input: newInputBinding(""), packer: framing.NewPacker(owner.forwarder, mtu, owner.info.RateBps)}
 }
 
 func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
@@ -44,6 +47,20 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 		s.input.close()
 		s.input = newInputBinding(entry.URL)
 	}
+}
+
+// prefetchSources loads the state of the sources that step next, one level of pointers in each call.
+func prefetchSources(next []*source) {
+	const levelCount = 3
+	if len(next) < levelCount {
+		return
+	}
+	prefetch.Value(next[2])
+	prefetch.Bytes(next[1].input, 1)
+	prefetch.Value(next[1].packer)
+	next[1].forwarder.Prefetch()
+	prefetch.Referent(next[0].input.handle, endpointPrefetchSize)
+	next[0].forwarder.PrefetchPublish()
 }
 
 func (s *source) step(now monotime.Time) monotime.Time {

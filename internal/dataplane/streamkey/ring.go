@@ -59,8 +59,12 @@ func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte
 	return payload, err == nil
 }
 
-// Prefetch prepares for an Open of a sealed payload.
-func (r *Ring) Prefetch(sealed []byte) { prefetch.Referent(r.ciphers[sealed[0]%keyCount], cipherSize) }
+// Prefetch prepares for a Seal or an Open, if the key has had one.
+func (r *Ring) Prefetch(keyNumber uint8) {
+	if used := r.ciphers[keyNumber%keyCount]; used != nil {
+		prefetch.Referent(used, cipherSize)
+	}
+}
 
 func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
 	index := keyNumber % keyCount

@@ -9,6 +9,8 @@ import (
 
 const (
 	bufferSize = (wire.MaxFramesSize + prefetch.LineSize - 1) / prefetch.LineSize * prefetch.LineSize
+	// prefetchDistance is how many packets ahead a Pool prefetches a free buffer.
+	prefetchDistance = 2
 	// heapSlabSize is the slab size of a Pool without an Allocator.
 	heapSlabSize = 16 * bufferSize
 )
@@ -61,6 +63,9 @@ func (p *Pool) get() bufferID {
 	id := p.free[last]
 	p.free, p.unusedCount = p.free[:last], min(p.unusedCount, last)
 	p.getSlab(id).usedCount++
+	if last >= prefetchDistance {
+		prefetch.Bytes(&p.getBuffer(p.free[last-prefetchDistance])[0], bufferSize)
+	}
 	return id
 }
 
