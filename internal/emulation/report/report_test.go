@@ -34,7 +34,7 @@ func TestReportNamesTheWorstGapAndTheRecovery(t *testing.T) {
 		t.Errorf("worst gaps are %+v, expected %+v", r.WorstGaps, expected)
 	}
 	// The message that is sent after 500 ms is the first within 20 ms of the new level. It arrives 70 ms later.
-	if expected := []FaultEffect{{10, "kill r1", 110, 600}}; !slices.Equal(r.Faults, expected) {
+	if expected := []FaultEffect{{10, "kill r1", 0, 110, 600}}; !slices.Equal(r.Faults, expected) {
 		t.Errorf("faults are %+v, expected %+v", r.Faults, expected)
 	}
 	if r.MaxGapMs != 110 || r.MaxGapWithoutFaultMs != 10 || r.MaxLatencyMs != 120 || r.VerifiedMessageCount != 3000 {
@@ -66,7 +66,11 @@ func TestLoadIsAveragedAtPeakAndSummedAcrossRestarts(t *testing.T) {
 		h.Samples = append(h.Samples, history.Sample{At: node.At, DemandBps: []float64{0, 9, 9, 1}[index], Nodes: []history.NodeSample{node}})
 	}
 	expected := Load{LinkDropCount: 4, DeliveredGbps: 0.001053, LinkGbps: 2, CPUCores: 0.25, SocketOverflowCount: 1, IsHostSaturated: true}
-	if r := BuildReport(h); r.Load != expected || len(r.Warnings) != 1 {
+	r := BuildReport(h)
+	if period := r.Timeline[1]; len(r.Timeline) != 3 || r.Timeline[0].CPUCores != 1 || period.AtSeconds != 1 || period.LinkGbps != 2 || period.MaxGapMs != 10 {
+		t.Errorf("unexpected timeline %+v", r.Timeline)
+	}
+	if r.Load != expected || len(r.Warnings) != 1 {
 		t.Errorf("load is %+v with warnings %q, expected %+v and one warning", r.Load, r.Warnings, expected)
 	}
 }
