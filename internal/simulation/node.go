@@ -53,9 +53,10 @@ func (n *node) start() {
 	random := n.network.random
 	privateKey := sha256.Sum256([]byte(n.id))
 	n.engine = forwarding.New(forwarding.Config{
-		NodeID:   n.id,
-		Identity: link.Identity{PrivateKey: privateKey[:], GetCredential: func() []byte { return []byte(n.id) }, VerifyPeer: verifyPeer},
-		Random:   rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
+		NodeID:    n.id,
+		IsGateway: !n.network.graph.IsRelay(n.index),
+		Identity:  link.Identity{PrivateKey: privateKey[:], GetCredential: func() []byte { return []byte(n.id) }, VerifyPeer: verifyPeer},
+		Random:    rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
 		OnEvent: func(event forwarding.Event) {
 			if n.network.OnEvent != nil {
 				n.network.OnEvent(n.id, event)

@@ -58,3 +58,24 @@ func TestStreamsResumeAfterRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatKeepsStallingIsNotHeldDown(t *testing.T) {
+	t.Parallel()
+	network := startSmallPeak(t)
+	site := network.State().ListStreams()[0].Spec.Receivers[0]
+	for _, stream := range network.State().ListStreams() {
+		if stream.Spec.Source == site || slices.Contains(stream.Spec.Receivers, site) {
+			network.Exempt(stream.ID)
+		}
+	}
+	for stallCount := 1; stallCount <= 6; stallCount++ {
+		network.SetPaused(site, true)
+		network.Run(150 * time.Millisecond)
+		network.SetPaused(site, false)
+		if network.Run(250 * time.Millisecond); network.getNode(site).countLinksUp() == 0 {
+			t.Fatalf("%s has no link 250 ms after stall %d", site, stallCount)
+		}
+	}
+	network.WaitForRecovery()
+	checkPromises(t, network)
+}

@@ -35,6 +35,8 @@ const (
 type Config struct {
 	NodeID   string
 	Identity link.Identity
+	// IsGateway exempts the links of an isolated node from flap damping, because no detour leads around a site.
+	IsGateway bool
 	// Random supplies keys and epochs. Like crypto/rand.Reader, it must never fail.
 	Random io.Reader
 	// OnEvent, if set, is called synchronously. It must not call the engine.
@@ -166,7 +168,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	if now.Add(-longStall) > e.deadline {
 		e.stalledAt = now
 	}
-	deadline := now.Add(link.HelloInterval)
+	deadline, isDamped := now.Add(link.HelloInterval), !e.config.IsGateway || !e.isIsolated()
 	for _, peer := range e.peers {
 		if peer.session == nil {
 			continue
@@ -174,6 +176,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		if now.Add(-normalLateness) > e.deadline {
 			peer.session.DiscountStall(now, now.Sub(e.deadline)-normalLateness)
 		}
+		peer.session.SetDamping(isDamped)
 		if e.overload.isBehind() {
 			peer.session.DiscountLoss()
 		}

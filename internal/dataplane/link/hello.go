@@ -65,6 +65,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		State:        s.state,
 		RequestProbe: s.mtu.missingSize > 0,
 		IsOverloaded: s.isOverloaded,
+		SkipHoldDown: s.skipsHoldDown,
 		LargestSent:  uint16(s.largestSent),
 		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
@@ -93,6 +94,9 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	s.roundTrip.observe(now, hello)
 	if s.health != Down {
 		s.mtu.compare(now, int(hello.LargestSent))
+	}
+	if s.skipsHoldDown || hello.SkipHoldDown {
+		s.holdDownUntil = 0
 	}
 	s.followPeerState(now, hello.State)
 }

@@ -58,6 +58,7 @@ type liveness struct {
 	upAt          monotime.Time
 	flapCount     int
 	holdDownUntil monotime.Time
+	skipsHoldDown bool
 }
 
 // Health returns the current verdict.
@@ -65,6 +66,9 @@ func (s *Session) Health() Health { return s.health }
 
 // Reason returns why the link is not Up, or "".
 func (s *Session) Reason() Reason { return s.reason }
+
+// SetDamping sets whether both ends may hold a flapping link down, as they do at first.
+func (s *Session) SetDamping(isDamped bool) { s.skipsHoldDown = !isDamped }
 
 // DiscountStall excludes from the peer's silence a time in which the local
 // process did not run. The peer may share the stalled host.

@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-const helloSize = 14
+const helloSize = 15
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
 type SessionState uint8
@@ -21,6 +21,8 @@ type Hello struct {
 	RequestProbe bool
 	// IsOverloaded asks the peer to send only what is guaranteed.
 	IsOverloaded bool
+	// SkipHoldDown asks the peer not to damp the link, because the sender has no other.
+	SkipHoldDown bool
 	// LargestSent is the size of the largest datagram since the sender's previous Hello.
 	LargestSent uint16
 	// Timestamp is the sender's clock in microseconds, modulo 2^32.
@@ -31,7 +33,7 @@ type Hello struct {
 
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded))
+	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.SkipHoldDown))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	return binary.BigEndian.AppendUint32(buffer, h.Echo)
@@ -43,8 +45,9 @@ func ParseHello(frame []byte) Hello {
 		State:        SessionState(frame[1]),
 		RequestProbe: frame[2] != 0,
 		IsOverloaded: frame[3] != 0,
-		LargestSent:  binary.BigEndian.Uint16(frame[4:]),
-		Timestamp:    binary.BigEndian.Uint32(frame[6:]),
-		Echo:         binary.BigEndian.Uint32(frame[10:]),
+		SkipHoldDown: frame[4] != 0,
+		LargestSent:  binary.BigEndian.Uint16(frame[5:]),
+		Timestamp:    binary.BigEndian.Uint32(frame[7:]),
+		Echo:         binary.BigEndian.Uint32(frame[11:]),
 	}
 }
