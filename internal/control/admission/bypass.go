@@ -17,6 +17,7 @@ import (
 func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.Generation, error) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
+	request.PrefersHeldArcs = true
 	request.MaxDelay = MaxDelayMs * time.Millisecond // max_delay_ms does not bound the detours that a bypass replaces
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)
 	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })

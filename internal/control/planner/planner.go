@@ -47,6 +47,8 @@ type Request struct {
 	Previous *plan.Plan
 	// Held is what the stream has in the ledger already. The new plan may reuse it.
 	Held plan.Reservations
+	// PrefersHeldArcs avoids primary arcs outside those of Held, for a plan that runs beside the held ones.
+	PrefersHeldArcs bool
 	// Avoid lists relays and links that are treated as absent from the graph.
 	Avoid []topology.FailureIndex
 	// IsOptional saves the restarts that precede a refusal for capacity.

@@ -13,6 +13,8 @@ const (
 	delayPricePerMs = 0.05
 	// heldDiscount is the share of the price waived on capacity that the stream holds already.
 	heldDiscount = 0.9
+	// addedArcPrice applies with Request.PrefersHeldArcs, in units of the typical price. See journal/reprotection.md.
+	addedArcPrice = 100
 
 	// minPrice keeps every price positive, so that no edge is used without need.
 	minPrice = 0.01
@@ -79,6 +81,9 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 		if method != MethodGreedy {
 			held, _ := p.held.FindArc(edge.arc)
 			price = p.discountHeld(p.loads[e].price, held.PrimaryBps) + p.forwardingPrice + delayPricePerMs*edge.delayMs + minPrice
+			if request.PrefersHeldArcs && held.PrimaryBps == 0 {
+				price += addedArcPrice * p.typicalPrice
+			}
 		}
 		p.primaryPrice[e] = price + p.computePenalty(p.loads[e].freeBps)
 	}
