@@ -11,10 +11,12 @@ import (
 const (
 	preferredRecoveryMs = 56
 	hopProcessingMs     = 2.0
+	// pathHopMs is what each hop adds to the delay of a path on a busy host.
+	pathHopMs = 3.0
 	// suspicionMs is a low estimate of the detection time, which a change of delay overlaps.
 	suspicionMs = 20
 	// maxCountedSpacingMs keeps a very slow stream from paying for a gap that no detour can shorten.
-	maxCountedSpacingMs = 6.0
+	maxCountedSpacingMs = 14.0
 
 	// excessPricePerMs is charged, in units of the typical price, for each ms above preferredRecoveryMs.
 	excessPricePerMs = 0.1
@@ -64,17 +66,26 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		if ev.keepsStream(s, current, bypassed) {
 			s.detourHops[v] = hopCount
 			ev.search.workCount += int(hopCount)
-			ev.chargeDetourDelay(s, v, delayMs, s.pathDelayMs[current]+delayMs-s.pathDelayMs[v])
+			ev.chargeDetourDelay(s, v, current, delayMs)
 			return true
 		}
 	}
 	return false // the backup parents form a cycle
 }
 
-// chargeDetourDelay scores the detour of v, which takes delayMs and raises v's delay from the source by increaseMs.
-func (ev *evaluator) chargeDetourDelay(s *solution, v vertex, delayMs, increaseMs float64) {
-	switchoverMs := math.Abs(increaseMs)
-	recoveryMs := switchoverMs - suspicionMs
+// countPathRelays returns the number of relays on the primary path to a relay or the source.
+func (s *solution) countPathRelays(v vertex) int {
+	path := s.primary.paths.getSet(v)
+	return path.countShared(path)
+}
+
+// chargeDetourDelay scores the detour from origin to v, which takes delayMs.
+func (ev *evaluator) chargeDetourDelay(s *solution, v, origin vertex, delayMs float64) {
+	increaseMs := s.pathDelayMs[origin] + delayMs - s.pathDelayMs[v]
+	addedHopCount := s.countPathRelays(origin) + int(s.detourHops[v]) - s.countPathRelays(ev.edges[s.primary.parents[v]].from) - 1
+	switchoverMs, changeMs := math.Abs(increaseMs), increaseMs+pathHopMs*float64(addedHopCount)
+	// A slower path leaves a gap at the failover, and a faster one at the reversion.
+	recoveryMs := max(changeMs-suspicionMs, -changeMs)
 	if !ev.isHitless {
 		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(s.detourHops[v]))
 		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
