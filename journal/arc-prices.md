@@ -43,3 +43,33 @@ worse. The earlier figures were probably noise, since changing only the random s
 at 1.37 between 0.67% and 1.97%. It stays because the detour weights were set with it and Palomar's
 longest detour is 8 ms shorter, and the gap matters more. Removing it and setting those weights
 again, over several seeds, is the next experiment. Only the lookahead is clearly outside the noise.
+
+## With the region search
+
+Means of three sets of planner seeds (a72181f, removed in 003f778). "Hard" is defined in
+region-search.md, and its noise is about 0.4.
+
+| Variant | Hard, % refused | Longest detour in ms: small, Palomar |
+| --- | --- | --- |
+| Unchanged prices | 2.9 | 27, 25 |
+| No projection | 2.1 | 29, 27 |
+| Exponent 14 | 3.1 | 27, 25 |
+| A second, steeper term for the busiest arcs | 2.7 | 34, 27 |
+| A higher primary price where two failures bind an arc | 2.6 | 31, 25 |
+| A steeper spare price | 2.6 | 27, 26 |
+| Detour preference scaled by the spread of link capacities | 2.1 | 26, 25 |
+| Delay price 0.04 instead of 0.2, and a lower floor of the typical price | 2.1 | 27, 25 |
+
+We kept the last (as 0.05), which adds no code: on a young network the delay price outweighed the load
+price. The projection stays for its shorter detours.
+
+## Smaller primary trees
+
+Palomar's primary trees carried 97 Gbit/s of payload between relays at scale 1 (114 reserved), against
+the prototype's 80. With no preference for short detours they carry 89, so that is half the difference.
+
+| Change | Gbit/s | Cost |
+| --- | --- | --- |
+| Twice the load price for primary arcs | 92 | The small peak's longest detour rises to 32 ms |
+| Four typical prices for each primary arc | 84 | Palomar's rises by about 2 ms |
+| Two, fading to none as the busiest arc fills (kept) | 90 | Within the noise |

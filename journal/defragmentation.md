@@ -34,13 +34,28 @@ by the relay count, from one to four, so nothing changes up to 100 relays. At 30
 An earlier run with four plans gave 75 on a noisy host, so compare only within this table. The
 benchmark counts refused requests, not refused demand, and only this seed was measured.
 
+## Chained moves
+
+On cost266 a holder can often leave only if a third stream moves first (region-search.md). The
+holder is now planned with the blocking arc overbooked far beyond any other. Its closest plan then
+shows where it needs room, and one more level of moves makes that room. Dependent moves are committed
+in separate batches, because an old generation holds its capacity until it retires.
+
+| Change | Refused demand in percent |
+| --- | --- |
+| Chains | cost266 at 1.80: 2.2 to 1.2 |
+| 100 trials instead of 48 (now 160 for all closest plans together) | Hard seeds: 2.9 to 2.3 |
+| 400 trials instead of 160 | No gain |
+| 11 trials instead of 4 at 300 relays (now 8) | 2.3 to 0.6, for about 5 ms more a request |
+| Trials that only edit the holder's plan (a72181f, removed in 003f778) | Six cost266 workloads: 2.2 to 4.2 |
+| Trials without the final restarts (kept) | No loss |
+
+A test exposed an older defect. Further closest plans were found with the blocking link removed, so
+a hitless one could be invalid on the full graph. Streams moved, and the request was still refused.
+They now come from an overbooked ledger. In 36,000 random requests, no refused one moved a stream.
+
 ## What is left
 
-Moves are not chained: a holder that could leave only if a third stream moved stays. That probably
-limits cost266, where six links are full at once at scale 1.79.
-
-We also replayed the requests against the tightest cut alone, with no waste, refusing only what does
-not fit. That refuses 1.25% of cost266 at 1.79 and 1.26% of Palomar's day at 0.87. So those two goals
-need luck, or the refusal of small requests that fit. The day does come out at 0.94% at 0.87, and at
-1.00% at 0.88, which is that luck. For Palomar's peak at 0.80 the same replay gives 0.23%, which the
-planner matches.
+A replay against the cuts alone, refusing only what does not fit, refuses 1.25% of cost266 at 1.79
+and 1.26% of Palomar's day at 0.87. So those two goals need luck, or the refusal of small requests
+that fit. The planner refuses 1.25% and 1.05%.

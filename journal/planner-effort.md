@@ -24,7 +24,7 @@ Refused demand in percent, and ms of CPU for each request. Topology seed 7, work
 | 1 to 3 homes, 60 relays, 0.56 | 2.04 (27) | 1.68 (87) | 7.88 (11) | 7.66 (18) |
 | 1 to 3 homes, 60 relays, 0.58 | 0.39 (19) | 0 (23) | 4.43 (12) | 1.78 (14) |
 
-As shipped, the limit costs at most 0.4 points. Without defragmentation it would cost up to 2.7.
+In that version, the limit cost at most 0.4 points. Without defragmentation it would cost up to 2.7.
 
 ## Profile-driven changes
 
@@ -38,3 +38,14 @@ A request that a saturated cut proves infeasible skips the restarts.
 
 Each move of the local search still evaluates the whole solution. An incremental evaluator is the
 remaining large gain at 300 relays.
+
+## With the region search
+
+A costly request now gets two candidates and 150,000 units, and 200,000 more while a detour is too
+long. Changes in the cost of a plan, at equal work:
+
+| Change | Result |
+| --- | --- |
+| Price a new backup parent for its costliest detour before evaluating the whole solution | 2% lower on Palomar and germany50 |
+| Two candidates instead of eight | Within 1% |
+| No lookahead | 5% higher on germany50. At 300 relays 11% lower and 3 ms faster, so it is skipped above 150 |

@@ -30,3 +30,6 @@ format itself imposes most of I1 there.
 It roughly halves the refusals on two sparse backbones, which is worth about 2% of their capacity. So
 it ships as a switch. It is off by default because that gain is small beside the loss of a backup path
 that an operator can audit or make hitless.
+
+Since the region search, the reference peaks need the same scale with and without it. It still halved
+the refusals of cost266's seed 204 at 1.17 times its bound (5.3% to 2.8%).

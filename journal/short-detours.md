@@ -28,3 +28,19 @@ The last row. Where a few arcs are far busier than the rest, short detours use u
 at 0.80 (0.23% against 0.46% refused), because defragmentation lengthens some detours when the network
 fills: the longest is then 56 ms. On cost266 at 1.85 it costs 4.35% against 1.72%. The fading costs
 the small network 3 to 5 ms.
+
+## With the region search
+
+An exhaustive search of all plans for the small peak (`exact.py` in a72181f) gives 26.3 ms for stream
+s2 and 26.0 for s0 and s6, whatever the capacity. So 24 ms is impossible in this plan format.
+
+| Change, each against the sweep's own baseline | Small | Palomar |
+| --- | --- | --- |
+| Region search | 31.6 to 26.7 | None |
+| Extra work while a detour is too long | None | 26.4 to 24.9 |
+| Twice the weight of delay in every path search | 27.2 to 26.5 | None |
+| Preferred recovery time 55 ms instead of 58 | None | 24.9 to 23.5 |
+| 52 ms | 27.2 to 30.2 | 24.9 to 23.3 |
+
+At 52 ms, early streams probably spend the capacity that a later one needs. We chose 56. The reference
+peaks now give 26.4 and 23.5 ms.
