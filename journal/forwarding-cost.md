@@ -101,7 +101,7 @@ datagram stays, because a burst of generations multiplies the markers.
 
 Gateways stalled for up to 165 ms with 1,000 page faults in one iteration. A preempted loop kept its old clock reading, so
 every newer datagram looked early and was copied into emulator chunks that grew by `append`. The loop now reads the clock for
-each batch. A relay also populates its first 16 MiB of logs before it has links.
+each batch. A relay also populates its first 24 MiB of logs before it has links.
 
 Without the cipher, the two send workers cost more than they saved: 8.1 Gbit/s took 1.39 cores with them and 0.78 without,
 with a 99th percentile of 3.5 and 4.6 ms. They now join only when one loop's batches have grown.

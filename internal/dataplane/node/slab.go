@@ -17,11 +17,11 @@ const (
 	// page is usually cold, and a slow fault stalls the whole process (journal/startup-stalls.md).
 	firstRegionSize = 64 * slabSize
 	regionSize      = 256 * slabSize
-	// A node keeps one spare slab for each slabsPerSpare that it uses, up to maxSpareCount.
-	slabsPerSpare = 2
+	// From its second slab, a node keeps one spare for each slabsPerSpare in use, up to maxSpareCount.
+	slabsPerSpare = 8
 	maxSpareCount = 12
-	// firstSpareCount slabs hold the logs of a relay with an inflow of 250 Mbit/s.
-	firstSpareCount = 8
+	// firstSpareCount slabs hold the logs of a relay with an inflow of 370 Mbit/s.
+	firstSpareCount = maxSpareCount
 )
 
 // slabAllocator implements streamlog.Allocator with memory outside the Go heap.
@@ -65,7 +65,7 @@ func (a *slabAllocator) AllocateSlab() []byte {
 	default:
 		slab = a.takeUnusedSlab()
 	}
-	for a.usedCount++; a.spareCount < min(a.usedCount/slabsPerSpare, maxSpareCount); a.spareCount++ {
+	for a.usedCount++; a.spareCount*slabsPerSpare+1 < a.usedCount && a.spareCount < maxSpareCount; a.spareCount++ {
 		go a.populateSpare(a.takeUnusedSlab())
 	}
 	return slab

@@ -8,7 +8,7 @@ func TestSlabsAreDistinctAndSparesAreBounded(t *testing.T) {
 	for index := range slabs {
 		slabs[index] = allocator.AllocateSlab()
 		slabs[index][0], slabs[index][slabSize-1] = byte(index), byte(index)
-		if expected := min((index+1)/slabsPerSpare, maxSpareCount); allocator.spareCount != expected {
+		if expected := min((index+slabsPerSpare-1)/slabsPerSpare, maxSpareCount); allocator.spareCount != expected {
 			t.Fatalf("%d slabs have %d spares, expected %d", index+1, allocator.spareCount, expected)
 		}
 	}
