@@ -51,7 +51,7 @@ func TestStreamCommands(t *testing.T) {
 		{"stream list --site west --config cluster.json", 0, "LABELS sport"},
 		{"__complete stream show ", 0, "news sport"},
 		{"stream update news --add-receivers west --rate-mbps 6 --wait --json", 0, `"receivers": [ "east", "west" ], "rate_mbps": 6`},
-		{"stream update news --remove-label event --remove-outputs east --json", 0, `"protection": "shared", "burst_ms"`},
+		{"stream update news --remove-label event --remove-outputs east --json", 0, `"protection": "shared", "allow_exposed": false, "burst_ms"`},
 		{"stream delete news --dry-run", 0, "news would be deleted"},
 		{"stream delete news --wait", 0, "news is deleted"},
 		{"stream show news", 1, "news"},
