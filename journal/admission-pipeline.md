@@ -75,3 +75,24 @@ A full network is the slowest case. Seed 12 once gave 75 requests a second on a 
 another, [fewer closest plans](defragmentation.md) took the median from 141 to 208.
 The next thing to measure is whether concurrent requests choose the same streams to move
 and so waste their work in conflicts; one defragmentation at a time for each link would avoid that.
+
+## Cheaper application and restore
+
+CPU seconds on a loaded 2-core machine, three runs each, for the 4,000 creates of seed 11 in entries of 20,
+and for a restore of the result. Each row includes those above it. `BenchmarkGrowth` in
+`internal/control/manager/store` does the same work.
+
+| Change | Apply | Restore |
+| --- | --- | --- |
+| None | 8.4, 9.6, 10.1 | 6.9, 7.9, 7.9 |
+| The ledger is edited in place within an entry, and large rows have a bitmap index (249ff72) | 7.2, 6.0, 6.3 | 4.6, 4.5, 5.5 |
+| A radix sort of a plan's arc uses (cad0ed7) | 6.0, 5.5, 7.3 | 3.8, 4.4, 5.0 |
+| Ancestor queries from preorder numbers (fede627) | 4.9, 5.5, 5.2 | 3.1, 3.5, 3.9 |
+| A restore sums ranges of arcs in parallel (5d2270b); not alternated with the others | 5.8, 5.6, 5.1 | 3.2, 3.0, 2.9 |
+
+The ledger's binary search was a quarter of the planner's profile, so I expected the index to speed up
+planning. Any gain is within the noise (2.6 to 3.6 s for 150 plans before, 2.0 to 3.4 s after).
+
+With real agents, `BenchmarkGrowth` of `test/admission` overloads two cores. Watches then time out, and each
+retry costs a TLS handshake and a snapshot, so the cluster does not recover. A limit of two connections to each
+replica (90d2646) did not cure that. A backoff that grows with repeated timeouts is the next thing to try.

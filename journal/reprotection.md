@@ -45,3 +45,38 @@ It is derived from the committed plans, outage and uncovered arcs, so it cannot 
 failures on a receiver's current path can cut it off, so each receiver needs about 20 short walks.
 That is still 0.2 s for 400 streams during an outage, and status pages poll, so each stream caches
 its last result.
+
+## Whether capacity forbids the rest
+
+With `den` down, 103 of 397 streams got no bypass, and its drain left 54 blocked. `treecast plan` on the
+topology without `den`, with `allow_exposed` on each create, gives a cut bound of 1.10: if `smf` fails too,
+the links into `sfo` cannot carry its streams. So full protection of every stream is impossible. But a new
+admission there refuses only 38 streams, and nearly all missing bypasses lacked capacity into `sfo` or `sea`
+alone. One receiver behind such a cut cost all the others their protection.
+
+Exposures are summed over streams, and over receivers. Load is the reserved rate on all arcs that carry
+traffic. The switches are in 16e2d7d, and were removed in 8326c8a. All rows use that commit's planner.
+
+| Bypass | Bypasses | Exposures | By receiver | Load, Gbit/s |
+| --- | --- | --- | --- | --- |
+| None | 0 | 7,607 | 70,673 | 312 |
+| Complete, or none | 294 | 3,950 | 25,516 | 368 |
+| The base, with the affected receivers pruned and grafted again (not kept) | 297 | 3,773 | 24,166 | 360 |
+| Without the detours that do not fit | 345 | 3,625 | 20,343 | 384 |
+| Without the receivers behind the full arc | 392 | 3,881 | 19,332 | 385 |
+| First the one, then the other (kept) | 395 | 3,529 | 17,358 | 390 |
+
+A partial bypass is not completed when capacity is released later.
+
+## A bypass is traffic
+
+The last column was a surprise. Half of the added load was on access links: a bypass often fed a site from
+its other home. The discount for held arcs applied only to the load price, which is tiny on an idle link.
+A bypass now pays a multiple of the typical price for each primary arc that does not carry its stream yet.
+
+| Multiple | Load, Gbit/s | Exposures by receiver | Mean predicted gap, ms |
+| --- | --- | --- | --- |
+| 0 | 390 | 17,358 | 206 |
+| 10 | 352 | 16,899 | 207 |
+| 100 (kept) | 341 | 17,176 | 209 |
+| 1,000 | 338 | 17,953 | 210 |

@@ -15,7 +15,7 @@ const (
 
 // spareTable holds the spare rate of one arc under each failure.
 type spareTable struct {
-	// index replaces the binary search of failures, which was a quarter of the planner's time on large graphs.
+	// index replaces the binary search of failures. It is nil in a small table.
 	index []indexBlock
 	// ratesBps is parallel to failures and holds no zero. failures is sorted.
 	ratesBps []int64
