@@ -63,7 +63,7 @@ The gain is less than the cipher's share, because the cipher had been hiding cac
 | From the manager, in its table | Relays could be kept from reading. But they could then not verify either, saved tables would hold secrets, and a 32-bit epoch is too short to keep nonces unique under a long-lived key |
 | In every packet's header | No state, but 1.2% of the backbone |
 | One key for each source gateway | Warm in the cache, but a receiver of one stream could read the others |
-| With the first packet of a branch, and on request | Built. A lost key is an ordinary hole |
+| With the first packets of a branch, and on request | Built. With one such packet, its loss cost 247 resends at 50 Mbit/s, so there are three |
 
 Encryption at each hop had also locked a removed site out at once. The source therefore replaces its key every 10 s.
 Both tags have 96 bits, so a packet grew by only 8 bytes.

@@ -19,9 +19,8 @@ type branch struct {
 	hasMarker   bool
 	hasCaughtUp bool
 	isClosed    bool
-	// sentKeyNumber is the number of the latest payload key that the peer was sent, if hasSentKey is set.
-	hasSentKey    bool
-	sentKeyNumber uint8
+	// sentKeyCount is how many packets have carried the payload key sentKeyNumber.
+	sentKeyNumber, sentKeyCount uint8
 	// repairsNeedKey is set while the peer asks for packets that it could not open.
 	repairsNeedKey bool
 	flow           scheduler.Flow

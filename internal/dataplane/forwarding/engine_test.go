@@ -155,23 +155,25 @@ func TestKeysRotateAndALostKeyIsSentAgain(t *testing.T) {
 	const rotationCount = 3
 	secrets := map[wire.Key]bool{}
 	for range rotationCount {
-		hasDropped := [len(chainIDs)]bool{}
+		dropCounts := [len(chainIDs)]int{}
 		c.onDatagram = func(to int, datagram []byte) bool {
 			if bytes.Contains(datagram, testPayload[:32]) {
 				t.Fatal("a datagram has the payload in clear text")
 			}
-			isDropped := wire.DatagramType(datagram[1]) == wire.KeyedPacket && !hasDropped[to]
-			hasDropped[to] = hasDropped[to] || isDropped
+			isDropped := wire.DatagramType(datagram[1]) == wire.KeyedPacket && dropCounts[to] < keyedPacketCount
+			if isDropped {
+				dropCounts[to]++
+			}
 			return !isDropped
 		}
-		c.publish(3)
+		c.publish(2 * keyedPacketCount)
 		source := c.engines[sourceIndex].FindStream(testStream)
 		secrets[wire.Key{Secret: source.keys.FindKey(source.log.Get(source.log.Next() - 1)).Secret}] = true
-		if c.run(minKeyLifetime); !hasDropped[relayIndex] || !hasDropped[receiverIndex] {
-			t.Fatalf("dropped a key: %v, expected one on each link", hasDropped)
+		if c.run(minKeyLifetime); dropCounts[relayIndex]+dropCounts[receiverIndex] != 2*keyedPacketCount {
+			t.Fatalf("dropped %v keys, expected %d on each link", dropCounts, keyedPacketCount)
 		}
 	}
-	if len(secrets) != rotationCount || c.deliveredCount != 3*rotationCount || len(c.discontinuities) > 0 {
+	if len(secrets) != rotationCount || c.deliveredCount != 2*keyedPacketCount*rotationCount || len(c.discontinuities) > 0 {
 		t.Fatalf("%d keys, %d packets and discontinuities %v after %d rotations", len(secrets), c.deliveredCount, c.discontinuities, rotationCount)
 	}
 }

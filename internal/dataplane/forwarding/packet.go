@@ -9,8 +9,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
-// A log evicts at every evictionInterval-th packet, because its oldest slots are not in the cache.
-const evictionInterval = 16
+const (
+	// A log evicts at every evictionInterval-th packet, because its oldest slots are not in the cache.
+	evictionInterval = 16
+	// keyedPacketCount packets carry each new key, because a child without it discards a round trip of packets.
+	keyedPacketCount = 3
+)
 
 // Receive processes datagrams from a neighbour, in order. It may call a Sink, and it
 // neither retains nor modifies datagrams. What it causes is sent by the next Step.
@@ -151,23 +155,25 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	log, counters := &b.stream.log, &b.peer.counters
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
-		b.hasSentKey = b.hasSentKey && !b.repairsNeedKey
-		size = b.sendPacket(now, sequence, sealed)
+		size = b.sendPacket(now, sequence, sealed, b.repairsNeedKey)
 	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
 		size, b.hasCaughtUp = b.queueMarkers(now), true
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
-		size = b.sendPacket(now, sequence, sealed)
+		size = b.sendPacket(now, sequence, sealed, false)
 	}
 	return size, b.hasMarker || b.cursor.HasBacklog(log)
 }
 
-// sendPacket adds the payload's key if the previous packet had another.
-func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {
+func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte, needsKey bool) int {
 	header := wire.PacketHeader{PacketID: b.stream.getPacketID(sequence)}
-	if key := b.stream.keys.FindKey(sealed); key != nil && (!b.hasSentKey || b.sentKeyNumber != key.Number) {
-		header.HasKey, header.Key = true, *key
-		b.hasSentKey, b.sentKeyNumber = true, key.Number
+	if key := b.stream.keys.FindKey(sealed); key != nil {
+		if b.sentKeyNumber != key.Number {
+			b.sentKeyNumber, b.sentKeyCount = key.Number, 0
+		}
+		if header.HasKey = needsKey || b.sentKeyCount < keyedPacketCount; header.HasKey {
+			header.Key, b.sentKeyCount = *key, min(b.sentKeyCount+1, keyedPacketCount)
+		}
 	}
 	return b.peer.session.SendPacket(now, &header, sealed)
 }
