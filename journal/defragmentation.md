@@ -46,7 +46,7 @@ in separate batches, because an old generation holds its capacity until it retir
 | Chains | cost266 at 1.80: 2.2 to 1.2 |
 | 100 trials instead of 48 (now 160 for all closest plans together) | Hard seeds: 2.9 to 2.3 |
 | 400 trials instead of 160 | No gain |
-| 11 trials instead of 4 at 300 relays (now 8) | 2.3 to 0.6, for about 5 ms more a request |
+| 11 trials instead of 4 at 300 relays (now 5) | 2.3 to 0.6. But through the API, a network that refuses 340 requests did 108 a second with 8 trials and 170 with 3 |
 | Trials that only edit the holder's plan (a72181f, removed in 003f778) | Six cost266 workloads: 2.2 to 4.2 |
 | Trials without the final restarts (kept) | No loss |
 

@@ -26,8 +26,8 @@ const (
 	// Each trial runs the planner. maxTrialCount bounds those of a round, and maxMoveTrialCount those of one move.
 	maxTrialCount     = 160
 	maxMoveTrialCount = 24
-	// maxTrialWork bounds the trials times the square of the graph's relays.
-	maxTrialWork = 720_000
+	// maxTrialWork bounds the trials times the cube of the graph's relays.
+	maxTrialWork = 135_000_000
 	// maxExaminedPerTrial bounds the holders that a round examines, for each trial that it may make.
 	maxExaminedPerTrial = 100
 )
@@ -89,7 +89,7 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 	graph, random := in.State.Graph(), rand.New(rand.NewPCG(refused.request.Seed, 0))
 	d := defragmenter{
 		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random), isImmovable: map[holding]bool{},
-		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount())),
+		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount()/graph.RelayCount())),
 	}
 	for closest := range in.iterateClosestPlans(refused.request, refusal) {
 		generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
