@@ -13,7 +13,7 @@ import (
 func TestBatchSchedulingFavoursRelays(t *testing.T) {
 	const maxNiceValue = 19
 	launcherValue := getNiceValue()
-	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: nonRelayNiceIncrement} {
+	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: niceIncrements[pki.RoleGateway]} {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		command.SysProcAttr = newCommand().SysProcAttr
 		started, err := startProcess(command, scheduling{role: role, isBatch: true}, false, func(string) {})
