@@ -98,3 +98,32 @@ gateway restarts; SRT, multicast and `send`/`receive` through a relay kill; play
 protection; token roles, file modes and passphrase redaction; backup and restore. All held. It found that
 a follower accepts a revoked token for about 50 ms on a `stale=true` read, which is how far its state
 lags. That is left as it is, and the API page says so.
+
+## After payload encryption and overload control
+
+A third model that had written none of the code reviewed the data plane from `1c98072` to `56546be`,
+and checked `56546be` with a new outside client, which is not in the repository either.
+
+**Promises.** One run of 138 s on 6 relays and 5 sites, with eight streams, one at 20 times its rate. It covered
+a defragmentation, updates, a drain, relay, link, manager and gateway faults, and a second failure.
+The checks are those of the first table, plus I9. There was no violation in 278,636 messages and
+1,775 requests. The longest gap, apart from a failed gateway's own streams, was 108 ms. The checker detected
+11 of 11 edits of its record. Not checked: I2, I8, SRT, CPU overload, links full of real traffic, and manager partitions.
+
+**Stored data.** A directory and a backup with 32 streams, written by `1c98072`, opened with the same
+plans, reservations, tokens and first 40 events, and lost no message through a relay kill. The directory had no Raft snapshot.
+
+**Findings.**
+
+- The deployment page promised a rolling upgrade, which wire version 2 rules out. `39eec6d` addresses it.
+- One lost datagram with a new key made the child discard a round trip of packets. At 50 Mbit/s on a
+  26 ms link, that cost 247 resends instead of 1. At 200 Mbit/s and 90 ms, the peak backlog was 429 ms
+  instead of 270 ms. No message was lost. `7cdecdf` addresses it.
+
+| Edited test | As strict? |
+| --- | --- |
+| `TestSuspicionAdaptsToRecurringSilence` | Stricter: the same silence, exactly one suspicion, and the timeout must decay |
+| `TestOnlyBestEffortGivesUpOnAHole` | Yes: the size range drops the same packet, with or without its key |
+| `dataFrame` | The same limits, but no link test calls `SendPacket`, which data now uses. They pass if it hides its sizes from MTU detection |
+| `FuzzFrames` in `forwarding` | No: every packet has a key, and no seed authenticates at the receiver. A panic on accepting `maxSequence` there fails the old test and passes the new one |
+| `verifyDelivery` in `test/change` | Slightly less: it waits 100 ms in all, not for each flow |
