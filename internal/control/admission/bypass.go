@@ -44,6 +44,12 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 
 // isImprovement reports whether bypass should replace what stream has beside its base generation.
 func isImprovement(current *state.State, stream *state.Stream, bypass state.Generation) bool {
+	targets := []state.Generation{stream.Base(), bypass}
+	for _, receiver := range stream.Base().Plan.ListReceivers(current.Graph()) {
+		if !keepsDelivery(current.Outage(), stream, targets, receiver) {
+			return false
+		}
+	}
 	if newest := stream.Newest().Plan; current.Unavailable().Intersects(newest) {
 		return true
 	} else if newest.Equal(bypass.Plan) {
@@ -51,7 +57,7 @@ func isImprovement(current *state.State, stream *state.Stream, bypass state.Gene
 	}
 	graph := current.Graph()
 	before, after := new(*stream), new(*stream)
-	before.Generations, after.Generations = stream.ListTargets(), []state.Generation{stream.Base(), bypass}
+	before.Generations, after.Generations = stream.ListTargets(), targets
 	after.UncoveredArcs = slices.DeleteFunc(slices.Clone(stream.UncoveredArcs), func(arc topology.ArcIndex) bool {
 		return coverage.UsesArc(graph, bypass.Plan, arc)
 	})

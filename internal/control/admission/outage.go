@@ -42,12 +42,12 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 // assignUncoveredArcs favours the streams that were admitted first.
 func assignUncoveredArcs(current *state.State, outage *coverage.Outage) map[uint32][]topology.ArcIndex {
 	streams := slices.SortedFunc(slices.Values(current.ListStreams()), func(a, b *state.Stream) int { return cmp.Compare(a.Number, b.Number) })
-	generations := make([][]plan.Generation, len(streams))
+	generations, previous := make([][]plan.Generation, len(streams)), make([][]topology.ArcIndex, len(streams))
 	for offset, stream := range streams {
-		generations[offset] = state.ListReservedPlans(stream.Generations)
+		generations[offset], previous[offset] = state.ListReservedPlans(stream.Generations), stream.UncoveredArcs
 	}
 	uncovered := map[uint32][]topology.ArcIndex{}
-	for offset, arcs := range outage.AssignUncoveredArcs(current.Ledger(), generations) {
+	for offset, arcs := range outage.AssignUncoveredArcs(current.Ledger(), generations, previous) {
 		if len(arcs) > 0 {
 			uncovered[streams[offset].Number] = arcs
 		}

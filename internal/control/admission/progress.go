@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -88,7 +89,21 @@ func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generat
 			return false
 		}
 	}
-	return h.outage.IsEmpty() || slices.ContainsFunc(targets, delivers) || !slices.ContainsFunc(stream.Generations, delivers)
+	return h.outage.IsEmpty() || keepsDelivery(h.outage, stream, targets, receiver)
+}
+
+// keepsDelivery reports whether targets reach receiver during outage, and with
+// a guarantee, if any of the stream's generations does.
+func keepsDelivery(outage *coverage.Outage, stream *state.Stream, targets []state.Generation, receiver topology.NodeIndex) bool {
+	for _, excludedArcs := range [...][]topology.ArcIndex{nil, stream.UncoveredArcs} {
+		delivers := func(generation state.Generation) bool {
+			return outage.Delivers(generation.Plan, receiver, excludedArcs...)
+		}
+		if !slices.ContainsFunc(targets, delivers) && slices.ContainsFunc(stream.Generations, delivers) {
+			return false
+		}
+	}
+	return true
 }
 
 // canReturnToBase reports whether the base generation again carries and protects the stream without its bypass.

@@ -106,7 +106,7 @@ func TestCoveredDetoursFitUnderEverySecondFailure(t *testing.T) {
 	needsUncovering := false
 	for first := range topology.FailureIndex(graph.FailureCount()) {
 		outage := coverage.NewOutage(graph, graph.FailureID(first))
-		uncovered := outage.AssignUncoveredArcs(reserved, streams)
+		uncovered := outage.AssignUncoveredArcs(reserved, streams, make([][]topology.ArcIndex, len(streams)))
 		for second := range topology.FailureIndex(graph.FailureCount()) {
 			if hasOverbookedArc(reserved, reservations, uncovered, first, second) {
 				t.Fatalf("covered detours overbook an arc when %s and %s fail", graph.FailureID(first), graph.FailureID(second))

@@ -7,9 +7,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Delivers reports whether p carries the stream to receiver during the outage.
-func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex) bool {
-	t := tracer{outage: o, nextFailure: topology.NoFailure}
+// Delivers reports whether p carries the stream to receiver during the outage, without
+// a detour over uncoveredArcs, which must be sorted.
+func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex, uncoveredArcs ...topology.ArcIndex) bool {
+	t := tracer{outage: o, nextFailure: topology.NoFailure, uncoveredArcs: uncoveredArcs}
 	return t.traceFeed(p, receiver)
 }
 

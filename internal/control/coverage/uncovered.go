@@ -84,9 +84,9 @@ func (o *Outage) DegradeReservations(reservations plan.Reservations) plan.Reserv
 
 // AssignUncoveredArcs returns, for each of the streams that reserved sums, the
 // sorted arcs on which its detours for a further failure do not fit beside the
-// traffic of the outage. Earlier streams keep their guarantee first, and a
-// detour that carries traffic never loses it.
-func (o *Outage) AssignUncoveredArcs(reserved *ledger.Ledger, streams [][]plan.Generation) [][]topology.ArcIndex {
+// traffic of the outage. Earlier streams keep their guarantee first. A detour that
+// carries traffic never loses it, and gains it only if it fits: previous is the last result.
+func (o *Outage) AssignUncoveredArcs(reserved *ledger.Ledger, streams [][]plan.Generation, previous [][]topology.ArcIndex) [][]topology.ArcIndex {
 	uncovered := make([][]topology.ArcIndex, len(streams))
 	isContended := map[topology.ArcIndex]bool{}
 	for _, shortfall := range o.DegradeLedger(reserved).ListShortfalls() {
@@ -96,26 +96,38 @@ func (o *Outage) AssignUncoveredArcs(reserved *ledger.Ledger, streams [][]plan.G
 		return uncovered
 	}
 	guaranteed := ledger.New(o.graph)
-	standby := make([]plan.Reservations, len(streams))
+	borrowing, standby := make([]plan.Reservations, len(streams)), make([]plan.Reservations, len(streams))
 	for offset, generations := range streams {
 		reservations := slices.DeleteFunc(plan.ComputeReservations(o.graph, generations...),
 			func(reservation plan.ArcReservation) bool { return !isContended[reservation.Arc] })
-		for _, reservation := range o.DegradeReservations(reservations) {
-			if reservation.PrimaryBps > 0 {
-				guaranteed.Add(plan.Reservations{reservation})
-			} else {
+		for index, reservation := range o.DegradeReservations(reservations) {
+			switch {
+			case reservation.PrimaryBps == 0:
 				standby[offset] = append(standby[offset], reservation)
+			case reservations[index].PrimaryBps == 0 && slices.Contains(previous[offset], reservation.Arc):
+				borrowing[offset] = append(borrowing[offset], reservation)
+			default:
+				guaranteed.Add(plan.Reservations{reservation})
 			}
 		}
 	}
-	for offset, reservations := range standby {
-		for single := range slices.Chunk(reservations, 1) {
-			if len(guaranteed.Check(single)) == 0 {
-				guaranteed.Add(single)
-			} else {
-				uncovered[offset] = append(uncovered[offset], single[0].Arc)
-			}
+	for _, candidates := range [...][]plan.Reservations{borrowing, standby} {
+		for offset, reservations := range candidates {
+			uncovered[offset] = append(uncovered[offset], addFittingReservations(guaranteed, reservations)...)
+			slices.Sort(uncovered[offset])
 		}
 	}
 	return uncovered
+}
+
+// addFittingReservations returns the arcs of the reservations that do not fit l.
+func addFittingReservations(l *ledger.Ledger, reservations plan.Reservations) (refused []topology.ArcIndex) {
+	for single := range slices.Chunk(reservations, 1) {
+		if len(l.Check(single)) == 0 {
+			l.Add(single)
+		} else {
+			refused = append(refused, single[0].Arc)
+		}
+	}
+	return refused
 }
