@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -39,17 +40,23 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		findPlan = planner.FindPlan
 	}
 	found, err := findPlan(reserved, request, in.Options.Planner)
+	if err == nil && omitsServedReceiver(in.State, stream.Newest(), found, request.Receivers) {
+		err = errors.New("no bypass fits that reaches every receiver of the current one")
+	}
 	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
+}
+
+// omitsServedReceiver reports whether replacement lacks one of receivers that a bypass still
+// serves. The base generation's path to it may lag, if it has had no guarantee.
+func omitsServedReceiver(current *state.State, newest state.Generation, replacement *plan.Plan, receivers []topology.NodeIndex) bool {
+	return newest.Kind == state.Bypass && slices.ContainsFunc(receivers, func(receiver topology.NodeIndex) bool {
+		_, isIncluded := replacement.FindNode(receiver)
+		return !isIncluded && current.Outage().Delivers(newest.Plan, receiver)
+	})
 }
 
 // isImprovement reports whether bypass should replace what stream has beside its base generation.
 func isImprovement(current *state.State, stream *state.Stream, bypass state.Generation) bool {
-	targets := []state.Generation{stream.Base(), bypass}
-	for _, receiver := range stream.Base().Plan.ListReceivers(current.Graph()) {
-		if !keepsDelivery(current.Outage(), stream, targets, receiver) {
-			return false
-		}
-	}
 	if newest := stream.Newest().Plan; current.Unavailable().Intersects(newest) {
 		return true
 	} else if newest.Equal(bypass.Plan) {
@@ -57,7 +64,7 @@ func isImprovement(current *state.State, stream *state.Stream, bypass state.Gene
 	}
 	graph := current.Graph()
 	before, after := new(*stream), new(*stream)
-	before.Generations, after.Generations = stream.ListTargets(), targets
+	before.Generations, after.Generations = stream.ListTargets(), []state.Generation{stream.Base(), bypass}
 	after.UncoveredArcs = slices.DeleteFunc(slices.Clone(stream.UncoveredArcs), func(arc topology.ArcIndex) bool {
 		return coverage.UsesArc(graph, bypass.Plan, arc)
 	})
