@@ -68,10 +68,12 @@ The gain is less than the cipher's share, because the cipher had been hiding cac
 Encryption at each hop had also locked a removed site out at once. The source therefore replaces its key every 10 s.
 Both tags have 96 bits, so a packet grew by only 8 bytes.
 
-Three mistakes on the way:
+Four mistakes on the way:
 
 - An altered copy that arrived first used up the datagram's counter, so the true one was dropped as a replay. An
   existing test caught it. A rejected payload now releases its counter.
+- A truncated packet passed the link's check, so a path that truncates stayed up. The link's tests had stopped
+  sending real packets, and the independent review noticed that. The tag now covers the payload's size.
 - Every repair carried the key. Datagrams of two sizes then alternated, which cuts the kernel's batches to four
   packets just when a node is overloaded. Only a request that says "unreadable" now gets the key.
 - The smaller packet moved the end of a 65,507-byte message below the fill limit, and it waited 18 ms. The old size had

@@ -266,6 +266,20 @@ func BenchmarkChain(b *testing.B) {
 	}
 }
 
+// receiveFuzzedPackets passes input as an authentic packet without a key, and then as one with a key and no valid tag.
+func (c *chain) receiveFuzzedPackets(from *peer, input []byte) {
+	if len(input) < wire.MaxPacketHeaderSize+wire.SealOverhead {
+		return
+	}
+	source, forged := c.engines[sourceIndex].FindStream(testStream), receivedPacket{sealed: input[wire.MaxPacketHeaderSize:]}
+	forged.Parse(input)
+	authentic := receivedPacket{PacketHeader: wire.PacketHeader{PacketID: forged.PacketID}}
+	authentic.sealed = source.keys.Seal(nil, &from.engine.nonce, source.source.keyNumber, forged.PacketID, forged.sealed)
+	for _, packet := range []*receivedPacket{&authentic, &forged} {
+		from.engine.FindStream(testStream).receivePacket(c.now, from, packet)
+	}
+}
+
 // FuzzFrames checks that no frames from an authenticated neighbour stop an engine or unbound its log.
 func FuzzFrames(f *testing.F) {
 	epoch := newChain(api.ModeReliable).engines[sourceIndex].FindStream(testStream).epoch
@@ -284,11 +298,7 @@ func FuzzFrames(f *testing.F) {
 		for _, engine := range c.engines {
 			for _, peer := range engine.peers {
 				frames := input[:min(len(input), wire.MaxFramesSize)]
-				if len(frames) >= wire.MaxPacketHeaderSize+wire.SealOverhead {
-					packet := receivedPacket{sealed: frames[wire.MaxPacketHeaderSize:]}
-					packet.Parse(frames)
-					engine.FindStream(testStream).receivePacket(c.now, peer, &packet)
-				}
+				c.receiveFuzzedPackets(peer, frames)
 				for len(frames) > 0 {
 					frames, _ = engine.receiveFrame(c.now, peer, frames)
 				}

@@ -39,12 +39,12 @@ type keyRing struct {
 }
 
 // open authenticates and decrypts datagram into buffer. The key is nil on failure.
-func (r *keyRing) open(keyID uint16, datagram, buffer []byte) ([]byte, *keyPair) {
+func (r *keyRing) open(keyID uint16, datagram, additionalData, buffer []byte) ([]byte, *keyPair) {
 	for _, key := range [...]*keyPair{r.current, r.pending, r.previous} {
 		if key == nil || key.id != keyID {
 			continue
 		}
-		if frames, err := key.receive.Open(buffer[:0], datagram[:wire.HeaderSize], datagram[wire.HeaderSize:], nil); err == nil {
+		if frames, err := key.receive.Open(buffer[:0], datagram[:wire.HeaderSize], datagram[wire.HeaderSize:], additionalData); err == nil {
 			return frames, key
 		}
 	}

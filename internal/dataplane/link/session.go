@@ -47,6 +47,7 @@ type Session struct {
 	keys         keyRing
 	sendCounter  uint64
 	headerBuffer [wire.MaxPacketHeaderSize]byte
+	sizeBuffer   [2]byte
 	replay       replayFilter
 
 	liveness
@@ -87,7 +88,7 @@ func (s *Session) SetPath(mtu int, capacityBps int64) {
 // Receive processes one datagram from the peer and returns what the caller must handle,
 // if anything: frames, or the header of a stream packet and its sealed payload. The
 // plaintext aliases buffer, which holds wire.MaxFramesSize bytes. The payload aliases
-// datagram, and the link does not authenticate it.
+// datagram, and the link authenticates only its size.
 func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext, payload []byte, err error) {
 	header, err := wire.ParseHeader(datagram)
 	switch {
@@ -103,7 +104,7 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	case header.Type != wire.Transport:
 		payload = datagram[header.Type.GetPayloadOffset():]
 	}
-	plaintext, key := s.keys.open(header.KeyID, datagram[:len(datagram)-len(payload)], buffer)
+	plaintext, key := s.keys.open(header.KeyID, datagram[:len(datagram)-len(payload)], s.encodeSize(payload), buffer)
 	if key == nil {
 		return nil, nil, ErrUnauthenticated
 	}
@@ -169,8 +170,13 @@ func (s *Session) seal(key *keyPair, datagramType wire.DatagramType, plaintext, 
 	s.sendCounter++
 	datagram := s.config.Allocate(wire.HeaderSize + len(plaintext) + wire.TagSize + len(payload))
 	header := wire.Header{Type: datagramType, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
-	copy(datagram[len(key.send.Seal(header, header, plaintext, nil)):], payload)
+	copy(datagram[len(key.send.Seal(header, header, plaintext, s.encodeSize(payload))):], payload)
 	return len(datagram)
+}
+
+// encodeSize returns a datagram's additional data, so that a truncated one is not authentic.
+func (s *Session) encodeSize(payload []byte) []byte {
+	return binary.BigEndian.AppendUint16(s.sizeBuffer[:0], uint16(len(payload)))
 }
 
 // Poll sends the handshake messages and hellos that are due, and returns the next deadline.

@@ -18,7 +18,7 @@ const testDelay = 5 * time.Millisecond
 
 var (
 	errWrongCredential = errors.New("credential names another node")
-	dataFrame          = bytes.Repeat(wire.Marker{}.Append(nil), 46)
+	testPayload        = make([]byte, 1316)
 )
 
 type flight struct {
@@ -82,8 +82,8 @@ func (l *testLink) startEnd(index int, credential string) {
 }
 
 func (l *testLink) receive(index int, datagram []byte) error {
-	frames, _, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
-	if bytes.Equal(frames, dataFrame) {
+	_, payload, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
+	if bytes.Equal(payload, testPayload) {
 		l.frameCounts[index]++
 	}
 	return err
@@ -103,7 +103,7 @@ func (l *testLink) run(duration time.Duration) {
 			}
 			session.UpdateHealth(l.now)
 			if session.Poll(l.now); session.Health() != Down {
-				session.Send(l.now, dataFrame)
+				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
 			}
 		}
 	}
@@ -178,7 +178,7 @@ func TestRekeyUnderLossCostsNoDatagram(t *testing.T) {
 			handshakeDropCount--
 			return nil
 		}
-		if datagram = drop(datagram); len(datagram) == wire.HeaderSize+len(dataFrame)+wire.TagSize {
+		if datagram = drop(datagram); len(datagram) == wire.Packet.GetPayloadOffset()+len(testPayload) {
 			arrivedCount++
 		}
 		return datagram
@@ -295,7 +295,7 @@ func FuzzReceive(f *testing.F) {
 	l := newTestLink(f)
 	f.Add(l.ends[0].handshake.request)
 	f.Add(l.ends[0].handshake.response)
-	f.Add(append(wire.Header{Type: wire.Transport, KeyID: l.ends[0].keys.current.id}.Append(nil), dataFrame...))
+	f.Add(append(wire.Header{Type: wire.Transport, KeyID: l.ends[0].keys.current.id}.Append(nil), testPayload...))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		frameCounts := l.frameCounts
 		_, _ = l.receive(0, datagram), l.receive(1, datagram)
