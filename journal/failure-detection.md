@@ -46,6 +46,37 @@ packets a tick, so nearly every packet finds its state cold. In a collapse, seal
 because backlogs and repairs are read from cold memory. The backbone also carries about 12 Gbit/s at scale
 0.1, where 8 was expected; short detours and re-protection generations both add traffic.
 
-Next: prefetch the streams' state for a whole batch, stop requesting repairs while the socket overflows,
-and keep re-protection generations idle until a second failure. The gap at the return to the base plan
-(up to 175 ms) is unexplained and is now the longest of a clean run.
+## From 155 to 100 ms
+
+Each row is Palomar's peak at 0.2 with the busiest relay killed, unless it says otherwise.
+
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| The replays of short detours left a 10 ms queue on each hop, ahead of the first packets of long ones | Lend idle capacity for one loop period at a time | 124 ms in simulation | 108 |
+| Each hop of a detour waits for a tick, twice, and paths have up to 21 hops | Relays at 2 ms, not 4 | 125, 143, 153 | 110 to 122 in five runs |
+| The planner counted only 6 of a slow stream's 26 ms of spacing | It counts 14 | 122 ms, computed from the plans | 110 |
+| Leaving a path that is faster than the primary is a gap too. That probably explains the 175 ms at the return to the base plan | The planner prices it, with 3 ms for each hop | 96 ms, computed | 72 |
+| The same after a false suspicion, when the primary has a backlog | A lagging parent waits for five times its lag | Not measured by itself | |
+| Bypasses were new trees, and took the machine's last cores | [They prefer active arcs](reprotection.md) | 65 Gbit/s on the links | 56 |
+
+I computed again, from the plans, what flooding a suspicion to the detours' origins would save: 18 ms of the worst case for the
+busiest relay. But an origin does not know where to rewind to, and each 10 ms too many delays the first useful packet by nearly
+as much. It is not built.
+
+## Jitter
+
+The timeouts as built variants, on the small network. The quiet figures and the noisy ones are from different machines. The noisy
+one had gaps of 26 to 46 ms without a fault.
+
+| Timeout | Quiet, ms | Noisy, ms | Palomar on the noisy machine |
+| --- | --- | --- | --- |
+| Down after a fixed 50 ms, no suspicion | | 125 | 1,495 false failovers |
+| Suspect after a fixed 24 ms | 94 | 98 | 240 and 704 |
+| Suspect after a fixed 16 ms, at a 1 ms period | 81 | | |
+| Twice the longest silence of the last seconds, without a limit | | 158 | 51 |
+| The same, limited to 24 ms | | 117 | 641 |
+
+None is best everywhere, so the timeout has two time scales. Three times the jitter of the last seconds, from 14 to 24 ms, makes a
+quiet link fast. Twice a stall, forgotten within a second, stops the suspicions in an overload without lengthening a later gap.
+With it and the new plans, the small network has 84 to 88 ms, where `baseline` has 94 to 96 on the same machine. The goal of 80
+is missed: the shortest detours that the topology allows have a round trip of 53 ms, and each hop waits for a 2 ms tick.

@@ -80,3 +80,17 @@ A bypass now pays a multiple of the typical price for each primary arc that does
 | 10 | 352 | 16,899 | 207 |
 | 100 (kept) | 341 | 17,176 | 209 |
 | 1,000 | 338 | 17,953 | 210 |
+
+## A second failure on a full backbone
+
+`TestFullBackbone` at full rates lost packets of a stream that did not list the cut link as exposed. At a 25th of the
+rates it had passed. The same case in simulation failed for 19 of 400 seeds.
+
+| Cause | Fix | Failing seeds |
+| --- | --- | --- |
+| Recording the second failure made every active detour "one that carries traffic", so the uncovered ones gained a guarantee and overbooked their arcs | An uncovered detour gains it only if it fits | 8 of 400 |
+| A new partial bypass left a receiver to the base generation, whose detour was uncovered | A generation is not retired while it is a receiver's only guaranteed path | 1 of 400 |
+| The base's detour had just gained its guarantee, and was still 800 ms behind | A bypass is not replaced by one that omits a receiver that it serves | 0 of 1,000 |
+
+Letting defragmentation move streams that are already exposed would cut the blocked streams of a drain from 44 to 37. It is
+not in use, because nothing checks that such a move adds no exposure.
