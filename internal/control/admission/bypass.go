@@ -40,7 +40,7 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		findPlan = planner.FindPlan
 	}
 	found, err := findPlan(reserved, request, in.Options.Planner)
-	if err == nil && omitsServedReceiver(in.State, stream.Newest(), found, request.Receivers) {
+	if err == nil && len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), found, request.Receivers) {
 		err = errors.New("no bypass fits that reaches every receiver of the current one")
 	}
 	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
