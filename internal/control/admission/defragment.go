@@ -177,7 +177,9 @@ func (d *defragmenter) isMoved(stream *state.Stream) bool {
 
 // blockArc returns a copy of l in which shortfall is so large that the planner prefers any other shortfall to it.
 func blockArc(l *ledger.Ledger, shortfall ledger.Shortfall) *ledger.Ledger {
-	reservation := plan.ArcReservation{Arc: shortfall.Arc, PrimaryBps: l.ReservableBps(shortfall.Arc) + shortfall.Bps}
+	// The planner weighs a shortfall against the stream's rate, which can exceed the arc's capacity.
+	const blockFactor = 10
+	reservation := plan.ArcReservation{Arc: shortfall.Arc, PrimaryBps: blockFactor * (l.ReservableBps(shortfall.Arc) + shortfall.Bps)}
 	if shortfall.Failure != topology.NoFailure {
 		reservation.PrimaryBps, reservation.Spare = 0, []plan.SpareReservation{{Failure: shortfall.Failure, Bps: reservation.PrimaryBps}}
 	}
