@@ -59,3 +59,10 @@ They now come from an overbooked ledger. In 36,000 random requests, no refused o
 A replay against the cuts alone, refusing only what does not fit, refuses 1.25% of cost266 at 1.79
 and 1.26% of Palomar's day at 0.87. So those two goals need luck, or the refusal of small requests
 that fit. The planner refuses 1.25% and 1.05%.
+
+## An arc narrower than the request
+
+A live test sometimes saw a refusal where two moves would have made room. It needed both holders on one relay, which
+only parallel planning produced. All four closest plans then used an arc that could never fit the request, because blocking an arc
+with its own capacity is a small penalty for a stream above that capacity. The block is now ten times larger. The results on the
+reference workloads did not change.

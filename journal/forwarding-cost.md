@@ -106,5 +106,9 @@ each batch. A relay also populates its first 24 MiB of logs before it has links.
 Without the cipher, the two send workers cost more than they saved: 8.1 Gbit/s took 1.39 cores with them and 0.78 without,
 with a 99th percentile of 3.5 and 4.6 ms. They now join only when one loop's batches have grown.
 
+Prefetching a source's state and the next free log buffer, alternating on Zen 3: 120 streams through one relay went from
+2.29, 3.39 and 3.07 Gbit/s for each core to 3.91, 3.16 and 3.59. I also tried sending to a gateway only as often as it reads. The
+host withheld a third of the CPU time in that comparison, so it has no result, and I did not keep it.
+
 What is left has no peak. Of 17 cores, the kernel has 6.4, opening payloads at the receivers 1.5, sealing and opening headers
 1.3, copies 1.0, and waiting for prefetches 1.2. An idle cluster takes 3.4 at a 4 ms period.

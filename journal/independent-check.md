@@ -127,3 +127,7 @@ plans, reservations, tokens and first 40 events, and lost no message through a r
 | `dataFrame` | The same limits, but no link test calls `SendPacket`, which data now uses. They pass if it hides its sizes from MTU detection |
 | `FuzzFrames` in `forwarding` | No: every packet has a key, and no seed authenticates at the receiver. A panic on accepting `maxSequence` there fails the old test and passes the new one |
 | `verifyDelivery` in `test/change` | Slightly less: it waits 100 ms in all, not for each flow |
+
+The link tests now send real packets, which found [an unauthenticated size](link-cipher.md#sealing-once), and `FuzzFrames`
+also passes authentic packets without a key. After the last fixes the same client passed again, on a 32-core machine: 276,481
+messages and 1,809 requests.
