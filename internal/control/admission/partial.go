@@ -23,8 +23,7 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 		if !isRefusal || refusal.Reason != planner.ReasonCapacity {
 			return found, err
 		}
-		others := reserved.Clone()
-		others.Remove(request.Held)
+		others := replaceReservations(reserved, request.Held, nil)
 		if partial, fits := removeOverbookedDetours(others, refusal.Plan, plan.ComputeReservedBps(request.PayloadBps)); fits {
 			return partial, nil
 		}
