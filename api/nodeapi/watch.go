@@ -29,6 +29,9 @@ func (p Position) Compare(other Position) int {
 // WatchRequest opens a watch. The first Update is a snapshot at or after Position.
 type WatchRequest struct {
 	Position Position `json:"position"`
+	// Resume also accepts a delta from Position as the first Update. That delta may
+	// repeat streams that the node has, and remove streams that it does not have.
+	Resume bool `json:"resume,omitempty"`
 }
 
 // Update is a snapshot of a node's table or a delta to it. A delta without

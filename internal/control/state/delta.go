@@ -2,6 +2,8 @@ package state
 
 import (
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -21,6 +23,33 @@ func (s *State) BuildDelta(previous *State, nodeID string) nodeapi.Update {
 			update.RemovedStreams = append(update.RemovedStreams, before.Number)
 		}
 	}
+	return update
+}
+
+// CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
+func (s *State) CloneTables() *State { return &State{metadata: s.metadata, streams: s.streams} }
+
+// BuildCatchUp returns the update that turns a node's table at position into its table
+// in s. checkpoint is any state of the same log at or before position.
+func (s *State) BuildCatchUp(checkpoint *State, position nodeapi.Position, nodeID string) nodeapi.Update {
+	if s.hasOtherLinks(checkpoint) {
+		return s.BuildTable(nodeID)
+	}
+	// The table at position may hold any stream that has changed or was created since checkpoint.
+	isRemoved := map[uint32]bool{}
+	for number := s.metadata.LastStreamNumber; number > checkpoint.metadata.LastStreamNumber; number-- {
+		isRemoved[number] = true
+	}
+	node, update := s.findServedNode(nodeID), nodeapi.Update{Position: s.metadata.Applied, Previous: position}
+	for before, after := range diffStreams(checkpoint.streams, s.streams) {
+		if s.isInTable(after, node) {
+			update.Streams = append(update.Streams, s.buildTableEntry(after, node))
+			delete(isRemoved, after.Number)
+		} else if before != nil {
+			isRemoved[before.Number] = true
+		}
+	}
+	update.RemovedStreams = slices.Sorted(maps.Keys(isRemoved))
 	return update
 }
 

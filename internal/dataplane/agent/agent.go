@@ -66,6 +66,10 @@ type Agent struct {
 	managerIndex atomic.Uint32
 	isConnected  atomic.Bool
 	saveRequests chan struct{}
+	// canResume is false until a manager has sent a table, because another version may have saved one. Only watchTable uses it.
+	canResume bool
+	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
+	cancelReport atomic.Pointer[context.CancelFunc]
 
 	// mutex guards the following fields and orders the calls of Node.Apply.
 	mutex sync.Mutex

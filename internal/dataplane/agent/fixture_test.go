@@ -12,8 +12,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 // fixture stands in for the node and for every manager. It runs in a synctest bubble.
@@ -26,6 +28,9 @@ type fixture struct {
 	isDown, isRejectingReports atomic.Bool
 	watches                    chan *openWatch
 	changes                    chan struct{}
+
+	// reportDelay is the time.Duration that a manager takes to accept a report.
+	reportDelay atomic.Int64
 
 	mutex   sync.Mutex
 	applied []nodeapi.Update
@@ -66,6 +71,9 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 		return f.serveWatch(request)
 	case f.isRejectingReports.Load():
 		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	if delay := time.Duration(f.reportDelay.Load()); delay > 0 && ctxtime.Sleep(request.Context(), delay) != nil {
+		return nil, request.Context().Err()
 	}
 	var report nodeapi.Report
 	err := json.NewDecoder(request.Body).Decode(&report)

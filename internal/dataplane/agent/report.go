@@ -15,7 +15,8 @@ const (
 	reportBurst             = 6
 	sustainedReportInterval = 500 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
-	reportTimeout           = watchTimeout
+	// reportTimeout is long, because a timeout closes the connection and the next report then needs a TLS handshake.
+	reportTimeout = maxWatchTimeout
 )
 
 // sendReports sends a report soon after each change, and one with measurements every second.
@@ -59,6 +60,7 @@ func tryReceive[T any](channel <-chan T) bool {
 func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	a.cancelReport.Store(&cancel)
 	report, err := a.options.Node.BuildReport(ctx, hasMeasurements)
 	if err != nil {
 		return err

@@ -38,6 +38,11 @@ type table struct {
 
 func newTable() *table { return &table{streams: map[uint32]nodeapi.Stream{}} }
 
+func (t *table) hasStream(number uint32) bool {
+	_, found := t.streams[number]
+	return found
+}
+
 func (t *table) apply(update *nodeapi.Update) {
 	t.position = update.Position
 	if update.Links != nil {

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -13,21 +16,18 @@ import (
 )
 
 const (
-	// watchTimeout is the silence after which the agent tries another replica.
-	watchTimeout = 3 * nodeapi.HeartbeatInterval
 	// After each round in which every replica has failed, the delay grows by retryDelayStep.
 	retryDelayStep = 50 * time.Millisecond
 	maxRetryDelay  = 500 * time.Millisecond
 )
 
-var errWatchTimeout = fmt.Errorf("no update or heartbeat for %v", watchTimeout)
-
 // watchTable follows one replica after another. When none has answered since the
 // process started, it installs the saved table (I7).
 func (a *Agent) watchTable(ctx context.Context) {
 	managerCount := len(a.options.ManagerURLs)
+	silence := &silenceTimer{replicaCount: managerCount}
 	for failureCount := 1; ; failureCount++ {
-		err := a.followReplica(ctx)
+		err := a.followReplica(ctx, silence)
 		if ctx.Err() != nil {
 			return
 		}
@@ -41,6 +41,9 @@ func (a *Agent) watchTable(ctx context.Context) {
 			a.installSavedTable(ctx)
 		}
 		a.managerIndex.Add(1)
+		if cancelReport := a.cancelReport.Load(); cancelReport != nil && (errors.Is(err, errWatchTimeout) || os.IsTimeout(err)) {
+			(*cancelReport)()
+		}
 		if failureCount%managerCount == 0 {
 			delay := min(time.Duration(failureCount/managerCount)*retryDelayStep, maxRetryDelay)
 			_ = ctxtime.Sleep(ctx, delay/2+rand.N(delay/2)) // The loop checks ctx.
@@ -49,30 +52,31 @@ func (a *Agent) watchTable(ctx context.Context) {
 }
 
 // followReplica installs the updates of one watch, and returns why it ended.
-func (a *Agent) followReplica(ctx context.Context) error {
+func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error {
 	watchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(watchTimeout, func() { cancel(errWatchTimeout) })
-	defer watchdog.Stop()
+	silence.startWatch(cancel)
 
 	position, _ := a.getPosition()
-	body, err := a.post(watchCtx, nodeapi.WatchPath, nodeapi.WatchRequest{Position: position})
+	silence.startWait()
+	body, err := a.post(watchCtx, nodeapi.WatchPath, nodeapi.WatchRequest{Position: position, Resume: a.canResume})
+	silence.endWait()
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(watchCtx), err)
 	}
 	defer body.Close()
-	for decoder := json.NewDecoder(body); ; watchdog.Reset(watchTimeout) {
+	for decoder := json.NewDecoder(timedReader{body, silence}); ; {
 		update := &nodeapi.Update{}
 		if err := decoder.Decode(update); err != nil {
 			return fmt.Errorf("read update: %w", cmp.Or(context.Cause(watchCtx), err))
 		}
-		watchdog.Stop()
 		if err := a.checkUpdate(update); err != nil {
 			return err
 		}
 		if err := a.installUpdate(ctx, update); err != nil {
 			return err
 		}
+		a.canResume = true
 		if !a.isConnected.Swap(true) {
 			a.options.Logger.Info("watch is open", "manager", a.getManagerURL(), "position", update.Position)
 		}
@@ -104,6 +108,7 @@ func (a *Agent) installUpdate(ctx context.Context, update *nodeapi.Update) error
 	a.resolveAddresses(ctx, update.Links)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	update.RemovedStreams = slices.DeleteFunc(update.RemovedStreams, func(number uint32) bool { return update.Snapshot || !a.table.hasStream(number) })
 	hasChanges := update.Snapshot || update.Links != nil || len(update.Streams)+len(update.RemovedStreams) > 0
 	if !hasChanges && update.Position == a.table.position {
 		return nil

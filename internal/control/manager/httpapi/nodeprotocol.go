@@ -41,7 +41,7 @@ func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request)
 	}
 	response.Header().Set("Content-Type", "application/jsonl")
 	controller, encoder := http.NewResponseController(response), json.NewEncoder(response)
-	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch.Position, func(update nodeapi.Update) error {
+	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch, func(update nodeapi.Update) error {
 		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(update), controller.Flush())
 	})
 	if api.IsProblem(err, api.ProblemNoQuorum) {

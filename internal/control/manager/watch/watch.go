@@ -2,7 +2,9 @@
 // then deltas and heartbeats.
 //
 // A watch has no queue. It remembers the state that it sent last and sends the
-// difference to the newest one, so a slow node gets fewer, larger deltas.
+// difference to the newest one, so a slow node gets fewer, larger deltas. A node
+// that comes from another replica resumes with a delta, because snapshots for all
+// nodes at once would prolong the overload that made their watches time out.
 package watch
 
 import (
@@ -37,6 +39,7 @@ var errRevoked = errors.New("the node was revoked")
 type Hub struct {
 	store     *store.Store
 	isCurrent func() bool
+	history   history
 
 	mutex   sync.Mutex
 	watches watchSet
@@ -52,6 +55,9 @@ func NewHub(applied *store.Store, isCurrent func() bool) *Hub {
 
 // Run wakes the watches whose tables have changed, until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
+	var recorder sync.WaitGroup
+	defer recorder.Wait()
+	recorder.Go(func() { h.history.recordCheckpoints(ctx, h.store) })
 	throttle := coalesce.Throttle{Period: deltaPeriod, BurstCost: burstWakeupCount}
 	for previous := state.New(); ctx.Err() == nil; {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
@@ -72,16 +78,17 @@ func (h *Hub) CountWatches() int {
 	return len(h.watches)
 }
 
-// ServeWatch calls send with a snapshot at or after position, and then with
+// ServeWatch calls send with the node's table at or after request.Position, and then with
 // deltas, until ctx ends or send fails. It returns an *api.Problem only before the first call.
-func (h *Hub) ServeWatch(ctx context.Context, nodeID string, position nodeapi.Position, send func(nodeapi.Update) error) error {
+func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.WatchRequest, send func(nodeapi.Update) error) error {
 	wakeups := h.addWatch(nodeID)
 	defer h.removeWatch(wakeups)
-	sent, err := h.waitForPosition(ctx, position)
+	current, err := h.waitForPosition(ctx, request.Position)
 	if err != nil {
 		return err
 	}
-	for update := sent.BuildTable(nodeID); ; {
+	for update := h.buildFirstUpdate(current, nodeID, request); ; {
+		sent := current.CloneTables()
 		if err := send(update); err != nil {
 			return err
 		}
@@ -91,9 +98,20 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, position nodeapi.Po
 		if err := h.waitUntilDue(ctx, wakeups); err != nil {
 			return err
 		}
-		current := h.store.Load()
-		update, sent = current.BuildDelta(sent, nodeID), current
+		current = h.store.Load()
+		update = current.BuildDelta(sent, nodeID)
 	}
+}
+
+func (h *Hub) buildFirstUpdate(current *state.State, nodeID string, request nodeapi.WatchRequest) nodeapi.Update {
+	checkpoint := current
+	if current.Position() != request.Position {
+		checkpoint = h.history.findCheckpoint(request.Position)
+	}
+	if !request.Resume || checkpoint == nil {
+		return current.BuildTable(nodeID)
+	}
+	return current.BuildCatchUp(checkpoint, request.Position, nodeID)
 }
 
 func (h *Hub) waitForPosition(ctx context.Context, position nodeapi.Position) (*state.State, error) {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,7 @@ import (
 type watchFixture struct {
 	test       *testing.T
 	store      *store.Store
+	hub        *Hub
 	spec       api.StreamSpec
 	isIsolated atomic.Bool
 	updates    chan nodeapi.Update
@@ -32,11 +34,11 @@ func startWatch(t *testing.T) *watchFixture {
 	f := &watchFixture{test: t, store: store.New(), updates: make(chan nodeapi.Update)}
 	f.spec = api.StreamSpec{Source: network.Sites[0].ID, Receivers: []string{network.Sites[1].ID}, RateMbps: 1}
 	f.commitRequest(admission.Bootstrap{Topology: network})
-	hub := NewHub(f.store, func() bool { return !f.isIsolated.Load() })
-	go hub.Run(t.Context())
+	f.hub = NewHub(f.store, func() bool { return !f.isIsolated.Load() })
+	go f.hub.Run(t.Context())
 	synctest.Wait()
 	go func() {
-		_ = hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.Position{}, func(update nodeapi.Update) error {
+		_ = f.hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.WatchRequest{}, func(update nodeapi.Update) error {
 			select {
 			case f.updates <- update:
 			case <-t.Context().Done():
@@ -94,4 +96,34 @@ func TestHeartbeatsStopWithoutLeader(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestResumedWatchStartsWithADelta(t *testing.T) {
+	for _, test := range []struct {
+		name                    string
+		resume, expectsSnapshot bool
+		absence                 time.Duration
+		expectedStreamCount     int
+	}{
+		{"recent position", true, false, 3 * checkpointInterval, 1},
+		{"without resume", false, true, 3 * checkpointInterval, 2},
+		{"position before the history", true, true, (maxCheckpointCount + 1) * checkpointInterval, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startWatch(t)
+			f.commitRequest(admission.CreateStream{ID: "installed", Spec: f.spec})
+			request := nodeapi.WatchRequest{Position: f.store.Load().Position(), Resume: test.resume}
+			time.Sleep(checkpointInterval * 3 / 2)
+			f.commitRequest(admission.CreateStream{ID: "missed", Spec: f.spec})
+			time.Sleep(test.absence)
+			var first nodeapi.Update
+			_ = f.hub.ServeWatch(t.Context(), f.spec.Source, request, func(update nodeapi.Update) error {
+				first = update
+				return io.EOF
+			})
+			if first.Snapshot != test.expectsSnapshot || len(first.Streams) != test.expectedStreamCount {
+				t.Errorf("the first update is %+v in case %+v", first, test)
+			}
+		})
+	}
 }

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/must"
+)
+
+// sendHeartbeats reports whether the watch stayed open for count heartbeats, each sent after interval.
+func (w *openWatch) sendHeartbeats(count int, interval time.Duration) bool {
+	for range count {
+		time.Sleep(interval)
+		if json.NewEncoder(w.body).Encode(newDelta(10, 10)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func TestWatchSettlesOnOverloadedReplicasAndThenFailsOverPromptly(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		const overloadedInterval, maxWatchCount = 4 * time.Second, 7
+		for watchCount := 1; !watch.sendHeartbeats(20, overloadedInterval); watchCount++ {
+			if watchCount == maxWatchCount {
+				t.Fatalf("%d watches timed out on replicas that send every %v", watchCount, overloadedInterval)
+			}
+			watch = <-f.watches
+		}
+		watch.sendHeartbeats(int(timeoutResetTime/nodeapi.HeartbeatInterval), nodeapi.HeartbeatInterval)
+		silentSince := time.Now()
+		if next := <-f.watches; next.host == watch.host || time.Since(silentSince) != watchTimeout {
+			t.Errorf("watch on %s after %v, expected another replica after %v", next.host, time.Since(silentSince), watchTimeout)
+		}
+	})
+}
+
+func TestSlowSnapshotDoesNotTimeOut(t *testing.T) {
+	runConnected(t, func(_ *testing.T, f *fixture, watch *openWatch) {
+		for chunk := range slices.Chunk(must.Get(json.Marshal(newSnapshot(11))), 10) {
+			time.Sleep(watchTimeout / 2)
+			_, _ = watch.body.Write(chunk)
+		}
+		synctest.Wait()
+		f.expectAppliedIndices(10, 11)
+	})
+}
+
+func TestOnlyATableFromAManagerIsResumed(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, first *openWatch) {
+		second, delta := <-f.watches, newDelta(10, 11)
+		delta.RemovedStreams = []uint32{2, 3}
+		second.sendUpdate(delta)
+		if removed := f.listApplied()[1].RemovedStreams; !slices.Equal(removed, []uint32{2}) {
+			t.Errorf("the node removed streams %v, expected only 2, which it had", removed)
+		}
+		f.stop()
+		f.isDown.Store(true)
+		f.startAgent()
+		f.isDown.Store(false)
+		afterRestart := <-f.watches
+		if first.request.Resume || !second.request.Resume || afterRestart.request.Resume {
+			t.Errorf("requests are %+v, %+v and %+v, expected Resume in the second only", first.request, second.request, afterRestart.request)
+		}
+	})
+}
+
+func TestSlowReportEndsOnlyWithItsWatch(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		f.reportDelay.Store(int64(8 * time.Second))
+		watch.sendHeartbeats(20, nodeapi.HeartbeatInterval)
+		if count := len(f.listReports()); count != 1 {
+			t.Fatalf("the slow manager accepted %d reports, expected 1", count)
+		}
+		f.reportDelay.Store(0)
+		<-f.watches
+		if count := len(f.listReports()); count != 2 {
+			t.Errorf("the managers accepted %d reports, expected a second one as soon as the watch moved", count)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+const (
+	// watchTimeout is the silence after which the agent tries another replica.
+	watchTimeout = 3 * nodeapi.HeartbeatInterval
+	// The timeout doubles, up to maxWatchTimeout, each time that as many watches have timed out as there are replicas.
+	maxDoublingCount = 3
+	maxWatchTimeout  = watchTimeout << maxDoublingCount
+	// timeoutResetTime without a silence of watchTimeout restores the initial timeout.
+	timeoutResetTime = 5 * time.Second
+)
+
+var errWatchTimeout = errors.New("no update or heartbeat")
+
+// silenceTimer ends a watch whose replica sends nothing. One silent replica has probably failed.
+// If all are silent they may be overloaded, and each new watch adds to their load.
+// It is not safe for concurrent use.
+type silenceTimer struct {
+	replicaCount int
+	timeoutCount int
+	cancelWatch  context.CancelCauseFunc
+	timer        *time.Timer
+	// timelySince is the start of the watch, or the end of its last wait that reached watchTimeout.
+	timelySince, waitingSince time.Time
+}
+
+func (s *silenceTimer) startWatch(cancel context.CancelCauseFunc) {
+	s.cancelWatch, s.timelySince = cancel, time.Now()
+}
+
+// startWait and endWait enclose each wait for the replica, so the node's own work never counts as silence.
+func (s *silenceTimer) startWait() {
+	timeout, cancel := watchTimeout<<min(s.timeoutCount/s.replicaCount, maxDoublingCount), s.cancelWatch
+	s.waitingSince, s.timer = time.Now(), time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w for %v", errWatchTimeout, timeout)) })
+}
+
+func (s *silenceTimer) endWait() {
+	switch now := time.Now(); {
+	case !s.timer.Stop():
+		s.timeoutCount++
+	case now.Sub(s.waitingSince) >= watchTimeout:
+		s.timelySince = now
+	case now.Sub(s.timelySince) >= timeoutResetTime:
+		s.timeoutCount = 0
+	}
+}
+
+// timedReader applies the timeout to each read, so a large snapshot may take longer while its bytes arrive.
+type timedReader struct {
+	body    io.Reader
+	silence *silenceTimer
+}
+
+func (r timedReader) Read(buffer []byte) (int, error) {
+	r.silence.startWait()
+	defer r.silence.endWait()
+	return r.body.Read(buffer)
+}
