@@ -58,7 +58,9 @@ func BenchmarkGrowth(b *testing.B) {
 	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *seed, Traffic: traffic, RequestRate: 500})
 	requireSuccess(b, err)
 	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
+	before := cluster.readUsage()
 	cluster.measureCreates(events, 0, *clientCount)
+	cluster.reportUsage("create", before)
 	cluster.measureMemory()
 	cluster.measureRestarts()
 }

@@ -58,6 +58,11 @@ func (c *processCluster) measurePhase(name string, start func()) {
 		return time.Since(startedAt) >= phaseDuration && time.Since(*c.StreamsChangedAt.Load()) >= tableStableTime
 	})
 	c.benchmark.ReportMetric(max(0, c.StreamsChangedAt.Load().Sub(startedAt).Seconds()), name+"-s")
+	c.reportUsage(name, before)
+}
+
+// reportUsage reports the rise of each counter since readUsage returned before.
+func (c *processCluster) reportUsage(name string, before map[string]float64) {
 	for unit, value := range c.readUsage() {
 		c.benchmark.ReportMetric(value-before[unit], name+"-"+unit)
 	}
