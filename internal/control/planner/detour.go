@@ -47,7 +47,7 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		return true
 	}
 	bypassed := ev.findBypassed(s, v)
-	current, delayMs := v, 0.0
+	current, delayMs, recentPrices := v, 0.0, &ev.recentPrices[v]
 	for hopCount := int32(1); hopCount <= int32(ev.source)+1; hopCount++ {
 		if s.backup.parents[current] == noEdge && !ev.completeDetour(s, v, order) {
 			return false
@@ -56,7 +56,11 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		if e == protected || ev.edges[e].from == bypassed {
 			return false
 		}
-		price := ev.getSparePrice(e, protected)
+		recent := &recentPrices[uint32(hopCount-1)%recentPriceCount]
+		price := float64(recent.price)
+		if recent.backup != e || recent.protected != protected || ev.isHitless {
+			price = ev.refreshPrice(recent, e, protected)
+		}
 		s.vertexCost[v] += price
 		if use := &s.backupUses[current]; price > use.price {
 			s.price += price - use.price
@@ -73,16 +77,10 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 	return false // the backup parents form a cycle
 }
 
-// countPathRelays returns the number of relays on the primary path to a relay or the source.
-func (s *solution) countPathRelays(v vertex) int {
-	path := s.primary.paths.getSet(v)
-	return path.countShared(path)
-}
-
 // chargeDetourDelay scores the detour from origin to v, which takes delayMs.
 func (ev *evaluator) chargeDetourDelay(s *solution, v, origin vertex, delayMs float64) {
 	increaseMs := s.pathDelayMs[origin] + delayMs - s.pathDelayMs[v]
-	addedHopCount := s.countPathRelays(origin) + int(s.detourHops[v]) - s.countPathRelays(ev.edges[s.primary.parents[v]].from) - 1
+	addedHopCount := s.primary.depths[origin] + s.detourHops[v] - s.primary.depths[ev.edges[s.primary.parents[v]].from] - 1
 	switchoverMs, changeMs := math.Abs(increaseMs), increaseMs+pathHopMs*float64(addedHopCount)
 	// A slower path leaves a gap at the failover, and a faster one at the reversion.
 	recoveryMs := max(changeMs-suspicionMs, -changeMs)

@@ -26,7 +26,8 @@ const (
 	// maxPenaltyFactor limits the multiple of capacityPenalty that an overbooked edge costs.
 	maxPenaltyFactor = 12
 
-	sparePriceCacheEntriesPerEdge = 32
+	sparePriceCacheEntriesPerEdge = 4
+	recentPriceCount              = 16
 )
 
 // pricer prices the edges of a network for one stream.
@@ -56,6 +57,9 @@ type pricer struct {
 	utilizations []float64 // a buffer of priceLoads
 	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
 	sparePriceCache []cachedPrice
+	// recentPrices holds the prices along each vertex's last detour, by hop. Most detours
+	// are the same in the next evaluation, which then reads adjacent entries.
+	recentPrices [][recentPriceCount]cachedPrice
 }
 
 // cachedPrice is empty at its zero value, because no edge is its own backup.
@@ -75,6 +79,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	p.primaryPrice = resetSlice(p.primaryPrice, len(p.edges), 0)
 	p.lookahead = resetSlice(p.lookahead, len(p.edges), 0)
 	p.sparePriceCache = resetSlice(p.sparePriceCache, sparePriceCacheEntriesPerEdge*len(p.edges), cachedPrice{})
+	p.recentPrices = resetSlice(p.recentPrices, len(p.nodes), [recentPriceCount]cachedPrice{})
 	p.priceLoads()
 	for e, edge := range p.edges {
 		price := 1.0 // MethodGreedy counts hops
@@ -117,6 +122,15 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, protected))}
 	}
 	return float64(cached.price)
+}
+
+// refreshPrice is getSparePrice that also stores a shared plan's price in recent.
+func (p *pricer) refreshPrice(recent *cachedPrice, backup, protected edgeIndex) float64 {
+	price := p.getSparePrice(backup, protected)
+	if !p.isHitless {
+		*recent = cachedPrice{backup: backup, protected: protected, price: float32(price)}
+	}
+	return price
 }
 
 func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {

@@ -69,9 +69,13 @@ func (s *pathSearch) popEntry() queueEntry {
 	top, last := queue[0], queue[size]
 	parent := 0
 	for child := 1; child < size; child = 2*parent + 1 {
-		if child+1 < size && queue[child+1].distance < queue[child].distance {
-			child++
+		// This form compiles without a branch, which would be mispredicted half the time.
+		// queue[size] is last, so it ends the loop if it is selected.
+		step := 0
+		if queue[child+1].distance < queue[child].distance {
+			step = 1
 		}
+		child += step
 		if last.distance <= queue[child].distance {
 			break
 		}

@@ -14,14 +14,17 @@ type tree struct {
 	parents []edgeIndex
 	// relays lists the relays on the tree, parents first.
 	relays []vertex
-	// isMember and paths are indexed by relay or source. A path includes its last relay.
+	// isMember, paths and depths are indexed by relay or source. A path includes its last relay.
 	isMember []bool
 	paths    relaySets
+	// depths holds the number of relays on each member's path.
+	depths []int32
 }
 
 func (t *tree) reset(n *network) {
 	t.parents = resetSlice(t.parents, len(n.nodes), noEdge)
 	t.isMember = resetSlice(t.isMember, int(n.source)+1, false)
+	t.depths = resetSlice(t.depths, int(n.source)+1, 0)
 	t.paths.reset(n.source+1, n.source)
 }
 
@@ -51,7 +54,7 @@ func (t *tree) traceNewPath(n *network, relay vertex) bool {
 		path := t.paths.getSet(relay)
 		path.addAll(t.paths.getSet(parent))
 		path.add(relay)
-		t.isMember[relay] = true
+		t.isMember[relay], t.depths[relay] = true, t.depths[parent]+1
 		t.relays = append(t.relays, relay)
 	}
 	return isConnected
