@@ -47,7 +47,7 @@ func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
 
 // ListReceivers returns the plan's sites other than the source, in order of index.
 func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
-	var receivers []topology.NodeIndex
+	receivers := make([]topology.NodeIndex, 0, len(p.Nodes))
 	for _, node := range p.Nodes {
 		if !graph.IsRelay(node.Index) && node.Index != p.Source {
 			receivers = append(receivers, node.Index)

@@ -184,3 +184,38 @@ func (t trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 	}
 	return uses
 }
+
+// ReservesArc reports whether ComputeReservations gives p a rate on arc under failure, which
+// may be topology.NoFailure. It follows only the detours that failure activates.
+func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure topology.FailureIndex) bool {
+	ends := graph.Arc(arc)
+	head, _ := p.FindNode(ends.To)
+	switch {
+	case head.PrimaryParent == ends.From:
+		return true
+	case head.BackupParent != ends.From:
+		return false
+	case p.Hitless:
+		return true
+	}
+	activatesArc := func(failed topology.ArcIndex) bool {
+		node, _ := p.FindNode(graph.Arc(failed).To)
+		return node.PrimaryParent == graph.Arc(failed).From && p.hasDetourInto(node, head.Index)
+	}
+	if relay, isRelay := graph.FailedRelay(failure); isRelay {
+		return slices.ContainsFunc(graph.Neighbors(relay), func(neighbor topology.Neighbor) bool { return activatesArc(neighbor.Arc) })
+	}
+	link, isLink := graph.FailedLink(failure)
+	return isLink && (activatesArc(link.Arcs()[0]) || activatesArc(link.Arcs()[1]))
+}
+
+// hasDetourInto reports whether the detour of node includes the backup arc into head.
+func (p *Plan) hasDetourInto(node Node, head topology.NodeIndex) bool {
+	for range node.DetourHops {
+		if node.Index == head {
+			return true
+		}
+		node, _ = p.FindNode(node.BackupParent)
+	}
+	return false
+}

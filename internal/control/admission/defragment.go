@@ -143,6 +143,8 @@ func hasForcedArc(graph *topology.Graph, shortfalls []ledger.Shortfall) bool {
 // full arc cannot leave it, and a saturated cut shows that far more cheaply than the planner.
 func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state.Stream) (isMoved bool, blocked []blockedMove) {
 	graph, trialLimit := d.State.Graph(), min(d.trialCount+maxMoveTrialCount, d.trialLimit)
+	avoided := d.State.Unavailable().Failures()
+	residual := planner.NewResidual(d.overbooked, shortfall.Failure, avoided)
 	for _, holder := range d.movable {
 		if d.trialCount == trialLimit || len(d.isImmovable) == maxExaminedPerTrial*d.trialLimit || len(d.moves) == maxMoveCount {
 			break
@@ -152,13 +154,12 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state
 			continue
 		}
 		d.isImmovable[key] = true
-		request := newPlanRequest(graph, holder)
-		request.Avoid = d.State.Unavailable().Failures()
-		if computeHeldBps(request.Held, shortfall) == 0 || planner.HasSaturatedCut(d.overbooked, request, shortfall.Failure) {
+		if !mayReleaseArc(graph, residual, holder, shortfall) {
 			continue
 		}
 		d.trialCount++
-		request.Seed, request.IsOptional = d.random.Uint64(), true
+		request := newPlanRequest(graph, holder)
+		request.Avoid, request.Seed, request.IsOptional = avoided, d.random.Uint64(), true
 		found, err := planner.FindPlan(blockArc(d.overbooked, shortfall), request, d.Options.Planner)
 		if err == nil && d.addMove(holder, found) {
 			delete(d.isImmovable, key) // The move may be rolled back, and then be of use again.
@@ -169,6 +170,19 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state
 		}
 	}
 	return false, blocked
+}
+
+// mayReleaseArc reports whether holder loads the shortfall's arc, and no saturated cut keeps it there.
+func mayReleaseArc(graph *topology.Graph, residual planner.Residual, holder *state.Stream, shortfall ledger.Shortfall) bool {
+	base := holder.Base()
+	getHeldBps := func(arc topology.ArcIndex) int64 {
+		if base.Plan.ReservesArc(graph, arc, shortfall.Failure) {
+			return base.ReservedBps()
+		}
+		return 0
+	}
+	return getHeldBps(shortfall.Arc) > 0 && !residual.HasSaturatedCut(
+		planner.Request{Source: base.Plan.Source, Receivers: base.Plan.ListReceivers(graph), PayloadBps: base.RateBps, MTU: holder.MTU}, getHeldBps)
 }
 
 func (d *defragmenter) isMoved(stream *state.Stream) bool {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -80,7 +79,7 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 		problem.Detail += "; the capacity is held by " + formatIDs(document.BlockingStreams)
 	}
 	if !in.Options.DisableRateSearch {
-		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal.Plan))
+		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal))
 	}
 	if document.MaxRateMbps > 0 {
 		problem.Detail += fmt.Sprintf("; rate_mbps %v would fit", document.MaxRateMbps)
@@ -90,37 +89,34 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 
 // listHolders returns the fastest streams, other than excludedID, that load the shortfall's arc under its failure.
 func listHolders(current *state.State, shortfall ledger.Shortfall, excludedID string) []*state.Stream {
-	var users []*state.Stream
-	for _, stream := range current.ListStreams() {
-		if stream.ID != excludedID && usesArc(current.Graph(), stream, shortfall.Arc) {
-			users = append(users, stream)
-		}
+	holdsArc := func(generation state.Generation) bool {
+		return generation.Plan.ReservesArc(current.Graph(), shortfall.Arc, shortfall.Failure)
 	}
-	slices.SortStableFunc(users, func(a, b *state.Stream) int { return cmp.Compare(b.Spec.RateMbps, a.Spec.RateMbps) })
 	var holders []*state.Stream
-	for _, stream := range users {
-		if len(holders) < maxHolderCount && computeHeldBps(stream.ComputeReservations(current.Graph()), shortfall) > 0 {
-			holders = append(holders, stream)
+	for _, stream := range current.ListStreams() {
+		offset := sort.Search(len(holders), func(offset int) bool { return holders[offset].Spec.RateMbps < stream.Spec.RateMbps })
+		if offset < maxHolderCount && stream.ID != excludedID && slices.ContainsFunc(stream.Generations, holdsArc) {
+			holders = slices.Insert(holders[:min(len(holders), maxHolderCount-1)], offset, stream)
 		}
 	}
 	return holders
 }
 
-// computeHeldBps returns the load of reservations on the shortfall's arc under its failure.
-func computeHeldBps(reservations plan.Reservations, shortfall ledger.Shortfall) int64 {
-	reservation, _ := reservations.FindArc(shortfall.Arc)
-	return reservation.PrimaryBps + reservation.SpareBps(shortfall.Failure)
-}
-
 // findMaxRate returns the highest payload rate at which the planner admitted
 // request, or zero. Each plan, refused or not, shows the rate at which it would
 // just fit, which is a far better next probe than the middle of the interval.
-func (in Input) findMaxRate(request planner.Request, closest *plan.Plan) int64 {
-	others := in.State.Ledger().Clone()
-	others.Remove(request.Held)
-	admittedBps, refusedBps := int64(0), request.PayloadBps
+// If a cut refuses request, the rate that fills the cut is the first probe, and usually the only one.
+func (in Input) findMaxRate(request planner.Request, refusal *planner.Refusal) int64 {
+	others := replaceReservations(in.State.Ledger(), request.Held, nil)
+	admittedBps, refusedBps, closest := int64(0), request.PayloadBps, refusal.Plan
+	cutBps := findHighestRate(refusedBps, func(payloadBps int64) bool {
+		request.PayloadBps = payloadBps
+		return !planner.HasSaturatedCut(in.State.Ledger(), request, refusal.Shortfalls[0].Failure)
+	})
 	for range maxRateProbeCount {
-		if request.PayloadBps = computeFittingRate(others, closest, refusedBps); request.PayloadBps <= admittedBps {
+		if cutBps+rateStepBps < refusedBps {
+			request.PayloadBps, refusedBps = cutBps, cutBps+rateStepBps
+		} else if request.PayloadBps = computeFittingRate(others, closest, refusedBps); request.PayloadBps <= admittedBps {
 			request.PayloadBps = (admittedBps + refusedBps) / 2 / rateStepBps * rateStepBps
 		}
 		if request.PayloadBps <= admittedBps {
@@ -145,7 +141,10 @@ func computeFittingRate(others *ledger.Ledger, p *plan.Plan, limitBps int64) int
 	if shortfalls := others.Check(plan.ComputeReservations(others.Graph(), plan.Generation{Plan: p, ReservedBps: freeBps})); len(shortfalls) > 0 {
 		freeBps -= shortfalls[0].Bps
 	}
-	return rateStepBps * int64(sort.Search(int((limitBps-1)/rateStepBps), func(stepCount int) bool {
-		return plan.ComputeReservedBps(int64(stepCount+1)*rateStepBps) > freeBps
-	}))
+	return findHighestRate(limitBps, func(payloadBps int64) bool { return plan.ComputeReservedBps(payloadBps) <= freeBps })
+}
+
+// findHighestRate returns the highest multiple of rateStepBps below limitBps that fits, or zero.
+func findHighestRate(limitBps int64, fits func(payloadBps int64) bool) int64 {
+	return rateStepBps * int64(sort.Search(int((limitBps-1)/rateStepBps), func(stepCount int) bool { return !fits(int64(stepCount+1) * rateStepBps) }))
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
@@ -8,30 +9,49 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// HasSaturatedCut reports whether, under failure, every remaining path to some
-// receiver lacks capacity for request. That proves that no plan fits l, at the
-// cost of two graph traversals. failure may be topology.NoFailure.
-func HasSaturatedCut(l *ledger.Ledger, request Request, failure topology.FailureIndex) bool {
-	reservedBps := plan.ComputeReservedBps(request.PayloadBps)
-	hasCapacity := markReachable(l.Graph(), request, failure, func(arc topology.ArcIndex) bool {
-		freeBps := l.ReservableBps(arc) - l.PrimaryBps(arc) - l.SpareBps(arc, failure)
-		if freeBps >= reservedBps {
-			return true
+// Residual holds the free capacity of each arc under one failure. It proves that a
+// stream has no plan at the cost of two graph traversals.
+type Residual struct {
+	graph *topology.Graph
+	// freeBps is indexed by arc. It is disabledBps for an arc that has failed or is avoided.
+	freeBps []int64
+}
+
+const disabledBps = math.MinInt64
+
+// NewResidual returns the Residual of l without avoided. failure may be topology.NoFailure.
+func NewResidual(l *ledger.Ledger, failure topology.FailureIndex, avoided []topology.FailureIndex) Residual {
+	r := Residual{graph: l.Graph(), freeBps: make([]int64, l.Graph().ArcCount())}
+	failures := append(slices.Clip(avoided), failure)
+	for arc := range topology.ArcIndex(len(r.freeBps)) {
+		r.freeBps[arc] = l.ReservableBps(arc) - l.PrimaryBps(arc) - l.SpareBps(arc, failure)
+		if slices.ContainsFunc(failures, func(f topology.FailureIndex) bool { return r.graph.DisablesArc(f, arc) }) {
+			r.freeBps[arc] = disabledBps
 		}
-		held, _ := request.Held.FindArc(arc)
-		return freeBps+held.PrimaryBps+held.SpareBps(failure) >= reservedBps
+	}
+	return r
+}
+
+// HasSaturatedCut reports whether every remaining path to some receiver lacks capacity for request.
+// getHeldBps replaces request.Held: it returns the stream's own load on an arc under the failure.
+func (r Residual) HasSaturatedCut(request Request, getHeldBps func(topology.ArcIndex) int64) bool {
+	reservedBps := plan.ComputeReservedBps(request.PayloadBps)
+	isUsable := func(arc topology.ArcIndex) bool {
+		return r.freeBps[arc] != disabledBps && r.graph.Arc(arc).MTU >= request.MTU
+	}
+	hasCapacity := r.graph.MarkReachable(request.Source, func(arc topology.ArcIndex) bool {
+		return isUsable(arc) && (r.freeBps[arc] >= reservedBps || r.freeBps[arc]+getHeldBps(arc) >= reservedBps)
 	})
-	hasPath := markReachable(l.Graph(), request, failure, func(topology.ArcIndex) bool { return true })
+	hasPath := r.graph.MarkReachable(request.Source, isUsable)
 	return slices.ContainsFunc(request.Receivers, func(receiver topology.NodeIndex) bool {
 		return hasPath[receiver] && !hasCapacity[receiver]
 	})
 }
 
-// markReachable returns, by node index, whether the request's source reaches the node under failure.
-func markReachable(graph *topology.Graph, request Request, failure topology.FailureIndex, isUsable func(topology.ArcIndex) bool) []bool {
-	failures := append(slices.Clip(request.Avoid), failure)
-	return graph.MarkReachable(request.Source, func(arc topology.ArcIndex) bool {
-		isDisabled := slices.ContainsFunc(failures, func(f topology.FailureIndex) bool { return graph.DisablesArc(f, arc) })
-		return !isDisabled && graph.Arc(arc).MTU >= request.MTU && isUsable(arc)
+// HasSaturatedCut is Residual.HasSaturatedCut for a single request.
+func HasSaturatedCut(l *ledger.Ledger, request Request, failure topology.FailureIndex) bool {
+	return NewResidual(l, failure, request.Avoid).HasSaturatedCut(request, func(arc topology.ArcIndex) int64 {
+		held, _ := request.Held.FindArc(arc)
+		return held.PrimaryBps + held.SpareBps(failure)
 	})
 }

@@ -29,6 +29,7 @@ func runSeeds(t *testing.T, check func(*testing.T, *rand.Rand)) {
 // verifyProtection compares p with the oracle on network, and returns the number of exposed failures.
 func verifyProtection(t *testing.T, network api.Topology, graph *topology.Graph, request Request, p *plan.Plan) int {
 	t.Helper()
+	verifyReservedArcs(t, graph, p)
 	unavoidableCount, err := checkProtection(network, newOracleStream(graph, request, p))
 	if err != nil {
 		t.Fatalf("%v in plan %+v", err, p.ToAPI(graph))
@@ -207,5 +208,18 @@ func verifyLedger(t *testing.T, l *ledger.Ledger, streams []Request) {
 	}
 	if !l.IsEmpty() {
 		t.Error("ledger is not empty after the removal of every stream")
+	}
+}
+
+func verifyReservedArcs(t *testing.T, graph *topology.Graph, p *plan.Plan) {
+	t.Helper()
+	reservations := plan.ComputeReservations(graph, plan.Generation{Plan: p, ReservedBps: 1})
+	for arc := range topology.ArcIndex(graph.ArcCount()) {
+		reservation, _ := reservations.FindArc(arc)
+		for failure := topology.NoFailure; int(failure) < graph.FailureCount(); failure++ {
+			if expected := reservation.PrimaryBps+reservation.SpareBps(failure) > 0; p.ReservesArc(graph, arc, failure) != expected {
+				t.Fatalf("ReservesArc(arc %d, failure %d) = %v, but the reservation is %+v", arc, failure, !expected, reservation)
+			}
+		}
 	}
 }
