@@ -23,10 +23,10 @@ type Detour struct {
 
 // ListDetours returns the detour of each node that has one, in order of node index.
 func (p *Plan) ListDetours(graph *topology.Graph) []Detour {
-	return p.expandTrees(graph).listDetours()
+	return p.expandTrees(graph).detours
 }
 
-func (t trees) listDetours() []Detour {
+func (t *trees) traceDetours() []Detour {
 	arcCount := 0
 	for _, node := range t.Nodes {
 		arcCount += int(node.DetourHops)
@@ -46,7 +46,7 @@ func (t trees) listDetours() []Detour {
 	return detours
 }
 
-func (t trees) traceDetour(node Node, detour *Detour) {
+func (t *trees) traceDetour(node Node, detour *Detour) {
 	crossesParent := false
 	for arc, upstream := range t.walkPath(t.backup, node.Index) {
 		detour.Arcs = append(detour.Arcs, arc)
@@ -68,9 +68,9 @@ func (p *Plan) ListExposedFailures(graph *topology.Graph) []topology.FailureInde
 	return p.expandTrees(graph).listExposedFailures()
 }
 
-func (t trees) listExposedFailures() []topology.FailureIndex {
+func (t *trees) listExposedFailures() []topology.FailureIndex {
 	var exposed []topology.FailureIndex
-	detours := t.listDetours()
+	detours := t.detours
 	for _, node := range t.Nodes {
 		if node.PrimaryParent == topology.NoNode {
 			continue
@@ -94,7 +94,7 @@ func (t trees) listExposedFailures() []topology.FailureIndex {
 }
 
 // reachesAllReceivers reports whether every receiver gets the stream under failure when both trees are live.
-func (t trees) reachesAllReceivers(failure topology.FailureIndex) bool {
+func (t *trees) reachesAllReceivers(failure topology.FailureIndex) bool {
 	reached := make([]bool, t.graph.NodeCount())
 	reached[t.Source] = true
 	carriesStream := func(arc topology.ArcIndex) bool {
@@ -119,7 +119,7 @@ func (t trees) reachesAllReceivers(failure topology.FailureIndex) bool {
 func (p *Plan) ListDependentReceivers(graph *topology.Graph, arc topology.ArcIndex) []topology.NodeIndex {
 	t := p.expandTrees(graph)
 	primaryArcs := []topology.ArcIndex{arc}
-	for _, detour := range t.listDetours() {
+	for _, detour := range t.detours {
 		if slices.Contains(detour.Arcs, arc) {
 			primaryArcs = append(primaryArcs, t.primary[detour.Node])
 		}

@@ -84,6 +84,10 @@ func ComputeReservations(graph *topology.Graph, generations ...Generation) Reser
 	for offset, generation := range generations {
 		uses = generation.Plan.expandTrees(graph).appendArcUses(uses, offset)
 	}
+	return sumArcUses(graph, uses, generations)
+}
+
+func sumArcUses(graph *topology.Graph, uses []arcUse, generations []Generation) Reservations {
 	uses = slices.Compact(sortArcUses(graph, uses))
 
 	arcCount, spareCount := countArcUses(uses)
@@ -156,7 +160,7 @@ func (r *ArcReservation) raiseRate(failure topology.FailureIndex, totalBps int64
 	}
 }
 
-func (t trees) appendArcUses(uses []arcUse, generation int) []arcUse {
+func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 	const typicalUsesPerNode = 6
 	uses = slices.Grow(uses, typicalUsesPerNode*len(t.Nodes))
 	for _, node := range t.Nodes {
@@ -170,7 +174,7 @@ func (t trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 	if t.Hitless {
 		return uses
 	}
-	for _, detour := range t.listDetours() {
+	for _, detour := range t.detours {
 		// A node cannot tell a dead link from a dead parent, so the parent's failure
 		// also activates a detour that protects the link alone.
 		primaryArc := t.primary[detour.Node]

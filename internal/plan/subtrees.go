@@ -10,7 +10,7 @@ type subtrees []subtree
 type subtree struct{ first, last int32 }
 
 // numberSubtrees is safe on parents with a cycle, which the source cannot reach.
-func (t trees) numberSubtrees(parents tree) subtrees {
+func (t *trees) numberSubtrees(parents tree) subtrees {
 	// Both fields hold a node's index plus 1, or 0 for no node.
 	adjacency := make([]struct{ firstChild, nextSibling topology.NodeIndex }, len(parents))
 	for _, node := range t.Nodes {

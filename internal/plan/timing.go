@@ -39,7 +39,7 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 		timing.MaxPathDelay = max(timing.MaxPathDelay, timing.PathDelays[offset])
 	}
 	var switchover time.Duration
-	for _, detour := range t.listDetours() {
+	for _, detour := range t.detours {
 		increase := t.computePathDelay(detour.Origin) + detour.Delay - t.computePathDelay(detour.Node)
 		timing.MaxDetourDelay = max(timing.MaxDetourDelay, detour.Delay)
 		timing.MaxDelayIncrease = max(timing.MaxDelayIncrease, increase)
@@ -64,7 +64,7 @@ func ComputePacketSpacing(payloadBps int64) time.Duration {
 	return min(nominalPacketBits*time.Second/time.Duration(max(payloadBps, 1)), maxPacketSpacing)
 }
 
-func (t trees) computePathDelay(node topology.NodeIndex) time.Duration {
+func (t *trees) computePathDelay(node topology.NodeIndex) time.Duration {
 	var delay time.Duration
 	for arc := range t.walkPath(t.primary, node) {
 		delay += t.graph.Arc(arc).Delay

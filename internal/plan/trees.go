@@ -15,15 +15,24 @@ type trees struct {
 	graph           *topology.Graph
 	primary, backup tree
 	primarySubtrees subtrees
+	// detours is in order of node index.
+	detours []Detour
 }
 
-// expandTrees requires node indices within the graph. A parent without a link becomes topology.NoArc.
-func (p *Plan) expandTrees(graph *topology.Graph) trees {
+// expandTrees requires a valid plan.
+func (p *Plan) expandTrees(graph *topology.Graph) *trees {
+	t := p.expandParents(graph)
+	t.detours = t.traceDetours()
+	return t
+}
+
+// expandParents omits the detours. It requires node indices within the graph. A parent without a link becomes topology.NoArc.
+func (p *Plan) expandParents(graph *topology.Graph) *trees {
 	arcs := make(tree, 2*graph.NodeCount())
 	for index := range arcs {
 		arcs[index] = topology.NoArc
 	}
-	t := trees{Plan: p, graph: graph, primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
+	t := &trees{Plan: p, graph: graph, primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
 	for _, node := range p.Nodes {
 		t.primary[node.Index], _ = graph.FindArc(node.PrimaryParent, node.Index)
 		t.backup[node.Index], _ = graph.FindArc(node.BackupParent, node.Index)
@@ -33,7 +42,7 @@ func (p *Plan) expandTrees(graph *topology.Graph) trees {
 }
 
 // walkPath yields each arc from node toward the source, with the arc's upstream end.
-func (t trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topology.ArcIndex, topology.NodeIndex] {
+func (t *trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topology.ArcIndex, topology.NodeIndex] {
 	return func(yield func(topology.ArcIndex, topology.NodeIndex) bool) {
 		// The bound ends the walk on a cycle.
 		for range t.Nodes {
@@ -50,7 +59,7 @@ func (t trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topolog
 }
 
 // walkPathFailures yields the links and relays between node and the source.
-func (t trees) walkPathFailures(parents tree, node topology.NodeIndex) iter.Seq[topology.FailureIndex] {
+func (t *trees) walkPathFailures(parents tree, node topology.NodeIndex) iter.Seq[topology.FailureIndex] {
 	return func(yield func(topology.FailureIndex) bool) {
 		for arc, upstream := range t.walkPath(parents, node) {
 			if !yield(t.graph.LinkFailure(arc.Link())) || upstream == t.Source || !yield(t.graph.RelayFailure(upstream)) {

@@ -12,25 +12,40 @@ import (
 // value. A receiver's two paths may share only what ListExposedFailures returns,
 // so a valid plan without exposed failures meets I1 in full.
 func (p *Plan) Validate(graph *topology.Graph) error {
-	if err := p.validateIndices(graph); err != nil {
-		return err
+	_, _, err := p.expandValidTrees(graph)
+	return err
+}
+
+// Analyze returns the results of ComputeReservations, ListExposedFailures and Validate, which share most of their work.
+func (g Generation) Analyze(graph *topology.Graph) (Reservations, []topology.FailureIndex, error) {
+	t, exposed, err := g.Plan.expandValidTrees(graph)
+	if err != nil {
+		return nil, nil, err
 	}
-	t := p.expandTrees(graph)
+	return sumArcUses(graph, t.appendArcUses(nil, 0), []Generation{g}), exposed, nil
+}
+
+func (p *Plan) expandValidTrees(graph *topology.Graph) (t *trees, exposed []topology.FailureIndex, err error) {
+	if err := p.validateIndices(graph); err != nil {
+		return nil, nil, err
+	}
+	t = p.expandParents(graph)
 	backupSubtrees := t.numberSubtrees(t.backup)
 	for _, node := range p.Nodes {
 		if err := t.validateNode(node, backupSubtrees); err != nil {
-			return fmt.Errorf("plan node %s: %w", graph.NodeID(node.Index), err)
+			return nil, nil, fmt.Errorf("plan node %s: %w", graph.NodeID(node.Index), err)
 		}
 	}
-	for _, detour := range t.listDetours() {
+	t.detours = t.traceDetours()
+	for _, detour := range t.detours {
 		if err := t.validateDetour(detour); err != nil {
-			return fmt.Errorf("detour of %s: %w", graph.NodeID(detour.Node), err)
+			return nil, nil, fmt.Errorf("detour of %s: %w", graph.NodeID(detour.Node), err)
 		}
 	}
-	if p.Relaxed {
-		return nil
+	if exposed = t.listExposedFailures(); !p.Relaxed {
+		err = t.validateDisjointness(exposed)
 	}
-	return t.validateDisjointness()
+	return t, exposed, err
 }
 
 func (p *Plan) validateIndices(graph *topology.Graph) error {
@@ -52,7 +67,7 @@ func (p *Plan) validateIndices(graph *topology.Graph) error {
 	return nil
 }
 
-func (t trees) validateNode(node Node, backupSubtrees subtrees) error {
+func (t *trees) validateNode(node Node, backupSubtrees subtrees) error {
 	if err := t.validateParent(node.PrimaryParent, t.primary[node.Index]); err != nil {
 		return fmt.Errorf("primary %w", err)
 	}
@@ -76,7 +91,7 @@ func (t trees) validateNode(node Node, backupSubtrees subtrees) error {
 	return nil
 }
 
-func (t trees) validateParent(parent topology.NodeIndex, arc topology.ArcIndex) error {
+func (t *trees) validateParent(parent topology.NodeIndex, arc topology.ArcIndex) error {
 	switch {
 	case parent == topology.NoNode:
 		return nil
@@ -92,7 +107,7 @@ func (t trees) validateParent(parent topology.NodeIndex, arc topology.ArcIndex) 
 	return nil
 }
 
-func (t trees) validateDetour(detour Detour) error {
+func (t *trees) validateDetour(detour Detour) error {
 	node, _ := t.FindNode(detour.Node)
 	switch primaryArc := t.primary[detour.Node]; {
 	case len(detour.Arcs) != int(node.DetourHops):
@@ -107,8 +122,7 @@ func (t trees) validateDetour(detour Detour) error {
 	return nil
 }
 
-func (t trees) validateDisjointness() error {
-	exposed := t.listExposedFailures()
+func (t *trees) validateDisjointness(exposed []topology.FailureIndex) error {
 	// Sites have positive indices, so the zero value matches no receiver.
 	lastReceiver := make([]topology.NodeIndex, t.graph.FailureCount())
 	for _, receiver := range t.ListReceivers(t.graph) {

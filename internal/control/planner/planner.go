@@ -69,7 +69,10 @@ func FindPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, e
 		return nil, err
 	}
 	s, _ := solverPool.Get().(*solver)
-	defer solverPool.Put(s)
+	defer func() {
+		s.ledger, s.fullLedger = nil, nil // An idle solver must not keep an old ledger in memory.
+		solverPool.Put(s)
+	}()
 	return s.findPlan(l, request, options)
 }
 

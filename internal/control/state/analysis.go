@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -31,12 +33,11 @@ func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
 	if g.analysis != nil && g.analysis.graph == graph {
 		return g.analysis
 	}
-	result := &analysis{graph: graph, err: g.validate(graph)}
-	if result.err == nil {
-		result.isExposed = len(g.Plan.ListExposedFailures(graph)) > 0
-		result.reservations = plan.ComputeReservations(graph, ListReservedPlans([]Generation{g})...)
+	if g.Plan == nil || g.RateBps <= 0 {
+		return &analysis{graph: graph, err: fmt.Errorf("generation with rate_bps %d must have a plan and a positive rate", g.RateBps)}
 	}
-	return result
+	reservations, exposed, err := plan.Generation{Plan: g.Plan, ReservedBps: g.ReservedBps()}.Analyze(graph)
+	return &analysis{graph: graph, err: err, isExposed: len(exposed) > 0, reservations: reservations}
 }
 
 // getChangedReservations returns the reservations of stream, which is the result of change.

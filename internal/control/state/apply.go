@@ -96,7 +96,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if previous.Version != change.Expected {
 		return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, previous.Version, change.Expected)
 	}
-	if change.changesReservations() {
+	if exists && change.changesReservations() {
 		s.editLedger().Remove(previous.ComputeReservations(s.graph))
 	}
 	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
@@ -189,13 +189,6 @@ func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
 		stream.Generations = append(stream.Generations, generation)
 	}
 	return nil
-}
-
-func (g Generation) validate(graph *topology.Graph) error {
-	if g.Plan == nil || g.RateBps <= 0 {
-		return fmt.Errorf("generation with rate_bps %d must have a plan and a positive rate", g.RateBps)
-	}
-	return g.Plan.Validate(graph)
 }
 
 func (s *Stream) checkRequiredFields() error {

@@ -159,11 +159,16 @@ func (s *storedStream) decodeLine(graph *topology.Graph) error {
 		return err
 	}
 	for _, generation := range stream.Generations {
-		if err := generation.validate(graph); err != nil {
-			return err
+		analysis := generation.getAnalysis(graph)
+		if analysis.err != nil {
+			return analysis.err
 		}
+		s.reservations = analysis.reservations
+	}
+	if len(stream.Generations) > 1 {
+		s.reservations = stream.ComputeReservations(graph)
 	}
 	stream.setDefinition(graph, stream.Definition)
-	s.stream, s.reservations = stream, stream.ComputeReservations(graph)
+	s.stream = stream
 	return checkArcRange(graph, stream.UncoveredArcs)
 }

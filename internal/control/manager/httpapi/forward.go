@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,20 @@ const (
 )
 
 var errLeaderChanged = errors.New("another replica became the leader")
+
+// bufferPool implements httputil.BufferPool. Without it, each forwarded report allocates 32 KiB.
+type bufferPool struct{ pool sync.Pool }
+
+type copyBuffer = [16 << 10]byte
+
+func (p *bufferPool) Get() []byte {
+	if buffer, isReused := p.pool.Get().(*copyBuffer); isReused {
+		return buffer[:]
+	}
+	return new(copyBuffer)[:]
+}
+
+func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*copyBuffer)(buffer)) }
 
 func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
 	return &http.Transport{
@@ -78,7 +93,8 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 	var mayBeSent atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { mayBeSent.Store(true) }}
 	proxy := httputil.ReverseProxy{
-		Transport: s.transport,
+		Transport:  s.transport,
+		BufferPool: &s.copyBuffers,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(&url.URL{Scheme: "https", Host: leader.Address})
 			sender, _ := pki.GetPeerIdentity(request.TLS)

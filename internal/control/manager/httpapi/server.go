@@ -42,8 +42,9 @@ type Server struct {
 	// allowedMethods is keyed by the path of a route.
 	allowedMethods map[string][]string
 	// transport connects to the other replicas.
-	transport  *http.Transport
-	rateLimits rateLimits
+	transport   *http.Transport
+	copyBuffers bufferPool
+	rateLimits  rateLimits
 }
 
 // NewServer returns a Server with every route.
