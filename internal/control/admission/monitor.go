@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -19,6 +21,7 @@ const (
 	linkStarting     = "starting"
 	// outageStableTime outlasts the moment in which one relay that fails or returns looks like several failed links.
 	outageStableTime = 2 * time.Second
+	maxHealthAge     = 30 * time.Millisecond
 )
 
 // Monitor keeps the latest report of each node, as soft state of one leadership
@@ -32,6 +35,15 @@ type Monitor struct {
 	// downIDs is the outage of the last assessment, which has been the same since downIDsChangedAt.
 	downIDs          []string
 	downIDsChangedAt time.Time
+	latest           atomic.Pointer[assessment]
+}
+
+// assessment is a result of AssessHealth.
+type assessment struct {
+	health     *Health
+	assessedAt time.Time
+	// unavailable is replaced in the state with each change of the topology, the outage or the revocations.
+	unavailable *coverage.Outage
 }
 
 // nodeRecord is immutable.
@@ -119,7 +131,16 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 	m.mutex.Unlock()
 	health := newHealth(now, current, records, unresponsiveRelays)
 	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
+	m.latest.Store(&assessment{health, now, current.Unavailable()})
 	return health
+}
+
+// GetRecentHealth is AssessHealth that may lack the reports of the last maxHealthAge, so that a burst of decisions shares one result.
+func (m *Monitor) GetRecentHealth(now time.Time, current *state.State) *Health {
+	if latest := m.latest.Load(); latest != nil && latest.unavailable == current.Unavailable() && now.Sub(latest.assessedAt) < maxHealthAge {
+		return latest.health
+	}
+	return m.AssessHealth(now, current)
 }
 
 func (m *Monitor) measureOutageAge(now time.Time, downIDs []string) time.Duration {

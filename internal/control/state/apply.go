@@ -96,7 +96,8 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if previous.Version != change.Expected {
 		return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, previous.Version, change.Expected)
 	}
-	if exists && change.changesReservations() {
+	editsLedger := change.changesReservations() && !s.isLedgerFinal
+	if exists && editsLedger {
 		s.editLedger().Remove(previous.ComputeReservations(s.graph))
 	}
 	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
@@ -111,7 +112,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return err
 	}
 	s.streams[offset] = stream
-	if !change.changesReservations() {
+	if !editsLedger {
 		return nil
 	}
 	return s.reserveCapacity(s.getChangedReservations(stream, change))

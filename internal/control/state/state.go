@@ -29,6 +29,8 @@ type State struct {
 	ledger   *ledger.Ledger
 	// ledgerEditor is nil except during Apply.
 	ledgerEditor *ledger.Editor
+	// isLedgerFinal is false except during TryApplyStaged.
+	isLedgerFinal bool
 	// streams is sorted by id.
 	streams []*Stream
 	events  eventLog

@@ -20,7 +20,7 @@ const (
 
 // batch is the commands of one log entry.
 type batch struct {
-	commands []*state.Command
+	state.StagedBatch
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -29,7 +29,7 @@ type batch struct {
 func newBatch() *batch { return &batch{done: make(chan struct{})} }
 
 func (b *batch) finish(err error) {
-	b.commands, b.err = nil, err
+	b.StagedBatch, b.err = state.StagedBatch{}, err
 	close(b.done)
 }
 
@@ -81,7 +81,10 @@ func (c *committer) stageCommand(command *state.Command, isBackground bool) (Out
 	if err := outcome.After.Apply(state.PendingPosition, command); err != nil {
 		return Outcome{}, c.last, err
 	}
-	c.open.commands = append(c.open.commands, command)
+	if len(c.open.Commands) == 0 {
+		c.open.Before = outcome.Before.Ledger()
+	}
+	c.open.Commands, c.open.After = append(c.open.Commands, command), outcome.After.Ledger()
 	c.staged, c.last = outcome.After, c.open
 	if isBackground {
 		sendWakeup(c.backgroundWakeups)
@@ -134,7 +137,7 @@ func (c *committer) commitOpenBatch(ctx context.Context) error {
 	if closed == nil {
 		return nil
 	}
-	err := c.proposeCommands(ctx, closed.commands)
+	err := c.proposeBatch(ctx, closed.StagedBatch)
 	if err == nil {
 		c.shareAppliedState()
 	}
@@ -146,7 +149,7 @@ func (c *committer) commitOpenBatch(ctx context.Context) error {
 func (c *committer) shareAppliedState() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.open.commands) == 0 {
+	if len(c.open.Commands) == 0 {
 		c.staged = c.store.Load()
 	}
 }
@@ -155,7 +158,7 @@ func (c *committer) shareAppliedState() {
 func (c *committer) closeBatch() *batch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.open.commands) == 0 {
+	if len(c.open.Commands) == 0 {
 		return nil
 	}
 	closed := c.open
@@ -163,8 +166,8 @@ func (c *committer) closeBatch() *batch {
 	return closed
 }
 
-func (c *committer) proposeCommands(ctx context.Context, commands []*state.Command) error {
-	entry, err := state.EncodeCommands(commands)
+func (c *committer) proposeBatch(ctx context.Context, staged state.StagedBatch) error {
+	entry, err := c.store.PrepareEntry(staged)
 	if err != nil {
 		return err
 	}

@@ -101,7 +101,7 @@ func (s *Session) BuildView(current *state.State) view.View {
 
 func (s *Session) buildInput(current *state.State, actor string) admission.Input {
 	now := time.Now()
-	return admission.Input{State: current, Health: s.monitor.AssessHealth(now, current), Now: now, Actor: actor, Options: s.config.Options}
+	return admission.Input{State: current, Health: s.monitor.GetRecentHealth(now, current), Now: now, Actor: actor, Options: s.config.Options}
 }
 
 func newNoQuorumProblem(cause error) error {

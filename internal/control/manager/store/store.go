@@ -4,6 +4,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,13 @@ import (
 // Store implements replica.StateMachine. Callers must not modify the states that it returns.
 type Store struct {
 	current atomic.Pointer[version]
+	// proposed is the entry that this replica has proposed and not yet applied, or nil.
+	proposed atomic.Pointer[proposal]
+}
+
+type proposal struct {
+	entry  []byte
+	staged state.StagedBatch
 }
 
 type version struct {
@@ -51,6 +59,13 @@ func (s *Store) WaitUntil(ctx context.Context, condition func(*state.State) bool
 	}
 }
 
+// PrepareEntry returns the log entry of staged. If that is the next one to be applied, Apply reuses the work of staging.
+func (s *Store) PrepareEntry(staged state.StagedBatch) ([]byte, error) {
+	entry, err := state.EncodeCommands(staged.Commands)
+	s.proposed.Store(&proposal{entry, staged})
+	return entry, err
+}
+
 // Apply applies the commands of one log entry. Its result is nil, or an error
 // that joins the rejections of the check on apply.
 func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
@@ -59,6 +74,10 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 		return nil, err
 	}
 	next := s.Load().Clone()
+	if own := s.proposed.Swap(nil); own != nil && bytes.Equal(own.entry, entry) && next.TryApplyStaged(position, own.staged, commands) {
+		s.publishState(next)
+		return nil, nil
+	}
 	runInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
 	var rejections []error
 	// One call copies far less of the ledger, but one rejected command must not reject the others.
