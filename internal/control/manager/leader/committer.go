@@ -18,8 +18,6 @@ const (
 	backgroundCommitPeriod = 100 * time.Millisecond
 )
 
-const maxStagingGroupSize = 64
-
 // batch is the commands of one log entry.
 type batch struct {
 	state.StagedBatch
@@ -52,8 +50,6 @@ type committer struct {
 	store *store.Store
 	// backgroundWakeups become wakeups after a delay that coalesces them.
 	wakeups, backgroundWakeups chan struct{}
-	// queuedCreates is received from only under mutex.
-	queuedCreates chan *stagingRequest
 
 	mutex sync.Mutex
 	// staged is immutable. It becomes the applied state when the batch last is done.
@@ -64,7 +60,7 @@ type committer struct {
 func newCommitter(log Log, applied *store.Store) *committer {
 	c := &committer{
 		log: log, store: applied, wakeups: make(chan struct{}, 1), backgroundWakeups: make(chan struct{}, 1),
-		staged: applied.Load(), open: newBatch(), last: newBatch(), queuedCreates: make(chan *stagingRequest, maxStagingGroupSize),
+		staged: applied.Load(), open: newBatch(), last: newBatch(),
 	}
 	c.last.finish(nil)
 	return c
@@ -77,65 +73,25 @@ func (c *committer) getStagedState() (*state.State, *batch) {
 	return c.staged, c.last
 }
 
-// stagingRequest is a call of stageCommand. Its results are set under committer.mutex.
-type stagingRequest struct {
-	command *state.Command
-	outcome Outcome
-	batch   *batch
-	err     error
-}
-
-// stageCommand adds command to the open batch, unless the staged state rejects it. The creates
-// that wait for the mutex are staged together, which copies each row of the ledger once for all of them.
+// stageCommand adds command to the open batch, unless the staged state rejects it.
 func (c *committer) stageCommand(command *state.Command, isBackground bool) (Outcome, *batch, error) {
-	request := &stagingRequest{command: command}
-	isCreate := len(command.Streams) == 1 && command.Streams[0].Expected == state.Version{}
-	if isCreate {
-		c.queuedCreates <- request
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isCreate {
-		c.stageRequests(request)
-	} else if request.batch == nil {
-		creates := make([]*stagingRequest, len(c.queuedCreates))
-		for index := range creates {
-			creates[index] = <-c.queuedCreates
-		}
-		c.stageRequests(creates...)
+	outcome := Outcome{Before: c.staged, After: c.staged.Clone()}
+	if err := outcome.After.Apply(state.PendingPosition, command); err != nil {
+		return Outcome{}, c.last, err
 	}
+	if len(c.open.Commands) == 0 {
+		c.open.Before = outcome.Before.Ledger()
+	}
+	c.open.Commands, c.open.After = append(c.open.Commands, command), outcome.After.Ledger()
+	c.staged, c.last = outcome.After, c.open
 	if isBackground {
 		sendWakeup(c.backgroundWakeups)
 	} else {
 		sendWakeup(c.wakeups)
 	}
-	return request.outcome, request.batch, request.err
-}
-
-// stageRequests sets the results of requests. The caller holds c.mutex.
-func (c *committer) stageRequests(requests ...*stagingRequest) {
-	commands := make([]*state.Command, len(requests))
-	for index, request := range requests {
-		commands[index] = request.command
-	}
-	outcome := Outcome{Before: c.staged, After: c.staged.Clone()}
-	switch err := outcome.After.Apply(state.PendingPosition, commands...); {
-	case err == nil:
-		if len(c.open.Commands) == 0 {
-			c.open.Before = outcome.Before.Ledger()
-		}
-		c.open.Commands, c.open.After = append(c.open.Commands, commands...), outcome.After.Ledger()
-		c.staged, c.last = outcome.After, c.open
-		for _, request := range requests {
-			request.outcome, request.batch = outcome, c.open
-		}
-	case len(requests) == 1:
-		requests[0].batch, requests[0].err = c.last, err
-	default:
-		for _, request := range requests {
-			c.stageRequests(request)
-		}
-	}
+	return outcome, c.open, nil
 }
 
 func sendWakeup(wakeups chan<- struct{}) {
