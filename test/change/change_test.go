@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -100,7 +101,7 @@ func TestChangesLoseNoPacket(t *testing.T) {
 		name, topology string
 		prepare        func(*loadedCluster) change
 	}{
-		{"defragmentation", narrowTopology, prepareDefragmentation},
+		{"defragmentation", topologytest.NarrowYAML, prepareDefragmentation},
 		{"transit drain", transitTopology, prepareTransitDrain},
 		{"busiest drain", transitTopology, prepareBusiestDrain},
 		{"update", transitTopology, prepareUpdates},

@@ -13,22 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
-// narrowTopology joins west to east by three relays, which fit 10, 10 and 5 Mbit/s of payload.
-const narrowTopology = `
-relays: [{id: t1}, {id: t2}, {id: t3}]
-sites: [{id: west}, {id: east}]
-links:
-  - {a: west, b: t1, capacity_mbps: 100, delay_ms: 5}
-  - {a: west, b: t2, capacity_mbps: 100, delay_ms: 5}
-  - {a: west, b: t3, capacity_mbps: 100, delay_ms: 12}
-  - {a: t1, b: t2, capacity_mbps: 100, delay_ms: 2}
-  - {a: t1, b: t3, capacity_mbps: 100, delay_ms: 8}
-  - {a: t2, b: t3, capacity_mbps: 100, delay_ms: 8}
-  - {a: t1, b: east, capacity_mbps: 12, delay_ms: 5}
-  - {a: t2, b: east, capacity_mbps: 12, delay_ms: 5}
-  - {a: t3, b: east, capacity_mbps: 6.1, delay_ms: 12}
-`
-
 // transitTopology joins the homes of west to those of east and north by three transit relays.
 const transitTopology = `
 relays: [{id: w1}, {id: w2}, {id: t1}, {id: t2}, {id: t3}, {id: e1}, {id: e2}]

@@ -7,27 +7,13 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
-
-const narrowTopology = `
-relays: [{id: t1}, {id: t2}, {id: t3}]
-sites: [{id: west}, {id: east}]
-links:
-  - {a: west, b: t1, capacity_mbps: 100, delay_ms: 5}
-  - {a: west, b: t2, capacity_mbps: 100, delay_ms: 5}
-  - {a: west, b: t3, capacity_mbps: 100, delay_ms: 12}
-  - {a: t1, b: t2, capacity_mbps: 100, delay_ms: 2}
-  - {a: t1, b: t3, capacity_mbps: 100, delay_ms: 8}
-  - {a: t2, b: t3, capacity_mbps: 100, delay_ms: 8}
-  - {a: t1, b: east, capacity_mbps: 12, delay_ms: 5}
-  - {a: t2, b: east, capacity_mbps: 12, delay_ms: 5}
-  - {a: t3, b: east, capacity_mbps: 6.1, delay_ms: 12}
-`
 
 // The wide stream fits only if both others take their primary path over t3, wherever they start.
 func TestDefragmentationSucceedsFromEveryStart(t *testing.T) {
 	for index := range 10 {
-		c := newCluster(t, parseTopology(t, []byte(narrowTopology)))
+		c := newCluster(t, parseTopology(t, []byte(topologytest.NarrowYAML)))
 		newCreate := func(id string, rateMbps float64) admission.CreateStream {
 			return admission.CreateStream{ID: fmt.Sprint(id, index), Spec: api.StreamSpec{Source: "west", Receivers: []string{"east"}, RateMbps: rateMbps}}
 		}

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
 
 const (
 	// minPacedRate lets a cluster with few streams change them all at once. It is in streams a second.
@@ -9,20 +13,13 @@ const (
 	pacerBurstTime = 250 * time.Millisecond
 )
 
-// pacer is a token bucket that spreads changes to many streams over time, which
-// bounds the CPU that they take from forwarding. The zero value is full.
-type pacer struct {
-	tokenCount float64
-	refilledAt time.Time
+// newPacer returns a full token bucket that spreads changes to many streams over time, which
+// bounds the CPU that they take from forwarding. Only methods that take the time may be called on it.
+func newPacer() *rate.Limiter { return rate.NewLimiter(minPacedRate, MaxStreamCount) }
+
+// setPace gives pacer the rate that changes streamCount streams in duration.
+func setPace(pacer *rate.Limiter, now time.Time, streamCount int, duration time.Duration) {
+	streamRate := max(minPacedRate, float64(streamCount)/duration.Seconds())
+	pacer.SetLimitAt(now, rate.Limit(streamRate))
+	pacer.SetBurstAt(now, int(streamRate*pacerBurstTime.Seconds()))
 }
-
-// refillTokens adds tokens at the rate that changes streamCount streams in duration.
-func (p *pacer) refillTokens(now time.Time, streamCount int, duration time.Duration) {
-	rate := max(minPacedRate, float64(streamCount)/duration.Seconds())
-	p.tokenCount = min(p.tokenCount+rate*now.Sub(p.refilledAt).Seconds(), rate*pacerBurstTime.Seconds())
-	p.refilledAt = now
-}
-
-func (p *pacer) hasToken() bool { return p.tokenCount >= 1 }
-
-func (p *pacer) takeToken() { p.tokenCount-- }

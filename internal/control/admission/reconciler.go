@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
@@ -29,7 +31,7 @@ const (
 type Reconciler struct {
 	monitor     *Monitor
 	replans     replanSchedule
-	returnPacer pacer
+	returnPacer *rate.Limiter
 	// waitingSince holds when each installing or returning stream was first seen at its version.
 	waitingSince map[state.Version]time.Time
 
@@ -39,7 +41,9 @@ type Reconciler struct {
 }
 
 // NewReconciler returns a Reconciler that reads the reports of monitor.
-func NewReconciler(monitor *Monitor) *Reconciler { return &Reconciler{monitor: monitor} }
+func NewReconciler(monitor *Monitor) *Reconciler {
+	return &Reconciler{monitor: monitor, replans: replanSchedule{pacer: newPacer()}, returnPacer: newPacer()}
+}
 
 // Step returns the requests that are due, given the applied state. Call it after
 // reports arrive, and at least every 50 ms. The requests may be decided in any
@@ -99,11 +103,11 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 		r.waitingSince[stream.Version] = since
 		return now.Sub(since) >= duration
 	}
-	r.returnPacer.refillTokens(now, len(applied.ListStreams()), returnDuration)
+	setPace(r.returnPacer, now, len(applied.ListStreams()), returnDuration)
 	for _, stream := range applied.ListStreams() {
 		if stream.IsActive {
-			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && r.returnPacer.hasToken() && health.canReturnToBase(stream) {
-				r.returnPacer.takeToken()
+			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && r.returnPacer.TokensAt(now) >= 1 && health.canReturnToBase(stream) {
+				r.returnPacer.AllowN(now, 1)
 				progress = append(progress, state.StreamChange{ID: stream.ID, Expected: stream.Version, Retire: []uint32{stream.Newest().Number}})
 			}
 			continue

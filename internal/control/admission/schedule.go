@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
@@ -20,7 +22,7 @@ const (
 
 // replanSchedule decides when each stream gets a ReplanStream.
 type replanSchedule struct {
-	pacer pacer
+	pacer *rate.Limiter
 	// conditions identifies everything but load that determines a stream's best plan.
 	conditions string
 	timers     map[uint32]*replanTimer
@@ -35,7 +37,7 @@ type replanTimer struct {
 }
 
 func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
-	s.pacer.refillTokens(now, len(applied.ListStreams()), replanDuration)
+	setPace(s.pacer, now, len(applied.ListStreams()), replanDuration)
 	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied))
 	hasNewConditions := conditions != s.conditions
 	previous := s.timers
@@ -58,8 +60,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 			timer = newReplanTimer(now, applied, stream)
 		}
 		s.timers[stream.Number] = timer
-		if timer.isDue(now, applied, stream) && s.pacer.hasToken() {
-			s.pacer.takeToken()
+		if timer.isDue(now, applied, stream) && s.pacer.AllowN(now, 1) {
 			requests = append(requests, ReplanStream{ID: stream.ID, isRetry: timer.backoff > 0})
 			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
 			timer.dueAt, timer.releaseCount = now.Add(timer.backoff), applied.ReleaseCount()

@@ -12,6 +12,22 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
+// NarrowYAML joins west to east by three relays, which fit 10, 10 and 5 Mbit/s of payload.
+const NarrowYAML = `
+relays: [{id: t1}, {id: t2}, {id: t3}]
+sites: [{id: west}, {id: east}]
+links:
+  - {a: west, b: t1, capacity_mbps: 100, delay_ms: 5}
+  - {a: west, b: t2, capacity_mbps: 100, delay_ms: 5}
+  - {a: west, b: t3, capacity_mbps: 100, delay_ms: 12}
+  - {a: t1, b: t2, capacity_mbps: 100, delay_ms: 2}
+  - {a: t1, b: t3, capacity_mbps: 100, delay_ms: 8}
+  - {a: t2, b: t3, capacity_mbps: 100, delay_ms: 8}
+  - {a: t1, b: east, capacity_mbps: 12, delay_ms: 5}
+  - {a: t2, b: east, capacity_mbps: 12, delay_ms: 5}
+  - {a: t3, b: east, capacity_mbps: 6.1, delay_ms: 12}
+`
+
 // BuildTopology returns the topology of a space-separated list of links, each
 // "a:b[,capacity_mbps[,delay_ms[,mtu]]]". The defaults are 100 Mbit/s and 1 ms.
 // An id that starts with an upper-case letter is a site, and any other a relay.
