@@ -66,7 +66,9 @@ traffic. The switches are in 16e2d7d, and were removed in 8326c8a. All rows use 
 | Without the receivers behind the full arc | 392 | 3,881 | 19,332 | 385 |
 | First the one, then the other (kept) | 395 | 3,529 | 17,358 | 390 |
 
-A partial bypass is not completed when capacity is released later.
+A partial bypass is marked in its generation, and is planned again after a release of capacity, with the usual backoff.
+Only a complete one replaces it then. The comparison of two bypasses assumes that the new one has no uncovered
+arcs, so partial ones could otherwise replace each other after every release.
 
 ## A bypass is traffic
 
@@ -92,5 +94,8 @@ rates it had passed. The same case in simulation failed for 19 of 400 seeds.
 | A new partial bypass left a receiver to the base generation, whose detour was uncovered | A generation is not retired while it is a receiver's only guaranteed path | 1 of 400 |
 | The base's detour had just gained its guarantee, and was still 800 ms behind | A bypass is not replaced by one that omits a receiver that it serves | 0 of 1,000 |
 
-Letting defragmentation move streams that are already exposed would cut the blocked streams of a drain from 44 to 37. It is
-not in use, because nothing checks that such a move adds no exposure.
+## Moving exposed streams
+
+Defragmentation asked for a fully protected plan for each holder, so it could not move a stream that a drain had already exposed.
+Allowing exposure cuts the blocked streams in a drain of `den` from 44 to 37. The list of a stream's exposed failures is too coarse
+a check for such a move: a relay that is listed for one receiver could newly cut off another. So each receiver is compared.

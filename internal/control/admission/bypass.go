@@ -34,16 +34,27 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		request.Held = outage.DegradeReservations(request.Held)
 		reserved.Add(request.Held)
 	}
-	findPlan := findPartialPlan
+	bypass := state.Generation{Kind: state.Bypass, RateBps: base.RateBps}
+	var err error
 	if in.State.Excluded().Intersects(base.Plan) {
 		// Powering off must cost no receiver a packet. Otherwise the drain reports the stream as blocked.
-		findPlan = planner.FindPlan
+		bypass.Plan, err = planner.FindPlan(reserved, request, in.Options.Planner)
+	} else {
+		bypass.Plan, bypass.IsPartial, err = findPartialPlan(reserved, request, in.Options.Planner)
 	}
-	found, err := findPlan(reserved, request, in.Options.Planner)
-	if err == nil && len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), found, request.Receivers) {
+	if err == nil && len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), bypass.Plan, request.Receivers) {
 		err = errors.New("no bypass fits that reaches every receiver of the current one")
 	}
-	return state.Generation{Kind: state.Bypass, Plan: found, RateBps: base.RateBps}, err
+	return bypass, err
+}
+
+// completeBypass returns a complete bypass to replace the stream's partial one, or nil.
+// It rejects another partial one, so repeated calls change the stream at most once.
+func (in Input) completeBypass(stream *state.Stream) []state.Generation {
+	if bypass, err := in.planBypass(stream, stream.Base()); err == nil && !bypass.IsPartial && isImprovement(in.State, stream, bypass) {
+		return []state.Generation{bypass}
+	}
+	return nil
 }
 
 // omitsServedReceiver reports whether replacement lacks one of receivers that a bypass still
@@ -68,7 +79,9 @@ func isImprovement(current *state.State, stream *state.Stream, bypass state.Gene
 	after.UncoveredArcs = slices.DeleteFunc(slices.Clone(stream.UncoveredArcs), func(arc topology.ArcIndex) bool {
 		return coverage.UsesArc(graph, bypass.Plan, arc)
 	})
-	return slices.Compare(countDeficits(current, after), countDeficits(current, before)) < 0
+	order := slices.Compare(countDeficits(current, after), countDeficits(current, before))
+	// Where the same failures remain exposed, a complete bypass exposes fewer receivers to them.
+	return order < 0 || (order == 0 && stream.Newest().IsPartial && !bypass.IsPartial)
 }
 
 // countDeficits returns the numbers of unreached receivers and of exposed

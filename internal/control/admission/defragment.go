@@ -160,6 +160,7 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state
 		d.trialCount++
 		request := newPlanRequest(graph, holder)
 		request.Avoid, request.Seed, request.IsOptional = avoided, d.random.Uint64(), true
+		request.AllowExposed = request.AllowExposed || holder.Base().IsExposed
 		found, err := planner.FindPlan(blockArc(d.overbooked, shortfall), request, d.Options.Planner)
 		if err == nil && d.addMove(holder, found) {
 			delete(d.isImmovable, key) // The move may be rolled back, and then be of use again.
@@ -246,11 +247,25 @@ func listMovableStreams(current *state.State, requesterID string, random *rand.R
 	return streams
 }
 
+// exposesReceiver reports whether some failure cuts a receiver off in target but not in base.
+func exposesReceiver(graph *topology.Graph, base state.Generation, target *plan.Plan) bool {
+	if isAdded := addsExposure(graph, base.Plan, target); isAdded || !base.IsExposed {
+		return isAdded
+	}
+	intact := coverage.NewOutage(graph)
+	return slices.ContainsFunc(target.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+		listExposed := func(p *plan.Plan) []topology.FailureIndex {
+			return intact.ListExposedFailures([]*plan.Plan{p}, []topology.NodeIndex{receiver}, nil)
+		}
+		return len(subtractIDs(listExposed(target), listExposed(base.Plan))) > 0
+	})
+}
+
 // addMove appends the move of holder to target, unless that would harm holder or violate I3 before the later moves.
 func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	graph, base := d.State.Graph(), holder.Base()
 	moved := state.Generation{Kind: state.Moved, Plan: target, RateBps: base.RateBps}
-	if len(d.moves) == maxMoveCount || addsExposure(graph, base.Plan, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
+	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}
 	held, needed := holder.ComputeReservations(graph), plan.ComputeReservations(graph, plan.Generation{Plan: target, ReservedBps: moved.ReservedBps()})

@@ -48,3 +48,25 @@ func (c *cluster) replanConcurrently(t *testing.T) {
 		}
 	}
 }
+
+func TestDefragmentationMovesStreamsThatADrainHasExposed(t *testing.T) {
+	network := parseTopology(t, []byte(topologytest.NarrowYAML))
+	network.Sites = append(network.Sites, api.TopologyNode{ID: "north"})
+	for _, home := range []string{"t1", "t2"} {
+		network.Links = append(network.Links, api.TopologyLink{A: "north", B: home, CapacityMbps: 100, DelayMs: 1})
+	}
+	c := newCluster(t, network)
+	c.mustSubmit(admission.Drain{Target: "t3"})
+	c.createActiveStream("first", newSpec(2, "west", "east", "north"))
+	c.createActiveStream("second", newSpec(2, "west", "east", "north"))
+	c.mustSubmit(admission.Drain{Target: "north:t2", AllowExposed: true})
+	c.runFor(10 * time.Second)
+	c.mustSubmit(admission.Undrain{Target: "t3"})
+	c.runFor(10 * time.Second)
+
+	c.createActiveStream("wide", newSpec(9, "west", "east"))
+	expectIDs(t, "moved streams", c.listEventSubjects(api.EventStreamReplanned), "first", "second")
+	for _, id := range []string{"first", "second"} {
+		expectIDs(t, "exposed failures of "+id, c.getStream(id).ExposedFailures, "t1", "north:t1")
+	}
+}

@@ -15,21 +15,21 @@ const maxPartialPlanCount = 3
 
 // findPartialPlan is planner.FindPlan for a bypass. If the plan lacks capacity, it omits the detours
 // that do not fit, or else the receivers behind the full arc. The base generation still serves those.
-func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options planner.Options) (*plan.Plan, error) {
+func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options planner.Options) (found *plan.Plan, isPartial bool, err error) {
 	var firstErr error
 	for planCount := 0; planCount < maxPartialPlanCount && len(request.Receivers) > 0; planCount++ {
-		found, err := planner.FindPlan(reserved, request, options)
+		found, err = planner.FindPlan(reserved, request, options)
 		refusal, isRefusal := errors.AsType[*planner.Refusal](err)
 		if !isRefusal || refusal.Reason != planner.ReasonCapacity {
-			return found, err
+			return found, planCount > 0, err
 		}
 		others := replaceReservations(reserved, request.Held, nil)
 		if partial, fits := removeOverbookedDetours(others, refusal.Plan, plan.ComputeReservedBps(request.PayloadBps)); fits {
-			return partial, nil
+			return partial, true, nil
 		}
 		firstErr, request.Receivers = cmp.Or(firstErr, err), subtractIDs(request.Receivers, refusal.Receivers)
 	}
-	return nil, firstErr
+	return nil, false, firstErr
 }
 
 // removeOverbookedDetours returns closest without the detours that do not fit beside others, if the rest fits.

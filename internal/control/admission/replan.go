@@ -55,6 +55,9 @@ func (r ReplanStream) addBypass(in Input, stream *state.Stream, generations []st
 		replaced = stream.Newest()
 	}
 	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {
+		if replaced.IsPartial {
+			return in.completeBypass(stream), nil
+		}
 		return generations, nil
 	}
 	bypass, err := in.planBypass(stream, base)

@@ -89,7 +89,8 @@ func (t *replanTimer) isDue(now time.Time, applied *state.State, stream *state.S
 func isDeficient(applied *state.State, stream *state.Stream) bool {
 	base := stream.Base()
 	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
-		needsCover(stream) || (base.IsExposed && !stream.Spec.AllowExposed)
+		needsCover(stream) || (base.IsExposed && !stream.Spec.AllowExposed) ||
+		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan))
 }
 
 // mayImprove reports whether a recovery or a new link could give stream a better plan.

@@ -30,6 +30,8 @@ type Generation struct {
 	Plan *plan.Plan     `json:"plan"`
 	// RateBps is the payload rate that the generation is reserved for.
 	RateBps int64 `json:"rate_bps"`
+	// IsPartial is true for a Bypass that lacked capacity for some receivers or detours.
+	IsPartial bool `json:"partial,omitempty"`
 
 	// Apply sets the remaining fields.
 	Number      uint32           `json:"number,omitempty"`
