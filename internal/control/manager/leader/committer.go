@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/manager/coalesce"
@@ -17,6 +18,8 @@ const (
 	backgroundBurstCount   = 4
 	backgroundCommitPeriod = 100 * time.Millisecond
 )
+
+const maxStagingGroupSize = 64
 
 // batch is the commands of one log entry.
 type batch struct {
@@ -50,48 +53,98 @@ type committer struct {
 	store *store.Store
 	// backgroundWakeups become wakeups after a delay that coalesces them.
 	wakeups, backgroundWakeups chan struct{}
+	// queuedCreates is received from only under mutex.
+	queuedCreates chan *stagingRequest
 
 	mutex sync.Mutex
-	// staged is immutable. It becomes the applied state when the batch last is done.
-	staged     *state.State
-	open, last *batch
+	// staged is replaced under mutex, and read without it so that planners do not wait for other commands.
+	staged atomic.Pointer[stagedState]
+	open   *batch
+}
+
+// stagedState is immutable. Its state becomes the applied state when the batch last is done.
+type stagedState struct {
+	state *state.State
+	last  *batch
 }
 
 func newCommitter(log Log, applied *store.Store) *committer {
 	c := &committer{
 		log: log, store: applied, wakeups: make(chan struct{}, 1), backgroundWakeups: make(chan struct{}, 1),
-		staged: applied.Load(), open: newBatch(), last: newBatch(),
+		open: newBatch(), queuedCreates: make(chan *stagingRequest, maxStagingGroupSize),
 	}
-	c.last.finish(nil)
+	last := newBatch()
+	last.finish(nil)
+	c.staged.Store(&stagedState{applied.Load(), last})
 	return c
 }
 
 // getStagedState returns the state to decide on, and the batch that an answer based on it must wait for.
 func (c *committer) getStagedState() (*state.State, *batch) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.staged, c.last
+	staged := c.staged.Load()
+	return staged.state, staged.last
 }
 
-// stageCommand adds command to the open batch, unless the staged state rejects it.
+// stagingRequest is a call of stageCommand. Its results are set under committer.mutex.
+type stagingRequest struct {
+	command *state.Command
+	outcome Outcome
+	batch   *batch
+	err     error
+}
+
+// stageCommand adds command to the open batch, unless the staged state rejects it. The creates
+// that wait for the mutex are staged together, which copies each row of the ledger once for all of them.
 func (c *committer) stageCommand(command *state.Command, isBackground bool) (Outcome, *batch, error) {
+	request := &stagingRequest{command: command}
+	isCreate := len(command.Streams) == 1 && command.Streams[0].Expected == state.Version{}
+	if isCreate {
+		c.queuedCreates <- request
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	outcome := Outcome{Before: c.staged, After: c.staged.Clone()}
-	if err := outcome.After.Apply(state.PendingPosition, command); err != nil {
-		return Outcome{}, c.last, err
+	if !isCreate {
+		c.stageRequests(request)
+	} else if request.batch == nil {
+		creates := make([]*stagingRequest, len(c.queuedCreates))
+		for index := range creates {
+			creates[index] = <-c.queuedCreates
+		}
+		c.stageRequests(creates...)
 	}
-	if len(c.open.Commands) == 0 {
-		c.open.Before = outcome.Before.Ledger()
-	}
-	c.open.Commands, c.open.After = append(c.open.Commands, command), outcome.After.Ledger()
-	c.staged, c.last = outcome.After, c.open
 	if isBackground {
 		sendWakeup(c.backgroundWakeups)
 	} else {
 		sendWakeup(c.wakeups)
 	}
-	return outcome, c.open, nil
+	return request.outcome, request.batch, request.err
+}
+
+// stageRequests sets the results of requests. The caller holds c.mutex.
+func (c *committer) stageRequests(requests ...*stagingRequest) {
+	commands := make([]*state.Command, len(requests))
+	for index, request := range requests {
+		commands[index] = request.command
+	}
+	before, last := c.getStagedState()
+	outcome := Outcome{Before: before, After: before.Clone()}
+	switch err := outcome.After.Apply(state.PendingPosition, commands...); {
+	case err == nil:
+		if len(c.open.Commands) == 0 {
+			c.open.Before = outcome.Before.Ledger()
+		}
+		c.open.Commands, c.open.After = append(c.open.Commands, commands...), outcome.After.Ledger()
+		c.staged.Store(&stagedState{outcome.After, c.open})
+		for _, request := range requests {
+			request.outcome, request.batch = outcome, c.open
+		}
+	case len(requests) == 1:
+		requests[0].batch, requests[0].err = last, err
+	default:
+		for _, request := range requests {
+			c.stageRequests(request)
+		}
+	}
 }
 
 func sendWakeup(wakeups chan<- struct{}) {
@@ -128,7 +181,7 @@ func (c *committer) run(ctx context.Context) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.open.finish(err)
-	c.last = c.open
+	c.staged.Store(&stagedState{c.staged.Load().state, c.open})
 	return err
 }
 
@@ -150,7 +203,7 @@ func (c *committer) shareAppliedState() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.open.Commands) == 0 {
-		c.staged = c.store.Load()
+		c.staged.Store(&stagedState{c.store.Load(), c.staged.Load().last})
 	}
 }
 

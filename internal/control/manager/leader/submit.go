@@ -39,7 +39,7 @@ func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
 }
 
 // Outcome holds the states just before and just after a request took effect.
-// They are the same value if the request changed nothing.
+// They are the same value if the request changed nothing. Those of a create may also differ by other creates.
 type Outcome struct {
 	Before, After *state.State
 }
