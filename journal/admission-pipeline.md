@@ -93,6 +93,47 @@ and for a restore of the result. Each row includes those above it. `BenchmarkGro
 The ledger's binary search was a quarter of the planner's profile, so I expected the index to speed up
 planning. Any gain is within the noise (2.6 to 3.6 s for 150 plans before, 2.0 to 3.4 s after).
 
-With real agents, `BenchmarkGrowth` of `test/admission` overloads two cores. Watches then time out, and each
-retry costs a TLS handshake and a snapshot, so the cluster does not recover. A limit of two connections to each
-replica (90d2646) did not cure that. A backoff that grows with repeated timeouts is the next thing to try.
+## The reconnect loop
+
+With real agents, `BenchmarkGrowth` of `test/admission` overloads two cores. Watches then timed out, and the cluster
+did not recover. A limit of two connections to each replica (90d2646) did not cure that. Four things turned a delay into more work:
+
+| Cause | Change (2d49dab) |
+| --- | --- |
+| Each new watch began with a snapshot | It resumes with a delta. A replica keeps the list of streams of each second for a minute, 32 KB each at this size |
+| The timeout covered a whole update and its decoding, so a slow snapshot was discarded | It counts only the wait for bytes |
+| The timeout was fixed | It doubles once every replica has timed out, so a single dead replica still costs 1.5 s |
+| A report timed out after 1.5 s, which closes an HTTP/1.1 connection | It waits 12 s, or until the watch times out |
+
+They were timed only together. With 800 streams and 32 clients on two cores, the run now ends with every stream active, at 9 requests a second
+and after six elections. HTTP/2 would keep the connection at a timeout, but costs more for each message and saves no snapshot, so I did not build it.
+
+## Reaching 500 a second
+
+Requests a second, and peak MiB in parentheses. Each group of rows alternated on one 32-core machine.
+
+| Commit | Seed 11 | Seed 12 | Seed 13 | Seed 802238 |
+| --- | --- | --- | --- | --- |
+| 0ca4c92: resumed watches | 390 (642) | 152 (671) | 434 (649) | |
+| 0e9a12f: adjacent prices, [cheaper refusals](defragmentation.md#the-cost-of-a-refusal), less allocation | 451 (553) | 261 (592) | 533 (533) | |
+| | | | | |
+| 0c3bcef: before all of these | 375 (676) | 168 (687) | 431 (685) | 462 (679) |
+| b85b5c0: also the leader's reuse of its staged ledger | 500 (472) | 315 (561) | 558 (461) | 493 (475) |
+| | | | | |
+| b85b5c0 | 481, 568 (453, 470) | 313 (502) | 566, 584 (468, 456) | 570 (477) |
+| a1f6fda: creates staged in groups, and no mutex for readers | 527, 608 (470, 492) | 343 (578) | 607, 617 (488, 486) | 589 (479) |
+
+The restart of all three managers fell from 2.4 to 3.3 s to 1.5 to 1.6 s in the second group. Resumed watches alone gave 1.7 to 2.0 s.
+
+- **Prices (bd64eb7).** Of 199,000 lookups of a spare price for each plan, 174,000 come from evaluations, which mostly repeat the last one.
+  A small array for each vertex, with a branch-free heap, took 200 plans from 4.9 s to 3.8 to 4.6 s. The plans are the same.
+- **Allocation (0e9a12f).** The reverse proxy's 32 KiB buffer for each forwarded report was 31% of all allocated bytes.
+- **Reuse (36400c6).** The leader summed each entry's reservations twice and kept two copies of each plan. It now takes the staged
+  ledger if the entry's bytes and the preceding ledger are identical. Followers, and any other entry, still run the check.
+- **Groups.** I first removed them (9dcee1a, 807058f) after a comparison that showed no gain. That was a mistake: the host had withheld
+  53 to 775 s of CPU in each run, which gave 116 to 406 requests a second and one run over its 50 s limit.
+  On a quiet host, with readers off the mutex too, they won six of six pairs by 3 to 10%.
+- **A branch-free ledger lookup** gained nothing (4.0 to 4.6 s against 4.2 to 4.7 s), and was not committed.
+
+The leader now uses about 17 cores, each follower 2 and the nodes 4.5. A fifth of the planner's time is cache misses in the ledger.
+Seed 12 stays near 340: each of its last requests can be planned several times and wait about 1 s for each round of moves.

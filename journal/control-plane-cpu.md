@@ -43,3 +43,6 @@ a burst is not delayed. The cost is that the last create of the burst is active 
 
 The planner is now 30% of the managers' time. Assigning uncovered arcs computes every stream's reservations
 four times a second during re-protection (5%). Saving tables is 18% of the agents' time.
+
+The work on [growth size](admission-pipeline.md#reaching-500-a-second) gains little here. In three alternating runs on 32 cores, the managers'
+time for the creates went from 13.2 to 13.3 s (0c3bcef) to 12.3 to 12.7 s (a1f6fda). Re-protection stayed at 15 to 19 s, half of it in the planner.

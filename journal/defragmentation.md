@@ -66,3 +66,17 @@ A live test sometimes saw a refusal where two moves would have made room. It nee
 only parallel planning produced. All four closest plans then used an arc that could never fit the request, because blocking an arc
 with its own capacity is a small penalty for a stream above that capacity. The block is now ten times larger. The results on the
 reference workloads did not change.
+
+## The cost of a refusal
+
+I expected the planner's trials to dominate the 372 refusals of growth seed 12, replayed one at a time. There were almost
+none, because the saturated cut already excluded each holder. CPU time of one refusal, in ms:
+
+| Part | Before | After | Change |
+| --- | --- | --- | --- |
+| Examining up to 500 holders | 127 | 27 | Follow only the detours of the one failure, in place of computing all of a holder's reservations, and read the ledger once for all holders |
+| The search for the highest rate | 92 | 27 | Probe first the rate that fills the cut. If it fits, nothing higher can |
+| The whole refusal | 263 | 83 | |
+
+All plans, moves and highest rates were the same, and so were the reports of `treecast plan` on the five reference workloads.
+The first plan is still made for a request that a cut has refused, because defragmentation and the explanation start from it.
