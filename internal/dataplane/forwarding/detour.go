@@ -70,13 +70,23 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) monotime.Tim
 	required := r.getRequiredLevel(now)
 	r.setDetourLevel(now, max(r.detour.level, required))
 	if r.detour.level != noDetour && required == noDetour && r.primary.isAccepted {
-		return r.runTrial(now)
+		if !r.wasSuspicionFalse() {
+			return r.runTrial(now)
+		}
+		r.setDetourLevel(now, noDetour)
 	}
 	r.detour.trialTime = 0
 	if end := r.primary.upstream.peer.rejoinEnd; now < end {
 		return end
 	}
 	return monotime.Never
+}
+
+// wasSuspicionFalse reports whether the primary parent has kept the subscription and
+// delivered every packet that the node knows of. Dropping the detour then causes no gap.
+func (r *route) wasSuspicionFalse() bool {
+	return r.detour.level == tentativeDetour && r.primary.activatedAt < r.detour.startedAt &&
+		r.primary.upstream.next >= r.stream.log.Next() && len(r.stream.repair.holes) == 0
 }
 
 // runTrial drops the detour once the primary parent keeps pace with it: the parent
