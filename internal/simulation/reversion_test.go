@@ -43,3 +43,20 @@ func TestAFalseSuspicionEndsItsDetourBeforeItDelivers(t *testing.T) {
 	}
 	checkPromises(t, network)
 }
+
+func TestNoStreamRevertsToAnOverloadedRelay(t *testing.T) {
+	t.Parallel()
+	network := startDiamond(t)
+	network.Kill("near")
+	network.Run(500 * time.Millisecond)
+	network.Restart("near", true)
+	receiver := network.getNode("receiver").engine
+	for _, isOverloaded := range []bool{true, false} {
+		network.getNode("near").engine.SetUnreadDatagrams(isOverloaded)
+		network.Run(time.Second)
+		if isDetoured := len(receiver.ListDetouredStreams()) > 0; isDetoured != isOverloaded || !network.AreLinksUp() {
+			t.Errorf("relay overloaded: %t, receiver on its detour: %t, links up: %t", isOverloaded, isDetoured, network.AreLinksUp())
+		}
+	}
+	checkPromises(t, network)
+}

@@ -22,6 +22,7 @@ const (
 // helloTimers is the sending side of liveness.
 type helloTimers struct {
 	sentAt, helloSentAt, probeSentAt monotime.Time
+	peerOverloadedAt                 monotime.Time
 	largestSent                      int
 	isProbeRequested                 bool
 	isOverloaded, isPeerOverloaded   bool
@@ -39,6 +40,9 @@ func (s *Session) SetOverloaded(isOverloaded bool) {
 
 // HasOverloadedEnd reports whether either node lacks CPU time.
 func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOverloaded }
+
+// WasPeerOverloadedAfter reports whether a hello that arrived after start reported an overload.
+func (s *Session) WasPeerOverloadedAfter(start monotime.Time) bool { return s.peerOverloadedAt > start }
 
 func (s *Session) getHelloDeadline() monotime.Time {
 	deadline := min(s.sentAt.Add(HelloInterval), s.helloSentAt.Add(busyHelloInterval))
@@ -91,6 +95,9 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	s.helloCounter = counter
 	hello := wire.ParseHello(frame)
 	s.isProbeRequested, s.isPeerOverloaded = hello.RequestProbe, hello.IsOverloaded
+	if hello.IsOverloaded {
+		s.peerOverloadedAt = now
+	}
 	s.roundTrip.observe(now, hello)
 	if s.health != Down {
 		s.mtu.compare(now, int(hello.LargestSent))
