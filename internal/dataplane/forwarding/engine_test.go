@@ -240,6 +240,31 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
+	const holeCount, batchSize, maxBytesPerHole = 1000, 20, 60
+	c, byteCount := newChain(api.ModeReliable), 0
+	c.engines[relayIndex].SetUnreadDatagrams(true)
+	c.run(100 * time.Millisecond)
+	droppedPayload := testPayload[:len(testPayload)/2]
+	c.onDatagram = func(_ int, datagram []byte) bool {
+		if c.from == receiverIndex {
+			byteCount += len(datagram)
+		}
+		return c.from != sourceIndex || len(datagram) < len(droppedPayload) || len(datagram) > len(testPayload)
+	}
+	for range holeCount {
+		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, droppedPayload)
+		c.publish(batchSize - 1)
+	}
+	if c.onDatagram = nil; byteCount > holeCount*maxBytesPerHole {
+		t.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
+	}
+	c.engines[relayIndex].SetUnreadDatagrams(false)
+	if c.run(200 * time.Millisecond); c.deliveredCount != holeCount*batchSize {
+		t.Errorf("%d of %d packets were delivered after the overload", c.deliveredCount, holeCount*batchSize)
+	}
+}
+
 // fillLogs runs until the logs evict as fast as they store.
 func (c *chain) fillLogs(batchSize int) {
 	for range 3000 {

@@ -23,6 +23,11 @@ const (
 	bitsPerRequest = 24_000
 	minRequestRate = 100
 	requestBurst   = 128
+	// A request to an overloaded peer counts overloadRequestCost times. All its children
+	// have the holes of its socket's overflow, and their requests would sustain the overflow.
+	overloadRequestCost = 16
+	// overloadHoldTime is how long a peer counts as overloaded after it has said so.
+	overloadHoldTime = 50 * time.Millisecond
 )
 
 // hole is a range of the log that had packets missing when it was last checked.
@@ -32,6 +37,10 @@ type hole struct {
 	attemptCount int
 	// dueAt is monotime.Never for a hole that is repaired only if a child asks.
 	dueAt monotime.Time
+}
+
+func (h *hole) isUnrequestedUpTo(sequence uint64) bool {
+	return h.bounds.To == sequence && h.attemptCount == 0 && h.dueAt != monotime.Never
 }
 
 // repairState is what a node still asks its upstreams for.
@@ -49,10 +58,16 @@ func (r *repairState) setRate(reservedBps int64) {
 }
 
 func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
-	if !bounds.IsEmpty() {
-		s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt})
-		s.scheduleUpdate(dueAt)
+	if bounds.IsEmpty() {
+		return
 	}
+	// Without its key, a node discards consecutive packets one by one.
+	if last := len(s.repair.holes) - 1; last >= 0 && dueAt != monotime.Never && s.repair.holes[last].isUnrequestedUpTo(bounds.From) {
+		s.repair.holes[last].bounds.To = bounds.To
+		return
+	}
+	s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt})
+	s.scheduleUpdate(dueAt)
 }
 
 // requestRepairs asks for the holes that are due, and returns when the next one is.
@@ -70,9 +85,14 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 	return deadline
 }
 
-// requestHole asks for the packets that a hole still lacks, and reports whether there are any.
+// requestHole asks for the packets that a hole still lacks, and reports whether there may be any.
 func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	current.bounds.From = max(current.bounds.From, s.repair.floor)
+	// Behind an overflowing socket, only a lost key is worth a request: no later packet is usable without it.
+	if s.repair.requests.Tokens <= 0 || (s.engine.overload.isBehind() && !s.repair.hasUnreadable) {
+		current.dueAt = now.Add(retryMargin)
+		return true
+	}
 	var missingCount uint64
 	for run := range s.log.Holes(current.bounds) {
 		missingCount += run.To - run.From
@@ -84,7 +104,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	isFilling := missingCount < current.missingCount
 	current.missingCount, current.dueAt = missingCount, now.Add(retryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
-	if isFilling || s.engine.overload.isBehind() || preferred == nil || s.repair.requests.Tokens <= 0 {
+	if isFilling || preferred == nil {
 		return true
 	}
 	for _, upstream := range s.upstreams {
@@ -105,8 +125,16 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 }
 
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
+	isOverloaded := peer.session.WasPeerOverloadedAfter(now.Add(-overloadHoldTime))
 	for run := range s.log.Holes(bounds) {
-		s.repair.requests.Tokens--
+		switch {
+		case !isOverloaded:
+			s.repair.requests.Tokens--
+		case s.repair.requests.Tokens > 0:
+			s.repair.requests.Tokens -= overloadRequestCost
+		default:
+			return
+		}
 		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
