@@ -9,8 +9,8 @@ import (
 
 const (
 	writeBatchSize = 64
-	// writeBufferSize is small enough that the kernel copies from the processor's cache.
-	writeBufferSize = 128 << 10
+	// A Writer sends before it starts a run beyond flushSize, so it reuses the same few cache lines.
+	flushSize = 4 << 10
 	// maxSegmentCount is UDP_MAX_SEGMENTS of the oldest supported kernel.
 	maxSegmentCount = 64
 	// maxSegmentSize fills an IPv4 packet of 1,500 bytes. GSO cannot fragment, so larger datagrams go singly.
@@ -47,7 +47,7 @@ type Writer struct {
 
 // NewWriter returns an empty Writer.
 func NewWriter() *Writer {
-	writer := &Writer{buffer: make([]byte, writeBufferSize), runs: make([]run, 0, writeBatchSize)}
+	writer := &Writer{buffer: make([]byte, flushSize+MaxDatagramSize), runs: make([]run, 0, writeBatchSize)}
 	for index := range writer.headers {
 		writer.headers[index].attach(&writer.storage[index])
 		option := viewAs[unix.Cmsghdr](writer.storage[index].control[:])
@@ -79,7 +79,7 @@ func (w *Writer) Write(socket *Socket, destination netip.AddrPort, datagram []by
 }
 
 func (w *Writer) startRun(socket *Socket, destination netip.AddrPort, segmentSize int) {
-	if socket != w.socket || len(w.runs) == writeBatchSize || w.usedSize+MaxDatagramSize > len(w.buffer) {
+	if socket != w.socket || len(w.runs) == writeBatchSize || w.usedSize > flushSize {
 		w.Flush()
 	}
 	w.socket = socket
