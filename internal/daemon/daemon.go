@@ -30,10 +30,11 @@ type Options struct {
 	Config      *config.Node
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
-	// Period, EmulateLink and OnEvent are those of node.Options.
+	// Period, EmulateLink, OnEvent and RunCatchUp are those of node.Options.
 	Period      time.Duration
 	EmulateLink func(nodeapi.Link) node.EmulatedLink
 	OnEvent     func(forwarding.Event)
+	RunCatchUp  func(catchUp func())
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
 	Gateway gateway.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
@@ -72,7 +73,7 @@ func buildNodeOptions(options Options) node.Options {
 		Identity: link.Identity{
 			PrivateKey: credentials.LinkPrivateKey(), GetCredential: credentials.LinkCredential, VerifyPeer: credentials.VerifyLinkPeer,
 		},
-		Period: options.Period, EmulateLink: options.EmulateLink, OnEvent: options.OnEvent, Logger: options.Logger,
+		Period: options.Period, EmulateLink: options.EmulateLink, OnEvent: options.OnEvent, RunCatchUp: options.RunCatchUp, Logger: options.Logger,
 	}
 }
 

@@ -15,12 +15,19 @@ const (
 	maxReadBatchCount = 128
 )
 
+const maxIterationPeriods = 2
+
 // Run runs the event loop until ctx ends, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
 	n.iteratedAt = monotime.Now()
-	for ctx.Err() == nil {
-		if isDrained := n.runIteration(); !isDrained {
+	catchUp := func() {
+		for ctx.Err() == nil && !n.runIteration() {
 			continue
+		}
+	}
+	for ctx.Err() == nil {
+		if isOnTime := n.runIteration(); !isOnTime {
+			n.options.RunCatchUp(catchUp)
 		}
 		if err := n.ticker.wait(); err != nil {
 			return errors.Join(err, n.close())
@@ -29,7 +36,8 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.close()
 }
 
-// runIteration reads, updates, schedules and writes, and reports whether it has read every waiting datagram.
+// runIteration reads, updates, schedules and writes. It reports whether it has read
+// every waiting datagram and ended within maxIterationPeriods.
 func (n *Node) runIteration() bool {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
@@ -43,8 +51,9 @@ func (n *Node) runIteration() bool {
 	n.transmitter.selectMode(now)
 	n.engine.Step(now, n.transmitter)
 
-	n.recordIteration(startedAt)
-	return isDrained
+	duration := monotime.Now().Sub(startedAt)
+	n.recordIteration(startedAt, duration)
+	return isDrained && duration < maxIterationPeriods*n.options.Period
 }
 
 // readSocket reports whether it has read every waiting datagram. It reads the clock before

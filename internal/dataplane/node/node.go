@@ -39,7 +39,7 @@ const (
 var ErrStopped = errors.New("node has stopped")
 
 // Options describes a node. The event loop calls every function in it, and
-// Logger's handler, so none of them may block.
+// Logger's handler, so none of them may block on I/O.
 type Options struct {
 	ID string
 	// Address is the host:port of the overlay socket.
@@ -55,6 +55,9 @@ type Options struct {
 	EmulateLink func(nodeapi.Link) EmulatedLink
 	// OnEvent, if set, gets each event of the engine.
 	OnEvent func(forwarding.Event)
+	// RunCatchUp, if set, must call catchUp on any goroutine and wait for it. catchUp
+	// runs the iterations of a loop that has fallen behind.
+	RunCatchUp func(catchUp func())
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 }
@@ -107,6 +110,9 @@ type Node struct {
 func New(options Options) (*Node, error) {
 	options.Period = cmp.Or(options.Period, DefaultPeriod)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.RunCatchUp == nil {
+		options.RunCatchUp = func(catchUp func()) { catchUp() }
+	}
 	if options.Period < MinPeriod || options.Period > MaxPeriod {
 		return nil, fmt.Errorf("loop period is %v, must be from %v to %v", options.Period, MinPeriod, MaxPeriod)
 	}

@@ -21,9 +21,9 @@ type LoopCounters struct {
 	UnknownSourceCount uint64
 }
 
-func (n *Node) recordIteration(startedAt monotime.Time) {
+func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
-	n.counters.BusyTime += monotime.Now().Sub(startedAt)
+	n.counters.BusyTime += duration
 	n.counters.MaxLateness = max(n.counters.MaxLateness, startedAt.Sub(n.iteratedAt)-n.options.Period)
 	n.iteratedAt = startedAt
 }

@@ -4,15 +4,16 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // niceIncrements give a relay twice the CPU share of a gateway, and six times that of a manager.
-var niceIncrements = map[pki.Role]int{pki.RoleGateway: 3, pki.RoleManager: 8}
+// Relays and gateways add priority.NiceIncrement themselves.
+var niceIncrements = map[pki.Role]int{pki.RoleGateway: 3, pki.RoleManager: 8 + priority.NiceIncrement}
 
 // scheduling is how a node's process competes for the host's cores.
 type scheduling struct {
@@ -39,21 +40,15 @@ func (s scheduling) startCommand(command *exec.Cmd) error {
 func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 	// Nice values apply only within a session. A process group also keeps the terminal's signals away.
 	command.SysProcAttr.Setsid, command.SysProcAttr.Setpgid = false, true
-	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(getNiceValue() + niceIncrements[s.role])}
+	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(priority.GetNiceValue() + niceIncrements[s.role])}
 	_ = unix.SchedSetAttr(0, &attributes, 0) // The child inherits them. A sandbox may forbid the call.
 }
 
 // inheritNiceValue makes "nice treecast" apply to a node. Linux divides the CPU between
 // sessions first (see autogroup in sched(7)), and a new session starts at nice 0.
 func inheritNiceValue(pid int) {
-	if value := getNiceValue(); value != 0 {
+	if value := priority.GetNiceValue(); value != 0 {
 		// The kernel may have no autogroups, and limits how often an unprivileged user changes one.
 		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, value), privateFileMode)
 	}
-}
-
-func getNiceValue() int {
-	const defaultPriority = 20                                  // getpriority(2) returns this minus the nice value
-	priority, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0) // It cannot fail for the caller.
-	return defaultPriority - priority
 }

@@ -7,12 +7,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 func TestBatchSchedulingFavoursRelays(t *testing.T) {
 	const maxNiceValue = 19
-	launcherValue := getNiceValue()
+	launcherValue := priority.GetNiceValue()
 	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: niceIncrements[pki.RoleGateway]} {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		command.SysProcAttr = newCommand().SysProcAttr
@@ -27,7 +28,7 @@ func TestBatchSchedulingFavoursRelays(t *testing.T) {
 			t.Errorf("%s has %+v (%v), expected SCHED_BATCH at nice %d", role, attributes, err, expected)
 		}
 	}
-	if value := getNiceValue(); value != launcherValue {
+	if value := priority.GetNiceValue(); value != launcherValue {
 		t.Errorf("the launcher's nice value changed from %d to %d", launcherValue, value)
 	}
 }

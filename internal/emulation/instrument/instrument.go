@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -66,10 +67,17 @@ func Run(ctx context.Context, options daemon.Options) error {
 	}()
 	select {
 	case <-s.configured:
-		return daemon.Run(ctx, s.extendOptions(options))
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+	if s.options.IsBatchScheduled {
+		thread, err := priority.ReserveThread()
+		if err != nil {
+			return err
+		}
+		options.RunCatchUp = thread.Run
+	}
+	return daemon.Run(ctx, s.extendOptions(options))
 }
 
 func (s *service) extendOptions(options daemon.Options) daemon.Options {

@@ -28,7 +28,7 @@ const (
 type StartOptions struct {
 	// ClockOrigin is the argument of probe.NewClock on the node's host.
 	ClockOrigin time.Duration
-	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH.
+	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH, and each catch up at a higher priority.
 	IsBatchScheduled                   bool
 	RelayLoopPeriod, GatewayLoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
