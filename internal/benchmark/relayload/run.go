@@ -16,7 +16,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/palomar-broadcast/treecast/internal/benchmark/prefault"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 )
 
@@ -67,9 +67,11 @@ type worker struct {
 
 // Run plays a scenario.
 func Run(ctx context.Context, scenario Scenario, options Options) (Result, error) {
-	if err := prefault.TouchMemory(scenario.estimateMemoryBytes()); err != nil {
+	releaseMemory, err := prefault.ReserveMemory(scenario.estimateMemoryBytes())
+	if err != nil {
 		return Result{}, err
 	}
+	defer releaseMemory()
 	ctx, cancel := context.WithCancel(ctx)
 	var commands []*exec.Cmd
 	defer func() {

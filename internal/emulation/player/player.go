@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/cluster"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 )
 
 const (
@@ -52,6 +53,11 @@ type player struct {
 
 // PlayWorkload plays the events, runs for a further 3 s, and drains the streams.
 func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options) (*history.History, error) {
+	releaseMemory, err := prefault.ReserveMemory(estimateMemoryGrowth(target.Topology, options.Events) / len(target.ListHosts()))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseMemory()
 	p := &player{
 		Options: options, cluster: target, client: target.Client.WithRetryTimeout(history.Never),
 		outside: newOutsideSelector(options.Events, options.OutsideStreamCount),
