@@ -161,7 +161,6 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed, false)
-		log.PrefetchPacket(now, sequence+1)
 	}
 	return size, b.hasMarker || b.cursor.HasBacklog(log)
 }

@@ -103,14 +103,6 @@ func (l *Log) Prefetch(sequence uint64) {
 	}
 }
 
-// PrefetchPacket prepares for a Get of sequence, unless the packet is new enough to be in the cache.
-func (l *Log) PrefetchPacket(now monotime.Time, sequence uint64) {
-	if packet := l.Get(sequence); len(packet) > 0 && now.Sub(l.SeenAt(sequence)) > time.Millisecond {
-		prefetch.Bytes(&packet[0], uintptr(len(packet)))
-		l.Prefetch(sequence + 2)
-	}
-}
-
 // SeenAt returns when the log learnt of a sequence in its window.
 func (l *Log) SeenAt(sequence uint64) monotime.Time { return l.getSlot(sequence).seenAt }
 
