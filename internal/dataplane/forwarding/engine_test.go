@@ -231,7 +231,7 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 			c.run(duration)
 			return c.deliveredCount * 100 / reservedPacketCount
 		}
-		if percent := measureBurst(true); percent != 200 {
+		if percent := measureBurst(true); percent < 100 || (percent < 110) != (overloadedIndices != nil) {
 			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate", name, percent)
 		}
 		if percent := measureBurst(false); percent != 200 {

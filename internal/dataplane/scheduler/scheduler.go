@@ -96,7 +96,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 {
+	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
 		s.shareIdleCapacity(now)
 	}
 	return s.getDeadline()
@@ -130,10 +130,7 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 // shareIdleCapacity is start-time fair queueing over the flows of all classes.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	s.borrowers = s.borrowers[:0]
-	for class, flows := range &s.active {
-		if s.servesOnlyGuarantees && Class(class) == Uncovered {
-			break
-		}
+	for _, flows := range &s.active {
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
 			s.borrowers = append(s.borrowers, flow)
