@@ -65,8 +65,11 @@ func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
 		n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
 		messages := n.reader.Read(n.socket)
 		for index := range messages {
-			byteCount += len(messages[index].Data)
-			n.receiveMessage(now, &messages[index])
+			message, sender := &messages[index], n.neighboursByAddress[messages[index].Source]
+			byteCount += len(message.Data)
+			if sender == nil || sender.emulator == nil || !n.retainMessage(now, sender, message, index) {
+				n.receiveMessage(now, sender, message)
+			}
 		}
 		isDrained = len(messages) < udpbatch.ReadBatchSize
 	}
@@ -74,8 +77,7 @@ func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
 	return now, isDrained
 }
 
-func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
-	sender := n.neighboursByAddress[message.Source]
+func (n *Node) receiveMessage(now monotime.Time, sender *neighbour, message *udpbatch.Message) {
 	n.datagrams = n.datagrams[:0]
 	for datagram := range message.Datagrams() {
 		if sender == nil {
@@ -85,16 +87,6 @@ func (n *Node) receiveMessage(now monotime.Time, message *udpbatch.Message) {
 		}
 	}
 	n.passDatagrams(now, sender)
-}
-
-func (n *Node) releaseEmulatedDatagrams(now monotime.Time) {
-	for _, sender := range n.emulatedNeighbours {
-		n.datagrams = n.datagrams[:0]
-		for datagram, ok := sender.emulator.Dequeue(now); ok; datagram, ok = sender.emulator.Dequeue(now) {
-			n.datagrams = append(n.datagrams, datagram)
-		}
-		n.passDatagrams(now, sender)
-	}
 }
 
 func (n *Node) passDatagrams(now monotime.Time, sender *neighbour) {

@@ -72,15 +72,6 @@ type Gateway interface {
 	Close()
 }
 
-// EmulatedLink delays and drops the datagrams from one neighbour.
-type EmulatedLink interface {
-	// Offer takes a datagram that reached the socket at arrivedAt. It returns true
-	// if the datagram is already due, and otherwise copies or drops it.
-	Offer(now, arrivedAt monotime.Time, datagram []byte) (isDue bool)
-	// Dequeue returns the next datagram that is due. It is valid until the next Offer.
-	Dequeue(now monotime.Time) (datagram []byte, ok bool)
-}
-
 // Node is the data plane of a relay or gateway. Its methods are safe for concurrent use.
 type Node struct {
 	options   Options

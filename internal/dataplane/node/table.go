@@ -14,6 +14,8 @@ import (
 type neighbour struct {
 	index    forwarding.PeerIndex
 	emulator EmulatedLink
+	retained []retainedMessage
+	link     nodeapi.Link
 }
 
 // Apply installs a snapshot or a delta of the node's table, which the caller must
@@ -21,11 +23,11 @@ type neighbour struct {
 func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 	return n.Execute(ctx, func(now monotime.Time) {
 		n.engine.Apply(now, update)
-		if update.Snapshot || update.Links != nil {
-			n.setNeighbours(update.Links)
-		}
 		if n.gateway != nil {
 			n.gateway.Apply(now, update)
+		}
+		if update.Snapshot || update.Links != nil {
+			n.setNeighbours(now, update.Links)
 		}
 		n.installed.Store(new(update.Position))
 		n.signalChange()
@@ -35,7 +37,10 @@ func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 // GetInstalledPosition returns the position of the table in use, without waiting for the event loop.
 func (n *Node) GetInstalledPosition() nodeapi.Position { return *n.installed.Load() }
 
-func (n *Node) setNeighbours(links []nodeapi.Link) {
+func (n *Node) setNeighbours(now monotime.Time, links []nodeapi.Link) {
+	for _, replaced := range n.emulatedNeighbours {
+		n.offerRetainedMessages(now, replaced, monotime.Never)
+	}
 	n.neighboursByAddress, n.emulatedNeighbours = make(map[netip.AddrPort]*neighbour, len(links)), nil
 	for _, entry := range links {
 		index, _ := n.engine.FindPeer(entry.Peer)
@@ -44,7 +49,7 @@ func (n *Node) setNeighbours(links []nodeapi.Link) {
 			n.options.Logger.Warn("neighbour has no usable address", "peer", entry.Peer, "address", entry.Address)
 		}
 		n.transmitter.setAddress(index, address)
-		added := &neighbour{index: index}
+		added := &neighbour{index: index, link: entry}
 		n.neighboursByAddress[udpbatch.Unmap(address)] = added
 		if n.options.EmulateLink != nil {
 			added.emulator = n.options.EmulateLink(entry)

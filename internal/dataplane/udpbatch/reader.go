@@ -15,6 +15,8 @@ const (
 	// means that the socket is drained.
 	ReadBatchSize = 8
 	readSlotSize  = 1 << 16
+	// maxRetainedCount bounds the memory of retained messages to 4 MiB.
+	maxRetainedCount = 64
 )
 
 // Message is one datagram, or several consecutive ones from the same source that the kernel joined.
@@ -42,23 +44,52 @@ func (m *Message) Datagrams() iter.Seq[[]byte] {
 
 // Reader holds the buffers for one batch. One Reader can serve any number of sockets.
 type Reader struct {
-	buffer   []byte
+	buffers  [ReadBatchSize][]byte
 	headers  [ReadBatchSize]messageHeader
 	storage  [ReadBatchSize]messageStorage
 	messages [ReadBatchSize]Message
+
+	freeBuffers   [][]byte
+	retainedCount int
 }
 
 // NewReader returns a Reader.
 func NewReader() *Reader {
-	reader := &Reader{buffer: make([]byte, ReadBatchSize*readSlotSize)}
+	reader := &Reader{}
 	for index := range reader.headers {
 		storage := &reader.storage[index]
-		storage.vector.Base = &reader.buffer[index*readSlotSize]
+		reader.replaceBuffer(index)
 		storage.vector.SetLen(readSlotSize)
 		reader.headers[index].attach(storage)
 		reader.headers[index].resetLengths()
 	}
 	return reader
+}
+
+func (r *Reader) replaceBuffer(index int) {
+	if last := len(r.freeBuffers) - 1; last >= 0 {
+		r.buffers[index], r.freeBuffers = r.freeBuffers[last], r.freeBuffers[:last]
+	} else {
+		r.buffers[index] = make([]byte, readSlotSize)
+	}
+	r.storage[index].vector.Base = &r.buffers[index][0]
+}
+
+// Retain keeps the Data of the message at index of the latest Read valid until
+// Release. It reports false if too many messages are retained.
+func (r *Reader) Retain(index int) bool {
+	if r.retainedCount == maxRetainedCount {
+		return false
+	}
+	r.retainedCount++
+	r.replaceBuffer(index)
+	return true
+}
+
+// Release takes back the buffer of a retained message.
+func (r *Reader) Release(message *Message) {
+	r.retainedCount--
+	r.freeBuffers = append(r.freeBuffers, message.Data[:readSlotSize])
 }
 
 func (h *messageHeader) resetLengths() {
@@ -77,7 +108,7 @@ func (r *Reader) Read(socket *Socket) []Message {
 	wallTime, now := time.Now().UnixNano(), monotime.Now()
 	for index := range count {
 		header, storage, message := &r.headers[index], &r.storage[index], &r.messages[index]
-		data := r.buffer[index*readSlotSize:][:header.size]
+		data := r.buffers[index][:header.size]
 		*message = Message{Data: data, SegmentSize: len(data), Source: storage.address.decode(), ArrivedAt: now}
 		socket.applyControlMessages(message, storage.control[:header.Controllen], wallTime)
 		header.resetLengths()
