@@ -11,9 +11,9 @@ import (
 const (
 	// The base of the timeout is jitterFactor times the longest silence of the last
 	// several seconds, within these limits.
-	minSuspicionTime     = 14 * time.Millisecond
+	minSuspicionTime     = 12 * time.Millisecond
 	maxBaseSuspicionTime = 24 * time.Millisecond
-	jitterFactor         = 3
+	jitterFactor         = 2
 	// Above that, the timeout is stallFactor times a silence or a local stall of the last
 	// second. On an overloaded host these recur, and detours would add to the load.
 	stallFactor = 2
