@@ -20,6 +20,7 @@ const (
 
 	// Nodes that share cores need a longer loop period than a real node, because
 	// wake-ups are most of their CPU time. Only gateways get the longest: a path has many relays.
+	dedicatedLoopPeriod        = time.Millisecond
 	sharedLoopPeriod           = 2 * time.Millisecond
 	oversubscribedLoopPeriod   = 4 * time.Millisecond
 	oversubscribedNodesPerCore = 4
@@ -57,10 +58,11 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		nodeCounts[index]++
 	}
 	for index, connection := range c.hosts {
+		period := selectLoopPeriod(nodeCounts[index], coreCounts[index])
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
 			ClockOrigin:       origin + clockOffsets[index],
-			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, sharedLoopPeriod),
-			GatewayLoopPeriod: cmp.Or(options.LoopPeriod, selectGatewayLoopPeriod(nodeCounts[index], coreCounts[index])),
+			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, min(period, sharedLoopPeriod)),
+			GatewayLoopPeriod: cmp.Or(options.LoopPeriod, period),
 			IsBatchScheduled:  nodeCounts[index] >= minBatchNodeCount,
 			DisablePolicer:    options.DisablePolicer,
 		})
@@ -91,9 +93,12 @@ func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, cl
 	return coreCount, clockOffset, nil
 }
 
-func selectGatewayLoopPeriod(nodeCount, coreCount int) time.Duration {
-	if nodeCount > oversubscribedNodesPerCore*coreCount {
+func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
+	switch {
+	case nodeCount > oversubscribedNodesPerCore*coreCount:
 		return oversubscribedLoopPeriod
+	case nodeCount > coreCount:
+		return sharedLoopPeriod
 	}
-	return sharedLoopPeriod
+	return dedicatedLoopPeriod
 }
