@@ -2,11 +2,13 @@ package agent
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -14,6 +16,7 @@ const (
 	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
 	reportBurst             = 6
 	sustainedReportInterval = 500 * time.Millisecond
+	maxReportJitter         = 60 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
 	// reportTimeout is long, because a timeout closes the connection and the next report then needs a TLS handshake.
 	reportTimeout = maxWatchTimeout
@@ -35,7 +38,7 @@ func (a *Agent) sendReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if retry = nil; limiter.Wait(ctx) != nil {
+		if retry = nil; limiter.Wait(ctx) != nil || ctxtime.Sleep(ctx, rand.N(maxReportJitter)) != nil {
 			return
 		}
 		// One report serves all signals that arrived during the wait.
