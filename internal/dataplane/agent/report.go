@@ -2,13 +2,11 @@ package agent
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 const (
@@ -16,7 +14,6 @@ const (
 	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
 	reportBurst             = 6
 	sustainedReportInterval = 500 * time.Millisecond
-	maxReportJitter         = 60 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
 	// reportTimeout is long, because a timeout closes the connection and the next report then needs a TLS handshake.
 	reportTimeout = maxWatchTimeout
@@ -38,7 +35,7 @@ func (a *Agent) sendReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if retry = nil; limiter.Wait(ctx) != nil || ctxtime.Sleep(ctx, rand.N(maxReportJitter)) != nil {
+		if retry = nil; limiter.Wait(ctx) != nil {
 			return
 		}
 		// One report serves all signals that arrived during the wait.

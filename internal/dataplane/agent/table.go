@@ -9,7 +9,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -27,9 +26,7 @@ const (
 	tableFileMode = 0o600
 	// During a burst of changes, saves are spaced by the size of the table.
 	saveDelayPerStream = 50 * time.Millisecond
-	// maxSaveJitter keeps the nodes that get one delta from saving at the same moment.
-	maxSaveJitter = 200 * time.Millisecond
-	maxSaveDelay  = 5 * time.Second
+	maxSaveDelay       = 5 * time.Second
 )
 
 // table is the node's slice of one committed state.
@@ -138,7 +135,6 @@ func (a *Agent) saveTables(ctx context.Context) {
 	for ctx.Err() == nil || len(a.saveRequests) > 0 {
 		select {
 		case <-a.saveRequests:
-			_ = ctxtime.Sleep(ctx, rand.N(maxSaveJitter))
 			a.mutex.Lock()
 			snapshot := a.table.buildSnapshot()
 			a.mutex.Unlock()

@@ -31,9 +31,6 @@ const (
 	// to accept a subscription. See journal/control-plane-cpu.md.
 	burstWakeupCount = 256
 	deltaPeriod      = 200 * time.Millisecond
-
-	wakeupSpacing   = time.Millisecond
-	maxWakeupSpread = deltaPeriod / 2
 )
 
 var errRevoked = errors.New("the node was revoked")
@@ -175,12 +172,8 @@ func (h *Hub) listAffectedWatches(previous, current *state.State) watchSet {
 	return affected
 }
 
-// wakeWatches spreads the deltas, and so the work and the reports that they cause, over a short time.
 func wakeWatches(watches watchSet) {
-	dueAt, spacing := time.Now(), min(wakeupSpacing, maxWakeupSpread/time.Duration(len(watches)))
 	for wakeups := range watches {
-		time.Sleep(time.Until(dueAt))
-		dueAt = dueAt.Add(spacing)
 		select {
 		case wakeups <- struct{}{}:
 		default:
