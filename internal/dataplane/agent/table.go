@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -135,16 +136,25 @@ func (a *Agent) saveTables(ctx context.Context) {
 	for ctx.Err() == nil || len(a.saveRequests) > 0 {
 		select {
 		case <-a.saveRequests:
+			// A delta reaches all nodes at once, and those that share a host would stall it if they saved together.
+			_ = ctxtime.Sleep(ctx, rand.N(a.getSaveInterval()))
+			tryReceive(a.saveRequests)
 			a.mutex.Lock()
 			snapshot := a.table.buildSnapshot()
 			a.mutex.Unlock()
 			if err := a.saveTable(snapshot); err != nil {
 				a.options.Logger.Error("cannot save the table", "path", a.tablePath, "error", err)
 			}
-			_ = ctxtime.Sleep(ctx, min(time.Duration(1+len(snapshot.Streams))*saveDelayPerStream, maxSaveDelay)) // The loop checks ctx.
+			_ = ctxtime.Sleep(ctx, a.getSaveInterval()/2) // The loop checks ctx.
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (a *Agent) getSaveInterval() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return min(time.Duration(1+len(a.table.streams))*saveDelayPerStream, maxSaveDelay)
 }
 
 func (a *Agent) saveTable(snapshot *nodeapi.Update) error {
