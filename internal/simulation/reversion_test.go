@@ -44,19 +44,34 @@ func TestAFalseSuspicionEndsItsDetourBeforeItDelivers(t *testing.T) {
 	checkPromises(t, network)
 }
 
-func TestNoStreamRevertsToAnOverloadedRelay(t *testing.T) {
+func TestAnOverloadedRelayReleasesSharedSpareCapacity(t *testing.T) {
 	t.Parallel()
-	network := startDiamond(t)
-	network.Kill("near")
-	network.Run(500 * time.Millisecond)
-	network.Restart("near", true)
-	receiver := network.getNode("receiver").engine
-	for _, isOverloaded := range []bool{true, false} {
-		network.getNode("near").engine.SetUnreadDatagrams(isOverloaded)
-		network.Run(time.Second)
-		if isDetoured := len(receiver.ListDetouredStreams()) > 0; isDetoured != isOverloaded || !network.AreLinksUp() {
-			t.Errorf("relay overloaded: %t, receiver on its detour: %t, links up: %t", isOverloaded, isDetoured, network.AreLinksUp())
-		}
+	// The detours around a and b share the link from spare to out.
+	description := api.Topology{
+		Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}, {ID: "spare"}}, Sites: []api.TopologyNode{{ID: "in-a"}, {ID: "in-b"}, {ID: "out"}},
+		Links: []api.TopologyLink{{A: "spare", B: "out", CapacityMbps: 12.5, DelayMs: 5}},
 	}
+	for _, relay := range []string{"a", "b"} {
+		description.Links = append(description.Links,
+			api.TopologyLink{A: "in-" + relay, B: relay, CapacityMbps: 100, DelayMs: 1},
+			api.TopologyLink{A: "in-" + relay, B: "spare", CapacityMbps: 100, DelayMs: 5},
+			api.TopologyLink{A: relay, B: "out", CapacityMbps: 12.5, DelayMs: 1},
+			api.TopologyLink{A: relay, B: "spare", CapacityMbps: 100, DelayMs: 10})
+	}
+	network := startNetwork(t, description, 1)
+	for _, relay := range []string{"a", "b"} {
+		submitRequest(t, network, admission.CreateStream{ID: relay, Spec: api.StreamSpec{Source: "in-" + relay, Receivers: []string{"out"}, RateMbps: 10, MaxDelayMs: new(5.0)}})
+	}
+	waitUntilActive(t, network)
+	network.Kill("a")
+	network.Run(500 * time.Millisecond)
+	network.Restart("a", true)
+	network.getNode("a").engine.SetUnreadDatagrams(true)
+	network.Run(3 * time.Second)
+	for _, isolated := range network.nodes {
+		isolated.isIsolated = true
+	}
+	network.Kill("b")
+	network.Run(12 * time.Second)
 	checkPromises(t, network)
 }

@@ -90,15 +90,14 @@ func (r *route) wasSuspicionFalse() bool {
 }
 
 // runTrial drops the detour once the primary parent keeps pace with it: the parent
-// is neither falling behind nor still catching up. An overloaded parent can keep
-// pace by losing datagrams at its socket, so after a failure its trial restarts.
+// is neither falling behind nor still catching up.
 func (r *route) runTrial(now monotime.Time) monotime.Time {
 	d, parent, next := &r.detour, r.primary.upstream, r.stream.log.Next()
 	lag := next - min(next, parent.next)
 	hasDelivered := parent.receivedAt > d.trialStartedAt
 	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/16
 	switch end := d.trialStartedAt.Add(d.trialTime); {
-	case d.trialTime == 0, d.level == guaranteedDetour && parent.peer.session.WasPeerOverloadedAfter(d.trialStartedAt):
+	case d.trialTime == 0:
 		d.trialTime, d.failedTrialTime = firstTrialTime, 0
 	case now < end:
 		return end
