@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
 // startDiamond returns a network whose one stream crosses the relay near, and has its detour through far.
@@ -74,4 +75,16 @@ func TestAnOverloadedRelayReleasesSharedSpareCapacity(t *testing.T) {
 	network.Kill("b")
 	network.Run(12 * time.Second)
 	checkPromises(t, network)
+}
+
+func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
+	t.Parallel()
+	for _, lossPercent := range []float64{1, 4, 7} {
+		network := startDiamond(t)
+		network.getNode("near").engine.SetUnreadDatagrams(true)
+		network.SetConditions("near", "receiver", wan.Conditions{LossPercent: lossPercent})
+		network.Run(15 * time.Second)
+		network.getNode("near").engine.SetUnreadDatagrams(false)
+		checkPromises(t, network)
+	}
 }

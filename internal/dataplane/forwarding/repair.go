@@ -125,10 +125,12 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 }
 
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
-	isOverloaded := peer.session.WasPeerOverloadedAfter(now.Add(-overloadHoldTime))
+	// The peer can resend at once what the link has lost.
+	start := now.Add(-overloadHoldTime)
+	isThrottled := peer.session.WasPeerOverloadedAfter(start) && !peer.session.HasLostDatagramAfter(start)
 	for run := range s.log.Holes(bounds) {
 		switch {
-		case !isOverloaded:
+		case !isThrottled:
 			s.repair.requests.Tokens--
 		case s.repair.requests.Tokens > 0:
 			s.repair.requests.Tokens -= overloadRequestCost

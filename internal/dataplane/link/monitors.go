@@ -21,9 +21,9 @@ const (
 // lossMonitor is a CUSUM test on the gaps in the peer's counter. The score is the
 // number of datagrams lost in excess of tolerableLoss.
 type lossMonitor struct {
-	score       float64
-	normalAt    monotime.Time
-	isSustained bool
+	score            float64
+	normalAt, lostAt monotime.Time
+	isSustained      bool
 }
 
 func (m *lossMonitor) isElevated() bool { return m.score > elevatedLossScore }
@@ -33,8 +33,14 @@ func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64
 	if counter > previousHighest {
 		change = float64(min(counter-previousHighest-1, maxCountedGap))*(1-tolerableLoss) - tolerableLoss
 	}
+	if change > 0 {
+		m.lostAt = now
+	}
 	m.addToScore(now, change)
 }
+
+// HasLostDatagramAfter reports whether the peer's counter has had a gap after start.
+func (s *Session) HasLostDatagramAfter(start monotime.Time) bool { return s.loss.lostAt > start }
 
 func (m *lossMonitor) addToScore(now monotime.Time, change float64) {
 	m.score = min(max(m.score+change, 0), maxLossScore)
