@@ -88,3 +88,22 @@ func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
 		checkPromises(t, network)
 	}
 }
+
+func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
+	t.Parallel()
+	const maxGap = 20 * time.Millisecond // The paths differ by 18 ms.
+	network := startDiamond(t)
+	receiver := network.getNode("receiver").engine
+	network.SetPaused("near", true)
+	network.Run(80 * time.Millisecond)
+	// Limited to its guarantee, the relay needs most of a second for its backlog.
+	network.getNode("near").engine.SetUnreadDatagrams(true)
+	network.SetPaused("near", false)
+	network.TakeExtremes()
+	network.Run(200 * time.Millisecond)
+	if gap := network.TakeExtremes().Gap; gap > maxGap || receiver.Counters().DuplicateCount == 0 {
+		t.Errorf("the gap after the pause is %v with counters %+v, expected at most %v and duplicates", gap, receiver.Counters(), maxGap)
+	}
+	network.getNode("near").engine.SetUnreadDatagrams(false)
+	checkPromises(t, network)
+}

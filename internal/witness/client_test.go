@@ -2,6 +2,7 @@ package witness
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -36,7 +37,8 @@ func TestSubstitutionFailsIfAReplicaChangesDuringTheRound(t *testing.T) {
 			client := NewClient("A", newEmptyHandler(), nil, func(string) *tls.Config { return credentials.NewClientTLSConfig(pki.AnyManager) })
 			defer client.Close()
 			quorum := Quorum{Replicas: []Node{{ID: "A"}, {ID: "B", Address: server.Listener.Addr().String()}}}
-			if err := client.ClaimTerm(t.Context(), quorum, Term{Number: 1}, nodeapi.Position{}); !strings.Contains(fmt.Sprint(err), test.expected) {
+			err := client.ClaimTerm(t.Context(), quorum, Term{Number: 1}, nodeapi.Position{})
+			if !strings.Contains(fmt.Sprint(err), test.expected) || (test.name == "restarting" && !errors.Is(err, ErrNoQuorum)) {
 				t.Errorf("ClaimTerm = %v, expected %v", err, test.expected)
 			}
 		})

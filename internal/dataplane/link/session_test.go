@@ -266,6 +266,23 @@ func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
 	}
 }
 
+func TestFalseSuspicionsLengthenTheTimeout(t *testing.T) {
+	// A second apart, each silence has left the part of the timeout that follows stalls.
+	const silenceCount = 20
+	l, suspicionCount := newTestLink(t), 0
+	for range silenceCount {
+		l.filter = dropRandomly(1)
+		if l.run(maxBaseSuspicionTime + suspicionStep); l.ends[1].Health() == Suspected {
+			suspicionCount++
+		}
+		l.filter = nil
+		l.run(time.Second)
+	}
+	if suspicionCount < 2 || suspicionCount > silenceCount*3/4 {
+		t.Errorf("%d of %d silences caused a suspicion, expected from 2 to three quarters", suspicionCount, silenceCount)
+	}
+}
+
 func TestLocalStallIsNotSilence(t *testing.T) {
 	l := newTestLink(t)
 	l.now = l.now.Add(3 * plan.DetectionTime)
