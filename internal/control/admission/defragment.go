@@ -66,12 +66,14 @@ type blockedMove struct {
 }
 
 // iterateClosestPlans yields the refused plan, and then plans that also avoid each shortfall
-// that has blocked so far. The stream that can make room may be on any arc of a full cut.
+// that has blocked so far. The stream that can make room may be on any arc of each full cut.
 func (in Input) iterateClosestPlans(request planner.Request, refusal *planner.Refusal) iter.Seq[*plan.Plan] {
 	return func(yield func(*plan.Plan) bool) {
 		blocked, planLimit := in.State.Ledger(), min(maxClosestPlanCount, maxPlanRelayCount/in.State.Graph().RelayCount())
 		for planCount := 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
-			blocked = blockArc(blocked, refusal.Shortfalls[0])
+			for _, shortfall := range refusal.Shortfalls {
+				blocked = blockArc(blocked, shortfall)
+			}
 			found, err := planner.FindPlan(blocked, request, in.Options.Planner)
 			if err == nil {
 				yield(found)
