@@ -66,15 +66,13 @@ type blockedMove struct {
 }
 
 // iterateClosestPlans yields the refused plan, and then plans that also avoid each shortfall
-// that has blocked so far. The stream that can make room may be on any arc of each full cut.
-func (in Input) iterateClosestPlans(request planner.Request, refusal *planner.Refusal) iter.Seq[*plan.Plan] {
+// that clearShortfalls has failed on. The stream that can make room may be on any arc of a full cut.
+func (d *defragmenter) iterateClosestPlans(request planner.Request, refusal *planner.Refusal) iter.Seq[*plan.Plan] {
 	return func(yield func(*plan.Plan) bool) {
-		blocked, planLimit := in.State.Ledger(), min(maxClosestPlanCount, maxPlanRelayCount/in.State.Graph().RelayCount())
+		blocked, planLimit := d.State.Ledger(), min(maxClosestPlanCount, maxPlanRelayCount/d.State.Graph().RelayCount())
 		for planCount := 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
-			for _, shortfall := range refusal.Shortfalls {
-				blocked = blockArc(blocked, shortfall)
-			}
-			found, err := planner.FindPlan(blocked, request, in.Options.Planner)
+			blocked = blockArc(blocked, d.overbooked.ListShortfalls()[0])
+			found, err := planner.FindPlan(blocked, request, d.Options.Planner)
 			if err == nil {
 				yield(found)
 			}
@@ -93,7 +91,7 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random), isImmovable: map[holding]bool{},
 		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount()/graph.RelayCount())),
 	}
-	for closest := range in.iterateClosestPlans(refused.request, refusal) {
+	for closest := range d.iterateClosestPlans(refused.request, refusal) {
 		generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
 		if requester := in.State.FindStream(refused.streamID); requester != nil {
 			generations = append(generations, requester.Generations...)
