@@ -24,6 +24,8 @@ const (
 	sharedLoopPeriod           = 2 * time.Millisecond
 	oversubscribedLoopPeriod   = 4 * time.Millisecond
 	oversubscribedNodesPerCore = 4
+	// Each hop of a detour waits for two ticks. With fewer relays, a shorter period is not worth its CPU time.
+	minDedicatedRelayCount = 4
 	// A host with minBatchNodeCount nodes is taken to be dedicated to the cluster.
 	minBatchNodeCount = 48
 )
@@ -58,7 +60,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		nodeCounts[index]++
 	}
 	for index, connection := range c.hosts {
-		period := selectLoopPeriod(nodeCounts[index], coreCounts[index])
+		period := selectLoopPeriod(nodeCounts[index], coreCounts[index], len(c.Topology.Relays))
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
 			ClockOrigin:       origin + clockOffsets[index],
 			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, min(period, sharedLoopPeriod)),
@@ -93,11 +95,11 @@ func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, cl
 	return coreCount, clockOffset, nil
 }
 
-func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
+func selectLoopPeriod(nodeCount, coreCount, relayCount int) time.Duration {
 	switch {
 	case nodeCount > oversubscribedNodesPerCore*coreCount:
 		return oversubscribedLoopPeriod
-	case nodeCount > coreCount:
+	case nodeCount > coreCount, relayCount < minDedicatedRelayCount:
 		return sharedLoopPeriod
 	}
 	return dedicatedLoopPeriod
