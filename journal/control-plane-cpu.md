@@ -46,3 +46,18 @@ four times a second during re-protection (5%). Saving tables is 18% of the agent
 
 The work on [growth size](admission-pipeline.md#reaching-500-a-second) gains little here. In three alternating runs on 32 cores, the managers'
 time for the creates went from 13.2 to 13.3 s (0c3bcef) to 12.3 to 12.7 s (a1f6fda). Re-protection stayed at 15 to 19 s, half of it in the planner.
+
+## Saves at the same moment
+
+On a loaded host the longest gap often came 2 s or 7 s after a fault, not at it. At 2 s the first delta reaches every node, so I blamed
+its decoding. The peak at 0.33 with one cut, on one machine. The longest gap 2 to 4 s after the cut, in ms:
+
+| Variant | Runs |
+| --- | --- |
+| Before | 130, 124, 143, 130, 85, 141 |
+| Saves spread over 200 ms and reports over 60 ms (`6847df8`) | 127, 148, 84 |
+| Deltas spread over 100 ms too (`5fe1a01`; both removed in `434e1f1`) | 211, 135, 146 |
+| Before, with the data directories in memory | 52, 58 |
+| Saves spread over their whole interval of up to 5 s (`382fc6c`) | 74, 61 |
+
+It was 200 writes and syncs to one virtual disk, repeated after the save interval. A large saved table can now be 7.5 s old in place of 5.

@@ -80,3 +80,17 @@ none, because the saturated cut already excluded each holder. CPU time of one re
 
 All plans, moves and highest rates were the same, and so were the reports of `treecast plan` on the five reference workloads.
 The first plan is still made for a request that a cut has refused, because defragmentation and the explanation start from it.
+
+## Two full cuts at once
+
+Seed 186738 refused 1.26% of Palomar's peak at 1.10 times its bound. Its last requests crossed two full cuts. Each further closest
+plan avoided the first shortfall, which moves could clear, so all four used the same arc of the other cut.
+
+| The next closest plan avoids | Seed 186738 | 32 seeds at 1.06: mean refused, seeds above 1% |
+| --- | --- | --- |
+| The first shortfall | 1.26% | 1.25%, 18 |
+| All shortfalls (`90dcf5d`) | 0 | 0.82%, 8 |
+| The one that could not be cleared (kept, `9d4461c`) | 0 | 0.94%, 12 |
+
+Avoiding all of them failed two tests on a cut of few arcs. Before the change, 2 of 96 random seeds refused over 1% at 1.105.
+After it, 96 new ones refused nothing at 1.10. The reference workloads did not change.

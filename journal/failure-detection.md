@@ -56,7 +56,7 @@ Each row is Palomar's peak at 0.2 with the busiest relay killed, unless it says 
 | Each hop of a detour waits for a tick, twice, and paths have up to 21 hops | Relays at 2 ms, not 4 | 125, 143, 153 | 110 to 122 in five runs |
 | The planner counted only 6 of a slow stream's 26 ms of spacing | It counts 14 | 122 ms, computed from the plans | 110 |
 | Leaving a path that is faster than the primary is a gap too. That probably explains the 175 ms at the return to the base plan | The planner prices it, with 3 ms for each hop | 96 ms, computed | 72 |
-| The same after a false suspicion, when the primary has a backlog | A lagging parent waits for five times its lag | Not measured by itself | |
+| The same after a false suspicion, when the primary has a backlog | A lagging parent waits for five times its lag | [Below](#the-wait-for-a-lagging-parent-by-itself) | |
 | Bypasses were new trees, and took the machine's last cores | [They prefer active arcs](reprotection.md) | 65 Gbit/s on the links | 56 |
 
 I computed again, from the plans, what flooding a suspicion to the detours' origins would save: 18 ms of the worst case for the
@@ -80,3 +80,33 @@ None is best everywhere, so the timeout has two time scales. Three times the jit
 quiet link fast. Twice a stall, forgotten within a second, stops the suspicions in an overload without lengthening a later gap.
 With it and the new plans, the small network has 84 to 88 ms, where `baseline` has 94 to 96 on the same machine. The goal of 80
 is missed: the shortest detours that the topology allows have a round trip of 53 ms, and each hop waits for a 2 ms tick.
+
+## Cheap false suspicions
+
+The detour of a false suspicion lasted for a trial of at least 50 ms, although the primary had lost nothing. It now ends with the
+suspicion unless it is ahead (`3494b8b`), and the cancellation usually overtakes its packets. At about 130 suspicions a second,
+packets on such detours fell from 430,000 to 900,000 a second to 50,000 to 170,000.
+
+That made a shorter timeout affordable. The small network's longest gap, one run each on one machine:
+
+| Loop period | Three times the jitter, from 14 ms | Twice, from 11 ms |
+| --- | --- | --- |
+| 2 ms | 86 | 82 |
+| 1 ms | 81 | 76 |
+| 0.5 ms | | 80 |
+
+I kept twice the jitter from 12 ms, and 1 ms where each node has a core. On a loaded host that timeout has 39 false suspicions a second
+in place of 16. The 1 ms period took the comparison with SRT from 5.4 to 6.1 times down to 4.6 to 5.2, so a network of under four
+relays, whose paths have few hops, keeps 2 ms.
+
+## The wait for a lagging parent, by itself
+
+In simulation, with `19dfa93` and with its former rule. The gap on reversion, in ms:
+
+| The recovered parent | Before | After |
+| --- | --- | --- |
+| Lags by 90, 120 or 150 ms for about half a second | 72, 102, 2 | 72, 2, 2 |
+| Drains a backlog of 80 or 95 ms at its guarantee | 2, 2 | 18, 32 |
+
+It removes a long gap and allows short ones, because a 50 ms trial can mistake a slowly shrinking lag for a steady one.
+On real processes, with the busiest relay throttled, two runs of each showed no difference.

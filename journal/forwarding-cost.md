@@ -112,3 +112,26 @@ host withheld a third of the CPU time in that comparison, so it has no result, a
 
 What is left has no peak. Of 17 cores, the kernel has 6.4, opening payloads at the receivers 1.5, sealing and opening headers
 1.3, copies 1.0, and waiting for prefetches 1.2. An idle cluster takes 3.4 at a 4 ms period.
+
+## Third round
+
+Whole runs differ by more than most changes gain. So all nodes read switches from shared memory, which changed every 0.2 s
+in one run, and each figure is the median ratio of about 25 pairs. That resolves about 1%. For the two marked rows, half of the nodes had the change
+in one run and the other half in the next. Zen 5, with the creates at 0.2 or 100 streams at full rate.
+
+| Change | CPU time | Kept |
+| --- | --- | --- |
+| A delayed batch stays in its read buffer, and reaches the emulator when it is due (`ea63145`) | -6.2% | Yes |
+| Send each large batch before building the next (`ac1c947`) | -1.5%, -0.3% | Yes |
+| Relays at a 4 ms period | -13% | No: about 20 ms more gap |
+| Relays send only at every other tick | -3.5% | No, for the same reason |
+| The same only towards gateways | +0.5%, +2.1% | No: the packets are cold by then |
+| The Go heap on huge pages (halves) | -2.5% | No: slow faults on the loop |
+| Profile-guided optimization (halves) | -1.8% | No: 50 s more for a clean build on two cores |
+| Prefetch whole delayed datagrams | -1.1% | No |
+| Read one batch at a time | -0.4%, -0.5% | No |
+| Four packets for each visit of a flow | +0.3% | No |
+| Raw `clock_nanosleep` | +1.4% | No |
+
+The changes that were not kept were switches in a patch, and are not in the history. The first row saves time only in emulation.
+It also makes a cut drop the batches that are already on the link.

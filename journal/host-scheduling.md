@@ -50,3 +50,29 @@ One run each on one machine, with the busiest relay killed:
 
 Gateways now run at 3, and managers stay at 8. On another machine `SCHED_RR` took 24.5 cores against 21.4, and the default policy
 collapsed. [overload.md](overload.md) has the positive feedback that made a slightly small host fail badly.
+
+## Catching up at a higher priority
+
+Runs still collapsed with three to five cores idle. Counters of all nodes in shared memory, read every 0.4 s, showed the order
+of events. The busiest relay was runnable all the time but got 30 to 60% of a core. Its socket overflowed, so all its streams
+had holes. Every receiver then buffered behind them, at 2 to 4 GB of new pages a second, and the machine's throughput halved.
+
+The creates at a scale of 0.50 or 0.52, one run each, on one quiet Zen 5 machine:
+
+| CPU shares | Longest gap, ms | Needs root |
+| --- | --- | --- |
+| As above | Collapsed | |
+| By the capacity of a node's links, which predicts its load badly | Collapsed, three runs | |
+| By measured load, set every 0.4 s | 187, 263 | Yes |
+| The same, and a late relay skips every other tick | 187 | Yes |
+| A loop that is behind lowers its own nice value by 8 | 150 | Yes |
+| It moves to a thread with that value after an iteration of one period | 295 | |
+| The same with a difference of 12 | 316 | |
+| After two periods (kept, `ab3c326`) | 154, 119 | |
+| After 8 ms | 168 | |
+
+Only the kept design was committed. The others were set from outside the processes, or were a few lines of a patch. All rows but the first also had
+[cheap false suspicions](failure-detection.md#cheap-false-suspicions).
+
+Gateways pay for it. At 83% load their stalls above 16 ms rose from 32 to 60 a second, while those of relays fell from 17 to 12.
+The launcher now outranks the nodes, so it plays with four processors (`166070b`); I did not measure that by itself.

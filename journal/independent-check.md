@@ -131,3 +131,24 @@ plans, reservations, tokens and first 40 events, and lost no message through a r
 The link tests now send real packets, which found [an unauthenticated size](link-cipher.md#sealing-once), and `FuzzFrames`
 also passes authentic packets without a key. After the last fixes the same client passed again, on a 32-core machine: 276,481
 messages and 1,809 requests.
+
+## Third check
+
+A model that had not written the code reviewed the changes from `0c3bcef` to `85752e6`. It found
+[two defects](overload.md#one-overloaded-relay) that lost packets in simulation, and their tests are now in `reversion_test.go`. It
+compared a leader's and a follower's states over 3,112 commands, and checked resumed watches with mixed versions and across a restore.
+
+Its outside client adds short pauses of relays, an immediate restart, and managers killed during creates and deletes. After the fixes it
+passed with 343,687 messages and 2,550 requests, and detected 12 of 12 edits of its record.
+
+No limit on a gap or a loss had been relaxed since `baseline`, and no seed changed. These tests had become less strict:
+
+| Test | Now |
+| --- | --- |
+| No link test needed the margin for false suspicions | `TestFalseSuspicionsLengthenTheTimeout` does |
+| The witness substitution test did not assert `ErrNoQuorum` | Restored |
+| The demo needs `-demo`, and three broken variants of the model need `-long` | Unchanged. They pass with those flags |
+| The model's substitution during a change allows one restart, not two | Unchanged |
+| `verifyDelivery` waits only for its first flow | Unchanged |
+
+No test fails if adjacent holes stop merging.

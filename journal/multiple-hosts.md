@@ -95,3 +95,20 @@ Of the random fault schedules with seeds 1 to 10,000, two failed:
 | --- | --- | --- |
 | 3823 | 368 and 376 ms | A relay's kill, 1.7 s after 20% loss on a link had ended |
 | 6094 | 682 ms | An MTU of 1,000 in one direction of an access link for 235 ms, without a manager |
+
+## With wire format 2
+
+Question: nodes now need less CPU time and recover from short overloads. Does that raise the scale that six hosts hold, or is the
+network still the limit?
+
+It is still the limit. One run each, at `f7b1e3e`:
+
+| Scale and workload | Violations | False failovers | Longest gap, ms | Drops in the tunnels' queues |
+| --- | --- | --- | --- | --- |
+| 1, `small-peak.jsonl` | 0 | 0 | 77 | 0 |
+| 0.01 | 0 | 0 | 228 | 0 |
+| 0.02 | 3,089 | 0 | 350 | 0 |
+| 0.1 | 897,614 | 1,383 | 51,794 | 2.2 million |
+
+At 0.02 the run no longer collapses. No loop was more than 28 ms late and no socket overflowed, so I suspect delay in the
+tunnels. I did not measure it.

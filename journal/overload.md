@@ -36,3 +36,32 @@ The timeout now does that for a second after each stall ([failure-detection.md](
 
 A real failure during an overload gets its detour only when the link is down, after 100 ms. Uncovered detours get nothing.
 A host that lacks the CPU time for the guarantees themselves still breaks the promises.
+
+## Each rule by itself
+
+The creates at 0.24, while real-time processes take 12 of 32 cores for 0.3 s, three times. That stalls some nodes beyond
+100 ms, so every run has violations. Two runs each, in alternation:
+
+| Variant | Longest gap, s | Resent packets a second, thousands |
+| --- | --- | --- |
+| Everything, and a prefetch of each backlog's next packet (`85fa854`) | 1.4, 2.8 | 247, 396 |
+| Without that prefetch (kept, `7e55762`) | 1.5, 1.8 | 371, 227 |
+| Without overload control | 10.9, 13.9 | 2,411, 2,840 |
+| Guaranteed flows may still borrow (`cd76501`, removed in `58c4259`) | 2.3, 4.5 | 450, 584 |
+| Without the [catch-up thread](host-scheduling.md#catching-up-at-a-higher-priority) | 2.3, 4.9 | 367, 980 |
+| Without cheap false suspicions | 1.6, 1.5 | 361, 375 |
+
+I had expected borrowing to win, because a backlog is read from cold memory. With 22 cores taken at 0.27, every variant collapsed.
+
+## One overloaded relay
+
+A restarted relay once stayed overloaded for 15 s on a machine with idle cores. The machine carried 100,000 more
+batches a second than usual, probably the repair requests of its children.
+
+| Change | Result |
+| --- | --- |
+| Children stay on their detours while the parent is overloaded (`33f3c4e`, removed in `ef11234`) | Wrong. They held shared spare capacity, and the next failure lost packets of other streams |
+| A request to an overloaded peer costs 16 tokens, a node that is behind does not scan its holes, and adjacent holes merge (`a57326d`) | Kept, on weak evidence. With the busiest relay throttled for 1.5 s, latency peaked at 1.9 and 2.0 s, against 3.6 and 1.6 |
+| The same, except on a link that is losing datagrams (`ebee32e`) | Needed. With 4% loss, the first version lost packets |
+
+The [independent check](independent-check.md#third-check) found both defects.

@@ -38,3 +38,17 @@ Three variants ran alternately, on the 12 creates of `small-peak.jsonl` alone, a
 A node's first 128 MiB of logs have small pages, which covers every node of the small topology.
 Relays with more traffic still get huge pages beyond that. Whether they stall in the same way on a
 host with more cores was not measured here.
+
+## Cold memory at Palomar's size
+
+The first run of 120 full-rate streams on a new virtual machine collapsed while the streams started. Clearing new pages took
+10 of its 32 cores. Touching and freeing memory before a run had not helped
+([failure-detection.md](failure-detection.md#overload)), and now I saw why: the guest returns free pages to its host after 2 s.
+
+| Option | Result |
+| --- | --- |
+| Each relay populates its largest possible log at its start | Not built. An idle relay would exceed 64 MiB |
+| The launcher holds touched memory, and frees it as fast as the nodes allocate (`9930653`) | 0.4 cores for clearing pages, all of it for socket buffers. The longest gap during the start fell from 5.2 s to 52 ms |
+
+Those are single runs on one machine, and it was no longer new in the second. In two alternating pairs after them, the old build
+had no trouble at the start either. Builds without the reserve had collapsed or stalled there in the first full-rate run on each of three machines.
