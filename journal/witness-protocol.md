@@ -38,6 +38,11 @@ because one of my reductions (no replication after the last campaign) was unsoun
 The first model, with no reduction, passed 22 million states without finishing even with no restart.
 Rounds that aim at one kind of quorum, and rollback as truncation, made it finite in practice.
 
+5159c41 also weakened the test. It cut "substitution during a change" from two restarts to one, gave three
+broken variants a second restart, and moved them behind `-long`. None of that was needed, and all of it is
+restored. With two restarts the same model has 29.7 million states and no error, in 3.7 GiB and 85 s on
+one core. Each of those variants, and `BREAK_SECOND_ACCEPTANCE`, fails with one restart within 1.8 million states.
+
 ## hashicorp/raft v1.7.2, read against its source
 
 | Finding | Consequence |

@@ -62,7 +62,7 @@ func TestProtocolIsSafe(t *testing.T) {
 		{"change with three entries", "WITH_SUBSTITUTION=0 MAX_LOG_LENGTH=3 MAX_RESTART_COUNT=0", true},
 		{"three campaigns", "WITH_SUBSTITUTION=0 MAX_LOG_LENGTH=1 MAX_RESTART_COUNT=1 MAX_TERM=3 MAX_CAMPAIGN_COUNT=3", true},
 		{"substitution with three restarts", "WITH_CHANGE=0 MAX_LOG_LENGTH=1 MAX_RESTART_COUNT=3", true},
-		{"substitution during a change", "MAX_LOG_LENGTH=1 MAX_RESTART_COUNT=1", true},
+		{"substitution during a change", "MAX_LOG_LENGTH=1", true},
 		{"sample of everything", "BITSTATE T_RAND P_RAND MAX_LOG_LENGTH=3 MAX_RESTART_COUNT=3 MAX_TERM=3 MAX_CAMPAIGN_COUNT=3", true},
 	}
 	for _, test := range tests {
@@ -82,27 +82,21 @@ func TestProtocolIsSafe(t *testing.T) {
 
 // Each variant removes one rule. Its counterexample shows that the rule is needed and that the checker can fail.
 func TestBrokenVariantsAreUnsafe(t *testing.T) {
-	for _, test := range []struct {
-		definitions string
-		isLong      bool
-	}{
-		{"BREAK_VOTE_GATE WITH_SUBSTITUTION=0", false},
-		{"BREAK_COMMIT_GATE WITH_SUBSTITUTION=0", false},
-		{"BREAK_UNIQUE_CLAIM WITH_SUBSTITUTION=0", false},
-		{"BREAK_INCARNATIONS WITH_SUBSTITUTION=0", false},
-		{"BREAK_JOINT_CONSENSUS WITH_SUBSTITUTION=0", false},
-		{"BREAK_CONFIRMATION WITH_CHANGE=0", false},
-		{"BREAK_OWN_WITNESS WITH_CHANGE=0", true},
-		{"BREAK_ALL_REPLICAS WITH_CHANGE=0", true},
-		{"BREAK_MEMBER_NODES WITH_CHANGE=0", true},
-		{"BREAK_SECOND_ACCEPTANCE WITH_CHANGE=0", true},
+	for _, variant := range []string{
+		"BREAK_VOTE_GATE WITH_SUBSTITUTION=0",
+		"BREAK_COMMIT_GATE WITH_SUBSTITUTION=0",
+		"BREAK_UNIQUE_CLAIM WITH_SUBSTITUTION=0",
+		"BREAK_INCARNATIONS WITH_SUBSTITUTION=0",
+		"BREAK_JOINT_CONSENSUS WITH_SUBSTITUTION=0",
+		"BREAK_OWN_WITNESS WITH_CHANGE=0 MAX_RESTART_COUNT=1",
+		"BREAK_ALL_REPLICAS WITH_CHANGE=0 MAX_RESTART_COUNT=1",
+		"BREAK_MEMBER_NODES WITH_CHANGE=0 MAX_RESTART_COUNT=1",
+		"BREAK_SECOND_ACCEPTANCE WITH_CHANGE=0 MAX_RESTART_COUNT=1",
+		"BREAK_CONFIRMATION WITH_CHANGE=0",
 	} {
-		t.Run(strings.Fields(test.definitions)[0], func(t *testing.T) {
-			if test.isLong && !*isLong {
-				t.Skip("set -long to run this case")
-			}
+		t.Run(strings.Fields(variant)[0], func(t *testing.T) {
 			t.Parallel()
-			if report := runSpin(t, test.definitions+" RAFT_MAJORITIES MAX_LOG_LENGTH=1"); !strings.Contains(report, "assertion violated") {
+			if report := runSpin(t, variant+" RAFT_MAJORITIES MAX_LOG_LENGTH=1"); !strings.Contains(report, "assertion violated") {
 				t.Fatalf("the checker found no counterexample:\n%s", report)
 			}
 		})
