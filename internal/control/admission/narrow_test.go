@@ -70,3 +70,15 @@ func TestDefragmentationMovesStreamsThatADrainHasExposed(t *testing.T) {
 		expectIDs(t, "exposed failures of "+id, c.getStream(id).ExposedFailures, "t1", "north:t1")
 	}
 }
+
+// The closest plan for the wide stream has shortfalls at both sites. The stream is refused if the
+// next plan avoids the first shortfall, or all of them, instead of the one that no move could clear.
+func TestDefragmentationSucceedsAcrossTwoFullCuts(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, `a:b a:c b:c North:a North:b North:c
+		West:a,12 West:b,12 West:c,12 East:a,12 East:b,15 East:c,6`))
+	c.createActiveStream("from-west", newSpec(3, "West", "North"))
+	c.createActiveStream("to-east", newSpec(4, "North", "East"))
+
+	c.createActiveStream("wide", newSpec(9, "West", "East"))
+	expectIDs(t, "moved streams", c.listEventSubjects(api.EventStreamReplanned), "from-west", "to-east")
+}
