@@ -182,7 +182,7 @@ func mayReleaseArc(graph *topology.Graph, residual planner.Residual, holder *sta
 		}
 		return 0
 	}
-	return getHeldBps(shortfall.Arc) > 0 && !residual.HasSaturatedCut(
+	return getHeldBps(shortfall.Arc) > 0 && !residual.HasSaturatedCutFunc(
 		planner.Request{Source: base.Plan.Source, Receivers: base.Plan.ListReceivers(graph), PayloadBps: base.RateBps, MTU: holder.MTU}, getHeldBps)
 }
 

@@ -109,9 +109,10 @@ func listHolders(current *state.State, shortfall ledger.Shortfall, excludedID st
 func (in Input) findMaxRate(request planner.Request, refusal *planner.Refusal) int64 {
 	others := replaceReservations(in.State.Ledger(), request.Held, nil)
 	admittedBps, refusedBps, closest := int64(0), request.PayloadBps, refusal.Plan
+	residual := planner.NewResidual(in.State.Ledger(), refusal.Shortfalls[0].Failure, request.Avoid)
 	cutBps := findHighestRate(refusedBps, func(payloadBps int64) bool {
 		request.PayloadBps = payloadBps
-		return !planner.HasSaturatedCut(in.State.Ledger(), request, refusal.Shortfalls[0].Failure)
+		return !residual.HasSaturatedCut(request)
 	})
 	for range maxRateProbeCount {
 		if cutBps+rateStepBps < refusedBps {

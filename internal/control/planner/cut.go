@@ -12,7 +12,8 @@ import (
 // Residual holds the free capacity of each arc under one failure. It proves that a
 // stream has no plan at the cost of two graph traversals.
 type Residual struct {
-	graph *topology.Graph
+	graph   *topology.Graph
+	failure topology.FailureIndex
 	// freeBps is indexed by arc. It is disabledBps for an arc that has failed or is avoided.
 	freeBps []int64
 }
@@ -21,7 +22,7 @@ const disabledBps = math.MinInt64
 
 // NewResidual returns the Residual of l without avoided. failure may be topology.NoFailure.
 func NewResidual(l *ledger.Ledger, failure topology.FailureIndex, avoided []topology.FailureIndex) Residual {
-	r := Residual{graph: l.Graph(), freeBps: make([]int64, l.Graph().ArcCount())}
+	r := Residual{graph: l.Graph(), failure: failure, freeBps: make([]int64, l.Graph().ArcCount())}
 	failures := append(slices.Clip(avoided), failure)
 	for arc := range topology.ArcIndex(len(r.freeBps)) {
 		r.freeBps[arc] = l.ReservableBps(arc) - l.PrimaryBps(arc) - l.SpareBps(arc, failure)
@@ -33,8 +34,16 @@ func NewResidual(l *ledger.Ledger, failure topology.FailureIndex, avoided []topo
 }
 
 // HasSaturatedCut reports whether every remaining path to some receiver lacks capacity for request.
-// getHeldBps replaces request.Held: it returns the stream's own load on an arc under the failure.
-func (r Residual) HasSaturatedCut(request Request, getHeldBps func(topology.ArcIndex) int64) bool {
+func (r Residual) HasSaturatedCut(request Request) bool {
+	return r.HasSaturatedCutFunc(request, func(arc topology.ArcIndex) int64 {
+		held, _ := request.Held.FindArc(arc)
+		return held.PrimaryBps + held.SpareBps(r.failure)
+	})
+}
+
+// HasSaturatedCutFunc is HasSaturatedCut with getHeldBps instead of request.Held.
+// getHeldBps returns the stream's own load on an arc under the failure.
+func (r Residual) HasSaturatedCutFunc(request Request, getHeldBps func(topology.ArcIndex) int64) bool {
 	reservedBps := plan.ComputeReservedBps(request.PayloadBps)
 	isUsable := func(arc topology.ArcIndex) bool {
 		return r.freeBps[arc] != disabledBps && r.graph.Arc(arc).MTU >= request.MTU
@@ -45,13 +54,5 @@ func (r Residual) HasSaturatedCut(request Request, getHeldBps func(topology.ArcI
 	hasPath := r.graph.MarkReachable(request.Source, isUsable)
 	return slices.ContainsFunc(request.Receivers, func(receiver topology.NodeIndex) bool {
 		return hasPath[receiver] && !hasCapacity[receiver]
-	})
-}
-
-// HasSaturatedCut is Residual.HasSaturatedCut for a single request.
-func HasSaturatedCut(l *ledger.Ledger, request Request, failure topology.FailureIndex) bool {
-	return NewResidual(l, failure, request.Avoid).HasSaturatedCut(request, func(arc topology.ArcIndex) int64 {
-		held, _ := request.Held.FindArc(arc)
-		return held.PrimaryBps + held.SpareBps(failure)
 	})
 }

@@ -169,6 +169,6 @@ func (s *solver) isProvenInfeasible() bool {
 	const maxFailureCount = 4
 	shortfalls := s.listShortfalls(s.exportPlan())
 	return slices.ContainsFunc(shortfalls[:min(len(shortfalls), maxFailureCount)], func(shortfall ledger.Shortfall) bool {
-		return HasSaturatedCut(s.fullLedger, s.request, shortfall.Failure)
+		return NewResidual(s.fullLedger, shortfall.Failure, s.request.Avoid).HasSaturatedCut(s.request)
 	})
 }

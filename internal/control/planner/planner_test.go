@@ -116,14 +116,14 @@ func TestHeldCapacityIsReusedOnAFullNetwork(t *testing.T) {
 	l.Add(held)
 	_, err := FindPlan(l, request, Options{})
 	if refusal := requireRefusal(t, err, ReasonCapacity); !slices.ContainsFunc(refusal.Shortfalls, func(shortfall ledger.Shortfall) bool {
-		return HasSaturatedCut(l, request, shortfall.Failure)
+		return NewResidual(l, shortfall.Failure, nil).HasSaturatedCut(request)
 	}) {
 		t.Errorf("no saturated cut explains %+v", refusal.Shortfalls)
 	}
 	request.Held = held
 	requirePlan(t, l, request, Options{})
 	for failure := topology.NoFailure; int(failure) < graph.FailureCount(); failure++ {
-		if HasSaturatedCut(l, request, failure) {
+		if NewResidual(l, failure, nil).HasSaturatedCut(request) {
 			t.Errorf("a request that fits has a saturated cut under %q", graph.FailureID(failure))
 		}
 	}
