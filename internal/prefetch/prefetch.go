@@ -18,3 +18,6 @@ func Referent(value any, size uintptr) {
 	const dataWordIndex = 1
 	prefetchRange((*[2]unsafe.Pointer)(unsafe.Pointer(&value))[dataWordIndex], size)
 }
+
+// Slice prefetches the elements of data.
+func Slice(data []byte) { Bytes(unsafe.SliceData(data), uintptr(len(data))) }

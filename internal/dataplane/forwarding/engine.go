@@ -80,8 +80,7 @@ type Engine struct {
 	branchRevision  uint64
 
 	streamCache                              [streamCacheSize]*Stream
-	batch                                    [maxBatchSize]receivedPacket
-	batchSize                                int
+	pipeline                                 pipeline
 	nonce                                    streamkey.Nonce
 	receiveBuffer, payloadBuffer, sendBuffer [wire.MaxFramesSize]byte
 }

@@ -26,23 +26,23 @@ func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagrams ...[]byte
 	}
 	for _, datagram := range datagrams {
 		// A rejected payload changes how the link treats the next datagram.
-		if e.receiveDatagram(now, peer, datagram); e.batchSize == maxBatchSize || now < peer.verificationEnd {
-			e.receiveBatch(now, peer)
+		if e.receiveDatagram(now, peer, datagram); now < peer.verificationEnd {
+			e.flushPipeline(now, peer)
 		}
 	}
-	e.receiveBatch(now, peer)
+	e.flushPipeline(now, peer)
 }
 
 func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte) {
 	frames, sealed, err := peer.session.Receive(now, datagram, e.receiveBuffer[:])
 	if sealed != nil {
-		packet := &e.batch[e.batchSize]
+		packet := e.pipeline.addPacket()
 		packet.Parse(frames)
 		packet.datagram, packet.sealed, frames = datagram, sealed, nil
 		prefetch.Value(&e.streamCache[packet.Stream%streamCacheSize])
-		e.batchSize++
+		e.advancePipeline(now, peer)
 	} else if len(frames) > 0 {
-		e.receiveBatch(now, peer) // a marker must not overtake the packets before it
+		e.flushPipeline(now, peer) // a marker must not overtake the packets before it
 	}
 	for err == nil && len(frames) > 0 {
 		frames, err = e.receiveFrame(now, peer, frames)

@@ -21,7 +21,7 @@ const (
 
 // Stream is one node's state for one stream. All generations share its log.
 type Stream struct {
-	// The fields before entry are those that each packet touches. receiveBatch prefetches them.
+	// The fields before entry are those that each packet touches. The pipeline prefetches them.
 	engine *Engine
 	number uint32
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
