@@ -41,6 +41,9 @@ func (q *controlQueue) clear() {
 	q.subscriptions, q.repairs = q.subscriptions[:0], q.repairs[:0]
 }
 
+// Prefetch implements scheduler.Sender.
+func (*controlQueue) Prefetch(int) {}
+
 // SendNext implements scheduler.Sender.
 func (q *controlQueue) SendNext(now monotime.Time) (int, bool) {
 	frames := q.peer.sendBuffer[:0]

@@ -104,3 +104,15 @@ func (s *Stream) prefetchDependencies(sequence uint64, keyNumber uint8) {
 		prefetch.Value(branch)
 	}
 }
+
+// Prefetch implements scheduler.Sender.
+func (b *branch) Prefetch(level int) {
+	switch level {
+	case 0:
+		prefetch.Bytes(b.stream, unsafe.Offsetof(Stream{}.cache))
+	case 1:
+		b.stream.log.Prefetch(b.cursor.Next())
+	default:
+		prefetch.Slice(b.stream.log.Get(b.cursor.Next()))
+	}
+}

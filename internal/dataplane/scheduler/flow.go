@@ -1,6 +1,9 @@
 package scheduler
 
-import "github.com/palomar-broadcast/treecast/internal/monotime"
+import (
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
+)
 
 // Class orders the guarantees of a link. A lower class is served first.
 type Class uint8
@@ -29,6 +32,22 @@ type Sender interface {
 	// SendNext sends at most one datagram. It returns the bytes used on the wire
 	// and whether more datagrams may be waiting.
 	SendNext(now monotime.Time) (size int, hasBacklog bool)
+	// Prefetch announces a call of SendNext, with each level below PrefetchLevelCount in
+	// turn. The Sender can thus follow its pointers without waiting for memory.
+	Prefetch(level int)
+}
+
+// PrefetchLevelCount is the number of pointers between a Sender and its next datagram.
+const PrefetchLevelCount = 3
+
+// prefetchFlows announces the next sends, in the order of flows.
+func prefetchFlows(flows []*Flow) {
+	if len(flows) > PrefetchLevelCount {
+		prefetch.Value(flows[PrefetchLevelCount])
+	}
+	for index := min(len(flows), PrefetchLevelCount) - 1; index >= 0; index-- {
+		flows[index].Sender.Prefetch(PrefetchLevelCount - 1 - index)
+	}
 }
 
 // Flow is one stream's, or the control traffic's, share of a link. Set Sender

@@ -112,6 +112,7 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 	visitedCount, keptCount, canSendMore := 0, 0, false
 	for ; visitedCount < len(flows) && s.pacer.Tokens > 0; visitedCount++ {
 		flow := flows[visitedCount]
+		prefetchFlows(flows[visitedCount+1:])
 		if flow.refill(now, backlogCreditSeconds); flow.guarantee.Tokens > 0 {
 			flow.guarantee.Tokens -= s.send(now, flow)
 		}
@@ -144,6 +145,7 @@ func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 		flow := s.borrowers[0]
 		s.virtualTime = flow.virtualTime
 		if flow.virtualTime += s.send(now, flow) / flow.guarantee.Rate; flow.isActive {
+			flow.Sender.Prefetch(PrefetchLevelCount - 1)
 			heap.Fix(&s.borrowers, 0)
 		} else {
 			heap.Pop(&s.borrowers)

@@ -23,6 +23,8 @@ type testSender struct {
 	backlogBytes, sentBytes float64
 }
 
+func (*testSender) Prefetch(int) {}
+
 func (s *testSender) SendNext(monotime.Time) (int, bool) {
 	if s.backlogBytes < datagramSize {
 		return 0, false
