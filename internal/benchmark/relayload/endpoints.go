@@ -62,6 +62,8 @@ func (e *endpoints) Offer(_, arrivedAt monotime.Time, _ []byte) bool {
 	return true
 }
 
+func (e *endpoints) GetTransitTime(int) time.Duration { return 0 }
+
 func (e *endpoints) Dequeue(monotime.Time) ([]byte, bool) { return nil, false }
 
 func (e *endpoints) OpenInput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {

@@ -14,6 +14,8 @@ type EmulatedLink interface {
 	// Offer takes a datagram that reached the socket at arrivedAt. It returns true
 	// if the datagram is already due, and otherwise copies or drops it.
 	Offer(now, arrivedAt monotime.Time, datagram []byte) (isDue bool)
+	// GetTransitTime returns the time that wireSize bytes take on the idle link.
+	GetTransitTime(wireSize int) time.Duration
 	// Dequeue returns the next datagram that is due. It is valid until the next Offer.
 	Dequeue(now monotime.Time) (datagram []byte, ok bool)
 }
@@ -28,8 +30,7 @@ type retainedMessage struct {
 // If not, it has offered the sender's earlier messages, so that the order is kept.
 func (n *Node) retainMessage(now monotime.Time, sender *neighbour, message *udpbatch.Message, index int) bool {
 	datagramCount := len(message.Data) / max(message.SegmentSize, 1)
-	wireBits := 8 * int64(len(message.Data)+(datagramCount+1)*wire.UDPOverhead)
-	offerAt := message.ArrivedAt.Add(sender.link.Delay + time.Duration(wireBits*int64(time.Second)/max(sender.link.CapacityBps, 1)))
+	offerAt := message.ArrivedAt.Add(sender.emulator.GetTransitTime(len(message.Data) + (datagramCount+1)*wire.UDPOverhead))
 	if (len(sender.retained) > 0 || (now < offerAt && datagramCount > 1)) && n.reader.Retain(index) {
 		sender.retained = append(sender.retained, retainedMessage{Message: *message, offerAt: offerAt})
 		return true

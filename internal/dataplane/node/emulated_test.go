@@ -20,10 +20,10 @@ func TestRetainedMessagesReachTheEmulatorInOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer sender.Close()
-	recorder := &recordingLink{}
+	recorder := &recordingLink{transitTime: time.Hour}
 	tested := startNode(t, pkitest.NewAuthority(t).IssueCredentials("b", pki.RoleRelay), Options{EmulateLink: func(nodeapi.Link) EmulatedLink { return recorder }})
 	applyLinks := func() {
-		links := []nodeapi.Link{{Peer: "a", Address: sender.LocalAddress().String(), CapacityBps: 1e9, Delay: time.Hour, MTU: 1500}}
+		links := []nodeapi.Link{{Peer: "a", Address: sender.LocalAddress().String(), CapacityBps: 1e9, MTU: 1500}}
 		if err := tested.Apply(t.Context(), &nodeapi.Update{Links: links}); err != nil {
 			t.Fatal(err)
 		}

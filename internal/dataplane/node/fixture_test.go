@@ -144,7 +144,10 @@ func (g *countingGateway) Close()                                       { g.isCl
 type recordingLink struct {
 	datagrams     [][]byte
 	releasedCount int
+	transitTime   time.Duration
 }
+
+func (l *recordingLink) GetTransitTime(int) time.Duration { return l.transitTime }
 
 func (l *recordingLink) Offer(_, _ monotime.Time, datagram []byte) bool {
 	l.datagrams = append(l.datagrams, bytes.Clone(datagram))

@@ -15,7 +15,6 @@ type neighbour struct {
 	index    forwarding.PeerIndex
 	emulator EmulatedLink
 	retained []retainedMessage
-	link     nodeapi.Link
 }
 
 // Apply installs a snapshot or a delta of the node's table, which the caller must
@@ -49,7 +48,7 @@ func (n *Node) setNeighbours(now monotime.Time, links []nodeapi.Link) {
 			n.options.Logger.Warn("neighbour has no usable address", "peer", entry.Peer, "address", entry.Address)
 		}
 		n.transmitter.setAddress(index, address)
-		added := &neighbour{index: index, link: entry}
+		added := &neighbour{index: index}
 		n.neighboursByAddress[udpbatch.Unmap(address)] = added
 		if n.options.EmulateLink != nil {
 			added.emulator = n.options.EmulateLink(entry)

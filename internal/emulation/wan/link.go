@@ -151,6 +151,11 @@ func (l *Link) Dequeue(now monotime.Time) (datagram []byte, ok bool) {
 // GetDeadline returns when the next datagram is due, or monotime.Never.
 func (l *Link) GetDeadline() monotime.Time { return l.inFlight.getDeadline() }
 
+// GetTransitTime returns the time that wireSize bytes take on the idle link.
+func (l *Link) GetTransitTime(wireSize int) time.Duration {
+	return l.delay + l.getTransmissionTime(wireSize)
+}
+
 func (l *Link) getTransmissionTime(wireSize int) time.Duration {
 	return time.Duration(float64(wireSize) * l.nanosecondsPerByte)
 }
