@@ -3,6 +3,7 @@ package node
 import (
 	"net/netip"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/cpu"
 
@@ -17,6 +18,8 @@ const (
 	workerCount          = 2
 	minParallelBps       = 5e9
 	minParallelBatchSize = 768 << 10
+	// The rate is averaged over rateWindow, so that the burst after a stall does not count.
+	rateWindow = 100 * time.Millisecond
 )
 
 // lane is the send buffer of one goroutine.
@@ -42,6 +45,7 @@ type transmitter struct {
 	// The first lane is the event loop's.
 	lanes      [1 + workerCount]lane
 	isParallel bool
+	sentBps    float64
 	measuredAt monotime.Time
 
 	transmit   func(forwarding.PeerIndex)
@@ -109,14 +113,15 @@ func (t *transmitter) runTask(peer forwarding.PeerIndex, own *lane) {
 	own.writer.Flush()
 }
 
-// selectMode decides from the previous Step whether the next one uses the workers.
+// selectMode decides from the previous Steps whether the next one uses the workers.
 func (t *transmitter) selectMode(now monotime.Time) {
 	elapsed, sentBytes := now.Sub(t.measuredAt), 0
 	for index := range t.lanes {
 		sentBytes += t.lanes[index].sentBytes
 		t.lanes[index].sentBytes = 0
 	}
-	t.isParallel, t.measuredAt = sentBytes >= minParallelBatchSize && float64(sentBytes)*8 >= minParallelBps*elapsed.Seconds(), now
+	t.sentBps = (t.sentBps*rateWindow.Seconds() + float64(sentBytes)*8) / (rateWindow + elapsed).Seconds()
+	t.isParallel, t.measuredAt = sentBytes >= minParallelBatchSize && t.sentBps >= minParallelBps, now
 }
 
 func (t *transmitter) setAddress(peer forwarding.PeerIndex, address netip.AddrPort) {

@@ -62,11 +62,12 @@ func TestWorkersServeOnlyHighRates(t *testing.T) {
 	var now monotime.Time
 	for _, test := range []struct {
 		gbps       int
+		duration   time.Duration
 		isParallel bool
-	}{{1, false}, {8, true}, {2, false}} {
-		sender.lanes[0].sentBytes, now = test.gbps*1e9/8, now.Add(time.Second)
+	}{{1, time.Second, false}, {8, 10 * time.Millisecond, false}, {8, time.Second, true}, {2, time.Second, false}} {
+		sender.lanes[0].sentBytes, now = test.gbps*int(test.duration)/8, now.Add(test.duration)
 		if sender.selectMode(now); sender.isParallel != test.isParallel {
-			t.Errorf("isParallel = %t at %d Gbit/s", sender.isParallel, test.gbps)
+			t.Errorf("isParallel = %t at %d Gbit/s for %v", sender.isParallel, test.gbps, test.duration)
 		}
 	}
 }
