@@ -91,7 +91,7 @@ func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
 
 func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 	t.Parallel()
-	const maxGap = 20 * time.Millisecond // The paths differ by 18 ms.
+	const maxGap = 10 * time.Millisecond
 	network := startDiamond(t)
 	receiver := network.getNode("receiver").engine
 	network.SetPaused("near", true)

@@ -25,6 +25,8 @@ const (
 	// A period is the sum of the failed ones over trialDivisor, and above lenientTrialTime over lenientTrialDivisor.
 	trialDivisor        = 5
 	lenientTrialDivisor = 20
+	// A steady lag changes by one packet in steadyLagDivisor. A backlog drains faster than that, even at its guarantee.
+	steadyLagDivisor = 32
 )
 
 // detourLevel tells whether a node uses its own detour, and with which entitlement.
@@ -95,7 +97,7 @@ func (r *route) runTrial(now monotime.Time) monotime.Time {
 	d, parent, next := &r.detour, r.primary.upstream, r.stream.log.Next()
 	lag := next - min(next, parent.next)
 	hasDelivered := parent.receivedAt > d.trialStartedAt
-	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/16
+	isSteady := max(lag, d.trialLag)-min(lag, d.trialLag) <= 1+(next-d.trialSequence)/steadyLagDivisor
 	switch end := d.trialStartedAt.Add(d.trialTime); {
 	case d.trialTime == 0:
 		d.trialTime, d.failedTrialTime = firstTrialTime, 0
