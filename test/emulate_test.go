@@ -2,7 +2,6 @@ package test
 
 import (
 	"crypto/rand"
-	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,12 +15,7 @@ import (
 
 const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","receivers":["east","west"],"rate_mbps":4}` + "\n"
 
-var runsDemo = flag.Bool("demo", false, "run the test of treecast demo")
-
 func TestDemoKeepsEveryPromise(t *testing.T) {
-	if !*runsDemo {
-		t.Skip("takes 25 s; run it with -demo")
-	}
 	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json"), 0)
 	if report.AdmittedCount != 12 || len(report.Faults) != 7 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
 		t.Errorf("expected 12 streams and 7 faults and overloads without a false failover or a link drop: %+v", report)

@@ -136,9 +136,8 @@ func (c *loadedCluster) moveToShortPaths() {
 // verifyDelivery requires every datagram sent so far, and returns the longest gap since the previous call.
 func (c *loadedCluster) verifyDelivery() (maxGap time.Duration) {
 	c.t.Helper()
-	c.flows[0].WaitForDelivery(200 * time.Millisecond) // The other flows send during this time too.
 	for _, flow := range c.flows {
-		flow.WaitForDelivery(0)
+		flow.WaitForDelivery(100 * time.Millisecond)
 		maxGap = max(maxGap, flow.TakeMaxGap())
 	}
 	return maxGap
