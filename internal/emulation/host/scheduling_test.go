@@ -14,7 +14,7 @@ import (
 func TestBatchSchedulingFavoursRelays(t *testing.T) {
 	const maxNiceValue = 19
 	launcherValue := priority.GetNiceValue()
-	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: niceIncrements[pki.RoleGateway]} {
+	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: niceIncrements[pki.RoleGateway], pki.RoleManager: 0} {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		command.SysProcAttr = newCommand().SysProcAttr
 		started, err := startProcess(command, scheduling{role: role, isBatch: true}, false, func(string) {})
@@ -23,9 +23,12 @@ func TestBatchSchedulingFavoursRelays(t *testing.T) {
 		}
 		attributes, err := unix.SchedGetAttr(command.Process.Pid, 0)
 		started.stop(syscall.SIGKILL)
-		expected := min(launcherValue+increment, maxNiceValue)
-		if err != nil || attributes.Policy != unix.SCHED_BATCH || int(attributes.Nice) != expected {
-			t.Errorf("%s has %+v (%v), expected SCHED_BATCH at nice %d", role, attributes, err, expected)
+		expected, policy := min(launcherValue+increment, maxNiceValue), uint32(unix.SCHED_BATCH)
+		if role == pki.RoleManager {
+			policy = unix.SCHED_IDLE
+		}
+		if err != nil || attributes.Policy != policy || int(attributes.Nice) != expected {
+			t.Errorf("%s has %+v (%v), expected policy %d at nice %d", role, attributes, err, policy, expected)
 		}
 	}
 	if value := priority.GetNiceValue(); value != launcherValue {
