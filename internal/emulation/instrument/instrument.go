@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
@@ -76,6 +77,10 @@ func Run(ctx context.Context, options daemon.Options) error {
 			return err
 		}
 		options.RunCatchUp = thread.Run
+		// An idle relay has no room for it within its 64 MiB.
+		if options.Config.Role == pki.RoleGateway {
+			prefault.PopulateHeap()
+		}
 	}
 	return daemon.Run(ctx, s.extendOptions(options))
 }
