@@ -178,6 +178,20 @@ func TestKeysRotateAndALostKeyIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestPacketsWithoutTheirKeyFormOneHole(t *testing.T) {
+	const packetCount = 30
+	c, maxHoleCount := newChain(api.ModeReliable), 0
+	c.onDatagram = func(_ int, datagram []byte) bool {
+		maxHoleCount = max(maxHoleCount, len(c.engines[relayIndex].FindStream(testStream).repair.holes))
+		return wire.DatagramType(datagram[1]) != wire.KeyedPacket
+	}
+	c.publish(packetCount)
+	c.onDatagram = nil
+	if c.run(100 * time.Millisecond); maxHoleCount != 1 || c.deliveredCount != packetCount {
+		t.Fatalf("the relay had %d holes and %d of %d packets were delivered, expected one hole", maxHoleCount, c.deliveredCount, packetCount)
+	}
+}
+
 func TestRemovedStreamFreesItsLog(t *testing.T) {
 	c := newChain(api.ModeReliable)
 	c.publish(10)
