@@ -88,7 +88,7 @@ func runEmulation(cmd *cobra.Command, flags emulateFlags, scenario player.Scenar
 	if flags.cluster.Directory != "" {
 		return runHost(cmd, flags, scenario)
 	}
-	if flags.cluster.Directory, err = os.MkdirTemp("", "treecast-"); err != nil {
+	if flags.cluster.Directory, err = cluster.CreateTemporaryDirectory(len(scenario.Topology.Relays) + len(scenario.Topology.Sites)); err != nil {
 		return err
 	}
 	err = runHost(cmd, flags, scenario)
