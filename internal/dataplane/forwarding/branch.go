@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -19,12 +20,26 @@ type branch struct {
 	hasMarker   bool
 	hasCaughtUp bool
 	isClosed    bool
-	// sentKeyCount is how many packets have carried the payload key sentKeyNumber.
-	sentKeyNumber, sentKeyCount uint8
-	// repairsNeedKey is set while the peer asks for packets that it could not open.
-	repairsNeedKey bool
-	flow           scheduler.Flow
-	cursor         streamlog.Cursor
+	sentKeys    sentKeys
+	flow        scheduler.Flow
+	cursor      streamlog.Cursor
+}
+
+// sentKeys counts the packets that have carried each payload key. Few may, because
+// a datagram of another size ends a batch of the kernel.
+type sentKeys [streamkey.KeyCount]struct{ number, packetCount uint8 }
+
+// countPacket reports whether the next packet under key number must carry that key.
+func (k *sentKeys) countPacket(number uint8) bool {
+	sent := &k[number%streamkey.KeyCount]
+	if sent.number != number {
+		sent.number, sent.packetCount = number, 0
+	}
+	if sent.packetCount == keyedPacketCount {
+		return false
+	}
+	sent.packetCount++
+	return true
 }
 
 func (s *Stream) findBranch(peer *peer) *branch {

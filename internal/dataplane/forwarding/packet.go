@@ -155,25 +155,20 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	log, counters := &b.stream.log, &b.peer.counters
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
-		size = b.sendPacket(now, sequence, sealed, b.repairsNeedKey)
+		size = b.sendPacket(now, sequence, sealed)
 	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
 		size, b.hasCaughtUp = b.queueMarkers(now), true
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
-		size = b.sendPacket(now, sequence, sealed, false)
+		size = b.sendPacket(now, sequence, sealed)
 	}
 	return size, b.hasMarker || b.cursor.HasBacklog(log)
 }
 
-func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte, needsKey bool) int {
+func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {
 	header := wire.PacketHeader{PacketID: b.stream.getPacketID(sequence)}
-	if key := b.stream.keys.FindKey(sealed); key != nil {
-		if b.sentKeyNumber != key.Number {
-			b.sentKeyNumber, b.sentKeyCount = key.Number, 0
-		}
-		if header.HasKey = needsKey || b.sentKeyCount < keyedPacketCount; header.HasKey {
-			header.Key, b.sentKeyCount = *key, min(b.sentKeyCount+1, keyedPacketCount)
-		}
+	if key := b.stream.keys.FindKey(sealed); key != nil && b.sentKeys.countPacket(key.Number) {
+		header.HasKey, header.Key = true, *key
 	}
 	return b.peer.session.SendPacket(now, &header, sealed)
 }

@@ -195,7 +195,8 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
 	s.fetchRange(now, peer, needed)
-	if branch.repairsNeedKey = request.WasUnreadable; request.WasUnreadable {
+	if request.WasUnreadable {
+		branch.sentKeys = sentKeys{}
 		s.replaceAlteredPackets(now, needed)
 	}
 	branch.cursor.Repair(&s.log, needed, now.Add(-peer.session.RoundTrip()))

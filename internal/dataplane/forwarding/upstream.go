@@ -102,7 +102,7 @@ func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	s.log.Reset(first.Sequence)
 	for _, branch := range s.branches {
 		branch.cursor.MoveTo(first.Sequence)
-		branch.sentKeyCount = 0
+		branch.sentKeys = sentKeys{}
 	}
 	if s.output != nil {
 		s.output.start(now, first.Sequence, isRestart)

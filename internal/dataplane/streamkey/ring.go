@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	keyCount = 2
+	// KeyCount is the number of keys in a Ring.
+	KeyCount = 2
 	// cipherSize is the size of the round keys and hash tables of crypto/cipher's GCM.
 	cipherSize = 760
 )
@@ -21,9 +22,9 @@ const (
 // Ring holds two keys of a stream with consecutive numbers. The zero value is empty.
 type Ring struct {
 	// ciphers are built on first use, because a relay rarely needs one.
-	ciphers [keyCount]cipher.AEAD
-	isSet   [keyCount]bool
-	keys    [keyCount]wire.Key
+	ciphers [KeyCount]cipher.AEAD
+	isSet   [KeyCount]bool
+	keys    [KeyCount]wire.Key
 }
 
 // Nonce is a buffer for Seal and Open. It lets them run without an allocation.
@@ -31,14 +32,14 @@ type Nonce [wire.NonceSize]byte
 
 // Add replaces the key whose number has the same parity.
 func (r *Ring) Add(key wire.Key) {
-	if index := key.Number % keyCount; !r.isSet[index] || r.keys[index] != key {
+	if index := key.Number % KeyCount; !r.isSet[index] || r.keys[index] != key {
 		r.keys[index], r.isSet[index], r.ciphers[index] = key, true, nil
 	}
 }
 
 // FindKey returns the key that a sealed payload names, or nil.
 func (r *Ring) FindKey(sealed []byte) *wire.Key {
-	if index := sealed[0] % keyCount; r.isSet[index] && r.keys[index].Number == sealed[0] {
+	if index := sealed[0] % KeyCount; r.isSet[index] && r.keys[index].Number == sealed[0] {
 		return &r.keys[index]
 	}
 	return nil
@@ -61,13 +62,13 @@ func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte
 
 // Prefetch prepares for a Seal or an Open, if the key has had one.
 func (r *Ring) Prefetch(keyNumber uint8) {
-	if used := r.ciphers[keyNumber%keyCount]; used != nil {
+	if used := r.ciphers[keyNumber%KeyCount]; used != nil {
 		prefetch.Referent(used, cipherSize)
 	}
 }
 
 func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
-	index := keyNumber % keyCount
+	index := keyNumber % KeyCount
 	if r.ciphers[index] == nil {
 		// Both calls fail only for an invalid size.
 		block, _ := aes.NewCipher(r.keys[index].Secret[:])
