@@ -37,8 +37,8 @@ func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
 			}
 		}
 		share := crossingCapacity / totalCapacity
-		if t.Logf("cores %v: %.2f of the capacity crosses hosts, %.2f at random", coreCounts, share, randomShare); share > randomShare/2 {
-			t.Error("expected at most half the share of a random assignment")
+		if t.Logf("cores %v: %.2f of the capacity crosses hosts, %.2f at random", coreCounts, share, randomShare); share > randomShare/10 {
+			t.Error("expected at most a tenth of the share of a random assignment")
 		}
 	}
 }

@@ -3,54 +3,95 @@ package cluster
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
 
-// assignHosts maps each node to the index of a host. It orders the nodes along
-// the network's longest axis, by link delay, and splits that order so that each
-// host's share of the link capacity matches its share of the cores. Neighbours
-// are close in that order, so few links cross hosts.
-func assignHosts(network api.Topology, coreCounts []int) map[string]int {
-	hostIndices := map[string]int{}
-	for index, id := range listNodeIDs(network) {
-		hostIndices[id] = index % len(coreCounts) // final for managers and for nodes without links
-	}
-	weights, totalWeight, totalCoreCount := map[string]float64{}, 0.0, 0
-	for _, link := range network.Links {
-		weights[link.A] += link.CapacityMbps
-		weights[link.B] += link.CapacityMbps
-		totalWeight += 2 * link.CapacityMbps
-	}
-	for _, coreCount := range coreCounts {
-		totalCoreCount += coreCount
-	}
-	index, assignedWeight, coveredCoreCount := 0, 0.0, coreCounts[0]
-	for _, id := range sortAlongLongestAxis(slices.Sorted(maps.Keys(weights)), network.Links) {
-		if index+1 < len(coreCounts) && (assignedWeight+weights[id]/2)/totalWeight > float64(coveredCoreCount)/float64(totalCoreCount) {
-			index++
-			coveredCoreCount += coreCounts[index]
-		}
-		hostIndices[id] = index
-		assignedWeight += weights[id]
-	}
-	return hostIndices
+const (
+	// axisCount is about how many directions a bisection tries.
+	axisCount = 32
+	// crossingCost weighs the capacity that a bisection cuts against the capacity by which it is unbalanced.
+	crossingCost = 2
+)
+
+// placement divides a network between hosts. A node's weight is the capacity of its links.
+type placement struct {
+	links []api.TopologyLink
+	// capacities holds the capacity from each node to each of its neighbours.
+	capacities  map[string]map[string]float64
+	weights     map[string]float64
+	hostIndices map[string]int
 }
 
-func sortAlongLongestAxis(ids []string, links []api.TopologyLink) []string {
-	if len(ids) == 0 {
-		return nil
+// assignHosts maps each node to the index of a host, by recursive bisection. Each host's
+// share of the link capacity matches its share of the cores, and little of it crosses hosts.
+func assignHosts(network api.Topology, coreCounts []int) map[string]int {
+	p := placement{links: network.Links, capacities: map[string]map[string]float64{}, weights: map[string]float64{}, hostIndices: map[string]int{}}
+	for index, id := range listNodeIDs(network) {
+		p.hostIndices[id] = index % len(coreCounts) // final for managers and for nodes without links
+		p.capacities[id] = map[string]float64{}
 	}
-	findFarthest := func(delays map[string]float64) string {
-		return slices.MaxFunc(ids, func(a, b string) int { return cmp.Compare(delays[a], delays[b]) })
+	for _, link := range network.Links {
+		p.capacities[link.A][link.B], p.capacities[link.B][link.A] = link.CapacityMbps, link.CapacityMbps
+		p.weights[link.A] += link.CapacityMbps
+		p.weights[link.B] += link.CapacityMbps
 	}
-	fromFirstEnd := computeDelays(findFarthest(computeDelays(ids[0], links)), links)
-	fromSecondEnd := computeDelays(findFarthest(fromFirstEnd), links)
-	slices.SortStableFunc(ids, func(a, b string) int {
-		return cmp.Compare(fromFirstEnd[a]-fromSecondEnd[a], fromFirstEnd[b]-fromSecondEnd[b])
+	p.assignRegion(slices.Sorted(maps.Keys(p.weights)), 0, coreCounts)
+	return p.hostIndices
+}
+
+func (p placement) assignRegion(ids []string, firstHostIndex int, coreCounts []int) {
+	if len(coreCounts) == 1 || len(ids) < 2 {
+		for _, id := range ids {
+			p.hostIndices[id] = firstHostIndex
+		}
+		return
+	}
+	middle, firstCoreCount, totalCoreCount := len(coreCounts)/2, 0, 0
+	for index, coreCount := range coreCounts {
+		if totalCoreCount += coreCount; index < middle {
+			firstCoreCount += coreCount
+		}
+	}
+	first, second := p.bisectRegion(ids, float64(firstCoreCount)/float64(totalCoreCount))
+	p.assignRegion(first, firstHostIndex, coreCounts[:middle])
+	p.assignRegion(second, firstHostIndex+middle, coreCounts[middle:])
+}
+
+// bisectRegion returns the cheapest cut across any of several axes. first has about firstShare of the weight.
+func (p placement) bisectRegion(ids []string, firstShare float64) (first, second []string) {
+	minCost := math.Inf(1)
+	for endIndex := 0; endIndex < len(ids); endIndex += max(1, len(ids)/axisCount) {
+		// A node's sign is 1 in second, -1 in first and 0 outside the region.
+		signs, excessWeight, crossingMbps := map[string]float64{}, 0.0, 0.0
+		for _, id := range ids {
+			signs[id] = 1
+			excessWeight -= firstShare * p.weights[id]
+		}
+		sorted := sortAlongAxis(ids, ids[endIndex], p.links)
+		for index, id := range sorted[:len(sorted)-1] {
+			for neighbour, capacity := range p.capacities[id] {
+				crossingMbps += signs[neighbour] * capacity
+			}
+			signs[id] = -1
+			excessWeight += p.weights[id]
+			if cost := crossingCost*crossingMbps + math.Abs(excessWeight); cost < minCost {
+				minCost, first, second = cost, sorted[:index+1], sorted[index+1:]
+			}
+		}
+	}
+	return first, second
+}
+
+// sortAlongAxis returns ids in order from end to the node that is farthest from it, by link delay.
+func sortAlongAxis(ids []string, end string, links []api.TopologyLink) []string {
+	fromEnd := computeDelays(end, links)
+	fromOtherEnd := computeDelays(slices.MaxFunc(ids, func(a, b string) int { return cmp.Compare(fromEnd[a], fromEnd[b]) }), links)
+	return slices.SortedStableFunc(slices.Values(ids), func(a, b string) int {
+		return cmp.Compare(fromEnd[a]-fromOtherEnd[a], fromEnd[b]-fromOtherEnd[b])
 	})
-	return ids
 }
 
 // computeDelays returns the lowest delay in ms from origin to each reachable node (Bellman-Ford).
