@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 	"time"
 
@@ -108,14 +109,16 @@ func (r *receiver) activate() {
 
 // Prefetch implements forwarding.Sink.
 func (r *receiver) Prefetch() {
-	for _, output := range r.openOutputs {
+	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
 		prefetch.Referent(output, endpointPrefetchSize)
 	}
 }
 
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
-	r.activate()
+	if knob.K[32] == 0 {
+		r.activate()
+	}
 	if r.unpackErr = r.unpacker.Unpack(now, payload, r); r.unpackErr != nil {
 		r.notifyOutputs(now, EventLoss)
 	}
@@ -141,7 +144,7 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	if len(r.timedOutputs) > 0 {
 		r.playout.Push(now, ingest, message)
 	}
-	for _, output := range r.openOutputs {
+	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
 		output.Write(now, message)
 	}
 }
@@ -161,14 +164,14 @@ func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	if event != EventEnd {
 		r.discontinuityCount++
 	}
-	for _, output := range r.openOutputs {
+	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
 		output.Notify(now, event)
 	}
 }
 
 func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 	if r.onlyFlushes {
-		for _, output := range r.openOutputs {
+		for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
 			output.Flush(now)
 		}
 		return monotime.Never

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 	"sync"
 
@@ -59,6 +60,7 @@ func (a *slabAllocator) populateFirstSpares() {
 
 func (a *slabAllocator) AllocateSlab() []byte {
 	var slab []byte
+	knob.C[17]++
 	select {
 	case slab = <-a.spares:
 		a.spareCount--

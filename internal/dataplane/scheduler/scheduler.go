@@ -5,6 +5,7 @@ package scheduler
 
 import (
 	"container/heap"
+	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -96,7 +97,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
+	if s.idlePacer.Tokens > 0 && (!s.servesOnlyGuarantees || knob.K[14] == 1) {
 		s.shareIdleCapacity(now)
 	}
 	return s.getDeadline()
@@ -115,6 +116,9 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 		prefetchFlows(flows[visitedCount+1:])
 		if flow.refill(now, backlogCreditSeconds); flow.guarantee.Tokens > 0 {
 			flow.guarantee.Tokens -= s.send(now, flow)
+			for k := 0; knob.K[37] == 1 && k < 3 && flow.isActive && flow.guarantee.Tokens > 0 && s.pacer.Tokens > 0; k++ {
+				flow.guarantee.Tokens -= s.send(now, flow)
+			}
 		}
 		if flow.isActive {
 			flows[keptCount] = flow
@@ -131,7 +135,10 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 // shareIdleCapacity is start-time fair queueing over the flows of all classes.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	s.borrowers = s.borrowers[:0]
-	for _, flows := range &s.active {
+	for class, flows := range &s.active {
+		if s.servesOnlyGuarantees && class == 3 {
+			break
+		}
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
 			s.borrowers = append(s.borrowers, flow)

@@ -7,6 +7,8 @@ package streamkey
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"github.com/palomar-broadcast/treecast/internal/knob"
+	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
@@ -63,6 +65,12 @@ func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte
 // Prefetch prepares for a Seal or an Open, if the key has had one.
 func (r *Ring) Prefetch(keyNumber uint8) {
 	if used := r.ciphers[keyNumber%KeyCount]; used != nil {
+		if knob.K[35] == 1 {
+			b := (*[2]*[760]byte)(unsafe.Pointer(&used))[1]
+			prefetch.Slice(b[:184])
+			prefetch.Slice(b[488:])
+			return
+		}
 		prefetch.Referent(used, cipherSize)
 	}
 }
