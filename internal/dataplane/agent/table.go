@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"hash/crc32"
 	"io/fs"
 	"maps"
@@ -162,12 +161,6 @@ func (a *Agent) saveTable(snapshot *nodeapi.Update) error {
 	data, err := encodeTableFile(snapshot)
 	if err != nil {
 		return err
-	}
-	if knob.K[22] == 1 {
-		return nil
-	}
-	if knob.K[22] == 2 {
-		return os.WriteFile(a.tablePath, data, tableFileMode)
 	}
 	return renameio.WriteFile(a.tablePath, data, tableFileMode, renameio.WithTempDir(a.options.DataDirectory))
 }

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -34,7 +33,7 @@ func (m *overloadMonitor) update(now monotime.Time) {
 	if m.drainedAt == 0 {
 		m.drainedAt = now
 	}
-	lateness := min(max(0, m.lateness+now.Sub(m.drainedAt)-normalDrainInterval-time.Duration(knob.C[30])), maxLateness)
+	lateness := min(max(0, m.lateness+now.Sub(m.drainedAt)-normalDrainInterval), maxLateness)
 	// One stall is no overload, and what waited during it should leave at once.
 	m.isOverloaded = lateness >= overloadLateness && (m.hasUnreadDatagrams || m.lateness > 0)
 	if !m.hasUnreadDatagrams {

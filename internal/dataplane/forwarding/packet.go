@@ -2,7 +2,6 @@ package forwarding
 
 import (
 	"errors"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -156,15 +155,10 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	log, counters := &b.stream.log, &b.peer.counters
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
-		knob.C[12]++
 		size = b.sendPacket(now, sequence, sealed)
 	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
 		size, b.hasCaughtUp = b.queueMarkers(now), true
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
-		knob.C[13]++
-		if b.flow.Class() == 3 {
-			knob.C[14]++
-		}
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed)
 	}
@@ -174,7 +168,6 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {
 	header := wire.PacketHeader{PacketID: b.stream.getPacketID(sequence)}
 	if key := b.stream.keys.FindKey(sealed); key != nil && b.sentKeys.countPacket(key.Number) {
-		knob.C[15]++
 		header.HasKey, header.Key = true, *key
 	}
 	return b.peer.session.SendPacket(now, &header, sealed)

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 	"time"
 
@@ -20,7 +19,6 @@ const rejoinTime = 10 * time.Second
 // peer is a neighbour: its link session and the scheduler of the arc to it.
 type peer struct {
 	engine *Engine
-	ranAt  monotime.Time
 	index  PeerIndex
 	id     string
 	// session is nil while the table has no link to the neighbour.
@@ -101,14 +99,7 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	if knob.K[31] == 1 && len(p.id) > 3 && now-p.ranAt < 3e6 {
-		return
-	}
-	p.ranAt = now
 	p.session.SetOverloaded(p.engine.overload.isOverloaded)
-	if p.session.HasOverloadedEnd() {
-		OverAt = now
-	}
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
 	p.sendMarkers(now)
@@ -161,6 +152,3 @@ func (p *peer) setHealth(now monotime.Time, health link.Health) {
 		stream.handleLinkChange(now, p)
 	}
 }
-
-var OverAt monotime.Time = -1e12
-var _ = knob.K

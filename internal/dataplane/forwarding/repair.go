@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -63,7 +62,7 @@ func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
 		return
 	}
 	// Without its key, a node discards consecutive packets one by one.
-	if last := len(s.repair.holes) - 1; knob.K[27] == 0 && last >= 0 && dueAt != monotime.Never && s.repair.holes[last].isUnrequestedUpTo(bounds.From) {
+	if last := len(s.repair.holes) - 1; last >= 0 && dueAt != monotime.Never && s.repair.holes[last].isUnrequestedUpTo(bounds.From) {
 		s.repair.holes[last].bounds.To = bounds.To
 		return
 	}
@@ -90,7 +89,7 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	current.bounds.From = max(current.bounds.From, s.repair.floor)
 	// Behind an overflowing socket, only a lost key is worth a request: no later packet is usable without it.
-	if knob.K[28] == 0 && (s.repair.requests.Tokens <= 0 || (s.engine.overload.isBehind() && !s.repair.hasUnreadable)) {
+	if s.repair.requests.Tokens <= 0 || (s.engine.overload.isBehind() && !s.repair.hasUnreadable) {
 		current.dueAt = now.Add(retryMargin)
 		return true
 	}
@@ -105,7 +104,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	isFilling := missingCount < current.missingCount
 	current.missingCount, current.dueAt = missingCount, now.Add(retryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
-	if isFilling || preferred == nil || (knob.K[28] == 1 && (s.repair.requests.Tokens <= 0 || s.engine.overload.isBehind())) {
+	if isFilling || preferred == nil {
 		return true
 	}
 	for _, upstream := range s.upstreams {
@@ -128,7 +127,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
 	// The peer can resend at once what the link has lost.
 	start := now.Add(-overloadHoldTime)
-	isThrottled := knob.K[26] == 0 && peer.session.WasPeerOverloadedAfter(start) && !peer.session.HasLostDatagramAfter(start)
+	isThrottled := peer.session.WasPeerOverloadedAfter(start) && !peer.session.HasLostDatagramAfter(start)
 	for run := range s.log.Holes(bounds) {
 		switch {
 		case !isThrottled:

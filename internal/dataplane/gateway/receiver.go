@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 	"time"
 
@@ -109,16 +108,14 @@ func (r *receiver) activate() {
 
 // Prefetch implements forwarding.Sink.
 func (r *receiver) Prefetch() {
-	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
+	for _, output := range r.openOutputs {
 		prefetch.Referent(output, endpointPrefetchSize)
 	}
 }
 
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
-	if knob.K[32] == 0 {
-		r.activate()
-	}
+	r.activate()
 	if r.unpackErr = r.unpacker.Unpack(now, payload, r); r.unpackErr != nil {
 		r.notifyOutputs(now, EventLoss)
 	}
@@ -144,7 +141,7 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	if len(r.timedOutputs) > 0 {
 		r.playout.Push(now, ingest, message)
 	}
-	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
+	for _, output := range r.openOutputs {
 		output.Write(now, message)
 	}
 }
@@ -164,14 +161,14 @@ func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	if event != EventEnd {
 		r.discontinuityCount++
 	}
-	for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
+	for _, output := range r.openOutputs {
 		output.Notify(now, event)
 	}
 }
 
 func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 	if r.onlyFlushes {
-		for _, output := range r.openOutputs[min(len(r.openOutputs), int(knob.K[32])):] {
+		for _, output := range r.openOutputs {
 			output.Flush(now)
 		}
 		return monotime.Never

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -55,7 +54,6 @@ func (t *suspicionTimer) observeSilence(now monotime.Time, silence time.Duration
 
 func (t *suspicionTimer) recordStall(now monotime.Time, stall time.Duration) {
 	t.stallEnd = max(t.stallEnd, stallDecay.getEnd(now, min(stall, plan.DetectionTime/stallFactor)))
-	gStall = max(gStall, t.stallEnd)
 }
 
 func (t *suspicionTimer) recordFalseSuspicion(now monotime.Time) {
@@ -65,13 +63,5 @@ func (t *suspicionTimer) recordFalseSuspicion(now monotime.Time) {
 func (t *suspicionTimer) getTimeout(now monotime.Time) time.Duration {
 	base := min(max(jitterFactor*jitterDecay.getDuration(now, t.jitterEnd), minSuspicionTime), maxBaseSuspicionTime)
 	timeout := max(base, stallFactor*stallDecay.getDuration(now, t.stallEnd)) + suspicionDecay.getDuration(now, t.suspicionEnd)
-	if knob.K[3] == 1 {
-		return plan.DetectionTime
-	}
-	if knob.K[19] == 1 {
-		timeout = max(timeout, stallFactor*stallDecay.getDuration(now, gStall))
-	}
 	return min(timeout, plan.DetectionTime)
 }
-
-var gStall monotime.Time

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
@@ -48,10 +46,6 @@ func (n *Node) offerRetainedMessages(now monotime.Time, sender *neighbour, maxOf
 		for datagram := range message.Datagrams() {
 			prefetch.Bytes(&datagram[0], uintptr(wire.Packet.GetPayloadOffset()))
 		}
-		if n.gateway == nil && knob.K[30] > 0 {
-			n.borrowMessage(now, sender, message)
-			continue
-		}
 		n.receiveMessage(now, sender, message)
 		n.reader.Release(message)
 	}
@@ -76,20 +70,4 @@ func (n *Node) dequeueDatagrams(now monotime.Time, sender *neighbour) {
 		n.datagrams = append(n.datagrams, datagram)
 	}
 	n.passDatagrams(now, sender)
-}
-
-var lent []udpbatch.Message
-
-func (n *Node) borrowMessage(now monotime.Time, sender *neighbour, message *udpbatch.Message) {
-	streamlog.Borrow = true
-	n.receiveMessage(now, sender, message)
-	streamlog.Borrow = false
-	lent = append(lent, *message)
-}
-func (n *Node) commitMessages() {
-	streamlog.Commit()
-	for i := range lent {
-		n.reader.Release(&lent[i])
-	}
-	lent = lent[:0]
 }

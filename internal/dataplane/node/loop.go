@@ -3,11 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/knob"
-	"golang.org/x/sys/unix"
-	"os"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -32,36 +27,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	for ctx.Err() == nil {
 		if isOnTime := n.runIteration(); !isOnTime {
-			if knob.K[4] == 1 {
-				catchUp()
-			} else {
-				n.options.RunCatchUp(catchUp)
-			}
-		}
-		{
-			k := knob.K[1]
-			if n.gateway != nil {
-				k = knob.K[2]
-			}
-			if k == 0 {
-				k = 2
-				if n.gateway != nil || (knob.K[17] == 1 && n.iteratedAt-forwarding.OverAt < 2e9) {
-					k = 4
-				}
-			}
-			if d := time.Duration(k) * time.Millisecond; d != n.options.Period {
-				n.options.Period = d
-				knob.C[30] = uint64(max(0, d-4e6))
-				iv := unix.NsecToTimespec(int64(d))
-				n.ticker.connection.Control(func(fd uintptr) {
-					unix.TimerfdSettime(int(fd), unix.TFD_TIMER_ABSTIME, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d) + func() int64 {
-						if n.gateway == nil {
-							return 2e6 * int64(knob.K[18])
-						}
-						return 0
-					}()), Interval: iv}, nil)
-				})
-			}
+			n.options.RunCatchUp(catchUp)
 		}
 		if err := n.ticker.wait(); err != nil {
 			return errors.Join(err, n.close())
@@ -75,15 +41,6 @@ func (n *Node) Run(ctx context.Context) error {
 func (n *Node) runIteration() bool {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
-	knob.C[31] = pid
-	if !isDrained {
-		knob.C[18]++
-	}
-	if n.transmitter.isParallel {
-		knob.C[19]++
-	}
-	knob.C[20] += uint64(monotime.Now()-startedAt) / 1000
-	knob.C[21] = uint64(n.counters.BusyTime / 1000)
 	n.engine.SetUnreadDatagrams(!isDrained)
 	for range len(n.commands) {
 		(<-n.commands)(now)
@@ -92,11 +49,7 @@ func (n *Node) runIteration() bool {
 		n.gateway.Step(now)
 	}
 	n.transmitter.selectMode(now)
-	if knob.K[5] == 1 {
-		n.transmitter.isParallel = false
-	}
 	n.engine.Step(now, n.transmitter)
-	n.commitMessages()
 
 	duration := monotime.Now().Sub(startedAt)
 	n.recordIteration(startedAt, duration)
@@ -107,7 +60,7 @@ func (n *Node) runIteration() bool {
 // the socket, so the engine has then seen all that arrived until now when it measures a silence.
 func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
 	byteCount := 0
-	for batchCount := 0; !isDrained && batchCount < maxReadBatchCount && byteCount < maxReadBytes>>knob.K[6]<<knob.K[7]; batchCount++ {
+	for batchCount := 0; !isDrained && batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
 		now = monotime.Now()
 		n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
 		messages := n.reader.Read(n.socket)
@@ -115,14 +68,10 @@ func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
 			message, sender := &messages[index], n.neighboursByAddress[messages[index].Source]
 			byteCount += len(message.Data)
 			if sender == nil || sender.emulator == nil || !n.retainMessage(now, sender, message, index) {
-				if n.gateway == nil && knob.K[30] > 0 && n.reader.Retain(index) {
-					n.borrowMessage(now, sender, message)
-					continue
-				}
 				n.receiveMessage(now, sender, message)
 			}
 		}
-		isDrained = len(messages) < int(8-7*knob.K[36])
+		isDrained = len(messages) < udpbatch.ReadBatchSize
 	}
 	n.releaseEmulatedDatagrams(now)
 	return now, isDrained
@@ -145,5 +94,3 @@ func (n *Node) passDatagrams(now monotime.Time, sender *neighbour) {
 		n.engine.Receive(now, sender.index, n.datagrams...)
 	}
 }
-
-var pid = uint64(os.Getpid())

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"runtime"
 	"runtime/debug"
 )
@@ -19,10 +18,4 @@ const (
 func TuneRuntime() {
 	runtime.GOMAXPROCS(processorCount)
 	debug.SetGCPercent(gcPercent)
-	if knob.K[20] == 1 {
-		debug.SetGCPercent(-1)
-	}
-	if knob.K[21] > 0 {
-		runtime.GOMAXPROCS(int(knob.K[21]))
-	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 	"sync"
 
@@ -60,7 +59,6 @@ func (a *slabAllocator) populateFirstSpares() {
 
 func (a *slabAllocator) AllocateSlab() []byte {
 	var slab []byte
-	knob.C[17]++
 	select {
 	case slab = <-a.spares:
 		a.spareCount--

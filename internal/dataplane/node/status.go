@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -24,21 +23,6 @@ type LoopCounters struct {
 
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
-	g := 0
-	if n.gateway != nil {
-		g = 3
-	}
-	knob.C[g]++
-	if d := startedAt.Sub(n.iteratedAt); d > 40e6 {
-		knob.C[g+2]++
-	} else if d > 16e6 {
-		knob.C[g+1]++
-	}
-	c := n.engine.Counters()
-	knob.C[6] = c.DuplicateCount
-	knob.C[7] = c.DetourCount
-	knob.C[8] = uint64(c.OverloadTime / 1e6)
-	knob.C[9] = n.socket.Counters().OverflowCount
 	n.counters.BusyTime += duration
 	n.counters.MaxLateness = max(n.counters.MaxLateness, startedAt.Sub(n.iteratedAt)-n.options.Period)
 	n.iteratedAt = startedAt
@@ -79,12 +63,6 @@ func (n *Node) signalChange() {
 }
 
 func (n *Node) handleEvent(event forwarding.Event) {
-	if event.Kind == forwarding.LinkSuspected {
-		knob.C[10]++
-	}
-	if event.Kind == forwarding.LinkDown {
-		knob.C[11]++
-	}
 	switch logger := n.options.Logger; event.Kind {
 	case forwarding.LinkUp:
 		logger.Info("link is up", "peer", event.Peer)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"net/netip"
 	"sync"
 	"time"
@@ -122,9 +121,6 @@ func (t *transmitter) selectMode(now monotime.Time) {
 		t.lanes[index].sentBytes = 0
 	}
 	t.sentBps = (t.sentBps*rateWindow.Seconds() + float64(sentBytes)*8) / (rateWindow + elapsed).Seconds()
-	if knob.K[25] == 1 {
-		t.sentBps = float64(sentBytes) * 8 / elapsed.Seconds()
-	}
 	t.isParallel, t.measuredAt = sentBytes >= minParallelBatchSize && t.sentBps >= minParallelBps, now
 }
 

@@ -5,7 +5,6 @@ package scheduler
 
 import (
 	"container/heap"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -97,7 +96,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 && (!s.servesOnlyGuarantees || knob.K[14] == 1) {
+	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
 		s.shareIdleCapacity(now)
 	}
 	return s.getDeadline()
@@ -116,9 +115,6 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 		prefetchFlows(flows[visitedCount+1:])
 		if flow.refill(now, backlogCreditSeconds); flow.guarantee.Tokens > 0 {
 			flow.guarantee.Tokens -= s.send(now, flow)
-			for k := 0; knob.K[37] == 1 && k < 3 && flow.isActive && flow.guarantee.Tokens > 0 && s.pacer.Tokens > 0; k++ {
-				flow.guarantee.Tokens -= s.send(now, flow)
-			}
 		}
 		if flow.isActive {
 			flows[keptCount] = flow
@@ -135,10 +131,7 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 // shareIdleCapacity is start-time fair queueing over the flows of all classes.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	s.borrowers = s.borrowers[:0]
-	for class, flows := range &s.active {
-		if s.servesOnlyGuarantees && class == 3 {
-			break
-		}
+	for _, flows := range &s.active {
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
 			s.borrowers = append(s.borrowers, flow)

@@ -7,8 +7,6 @@ package streamkey
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"github.com/palomar-broadcast/treecast/internal/knob"
-	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
@@ -65,12 +63,6 @@ func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte
 // Prefetch prepares for a Seal or an Open, if the key has had one.
 func (r *Ring) Prefetch(keyNumber uint8) {
 	if used := r.ciphers[keyNumber%KeyCount]; used != nil {
-		if knob.K[35] == 1 {
-			b := (*[2]*[760]byte)(unsafe.Pointer(&used))[1]
-			prefetch.Slice(b[:184])
-			prefetch.Slice(b[488:])
-			return
-		}
 		prefetch.Referent(used, cipherSize)
 	}
 }

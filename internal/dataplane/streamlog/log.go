@@ -3,7 +3,6 @@
 package streamlog
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"iter"
 	"math/bits"
 	"time"
@@ -92,9 +91,6 @@ func (l *Log) Get(sequence uint64) []byte {
 		return nil
 	}
 	if entry := l.getSlot(sequence); !entry.isHole() {
-		if i := int(entry.buffer.borrowIndex) - 1; i >= 0 && i < len(borrowed) && borrowed[i].id == entry.buffer {
-			return borrowed[i].data
-		}
 		return l.pool.getBuffer(entry.buffer)[:entry.size]
 	}
 	return nil
@@ -123,13 +119,7 @@ func (l *Log) Insert(now monotime.Time, sequence uint64, packet []byte) bool {
 	}
 	entry := l.getSlot(sequence)
 	entry.buffer = l.pool.get()
-	if entry.buffer.borrowIndex = 0; Borrow {
-		entry.size = int32(len(packet))
-		entry.buffer.borrowIndex = uint16(len(borrowed) + 1)
-		borrowed = append(borrowed, borrowedPacket{entry.buffer, packet, l.pool.getBuffer(entry.buffer)})
-	} else {
-		entry.size = int32(copy(l.pool.getBuffer(entry.buffer), packet))
-	}
+	entry.size = int32(copy(l.pool.getBuffer(entry.buffer), packet))
 	l.byteCount += int(entry.size)
 	for l.byteCount > l.limits.MaxBytes {
 		l.DiscardBefore(l.base + 1)
@@ -248,5 +238,3 @@ func (l *Log) Holes(bounds Range) iter.Seq[Range] {
 		}
 	}
 }
-
-var _ = knob.K

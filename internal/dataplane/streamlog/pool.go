@@ -1,7 +1,6 @@
 package streamlog
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -28,8 +27,8 @@ type Allocator interface {
 // never scans a log. The zero value names no buffer.
 type bufferID struct {
 	// slabNumber counts from 1.
-	slabNumber         uint32
-	index, borrowIndex uint16
+	slabNumber uint32
+	index      uint16
 }
 
 type slab struct {
@@ -64,7 +63,7 @@ func (p *Pool) get() bufferID {
 	id := p.free[last]
 	p.free, p.unusedCount = p.free[:last], min(p.unusedCount, last)
 	p.getSlab(id).usedCount++
-	if !Borrow && last >= prefetchDistance {
+	if last >= prefetchDistance {
 		prefetch.Bytes(&p.getBuffer(p.free[last-prefetchDistance])[0], bufferSize)
 	}
 	return id
@@ -118,26 +117,4 @@ func (p *Pool) Trim() {
 	}
 	p.free = slices.DeleteFunc(p.free, func(id bufferID) bool { return p.getSlab(id).isDraining || p.getSlab(id).memory == nil })
 	p.unusedCount = len(p.free)
-}
-
-var Borrow bool
-
-type borrowedPacket struct {
-	id           bufferID
-	data, target []byte
-}
-
-var borrowed []borrowedPacket
-
-//go:noescape
-func copyNonTemporal(target, source *byte, size int)
-func Commit() {
-	for _, b := range borrowed {
-		if knob.K[30] == 2 {
-			copy(b.target, b.data)
-		} else {
-			copyNonTemporal(&b.target[0], &b.data[0], len(b.data))
-		}
-	}
-	borrowed = borrowed[:0]
 }

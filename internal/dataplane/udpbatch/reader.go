@@ -1,7 +1,6 @@
 package udpbatch
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"iter"
 	"net/netip"
 	"time"
@@ -79,7 +78,7 @@ func (r *Reader) replaceBuffer(index int) {
 // Retain keeps the Data of the message at index of the latest Read valid until
 // Release. It reports false if too many messages are retained.
 func (r *Reader) Retain(index int) bool {
-	if r.retainedCount >= maxRetainedCount+512*int(knob.K[30]+knob.K[34]) {
+	if r.retainedCount == maxRetainedCount {
 		return false
 	}
 	r.retainedCount++
@@ -102,7 +101,7 @@ func (h *messageHeader) resetLengths() {
 // next Read. The only errors of an open UDP socket are an empty queue and ICMP
 // errors for earlier sends, so Read reports none.
 func (r *Reader) Read(socket *Socket) []Message {
-	count, _ := socket.transfer(unix.SYS_RECVMMSG, r.headers[:8-7*knob.K[36]])
+	count, _ := socket.transfer(unix.SYS_RECVMMSG, r.headers[:])
 	if count == 0 {
 		return nil
 	}
@@ -137,5 +136,3 @@ func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime
 		control = rest
 	}
 }
-
-var _ = knob.K

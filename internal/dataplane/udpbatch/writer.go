@@ -1,8 +1,6 @@
 package udpbatch
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/knob"
-	"github.com/palomar-broadcast/treecast/internal/prefetch"
 	"net/netip"
 	"slices"
 
@@ -72,9 +70,6 @@ func (w *Writer) Allocate(socket *Socket, destination netip.AddrPort, size int) 
 	w.usedSize += size
 	last.end = w.usedSize
 	last.segmentCount++
-	if knob.K[33] == 1 {
-		prefetch.Bytes(&w.buffer[min(w.usedSize+size, len(w.buffer)-1)], uintptr(size))
-	}
 	return w.buffer[start:w.usedSize:w.usedSize]
 }
 
@@ -88,7 +83,6 @@ func (w *Writer) startRun(socket *Socket, destination netip.AddrPort, segmentSiz
 		w.Flush()
 	}
 	w.socket = socket
-	knob.C[16]++
 	w.runs = append(w.runs, run{destination: destination, start: w.usedSize, segmentSize: segmentSize})
 }
 

@@ -2,7 +2,6 @@ package host
 
 import (
 	"fmt"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"os"
 	"os/exec"
 
@@ -43,9 +42,6 @@ func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(priority.GetNiceValue() + niceIncrements[s.role])}
 	if s.role == pki.RoleManager {
 		attributes.Policy = unix.SCHED_IDLE // the only policy that a batch task preempts
-	}
-	if s.role == pki.RoleManager && knob.K[24] == 1 {
-		attributes.Policy, attributes.Nice = 3, 16
 	}
 	_ = unix.SchedSetAttr(0, &attributes, 0) // The child inherits them. A sandbox may forbid the call.
 }

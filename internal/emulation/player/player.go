@@ -5,7 +5,6 @@ package player
 import (
 	"context"
 	"fmt"
-	"github.com/palomar-broadcast/treecast/internal/knob"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -77,7 +76,7 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 	background.Go(func() { p.activations.pollStreams(backgroundContext, p.client) })
 	background.Go(func() { repeatTask(backgroundContext, sampleInterval, func() { p.takeSample(ctx) }) })
 	background.Go(func() { repeatTask(backgroundContext, snapshotInterval, func() { p.takeSnapshot(backgroundContext) }) })
-	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxPlayingProcessorCount+99*int(knob.K[23])))
+	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxPlayingProcessorCount))
 	streams := p.playEvents(ctx)
 	stopBackground()
 	background.Wait()
