@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +24,6 @@ const (
 	responseTimeout = 15 * time.Second
 	// minSendingDuration is how long a stream sends if it becomes active late.
 	minSendingDuration = time.Second
-	// maxPlayingProcessorCount keeps the garbage collector of the launcher from taking every core from the nodes.
-	maxPlayingProcessorCount = 4
 )
 
 // Options describes a run.
@@ -76,13 +73,11 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 	background.Go(func() { p.activations.pollStreams(backgroundContext, p.client) })
 	background.Go(func() { repeatTask(backgroundContext, sampleInterval, func() { p.takeSample(ctx) }) })
 	background.Go(func() { repeatTask(backgroundContext, snapshotInterval, func() { p.takeSnapshot(backgroundContext) }) })
-	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxPlayingProcessorCount))
 	streams := p.playEvents(ctx)
 	stopBackground()
 	background.Wait()
 
 	p.finishRun(ctx, streams)
-	runtime.GOMAXPROCS(processorCount)
 	if err := context.Cause(ctx); err != nil {
 		return nil, fmt.Errorf("the run did not finish: %w", err)
 	}
