@@ -43,6 +43,15 @@ func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
 	}
 }
 
+func TestBusiestTargetsNeedAListing(t *testing.T) {
+	unmanaged := &Cluster{faults: faultState{network: parseTopology(t, workload.SmallTopology)}}
+	for op, target := range map[workload.Op]string{workload.OpKill: workload.TargetBusiestRelay, workload.OpCut: workload.TargetBusiestLink} {
+		if resolved, err := unmanaged.resolveTarget(t.Context(), op, target); err == nil {
+			t.Errorf("%s resolved to %q without a listing", target, resolved)
+		}
+	}
+}
+
 func TestBusiestTargetsFollowThePrimaryRates(t *testing.T) {
 	network := parseTopology(t, workload.SmallTopology)
 	streams := []api.Stream{

@@ -21,8 +21,10 @@ import (
 var ErrUnknownTarget = errors.New("unknown target")
 
 const (
-	// replicaTimeout bounds how long one read from a replica delays a fault.
-	replicaTimeout     = 2 * time.Second
+	// statusTimeout bounds how long a silent replica delays a fault.
+	statusTimeout = 2 * time.Second
+	// listingTimeout is long, because the managers of a loaded host get only its idle CPU time.
+	listingTimeout     = 15 * time.Second
 	electionTimeout    = 10 * time.Second
 	leaderPollInterval = 20 * time.Millisecond
 )
@@ -41,6 +43,9 @@ func (c *Cluster) TakeSnapshot(ctx context.Context, source *client.Client) (hist
 func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target string) (string, error) {
 	if c.needsSnapshot(op, target) {
 		c.refreshSnapshot(ctx)
+	}
+	if (target == workload.TargetBusiestRelay || target == workload.TargetBusiestLink) && c.faults.snapshot.End == 0 {
+		return "", fmt.Errorf("no manager has listed the streams, so %s is unknown", target)
 	}
 	switch target {
 	case workload.TargetBusiestRelay:
@@ -88,7 +93,7 @@ func (c *Cluster) refreshSnapshot(ctx context.Context) {
 		return
 	}
 	latest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
-	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
 	if snapshot, err := c.TakeSnapshot(ctx, c.managers[latest.Replica]); err == nil {
 		snapshot.IsStale = true
@@ -102,7 +107,7 @@ func (c *Cluster) listRunningManagers() []string {
 
 // listReplicaStatuses returns the own view of each replica that answers.
 func (c *Cluster) listReplicaStatuses(ctx context.Context) []api.Status {
-	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	ids := c.listRunningManagers()
 	statuses := make([]api.Status, len(ids))
