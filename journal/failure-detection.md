@@ -110,3 +110,6 @@ In simulation, with `19dfa93` and with its former rule. The gap on reversion, in
 
 It removes a long gap and allows short ones, because a 50 ms trial can mistake a slowly shrinking lag for a steady one.
 On real processes, with the busiest relay throttled, two runs of each showed no difference.
+
+The short ones were a defect. A backlog that drains at its guarantee shrinks by about one packet in twelve, and the trial took one in
+sixteen, plus one, as steady. With one in 32 (`756968a`), the gaps of 20 simulated combinations of delay and pause fell from 2 to 38 ms to 2 ms.

@@ -135,3 +135,30 @@ in one run and the other half in the next. Zen 5, with the creates at 0.2 or 100
 
 The changes that were not kept were switches in a patch, and are not in the history. The first row saves time only in emulation.
 It also makes a cut drop the batches that are already on the link.
+
+## Fourth round
+
+Switching all nodes at once left 1.5% of noise from the host. Now half of the nodes get a change for 60 ms, and then the other
+half, which resolves 0.5%. Zen 5, with the creates at 0.2 and at 0.4; a single figure is at 0.36, or for huge pages at 0.2. The switches
+and scripts are in `a232c07`, removed in `618e5ba`. That commit also has most of the switches of the third round.
+
+| Change | Relays | Gateways | Kept |
+| --- | --- | --- | --- |
+| Prefetch between the cipher calls, not in three passes (`1553fc3`) | -0.6%, -1.8% | -0.1%, -1.2% | Yes |
+| Prefetch the next packet's payload there (`1553fc3`) | -1.7%, -2.3% | -1.3%, -3.4% | Yes |
+| The scheduler prefetches for the next four flows (`2b385ef`) | -3.4%, -3.0% | -0.6%, -0.2% | Yes |
+| A borrower prefetches its next packet (`2b385ef`) | -0.5%, -0.8% | +0.5%, +0.1% | Yes |
+| The heap on huge pages, populated at the start (`926af76`) | -2.5% | -3.6% | For emulated gateways (`31861a0`). It adds 6 to 10 MiB to a relay |
+| Log a packet after sending it, with non-temporal stores | -0.6% | | No |
+| The same with ordinary stores | +1.9% | | No |
+| Skip the unused native output and every flush | | -2.8% | No: that is an upper bound, and the output must still see each message's time |
+| Do not read the timer before sleeping | -0.4%, -0.4% | -1.2%, -0.9% | No: it can miss a tick |
+| Send to gateways at every other tick | +0.2% | -0.9% | No |
+| Prefetch the send buffer | +1.3% | +1.0% | No |
+| Prefetch only the round keys that AES-128 uses | +0.4% | +1.9% | No |
+| Twice the read limit, or nine times the retained buffers | +0.2%, +0.1% | -0.4%, +0.1% | No |
+
+Trivial functions cost up to 1 µs for each wake-up, so I expected TLB misses to dominate. But huge pages for the logs and for the
+program's text changed nothing. Longer periods also gain less than I thought: 8 ms for every node saves a fifth for each packet.
+With warm caches this machine needs 0.6 µs to open a payload and 7 µs for each kernel batch. That, the headers and the wake-ups
+are about 8 of the 18 cores at 0.2.

@@ -75,4 +75,39 @@ Only the kept design was committed. The others were set from outside the process
 [cheap false suspicions](failure-detection.md#cheap-false-suspicions).
 
 Gateways pay for it. At 83% load their stalls above 16 ms rose from 32 to 60 a second, while those of relays fell from 17 to 12.
-The launcher now outranks the nodes, so it plays with four processors (`166070b`); I did not measure that by itself.
+The launcher now outranks the nodes, so it plays with four processors (`166070b`), until the measurement below.
+
+## The managers
+
+The peak at 0.2 needed 20 of 32 cores, and still failed on a slower or contended machine. To reproduce that, I confined the
+emulation to 17 to 20 cores of a quiet Zen 5 machine. The workload is the creates, the kill of the busiest relay and its restart.
+The mean is that of each second's longest gap, which varies less than the maximum. Rows on the same cores alternated.
+
+| Cores | Variant | Mean gap, ms | Longest gap, ms |
+| --- | --- | --- | --- |
+| 17 | All changes | 76, 83, 84 | 134, 158, 120 |
+| 17 | Managers at nice 16, not `SCHED_IDLE` (`c86498b`) | 100, 95, 111 | 282, 186, 180; false failovers in two |
+| 17 | The launcher with all its processors | 70, 91, 81 | 99, 176, 138 |
+| 17 | Send workers chosen by one step's rate, not its average (`9e78d52`) | 97, 69, 75 | 130, 119, 104 |
+| 17 | A relay doubles its period for 2 s after an overload on one of its links | 70, 87, 77 | 119, 135, 124 |
+| 19 | The cluster's directory on the disk | 112, 98, 69, 79 | 179, 136, 113, 111 |
+| 19 | In memory (`8eabb87`) | 78, 75, 62, 67 | 121, 120, 99, 129 |
+| 19 | On the disk, and nodes save no table (beside the last two pairs) | 74, 80 | 124, 150 |
+
+A batch task does not preempt another, so a manager's thread kept its core for a whole time slice, whatever its nice value. The last row
+shows that the managers' syncs were the ones that hurt. I did not find out how they stall other processes.
+
+The launcher's limit gained nothing and is removed (`efcb20f`). The averaged rate shows no gain here either. It stays, because
+without workers the steady peak at 0.42 took 2% less CPU time, and relays stalled 12 times a second in place of 28.
+The doubled period lost at a scale of 0.47 on 32 cores (524, 1,080 and 1,816 ms against 184, 220 and 815), and was no better on Zen 3.
+Nodes without garbage collection, with two processors or without suspicions had the same mean as with them.
+All these switches are in `a232c07`.
+
+Starved managers had a cost that I nearly missed. In four of the runs above (two each in the third and fourth rows), the listing before
+the kill timed out, and `busiest-relay` silently became the topology's first relay. The listing now has 15 s, and without one the fault
+is reported as not applied (`145fd61`).
+
+At 87% load, no other unprivileged setting reduced the nodes' stalls: slices of 0.5 or 20 ms, nice values by measured load, or pinning
+to groups of one, two or four cores by measured load. `SCHED_FIFO` took 10% less CPU time, but needs root.
+
+One Zen 3 machine withheld 10 to 22 of its 32 cores. All six runs on it collapsed, at 0.2 and 0.24, before these changes. None of them would help there.

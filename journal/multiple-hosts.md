@@ -112,3 +112,19 @@ It is still the limit. One run each, at `f7b1e3e`:
 
 At 0.02 the run no longer collapses. No loop was more than 28 ms late and no socket overflowed, so I suspect delay in the
 tunnels. I did not measure it.
+
+## Placement
+
+Hosts got strips across the network's longest axis. With six, the strips were so thin that many sites had a home relay on another host.
+Gbit/s that the busiest host sends or receives at full rate, computed from the peak's plans:
+
+| Placement | 2 hosts | 3 | 4 | 6 | 8 |
+| --- | --- | --- | --- | --- | --- |
+| Strips | 8.3 | 21.6 | 18.6 | 18.8 | 18.0 |
+| Recursive bisection across the longest axis (a script) | 8.3 | 20.2 | 17.6 | 23.1 | 13.4 |
+| Annealing from the strips (a script; loads up to 29% uneven) | 5.8 | 11.9 | 14.1 | 15.3 | 10.7 |
+| Recursive bisection at the cheapest cut of 32 axes (`2a22c33`) | 6.4 | 11.7 | 13.3 | 10.7 | 10.8 |
+
+One host holds the scale of 0.02 with a gap of 129 ms, so the 350 ms above did not come from the thin links.
+
+Question: does that raise the scale that several hosts hold, and is the rest of their gap the delay in the tunnels?

@@ -65,3 +65,25 @@ batches a second than usual, probably the repair requests of its children.
 | The same, except on a link that is losing datagrams (`ebee32e`) | Needed. With 4% loss, the first version lost packets |
 
 The [independent check](independent-check.md#third-check) found both defects.
+
+## Keys that split the batches
+
+Real-time processes took 24 of 32 cores for 1 s, beside the creates at 0.27. The recovery then sent 940,000 kernel batches a second
+in place of 390,000, and 410,000 packets a second carried a key. Such a packet is 17 bytes longer, so it ends a batch. Repairs under the old
+key alternated with new packets, and each change counted as a new key. A request for an unreadable packet also put the key in every later repair.
+Each key now travels with three packets, and such a request restarts that count.
+
+Two alternating runs each, on Zen 5. The last three rows take the parts of `a57326d` one at a time:
+
+| Variant | Longest gap, s | Between three engines, in virtual time |
+| --- | --- | --- |
+| Before | 3.7, 3.6 | |
+| Three packets for each key (`ce67154`) | 2.7, 2.4 | |
+| Guaranteed flows may still borrow | 3.7, 2.5 | |
+| Without the cost of 16 tokens | 2.3, 2.0 | 210 kB sent upstream in a second of overflow, against 46 |
+| A node that is behind scans its holes, and does not request a lost key | 3.0, 2.6 | The same CPU time. After a lost key, none of 20,000 packets is delivered, against all |
+| Holes do not merge | 2.7, 2.4 | 28 holes after a lost key, against one. 4% more bytes upstream |
+
+So only the request for a lost key matters much. With the busiest relay throttled for 1.5 s at 0.4, the 16 tokens also lengthened the
+gap: 1.5, 2.5 and 1.3 s against 1.3, 1.4 and 1.3. They stay as a bound on the requests, because the 15 s overload above has not
+been reproduced, and every one of these runs breaks the promises either way.
