@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -40,6 +41,24 @@ func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
 		if t.Logf("cores %v: %.2f of the capacity crosses hosts, %.2f at random", coreCounts, share, randomShare); share > randomShare/10 {
 			t.Error("expected at most a tenth of the share of a random assignment")
 		}
+	}
+}
+
+func TestAssignHostsBalancesANetworkWithoutACheapCut(t *testing.T) {
+	const siteCount = 96
+	network := api.Topology{Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}}}
+	for index := range siteCount {
+		id := fmt.Sprint("site-", index)
+		network.Sites = append(network.Sites, api.TopologyNode{ID: id})
+		network.Links = append(network.Links, api.TopologyLink{A: id, B: "a", CapacityMbps: 1000}, api.TopologyLink{A: id, B: "b", CapacityMbps: 1000})
+	}
+	nodeCounts := make([]int, 4)
+	for _, hostIndex := range assignHosts(network, []int{8, 8, 8, 8}) {
+		nodeCounts[hostIndex]++
+	}
+	// Each relay has a quarter of the weight, as half of the sites do.
+	if slices.Max(nodeCounts) > siteCount*6/10 {
+		t.Errorf("the hosts have %v nodes", nodeCounts)
 	}
 }
 

@@ -14,6 +14,9 @@ const (
 	axisCount = 32
 	// crossingCost weighs the capacity that a bisection cuts against the capacity by which it is unbalanced.
 	crossingCost = 2
+	// Imbalance beyond toleratedImbalance costs imbalanceCost more, or a dense network would be cut around one node.
+	toleratedImbalance = 0.05
+	imbalanceCost      = 10
 )
 
 // placement divides a network between hosts. A node's weight is the capacity of its links.
@@ -63,6 +66,9 @@ func (p placement) assignRegion(ids []string, firstHostIndex int, coreCounts []i
 // bisectRegion returns the cheapest cut across any of several axes. first has about firstShare of the weight.
 func (p placement) bisectRegion(ids []string, firstShare float64) (first, second []string) {
 	minCost := math.Inf(1)
+	links := slices.DeleteFunc(slices.Clone(p.links), func(link api.TopologyLink) bool {
+		return !slices.Contains(ids, link.A) && !slices.Contains(ids, link.B)
+	})
 	for endIndex := 0; endIndex < len(ids); endIndex += max(1, len(ids)/axisCount) {
 		// A node's sign is 1 in second, -1 in first and 0 outside the region.
 		signs, excessWeight, crossingMbps := map[string]float64{}, 0.0, 0.0
@@ -70,14 +76,15 @@ func (p placement) bisectRegion(ids []string, firstShare float64) (first, second
 			signs[id] = 1
 			excessWeight -= firstShare * p.weights[id]
 		}
-		sorted := sortAlongAxis(ids, ids[endIndex], p.links)
+		sorted, toleratedWeight := sortAlongAxis(ids, ids[endIndex], links), -toleratedImbalance*excessWeight
 		for index, id := range sorted[:len(sorted)-1] {
 			for neighbour, capacity := range p.capacities[id] {
 				crossingMbps += signs[neighbour] * capacity
 			}
 			signs[id] = -1
 			excessWeight += p.weights[id]
-			if cost := crossingCost*crossingMbps + math.Abs(excessWeight); cost < minCost {
+			cost := crossingCost*crossingMbps + math.Abs(excessWeight) + imbalanceCost*max(0, math.Abs(excessWeight)-toleratedWeight)
+			if cost < minCost {
 				minCost, first, second = cost, sorted[:index+1], sorted[index+1:]
 			}
 		}
