@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
@@ -24,9 +25,9 @@ const (
 	// statusTimeout bounds how long a silent replica delays a fault.
 	statusTimeout = 2 * time.Second
 	// listingTimeout is long, because the managers of a loaded host get only its idle CPU time.
-	listingTimeout     = 15 * time.Second
-	electionTimeout    = 10 * time.Second
-	leaderPollInterval = 20 * time.Millisecond
+	listingTimeout      = 15 * time.Second
+	electionTimeout     = 10 * time.Second
+	replicaPollInterval = 20 * time.Millisecond
 )
 
 // TakeSnapshot lists the streams through source.
@@ -41,11 +42,12 @@ func (c *Cluster) TakeSnapshot(ctx context.Context, source *client.Client) (hist
 
 // resolveTarget returns the node id or the "a:b" link that target stands for.
 func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target string) (string, error) {
-	if c.needsSnapshot(op, target) {
+	if target == workload.TargetBusiestRelay || target == workload.TargetBusiestLink {
+		if !c.waitForSnapshot(ctx) && len(c.faults.snapshot.Streams) == 0 {
+			return "", fmt.Errorf("no manager has listed the streams, so %s is unknown", target)
+		}
+	} else if c.needsSnapshot(op, target) {
 		c.refreshSnapshot(ctx)
-	}
-	if (target == workload.TargetBusiestRelay || target == workload.TargetBusiestLink) && c.faults.snapshot.End == 0 {
-		return "", fmt.Errorf("no manager has listed the streams, so %s is unknown", target)
 	}
 	switch target {
 	case workload.TargetBusiestRelay:
@@ -86,19 +88,33 @@ func (c *Cluster) needsSnapshot(op workload.Op, target string) bool {
 	return op != workload.OpResume && op != workload.OpHeal && (!isManager || len(c.listRunningManagers()) == 1)
 }
 
-// refreshSnapshot lists the streams on the most advanced replica, which needs no quorum.
-func (c *Cluster) refreshSnapshot(ctx context.Context) {
+// refreshSnapshot lists the streams on the most advanced replica, which needs no quorum. It reports success.
+func (c *Cluster) refreshSnapshot(ctx context.Context) bool {
 	statuses := c.listReplicaStatuses(ctx)
 	if len(statuses) == 0 {
-		return
+		return false
 	}
 	latest := slices.MaxFunc(statuses, func(a, b api.Status) int { return cmp.Compare(a.AppliedIndex, b.AppliedIndex) })
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	if snapshot, err := c.TakeSnapshot(ctx, c.managers[latest.Replica]); err == nil {
+	snapshot, err := c.TakeSnapshot(ctx, c.managers[latest.Replica])
+	if err == nil {
 		snapshot.IsStale = true
 		c.faults.snapshot = snapshot
 	}
+	return err == nil
+}
+
+// waitForSnapshot repeats refreshSnapshot for up to listingTimeout, if a manager is running.
+func (c *Cluster) waitForSnapshot(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	for !c.refreshSnapshot(ctx) {
+		if len(c.listRunningManagers()) == 0 || ctxtime.Sleep(ctx, replicaPollInterval) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Cluster) listRunningManagers() []string {
@@ -140,7 +156,7 @@ func findLeader(statuses []api.Status) string {
 
 func (c *Cluster) waitForLeader(ctx context.Context) (string, error) {
 	runningCount := len(c.listRunningManagers())
-	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < electionTimeout; time.Sleep(leaderPollInterval) {
+	for startedAt := time.Now(); ctx.Err() == nil && time.Since(startedAt) < electionTimeout; time.Sleep(replicaPollInterval) {
 		if leader := findLeader(c.listReplicaStatuses(ctx)); leader != "" {
 			return leader, nil
 		}
