@@ -178,6 +178,22 @@ func TestKeysRotateAndALostKeyIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestFewPacketsOfALongRepairCarryTheKey(t *testing.T) {
+	const packetCount = 60
+	c, keyedCount := newChain(api.ModeReliable), 0
+	c.onDatagram = func(to int, datagram []byte) bool {
+		if to != receiverIndex || wire.DatagramType(datagram[1]) != wire.KeyedPacket {
+			return true
+		}
+		keyedCount++
+		return keyedCount > keyedPacketCount
+	}
+	c.publish(packetCount)
+	if c.run(100 * time.Millisecond); keyedCount != 2*keyedPacketCount || c.deliveredCount != packetCount {
+		t.Fatalf("%d packets carried the key and %d of %d were delivered", keyedCount, c.deliveredCount, packetCount)
+	}
+}
+
 func TestPacketsWithoutTheirKeyFormOneHole(t *testing.T) {
 	const packetCount = 30
 	c, maxHoleCount := newChain(api.ModeReliable), 0

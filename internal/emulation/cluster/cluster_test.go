@@ -47,19 +47,19 @@ func TestAssignHostsBalancesCapacityAndKeepsNeighboursTogether(t *testing.T) {
 
 func TestAssignHostsBalancesANetworkWithoutACheapCut(t *testing.T) {
 	const siteCount = 96
-	network := api.Topology{Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}}}
+	network := api.Topology{Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}}, Links: []api.TopologyLink{{A: "a", B: "b", CapacityMbps: 10_000}}}
 	for index := range siteCount {
 		id := fmt.Sprint("site-", index)
 		network.Sites = append(network.Sites, api.TopologyNode{ID: id})
 		network.Links = append(network.Links, api.TopologyLink{A: id, B: "a", CapacityMbps: 1000}, api.TopologyLink{A: id, B: "b", CapacityMbps: 1000})
 	}
-	nodeCounts := make([]int, 4)
-	for _, hostIndex := range assignHosts(network, []int{8, 8, 8, 8}) {
-		nodeCounts[hostIndex]++
+	hostIndices, linkEndCounts := assignHosts(network, []int{8, 8}), make([]int, 2)
+	for _, link := range network.Links {
+		linkEndCounts[hostIndices[link.A]]++
+		linkEndCounts[hostIndices[link.B]]++
 	}
-	// Each relay has a quarter of the weight, as half of the sites do.
-	if slices.Max(nodeCounts) > siteCount*6/10 {
-		t.Errorf("the hosts have %v nodes", nodeCounts)
+	if slices.Max(linkEndCounts) > len(network.Links)*11/10 {
+		t.Errorf("the hosts have %v link ends, expected about %d each", linkEndCounts, len(network.Links))
 	}
 }
 
