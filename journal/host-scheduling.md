@@ -111,3 +111,6 @@ At 87% load, no other unprivileged setting reduced the nodes' stalls: slices of 
 to groups of one, two or four cores by measured load. `SCHED_FIFO` took 10% less CPU time, but needs root.
 
 One Zen 3 machine withheld 10 to 22 of its 32 cores. All six runs on it collapsed, at 0.2 and 0.24, before these changes. None of them would help there.
+
+Before them, four of six runs with 3 to 11% withheld had failed. No machine was that contended during the final 18 runs, so only the
+confined runs above show the margin that was gained.

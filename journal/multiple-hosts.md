@@ -124,7 +124,22 @@ Gbit/s that the busiest host sends or receives at full rate, computed from the p
 | Recursive bisection across the longest axis (a script) | 8.3 | 20.2 | 17.6 | 23.1 | 13.4 |
 | Annealing from the strips (a script; loads up to 29% uneven) | 5.8 | 11.9 | 14.1 | 15.3 | 10.7 |
 | Recursive bisection at the cheapest cut of 32 axes (`2a22c33`) | 6.4 | 11.7 | 13.3 | 10.7 | 10.8 |
+| The same with a limit on the imbalance (kept) | 6.4 | 11.7 | 13.3 | 10.7 | 11.8 |
 
 One host holds the scale of 0.02 with a gap of 129 ms, so the 350 ms above did not come from the thin links.
 
 Question: does that raise the scale that several hosts hold, and is the rest of their gap the delay in the tunnels?
+
+It doubles the scale, and the tunnels are still the limit. Zen 5 machines with 8 cores; each host sent a UDP echo to each other
+every 20 ms. The old placement did not run on these machines.
+
+| Hosts | Scale | Violations | Longest gap, ms | Echo at the worst host: 99th percentile, maximum, ms |
+| --- | --- | --- | --- | --- |
+| 6 | 0.02, twice | 0 | 220, 160 | 13, 99 |
+| 6 | 0.03 | 77,565 | 3,260 | 108, 184 |
+| 4 | 0.03 | 44,786 | 10,718 | 107, 852 |
+| 3 | 0.03 | 231,544 | 22,288 | 112, 221 |
+| 6 | 0.05, only the relay's kill and restart | 8,794 | 2,480 | 55, 182 |
+
+With six hosts, both failures began after the relay's restart. At 0.03 the echo between one pair of hosts was late or lost
+while they sent only about 0.35 Gbit/s each, so the limit is probably their packet rate.
