@@ -64,7 +64,7 @@ func (p *Pool) get() bufferID {
 	p.free, p.unusedCount = p.free[:last], min(p.unusedCount, last)
 	p.getSlab(id).usedCount++
 	if last >= prefetchDistance {
-		prefetch.Bytes(&p.getBuffer(p.free[last-prefetchDistance])[0], bufferSize)
+		prefetch.Slice(p.getBuffer(p.free[last-prefetchDistance]))
 	}
 	return id
 }

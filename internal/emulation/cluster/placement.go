@@ -65,31 +65,43 @@ func (p placement) assignRegion(ids []string, firstHostIndex int, coreCounts []i
 
 // bisectRegion returns the cheapest cut across any of several axes. first has about firstShare of the weight.
 func (p placement) bisectRegion(ids []string, firstShare float64) (first, second []string) {
-	minCost := math.Inf(1)
+	minCost, firstWeight := math.Inf(1), 0.0
+	for _, id := range ids {
+		firstWeight += firstShare * p.weights[id]
+	}
 	links := slices.DeleteFunc(slices.Clone(p.links), func(link api.TopologyLink) bool {
 		return !slices.Contains(ids, link.A) && !slices.Contains(ids, link.B)
 	})
 	for endIndex := 0; endIndex < len(ids); endIndex += max(1, len(ids)/axisCount) {
-		// A node's sign is 1 in second, -1 in first and 0 outside the region.
-		signs, excessWeight, crossingMbps := map[string]float64{}, 0.0, 0.0
-		for _, id := range ids {
-			signs[id] = 1
-			excessWeight -= firstShare * p.weights[id]
-		}
-		sorted, toleratedWeight := sortAlongAxis(ids, ids[endIndex], links), -toleratedImbalance*excessWeight
-		for index, id := range sorted[:len(sorted)-1] {
-			for neighbour, capacity := range p.capacities[id] {
-				crossingMbps += signs[neighbour] * capacity
-			}
-			signs[id] = -1
-			excessWeight += p.weights[id]
-			cost := crossingCost*crossingMbps + math.Abs(excessWeight) + imbalanceCost*max(0, math.Abs(excessWeight)-toleratedWeight)
-			if cost < minCost {
-				minCost, first, second = cost, sorted[:index+1], sorted[index+1:]
-			}
+		sorted := sortAlongAxis(ids, ids[endIndex], links)
+		if firstCount, cost := p.findCheapestCut(sorted, firstWeight); cost < minCost {
+			minCost, first, second = cost, sorted[:firstCount], sorted[firstCount:]
 		}
 	}
 	return first, second
+}
+
+// findCheapestCut splits ids into two non-empty parts, the first with about firstWeight.
+func (p placement) findCheapestCut(ids []string, firstWeight float64) (firstCount int, minCost float64) {
+	// A node's sign is -1 before the cut, 1 after it and 0 outside the region.
+	signs := map[string]float64{}
+	for _, id := range ids {
+		signs[id] = 1
+	}
+	minCost = math.Inf(1)
+	excessWeight, crossingMbps := -firstWeight, 0.0
+	for index, id := range ids[:len(ids)-1] {
+		for neighbour, capacity := range p.capacities[id] {
+			crossingMbps += signs[neighbour] * capacity
+		}
+		signs[id] = -1
+		excessWeight += p.weights[id]
+		imbalance := math.Abs(excessWeight)
+		if cost := crossingCost*crossingMbps + imbalance + imbalanceCost*max(0, imbalance-toleratedImbalance*firstWeight); cost < minCost {
+			firstCount, minCost = index+1, cost
+		}
+	}
+	return firstCount, minCost
 }
 
 // sortAlongAxis returns ids in order from end to the node that is farthest from it, by link delay.

@@ -8,7 +8,7 @@ import (
 
 const (
 	memoryDirectory = "/dev/shm"
-	// minFreeBytes is thirty times what Palomar's peak writes. A container often has only 64 MiB.
+	// minFreeBytes is thirty times what Palomar's 400 creates write. A container often has only 64 MiB.
 	minFreeBytes = 1 << 30
 )
 

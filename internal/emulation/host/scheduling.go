@@ -11,8 +11,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// niceIncrements give a relay twice the CPU share of a gateway. Both add priority.NiceIncrement themselves.
-var niceIncrements = map[pki.Role]int{pki.RoleGateway: 3}
+// gatewayNiceIncrement gives a relay twice the CPU share of a gateway. Both add priority.NiceIncrement themselves.
+const gatewayNiceIncrement = 3
 
 // scheduling is how a node's process competes for the host's cores.
 type scheduling struct {
@@ -39,8 +39,11 @@ func (s scheduling) startCommand(command *exec.Cmd) error {
 func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 	// Nice values apply only within a session. A process group also keeps the terminal's signals away.
 	command.SysProcAttr.Setsid, command.SysProcAttr.Setpgid = false, true
-	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(priority.GetNiceValue() + niceIncrements[s.role])}
-	if s.role == pki.RoleManager {
+	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(priority.GetNiceValue())}
+	switch s.role {
+	case pki.RoleGateway:
+		attributes.Nice += gatewayNiceIncrement
+	case pki.RoleManager:
 		attributes.Policy = unix.SCHED_IDLE // the only policy that a batch task preempts
 	}
 	_ = unix.SchedSetAttr(0, &attributes, 0) // The child inherits them. A sandbox may forbid the call.

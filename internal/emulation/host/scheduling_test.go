@@ -14,7 +14,7 @@ import (
 func TestBatchSchedulingFavoursRelays(t *testing.T) {
 	const maxNiceValue = 19
 	launcherValue := priority.GetNiceValue()
-	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: niceIncrements[pki.RoleGateway], pki.RoleManager: 0} {
+	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: gatewayNiceIncrement, pki.RoleManager: 0} {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		command.SysProcAttr = newCommand().SysProcAttr
 		started, err := startProcess(command, scheduling{role: role, isBatch: true}, false, func(string) {})
