@@ -111,5 +111,8 @@ At 87% load, no other unprivileged setting reduced the nodes' stalls: slices of 
 to groups of one, two or four cores by measured load. `SCHED_FIFO` took 10% less CPU time, but needs root.
 
 One Zen 3 machine withheld 10 to 22 of its 32 cores. All six runs on it collapsed, at 0.2 and 0.24, before these changes.
-Earlier, four of six runs with 3 to 11% withheld had failed. No machine was that contended during the final 18 runs, so only the
+Earlier, four of six runs with 3 to 11% withheld had failed. No machine was that contended during the final 21 runs at 0.2, so only the
 confined runs above show the margin that was gained. With the changes, Zen 3 held 0.28 in five runs with under 1% withheld, and in none of three with about 3%.
+
+I had taken 0.3 as Zen 3's scale from three runs of the reference peak. On fresh seeds and another machine it held once in three.
+In the run with 10% withheld, the report also lacks the relay's kill, probably because the starved managers never listed the streams.
