@@ -61,5 +61,9 @@ func (q *controlQueue) SendNext(now monotime.Time) (int, bool) {
 	if len(frames) == 0 {
 		return 0, false
 	}
-	return q.peer.session.Send(now, frames), len(q.subscriptions)+len(q.repairs) > 0
+	size := q.peer.session.Send(now, frames)
+	q.peer.tables.chargeControl(now, size)
+	return size, q.hasBacklog()
 }
+
+func (q *controlQueue) hasBacklog() bool { return len(q.subscriptions)+len(q.repairs) > 0 }

@@ -70,6 +70,8 @@ type Engine struct {
 	counters  Counters
 	overload  overloadMonitor
 
+	tableHandler TableHandler
+
 	transmitter     Transmitter     // set during Step
 	transmit        func(PeerIndex) // allocated once
 	steppedAt       monotime.Time

@@ -89,8 +89,11 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		if stream := e.streams[expired.Floor.Stream]; stream != nil {
 			stream.receiveExpired(now, peer, expired)
 		}
+	case wire.FrameTable:
+		peer.tables.receive(now, wire.ParseTable(frame))
 	case wire.FrameHello:
 		err = wire.ErrMalformed // only valid as a datagram's first frame, which the session takes
+	default: // padding, or a frame of a later version
 	}
 	return rest, err
 }

@@ -28,6 +28,7 @@ type peer struct {
 	verificationEnd monotime.Time
 	scheduler       scheduler.Scheduler
 	control         controlQueue
+	tables          tableQueue
 	counters        LinkCounters
 	// markers holds the frames that transmit sends after the packets.
 	markers []byte
@@ -83,6 +84,7 @@ func (p *peer) configure(entry nodeapi.Link) error {
 	p.scheduler.SetCapacity(entry.CapacityBps)
 	p.scheduler.Configure(&p.control.flow, scheduler.Control, plan.ComputeControlBps(entry.CapacityBps))
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
+	p.tables.configure(p, entry)
 	return nil
 }
 
@@ -104,7 +106,7 @@ func (p *peer) transmit(now monotime.Time) {
 	deadline := p.scheduler.Run(now)
 	p.sendMarkers(now)
 	sentBytes := p.counters.SentBytes
-	p.transmitAt = min(deadline, p.session.Poll(now))
+	p.transmitAt = min(deadline, p.tables.sendGuaranteed(now), p.session.Poll(now))
 	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
 }
 
@@ -144,6 +146,7 @@ func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	}
 	p.trackRejoin(now, health)
 	p.health = health
+	p.tables.handleHealthChange(now, health)
 	if health == link.Down {
 		p.control.clear()
 	}

@@ -123,9 +123,9 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	s.mtu.observe(len(datagram))
 
 	if payload == nil {
-		if frameType, frame, _, err := wire.SplitFrame(plaintext); err == nil && frameType == wire.FrameHello {
-			s.receiveHello(now, header.Counter, frame)
-			return nil, nil, nil
+		if frameType, _, rest, err := wire.SplitFrame(plaintext); err == nil && frameType == wire.FrameHello {
+			s.receiveHello(now, header.Counter, plaintext) // with the padding that makes it a probe
+			plaintext = rest
 		}
 	}
 	if s.health == Down {

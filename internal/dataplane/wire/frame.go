@@ -1,22 +1,30 @@
 package wire
 
-// FrameType is the first byte of a frame.
+import "encoding/binary"
+
+// FrameType is the first byte of a frame. The size of the frame's fields follows it, in two bytes.
 type FrameType uint8
 
-// Frame types. A Hello frame fills its datagram; the others can share one.
+// Frame types. Frames can share a datagram, in which a Hello must be the first.
 const (
-	FrameHello FrameType = iota + 1
+	// FramePadding has no size field and extends to the end of the datagram.
+	FramePadding FrameType = iota
+	FrameHello
 	FrameMarker
 	FrameSubscribe
 	FrameSubscribeAck
 	FrameRepairRequest
 	FrameExpired
+	FrameTable
 )
+
+const frameHeaderSize = 3
 
 // Epoch distinguishes the starts of a stream's source. Zero means none.
 type Epoch uint32
 
-var minFrameSizes = [...]int{
+// minFrameSizes includes the frame header. It is zero for a type that this version does not know.
+var minFrameSizes = [1 << 8]uint8{
 	FrameHello:         helloSize,
 	FrameMarker:        MarkerSize,
 	FrameSubscribe:     subscribeSize,
@@ -27,19 +35,26 @@ var minFrameSizes = [...]int{
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each
 // Parse function takes a frame of its type that SplitFrame returned.
+//
+// A later version may add frame types, and append fields to a frame. The caller
+// therefore skips a type that it does not know, and Parse functions ignore trailing bytes.
 func SplitFrame(frames []byte) (frameType FrameType, frame, rest []byte, err error) {
-	if len(frames) == 0 || frames[0] == 0 || int(frames[0]) >= len(minFrameSizes) {
+	if len(frames) > 0 && FrameType(frames[0]) == FramePadding {
+		return FramePadding, frames, nil, nil
+	}
+	if len(frames) < frameHeaderSize {
 		return 0, nil, nil, ErrMalformed
 	}
-	frameType = FrameType(frames[0])
-	size := minFrameSizes[frameType]
-	if len(frames) < size {
+	size := frameHeaderSize + int(binary.BigEndian.Uint16(frames[1:]))
+	if size > len(frames) || size < int(minFrameSizes[frames[0]]) {
 		return 0, nil, nil, ErrMalformed
 	}
-	if frameType == FrameHello {
-		size = len(frames)
-	}
-	return frameType, frames[:size], frames[size:], nil
+	return FrameType(frames[0]), frames[:size], frames[size:], nil
+}
+
+// appendFrameHeader starts a frame of frameSize bytes, which includes the header.
+func appendFrameHeader(buffer []byte, frameType FrameType, frameSize int) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, byte(frameType)), uint16(frameSize-frameHeaderSize))
 }
 
 func encodeBool(value bool) byte {

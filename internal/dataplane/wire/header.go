@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the wire format version. It is the first byte of each datagram.
-const Version = 2
+const Version = 3
 
 // Sizes in bytes.
 const (

@@ -2,7 +2,7 @@ package wire
 
 import "encoding/binary"
 
-const helloSize = 15
+const helloSize = frameHeaderSize + 14
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
 type SessionState uint8
@@ -33,21 +33,23 @@ type Hello struct {
 
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
-	buffer = append(buffer, byte(FrameHello), byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.SkipHoldDown))
+	buffer = appendFrameHeader(buffer, FrameHello, helloSize)
+	buffer = append(buffer, byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.SkipHoldDown))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	return binary.BigEndian.AppendUint32(buffer, h.Echo)
 }
 
-// ParseHello decodes a Hello frame and ignores its padding.
+// ParseHello decodes a Hello frame.
 func ParseHello(frame []byte) Hello {
+	fields := frame[frameHeaderSize:]
 	return Hello{
-		State:        SessionState(frame[1]),
-		RequestProbe: frame[2] != 0,
-		IsOverloaded: frame[3] != 0,
-		SkipHoldDown: frame[4] != 0,
-		LargestSent:  binary.BigEndian.Uint16(frame[5:]),
-		Timestamp:    binary.BigEndian.Uint32(frame[7:]),
-		Echo:         binary.BigEndian.Uint32(frame[11:]),
+		State:        SessionState(fields[0]),
+		RequestProbe: fields[1] != 0,
+		IsOverloaded: fields[2] != 0,
+		SkipHoldDown: fields[3] != 0,
+		LargestSent:  binary.BigEndian.Uint16(fields[4:]),
+		Timestamp:    binary.BigEndian.Uint32(fields[6:]),
+		Echo:         binary.BigEndian.Uint32(fields[10:]),
 	}
 }

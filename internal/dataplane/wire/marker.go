@@ -17,7 +17,7 @@ type Marker struct {
 
 // Append appends the encoded frame to buffer.
 func (m Marker) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(m.Next.append(buffer, FrameMarker), m.Generation)
+	buffer = binary.BigEndian.AppendUint32(m.Next.append(buffer, FrameMarker, MarkerSize), m.Generation)
 	return binary.BigEndian.AppendUint64(buffer, m.Serial)
 }
 

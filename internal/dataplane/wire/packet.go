@@ -12,12 +12,12 @@ const (
 
 	packetIDSize = 16
 	// packetIDEnd is the offset after the PacketID of a frame.
-	packetIDEnd = 1 + packetIDSize
+	packetIDEnd = frameHeaderSize + packetIDSize
 	secretSize  = 16
 	keySize     = 1 + secretSize
 )
 
-// PacketID names one packet of a stream. It follows the type byte of each frame that has one.
+// PacketID names one packet of a stream. It follows the header of each frame that has one.
 type PacketID struct {
 	Stream   uint32
 	Epoch    Epoch
@@ -33,8 +33,8 @@ func (p PacketID) appendFields(buffer []byte) []byte {
 	return p.AppendNonce(binary.BigEndian.AppendUint32(buffer, p.Stream))
 }
 
-func (p PacketID) append(buffer []byte, frameType FrameType) []byte {
-	return p.appendFields(append(buffer, byte(frameType)))
+func (p PacketID) append(buffer []byte, frameType FrameType, frameSize int) []byte {
+	return p.appendFields(appendFrameHeader(buffer, frameType, frameSize))
 }
 
 func parsePacketIDFields(fields []byte) PacketID {
@@ -45,7 +45,7 @@ func parsePacketIDFields(fields []byte) PacketID {
 	}
 }
 
-func parsePacketID(frame []byte) PacketID { return parsePacketIDFields(frame[1:]) }
+func parsePacketID(frame []byte) PacketID { return parsePacketIDFields(frame[frameHeaderSize:]) }
 
 // Key is one of the keys under which a source seals its payloads.
 type Key struct {

@@ -14,7 +14,7 @@ type RepairRequest struct {
 
 // Append appends the encoded frame to buffer.
 func (r RepairRequest) Append(buffer []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(r.From.append(buffer, FrameRepairRequest), r.Count), encodeBool(r.WasUnreadable))
+	return append(binary.BigEndian.AppendUint32(r.From.append(buffer, FrameRepairRequest, repairRequestSize), r.Count), encodeBool(r.WasUnreadable))
 }
 
 // ParseRepairRequest decodes a RepairRequest frame.
@@ -28,7 +28,9 @@ type Expired struct {
 }
 
 // Append appends the encoded frame to buffer.
-func (e Expired) Append(buffer []byte) []byte { return e.Floor.append(buffer, FrameExpired) }
+func (e Expired) Append(buffer []byte) []byte {
+	return e.Floor.append(buffer, FrameExpired, packetIDEnd)
+}
 
 // ParseExpired decodes an Expired frame.
 func ParseExpired(frame []byte) Expired { return Expired{Floor: parsePacketID(frame)} }

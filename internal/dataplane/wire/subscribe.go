@@ -4,7 +4,7 @@ import "encoding/binary"
 
 const (
 	subscribeSize    = packetIDEnd + 17
-	subscribeAckSize = 17
+	subscribeAckSize = frameHeaderSize + 16
 )
 
 // Tree selects a plan's primary or backup tree.
@@ -42,7 +42,7 @@ type Subscribe struct {
 
 // Append appends the encoded frame to buffer.
 func (s Subscribe) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(s.From.append(buffer, FrameSubscribe), s.Generation)
+	buffer = binary.BigEndian.AppendUint32(s.From.append(buffer, FrameSubscribe, subscribeSize), s.Generation)
 	buffer = binary.BigEndian.AppendUint64(buffer, s.Serial)
 	demand := s.Demand
 	return append(buffer, byte(s.Tree), encodeBool(demand.Active), encodeBool(demand.Dependent), demand.Hops, demand.GuaranteedHops)
@@ -69,16 +69,17 @@ type SubscribeAck struct {
 
 // Append appends the encoded frame to buffer.
 func (a SubscribeAck) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(FrameSubscribeAck)), a.Stream)
+	buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, FrameSubscribeAck, subscribeAckSize), a.Stream)
 	buffer = binary.BigEndian.AppendUint32(buffer, a.Generation)
 	return binary.BigEndian.AppendUint64(buffer, a.Serial)
 }
 
 // ParseSubscribeAck decodes a SubscribeAck frame.
 func ParseSubscribeAck(frame []byte) SubscribeAck {
+	fields := frame[frameHeaderSize:]
 	return SubscribeAck{
-		Stream:     binary.BigEndian.Uint32(frame[1:]),
-		Generation: binary.BigEndian.Uint32(frame[5:]),
-		Serial:     binary.BigEndian.Uint64(frame[9:]),
+		Stream:     binary.BigEndian.Uint32(fields),
+		Generation: binary.BigEndian.Uint32(fields[4:]),
+		Serial:     binary.BigEndian.Uint64(fields[8:]),
 	}
 }

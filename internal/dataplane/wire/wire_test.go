@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -18,18 +19,25 @@ var (
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true},
 		Expired{Floor: sampleID},
+		Table("opaque"),
 	}
 )
 
+// parseFrame returns nil for padding and for an unknown type.
 func parseFrame(frameType FrameType, frame []byte) appender {
-	return map[FrameType]func() appender{
+	parse := map[FrameType]func() appender{
 		FrameHello:         func() appender { return ParseHello(frame) },
 		FrameMarker:        func() appender { return ParseMarker(frame) },
 		FrameSubscribe:     func() appender { return ParseSubscribe(frame) },
 		FrameSubscribeAck:  func() appender { return ParseSubscribeAck(frame) },
 		FrameRepairRequest: func() appender { return ParseRepairRequest(frame) },
 		FrameExpired:       func() appender { return ParseExpired(frame) },
-	}[frameType]()
+		FrameTable:         func() appender { return ParseTable(frame) },
+	}[frameType]
+	if parse == nil {
+		return nil
+	}
+	return parse()
 }
 
 func checkRoundTrip(t *testing.T, expected appender) {
@@ -49,6 +57,35 @@ func TestFramesRoundTrip(t *testing.T) {
 	}
 }
 
+// resizeFrame returns an encoded frame with sizeChange more bytes of fields.
+func resizeFrame(frame []byte, sizeChange int) []byte {
+	size := len(frame) + sizeChange
+	return append(append(appendFrameHeader(nil, FrameType(frame[0]), size), frame[frameHeaderSize:]...), "trailing"...)[:size]
+}
+
+func TestUnknownFramesAndTrailingFieldsAreSkipped(t *testing.T) {
+	for _, expected := range sampleFrames {
+		if _, isOpaque := expected.(Table); isOpaque {
+			continue
+		}
+		frames := slices.Concat([]byte{200, 0, 2, 7, 7}, resizeFrame(expected.Append(nil), 5), expected.Append(nil), make([]byte, 9))
+		var actual []appender
+		for len(frames) > 0 {
+			frameType, frame, rest, err := SplitFrame(frames)
+			if err != nil {
+				t.Fatal(err)
+			}
+			actual, frames = append(actual, parseFrame(frameType, frame)), rest
+		}
+		if !reflect.DeepEqual(actual, []appender{nil, expected, expected, nil}) {
+			t.Errorf("parsed %+v, expected an unknown frame, %+v twice and padding", actual, expected)
+		}
+		if _, _, _, err := SplitFrame(resizeFrame(expected.Append(nil), -1)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%T without its last byte: error %v, expected ErrMalformed", expected, err)
+		}
+	}
+}
+
 func TestPacketHeadersRoundTrip(t *testing.T) {
 	for _, expected := range []PacketHeader{{PacketID: sampleID}, {PacketID: sampleID, HasKey: true, Key: Key{Number: 7, Secret: [secretSize]byte{1, 15: 2}}}} {
 		plaintext, datagramType := expected.Append(nil)
@@ -62,7 +99,7 @@ func TestPacketHeadersRoundTrip(t *testing.T) {
 func TestTruncatedFramesAreMalformed(t *testing.T) {
 	for _, frame := range sampleFrames {
 		encoded := frame.Append(nil)
-		for size := range minFrameSizes[encoded[0]] {
+		for size := range len(encoded) {
 			if _, _, _, err := SplitFrame(encoded[:size]); !errors.Is(err, ErrMalformed) {
 				t.Errorf("%T cut to %d bytes: error %v, expected ErrMalformed", frame, size, err)
 			}
@@ -109,7 +146,9 @@ func FuzzFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			checkRoundTrip(t, parseFrame(frameType, frame))
+			if parsed := parseFrame(frameType, frame); parsed != nil {
+				checkRoundTrip(t, parsed)
+			}
 			frames = rest
 		}
 	})
