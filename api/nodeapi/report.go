@@ -10,11 +10,18 @@ const ReportPath = "/node/v1/report"
 // second, and one without soon after any other field changes.
 type Report struct {
 	// Installed is the position of the table that the forwarding engine uses.
-	Installed Position    `json:"installed"`
-	Links     []LinkState `json:"links"`
+	Installed Position `json:"installed"`
+	// NeighborCopies is the position at which the node holds its neighbours' entries and manifests.
+	NeighborCopies Position    `json:"neighbor_copies,omitzero"`
+	Links          []LinkState `json:"links"`
 	// Unconfirmed lists the generations at Installed in which this node is a
 	// receiver that no marker from the source has reached yet.
 	Unconfirmed []StreamGeneration `json:"unconfirmed,omitempty"`
+	// DrainingStreams lists the deleted streams at Installed whose messages this gateway has not all sent.
+	DrainingStreams []uint32 `json:"draining_streams,omitempty"`
+	// Version is the node's build, and MaxClusterVersion the highest cluster version that it supports.
+	Version           string `json:"version,omitempty"`
+	MaxClusterVersion uint32 `json:"max_cluster_version,omitempty"`
 	// DetouredStreams lists the streams for which this node uses its own detour.
 	DetouredStreams []uint32      `json:"detoured_streams,omitempty"`
 	Measurements    *Measurements `json:"measurements,omitempty"`

@@ -22,7 +22,8 @@ type Stream struct {
 	// Number identifies the stream on the wire. A cluster never reuses one.
 	Number uint32 `json:"number"`
 	ID     string `json:"id"`
-	// RateBps and Burst are the token bucket that the source gateway polices.
+	// RateBps and Burst are the token bucket that the source gateway polices. A new rate applies at
+	// once, so during a change some of Routes are reserved for a higher or a lower rate.
 	RateBps int64         `json:"rate_bps"`
 	Burst   time.Duration `json:"burst_ns"`
 	// MTU is the largest IP packet that the stream may put on a link.
@@ -32,7 +33,14 @@ type Stream struct {
 	// Input is set at the source and Output at each receiver, with or without URLs.
 	Input  *Input  `json:"input,omitempty"`
 	Output *Output `json:"output,omitempty"`
+	// FinalGeneration is zero unless the stream is deleted and still draining. The source then
+	// accepts no input, and ID may belong to a newer stream. The routes from FinalGeneration on
+	// repeat earlier ones, and their markers follow the stream's last packet.
+	FinalGeneration uint32 `json:"final_generation,omitempty"`
 }
+
+// IsDeleted reports whether the stream only delivers what its source has already accepted.
+func (s *Stream) IsDeleted() bool { return s.FinalGeneration != 0 }
 
 // Route is one node's slice of one plan generation.
 type Route struct {

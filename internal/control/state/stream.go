@@ -107,6 +107,8 @@ type Stream struct {
 	LastGeneration uint32              `json:"last_generation"`
 	// TableRevision counts the changes that nodes can see.
 	TableRevision uint64 `json:"table_revision"`
+	// FinalGeneration is zero until the stream is deleted. It is then the first generation that the deletion added.
+	FinalGeneration uint32 `json:"final_generation,omitempty"`
 
 	listeners listenerSet
 	exposure  *exposureCache

@@ -80,7 +80,7 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi.Stream {
 	entry := nodeapi.Stream{
 		Number: stream.Number, ID: stream.ID, RateBps: stream.PolicedBps(),
-		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU,
+		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, FinalGeneration: stream.FinalGeneration,
 	}
 	for _, generation := range stream.Generations {
 		if planNode, found := generation.Plan.FindNode(node); found {
