@@ -106,7 +106,7 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 		{"status --config spec.json", 2, "must set api"},
 		{"status --timeout 0s", 2, "--timeout is 0s"},
 		{"stream create s --source a", 2, "missing --receivers, --rate-mbps"},
-		{"stream create s --file spec.json", 2, `spec.json: json: unknown field "rate"`},
+		{"stream create s --file spec.json", 2, `spec.json: unknown field "rate"`},
 		{"stream create s --file spec.json --source a", 2, "[file source] were all set"},
 		{"stream update s", 2, "at least one of the flags"},
 		{"stream update s --label a", 2, `--label is "a"`},

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/goccy/go-yaml"
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/document"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -122,7 +122,7 @@ func writeYAMLList[Entry any](buffer *bufio.Writer, key string, entries []Entry)
 		fmt.Fprintf(buffer, "%s:\n", key)
 	}
 	for index, entry := range entries {
-		line, err := yaml.MarshalWithOptions(entry, yaml.Flow(true), yaml.AutoInt())
+		line, err := document.EncodeYAMLLine(entry)
 		if err != nil {
 			return fmt.Errorf("encode %s[%d]: %w", key, index, err)
 		}

@@ -1,11 +1,11 @@
 package config
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/document"
 )
 
 // LoadCluster reads a cluster.json. Relative paths in it are relative to that file.
@@ -15,7 +15,7 @@ func LoadCluster(path string) (api.ClusterConfig, error) {
 	if err != nil {
 		return cluster, err
 	}
-	if err := json.Unmarshal(data, &cluster); err != nil {
+	if err := document.DecodeKnownJSONFields(data, &cluster); err != nil {
 		return cluster, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(cluster.API) == 0 || cluster.CAFile == "" || cluster.TokenFile == "" {

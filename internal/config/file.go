@@ -1,13 +1,14 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/palomar-broadcast/treecast/internal/document"
 )
 
 // FormatVersion is the version of node.json and bootstrap.json.
@@ -19,10 +20,13 @@ const (
 	directoryMode  = 0o700
 )
 
-// readText reads a file without its byte order mark.
+// readText reads a file as UTF-8 without a byte order mark.
 func readText(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
+	if err != nil {
+		return nil, err
+	}
+	return document.DecodeText(data)
 }
 
 // readVersionedJSON decodes a file into value. It checks the version first, so that
@@ -35,7 +39,7 @@ func readVersionedJSON(path string, value any) error {
 	var header struct {
 		Version int `json:"version"`
 	}
-	if err := json.Unmarshal(data, &header); err != nil {
+	if err := document.DecodeKnownJSONFields(data, &header); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if header.Version != FormatVersion {
@@ -44,7 +48,7 @@ func readVersionedJSON(path string, value any) error {
 	return decodeStrictJSON(path, data, value)
 }
 
-// ReadStrictJSON decodes a file that holds one JSON value. An unknown field is an error.
+// ReadStrictJSON decodes a file that holds one JSON value. An unknown field and a repeated key are errors.
 func ReadStrictJSON(path string, value any) error {
 	data, err := readText(path)
 	if err != nil {
@@ -54,13 +58,8 @@ func ReadStrictJSON(path string, value any) error {
 }
 
 func decodeStrictJSON(path string, data []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
+	if err := document.DecodeJSON(data, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
-	}
-	if offset := decoder.InputOffset(); len(bytes.TrimSpace(data[offset:])) > 0 {
-		return fmt.Errorf("%s: unexpected data after the JSON value that ends at byte %d", path, offset)
 	}
 	return nil
 }

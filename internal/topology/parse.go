@@ -3,22 +3,24 @@ package topology
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
-	"slices"
-
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/document"
 )
+
+// MaxFileSize is the size limit of a topology file, in bytes.
+const MaxFileSize = 16 << 20
 
 // Load reads and validates the topology file at path.
 func Load(path string) (api.Topology, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return api.Topology{}, fmt.Errorf("read topology: %w", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
 	if err != nil {
 		return api.Topology{}, fmt.Errorf("read topology: %w", err)
 	}
@@ -29,110 +31,39 @@ func Load(path string) (api.Topology, error) {
 // An error starts with name and, where it concerns one entry, the line number.
 func Parse(name string, data []byte) (api.Topology, error) {
 	var topology api.Topology
-	root, err := parseDocument(data)
+	parsed, err := parseDocument(data)
 	if err == nil {
-		err = decodeDocument(root, &topology)
+		err = parsed.Decode(&topology)
+	}
+	if err == nil {
+		err = Validate(topology)
 	}
 	if err != nil {
-		return api.Topology{}, locateError(name, root, err)
+		return api.Topology{}, locateError(name, parsed, err)
 	}
 	return topology, nil
 }
 
-func parseDocument(data []byte) (ast.Node, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+func parseDocument(data []byte) (document.YAML, error) {
+	if len(data) > MaxFileSize {
+		return document.YAML{}, fmt.Errorf("file is too large, the limit is %d MiB", MaxFileSize>>20)
+	}
+	text, err := document.DecodeText(data)
 	if err != nil {
-		return nil, fmt.Errorf("decode text: %w", err)
+		return document.YAML{}, err
 	}
-	file, err := parser.ParseBytes(text, 0)
-	if err != nil {
-		return nil, fmt.Errorf("parse YAML: %w", err)
-	}
-	documents := slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool {
-		return document.Body == nil || document.Body.Type() == ast.DirectiveType
-	})
-	if len(documents) == 0 {
-		return nil, errors.New("file is empty")
-	}
-	if len(documents) > 1 {
-		return nil, fmt.Errorf("file has %d YAML or JSON documents, must have 1", len(documents))
-	}
-	return documents[0].Body, nil
-}
-
-func decodeDocument(root ast.Node, topology *api.Topology) error {
-	for _, node := range ast.Filter(ast.MappingValueType, root) {
-		if field, isField := node.(*ast.MappingValueNode); isField {
-			preserveSpelling(field)
-		}
-	}
-	if err := yaml.NodeToValue(root, topology, yaml.Strict()); err != nil {
-		return fmt.Errorf("decode topology: %w", err)
-	}
-	if err := Validate(*topology); err != nil {
-		return err
-	}
-	return requireDelays(root, *topology)
-}
-
-// preserveSpelling turns a scalar that YAML would reinterpret into a string: an
-// unquoted id such as 007 or 1.10, and a number such as 0200, which is not octal here.
-func preserveSpelling(field *ast.MappingValueNode) {
-	switch field.Value.(type) {
-	case *ast.IntegerNode, *ast.FloatNode, *ast.BoolNode:
-		key, value := field.Key.GetToken().Value, field.Value.GetToken()
-		if key == "id" || key == "a" || key == "b" || value.Type == token.OctetIntegerType {
-			field.Value = ast.String(value)
-		}
-	}
-}
-
-// requireDelays rejects a link without delay_ms, which api.Topology cannot tell from a delay of 0.
-func requireDelays(root ast.Node, topology api.Topology) error {
-	var document struct {
-		Links []struct {
-			DelayMs *float64 `json:"delay_ms"`
-		} `json:"links"`
-	}
-	if err := yaml.NodeToValue(root, &document); err != nil {
-		return fmt.Errorf("decode links: %w", err)
-	}
-	for index, link := range document.Links {
-		if link.DelayMs == nil {
-			cause := fmt.Errorf("link %s: delay_ms is missing", formatLinkID(topology.Links[index]))
-			return &entryError{section: sectionLinks, index: index, cause: cause}
-		}
-	}
-	return nil
+	return document.ParseYAML(text)
 }
 
 // locateError prefixes err with the file name and, if it is known, the line number.
-func locateError(name string, root ast.Node, err error) error {
-	if yamlErr, found := errors.AsType[yaml.Error](err); found && yamlErr.GetToken() != nil {
-		return fmt.Errorf("%s:%d: %s", name, yamlErr.GetToken().Position.Line, describeYAMLError(root, yamlErr))
+func locateError(name string, parsed document.YAML, err error) error {
+	if lineErr, found := errors.AsType[*document.LineError](err); found {
+		return fmt.Errorf("%s:%d: %w", name, lineErr.Line, err)
 	}
 	if entryErr, found := errors.AsType[*entryError](err); found {
-		path := new(yaml.PathBuilder).Root().Child(entryErr.section).Index(uint(entryErr.index)).Build()
-		if node, filterErr := path.FilterNode(root); filterErr == nil && node != nil {
-			return fmt.Errorf("%s:%d: %w", name, node.GetToken().Position.Line, err)
+		if line, found := parsed.FindItemLine(entryErr.section, entryErr.index); found {
+			return fmt.Errorf("%s:%d: %w", name, line, err)
 		}
 	}
 	return fmt.Errorf("%s: %w", name, err)
-}
-
-// describeYAMLError names the field and the value of a type error, where the library names Go types.
-func describeYAMLError(root ast.Node, err yaml.Error) string {
-	if root == nil {
-		return fmt.Sprintf("invalid YAML or JSON near %.40q: %s", err.GetToken().Value, err.GetMessage())
-	}
-	typeErr, isTypeError := errors.AsType[*yaml.TypeError](err)
-	if !isTypeError {
-		return err.GetMessage()
-	}
-	for _, node := range ast.Filter(ast.MappingValueType, root) {
-		if field, isField := node.(*ast.MappingValueNode); isField && field.Value.GetToken() == typeErr.Token {
-			return fmt.Sprintf("%s is %q, must be of type %s", field.Key.GetToken().Value, typeErr.Token.Value, typeErr.DstType.Kind())
-		}
-	}
-	return err.GetMessage()
 }

@@ -52,6 +52,14 @@ func TestParseGivesTheSameResultForEachFileVariant(t *testing.T) {
 		"exponent":        strings.Replace(cleanFile, "1000", "1e3", 1),
 		"leading zero":    strings.Replace(cleanFile, "200", "0200", 1),
 		"alias":           strings.NewReplacer("id: chi", "id: &hub chi", "b: chi", "b: *hub ").Replace(cleanFile),
+		"anchored zero":   strings.Replace(cleanFile, "200", "&c 0200", 1),
+		"tagged zero":     strings.Replace(cleanFile, "1400", "!!int 01400", 1),
+		"merge override":  strings.NewReplacer("- {a: nyc", "- &base {a: nyc", "- a: bos-1", "- <<: *base\n    a: bos-1").Replace(cleanFile),
+		"merge list":      strings.Replace(cleanFile, "mtu: 1400", "<<: [{mtu: 1400, b: chi}, {mtu: 1300}]", 1),
+		"directive":       "%YAML 1.2\n---\n" + cleanFile + "...\n",
+		"Latin-1 comment": "# M\xfcnchen\n" + cleanFile,
+		"trailing tabs":   strings.ReplaceAll(cleanFile, "\n", "\t\n"),
+		"blank tab lines": strings.ReplaceAll(cleanFile, "\n", "\n\t\n"),
 		"compact JSON":    string(compactJSON),
 		"JSON with tabs":  string(tabbedJSON),
 	} {
@@ -76,8 +84,13 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"1000", "-5", "net.yaml:7: links[0]: link nyc:chi: capacity_mbps is -5, must be positive"},
 		{"1000", ".inf", "capacity_mbps is +Inf"},
 		{"1000", "fast", `net.yaml:7: capacity_mbps is "fast"`},
+		{"1000", "1,000", `net.yaml:7: capacity_mbps is "1,000", must be a number without a comma`},
+		{"200", "1,000", `net.yaml:10: capacity_mbps is "1,000", must be a number without a comma`},
+		{"7.6", "7,6", `net.yaml:7: delay_ms is "7,6", must be a number without a comma`},
+		{"1400", "1400.5", `net.yaml:12: mtu is "1400.5", must be an integer`},
+		{"mtu: 1400", "b: chi", `net.yaml:12: duplicate key "b", first used in line 9`},
 		{"7.6", "-1", "delay_ms is -1"},
-		{", delay_ms: 7.6", "", "net.yaml:7: links[0]: link nyc:chi: delay_ms is missing"},
+		{", delay_ms: 7.6", "", "net.yaml:7: links[0]: delay_ms is missing"},
 		{"1400", "576", "net.yaml:8: links[1]: link bos-1:nyc: mtu is 576"},
 		{"mtu", "mut", `net.yaml:12: unknown field "mut"`},
 		{"b: chi", "b: lax", `b is the unknown id "lax"`},
@@ -97,6 +110,25 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		_, err := topology.Parse("net.yaml", []byte(strings.Replace(cleanFile, test.original, test.replacement, 1)))
 		if !strings.Contains(fmt.Sprint(err), test.expected) {
 			t.Errorf("error is %v, expected %q", err, test.expected)
+		}
+	}
+}
+
+func TestParseRefusesFilesBeyondItsLimits(t *testing.T) {
+	nestedMerges := "relays:\n  - &m0 {id: nyc}\n"
+	for level := range 12 {
+		nestedMerges += fmt.Sprintf("  - &m%d {<<: [%s]}\n", level+1, strings.Repeat(fmt.Sprintf("*m%d, ", level), 9))
+	}
+	for name, test := range map[string]struct{ text, expected string }{
+		"nested merges":  {nestedMerges, "the limit is 4000000"},
+		"nested aliases": {strings.ReplaceAll(nestedMerges, "<<", "id"), "the limit is 4000000"},
+		"cyclic merge":   {"relays: [&self {<<: *self}]", "the limit is 64 levels"},
+		"brackets":       {"relays: " + strings.Repeat("[", 30_000) + strings.Repeat("]", 30_000), "the limit is 64 levels"},
+		"block lists":    {strings.Repeat("- ", 30_000), "the limit is 64 levels"},
+		"file size":      {strings.Repeat(" ", topology.MaxFileSize+1), "the limit is 16 MiB"},
+	} {
+		if _, err := topology.Parse("net.yaml", []byte(test.text)); !strings.Contains(fmt.Sprint(err), test.expected) {
+			t.Errorf("%s: error is %v, expected %q", name, err, test.expected)
 		}
 	}
 }

@@ -52,6 +52,8 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		expectedFragment  string
 	}{
 		{create, "", api.ProblemMalformed, "body is required"},
+		{create, `{"rate_mbps": 80, ` + streamJSON[1:], api.ProblemMalformed, `duplicate key \"rate_mbps\"`},
+		{create, `{"RATE_MBPS": 80, ` + streamJSON[1:], api.ProblemInvalid, `duplicate key \"rate_mbps\"`},
 		{create, streamJSON[:30], api.ProblemMalformed, "unexpected end"},
 		{create, "[]", api.ProblemInvalid, "expected object"},
 		{create, `{"source": "studio", "receivers": ["east"]}`, api.ProblemInvalid, "rate_mbps"},

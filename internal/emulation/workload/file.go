@@ -4,35 +4,38 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/document"
 )
 
-const byteOrderMark = "\uFEFF"
-
-// Load reads and parses the workload file at path.
+// Load reads and parses the workload file at path, which must have an event.
 func Load(path string) ([]Event, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
-	return Parse(path, data)
+	events, err := Parse(path, data)
+	if err == nil && len(events) == 0 {
+		return nil, fmt.Errorf("%s: file is empty", path)
+	}
+	return events, err
 }
 
-// Parse decodes a workload. It accepts a UTF-8 byte order mark, CRLF line ends
+// Parse decodes a workload. It accepts a byte order mark, CRLF line ends
 // and blank lines. An error starts with name and the line number.
 func Parse(name string, data []byte) ([]Event, error) {
-	if bytes.HasPrefix(data, []byte{0xFF, 0xFE}) || bytes.HasPrefix(data, []byte{0xFE, 0xFF}) {
-		return nil, fmt.Errorf("%s: the encoding is UTF-16, must be UTF-8", name)
+	text, err := document.DecodeText(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	var events []Event
 	lineNumber, previousSeconds := 0, 0.0
-	for line := range bytes.Lines(bytes.TrimPrefix(data, []byte(byteOrderMark))) {
+	for line := range bytes.Lines(text) {
 		lineNumber++
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue
@@ -56,11 +59,11 @@ func Write(output io.Writer, events []Event) error {
 	encoder := json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
 	for _, event := range events {
-		document, err := bindDocument(&event)
+		bound, err := bindDocument(&event)
 		if err != nil {
 			return err
 		}
-		if err := encoder.Encode(document); err != nil {
+		if err := encoder.Encode(bound); err != nil {
 			return fmt.Errorf("write workload: %w", err)
 		}
 	}
@@ -69,7 +72,7 @@ func Write(output io.Writer, events []Event) error {
 
 func parseEvent(line []byte) (Event, error) {
 	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(bytes.TrimSpace(line), &fields); err != nil {
+	if err := document.DecodeJSON(bytes.TrimSpace(line), &fields); err != nil {
 		return Event{}, fmt.Errorf("expected one complete JSON object: %w", err)
 	}
 	for _, name := range []string{"at_s", "op"} {
@@ -78,32 +81,18 @@ func parseEvent(line []byte) (Event, error) {
 		}
 	}
 	event := Event{Op: Op(strings.Trim(string(fields["op"]), `"`))}
-	document, err := bindDocument(&event)
+	bound, err := bindDocument(&event)
 	if err != nil {
 		return Event{}, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(document); err != nil {
-		return Event{}, explainDecodeError(err, event.Op, fields)
+	if err := document.DecodeJSON(line, bound); err != nil {
+		return Event{}, fmt.Errorf("op %s: %w", event.Op, err)
 	}
 	// Without this check, "loss_percent": 0 would select a complete cut.
 	if fields["loss_percent"] != nil && event.Fault.Impairment == (Impairment{}) {
 		return Event{}, fmt.Errorf("loss_percent is %s, must be positive; leave it out for a complete cut", fields["loss_percent"])
 	}
 	return event, event.validate()
-}
-
-func explainDecodeError(err error, op Op, fields map[string]json.RawMessage) error {
-	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		// Field is a dotted path that can start with the names of embedded structs.
-		for name := range strings.SplitSeq(typeError.Field, ".") {
-			if value, found := fields[name]; found {
-				return fmt.Errorf("%s is %.100s, expected a value of type %s", name, value, typeError.Type)
-			}
-		}
-	}
-	return fmt.Errorf("op %s: %w", op, err)
 }
 
 type eventHeader struct {

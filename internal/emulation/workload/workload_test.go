@@ -45,7 +45,7 @@ func TestExamplesRoundTrip(t *testing.T) {
 
 func TestParseAcceptsByteOrderMarkCRLFAndBlankLines(t *testing.T) {
 	expected, _ := Parse("clean", SmallPeak)
-	actual, err := Parse("saved", []byte(byteOrderMark+strings.ReplaceAll(string(SmallPeak), "\n", "\r\n \r\n")))
+	actual, err := Parse("saved", []byte("\uFEFF"+strings.ReplaceAll(string(SmallPeak), "\n", "\r\n \r\n")))
 	for index := range expected {
 		expected[index].Line = 2*index + 1
 	}
@@ -67,6 +67,7 @@ func TestErrorsNameLineFieldAndValue(t *testing.T) {
 		{`{"at_s":2,"op":"update","id":"s","rate_mbps":"8"}`, `rate_mbps is "8"`},
 		{`{"at_s":2,"op":"update","id":"s","rate_mbps":-5}`, "rate_mbps is -5"},
 		{`{"at_s":2,"op":"update","id":"s","add_receivers":["nyc"]}`, `add_receivers contains "nyc"`},
+		{`{"at_s":2,"op":"update","id":"s","rate_mbps":8,"rate_mbps":80}`, `duplicate key "rate_mbps"`},
 		{`{"at_s":2,"op":"overload","id":"s"}`, "factor is 0"},
 		{strings.Replace(createLine, "lax-1", "nyc-1", 1), `"nyc-1", which is the source`},
 		{strings.Replace(createLine, "nyc-1", "mars", 1), `source is "mars"`},

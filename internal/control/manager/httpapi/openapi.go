@@ -13,6 +13,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
+	"github.com/palomar-broadcast/treecast/internal/document"
 )
 
 const (
@@ -25,10 +26,21 @@ func newOperationRegistry() huma.API {
 	// The default hook adds a $schema field to each response, and the default docs page loads scripts from the internet.
 	config.CreateHooks, config.DocsPath, config.SchemasPath, config.OpenAPIPath = nil, "", "", ""
 	config.Transformers = []huma.Transformer{transformProblem}
+	jsonFormat := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeRequestBody}
+	config.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
 	config.RejectUnknownQueryParameters = true
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}}
 	config.Components.Schemas.RegisterTypeAlias(reflect.TypeFor[api.URLList](), reflect.TypeFor[urlListSchema]())
 	return humago.New(http.NewServeMux(), config)
+}
+
+// decodeRequestBody replaces huma's decoder, in which the last of two equal keys wins.
+func decodeRequestBody(body []byte, destination any) error {
+	text, err := document.DecodeText(body)
+	if err != nil {
+		return err
+	}
+	return document.DecodeJSON(text, destination)
 }
 
 // urlListSchema describes api.URLList, so that package api does not depend on huma.
@@ -67,11 +79,11 @@ func describeResponse[Body any](s *Server, description, contentType string) *hum
 
 // registerOpenAPIDocument must follow the registration of all operations.
 func (s *Server) registerOpenAPIDocument() {
-	document := s.operations.OpenAPI()
+	description := s.operations.OpenAPI()
 	// transformProblem replaces these two types in every response.
-	delete(document.Components.Schemas.Map(), "ErrorModel")
-	delete(document.Components.Schemas.Map(), "ErrorDetail")
-	encodeDocument := sync.OnceValues(func() ([]byte, error) { return json.Marshal(document) })
+	delete(description.Components.Schemas.Map(), "ErrorModel")
+	delete(description.Components.Schemas.Map(), "ErrorDetail")
+	encodeDocument := sync.OnceValues(func() ([]byte, error) { return json.Marshal(description) })
 	s.addRoute(http.MethodGet, api.OpenAPIPath, handlerFunc(func(response http.ResponseWriter, _ *http.Request) error {
 		encoded, err := encodeDocument()
 		if err == nil {
