@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -82,15 +81,6 @@ func startDefragmentation(network *Network, random *rand.Rand) bool {
 	return false
 }
 
-func countInstalledNodes(network *Network, position nodeapi.Position) (count int) {
-	for _, node := range network.nodes {
-		if node.installed.Position().Compare(position) >= 0 {
-			count++
-		}
-	}
-	return count
-}
-
 func runToStep(t *testing.T, network *Network, last changeStep) {
 	t.Helper()
 	streams := network.State().ListStreams()
@@ -103,11 +93,11 @@ func runToStep(t *testing.T, network *Network, last changeStep) {
 		isReached := network.RunUntil(5*time.Second, func() bool {
 			switch step {
 			case stepInstalled:
-				return countInstalledNodes(network, position) == len(network.nodes)
+				return network.CountInstalledNodes(position) == len(network.nodes)
 			case stepRetired:
 				return network.State().FindStream(changing.ID).ConfirmedGeneration >= changing.LastGeneration
 			default:
-				return countInstalledNodes(network, position) > 0
+				return network.CountInstalledNodes(position) > 0
 			}
 		})
 		if !isReached {

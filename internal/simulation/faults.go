@@ -19,7 +19,7 @@ const (
 // Kill stops a node and discards its memory.
 func (n *Network) Kill(nodeID string) {
 	node := n.failNode(nodeID)
-	node.engine, node.isPaused = nil, false
+	node.engine, node.gateway, node.inputs, node.isPaused = nil, nil, nil, false
 }
 
 // Restart starts a new process for a node, in place of the old one if that still runs.

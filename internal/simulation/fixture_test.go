@@ -19,9 +19,15 @@ import (
 
 var isTracing = flag.Bool("trace-events", false, "log every plan, link event and detour event")
 
+// startNetwork starts a network whose senders may exceed their rates.
 func startNetwork(t testing.TB, description api.Topology, seed uint64) *Network {
 	t.Helper()
-	network, err := New(description, seed)
+	return startNetworkWithOptions(t, description, Options{Seed: seed, DisablePolicer: true})
+}
+
+func startNetworkWithOptions(t testing.TB, description api.Topology, options Options) *Network {
+	t.Helper()
+	network, err := New(description, options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 // Package simulation runs a whole Treecast network in virtual time, on the
-// production forwarding engine, admission code and state machine, and checks the
-// invariants at every step. A run is determined by its seed and its calls.
+// production forwarding engine, gateway, admission code and state machine, and checks
+// the invariants at every step. A run is determined by its seed and its calls.
 package simulation
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -26,18 +27,26 @@ const (
 	maxViolationsPerKind = 2
 )
 
-// Network is a simulated cluster with a fixed topology.
+// Options configures a Network.
+type Options struct {
+	Seed uint64
+	// DisablePolicer lets senders exceed their rates, to test that relays isolate streams by themselves (I8).
+	DisablePolicer bool
+}
+
+// Network is a simulated cluster with fixed nodes and links.
 type Network struct {
 	// OnEvent, if set, receives the events of every engine.
 	OnEvent func(nodeID string, event forwarding.Event)
 	// OnStreamChange, if set, receives each new value of a stream.
 	OnStreamChange func(*state.Stream)
 
-	graph  *topology.Graph
-	random *rand.Rand
-	now    monotime.Time
-	nodes  []*node     // by node index
-	arcs   []*wan.Link // by arc index
+	options Options
+	graph   *topology.Graph
+	random  *rand.Rand
+	now     monotime.Time
+	nodes   []*node     // by node index
+	arcs    []*wan.Link // by arc index
 
 	state   *state.State
 	manager *manager // nil while no manager is alive
@@ -46,15 +55,16 @@ type Network struct {
 	// failureEnds holds, by failure index, the time until which its detours may run.
 	failureEnds        []monotime.Time
 	activeFailureCount int
+	switchovers        []monotime.Time
 	violations         []string
 	violationCounts    map[string]int
 	extremes           Extremes
 }
 
 // New starts a network, and returns when its links are up.
-func New(description api.Topology, seed uint64) (*Network, error) {
+func New(description api.Topology, options Options) (*Network, error) {
 	n := &Network{
-		random: rand.New(rand.NewPCG(seed, 0)), now: startTime, state: state.New(),
+		options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, state: state.New(),
 		streams: map[uint32]*stream{}, violationCounts: map[string]int{},
 	}
 	n.StartManager()
@@ -64,8 +74,7 @@ func New(description api.Topology, seed uint64) (*Network, error) {
 	n.graph = n.state.Graph()
 	n.failureEnds = make([]monotime.Time, n.graph.FailureCount())
 	for index := range topology.ArcIndex(n.graph.ArcCount()) {
-		arc := n.graph.Arc(index)
-		n.arcs = append(n.arcs, wan.NewLink(nodeapi.Link{CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU}, n.random.Uint64()))
+		n.arcs = append(n.arcs, wan.NewLink(n.getArcProperties(index), n.random.Uint64()))
 	}
 	for index := range topology.NodeIndex(n.graph.NodeCount()) {
 		n.nodes = append(n.nodes, &node{network: n, index: index, id: n.graph.NodeID(index)})
@@ -75,6 +84,53 @@ func New(description api.Topology, seed uint64) (*Network, error) {
 		return nil, fmt.Errorf("links are not up after %v", n.Elapsed())
 	}
 	return n, nil
+}
+
+func (n *Network) getArcProperties(index topology.ArcIndex) nodeapi.Link {
+	arc := n.graph.Arc(index)
+	return nodeapi.Link{CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU}
+}
+
+// FillLinks lowers the capacity of each "a:b" link to what is reserved in its busier direction, so that it has
+// no idle capacity. It skips a link without reservations. It returns once every node has the new capacities.
+func (n *Network) FillLinks(linkIDs ...string) error {
+	const roundingMarginBps = 100
+	description, ledger := n.graph.Topology(), n.state.Ledger()
+	for _, id := range linkIDs {
+		link, ok := n.graph.FindLink(id)
+		if !ok {
+			return fmt.Errorf("topology has no link %q", id)
+		}
+		if loadBps := max(ledger.LoadBps(link.Arcs()[0]), ledger.LoadBps(link.Arcs()[1])); loadBps > 0 {
+			capacityBps := loadBps
+			for capacityBps < loadBps+plan.ComputeControlBps(capacityBps) {
+				capacityBps = loadBps + plan.ComputeControlBps(capacityBps)
+			}
+			description.Links[link].CapacityMbps = float64(capacityBps+roundingMarginBps) / 1e6
+		}
+	}
+	if err := n.Submit(admission.ApplyTopology{Topology: description}); err != nil {
+		return err
+	}
+	n.graph = n.state.Graph()
+	position := n.state.Position()
+	if !n.RunUntil(settleTimeout, func() bool { return n.CountInstalledNodes(position) == len(n.nodes) }) {
+		return fmt.Errorf("the nodes have not installed the capacities after %v", settleTimeout)
+	}
+	for index, arc := range n.arcs {
+		arc.Configure(n.getArcProperties(topology.ArcIndex(index)))
+	}
+	return nil
+}
+
+// CountInstalledNodes returns the number of nodes whose tables have reached position.
+func (n *Network) CountInstalledNodes(position nodeapi.Position) (count int) {
+	for _, node := range n.nodes {
+		if node.installed != nil && node.installed.Position().Compare(position) >= 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // Elapsed returns the virtual time since New.

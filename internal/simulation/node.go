@@ -10,8 +10,10 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -30,6 +32,7 @@ type node struct {
 	id      string
 
 	engine               *forwarding.Engine // nil while dead
+	gateway              *gateway.Gateway   // nil at a relay, and while dead
 	isPaused, isIsolated bool
 	clockOffset          time.Duration
 	clockDrift           float64
@@ -37,11 +40,21 @@ type node struct {
 	installed *state.State
 	// reservations holds, by stream number, the reservations in installed.
 	reservations map[uint32]plan.Reservations
-	senders      []*stream
 	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
 	outgoingArcs  []topology.ArcIndex
 	claimedBps    []int64
 	checkedInputs branchInputs
+
+	// senders holds the streams that start at the site, and inputs its open sockets.
+	senders         []*stream
+	inputs          map[inputKey]*input
+	outputsWithGaps []*output
+
+	slowdown           Slowdown
+	slowedAt           monotime.Time
+	readBudget         float64
+	readCount          uint64
+	hasUnreadDatagrams bool
 
 	// datagram is what the engine is writing for datagramArc.
 	datagram    []byte
@@ -64,13 +77,27 @@ func (n *node) start() {
 		},
 	})
 	n.clockOffset, n.clockDrift = time.Duration(random.Int64N(int64(maxClockOffset))), (2*random.Float64()-1)*maxClockDrift
+	if !n.network.graph.IsRelay(n.index) {
+		n.startGateway()
+	}
 	saved := n.installed
-	n.isPaused, n.installed, n.senders, n.outgoingArcs = false, nil, nil, nil
+	n.isPaused, n.hasUnreadDatagrams, n.installed, n.outgoingArcs = false, false, nil, nil
 	n.reservations = map[uint32]plan.Reservations{}
 	if n.canReachManager() {
 		n.install(n.network.state.Clone())
 	} else if saved != nil {
 		n.install(saved)
+	}
+}
+
+func (n *node) startGateway() {
+	n.inputs = map[inputKey]*input{}
+	n.gateway = gateway.New(n.engine, gateway.Options{
+		Drivers:        map[string]gateway.Driver{endpoint.SchemeUDP: driver{n}, endpoint.SchemeNative: driver{n}},
+		DisablePolicer: n.network.options.DisablePolicer,
+	})
+	for _, sender := range n.senders {
+		sender.bucketFullAt = 0 // the node has a new clock
 	}
 }
 
@@ -81,7 +108,7 @@ func verifyPeer(peerID string, _, credential []byte) error {
 	return nil
 }
 
-func (n *node) isRunning() bool { return n.engine != nil && !n.isPaused }
+func (n *node) isRunning() bool { return n.engine != nil && !n.isStopped() }
 
 func (n *node) canReachManager() bool {
 	return n.isRunning() && !n.isIsolated && n.network.manager != nil
@@ -112,34 +139,47 @@ func (n *node) install(next *state.State) {
 	for _, entry := range update.Streams {
 		stream := n.network.streams[entry.Number]
 		n.reservations[entry.Number] = stream.getReservations(next.FindStream(entry.ID))
-		n.attachEndpoints(stream, entry)
+	}
+	if n.gateway != nil {
+		n.gateway.Apply(n.readClock(), &update)
 	}
 }
 
-// step is one iteration of the event loop. A paused node leaves its datagrams queued.
+// step is one iteration of the event loop. A stopped node leaves its datagrams and messages queued.
 func (n *node) step() {
-	if n.isPaused {
+	for _, sender := range n.senders {
+		sender.sendMessages(n)
+	}
+	if n.isStopped() {
 		return
 	}
-	now := n.readClock()
-	for peer, arc := range n.outgoingArcs {
-		incoming := n.network.arcs[arc.Reverse()]
-		for datagram, ok := incoming.Dequeue(n.network.now); ok; datagram, ok = incoming.Dequeue(n.network.now) {
-			if n.engine != nil {
-				n.engine.Receive(now, forwarding.PeerIndex(peer), datagram)
-			}
-		}
-	}
+	hasUnreadDatagrams := !n.readSocket()
 	if n.engine == nil {
 		return
 	}
-	for _, sender := range n.senders {
-		sender.sendPackets(now, n.engine)
+	if hasUnreadDatagrams != n.hasUnreadDatagrams {
+		n.hasUnreadDatagrams = hasUnreadDatagrams
+		n.engine.SetUnreadDatagrams(hasUnreadDatagrams)
+	}
+	now := n.readClock()
+	if n.gateway != nil {
+		n.gateway.Step(now)
+		n.checkDiscontinuityCounts(now)
 	}
 	n.engine.Step(now, n)
 	n.flushDatagram()
 	n.checkBranches()
 	n.checkQueues()
+}
+
+// readDatagram takes the next datagram that has arrived from peer, and reports whether there was one.
+func (n *node) readDatagram(peer int) bool {
+	datagram, ok := n.network.arcs[n.outgoingArcs[peer].Reverse()].Dequeue(n.network.now)
+	if ok && n.engine != nil {
+		n.readCount++
+		n.engine.Receive(n.readClock(), forwarding.PeerIndex(peer), datagram)
+	}
+	return ok
 }
 
 // Allocate implements forwarding.Transmitter.

@@ -4,18 +4,23 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// maxLatency is the path delay, a failover and a full burst. A stream that gets
-// less than its rate falls further behind, which makes it a violation of P2.
-const maxLatency = 1500 * time.Millisecond
+const (
+	// maxLatencyBeyondBurst is the path delay and a failover. A stream that gets less than
+	// its rate falls further behind than that and its burst, which makes it a violation of P2.
+	maxLatencyBeyondBurst = 500 * time.Millisecond
+	// switchoverTime is how long before and after MarkSwitchover a best-effort message may be lost.
+	switchoverTime = time.Second
+)
 
-// Extremes holds the worst values at the receivers that are not exempt.
+// Extremes holds the worst values at the receivers that are not exempt, ahead of any playout buffer.
 type Extremes struct {
 	Gap, Latency time.Duration
 	// GapReceiver is the "stream@site" that saw Gap.
@@ -28,69 +33,88 @@ func (n *Network) TakeExtremes() (extremes Extremes) {
 	return extremes
 }
 
-// receiver checks what one site gets of one stream. It implements forwarding.Sink.
+// MarkSwitchover allows best-effort receivers to lose the messages that are sent
+// within switchoverTime of now. Without it they may lose none.
+func (n *Network) MarkSwitchover() { n.switchovers = append(n.switchovers, n.now) }
+
+// receiver checks what one output gets of one stream.
 type receiver struct {
 	stream *stream
-	id     string
-	// While isRequired, the receiver must get the packets from index requiredFrom on.
+	// id is the result of formatOutputID.
+	id string
+	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
+	playoutLatency time.Duration
+	// While isRequired, the receiver must get the messages from index requiredFrom on.
 	isRequired      bool
 	requiredFrom    uint64
 	nextIndex       uint64
 	isSkipAnnounced bool
 	deliveredAt     monotime.Time
 	sentAt          monotime.Time
+	minLatency      time.Duration
 }
 
-func (r *receiver) isPacketRequired(index uint64) bool {
+func (r *receiver) isMessageRequired(index uint64) bool {
 	return r.isRequired && !r.stream.isExempt && r.stream.committed != nil && index >= r.requiredFrom
 }
 
 func (r *receiver) isComplete() bool {
-	return r.nextIndex == r.stream.sentCount || !r.isPacketRequired(r.stream.sentCount-1)
+	return r.nextIndex == r.stream.sentCount || !r.isMessageRequired(r.stream.sentCount-1)
 }
 
-// Prefetch implements forwarding.Sink.
-func (*receiver) Prefetch() {}
+// isLossAllowed reports whether the messages between the previous one and the one of sentAt fall into a switchover.
+func (r *receiver) isLossAllowed(sentAt monotime.Time) bool {
+	margin := switchoverTime + r.stream.burstInterval
+	return r.stream.spec.Mode == api.ModeBestEffort && slices.ContainsFunc(r.stream.network.switchovers, func(at monotime.Time) bool {
+		return at.Sub(r.sentAt) <= margin && sentAt.Sub(at) <= margin
+	})
+}
 
-// Skip implements forwarding.Sink.
-func (r *receiver) Skip(monotime.Time, forwarding.Discontinuity) { r.isSkipAnnounced = true }
-
-// Deliver implements forwarding.Sink.
-func (r *receiver) Deliver(_ monotime.Time, payload []byte) {
-	index := binary.BigEndian.Uint64(payload)
+func (r *receiver) checkMessage(message []byte) {
+	index, sentAt := binary.BigEndian.Uint64(message[indexOffset:]), monotime.Time(binary.BigEndian.Uint64(message[sentAtOffset:]))
 	switch {
-	case !bytes.Equal(payload[fillerOffset:], r.stream.payload[fillerOffset:]):
-		r.recordViolation("corrupt", "got wrong bytes in packet %d", index)
+	case !bytes.Equal(message[fillerOffset:], r.stream.payload[fillerOffset:]):
+		r.recordViolation("corrupt", "got wrong bytes in message %d", index)
 	case index < r.nextIndex:
-		r.recordViolation("duplicate or reordered", "got packet %d after %d", index, r.nextIndex-1)
+		r.recordViolation("duplicate or reordered", "got message %d after %d", index, r.nextIndex-1)
 	case index > r.nextIndex && !r.isSkipAnnounced && r.nextIndex > 0:
-		r.recordViolation("silent gap", "got packet %d, expected %d", index, r.nextIndex)
-	case index > r.nextIndex && r.isPacketRequired(index-1):
-		r.recordViolation("lost", "got packet %d, expected %d", index, r.nextIndex)
+		r.recordViolation("silent gap", "got message %d, expected %d", index, r.nextIndex)
+	case index > r.nextIndex && r.isMessageRequired(index-1) && !r.isLossAllowed(sentAt):
+		r.recordViolation("lost", "got message %d, expected %d", index, r.nextIndex)
 	}
-	r.nextIndex, r.isSkipAnnounced = index+1, false
-	if r.isPacketRequired(index) {
-		r.checkTiming(monotime.Time(binary.BigEndian.Uint64(payload[8:])))
+	r.nextIndex, r.isSkipAnnounced, r.sentAt = index+1, false, sentAt
+	if r.isMessageRequired(index) {
+		r.checkTiming()
 	}
 }
 
-func (r *receiver) checkTiming(sentAt monotime.Time) {
+func (r *receiver) checkTiming() {
 	network := r.stream.network
-	latency, gap := network.now.Sub(sentAt), network.now.Sub(r.deliveredAt)
-	if r.deliveredAt == 0 || sentAt.Sub(r.sentAt) > plan.MaxGap {
-		gap = 0 // the first packet, or the first after a pause of the sender
+	latency := network.now.Sub(r.sentAt)
+	if r.deliveredAt == 0 {
+		r.deliveredAt, r.minLatency = network.now, latency
 	}
-	r.deliveredAt, r.sentAt = network.now, sentAt
-	if gap > network.extremes.Gap {
-		network.extremes.Gap, network.extremes.GapReceiver = gap, r.stream.id+"@"+r.id
+	r.minLatency = min(r.minLatency, latency)
+	// A gap includes the spacing of an evenly paced sender, but not a longer pause of the sender.
+	gap := min(network.now.Sub(r.deliveredAt), latency-r.minLatency+r.stream.maxSpacing+Period)
+	r.deliveredAt = network.now
+	if r.playoutLatency == 0 {
+		r.recordExtremes(gap, latency)
 	}
-	network.extremes.Latency = max(network.extremes.Latency, latency)
 	if gap > plan.MaxGap {
-		r.recordViolation("gap", "waited %v for packet %d", gap, r.nextIndex-1)
+		r.recordViolation("gap", "waited %v for message %d", gap, r.nextIndex-1)
 	}
-	if latency > maxLatency {
-		r.recordViolation("starved", "got packet %d after %v", r.nextIndex-1, latency)
+	if latency > max(r.playoutLatency, r.stream.getBurst())+maxLatencyBeyondBurst {
+		r.recordViolation("starved", "got message %d after %v", r.nextIndex-1, latency)
 	}
+}
+
+func (r *receiver) recordExtremes(gap, latency time.Duration) {
+	extremes := &r.stream.network.extremes
+	if gap > extremes.Gap {
+		extremes.Gap, extremes.GapReceiver = gap, r.stream.id+"@"+r.id
+	}
+	extremes.Latency = max(extremes.Latency, latency)
 }
 
 func (r *receiver) recordViolation(kind, format string, arguments ...any) {

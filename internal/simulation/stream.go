@@ -1,60 +1,41 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-const (
-	// A payload is its index, its send time, and filler.
-	payloadSize  = 1316
-	fillerOffset = 16
-	drainTimeout = 5 * time.Second
-)
+const drainTimeout = 5 * time.Second
 
-// stream is an evenly paced sender, without a policer, and the receivers that check it.
+// stream is the sender of an admitted stream, and the receivers that check it.
 type stream struct {
+	sender
 	network *Network
 	id      string
 	number  uint32
-	// committed is nil once the stream is deleted.
+	// committed is nil once the stream is deleted, and spec then keeps its last value.
 	committed *state.Stream
+	spec      *api.StreamSpec
+	// receivers holds every output that the stream has ever had, by the result of formatOutputID.
 	receivers map[string]*receiver
 	isExempt  bool
 
-	// The sender starts when the stream first becomes active.
-	isSending     bool
-	policedBps    int64
-	loadFactor    float64
-	pendingCount  float64
-	sentCount     uint64
-	payload       [payloadSize]byte
 	reservedValue *state.Stream
 	reservations  plan.Reservations
-}
-
-// SetLoad makes a stream's sender send factor times its rate.
-func (n *Network) SetLoad(streamID string, factor float64) { n.getStream(streamID).loadFactor = factor }
-
-// SendBurst makes a stream's sender send, at once, what its rate allows in duration.
-func (n *Network) SendBurst(streamID string, duration time.Duration) {
-	stream := n.getStream(streamID)
-	stream.pendingCount += stream.countPackets(duration)
 }
 
 // Exempt waives P2 and P3 for a stream that overloads, or that several failures
 // hit. Its receivers must still see no duplicate, reordering or silent gap.
 func (n *Network) Exempt(streamID string) { n.getStream(streamID).isExempt = true }
 
-// Reinstate ends the exemption of a stream, from its next packet on.
+// Reinstate ends the exemption of a stream, from its next message on.
 func (n *Network) Reinstate(streamID string) {
 	stream := n.getStream(streamID)
 	stream.isExempt = false
@@ -68,7 +49,7 @@ func (n *Network) Finish() []string {
 	var receivers []*receiver
 	for _, committed := range n.state.ListStreams() {
 		stream := n.streams[committed.Number]
-		if stream.loadFactor = 0; stream.sentCount == 0 && !stream.isExempt {
+		if stream.loadFactor, stream.pendingCount = 0, 0; stream.sentCount == 0 && !stream.isExempt {
 			n.recordViolation("never started", "stream %s", stream.id)
 		}
 		for _, id := range slices.Sorted(maps.Keys(stream.receivers)) {
@@ -80,32 +61,29 @@ func (n *Network) Finish() []string {
 		return len(receivers) == 0
 	})
 	for _, receiver := range receivers {
-		receiver.recordViolation("stalled", "has %d of %d packets", receiver.nextIndex, receiver.stream.sentCount)
+		receiver.recordViolation("stalled", "has %d of %d messages", receiver.nextIndex, receiver.stream.sentCount)
 	}
 	return n.violations
 }
 
 func (n *Network) getStream(id string) *stream { return n.streams[n.state.FindStream(id).Number] }
 
-// trackStreams follows the committed state. A receiver must get every packet that
+// trackStreams follows the committed state. A receiver must get every message that
 // is sent after its stream became active with it.
 func (n *Network) trackStreams() {
 	for _, stream := range n.streams {
 		if current := n.state.FindStream(stream.id); current == nil || current.Number != stream.number {
-			stream.committed = nil
+			stream.committed, stream.isSending = nil, false
 		}
 	}
 	for _, committed := range n.state.ListStreams() {
 		tracked := n.streams[committed.Number]
 		if tracked == nil {
-			tracked = &stream{network: n, id: committed.ID, number: committed.Number, receivers: map[string]*receiver{}, loadFactor: 1}
-			for index := range tracked.payload {
-				tracked.payload[index] = byte(n.random.Uint32())
-			}
-			n.streams[committed.Number] = tracked
+			tracked = n.addStream(committed)
 		}
 		if tracked.committed != committed {
-			tracked.committed = committed
+			tracked.committed, tracked.spec = committed, &committed.Spec
+			tracked.trackSender()
 			tracked.trackReceivers()
 			if n.OnStreamChange != nil {
 				n.OnStreamChange(committed)
@@ -114,21 +92,45 @@ func (n *Network) trackStreams() {
 	}
 }
 
+func (n *Network) addStream(committed *state.Stream) *stream {
+	added := &stream{network: n, id: committed.ID, number: committed.Number, receivers: map[string]*receiver{}, sender: sender{loadFactor: 1}}
+	for index := range added.payload {
+		added.payload[index] = byte(n.random.Uint32())
+	}
+	source := n.getNode(committed.Spec.Source)
+	n.streams[committed.Number], source.senders = added, append(source.senders, added)
+	return added
+}
+
+func (s *stream) trackSender() {
+	if s.committed.IsActive {
+		s.isSending, s.input = true, newInputKey(s.number, must.Get(endpoint.ParseInput(s.spec.Input)))
+	}
+}
+
 func (s *stream) trackReceivers() {
-	for id, receiver := range s.receivers {
-		if !slices.Contains(s.committed.Spec.Receivers, id) {
-			receiver.isRequired = false
+	current := make(map[*receiver]bool, len(s.spec.Receivers))
+	for _, siteID := range s.spec.Receivers {
+		current[s.getOrAddReceiver(siteID)] = true
+		for _, url := range s.spec.Outputs[siteID] {
+			receiver := s.getOrAddReceiver(formatOutputID(siteID, must.Get(endpoint.ParseOutput(url))))
+			current[receiver], receiver.playoutLatency = true, state.ConvertMsToDuration(s.committed.LatencyMs())
 		}
 	}
-	s.isSending = s.isSending || s.committed.IsActive
-	for _, id := range s.committed.Spec.Receivers {
-		if s.receivers[id] == nil {
-			s.receivers[id] = &receiver{stream: s, id: id}
-		}
-		if receiver := s.receivers[id]; s.committed.IsActive && !receiver.isRequired {
+	for _, receiver := range s.receivers {
+		if !current[receiver] {
+			receiver.isRequired = false
+		} else if s.committed.IsActive && !receiver.isRequired {
 			receiver.isRequired, receiver.requiredFrom, receiver.deliveredAt = true, s.sentCount, 0
 		}
 	}
+}
+
+func (s *stream) getOrAddReceiver(id string) *receiver {
+	if s.receivers[id] == nil {
+		s.receivers[id] = &receiver{stream: s, id: id}
+	}
+	return s.receivers[id]
 }
 
 // getReservations caches the reservations of the value that nodes installed last.
@@ -137,32 +139,4 @@ func (s *stream) getReservations(value *state.Stream) plan.Reservations {
 		s.reservedValue, s.reservations = value, value.ComputeReservations(s.network.graph)
 	}
 	return s.reservations
-}
-
-func (n *node) attachEndpoints(stream *stream, entry nodeapi.Stream) {
-	if entry.Output != nil {
-		n.engine.FindStream(entry.Number).SetSink(stream.receivers[n.id])
-	}
-	if entry.Input != nil {
-		if stream.policedBps = entry.RateBps; !slices.Contains(n.senders, stream) {
-			n.senders = append(n.senders, stream)
-		}
-	}
-}
-
-func (s *stream) countPackets(duration time.Duration) float64 {
-	return float64(s.policedBps) * duration.Seconds() / (8 * payloadSize)
-}
-
-func (s *stream) sendPackets(now monotime.Time, engine *forwarding.Engine) {
-	source := engine.FindStream(s.number)
-	if source == nil || !s.isSending {
-		return
-	}
-	for s.pendingCount += s.loadFactor * s.countPackets(Period); s.pendingCount >= 1; s.pendingCount-- {
-		binary.BigEndian.PutUint64(s.payload[:], s.sentCount)
-		binary.BigEndian.PutUint64(s.payload[8:], uint64(s.network.now))
-		source.Publish(now, s.payload[:])
-		s.sentCount++
-	}
 }

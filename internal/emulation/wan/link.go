@@ -40,13 +40,15 @@ type Conditions struct {
 	CorruptPercent float64 `json:"corrupt_percent,omitempty"`
 	// MTU, if positive, silently drops larger IP packets that the link's own MTU allows.
 	MTU int `json:"mtu,omitempty"`
+	// CapacityPercent, if positive, is the share of its declared capacity that the link delivers.
+	CapacityPercent float64 `json:"capacity_percent,omitempty"`
 }
 
 // Counters counts dropped datagrams by cause.
 type Counters struct {
 	// QueueDropCount counts overflows of the queue: the sender exceeded the capacity.
 	QueueDropCount uint64 `json:"queue_drop_count"`
-	// FaultDropCount counts the drops by a cut or by random loss.
+	// FaultDropCount counts the drops by a cut, by random loss or by a reduced capacity.
 	FaultDropCount uint64 `json:"fault_drop_count"`
 	MTUDropCount   uint64 `json:"mtu_drop_count"`
 }
@@ -61,6 +63,8 @@ type Link struct {
 	random *rand.Rand
 	// idleAt is when the queue will have drained.
 	idleAt monotime.Time
+	// hasFaultBacklog is set from a reduction of the capacity until the queue has drained after it.
+	hasFaultBacklog bool
 	// lastDueAt is the delivery time of the newest datagram that was not reordered.
 	lastDueAt monotime.Time
 	inFlight  delayQueue
@@ -127,9 +131,18 @@ func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditio
 		l.mtuDropCount.Add(1)
 		return false
 	}
-	transmittedAt := max(l.idleAt, sentAt).Add(l.getTransmissionTime(wireSize))
+	transmissionTime := l.getTransmissionTime(wireSize)
+	if conditions.CapacityPercent > 0 {
+		transmissionTime = time.Duration(float64(transmissionTime) * 100 / conditions.CapacityPercent)
+	}
+	l.hasFaultBacklog = conditions.CapacityPercent > 0 || (l.hasFaultBacklog && l.idleAt > sentAt)
+	transmittedAt := max(l.idleAt, sentAt).Add(transmissionTime)
 	if transmittedAt.Sub(sentAt) > l.queueLimit {
-		l.queueDropCount.Add(1)
+		if l.hasFaultBacklog {
+			l.faultDropCount.Add(1)
+		} else {
+			l.queueDropCount.Add(1)
+		}
 		return false
 	}
 	l.idleAt = transmittedAt

@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// driver is a gateway's UDP and native endpoints, in memory. It implements gateway.Driver.
+type driver struct{ node *node }
+
+// inputKey identifies an input at one site: a UDP input by its port, and a native one by its stream.
+type inputKey struct {
+	port   uint16
+	stream uint32
+}
+
+func newInputKey(streamNumber uint32, address endpoint.Endpoint) inputKey {
+	if address.Scheme == endpoint.SchemeNative {
+		return inputKey{stream: streamNumber}
+	}
+	return inputKey{port: address.Port}
+}
+
+// formatOutputID returns "site" for a native output, and "site:port" for a UDP output.
+func formatOutputID(siteID string, address endpoint.Endpoint) string {
+	if address.Scheme == endpoint.SchemeNative {
+		return siteID
+	}
+	return fmt.Sprintf("%s:%d", siteID, address.Port)
+}
+
+// OpenInput implements gateway.Driver.
+func (d driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+	key := newInputKey(stream.Number, address)
+	if d.node.inputs[key] != nil {
+		return nil, fmt.Errorf("input %s is already open", address)
+	}
+	d.node.inputs[key] = &input{node: d.node, key: key, stream: stream}
+	return d.node.inputs[key], nil
+}
+
+// OpenOutput implements gateway.Driver.
+func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+	return &output{
+		node: d.node, id: formatOutputID(d.node.id, address), stream: d.node.network.streams[stream.Number],
+		isUDP: address.Scheme == endpoint.SchemeUDP,
+	}, nil
+}
+
+// input is an open socket. Like a real one, it takes the messages of whichever sender sends to it.
+type input struct {
+	node   *node
+	key    inputKey
+	stream *gateway.StreamInfo
+	queue  []queuedMessage
+}
+
+type queuedMessage struct {
+	stream    *stream
+	arrivedAt monotime.Time
+	payload   [messageSize]byte
+}
+
+// Poll implements gateway.Input.
+func (i *input) Poll(_ monotime.Time, ingress gateway.Ingress) monotime.Time {
+	for index := range i.queue {
+		if message := &i.queue[index]; !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isExempt {
+			i.node.network.recordViolation("policed", "%s dropped a message of %s, whose sender is within its rate", i.node.id, message.stream.id)
+		}
+	}
+	i.queue = i.queue[:0]
+	return monotime.Never
+}
+
+// FillStatus implements gateway.Input.
+func (*input) FillStatus(*api.InputStatus) {}
+
+// Close implements gateway.Input.
+func (i *input) Close() { delete(i.node.inputs, i.key) }
+
+// output passes the messages that the gateway writes for stream to the receiver that checks them.
+type output struct {
+	node   *node
+	id     string
+	stream *stream
+	isUDP  bool
+	// UDP cannot announce a gap, so the gateway must count one discontinuity for each of gapCount.
+	hasWritten bool
+	gapCount   uint64
+}
+
+// Write implements gateway.Output.
+func (o *output) Write(_ monotime.Time, message []byte) {
+	receiver := o.stream.receivers[o.id]
+	if number := binary.BigEndian.Uint32(message); number != o.stream.number {
+		receiver.recordViolation("misdelivered", "has stream number %d, and got a message of number %d", o.stream.number, number)
+		return
+	}
+	if o.isUDP && binary.BigEndian.Uint64(message[indexOffset:]) > receiver.nextIndex {
+		receiver.isSkipAnnounced = true
+		if o.hasWritten {
+			o.gapCount++
+			o.node.outputsWithGaps = append(o.node.outputsWithGaps, o)
+		}
+	}
+	o.hasWritten = true
+	receiver.checkMessage(message)
+}
+
+// Notify implements gateway.Output.
+func (o *output) Notify(_ monotime.Time, event gateway.Event) {
+	if event != gateway.EventEnd {
+		o.stream.receivers[o.id].isSkipAnnounced = true
+	}
+}
+
+// Flush implements gateway.Output.
+func (*output) Flush(monotime.Time) {}
+
+// FillStatus implements gateway.Output.
+func (*output) FillStatus(*api.OutputStatus) {}
+
+// Close implements gateway.Output.
+func (*output) Close() {}
+
+// checkDiscontinuityCounts checks that the gateway has counted each gap at its UDP outputs (I9).
+func (n *node) checkDiscontinuityCounts(now monotime.Time) {
+	for _, output := range n.outputsWithGaps {
+		var measurements nodeapi.Measurements
+		n.gateway.Measure(now, &measurements)
+		if status, isListed := measurements.Receivers[output.stream.number]; isListed && status.DiscontinuityCount < output.gapCount {
+			output.stream.receivers[output.id].recordViolation("silent gap", "had %d gaps, and discontinuity_count is %d", output.gapCount, status.DiscontinuityCount)
+		}
+	}
+	n.outputsWithGaps = n.outputsWithGaps[:0]
+}

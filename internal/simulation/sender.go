@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// A message starts with the number of its stream, its index and its send time. The rest is filler.
+const (
+	indexOffset  = 4
+	sentAtOffset = indexOffset + 8
+	fillerOffset = sentAtOffset + 8
+	messageSize  = 1316
+)
+
+// sender is the encoder of one stream. It starts when the stream first becomes
+// active, and paces its messages evenly unless a test asks for bursts.
+type sender struct {
+	isSending bool
+	// input is where the sender sends at the source gateway.
+	input   inputKey
+	rateBps int64
+	// maxSpacing is the time between two evenly paced messages at the lowest rate so far.
+	maxSpacing time.Duration
+	loadFactor float64
+	// The sender keeps its pending messages until nextBurstAt.
+	burstInterval time.Duration
+	nextBurstAt   monotime.Time
+	// bucketFullAt is when the sender's own token bucket is full again, on the clock of the source gateway.
+	bucketFullAt monotime.Time
+	pendingCount float64
+	sentCount    uint64
+	payload      [messageSize]byte
+}
+
+// SetLoad makes a stream's sender send factor times its rate. A factor above 1 needs Options.DisablePolicer.
+func (n *Network) SetLoad(streamID string, factor float64) { n.getStream(streamID).loadFactor = factor }
+
+// SendBurst makes a stream's sender send, at once, what its rate allows in duration.
+// Unless Options.DisablePolicer is set, it sends only what its token bucket holds.
+func (n *Network) SendBurst(streamID string, duration time.Duration) {
+	stream := n.getStream(streamID)
+	stream.pendingCount += stream.countMessages(duration)
+	stream.nextBurstAt = 0
+}
+
+// SetBurstInterval makes a stream's sender send its messages in one burst for each
+// interval. An interval of burst_ms uses the whole burst, and zero paces evenly again.
+func (n *Network) SetBurstInterval(streamID string, interval time.Duration) {
+	stream := n.getStream(streamID)
+	stream.burstInterval, stream.nextBurstAt = interval, n.now.Add(interval)
+}
+
+func (s *sender) countMessages(duration time.Duration) float64 {
+	return float64(s.rateBps) * duration.Seconds() / (8 * messageSize)
+}
+
+func (s *sender) getSpacing() time.Duration {
+	return time.Duration(math.Ceil(float64(time.Second) / s.countMessages(time.Second)))
+}
+
+func (s *stream) getBurst() time.Duration { return state.ConvertMsToDuration(*s.spec.BurstMs) }
+
+// takeTokens reports whether one more message is within the stream's rate and burst.
+// It shares no code with the gateway's policer, which it checks.
+func (s *stream) takeTokens(now monotime.Time) bool {
+	fullAt := max(s.bucketFullAt, now).Add(s.getSpacing())
+	if fullAt.Sub(now) > s.getBurst() && now < s.bucketFullAt {
+		return false
+	}
+	s.bucketFullAt = fullAt
+	return true
+}
+
+// sendMessages sends the messages of one Period. The sender follows the rate
+// that its gateway polices, and waits while nothing listens at its input.
+func (s *stream) sendMessages(source *node) {
+	input := source.inputs[s.input]
+	if input == nil || !s.isSending {
+		return
+	}
+	s.rateBps = input.stream.RateBps
+	s.maxSpacing = max(s.maxSpacing, s.getSpacing())
+	s.pendingCount += s.loadFactor * s.countMessages(Period)
+	if s.network.now < s.nextBurstAt {
+		return
+	}
+	s.nextBurstAt = s.network.now.Add(s.burstInterval)
+	for now := source.readClock(); s.pendingCount >= 1; s.pendingCount-- {
+		if s.network.options.DisablePolicer || s.takeTokens(now) {
+			binary.BigEndian.PutUint32(s.payload[:], s.number)
+			binary.BigEndian.PutUint64(s.payload[indexOffset:], s.sentCount)
+			binary.BigEndian.PutUint64(s.payload[sentAtOffset:], uint64(s.network.now))
+			input.queue = append(input.queue, queuedMessage{stream: s, arrivedAt: now, payload: s.payload})
+			s.sentCount++
+		}
+	}
+}
