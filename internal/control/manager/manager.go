@@ -15,10 +15,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -29,19 +27,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/httpserver"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// Limits of the HTTPS server.
-const (
-	maxHeaderBytes    = 32 << 10
-	readHeaderTimeout = 10 * time.Second
-	// writeTimeout exceeds the time that any handler takes. A watch extends it with each update.
-	writeTimeout = 3 * time.Minute
-	idleTimeout  = 2 * time.Minute
-	// maxStreamsPerConnection lets a follower forward a burst on one HTTP/2 connection.
-	maxStreamsPerConnection = 2048
-)
+// maxStreamsPerConnection lets a follower forward a burst on one HTTP/2 connection.
+const maxStreamsPerConnection = 2048
 
 // Config holds the parameters of Run.
 type Config struct {
@@ -142,17 +133,9 @@ func (m *manager) serveAPI(ctx context.Context) error {
 		Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
 	})
 	defer handler.Close()
-	server := &http.Server{
-		Addr:              m.Node.ListenAddress,
-		Handler:           handler,
-		TLSConfig:         m.Credentials.NewOptionalClientTLSConfig(),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: readHeaderTimeout,
-		WriteTimeout:      writeTimeout,
-		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, WriteByteTimeout: readHeaderTimeout},
-		ErrorLog:          slog.NewLogLogger(m.Logger.Handler(), slog.LevelWarn),
-	}
+	server := httpserver.New(handler, m.Logger)
+	server.Addr, server.TLSConfig = m.Node.ListenAddress, m.Credentials.NewOptionalClientTLSConfig()
+	server.HTTP2.MaxConcurrentStreams = maxStreamsPerConnection
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	m.Logger.Info("manager started", "id", m.Node.ID, "address", m.Node.ListenAddress, "raft_address", m.Node.RaftListenAddress)
 	return fmt.Errorf("listen_address: %w", server.ListenAndServeTLS("", ""))

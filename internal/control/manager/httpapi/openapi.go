@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -14,12 +13,10 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
 	"github.com/palomar-broadcast/treecast/internal/document"
+	"github.com/palomar-broadcast/treecast/internal/httpserver"
 )
 
-const (
-	securitySchemeName = "token"
-	bodyReadTimeout    = 30 * time.Second
-)
+const securitySchemeName = "token"
 
 func newOperationRegistry() huma.API {
 	config := huma.DefaultConfig("Treecast", buildinfo.GetVersion())
@@ -55,7 +52,7 @@ func (urlListSchema) Schema(huma.Registry) *huma.Schema {
 func (s *Server) describeOperation(route api.Route, summary string) huma.Operation {
 	operation := huma.Operation{
 		OperationID: strings.ReplaceAll(strings.ToLower(summary), " ", "-"), Summary: summary,
-		Method: route.Method, Path: route.Path, MaxBodyBytes: maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
+		Method: route.Method, Path: route.Path, MaxBodyBytes: maxBodyBytes, BodyReadTimeout: httpserver.ReadTimeout,
 		Security:  []map[string][]string{{securitySchemeName: {string(route.Role)}}},
 		Responses: map[string]*huma.Response{"default": describeResponse[api.Problem](s, "Error", api.ProblemContentType)},
 	}
