@@ -25,6 +25,8 @@ type Report struct {
 	// DetouredStreams lists the streams for which this node uses its own detour.
 	DetouredStreams []uint32      `json:"detoured_streams,omitempty"`
 	Measurements    *Measurements `json:"measurements,omitempty"`
+	// Credentials is added by the process that runs the node.
+	Credentials CredentialReport `json:"credentials,omitzero"`
 }
 
 // StreamGeneration names one plan generation.

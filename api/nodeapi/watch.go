@@ -43,6 +43,8 @@ type Update struct {
 	Previous Position `json:"previous,omitzero"`
 	// Links replaces all the node's links when it is not nil.
 	Links []Link `json:"links,omitzero"`
+	// Revocations is set in a snapshot. Any change of it causes one.
+	Revocations Revocations `json:"revocations,omitzero"`
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`

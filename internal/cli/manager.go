@@ -26,7 +26,7 @@ With an empty data directory, the replica waits until a leader sends it the stat
 				return err
 			}
 			manager.TuneRuntime()
-			startCertificateReloader(cmd.Context(), credentials, node.CertificateFile, flags.newLogger(cmd))
+			startCertificateReloader(cmd.Context(), credentials, node, flags.newLogger(cmd))
 			return manager.Run(cmd.Context(), manager.Config{Node: node, Credentials: credentials, Admission: options, Logger: flags.newLogger(cmd)})
 		},
 	}

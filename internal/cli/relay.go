@@ -37,7 +37,7 @@ func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			startCertificateReloader(cmd.Context(), credentials, settings.CertificateFile, flags.newLogger(cmd))
+			startCertificateReloader(cmd.Context(), credentials, settings, flags.newLogger(cmd))
 			run := daemon.Run
 			if isEmulated {
 				run = instrument.Run

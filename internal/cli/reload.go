@@ -7,11 +7,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// startCertificateReloader reloads certificateFile on each SIGHUP until ctx ends.
-func startCertificateReloader(ctx context.Context, credentials *pki.Credentials, certificateFile string, logger *slog.Logger) {
+// startCertificateReloader reloads the keys, the certificate and the authorities of node on each SIGHUP until ctx ends.
+func startCertificateReloader(ctx context.Context, credentials *pki.Credentials, node *config.Node, logger *slog.Logger) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGHUP)
 	go func() {
@@ -22,10 +23,11 @@ func startCertificateReloader(ctx context.Context, credentials *pki.Credentials,
 				return
 			case <-signals:
 			}
-			if err := credentials.ReloadCertificate(certificateFile); err != nil {
+			if err := node.ReloadCredentials(credentials); err != nil {
 				logger.Error("certificate reload failed; the previous certificate stays in use", "error", err)
 			} else {
-				logger.Info("certificate reloaded", "expiry", credentials.Expiry())
+				status := credentials.GetStatus()
+				logger.Info("certificate reloaded", "expiry", status.ExpiresAt, "issuer", status.Issuer, "trusted_authorities", status.TrustedAuthorities)
 			}
 		}
 	}()

@@ -59,6 +59,15 @@ func (n *Node) LoadCredentials() (*pki.Credentials, error) {
 	return credentials, nil
 }
 
+// ReloadCredentials reads the node's files again into credentials. After an error, credentials is unchanged.
+func (n *Node) ReloadCredentials(credentials *pki.Credentials) error {
+	next, err := n.LoadCredentials()
+	if err != nil {
+		return err
+	}
+	return credentials.Replace(next)
+}
+
 // namedValue is a field of node.json.
 type namedValue struct{ name, value string }
 

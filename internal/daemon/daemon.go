@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	if options.Config.Role == pki.RoleRelay {
-		routes.Handle(witness.Path, requireRole(witness.NewHandler(dataPlane.GetInstalledPosition), pki.RoleManager))
+		routes.Handle(witness.Path, requireManager(options.Credentials, witness.NewHandler(dataPlane.GetInstalledPosition)))
 	}
 	return runServices(ctx, options, dataPlane, routes)
 }

@@ -8,15 +8,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/httpserver"
 	"github.com/palomar-broadcast/treecast/internal/pki"
-)
-
-const (
-	handshakeTimeout = 5 * time.Second
-	idleTimeout      = 5 * time.Minute
-	maxHeaderSize    = 16 << 10
 )
 
 // serveHTTP serves HTTP/1.1 on address until ctx ends. A nil tlsConfig selects plain HTTP.
@@ -28,11 +22,8 @@ func serveHTTP(ctx context.Context, address string, tlsConfig *tls.Config, handl
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
-	server := &http.Server{
-		Handler: handler, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-	}
+	server := httpserver.New(handler, logger)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve %s: %w", address, err)
@@ -40,11 +31,11 @@ func serveHTTP(ctx context.Context, address string, tlsConfig *tls.Config, handl
 	return nil
 }
 
-// requireRole restricts handler to clients with a node certificate for role.
-func requireRole(handler http.Handler, role pki.Role) http.Handler {
+// requireManager restricts handler to clients whose manager certificate is valid now.
+func requireManager(credentials *pki.Credentials, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if identity, err := pki.GetPeerIdentity(request.TLS); err != nil || identity.Role != role {
-			http.Error(writer, fmt.Sprintf("this path needs the certificate of a %s", role), http.StatusForbidden)
+		if identity, err := credentials.AuthenticateRequest(writer, request); err != nil || identity.Role != pki.RoleManager {
+			http.Error(writer, "this path needs a valid certificate of a manager", http.StatusForbidden)
 			return
 		}
 		handler.ServeHTTP(writer, request)

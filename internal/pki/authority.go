@@ -52,9 +52,9 @@ func GenerateAuthority(now time.Time) (KeyPair, error) {
 	return KeyPair{Certificate: encodeCertificate(der), PrivateKey: privateKey}, err
 }
 
-// ParseAuthority decodes a result of GenerateAuthority.
+// ParseAuthority decodes a result of GenerateAuthority. The pair may also hold the certificates of other authorities.
 func ParseAuthority(pair KeyPair) (*Authority, error) {
-	certificate, err := parseCertificate(pair.Certificate)
+	certificates, err := ParseCertificates(pair.Certificate)
 	if err != nil {
 		return nil, fmt.Errorf("CA certificate: %w", err)
 	}
@@ -62,11 +62,19 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("CA key: %w", err)
 	}
-	if !key.PublicKey.Equal(certificate.PublicKey) {
-		return nil, errors.New("the CA key does not match the CA certificate")
+	for _, certificate := range certificates {
+		if key.PublicKey.Equal(certificate.PublicKey) {
+			return &Authority{certificate: certificate, key: key}, nil
+		}
 	}
-	return &Authority{certificate: certificate, key: key}, nil
+	return nil, errors.New("the CA key does not match the CA certificate")
 }
+
+// Name returns the name that the authority's certificates have as their issuer.
+func (a *Authority) Name() string { return a.certificate.Subject.CommonName }
+
+// EncodeCertificate returns the authority's own certificate in PEM.
+func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.certificate.Raw) }
 
 // IssueKeyPair generates a node's keys and signs its certificate. The certificate is
 // also valid for hosts: the DNS names and IP addresses that browsers and curl connect to.

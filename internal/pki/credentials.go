@@ -1,43 +1,50 @@
 package pki
 
 import (
-	"bytes"
 	"crypto/ecdh"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// Credentials holds one node's keys, its certificate and the authority that it
-// trusts. It is safe for concurrent use.
+// Credentials holds one node's keys and certificate, the authorities that it trusts and the
+// revocations that it knows. All of these can change while the node runs, and every method
+// and TLS configuration uses the current values. It is safe for concurrent use.
 type Credentials struct {
 	Identity
-	certificate atomic.Pointer[tls.Certificate]
-	linkKey     *ecdh.PrivateKey
-	roots       *x509.CertPool
+	current atomic.Pointer[version]
+	// updateMutex orders the replacements of current.
+	updateMutex sync.Mutex
 }
 
-// LoadRoots reads the CA certificates in a PEM file.
-func LoadRoots(caFile string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("read CA certificate: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-	}
-	return roots, nil
+// version is the immutable content of Credentials between two changes.
+type version struct {
+	bundle
+	// revocations ends with the list that was added last. Each earlier list has entries that it lacks.
+	revocations []nodeapi.Revocations
+	replaced    chan struct{}
+}
+
+// bundle is the decoded content of a node's three PEM files.
+type bundle struct {
+	certificate *tls.Certificate
+	linkKey     *ecdh.PrivateKey
+	authorities []*x509.Certificate
+	// roots holds the same certificates as authorities.
+	roots *x509.CertPool
 }
 
 // LoadCredentials reads a node's PEM files and verifies that they belong together
 // and that the certificate has not expired.
 func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, error) {
-	roots, err := LoadRoots(caFile)
+	authorities, err := LoadCertificates(caFile)
 	if err != nil {
 		return nil, err
 	}
@@ -48,15 +55,15 @@ func LoadCredentials(caFile, certificateFile, keyFile string) (*Credentials, err
 	if pair.PrivateKey, err = os.ReadFile(keyFile); err != nil {
 		return nil, fmt.Errorf("read node key: %w", err)
 	}
-	credentials, err := ParseCredentials(roots, pair)
+	credentials, err := ParseCredentials(authorities, pair)
 	if err != nil {
 		return nil, fmt.Errorf("%s with %s: %w", certificateFile, keyFile, err)
 	}
 	return credentials, nil
 }
 
-// ParseCredentials decodes a result of Authority.IssueKeyPair and verifies it against roots.
-func ParseCredentials(roots *x509.CertPool, pair KeyPair) (*Credentials, error) {
+// ParseCredentials decodes a result of Authority.IssueKeyPair, which one of authorities must have signed.
+func ParseCredentials(authorities []*x509.Certificate, pair KeyPair) (*Credentials, error) {
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.PrivateKey)
 	if err != nil {
 		return nil, err
@@ -65,71 +72,57 @@ func ParseCredentials(roots *x509.CertPool, pair KeyPair) (*Credentials, error) 
 	if err != nil {
 		return nil, fmt.Errorf("link key: %w", err)
 	}
-	identity, err := verifyCertificate(roots, certificate.Leaf, linkKey.PublicKey().Bytes())
+	loaded := bundle{certificate: &certificate, linkKey: linkKey, authorities: authorities, roots: newPool(authorities)}
+	identity, err := loaded.verifyLinkCertificate(certificate.Leaf, linkKey.PublicKey().Bytes())
 	if err != nil {
 		return nil, err
 	}
-	credentials := &Credentials{Identity: identity, linkKey: linkKey, roots: roots}
-	credentials.certificate.Store(&certificate)
+	credentials := &Credentials{Identity: identity}
+	credentials.current.Store(&version{bundle: loaded, replaced: make(chan struct{})})
 	return credentials, nil
 }
 
-// ReloadCertificate makes later TLS and link handshakes use the certificate in certificateFile,
-// which must be valid for the same identity and keys. After an error the old one stays in use.
-func (c *Credentials) ReloadCertificate(certificateFile string) error {
-	leaf, err := LoadCertificate(certificateFile)
-	if err != nil {
-		return err
+// Replace adopts the keys, the certificate and the authorities of next, which must have the
+// same identity. It keeps the revocations.
+func (c *Credentials) Replace(next *Credentials) error {
+	if next.Identity != c.Identity {
+		return fmt.Errorf("the new certificate is that of %s %s, expected %s %s", next.Role, next.ID, c.Role, c.ID)
 	}
-	identity, err := verifyCertificate(c.roots, leaf, c.linkKey.PublicKey().Bytes())
-	if err != nil {
-		return fmt.Errorf("%s: %w", certificateFile, err)
-	}
-	current := c.certificate.Load()
-	if identity != c.Identity || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, current.Leaf.RawSubjectPublicKeyInfo) {
-		return fmt.Errorf("%s is not a renewal of the certificate of %s %s", certificateFile, c.Role, c.ID)
-	}
-	c.certificate.Store(&tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: current.PrivateKey, Leaf: leaf})
+	c.updateVersion(func(changed *version) { changed.bundle = next.current.Load().bundle })
 	return nil
 }
+
+func (c *Credentials) updateVersion(modify func(*version)) {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	next := new(*c.current.Load())
+	next.replaced = make(chan struct{})
+	modify(next)
+	close(c.current.Swap(next).replaced)
+}
+
+// Changed returns a channel that the next call of Replace or AddRevocations closes.
+func (c *Credentials) Changed() <-chan struct{} { return c.current.Load().replaced }
 
 // Expiry returns the time at which the node's certificate expires.
-func (c *Credentials) Expiry() time.Time { return c.certificate.Load().Leaf.NotAfter }
+func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
 
-// LinkPrivateKey returns the node's static X25519 key for link sessions.
-func (c *Credentials) LinkPrivateKey() []byte { return c.linkKey.Bytes() }
-
-// LinkCredential returns the node's certificate in DER. The caller must not modify it.
-func (c *Credentials) LinkCredential() []byte { return c.certificate.Load().Leaf.Raw }
-
-// VerifyLinkPeer returns an error unless credential is a valid certificate that binds
-// the relay or gateway peerID to the X25519 key publicKey.
-func (c *Credentials) VerifyLinkPeer(peerID string, publicKey, credential []byte) error {
-	certificate, err := x509.ParseCertificate(credential)
-	if err != nil {
-		return fmt.Errorf("certificate of peer %s: %w", peerID, err)
-	}
-	identity, err := verifyCertificate(c.roots, certificate, publicKey)
-	if err != nil {
-		return fmt.Errorf("certificate of peer %s: %w", peerID, err)
-	}
-	if identity.ID != peerID || identity.Role == RoleManager {
-		return fmt.Errorf("peer %s sent the certificate of %s %s", peerID, identity.Role, identity.ID)
-	}
-	return nil
+// GetStatus describes the node's certificate and the authorities that it trusts.
+func (c *Credentials) GetStatus() api.CertificateStatus {
+	current := c.current.Load()
+	leaf := current.certificate.Leaf
+	return api.CertificateStatus{Issuer: leaf.Issuer.CommonName, ExpiresAt: leaf.NotAfter, TrustedAuthorities: ListNames(current.authorities)}
 }
 
-func verifyCertificate(roots *x509.CertPool, certificate *x509.Certificate, linkPublicKey []byte) (Identity, error) {
-	if !hasLinkKey(certificate, linkPublicKey) {
-		return Identity{}, errors.New("the link key does not match the certificate")
-	}
-	options := x509.VerifyOptions{Roots: roots, CurrentTime: time.Now()}
-	// A wall clock that steps backward must not take links down at their next handshake.
-	if options.CurrentTime.Before(certificate.NotBefore) {
-		options.CurrentTime = certificate.NotBefore
-	}
-	if _, err := certificate.Verify(options); err != nil {
-		return Identity{}, err
-	}
-	return parseIdentity(certificate)
+// GetLinkIdentity returns the node's static X25519 key and the DER certificate that
+// names it. The caller must not modify them.
+func (c *Credentials) GetLinkIdentity() (privateKey, credential []byte) {
+	current := c.current.Load()
+	return current.linkKey.Bytes(), current.certificate.Leaf.Raw
 }
+
+// LinkPrivateKey returns the first result of GetLinkIdentity.
+func (c *Credentials) LinkPrivateKey() []byte { return c.current.Load().linkKey.Bytes() }
+
+// LinkCredential returns the second result of GetLinkIdentity.
+func (c *Credentials) LinkCredential() []byte { return c.current.Load().certificate.Leaf.Raw }

@@ -7,12 +7,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
@@ -28,17 +27,20 @@ func newTestAuthority() testAuthority {
 	return testAuthority{authority, roots}
 }
 
-func (a testAuthority) issueCredentials(id string, role Role) *Credentials {
-	return must.Get(ParseCredentials(a.roots, must.Get(a.IssueKeyPair(Identity{id, role}, nil, time.Now(), DefaultValidity))))
+// issueCredentials returns credentials that trust a and otherAuthorities.
+func (a testAuthority) issueCredentials(id string, role Role, otherAuthorities ...*x509.Certificate) *Credentials {
+	pair := must.Get(a.IssueKeyPair(Identity{id, role}, nil, time.Now(), DefaultValidity))
+	return must.Get(ParseCredentials(append(otherAuthorities, a.certificate), pair))
 }
 
 // renewAt returns the certificate of credentials, valid for one year from offset after now.
 func (a testAuthority) renewAt(credentials *Credentials, offset time.Duration) *x509.Certificate {
-	return must.Get(parseCertificate(must.Get(a.RenewCertificate(credentials.certificate.Load().Leaf, time.Now().Add(offset), DefaultValidity))))
+	leaf := credentials.current.Load().certificate.Leaf
+	return must.Get(ParseCertificates(must.Get(a.RenewCertificate(leaf, time.Now().Add(offset), DefaultValidity))))[0]
 }
 
 func getLinkPublicKey(credentials *Credentials) []byte {
-	return credentials.linkKey.PublicKey().Bytes()
+	return credentials.current.Load().linkKey.PublicKey().Bytes()
 }
 
 // checkError requires no error if expected is empty, and otherwise one that contains expected.
@@ -98,8 +100,10 @@ func runHandshake(serverConfig, clientConfig *tls.Config) (serverState, clientSt
 func TestTLSAuthentication(t *testing.T) {
 	authority := newTestAuthority()
 	manager, relay := authority.issueCredentials("manager-1", RoleManager), authority.issueCredentials("nyc", RoleRelay)
-	foreignConfig := newTestAuthority().issueCredentials("nyc", RoleRelay).NewClientTLSConfig(AnyManager)
-	foreignConfig.RootCAs = authority.roots
+	foreignConfig := newTestAuthority().issueCredentials("nyc", RoleRelay, authority.certificate).NewClientTLSConfig(AnyManager)
+	foreignManager := newTestAuthority().issueCredentials("manager-1", RoleManager, authority.certificate)
+	revoked := authority.issueCredentials("manager-2", RoleManager)
+	manager.AddRevocations(nodeapi.Revocations{Nodes: []string{revoked.ID}})
 	anonymousConfig := NewAnonymousTLSConfig(authority.roots, AnyManager)
 	tests := []struct {
 		name           string
@@ -114,6 +118,9 @@ func TestTLSAuthentication(t *testing.T) {
 		{"wrong client role", manager.NewServerTLSConfig(RoleManager), relay.NewClientTLSConfig(AnyManager), Identity{}, "has role relay"},
 		{"relay as manager", relay.NewOptionalClientTLSConfig(), anonymousConfig, Identity{}, "not " + AnyManager},
 		{"id in another case", relay.NewOptionalClientTLSConfig(), manager.NewClientTLSConfig(FormatServerName("NYC")), Identity{}, "is valid for"},
+		{"server of another authority", foreignManager.NewOptionalClientTLSConfig(), relay.NewClientTLSConfig(AnyManager), Identity{}, "unknown authority"},
+		{"revoked client", manager.NewServerTLSConfig(RoleManager), revoked.NewClientTLSConfig(AnyManager), Identity{}, "manager-2 are revoked"},
+		{"revoked server", revoked.NewServerTLSConfig(RoleManager), manager.NewClientTLSConfig(AnyManager), Identity{}, "manager-2 are revoked"},
 		{"another authority", manager.NewOptionalClientTLSConfig(), foreignConfig, Identity{}, "unknown authority"},
 	}
 	for _, test := range tests {
@@ -125,39 +132,49 @@ func TestTLSAuthentication(t *testing.T) {
 	}
 }
 
-func TestReloadCertificate(t *testing.T) {
-	authority := newTestAuthority()
-	relay := authority.issueCredentials("nyc", RoleRelay)
-	serverConfig, clientConfig := relay.NewServerTLSConfig(RoleRelay), relay.NewClientTLSConfig(FormatServerName("nyc"))
-	renewed := authority.renewAt(relay, time.Hour).Raw
+func TestConfigurationsFollowRotation(t *testing.T) {
+	previous, next := newTestAuthority(), newTestAuthority()
+	manager, relay := previous.issueCredentials("manager-1", RoleManager), previous.issueCredentials("nyc", RoleRelay)
+	serverConfig, clientConfig := manager.NewServerTLSConfig(RoleRelay), relay.NewClientTLSConfig(AnyManager)
+	firstConnection, _, _ := runHandshake(serverConfig, clientConfig)
+	outdated := previous.issueCredentials("chi", RoleRelay, next.certificate)
 	steps := []struct {
-		name          string
-		der           []byte
-		expectedError string
+		name             string
+		issuer           testAuthority
+		otherAuthorities []*x509.Certificate
+		acceptsPrevious  bool
 	}{
-		{"renewed", renewed, ""},
-		{"expired", authority.renewAt(relay, -2*DefaultValidity).Raw, "expired"},
-		{"other keys", authority.issueCredentials("nyc", RoleRelay).LinkCredential(), "does not match"},
-		{"truncated", renewed[:50], "malformed"},
+		{"add", previous, []*x509.Certificate{next.certificate}, true},
+		{"switch", next, []*x509.Certificate{previous.certificate}, true},
+		{"retire", next, nil, false},
 	}
-	path := filepath.Join(t.TempDir(), "node.crt")
 	for _, step := range steps {
-		checkError(t, step.name, errors.Join(os.WriteFile(path, encodeCertificate(step.der), 0o600), relay.ReloadCertificate(path)), step.expectedError)
-		serverState, clientState, err := runHandshake(serverConfig, clientConfig)
-		if err != nil {
-			t.Fatalf("%s: %v", step.name, err)
+		for _, node := range []*Credentials{manager, relay} {
+			checkError(t, step.name, node.Replace(step.issuer.issueCredentials(node.ID, node.Role, step.otherAuthorities...)), "")
+			serverState, clientState, err := runHandshake(serverConfig, clientConfig)
+			if err != nil {
+				t.Fatalf("%s on %s: %v", step.name, node.ID, err)
+			}
+			if !bytes.Equal(serverState.PeerCertificates[0].Raw, relay.LinkCredential()) || !bytes.Equal(clientState.PeerCertificates[0].Raw, manager.LinkCredential()) {
+				t.Errorf("%s on %s: the handshake does not use the current certificates", step.name, node.ID)
+			}
 		}
-		for _, presented := range [][]byte{serverState.PeerCertificates[0].Raw, clientState.PeerCertificates[0].Raw, relay.LinkCredential()} {
-			if !bytes.Equal(presented, renewed) {
-				t.Errorf("%s: the node does not present the renewed certificate", step.name)
+		_, _, handshakeErr := runHandshake(serverConfig, outdated.NewClientTLSConfig(AnyManager))
+		for name, err := range map[string]error{
+			"new connection": handshakeErr, "open connection": manager.VerifyPeer(firstConnection),
+			"link": relay.VerifyLinkPeer("chi", getLinkPublicKey(outdated), outdated.LinkCredential()),
+		} {
+			if (err == nil) != step.acceptsPrevious {
+				t.Errorf("%s: %s with a certificate of the previous authority has error %v", step.name, name, err)
 			}
 		}
 	}
+	checkError(t, "another identity", relay.Replace(manager), "expected relay nyc")
 }
 
 func TestAuthorityRejectsInvalidInput(t *testing.T) {
 	authority := newTestAuthority()
-	certificate := authority.issueCredentials("nyc", RoleRelay).certificate.Load().Leaf
+	certificate := authority.issueCredentials("nyc", RoleRelay).current.Load().certificate.Leaf
 	_, err := newTestAuthority().RenewCertificate(certificate, time.Now(), time.Hour)
 	checkError(t, "foreign certificate", err, "not issued by this CA")
 	_, err = authority.RenewCertificate(certificate, time.Now(), authorityValidity)

@@ -3,7 +3,8 @@
 // One certificate authority signs one ECDSA P-256 certificate for each node. The
 // certificate carries the node's id (common name), its role (organizational unit)
 // and its X25519 link key (a URI name), so it authenticates both TLS connections
-// and link sessions.
+// and link sessions. While the authority is being replaced, a node trusts two. A revocation
+// names an id, and so applies to every certificate that was or will be issued for it.
 package pki
 
 import (
@@ -56,13 +57,13 @@ func FormatServerName(id string) string {
 	return fmt.Sprintf("%x.node.treecast.internal", digest[:16])
 }
 
-// GetPeerIdentity returns the identity in the verified certificate of a connection's
-// peer. It returns an error if state is nil or the peer sent no certificate.
+// GetPeerIdentity returns the identity that a connection's peer proved in the handshake. It
+// returns an error if state is nil or the peer sent no certificate. Use Credentials.AuthenticatePeer to authorize.
 func GetPeerIdentity(state *tls.ConnectionState) (Identity, error) {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil || len(state.PeerCertificates) == 0 {
 		return Identity{}, errors.New("the peer sent no node certificate")
 	}
-	return parseIdentity(state.VerifiedChains[0][0])
+	return parseIdentity(state.PeerCertificates[0])
 }
 
 func parseIdentity(certificate *x509.Certificate) (Identity, error) {
@@ -78,8 +79,13 @@ func formatLinkKeyURI(publicKey []byte) *url.URL {
 	return &url.URL{Scheme: "urn", Opaque: linkKeyURIPrefix + base64.RawURLEncoding.EncodeToString(publicKey)}
 }
 
-// hasLinkKey reports whether certificate names the X25519 key publicKey.
-func hasLinkKey(certificate *x509.Certificate, publicKey []byte) bool {
-	return len(publicKey) == linkKeySize && len(certificate.URIs) == 1 &&
-		certificate.URIs[0].String() == formatLinkKeyURI(publicKey).String()
+// ParseLinkKey returns the X25519 public key that certificate names. It does not verify the certificate.
+func ParseLinkKey(certificate *x509.Certificate) ([]byte, error) {
+	if len(certificate.URIs) == 1 {
+		encoded, hasPrefix := strings.CutPrefix(certificate.URIs[0].String(), "urn:"+linkKeyURIPrefix)
+		if publicKey, err := base64.RawURLEncoding.DecodeString(encoded); hasPrefix && err == nil && len(publicKey) == linkKeySize {
+			return publicKey, nil
+		}
+	}
+	return nil, fmt.Errorf("certificate of %q names no link key", certificate.Subject.CommonName)
 }

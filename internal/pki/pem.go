@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
+	"slices"
 )
 
 const (
@@ -23,25 +24,64 @@ func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: der})
 }
 
-// LoadCertificate reads the first PEM block of a file. It does not verify the certificate.
-func LoadCertificate(path string) (*x509.Certificate, error) {
+// LoadCertificates reads the PEM certificates in a file, which must hold at least one. It does not verify them.
+func LoadCertificates(path string) ([]*x509.Certificate, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read certificate: %w", err)
 	}
-	certificate, err := parseCertificate(data)
+	certificates, err := ParseCertificates(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return certificate, nil
+	return certificates, nil
 }
 
-func parseCertificate(data []byte) (*x509.Certificate, error) {
-	block, _ := pem.Decode(data)
-	if block == nil || block.Type != certificateBlockType {
+// LoadCertificate returns the first result of LoadCertificates.
+func LoadCertificate(path string) (*x509.Certificate, error) {
+	certificates, err := LoadCertificates(path)
+	if err != nil {
+		return nil, err
+	}
+	return certificates[0], nil
+}
+
+// LoadRoots returns the result of LoadCertificates as a pool.
+func LoadRoots(caFile string) (*x509.CertPool, error) {
+	authorities, err := LoadCertificates(caFile)
+	return newPool(authorities), err
+}
+
+// ParseCertificates decodes the PEM certificates in data, which must hold at least one.
+func ParseCertificates(data []byte) ([]*x509.Certificate, error) {
+	var der []byte
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == certificateBlockType {
+			der = append(der, block.Bytes...)
+		}
+	}
+	if len(der) == 0 {
 		return nil, fmt.Errorf("no PEM block of type %s", certificateBlockType)
 	}
-	return x509.ParseCertificate(block.Bytes)
+	return x509.ParseCertificates(der)
+}
+
+// ListNames returns the sorted common names of certificates.
+func ListNames(certificates []*x509.Certificate) []string {
+	names := make([]string, len(certificates))
+	for index, certificate := range certificates {
+		names[index] = certificate.Subject.CommonName
+	}
+	slices.Sort(names)
+	return names
+}
+
+func newPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }
 
 func encodePrivateKeys(keys ...any) ([]byte, error) {

@@ -15,6 +15,8 @@ type Grant struct {
 	Site      string        `json:"site"`
 	StreamID  string        `json:"stream"`
 	Direction api.Direction `json:"direction"`
+	// Token is the fingerprint of the API token that asked for the ticket.
+	Token string `json:"token,omitempty"`
 }
 
 // ticketAudience names the purpose and the version of a ticket.
@@ -30,12 +32,13 @@ type ticketClaims struct {
 // SignTicket returns a JSON Web Token that states grant. A gateway verifies it
 // with the authority alone, so it needs neither the API's tokens nor a manager.
 func (c *Credentials) SignTicket(grant Grant, expiry time.Time) (string, error) {
+	certificate := c.current.Load().certificate
 	claims := ticketClaims{
 		RegisteredClaims: jwt.RegisteredClaims{Audience: jwt.ClaimStrings{ticketAudience}, ExpiresAt: jwt.NewNumericDate(expiry)},
 		Grant:            grant,
-		Certificate:      c.certificate.Load().Leaf.Raw,
+		Certificate:      certificate.Leaf.Raw,
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(c.certificate.Load().PrivateKey)
+	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(certificate.PrivateKey)
 }
 
 // VerifyTicket returns the grant of an unexpired ticket that a manager signed for this node.
@@ -46,8 +49,11 @@ func (c *Credentials) VerifyTicket(ticket string) (Grant, error) {
 		if err != nil {
 			return nil, err
 		}
-		_, err = certificate.Verify(x509.VerifyOptions{Roots: c.roots, DNSName: AnyManager})
-		return certificate.PublicKey, err
+		signer, err := c.current.Load().verifyChain(certificate, AnyManager, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		return certificate.PublicKey, c.checkRevocation(signer)
 	}
 	if _, err := jwt.ParseWithClaims(ticket, &claims, getManagerKey, jwt.WithAudience(ticketAudience),
 		jwt.WithValidMethods([]string{jwt.SigningMethodES256.Name}), jwt.WithExpirationRequired()); err != nil {
@@ -56,5 +62,17 @@ func (c *Credentials) VerifyTicket(ticket string) (Grant, error) {
 	if claims.Site != c.ID {
 		return Grant{}, fmt.Errorf("the ticket is for site %q, this is %s", claims.Site, c.ID)
 	}
+	if err := c.AuthorizeGrant(claims.Grant); err != nil {
+		return Grant{}, err
+	}
 	return claims.Grant, nil
+}
+
+// AuthorizeGrant returns an error if the token of grant is revoked. Only that ends an open
+// connection: a stream stays on air when its ticket or token expires, or the signer is removed.
+func (c *Credentials) AuthorizeGrant(grant Grant) error {
+	if c.IsTokenRevoked(grant.Token) {
+		return fmt.Errorf("the token is %w", ErrRevoked)
+	}
+	return nil
 }

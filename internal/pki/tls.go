@@ -5,46 +5,76 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"time"
 )
 
-// NewServerTLSConfig returns a configuration that accepts only clients with a
-// certificate of the cluster's authority for one of clientRoles.
+// A tls.Config holds a fixed pool of authorities, and the authorities of a node change while
+// it runs. The configurations of Credentials therefore turn the built-in verification off,
+// and verify the peer in VerifyConnection, which also runs when a session is resumed.
+
+// NewServerTLSConfig returns a configuration that accepts only clients that
+// AuthenticatePeer accepts and that have one of clientRoles.
 func (c *Credentials) NewServerTLSConfig(clientRoles ...Role) *tls.Config {
 	config := c.NewOptionalClientTLSConfig()
-	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		client, err := GetPeerIdentity(&state)
-		if err != nil {
-			return err
-		}
-		if !slices.Contains(clientRoles, client.Role) {
+		client, err := c.authenticateHandshake(state, "")
+		if err == nil && !slices.Contains(clientRoles, client.Role) {
 			return fmt.Errorf("client %s has role %s, must have one of %v", client.ID, client.Role, clientRoles)
 		}
-		return nil
+		return err
 	}
 	return config
 }
 
-// NewOptionalClientTLSConfig returns a server configuration that also accepts clients
-// without a certificate. Each handler must authorize by GetPeerIdentity or by a token.
+// NewOptionalClientTLSConfig returns a server configuration that also accepts clients without a
+// certificate, and revoked ones, so that a response can tell them why they are refused. Each
+// handler must authorize by AuthenticatePeer or by a token.
 func (c *Credentials) NewOptionalClientTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
-		ClientCAs:      c.roots,
-		ClientAuth:     tls.VerifyClientCertIfGiven,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load().certificate, nil },
+		ClientAuth:     tls.RequestClientCert,
+		// The names in this pool keep a browser from offering its user's unrelated certificates. Nodes ignore them.
+		ClientCAs: c.current.Load().roots,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil
+			}
+			return c.current.Load().verifyHandshake(state, "")
+		},
 	}
 }
 
 // NewClientTLSConfig returns a configuration that presents the node's certificate and
 // accepts only serverName, which is AnyManager or a result of FormatServerName.
 func (c *Credentials) NewClientTLSConfig(serverName string) *tls.Config {
-	config := NewAnonymousTLSConfig(c.roots, serverName)
-	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil }
-	return config
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: serverName, InsecureSkipVerify: true,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current.Load().certificate, nil },
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := c.authenticateHandshake(state, serverName)
+			return err
+		},
+	}
 }
 
 // NewAnonymousTLSConfig is Credentials.NewClientTLSConfig for a client that is not a node.
 func NewAnonymousTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverName}
+}
+
+func (c *Credentials) authenticateHandshake(state tls.ConnectionState, serverName string) (Identity, error) {
+	if err := c.current.Load().verifyHandshake(state, serverName); err != nil {
+		return Identity{}, err
+	}
+	return c.AuthenticatePeer(&state)
+}
+
+// verifyHandshake replaces the verification of package tls, and returns the same type of error. The peer must have sent a certificate.
+func (b bundle) verifyHandshake(state tls.ConnectionState, serverName string) error {
+	if _, err := b.verifyChain(state.PeerCertificates[0], serverName, time.Now()); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+	}
+	return nil
 }

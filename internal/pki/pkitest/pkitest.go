@@ -48,7 +48,11 @@ func (a *Authority) IssueCredentials(id string, role pki.Role) *pki.Credentials 
 	if err != nil {
 		a.t.Fatal(err)
 	}
-	credentials, err := pki.ParseCredentials(a.Roots, pair)
+	authorities, err := pki.ParseCertificates(a.authority.EncodeCertificate())
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	credentials, err := pki.ParseCredentials(authorities, pair)
 	if err != nil {
 		a.t.Fatal(err)
 	}
