@@ -33,14 +33,10 @@ type Stream struct {
 	// Input is set at the source and Output at each receiver, with or without URLs.
 	Input  *Input  `json:"input,omitempty"`
 	Output *Output `json:"output,omitempty"`
-	// FinalGeneration is zero unless the stream is deleted and still draining. The source then
-	// accepts no input, and ID may belong to a newer stream. The routes from FinalGeneration on
-	// repeat earlier ones, and their markers follow the stream's last packet.
-	FinalGeneration uint32 `json:"final_generation,omitempty"`
+	// IsDeleted is true while a deleted stream delivers what its source has already accepted.
+	// The source accepts no more input, and ID may belong to a newer stream.
+	IsDeleted bool `json:"deleted,omitempty"`
 }
-
-// IsDeleted reports whether the stream only delivers what its source has already accepted.
-func (s *Stream) IsDeleted() bool { return s.FinalGeneration != 0 }
 
 // Route is one node's slice of one plan generation.
 type Route struct {
@@ -60,6 +56,8 @@ type Route struct {
 // Input tells the source gateway where messages come from. An empty URL selects the native protocol.
 type Input struct {
 	URL string `json:"url,omitempty"`
+	// Revision rises with each change of URL, so a gateway also notices a URL that was replaced and restored.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 // Output tells a receiving gateway how to release messages.

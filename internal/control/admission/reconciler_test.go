@@ -85,7 +85,7 @@ func TestUnreachableReceiverIsWaivedOnlyInAStableOutage(t *testing.T) {
 	c.expectGenerations("s", api.StreamActive, 2)
 }
 
-func TestPolicedRateFitsEveryGeneration(t *testing.T) {
+func TestNewRateAppliesWithoutAFurtherCommand(t *testing.T) {
 	c := newTransitCluster(t)
 	expectPolicedRate := func(expectedBps int64) {
 		t.Helper()
@@ -94,10 +94,7 @@ func TestPolicedRateFitsEveryGeneration(t *testing.T) {
 		}
 	}
 	c.mustSubmit(newRateUpdate(16))
-	expectPolicedRate(8e6)
-	c.runStep()
 	expectPolicedRate(16e6)
-	c.expectGenerations("s", api.StreamInstalling, 2)
 	c.runStep()
 	c.expectGenerations("s", api.StreamActive, 2)
 

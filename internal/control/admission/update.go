@@ -35,6 +35,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if len(changes) == 0 {
 		return Decision{}, nil
 	}
+	if stream.Spec.Input != previous.Spec.Input {
+		stream.InputRevision++
+	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Definition: &stream.Definition}
 	if len(planChanges) > 0 {
 		if !canAddGenerations(stream) {

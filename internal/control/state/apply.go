@@ -165,9 +165,7 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
 	hasNewURLs := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
-	// A higher rate takes effect only when the slower generations are retired.
-	hasHigherRate := len(previous.Generations) > 0 && s.PolicedBps() > previous.PolicedBps()
-	if hasNewURLs || hasHigherRate {
+	if hasNewURLs {
 		s.IsActive, s.EndpointsChangedAt = false, position
 	}
 	if hasNewURLs || change.changesReservations() {

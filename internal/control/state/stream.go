@@ -53,6 +53,8 @@ type Definition struct {
 	// MTU and LatencyParts are fixed at admission.
 	MTU          int              `json:"mtu"`
 	LatencyParts api.LatencyParts `json:"latency_parts"`
+	// InputRevision counts the changes of Spec.Input.
+	InputRevision uint64 `json:"input_revision,omitempty"`
 }
 
 // LatencyMs returns the requested playout latency, or else the automatic one.
@@ -98,7 +100,7 @@ type Stream struct {
 	IsActive bool `json:"active,omitempty"`
 	// ConfirmedGeneration is the newest generation that is known to carry the stream.
 	ConfirmedGeneration uint32 `json:"confirmed_generation,omitempty"`
-	// EndpointsChangedAt is the position of new URLs or a new policed rate, until the gateways have installed it.
+	// EndpointsChangedAt is the position of new URLs or of the deletion, until the gateways have installed it.
 	EndpointsChangedAt nodeapi.Position `json:"endpoints_changed_at,omitzero"`
 	// ReplanRefusal says why the last attempt to avoid what is down or drained failed.
 	ReplanRefusal string `json:"replan_refusal,omitempty"`
@@ -107,8 +109,8 @@ type Stream struct {
 	LastGeneration uint32              `json:"last_generation"`
 	// TableRevision counts the changes that nodes can see.
 	TableRevision uint64 `json:"table_revision"`
-	// FinalGeneration is zero until the stream is deleted. It is then the first generation that the deletion added.
-	FinalGeneration uint32 `json:"final_generation,omitempty"`
+	// IsDeleted is true from a deletion until the stream has drained. It keeps its reservations and outputs, but not its id or its input.
+	IsDeleted bool `json:"deleted,omitempty"`
 
 	listeners listenerSet
 	exposure  *exposureCache
@@ -134,15 +136,6 @@ func (s *Stream) ListTargets() []Generation {
 		return []Generation{s.Base(), newest}
 	}
 	return s.Generations[len(s.Generations)-1:]
-}
-
-// PolicedBps returns the payload rate that the source admits, which fits every generation.
-func (s *Stream) PolicedBps() int64 {
-	rateBps := s.Newest().RateBps
-	for _, generation := range s.Generations {
-		rateBps = min(rateBps, generation.RateBps)
-	}
-	return rateBps
 }
 
 // ComputeReservations returns what the stream holds in the ledger.

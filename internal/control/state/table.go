@@ -79,8 +79,8 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 
 func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi.Stream {
 	entry := nodeapi.Stream{
-		Number: stream.Number, ID: stream.ID, RateBps: stream.PolicedBps(),
-		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, FinalGeneration: stream.FinalGeneration,
+		Number: stream.Number, ID: stream.ID, RateBps: stream.Base().RateBps,
+		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
 	}
 	for _, generation := range stream.Generations {
 		if planNode, found := generation.Plan.FindNode(node); found {
@@ -88,7 +88,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		}
 	}
 	if node == stream.Base().Plan.Source {
-		entry.Input = &nodeapi.Input{URL: stream.Spec.Input}
+		entry.Input = &nodeapi.Input{URL: stream.Spec.Input, Revision: stream.InputRevision}
 	} else if !s.graph.IsRelay(node) {
 		entry.Output = s.buildOutput(stream, node)
 	}
