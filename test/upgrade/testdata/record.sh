@@ -1,0 +1,70 @@
+#!/bin/bash
+# Records what a released binary stores, for the tests of this package.
+#
+#   record.sh BINARY c0872c7.tar.gz
+#
+# The archive holds cluster/ (the output of init, with every node's data directory after
+# SIGKILL), treecast.backup, and expected/ (the binary's own API responses for that state).
+# Each manager has a snapshot and a log tail. The keys protect nothing.
+set -euo pipefail
+treecast=$(realpath "$1") archive=$(realpath "$2")
+cd "$(mktemp -d)"
+cat > topology.yaml <<EOF
+managers:
+  - {id: manager-1, address: "127.77.0.1:27400"}
+  - {id: manager-2, address: "127.77.0.2:27400"}
+  - {id: manager-3, address: "127.77.0.3:27400"}
+relays:
+$(for index in 1 2 3 4; do echo "  - {id: r$index, address: \"127.77.1.$index:27400\"}"; done)
+sites:
+  - {id: studio, address: "127.77.2.1:27400"}
+  - {id: east, address: "127.77.2.2:27400"}
+  - {id: west, address: "127.77.2.3:27400"}
+links:
+$(for site in studio east west; do for index in 1 2 3 4; do echo "  - {a: $site, b: r$index, capacity_mbps: 100, delay_ms: $index}"; done; done)
+EOF
+"$treecast" init --topology topology.yaml --dir cluster
+export TREECAST_CONFIG=$PWD/cluster/cluster.json
+trap 'kill -KILL $(jobs -p) 2> /dev/null || true' EXIT
+start_nodes() {
+  for id in "${@:2}"; do "$treecast" "$1" --config "cluster/nodes/$id/node.json" 2> "$id.log" & done
+}
+for id in manager-{1,2,3}; do "$treecast" manager bootstrap --config "cluster/nodes/$id/node.json"; done
+start_nodes manager manager-{1,2,3}
+start_nodes relay r{1,2,3,4}
+start_nodes gateway studio east west
+run_command() { "$treecast" "$@" > /dev/null; }
+run_command status --wait
+
+mkdir expected
+run_command stream create match --source studio --receivers east,west --rate-mbps 8 --label event=final --wait \
+  --input 'srt://127.77.2.1:29000?mode=listener&passphrase=fixture-passphrase' --output east=udp://127.77.2.2:29001
+run_command stream create news --source east --receivers west --rate-mbps 0.02 --protection hitless --mode best-effort --latency-ms 400 --wait
+run_command stream create deleted --source west --receivers east --rate-mbps 3 --wait
+"$treecast" token create viewer --role viewer > expected/valid.token
+"$treecast" token create revoked --role operator > expected/revoked.token
+# A manager takes a snapshot after 1 MiB of log entries.
+padding=$(printf '%0256d' 0)
+run_command stream update deleted $(for index in {10..40}; do echo "--label=$index${padding:2}=$padding"; done)
+for index in {1..70}; do run_command stream update deleted --label "count=$index"; done
+sleep 3
+
+run_command stream delete deleted
+run_command stream update match --rate-mbps 12 --wait
+run_command stream create feed --source studio --receivers east,west --rate-mbps 2 --burst-ms 100 --wait \
+  --input udp://127.77.2.1:29002 --output west=udp://127.77.2.3:29003
+run_command stream update feed --remove-receivers east --wait
+run_command token revoke revoked
+run_command node revoke r4
+"$treecast" topology export | sed 's/capacity_mbps: 100/capacity_mbps: 120/' > changed.yaml
+run_command topology apply changed.yaml
+run_command link drain studio:r1 --wait
+sleep 8 # Nodes save their tables within 7.5 s.
+
+for command in "stream list" "node list" "link list" "token list" "topology export" "events --limit 1000"; do
+  "$treecast" $command --json > "expected/${command%% *}.json"
+done
+run_command backup treecast.backup
+kill -KILL $(jobs -p)
+wait || true
+tar --owner=0 --group=0 -czf "$archive" cluster expected treecast.backup
