@@ -29,6 +29,8 @@ type InputStatus struct {
 	PolicerDropCount uint64 `json:"policer_drop_count"`
 	// SocketDropCount counts messages lost ahead of the policer: in the kernel's socket buffer, or by SRT.
 	SocketDropCount uint64 `json:"socket_drop_count"`
+	// DiscardCount counts the messages that a paused or isolated gateway held and could not deliver: it had no more room, or the input had changed.
+	DiscardCount uint64 `json:"discard_count,omitempty"`
 	// SocketBufferBytes is the receive buffer that the kernel granted to a UDP input.
 	SocketBufferBytes int `json:"socket_buffer_bytes,omitempty"`
 	// RejectedCount counts the datagrams or connections of a second or disallowed sender.

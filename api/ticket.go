@@ -35,6 +35,8 @@ type DiscontinuityReason string
 const (
 	// DiscontinuityLoss replaces messages that the network could not repair.
 	DiscontinuityLoss DiscontinuityReason = "loss"
+	// DiscontinuityInputLoss replaces messages that the source gateway dropped. Its InputStatus counts them by cause.
+	DiscontinuityInputLoss DiscontinuityReason = "input-loss"
 	// DiscontinuitySourceRestart follows a restart of the source gateway.
 	DiscontinuitySourceRestart DiscontinuityReason = "source-restart"
 	// DiscontinuitySenderAbort follows the last message of a sender that left without finishing.

@@ -62,6 +62,7 @@ func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (sock
 		return nil, false, err
 	}
 	upgrade.Header = http.Header{"Authorization": {"Bearer " + ticket.Secret}, "Connection": {"Upgrade"}, "Upgrade": {native.Protocol}}
+	upgrade.Header.Set(native.CreditHeader, "1")
 	transport := &http.Transport{
 		DialContext:           c.transport.DialContext,
 		TLSClientConfig:       pki.NewAnonymousTLSConfig(c.transport.TLSClientConfig.RootCAs, pki.FormatServerName(ticket.Site)),

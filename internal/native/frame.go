@@ -5,6 +5,10 @@
 // GET for Path with a ticket as its bearer token and an upgrade to Protocol. The
 // ticket names the stream and the direction. After status 101 both sides exchange
 // frames: a type (8 bits), a big-endian size (16 bits), and that many bytes.
+//
+// A sender that sets CreditHeader sends only what the gateway has room for. The gateway
+// can then always read, and so it sees at once when the sender leaves. With TCP's flow
+// control alone, the end of the connection would wait behind megabytes of messages.
 package native
 
 import (
@@ -22,6 +26,12 @@ const (
 	Path = "/native/stream"
 	// Protocol is the value of the Upgrade header. It carries the protocol's version.
 	Protocol = "treecast/1"
+	// CreditHeader, with any value, asks the gateway for FrameCredit.
+	CreditHeader = "Treecast-Credit"
+
+	creditSize = 8
+	// messageOverhead is the memory that a gateway needs to queue a message, beyond its bytes.
+	messageOverhead = 32
 
 	headerSize = 3
 	bufferSize = 128 << 10
@@ -41,7 +51,13 @@ const (
 	FrameDiscontinuity
 	// FrameError carries the text of the reason why the gateway closes the connection.
 	FrameError
+	// FrameCredit carries a big-endian limit of 64 bits to a sender. The sender may send
+	// a message while the total cost of its earlier messages is below the latest limit.
+	FrameCredit
 )
+
+// ComputeMessageCost returns the credit that a message uses.
+func ComputeMessageCost(message []byte) uint64 { return uint64(len(message)) + messageOverhead }
 
 // Writer encodes frames into a buffer.
 type Writer struct{ buffer *bufio.Writer }
@@ -110,8 +126,11 @@ func (r *Reader) peekBytes(size int) ([]byte, error) {
 
 // ValidateFrame returns an error unless a frame of this type may have size bytes.
 func ValidateFrame(frameType FrameType, size int) error {
-	if frameType < FrameMessage || frameType > FrameError {
+	if frameType < FrameMessage || frameType > FrameCredit {
 		return fmt.Errorf("unknown frame type %d", frameType)
+	}
+	if frameType == FrameCredit && size != creditSize {
+		return fmt.Errorf("credit frame has %d bytes, must have %d", size, creditSize)
 	}
 	if size > api.MaxMessageSize || size == 0 && frameType == FrameMessage {
 		return fmt.Errorf("message has %d bytes, must have 1 to %d", size, api.MaxMessageSize)

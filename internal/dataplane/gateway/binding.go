@@ -26,6 +26,8 @@ type binding[T interface{ Close() }] struct {
 
 	openErr error
 	retryAt monotime.Time
+	// dropCount counts the messages for an output that never reached its handle.
+	dropCount uint64
 }
 
 func newInputBinding(url string) *binding[Input] {
@@ -41,7 +43,7 @@ func newOutputBinding(url string) *binding[Output] {
 // ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.
 func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time {
 	// A URL without a scheme did not parse: it comes from a newer manager.
-	if b.isOpen || b.address.Scheme == "" {
+	if b.isOpen || b.address.Scheme == "" || owner.gateway.isHeld || owner.isDeleted {
 		return monotime.Never
 	}
 	if now >= b.retryAt {

@@ -30,11 +30,25 @@ type StreamInfo struct {
 	Burst   time.Duration
 	// Mode is set for outputs only.
 	Mode api.Mode
+
+	// peakRateBps and peakBurst are the highest values that the stream has had at this gateway.
+	peakRateBps int64
+	peakBurst   time.Duration
 }
 
 // ComputeBufferSize returns the most payload bytes that the policer admits within duration.
 func (s *StreamInfo) ComputeBufferSize(duration time.Duration) int {
-	return int(float64(s.RateBps) / 8 * (s.Burst + duration).Seconds())
+	return computeByteCount(s.RateBps, s.Burst+duration)
+}
+
+// ComputeQueueLimit is ComputeBufferSize for the highest rate and burst that the stream has
+// had. A queue with this limit still holds what the stream accepted before a change.
+func (s *StreamInfo) ComputeQueueLimit(duration time.Duration) int {
+	return computeByteCount(max(s.RateBps, s.peakRateBps), max(s.Burst, s.peakBurst)+duration)
+}
+
+func computeByteCount(rateBps int64, duration time.Duration) int {
+	return int(float64(rateBps) / 8 * duration.Seconds())
 }
 
 // Input is a source of messages.
@@ -54,9 +68,12 @@ type Ingress interface {
 	// arrival is when the message reached the gateway, and must not be in the future.
 	// It returns false if the policer dropped the message.
 	Offer(arrival monotime.Time, message []byte) bool
-	// ComputeAdmissionTime returns the earliest arrival at which the policer
-	// admits size bytes. An input that applies backpressure waits until then.
+	// ComputeAdmissionTime returns the earliest arrival at which the stream can carry
+	// size bytes without loss. An input that applies backpressure waits until then.
+	// The result is monotime.Never while the gateway is held.
 	ComputeAdmissionTime(size int) monotime.Time
+	// ReportLoss tells the receivers that the input has lost messages since the latest Offer.
+	ReportLoss()
 	// EndTransmission tells the receivers that the sender has left. isComplete is
 	// false if the sender may have had more to send.
 	EndTransmission(isComplete bool)
@@ -96,4 +113,6 @@ const (
 	EventJoin
 	// EventOverflow replaces messages that an output's own peer was too slow to take.
 	EventOverflow
+	// EventInputLoss replaces messages that the source gateway or its input dropped.
+	EventInputLoss
 )

@@ -1,7 +1,11 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
 //
-//	source:   Input -> policer -> framing.Packer -> engine
-//	receiver: engine -> framing.Unpacker -> playout.Buffer -> Output
+//	source:   Input -> policer -> hold queue -> framing.Packer -> engine
+//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> Output
+//
+// Each queue is bounded, and each drop is counted and is a discontinuity at the
+// receivers that miss the message (I9). A change of settings drops nothing that
+// the stream has accepted, and neither does its deletion (I4).
 //
 // The node's event loop drives a Gateway, and no method is safe for concurrent
 // use. This package does no I/O and reads no clock: sockets belong to the Drivers.
@@ -40,6 +44,12 @@ type Gateway struct {
 	// activeReceivers holds the receivers that the next Step must serve. Most of a
 	// site's receivers have no work in a given Step, and visiting one misses the cache.
 	activeReceivers []*receiver
+	// drainingStreams holds the numbers of the deleted streams whose outputs are still open.
+	drainingStreams []uint32
+
+	isHeld bool
+	// playedAt is the time of the latest Step in which the playout buffers ran.
+	playedAt monotime.Time
 }
 
 // stream is the gateway's state for one stream. It has a source, a receiver, or neither.
@@ -50,6 +60,7 @@ type stream struct {
 	forwarder *forwarding.Stream
 	source    *source
 	receiver  *receiver
+	isDeleted bool
 }
 
 // New returns a gateway without streams.
@@ -64,7 +75,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
 		isRemoved := g.engine.FindStream(s.info.Number) != s.forwarder
 		if isRemoved {
-			s.close()
+			s.remove(now)
 		}
 		return isRemoved
 	})
@@ -103,6 +114,9 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 // of the next Step. Call it after the engine's Receive and before the engine's Step.
 func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
+	if g.canPlay(now) {
+		g.playedAt = now
+	}
 	for index, source := range g.sources {
 		prefetchSources(g.sources[index+1:])
 		deadline = min(deadline, source.step(now))
@@ -139,9 +153,16 @@ func (g *Gateway) Close() {
 }
 
 func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
-	s.info = StreamInfo{Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst}
+	if s.source != nil {
+		s.source.readBacklog(now) // what has already arrived is policed under the old settings
+	}
+	s.info = StreamInfo{
+		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
+		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
+	}
+	s.isDeleted = entry.IsDeleted
 	if (entry.Input == nil) != (s.source == nil) || (entry.Output == nil) != (s.receiver == nil) {
-		s.close()
+		s.remove(now)
 	}
 	if entry.Input != nil {
 		if s.source == nil {
@@ -154,8 +175,24 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 		if s.receiver == nil {
 			s.receiver = newReceiver(s)
 		}
-		s.receiver.configure(entry.Output)
+		s.receiver.configure(now, entry.Output)
 	}
+}
+
+// remove stops the stream at once. It has no status afterwards, so only the log can count what it discards.
+func (s *stream) remove(now monotime.Time) {
+	var discardCount int
+	if s.source != nil {
+		s.source.readBacklog(now)
+		discardCount = s.source.held.discard(0)
+	}
+	if s.receiver != nil {
+		discardCount = s.receiver.playout.Len()
+	}
+	if discardCount > 0 {
+		s.logger.Info("stream was removed with undelivered messages", "discard_count", discardCount)
+	}
+	s.close()
 }
 
 func (s *stream) close() {

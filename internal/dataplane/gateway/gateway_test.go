@@ -49,8 +49,11 @@ func TestSenderAboveItsRateIsReportedAndPoliced(t *testing.T) {
 	if status := p.inputStatus; math.Abs(float64(status.ExcessBps)-1e6) > 1e4 || status.PolicerDropCount == 0 {
 		t.Errorf("got %+v, expected an excess of 1 Mbit/s and drops", status)
 	}
-	if status := p.receiverStatus; math.Abs(float64(status.RateBps)-rateBps) > 1e4 || status.DiscontinuityCount != 0 {
-		t.Errorf("got %+v, expected the stream's rate without a discontinuity", status)
+	if status := p.receiverStatus; math.Abs(float64(status.RateBps)-rateBps) > 1e4 || status.DiscontinuityCount == 0 {
+		t.Errorf("got %+v, expected the stream's rate and discontinuities", status)
+	}
+	if events := slices.Compact(p.endpoints[directURL].events); !slices.Equal(events, []Event{EventInputLoss}) {
+		t.Errorf("got events %v, expected no loss behind the policer", events)
 	}
 	if log := p.log.String(); strings.Count(log, "sender exceeds its rate") != 2 || !strings.Contains(log, "excess_bps=") {
 		t.Errorf("expected two warnings with the excess in the log %q", log)

@@ -33,6 +33,11 @@ func (p *policer) admit(arrival monotime.Time, size int) bool {
 	if arrival < p.computeAdmissionTime(size) {
 		return false
 	}
-	p.fullAt = max(p.fullAt, arrival).Add(p.computeCost(size))
+	p.charge(arrival, size)
 	return true
+}
+
+// charge takes the tokens for size bytes, whether or not the bucket has them.
+func (p *policer) charge(arrival monotime.Time, size int) {
+	p.fullAt = max(p.fullAt, arrival).Add(p.computeCost(size))
 }

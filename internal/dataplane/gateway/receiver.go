@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
@@ -37,13 +35,20 @@ type receiver struct {
 	// unpackErr is the error of the latest packet.
 	unpackErr error
 	delivered meter
+	drain     drainState
 
 	stream        *stream
 	directOutputs []*binding[Output]
 	unpacker      framing.Unpacker
 
-	discontinuityCount, loggedDiscontinuityCount uint64
+	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
+	eventCount                uint64
+	playoutDrops, outputDrops runCounter
+	// These are the totals at the latest measurement.
+	outputDropCount, loggedDiscontinuityCount uint64
 
+	// An empty record of held stands for its discontinuity, and any other for a packet.
+	held    holdQueue[forwarding.Discontinuity]
 	playout playout.Buffer
 	batch   [][]byte
 }
@@ -57,11 +62,24 @@ func newReceiver(owner *stream) *receiver {
 	return r
 }
 
-func (r *receiver) configure(entry *nodeapi.Output) {
+func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output) {
+	r.setOutputs(entry.URLs)
 	info := &r.stream.info
-	r.playout.Configure(playout.Config{Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst})
+	r.playout.Configure(playout.Config{
+		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
+	})
+	if r.stream.isDeleted {
+		r.startDrain(now)
+	} else {
+		r.stopDrain() // a restored backup can undo a deletion
+	}
+	r.onlyFlushes = false
+	r.activate()
+}
+
+func (r *receiver) setOutputs(urls []string) {
 	closeIfRemoved := func(output *binding[Output]) bool {
-		isRemoved := output.address.Scheme != endpoint.SchemeNative && !slices.Contains(entry.URLs, output.url)
+		isRemoved := output.address.Scheme != endpoint.SchemeNative && !slices.Contains(urls, output.url)
 		if isRemoved {
 			output.close()
 		}
@@ -69,14 +87,12 @@ func (r *receiver) configure(entry *nodeapi.Output) {
 	}
 	r.timedOutputs = slices.DeleteFunc(r.timedOutputs, closeIfRemoved)
 	r.directOutputs = slices.DeleteFunc(r.directOutputs, closeIfRemoved)
-	for _, url := range entry.URLs {
+	for _, url := range urls {
 		if !slices.ContainsFunc(r.listOutputs(), func(output *binding[Output]) bool { return output.url == url }) {
 			r.addOutput(newOutputBinding(url))
 		}
 	}
-	r.onlyFlushes = false
 	r.collectOpenOutputs()
-	r.activate()
 }
 
 func (r *receiver) collectOpenOutputs() {
@@ -115,6 +131,10 @@ func (r *receiver) Prefetch() {
 
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
+	if r.gateway.isHeld {
+		r.held.add(&r.stream.info, forwarding.Discontinuity{}, payload)
+		return
+	}
 	r.activate()
 	if r.unpackErr = r.unpacker.Unpack(now, payload, r); r.unpackErr != nil {
 		r.notifyOutputs(now, EventLoss)
@@ -123,6 +143,10 @@ func (r *receiver) Deliver(now monotime.Time, payload []byte) {
 
 // Skip implements forwarding.Sink.
 func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuity) {
+	if r.gateway.isHeld {
+		r.held.add(&r.stream.info, discontinuity, nil)
+		return
+	}
 	r.activate()
 	switch discontinuity.Reason {
 	case forwarding.ReasonNewEpoch:
@@ -138,28 +162,34 @@ func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuit
 // HandleMessage implements framing.Handler.
 func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
 	r.maxGap = max(r.maxGap, r.delivered.record(now, len(message)))
+	r.drain.hasEndSignal = false
 	if len(r.timedOutputs) > 0 {
-		r.playout.Push(now, ingest, message)
+		r.playoutDrops.record(!r.playout.Push(now, ingest, message))
 	}
 	for _, output := range r.openOutputs {
 		output.Write(now, message)
 	}
 }
 
-// HandleEnd implements framing.Handler.
-func (r *receiver) HandleEnd(now monotime.Time, isComplete bool) {
-	if isComplete {
+// HandleSignal implements framing.Handler. It ignores a signal that it does not know.
+func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
+	switch signal {
+	case framing.SignalSenderFinished:
 		r.delivered.isActive = false
 		r.notifyOutputs(now, EventEnd)
-	} else {
+	case framing.SignalSenderAborted:
 		r.notifyOutputs(now, EventSenderAbort)
+	case framing.SignalInputLoss:
+		r.notifyOutputs(now, EventInputLoss)
+	case framing.SignalStreamEnded:
+		r.drain.hasEndSignal = true
 	}
 }
 
 func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	r.unpacker.Reset()
 	if event != EventEnd {
-		r.discontinuityCount++
+		r.eventCount++
 	}
 	for _, output := range r.openOutputs {
 		output.Notify(now, event)
@@ -173,13 +203,17 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 		}
 		return monotime.Never
 	}
-	r.batch, deadline = r.playout.Release(now, r.batch[:0])
+	r.batch, deadline = r.batch[:0], monotime.Never
+	if r.gateway.canPlay(now) {
+		r.batch, deadline = r.playout.Release(now, r.batch)
+	}
 	for _, output := range r.timedOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, r.batch))
 	}
 	for _, output := range r.directOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, nil))
 	}
+	deadline = min(deadline, r.closeIfDrained(now))
 	r.onlyFlushes = deadline == monotime.Never && len(r.timedOutputs) == 0
 	r.collectOpenOutputs()
 	return deadline
@@ -187,57 +221,25 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 
 func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], batch [][]byte) (retryAt monotime.Time) {
 	retryAt = output.ensureOpen(now, r.stream)
-	if output.isOpen {
-		for _, message := range batch {
-			output.handle.Write(now, message)
-		}
-		output.handle.Flush(now)
+	if !output.isOpen {
+		output.dropCount += uint64(len(batch))
+		return retryAt
 	}
+	for _, message := range batch {
+		output.handle.Write(now, message)
+	}
+	output.handle.Flush(now)
 	return retryAt
-}
-
-func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
-	forwarded := r.stream.forwarder.Status()
-	status := api.ReceiverStatus{
-		State: r.delivered.getState(now), RateBps: r.delivered.sampleRate(now),
-		Path: forwarded.Path, RepairCount: forwarded.RepairCount, DiscontinuityCount: r.discontinuityCount,
-		MaxGapMs: float64(r.maxGap.Microseconds()) / 1000, LateCount: r.playout.Counters().LateCount,
-	}
-	failure := r.unpackErr
-	for index, output := range r.listOutputs() {
-		failure = cmp.Or(failure, output.openErr)
-		outputStatus := measureOutput(output)
-		if index < len(r.timedOutputs) {
-			outputStatus.DropCount += r.playout.Counters().DropCount
-		}
-		// Every receiver has a native output. It is listed only when it has been used.
-		if outputStatus != (api.OutputStatus{URL: endpoint.SchemeNative}) {
-			status.Outputs = append(status.Outputs, outputStatus)
-		}
-	}
-	if failure != nil {
-		status.State, status.Error = api.EndpointFailed, failure.Error()
-	}
-	if r.discontinuityCount > r.loggedDiscontinuityCount {
-		r.loggedDiscontinuityCount = r.discontinuityCount
-		r.stream.logger.Warn("stream had a discontinuity", "discontinuity_count", r.discontinuityCount)
-	}
-	return status
-}
-
-func measureOutput(output *binding[Output]) api.OutputStatus {
-	status := api.OutputStatus{URL: output.address.String()}
-	if output.isOpen {
-		output.handle.FillStatus(&status)
-	} else if output.openErr != nil {
-		status.Error = output.openErr.Error()
-	}
-	return status
 }
 
 func (r *receiver) close() {
 	r.stream.forwarder.SetSink(nil)
 	r.gateway.activeReceivers = slices.DeleteFunc(r.gateway.activeReceivers, func(other *receiver) bool { return other == r })
+	r.stopDrain()
+	r.closeOutputs()
+}
+
+func (r *receiver) closeOutputs() {
 	for _, output := range r.listOutputs() {
 		output.close()
 	}

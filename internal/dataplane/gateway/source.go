@@ -1,52 +1,91 @@
 package gateway
 
 import (
-	"fmt"
-	"time"
-
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
-	// dropWarningTime is how long a policer drop stays in the input's warning.
-	dropWarningTime = 5 * time.Second
-	// excessTolerancePercent absorbs the measuring error for a sender at exactly its rate.
-	excessTolerancePercent = 2
-	excessLogInterval      = 10 * time.Second
+	// headroomPercent is the part of the reservation's headroom that the headers of a sender
+	// with backpressure may use. It gives messages of 48 bytes their full rate.
+	headroomPercent = 90
+	// maxBacklogPollCount ends readBacklog on an input that is flooded.
+	maxBacklogPollCount = 64
 )
 
-// source moves one stream's messages from its input to the engine. It implements Ingress.
+// source moves one stream's messages from its input to the engine. It implements
+// Ingress and framing.Publisher.
 type source struct {
+	gateway   *Gateway
 	stream    *stream
 	forwarder *forwarding.Stream
 	input     *binding[Input]
-	policer   policer
-	packer    *framing.Packer
+	// policer meters messages against the stream's rate, and wireMeter meters packets against its reservation.
+	policer, wireMeter policer
+	packer             *framing.Packer
 	// now is the time of the current step.
 	now monotime.Time
+	// isTransmitting is set from a sender's first message to its EndTransmission.
+	isTransmitting bool
+	// isLossReported is set while no message has followed the latest SignalInputLoss.
+	isLossReported bool
+	// endSignalAt is when a deleted stream repeats its SignalStreamEnded. It is monotime.Never for any other.
+	endSignalAt monotime.Time
+	offered     meter
+	held        holdQueue[inputRecord]
 
-	offered             meter
-	dropCount           uint64
-	droppedAt, loggedAt monotime.Time
+	entry                   nodeapi.Input
+	dropCount, discardCount uint64
+	droppedAt, loggedAt     monotime.Time
+}
+
+// inputRecord describes a message, or a signal if that is not zero.
+type inputRecord struct {
+	arrival monotime.Time
+	signal  framing.Signal
 }
 
 func newSource(owner *stream, mtu int) *source {
-	return &source{stream: owner, forwarder: owner.forwarder, input: newInputBinding(""), packer: framing.NewPacker(owner.forwarder, mtu, owner.info.RateBps)}
+	s := &source{gateway: owner.gateway, stream: owner, forwarder: owner.forwarder, input: newInputBinding("")}
+	s.packer = framing.NewPacker(s, mtu, owner.info.RateBps)
+	return s
 }
 
 func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
-	s.policer.configure(s.stream.info.RateBps, s.stream.info.Burst)
-	s.packer.SetRate(s.stream.info.RateBps)
-	if s.input.url != entry.URL {
-		s.pollInput(now) // takes what the old input has already received
-		s.input.close()
-		s.input = newInputBinding(entry.URL)
+	rateBps, burst := s.stream.info.RateBps, s.stream.info.Burst
+	s.policer.configure(rateBps, burst)
+	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
+	s.packer.SetRate(rateBps)
+	s.now, s.endSignalAt = now, monotime.Never
+	if *entry != s.entry || s.stream.isDeleted {
+		s.closeInput()
+		s.entry, s.input = *entry, newInputBinding(entry.URL)
 	}
+	if s.stream.isDeleted {
+		s.endSignalAt = now
+	}
+}
+
+// closeInput discards the held messages, because their sender may have meant them
+// for the stream that has the input's address now.
+func (s *source) closeInput() {
+	s.input.close()
+	if discardCount := s.held.discard(0); discardCount > 0 {
+		s.discardCount += uint64(discardCount)
+		s.stream.logger.Warn("input changed while its messages were held", "discard_count", discardCount)
+	}
+	s.releaseHeld()
+	if s.isTransmitting && s.input.address.Scheme == endpoint.SchemeNative {
+		s.EndTransmission(false)
+	}
+	// A sender without backpressure can run up any debt, which the next one must not inherit.
+	s.isTransmitting, s.wireMeter.fullAt = false, min(s.wireMeter.fullAt, s.now.Add(s.wireMeter.burst))
 }
 
 // prefetchSources loads the state of the sources that step next, one level of pointers in each call.
@@ -66,15 +105,35 @@ func prefetchSources(next []*source) {
 func (s *source) step(now monotime.Time) monotime.Time {
 	retryAt := s.input.ensureOpen(now, s.stream)
 	pollAt := s.pollInput(now)
-	return min(retryAt, pollAt, s.packer.Flush(now))
+	if now >= s.endSignalAt {
+		s.signalStreamEnd()
+	}
+	return min(retryAt, pollAt, s.endSignalAt, s.packer.Flush(now))
 }
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
+	s.now = now
 	if !s.input.isOpen {
 		return monotime.Never
 	}
-	s.now = now
-	return s.input.handle.Poll(now, s)
+	if !s.gateway.isHeld {
+		s.releaseHeld()
+	}
+	pollAt := s.input.handle.Poll(now, s)
+	if s.held.Len() > 0 && !s.gateway.isHeld {
+		next, _ := s.held.Peek()
+		pollAt = min(pollAt, next.arrival)
+	}
+	return pollAt
+}
+
+// readBacklog takes all that the input has received, which can be more than one Poll returns.
+func (s *source) readBacklog(now monotime.Time) {
+	for range maxBacklogPollCount {
+		if s.pollInput(now) > now {
+			return
+		}
+	}
 }
 
 // Offer implements Ingress.
@@ -82,54 +141,54 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
-	if !s.stream.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
+	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
+		s.ReportLoss()
 		return false
 	}
-	s.packer.Append(s.now, framing.NewTimestamp(arrival), message)
+	s.isTransmitting, s.isLossReported = true, false
+	s.acceptRecord(inputRecord{arrival: arrival}, message)
 	return true
 }
 
-// ComputeAdmissionTime implements Ingress.
+// ComputeAdmissionTime implements Ingress. The headers of tiny messages can exceed
+// the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
-	return s.policer.computeAdmissionTime(size)
+	if s.gateway.isHeld {
+		return monotime.Never
+	}
+	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))
+}
+
+// ReportLoss implements Ingress.
+func (s *source) ReportLoss() {
+	if !s.isLossReported {
+		s.isLossReported = true
+		s.acceptRecord(inputRecord{arrival: s.offered.lastMessageAt, signal: framing.SignalInputLoss}, nil)
+	}
 }
 
 // EndTransmission implements Ingress.
 func (s *source) EndTransmission(isComplete bool) {
-	s.offered.isActive = s.offered.isActive && !isComplete
-	s.packer.AppendEnd(s.now, isComplete)
+	signal := framing.SignalSenderAborted
+	if isComplete {
+		signal, s.offered.isActive = framing.SignalSenderFinished, false
+	}
+	s.isTransmitting = false
+	s.acceptRecord(inputRecord{arrival: s.now, signal: signal}, nil)
 }
 
-func (s *source) measure(now monotime.Time) api.InputStatus {
-	status := api.InputStatus{State: s.offered.getState(now), OfferedBps: s.offered.sampleRate(now), PolicerDropCount: s.dropCount}
-	if s.input.isOpen {
-		s.input.handle.FillStatus(&status)
-	} else if s.input.openErr != nil {
-		status.State, status.Error = api.EndpointFailed, s.input.openErr.Error()
-	}
-	s.reportExcess(now, &status)
-	return status
-}
-
-// reportExcess warns of a sender above its rate, if possible before its bucket is empty.
-func (s *source) reportExcess(now monotime.Time, status *api.InputStatus) {
-	info := &s.stream.info
-	isDropping := s.dropCount > 0 && now.Sub(s.droppedAt) < dropWarningTime
-	if !isDropping && s.offered.getSustainedRate()*100 <= info.RateBps*(100+excessTolerancePercent) {
-		return
-	}
-	status.ExcessBps = max(status.OfferedBps-info.RateBps, 0)
-	if status.ExcessBps > 0 {
-		status.Warning = fmt.Sprintf("sender exceeds its rate by %.2f Mbit/s (%.0f%%): it sends %.2f Mbit/s and rate_mbps is %g",
-			float64(status.ExcessBps)/1e6, 100*float64(status.ExcessBps)/float64(info.RateBps), float64(status.OfferedBps)/1e6, float64(info.RateBps)/1e6)
+func (s *source) packRecord(record inputRecord, message []byte) {
+	if ingest := framing.NewTimestamp(record.arrival); record.signal == 0 {
+		s.packer.Append(s.now, ingest, message)
 	} else {
-		status.Warning = fmt.Sprintf("sender exceeds its rate in bursts longer than burst_ms %d", info.Burst.Milliseconds())
+		s.packer.AppendSignal(s.now, ingest, record.signal)
 	}
-	if now.Sub(s.loggedAt) >= excessLogInterval {
-		s.loggedAt = now
-		s.stream.logger.Warn("sender exceeds its rate", "rate_bps", info.RateBps, "offered_bps", status.OfferedBps,
-			"excess_bps", status.ExcessBps, "policer_drop_count", s.dropCount)
-	}
+}
+
+// Publish implements framing.Publisher.
+func (s *source) Publish(now monotime.Time, payload []byte) {
+	s.wireMeter.charge(now, len(payload)+wire.PacketOverhead)
+	s.forwarder.Publish(now, payload)
 }

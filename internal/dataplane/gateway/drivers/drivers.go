@@ -3,7 +3,6 @@ package drivers
 
 import (
 	"log/slog"
-	"net/http"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
@@ -13,10 +12,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// New returns the drivers for gateway.Options, and the handler that the gateway's
+// New returns the drivers for gateway.Options, and the native one, which the gateway's
 // control endpoint must serve at native.Path to clients without a certificate.
 // The drivers hold nothing open once the gateway is closed.
-func New(credentials *pki.Credentials, logger *slog.Logger) (map[string]gateway.Driver, http.Handler) {
+func New(credentials *pki.Credentials, logger *slog.Logger) (map[string]gateway.Driver, *nativeio.Driver) {
 	nativeDriver := nativeio.NewDriver(credentials, logger)
 	return map[string]gateway.Driver{
 		endpoint.SchemeUDP:    udpio.NewDriver(),

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	version          = 1
+	version          = 2
 	packetHeaderSize = 5
 	recordHeaderSize = 4
 
@@ -35,8 +35,24 @@ const (
 	kindFirstFragment
 	kindMiddleFragment
 	kindLastFragment
-	kindEnd
-	kindAbort
+	// kindSignal holds one Signal. An Unpacker skips the kinds above it, so that a later version can add some.
+	kindSignal
+)
+
+// Signal is something that happened at the source, at one position in the sequence of
+// messages. It travels inside the stream, so it is ordered and repaired like a message.
+type Signal uint8
+
+// Signals.
+const (
+	// SignalSenderFinished follows the last message of a sender that had no more to send.
+	SignalSenderFinished Signal = iota + 1
+	// SignalSenderAborted follows the last message of a sender that may have had more.
+	SignalSenderAborted
+	// SignalInputLoss replaces messages that reached the source gateway but not the stream.
+	SignalInputLoss
+	// SignalStreamEnded follows the last message of a deleted stream.
+	SignalStreamEnded
 )
 
 // Timestamp is the source gateway's monotonic clock in microseconds. It wraps every 71 minutes.

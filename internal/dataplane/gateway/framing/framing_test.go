@@ -27,14 +27,16 @@ type record struct {
 
 type recordList struct {
 	records []record
-	ends    []bool
+	signals []Signal
 }
 
 func (l *recordList) HandleMessage(_ monotime.Time, ingest Timestamp, message []byte) {
 	l.records = append(l.records, record{ingest, string(message)})
 }
 
-func (l *recordList) HandleEnd(_ monotime.Time, isComplete bool) { l.ends = append(l.ends, isComplete) }
+func (l *recordList) HandleSignal(_ monotime.Time, signal Signal) {
+	l.signals = append(l.signals, signal)
+}
 
 // unpackAll treats a nil packet as lost.
 func unpackAll(t *testing.T, packets packetList) (unpacked recordList) {
@@ -66,11 +68,11 @@ func TestMessagesKeepBytesBoundariesAndTimestamps(t *testing.T) {
 			packer.Flush(now)
 			expected = append(expected, record{ingest, string(message)})
 		}
-		packer.AppendEnd(now, false)
-		packer.AppendEnd(now, true)
+		packer.AppendSignal(now, ingest, SignalSenderAborted)
+		packer.AppendSignal(now, ingest, SignalSenderFinished)
 		packer.Flush(now.Add(MaxHoldTime))
-		if unpacked := unpackAll(t, packets); !slices.Equal(unpacked.records, expected) || !slices.Equal(unpacked.ends, []bool{false, true}) {
-			t.Errorf("MTU %d: the %d records and ends %v differ from those packed", mtu, len(unpacked.records), unpacked.ends)
+		if unpacked := unpackAll(t, packets); !slices.Equal(unpacked.records, expected) || !slices.Equal(unpacked.signals, []Signal{SignalSenderAborted, SignalSenderFinished}) {
+			t.Errorf("MTU %d: the %d records and signals %v differ from those packed", mtu, len(unpacked.records), unpacked.signals)
 		}
 		if slices.ContainsFunc(packets, func(packet []byte) bool { return len(packet) > wire.MaxPayloadSize(mtu) }) {
 			t.Errorf("MTU %d: a packet exceeds %d bytes", mtu, wire.MaxPayloadSize(mtu))
@@ -142,12 +144,11 @@ func TestLostPacketRemovesOnlyWholeMessages(t *testing.T) {
 
 func TestUnpackRejectsInvalidPackets(t *testing.T) {
 	for packet, expected := range map[string]string{
-		"\x01ti":                     "truncated",
-		"\x01time\x00\x05\x00\x00ab": "truncated",
-		"\x02time":                   "version 2",
-		"\x01time\xe0\x01\x00\x00a":  "kind 7",
-		"\x01time\x00\x00\x00\x00":   "size 0",
-		"\x01time\x20\x01\x00\x00a" + strings.Repeat("\x50\x00\x00\x00"+strings.Repeat("a", 4096), 16): "above the limit",
+		"\x02ti":                     "truncated",
+		"\x02time\x00\x05\x00\x00ab": "truncated",
+		"\x03time":                   "version 3",
+		"\x02time\x00\x00\x00\x00":   "size 0",
+		"\x02time\x20\x01\x00\x00a" + strings.Repeat("\x50\x00\x00\x00"+strings.Repeat("a", 4096), 16): "above the limit",
 	} {
 		if err := new(Unpacker).Unpack(startTime, []byte(packet), &recordList{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.20q: got error %v, expected %q", packet, err, expected)
@@ -155,8 +156,15 @@ func TestUnpackRejectsInvalidPackets(t *testing.T) {
 	}
 }
 
+func TestUnpackSkipsRecordsOfUnknownKind(t *testing.T) {
+	unpacked := unpackAll(t, packetList{[]byte("\x02time\xe0\x01\x00\x00a\x00\x01\x00\x00b")})
+	if len(unpacked.records) != 1 || unpacked.records[0].message != "b" || unpacked.signals != nil {
+		t.Errorf("got %+v, expected only the message b", unpacked)
+	}
+}
+
 func FuzzUnpack(f *testing.F) {
-	f.Add([]byte("\x01time\x00\x01\x00\x00a\x20\x01\x00\x00b"), []byte("\x01time\x60\x01\x00\x00c\x80\x00\x00\x00"))
+	f.Add([]byte("\x02time\x00\x01\x00\x00a\x20\x01\x00\x00b"), []byte("\x02time\x60\x01\x00\x00c\x80\x01\x00\x00\x01"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var unpacker Unpacker
 		var unpacked recordList

@@ -78,14 +78,10 @@ func (p *Packer) Append(now monotime.Time, ingest Timestamp, message []byte) {
 	}
 }
 
-// AppendEnd marks the end of a sender's messages. isComplete is false if the sender may have had more.
-func (p *Packer) AppendEnd(now monotime.Time, isComplete bool) {
-	kind := kindAbort
-	if isComplete {
-		kind = kindEnd
-	}
-	p.openPacket(now, NewTimestamp(now))
-	p.appendRecord(kind, NewTimestamp(now), nil)
+// AppendSignal adds a signal behind the messages so far.
+func (p *Packer) AppendSignal(now monotime.Time, ingest Timestamp, signal Signal) {
+	p.openPacket(now, ingest)
+	p.appendRecord(kindSignal, ingest, []byte{byte(signal)})
 }
 
 // Flush publishes the open packet if it is due. Otherwise it returns when it will be.

@@ -15,8 +15,8 @@ var errTruncated = errors.New("stream packet is truncated")
 type Handler interface {
 	// HandleMessage takes a complete message, which is valid only during the call.
 	HandleMessage(now monotime.Time, ingest Timestamp, message []byte)
-	// HandleEnd takes the record of Packer.AppendEnd.
-	HandleEnd(now monotime.Time, isComplete bool)
+	// HandleSignal takes the record of Packer.AppendSignal. A newer source may send an unknown signal.
+	HandleSignal(now monotime.Time, signal Signal)
 }
 
 // Unpacker turns consecutive packets back into messages. The zero value is ready to use.
@@ -58,10 +58,12 @@ func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) err
 
 func (u *Unpacker) handleRecord(now monotime.Time, kind recordKind, ingest Timestamp, data []byte, handler Handler) error {
 	switch {
-	case kind == kindEnd || kind == kindAbort:
-		handler.HandleEnd(now, kind == kindEnd)
-	case kind > kindAbort || len(data) == 0:
-		return fmt.Errorf("stream packet has an invalid record of kind %d and size %d", kind, len(data))
+	case kind > kindSignal:
+		// The record is for a newer gateway.
+	case len(data) == 0:
+		return fmt.Errorf("stream packet has a record of kind %d and size 0", kind)
+	case kind == kindSignal:
+		handler.HandleSignal(now, Signal(data[0]))
 	case kind == kindWhole:
 		handler.HandleMessage(now, ingest, data)
 	case kind == kindFirstFragment:

@@ -69,6 +69,8 @@ type Recorder struct {
 	Messages []string
 	// Ends holds the argument of each EndTransmission.
 	Ends []bool
+	// LossIndices holds the length of Messages at each ReportLoss.
+	LossIndices []int
 	// AdmissionTime is the result of ComputeAdmissionTime.
 	AdmissionTime monotime.Time
 }
@@ -81,6 +83,9 @@ func (r *Recorder) Offer(_ monotime.Time, message []byte) bool {
 
 // ComputeAdmissionTime implements gateway.Ingress.
 func (r *Recorder) ComputeAdmissionTime(int) monotime.Time { return r.AdmissionTime }
+
+// ReportLoss implements gateway.Ingress.
+func (r *Recorder) ReportLoss() { r.LossIndices = append(r.LossIndices, len(r.Messages)) }
 
 // EndTransmission implements gateway.Ingress.
 func (r *Recorder) EndTransmission(isComplete bool) { r.Ends = append(r.Ends, isComplete) }

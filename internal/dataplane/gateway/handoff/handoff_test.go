@@ -31,7 +31,7 @@ func TestBackpressureBlocksSenderAndDropsNothing(t *testing.T) {
 	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Now().Add(time.Hour)}
 	sender, pushedCount := must.Get(inbox.Claim(t.Context(), "a")), 0
 	for message := make([]byte, 1024); sender.attemptPush(monotime.Now(), message); pushedCount++ {
-		if retryAt := inbox.Poll(monotime.Now(), &recorder); retryAt != recorder.AdmissionTime || pushedCount*len(message) > 2*maxInboxSize {
+		if retryAt := inbox.Poll(monotime.Now(), &recorder); retryAt != recorder.AdmissionTime || pushedCount*len(message) > 2*defaultWindow {
 			t.Fatalf("after %d messages Poll returns %d, expected a bounded inbox that waits for the policer", pushedCount, retryAt)
 		}
 	}

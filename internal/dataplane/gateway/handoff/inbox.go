@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -15,11 +16,14 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
 const (
-	// maxInboxSize also bounds what one Poll takes from the event loop.
-	maxInboxSize = 1 << 20
+	// defaultWindow is the window of a new Inbox.
+	defaultWindow = 1 << 20
+	// maxPollCost bounds the time that one Poll takes from the event loop.
+	maxPollCost = 1 << 20
 	// claimTimeout exceeds a silent sender's timeout, and is below an SRT caller's connection timeout.
 	claimTimeout       = 2 * time.Second
 	claimRetryInterval = 10 * time.Millisecond
@@ -35,15 +39,24 @@ type Policy uint8
 const (
 	// DropExcess leaves them to the policer.
 	DropExcess Policy = iota
-	// Backpressure holds them, and blocks the sender once the inbox is full.
+	// Backpressure holds them, and blocks the sender once the inbox is full. If the
+	// sender leaves, they are discarded, so that it does not stay on air.
 	Backpressure
 )
 
-// inboxRecord describes a message, or the end of a transmission if ended is not nil.
+type recordKind uint8
+
+const (
+	kindMessage recordKind = iota
+	kindLoss
+	kindFinish
+	kindAbort
+)
+
 type inboxRecord struct {
-	arrival    monotime.Time
-	ended      chan struct{}
-	isComplete bool
+	kind    recordKind
+	arrival monotime.Time
+	sender  *Sender
 }
 
 // Inbox is a gateway.Input that takes the messages of one Sender at a time.
@@ -51,6 +64,10 @@ type Inbox struct {
 	policy Policy
 	// taken belongs to the event loop.
 	taken messagequeue.Queue[inboxRecord]
+	// hasBacklog is set while taken has messages that wait for their admission.
+	hasBacklog atomic.Bool
+	// window is how much a sender may queue, in the unit of native.ComputeMessageCost.
+	window atomic.Uint64
 
 	mutex         sync.Mutex
 	pending       messagequeue.Queue[inboxRecord]
@@ -60,7 +77,14 @@ type Inbox struct {
 }
 
 // NewInbox returns an Inbox without a sender.
-func NewInbox(policy Policy) *Inbox { return &Inbox{policy: policy} }
+func NewInbox(policy Policy) *Inbox {
+	inbox := &Inbox{policy: policy}
+	inbox.SetWindow(defaultWindow)
+	return inbox
+}
+
+// SetWindow sets how many bytes a sender may queue before Push blocks.
+func (i *Inbox) SetWindow(size int) { i.window.Store(uint64(size)) }
 
 // Claim makes the peer at address the sender. It displaces a sender that has
 // timed out, and fails if the current one keeps sending.
@@ -99,36 +123,54 @@ func (i *Inbox) attemptClaim(address string, deadline monotime.Time) (sender *Se
 
 // Poll implements gateway.Input.
 func (i *Inbox) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
-	if retryAt := i.offerTaken(now, ingress); retryAt != monotime.Never {
+	if retryAt := i.offerTaken(now, ingress); i.taken.Len() > 0 {
 		return retryAt
 	}
 	i.takePending(now)
-	return i.offerTaken(now, ingress)
+	retryAt := i.offerTaken(now, ingress)
+	i.hasBacklog.Store(i.taken.Len() > 0)
+	return retryAt
 }
 
 func (i *Inbox) takePending(now monotime.Time) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if i.sender != nil && i.pending.Size() >= maxInboxSize {
-		i.sender.activity.Record(now) // it was blocked, not silent
-		signal(i.sender.spaceAvailable)
-	}
 	i.taken, i.pending = i.pending, i.taken
+	hadBacklog := i.hasBacklog.Swap(i.taken.Len() > 0)
+	if i.sender == nil {
+		return
+	}
+	if hadBacklog || i.sender.isBlocked() {
+		i.sender.activity.Record(now) // it was waiting, not silent
+	}
+	i.sender.grantCredit()
 }
 
 func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.Time {
-	for ; i.taken.Len() > 0; i.taken.Pop() {
-		switch record, message := i.taken.Peek(); {
-		case record.ended != nil:
-			ingress.EndTransmission(record.isComplete)
-			close(record.ended)
+	for cost := uint64(0); i.taken.Len() > 0; i.taken.Pop() {
+		if cost >= maxPollCost {
+			return now
+		}
+		record, message := i.taken.Peek()
+		cost += native.ComputeMessageCost(message)
+		switch {
+		case record.kind == kindLoss:
+			ingress.ReportLoss()
+		case record.kind == kindFinish && !record.sender.isTruncated:
+			ingress.EndTransmission(true)
+			close(record.sender.finished)
+		case record.kind != kindMessage:
+			ingress.EndTransmission(false)
 		case i.policy == DropExcess:
 			ingress.Offer(record.arrival, message)
-		default:
-			if admitAt := ingress.ComputeAdmissionTime(len(message)); admitAt > now {
-				return admitAt
-			}
+		case record.sender.isTruncated:
+			// No message may follow one that was discarded.
+		case ingress.ComputeAdmissionTime(len(message)) <= now:
 			ingress.Offer(now, message)
+		case record.sender.ctx.Err() != nil:
+			record.sender.isTruncated = true
+		default:
+			return ingress.ComputeAdmissionTime(len(message))
 		}
 	}
 	return monotime.Never

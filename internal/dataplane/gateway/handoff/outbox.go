@@ -93,7 +93,7 @@ func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
 
 func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
 	o.needsFlush = true
-	maxSize := max(o.stream.ComputeBufferSize(maxLag), minQueueSize)
+	maxSize := max(o.stream.ComputeQueueLimit(maxLag), minQueueSize)
 	if len(message) == 0 {
 		maxSize *= 2 // a slow subscriber still learns that the sender has finished
 	}

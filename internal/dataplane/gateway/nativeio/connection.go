@@ -3,10 +3,12 @@ package nativeio
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -16,28 +18,37 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
-// writeTimeout frees the queue of a receiver that has stopped reading.
-const writeTimeout = time.Minute
+const (
+	// writeTimeout frees the queue of a receiver that has stopped reading.
+	writeTimeout = time.Minute
+	// closeTimeout is how long a client has to read why its connection ends.
+	closeTimeout = 500 * time.Millisecond
+)
 
-var errReceiverClosed = errors.New("the receiver closed the connection")
+var errClientClosed = errors.New("the client closed the connection")
 
 var discontinuityReasons = map[gateway.Event]api.DiscontinuityReason{
 	gateway.EventLoss:          api.DiscontinuityLoss,
 	gateway.EventSourceRestart: api.DiscontinuitySourceRestart,
 	gateway.EventSenderAbort:   api.DiscontinuitySenderAbort,
+	gateway.EventInputLoss:     api.DiscontinuityInputLoss,
 	gateway.EventJoin:          api.DiscontinuityJoin,
 	gateway.EventOverflow:      api.DiscontinuitySlowReceiver,
 }
 
-// connection is an HTTP connection after its upgrade.
+// connection is an HTTP connection after its upgrade. It ends with ctx.
 type connection struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 	socket net.Conn
 	reader *native.Reader
-	writer *native.Writer
+	// writerMutex serializes sendFrame, which two goroutines of a sender's connection call.
+	writerMutex sync.Mutex
+	writer      *native.Writer
 }
 
 // serveConnection completes the upgrade, calls serve, and tells the client its error.
-func serveConnection(response http.ResponseWriter, serve func(*connection) error) error {
+func serveConnection(response http.ResponseWriter, request *http.Request, serve func(*connection) error) error {
 	response.Header().Set("Connection", "Upgrade")
 	response.Header().Set("Upgrade", native.Protocol)
 	response.WriteHeader(http.StatusSwitchingProtocols)
@@ -48,10 +59,20 @@ func serveConnection(response http.ResponseWriter, serve func(*connection) error
 	defer socket.Close()
 	client := &connection{socket: socket, reader: native.NewReader(buffered)}
 	client.writer = native.NewWriter(client)
+	client.ctx, client.cancel = context.WithCancelCause(request.Context())
+	stop := context.AfterFunc(client.ctx, client.interrupt)
+	defer stop()
 	if err = serve(client); err != nil {
+		err = cmp.Or(context.Cause(client.ctx), err)
 		_ = client.sendFrame(native.FrameError, []byte(err.Error())) // the client may be gone
 	}
 	return err
+}
+
+// interrupt ends a blocked read at once, and a blocked write after closeTimeout.
+func (c *connection) interrupt() {
+	_ = c.socket.SetReadDeadline(time.Now())
+	time.AfterFunc(closeTimeout, func() { _ = c.socket.Close() })
 }
 
 // Write implements io.Writer with a timeout.
@@ -63,18 +84,37 @@ func (c *connection) Write(data []byte) (int, error) {
 }
 
 func (c *connection) sendFrame(frameType native.FrameType, payload []byte) error {
+	c.writerMutex.Lock()
+	defer c.writerMutex.Unlock()
 	return cmp.Or(c.writer.WriteFrame(frameType, payload), c.writer.Flush())
 }
 
+// detectClose ends the connection when a client that has nothing more to send closes it.
+func (c *connection) detectClose() {
+	_, _, _ = c.reader.ReadFrame()
+	c.cancel(errClientClosed)
+}
+
+func (c *connection) writeCredits(sender *handoff.Sender) {
+	for {
+		limit, err := sender.WaitForCredit()
+		if err != nil || c.sendFrame(native.FrameCredit, binary.BigEndian.AppendUint64(nil, limit)) != nil {
+			return // readMessages gets the same error
+		}
+	}
+}
+
 func (c *connection) readMessages(sender *handoff.Sender) error {
-	stop := context.AfterFunc(sender.Context(), func() { _ = c.socket.SetReadDeadline(time.Now()) })
-	defer stop()
+	// The connection and the right to send end together.
+	context.AfterFunc(c.ctx, sender.Release)
+	context.AfterFunc(sender.Context(), func() { c.cancel(context.Cause(sender.Context())) })
 	for {
 		frameType, message, err := c.reader.ReadFrame()
 		switch {
 		case err != nil:
-			return cmp.Or(context.Cause(sender.Context()), err)
+			return err
 		case frameType == native.FrameEnd:
+			go c.detectClose()
 			if err := sender.Finish(); err != nil {
 				return err
 			}
@@ -88,14 +128,10 @@ func (c *connection) readMessages(sender *handoff.Sender) error {
 	}
 }
 
-func (c *connection) writeMessages(ctx context.Context, subscriber *handoff.Subscriber) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		_, _, _ = c.reader.ReadFrame() // a receiver sends nothing, so this ends with the connection
-		cancel(errReceiverClosed)
-	}()
-	for {
-		batch, err := subscriber.TakeBatch(ctx)
+func (c *connection) writeMessages(subscriber *handoff.Subscriber) error {
+	go c.detectClose()
+	for c.ctx.Err() == nil {
+		batch, err := subscriber.TakeBatch(c.ctx)
 		for err == nil && batch.Len() > 0 {
 			err = c.writeRecord(batch.Pop())
 		}
@@ -103,6 +139,7 @@ func (c *connection) writeMessages(ctx context.Context, subscriber *handoff.Subs
 			return err
 		}
 	}
+	return c.ctx.Err()
 }
 
 func (c *connection) writeRecord(event gateway.Event, message []byte) error {

@@ -5,6 +5,7 @@ package nativeio
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -12,6 +13,14 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+// A sender's window is windowTime at the stream's rate, within these limits in bytes.
+// That keeps a sender at its full rate across an intercontinental round trip.
+const (
+	windowTime = 500 * time.Millisecond
+	minWindow  = 16 << 10
+	maxWindow  = 8 << 20
 )
 
 type endpointKey struct {
@@ -24,6 +33,7 @@ type Driver struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
 	endpoints   sync.Map // endpointKey to *input or *output
+	sessions    sessionSet
 }
 
 // NewDriver returns a Driver that accepts the tickets for the gateway with these credentials.
@@ -33,7 +43,8 @@ func NewDriver(credentials *pki.Credentials, logger *slog.Logger) *Driver {
 
 // OpenInput implements gateway.Driver.
 func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, _ endpoint.Endpoint) (gateway.Input, error) {
-	opened := &input{Inbox: handoff.NewInbox(handoff.Backpressure), driver: d, key: endpointKey{stream.ID, api.DirectionSend}}
+	opened := &input{Inbox: handoff.NewInbox(handoff.Backpressure), stream: stream, driver: d, key: endpointKey{stream.ID, api.DirectionSend}}
+	opened.updateWindow()
 	d.endpoints.Store(opened.key, opened)
 	return opened, nil
 }
@@ -47,8 +58,18 @@ func (d *Driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, _ endpo
 
 type input struct {
 	*handoff.Inbox
+	stream *gateway.StreamInfo
 	driver *Driver
 	key    endpointKey
+}
+
+func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+	i.updateWindow()
+	return i.Inbox.Poll(now, ingress)
+}
+
+func (i *input) updateWindow() {
+	i.SetWindow(min(max(int(float64(i.stream.RateBps)/8*windowTime.Seconds()), minWindow), maxWindow))
 }
 
 func (i *input) Close() {

@@ -1,6 +1,7 @@
 package nativeio
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -20,6 +21,16 @@ func (d *Driver) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		http.Error(response, err.Error(), http.StatusUnauthorized)
 		return
 	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	current := &session{grant: grant, cancel: cancel}
+	if err := d.sessions.add(current); err != nil {
+		http.Error(response, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	defer d.sessions.remove(current)
+	request = request.WithContext(ctx)
+
 	opened, _ := d.endpoints.Load(endpointKey{grant.StreamID, grant.Direction})
 	switch opened := opened.(type) {
 	case *input:
@@ -40,7 +51,12 @@ func (i *input) serveClient(response http.ResponseWriter, request *http.Request)
 		return err
 	}
 	defer sender.Release()
-	return serveConnection(response, func(client *connection) error { return client.readMessages(sender) })
+	return serveConnection(response, request, func(client *connection) error {
+		if request.Header.Get(native.CreditHeader) != "" {
+			go client.writeCredits(sender)
+		}
+		return client.readMessages(sender)
+	})
 }
 
 func (o *output) serveClient(response http.ResponseWriter, request *http.Request) error {
@@ -50,5 +66,5 @@ func (o *output) serveClient(response http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer subscriber.Release()
-	return serveConnection(response, func(client *connection) error { return client.writeMessages(request.Context(), subscriber) })
+	return serveConnection(response, request, func(client *connection) error { return client.writeMessages(subscriber) })
 }

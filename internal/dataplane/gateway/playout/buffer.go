@@ -12,11 +12,14 @@ import (
 )
 
 const (
-	// The size limit is capacityFactor times what a policed stream can need, plus minCapacity.
-	capacityFactor = 4
+	// The size limit is capacityFactor times the payload that a policed stream can need, plus
+	// minCapacity. The factor pays for the queue's entries, even for messages of one byte.
+	capacityFactor = 8
 	minCapacity    = 4 << 20
-	// maxBatchSize bounds the time that one Release takes from the event loop.
-	maxBatchSize = 1024
+	// maxWriteCount bounds the time that one Release takes from the event loop. Each message is one write for each output.
+	maxWriteCount = 1024
+	// nominalMessageSize, one MPEG-TS packet, converts a stream's rate to its share of the writes.
+	nominalMessageSize = 188
 )
 
 // Config describes the stream of a Buffer.
@@ -27,13 +30,15 @@ type Config struct {
 	PathDelay time.Duration
 	RateBps   int64
 	Burst     time.Duration
+	// OutputCount is the number of outputs that get each message.
+	OutputCount int
 }
 
 // Counters counts the messages that a Buffer could not release on time.
 type Counters struct {
 	// LateCount counts the messages that arrived after their playout time. They are still released.
 	LateCount uint64
-	// DropCount counts the messages that found the buffer full, which takes a source that is not policed.
+	// DropCount counts the messages that found the buffer full.
 	DropCount uint64
 }
 
@@ -41,6 +46,8 @@ type timing struct {
 	clock *sourceClock
 	// ingestedAt is on the source's clock.
 	ingestedAt, arrivedAt monotime.Time
+	// minSpacing is the message's duration at the pacer's peak rate. It is fixed on arrival, so a later change of rate does not affect it.
+	minSpacing time.Duration
 }
 
 // Buffer holds messages until their playout time. Call Configure before any other method.
@@ -52,14 +59,17 @@ type Buffer struct {
 	pacer    pacer
 	// released is the timing of the latest message that left the buffer.
 	released timing
+	// polledAt is the time of the latest Release.
+	polledAt monotime.Time
 	counters Counters
 }
 
-// Configure sets or changes the stream's parameters.
+// Configure sets or changes the stream's parameters. The size limit never falls, because
+// messages that were accepted under earlier parameters may be stored or still on their way.
 func (b *Buffer) Configure(config Config) {
 	b.config = config
 	maxBufferingTime := config.Latency + config.Burst + maxPacingDelay
-	b.capacity = minCapacity + capacityFactor*int(float64(config.RateBps)/8*maxBufferingTime.Seconds())
+	b.capacity = max(b.capacity, minCapacity+capacityFactor*int(float64(config.RateBps)/8*maxBufferingTime.Seconds()))
 	b.pacer.setRate(config.RateBps)
 }
 
@@ -69,25 +79,31 @@ func (b *Buffer) ResetClock() { b.clock = nil }
 // Counters returns the buffer's counters.
 func (b *Buffer) Counters() Counters { return b.counters }
 
-// Push stores a copy of a message that arrives now.
-func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byte) {
+// Len returns the number of stored messages.
+func (b *Buffer) Len() int { return b.queue.Len() }
+
+// Push stores a copy of a message that arrives now. It returns false if the buffer is full.
+func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byte) bool {
 	if b.queue.Size() >= b.capacity {
 		b.counters.DropCount++
-		return
+		return false
 	}
 	if b.clock == nil {
 		b.clock = &sourceClock{}
 	}
-	entry := timing{clock: b.clock, ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now}
+	entry := timing{clock: b.clock, ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message))}
 	if b.config.Latency > 0 && b.computePlayoutTime(entry) < now {
 		b.counters.LateCount++
 	}
 	b.queue.Push(entry, message)
+	return true
 }
 
 // Release appends the messages that are due to batch. They are valid until the
 // next Push. It also returns when the next message is due, or monotime.Never.
 func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.Time) {
+	maxBatchSize := b.computeMaxBatchSize(now.Sub(b.polledAt))
+	b.polledAt = now
 	for b.queue.Len() > 0 {
 		entry, message := b.queue.Peek()
 		var spacing time.Duration
@@ -95,7 +111,7 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 			spacing = entry.ingestedAt.Sub(b.released.ingestedAt)
 		}
 		readyAt := max(b.computePlayoutTime(entry), entry.arrivedAt)
-		pacedAt := min(b.pacer.computeReleaseTime(spacing, len(message)), readyAt.Add(maxPacingDelay))
+		pacedAt := min(b.pacer.computeReleaseTime(spacing, entry.minSpacing), readyAt.Add(maxPacingDelay))
 		if dueAt := max(readyAt, pacedAt); dueAt > now || len(batch) >= maxBatchSize {
 			return batch, max(dueAt, now)
 		}
@@ -105,6 +121,14 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 		batch = append(batch, message)
 	}
 	return batch, monotime.Never
+}
+
+// computeMaxBatchSize shares the event loop among streams, as a weighted round robin. In each
+// round a stream gets maxWriteCount writes, or more if its rate has earned them in the elapsed
+// time. So a stream of tiny messages waits for further rounds, and delays no other stream.
+func (b *Buffer) computeMaxBatchSize(elapsed time.Duration) int {
+	earnedCount := catchUpSpeed * float64(b.config.RateBps) / 8 / nominalMessageSize * elapsed.Seconds()
+	return max(maxWriteCount/max(b.config.OutputCount, 1), int(min(earnedCount, maxWriteCount)))
 }
 
 // computePlayoutTime limits the wait to twice the latency, whatever the timestamp says.

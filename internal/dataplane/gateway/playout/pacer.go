@@ -33,10 +33,14 @@ func (p *pacer) setRate(rateBps int64) {
 	p.nanosecondsPerByte = 8e9 / float64(max(rateBps*peakRateFactor, minPeakBps))
 }
 
-// computeReleaseTime returns the earliest release of a message of size bytes
-// that was ingested spacing after the previous one.
-func (p *pacer) computeReleaseTime(spacing time.Duration, size int) monotime.Time {
-	return p.position.Add(max(spacing/catchUpSpeed, time.Duration(float64(size+messageOverhead)*p.nanosecondsPerByte)))
+// computeMinSpacing returns the duration of a message of size bytes at the peak rate.
+func (p *pacer) computeMinSpacing(size int) time.Duration {
+	return time.Duration(float64(size+messageOverhead) * p.nanosecondsPerByte)
+}
+
+// computeReleaseTime returns the earliest release of a message that was ingested spacing after the previous one.
+func (p *pacer) computeReleaseTime(spacing, minSpacing time.Duration) monotime.Time {
+	return p.position.Add(max(spacing/catchUpSpeed, minSpacing))
 }
 
 func (p *pacer) recordRelease(now, releaseAt monotime.Time) {

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// A hold queue has room for the stream's burst plus maxHoldTime, like the source's log.
+	maxHoldTime = 2 * time.Second
+	// minHoldSize lets a slow stream hold two messages of the largest size.
+	minHoldSize = 2 * api.MaxMessageSize
+)
+
+// SetHeld tells the gateway whether its table may be out of date, as after a pause or
+// while the node is cut off. The table may then name inputs and outputs that already
+// belong to another stream, so no message crosses the gateway while it is held (I11):
+//
+//   - No input or output opens.
+//   - The messages of open inputs wait. If an update changes the input, they are discarded.
+//   - Packets from the network wait ahead of every output.
+//
+// Call SetHeld before each Apply and Step with the same now, and end the hold only
+// after the Apply that makes the table current.
+func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
+	wasHeld := g.isHeld
+	g.isHeld = isHeld
+	if wasHeld && !isHeld {
+		for _, s := range g.streams {
+			if s.receiver != nil {
+				s.receiver.releaseHeld(now)
+			}
+		}
+	}
+}
+
+// canPlay reports whether the playout buffers may release messages. They continue on a
+// gateway that is cut off, because hiding that is their purpose. After a pause that the
+// network has noticed, their messages are overdue, and the outputs may have passed on.
+func (g *Gateway) canPlay(now monotime.Time) bool {
+	return !g.isHeld || now.Sub(g.playedAt) < plan.DetectionTime
+}
+
+// holdQueue stores what waits for the end of a hold. When it is full it drops its
+// oldest records, because the stream is live.
+type holdQueue[T any] struct {
+	messagequeue.Queue[T]
+	// hasGap is set if records were dropped ahead of the oldest one.
+	hasGap bool
+}
+
+// add appends a record, and returns the result of the discard that keeps the queue within its limit.
+func (q *holdQueue[T]) add(stream *StreamInfo, metadata T, data []byte) int {
+	q.Push(metadata, data)
+	return q.discard(minHoldSize + stream.ComputeQueueLimit(maxHoldTime))
+}
+
+// discard drops the oldest records until at most maxSize bytes remain. It returns how many of them had data.
+func (q *holdQueue[T]) discard(maxSize int) (discardCount int) {
+	for q.Size() > maxSize {
+		if _, data := q.Pop(); len(data) > 0 {
+			discardCount++
+		}
+		q.hasGap = true
+	}
+	return discardCount
+}
+
+// acceptRecord packs a record or holds it. The table is known to be current only as of
+// s.now, and the process may have been paused since, so a later arrival waits for the next step.
+func (s *source) acceptRecord(record inputRecord, message []byte) {
+	if s.gateway.isHeld || record.arrival > s.now || s.held.Len() > 0 {
+		s.discardCount += uint64(s.held.add(&s.stream.info, record, message))
+	} else {
+		s.packRecord(record, message)
+	}
+}
+
+func (s *source) releaseHeld() {
+	if s.held.hasGap {
+		s.held.hasGap = false
+		s.packRecord(inputRecord{arrival: s.now, signal: framing.SignalInputLoss}, nil)
+	}
+	for s.held.Len() > 0 {
+		if record, _ := s.held.Peek(); record.arrival > s.now {
+			return
+		}
+		s.packRecord(s.held.Pop())
+	}
+}
+
+func (r *receiver) releaseHeld(now monotime.Time) {
+	if r.held.hasGap {
+		// The dropped records may have included a restart of the source.
+		r.held.hasGap = false
+		r.playout.ResetClock()
+		r.Skip(now, forwarding.Discontinuity{Reason: forwarding.ReasonLost})
+	}
+	for r.held.Len() > 0 {
+		if discontinuity, payload := r.held.Pop(); len(payload) > 0 {
+			r.Deliver(now, payload)
+		} else {
+			r.Skip(now, discontinuity)
+		}
+	}
+	r.onlyFlushes = false // outputs may have waited to open
+	r.activate()
+}
