@@ -17,8 +17,11 @@ const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","
 
 func TestDemoKeepsEveryPromise(t *testing.T) {
 	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json"), 0)
-	if report.AdmittedCount != 12 || len(report.Faults) != 7 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
-		t.Errorf("expected 12 streams and 7 faults and overloads without a false failover or a link drop: %+v", report)
+	if report.AdmittedCount != 12 || len(report.Faults) != 9 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
+		t.Errorf("expected 12 streams and 9 faults and overloads without a false failover or a link drop: %+v", report)
+	}
+	if verdict := report.DescribeVerdict(); verdict != "Every promise held." {
+		t.Errorf("verdict is %q, expected that every promise was exercised", verdict)
 	}
 	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.44 || report.DeliveredGbps > 0.5 {
 		t.Errorf("expected outside receivers, policer drops and 0.47 Gbit/s: %+v", report)
@@ -70,6 +73,19 @@ func startEmulation(t *testing.T, laterEvents string) (launcher *harness.Process
 	launcher = harness.StartCommand(t, append(harness.FormatEmulateArguments(t, harness.MeshTopology, events), "--dir", directory)...)
 	harness.WaitUntil(t, "the stream is admitted", func() bool { return strings.Contains(launcher.ReadStderr(), "overload news") })
 	return launcher, directory
+}
+
+func TestEmulateFailsWhenAFaultCannotBeApplied(t *testing.T) {
+	const events = `{"at_s":0,"op":"kill","target":"r3"}
+{"at_s":0,"op":"pause","target":"r3"}
+{"at_s":0,"op":"kill","target":"r3"}`
+	report := harness.DecodeReport(t, harness.RunCommand(t, harness.FormatEmulateArguments(t, harness.MeshTopology, events)...), 1)
+	if len(report.Violations) != 2 || report.Violations[0].Kind != checker.FaultNotApplied || report.Violations[1].Kind != checker.FaultNotApplied {
+		t.Errorf("violations are %+v, expected two faults that were not applied", report.Violations)
+	}
+	if verdict := report.DescribeVerdict(); !strings.HasSuffix(verdict, "Not exercised: P1, P2, P3, P4.") {
+		t.Errorf("verdict is %q, expected that no promise was exercised", verdict)
+	}
 }
 
 func TestEmulateFailsWhenAProcessCrashes(t *testing.T) {

@@ -14,10 +14,11 @@ func newDemoCommand() *cobra.Command {
 	var flags emulateFlags
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Run a small network through three failures and check the promises",
+		Short: "Run a small network through four failures and check the promises",
 		Long: `Run 'emulate' on a built-in network of 8 relays and 10 sites. While 12 streams are
 admitted and delivered, the leading manager is killed, one sender sends ten times its rate,
-the busiest relay is killed, and the busiest link is cut. It takes about 25 s on two cores.`,
+the busiest relay is killed, the busiest link is cut, and the managers lose their quorum.
+It takes about 27 s on two cores.`,
 		Example: `  treecast demo
   treecast demo --report demo.html`,
 		Args: cobra.NoArgs,

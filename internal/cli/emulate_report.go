@@ -13,7 +13,7 @@ import (
 // maxSectionRowCount bounds each list of the text report.
 const maxSectionRowCount = 30
 
-// writeRunReports returns an error if a promise was broken.
+// writeRunReports returns an error if the run has a violation.
 func writeRunReports(output io.Writer, flags emulateFlags, recorded *history.History) error {
 	result := report.BuildReport(recorded)
 	var err error
@@ -26,7 +26,7 @@ func writeRunReports(output io.Writer, flags emulateFlags, recorded *history.His
 		err = errors.Join(err, report.WritePage(flags.reportFile, result, recorded))
 	}
 	if count := len(result.Violations); count > 0 {
-		err = errors.Join(err, fmt.Errorf("promises were broken (violations: %d)", count))
+		err = errors.Join(err, fmt.Errorf("the run failed (violations: %d)", count))
 	}
 	return err
 }
@@ -47,6 +47,9 @@ func writeRunText(output io.Writer, result *report.Report) error {
 		writeSection(output, result.Warnings, []any{"WARNINGS"}, func(warning string) []any { return []any{warning} }),
 		writeSection(output, result.Violations, []any{"AT", "PROMISE", "STREAM", "RECEIVER", "VIOLATION"}, func(violation checker.Violation) []any {
 			return []any{formatSeconds(violation.AtSeconds), violation.Promise, violation.Stream, violation.Receiver, violation.Message}
+		}),
+		writeSection(output, result.Promises, []any{"PROMISE", "STATUS", "EXERCISED WHEN"}, func(verdict checker.PromiseVerdict) []any {
+			return []any{verdict.Promise, verdict.Status, verdict.ExercisedBy}
 		}),
 	)
 	fmt.Fprintf(output, "\n%s\n", result.DescribeVerdict())

@@ -22,15 +22,17 @@ func newFaultCommand() *cobra.Command {
 		Short: "Apply one fault to a cluster that 'up' runs",
 		Long: `Apply one fault, and print the node or link that it hit.
 
-  kill, pause, resume, restart   TARGET is a node id, busiest-relay, leader, follower or last
-  cut, heal                      TARGET is a:b, busiest-link or last
+  kill, pause, slow, resume, restart   TARGET is a node id, busiest-relay, leader, follower, managers or last
+  cut, heal                            TARGET is a:b, busiest-link or last
 
-A cut drops every packet, unless a flag selects loss, jitter, reordering, duplication or an MTU.`,
+A slow node stops and runs in turn until it is resumed. A cut drops every packet, unless
+a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU.`,
 		Example: `  treecast fault kill busiest-relay --dir /tmp/cluster
   treecast fault restart last --disk empty --dir /tmp/cluster
+  treecast fault slow chi --stop-ms 40 --run-ms 40 --dir /tmp/cluster
   treecast fault cut chi:nyc --loss-percent 2 --jitter-ms 5 --dir /tmp/cluster`,
 		Args:      cobra.ExactArgs(2),
-		ValidArgs: []string{"kill", "pause", "resume", "restart", "cut", "heal"},
+		ValidArgs: []string{"kill", "pause", "slow", "resume", "restart", "cut", "heal"},
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			flags.fault.Target = arguments[1]
 			return runFault(cmd, workload.Op(arguments[0]), flags)
@@ -38,11 +40,14 @@ A cut drops every packet, unless a flag selects loss, jitter, reordering, duplic
 	}
 	cmd.Flags().StringVar(&flags.directory, "dir", "", "`directory` of the cluster")
 	cmd.Flags().StringVar((*string)(&flags.fault.Disk), "disk", "", "`data` that a restarted node finds: keep, empty or stale (default keep)")
+	cmd.Flags().Float64Var(&flags.fault.StopMs, "stop-ms", 0, "`milliseconds` for which a slow node stops")
+	cmd.Flags().Float64Var(&flags.fault.RunMs, "run-ms", 0, "`milliseconds` for which a slow node runs")
 	cmd.Flags().BoolVar(&flags.fault.OneWay, "one-way", false, "cut only the direction from a to b")
 	cmd.Flags().Float64Var(&flags.fault.LossPercent, "loss-percent", 0, "`percentage` of packets to drop")
 	cmd.Flags().Float64Var(&flags.fault.JitterMs, "jitter-ms", 0, "highest random extra delay in `milliseconds`")
 	cmd.Flags().Float64Var(&flags.fault.ReorderPercent, "reorder-percent", 0, "`percentage` of packets that later ones overtake")
 	cmd.Flags().Float64Var(&flags.fault.DuplicatePercent, "duplicate-percent", 0, "`percentage` of packets that arrive twice")
+	cmd.Flags().Float64Var(&flags.fault.CapacityPercent, "capacity-percent", 0, "`percentage` of its capacity that the link delivers")
 	cmd.Flags().IntVar(&flags.fault.MTU, "mtu", 0, "drop IP packets of more `bytes`")
 	addJSONFlag(cmd, &flags.isJSON)
 	requireFlags(cmd, "dir")

@@ -79,6 +79,7 @@ with an empty disk, and the busiest link is cut and healed.`,
 	flags.Float64Var(&options.RequestRate, "request-rate", 50, "creates per second")
 	flags.DurationVar(&options.MeanLifetime, "lifetime", 0, "mean time from a stream's create to its delete (default no deletes)")
 	flags.Float64Var(&options.UpdateFraction, "update-fraction", 0, "fraction of the streams that get one update")
+	flags.Float64Var(&options.BurstFraction, "burst-fraction", 0, "fraction of the senders that send half of their rate as a whole burst every 2 s")
 	flags.BoolVar(&options.AllowExposed, "allow-exposed", false, "set allow_exposed in each create, which single-homed sites need")
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "time between faults (default no faults)")
 	addTrafficFlags(cmd, &options.Seed, &options.Traffic, "number of creates")

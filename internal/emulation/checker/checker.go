@@ -19,6 +19,7 @@ const (
 	Overbooked      Kind = "overbooked"        // reservations exceed a link's capacity
 	InvalidPlan     Kind = "invalid-plan"      // a plan is not made of links, or reserves less than the rate
 	WrongState      Kind = "wrong-state"       // a listing contradicts the responses to requests
+	NotRemoved      Kind = "not-removed"       // a receiver got messages after its removal was acknowledged
 	Unanswered      Kind = "unanswered"        // a request got no final response from a quorum
 	AdmittedInError Kind = "admitted-in-error" // a request was acknowledged without a quorum
 	Starved         Kind = "starved"           // a receiver fell behind a sender within its rate
@@ -30,13 +31,15 @@ const (
 	Duplicated      Kind = "duplicated"        // messages arrived more than once
 	Reordered       Kind = "reordered"         // messages arrived after later ones
 	Corrupted       Kind = "corrupted"         // messages differ from those sent
+	Misdelivered    Kind = "misdelivered"      // messages of another stream arrived
 	UnannouncedLoss Kind = "unannounced-loss"  // a reliable receiver saw a gap without a discontinuity (I9)
 	UnexpectedExit  Kind = "unexpected-exit"   // a process ended without a fault
+	FaultNotApplied Kind = "fault-not-applied" // the run lacks a fault of its workload
 )
 
-// Violation is one broken promise.
+// Violation is one broken promise, or another reason that a run fails.
 type Violation struct {
-	// Promise is "P1" to "P4". It is empty for UnexpectedExit.
+	// Promise is "P1" to "P4". It is empty for UnexpectedExit and FaultNotApplied.
 	Promise  string `json:"promise,omitempty"`
 	Kind     Kind   `json:"kind"`
 	Stream   string `json:"stream,omitempty"`
@@ -48,6 +51,8 @@ type Violation struct {
 
 // Result is the verdict on a run. Each count is in messages, over all receivers.
 type Result struct {
+	// Promises has one element for each of P1 to P4.
+	Promises []PromiseVerdict
 	// Violations is in order of time, and is never nil.
 	Violations []Violation
 	// ReliableLostCount and BestEffortLostCount leave out ExemptLostCount.
@@ -61,17 +66,25 @@ type checker struct {
 	*history.History
 	timeline history.Timeline
 	result   Result
+	// allOverloads holds the overloads of every stream.
+	allOverloads []history.Interval
+	isExercised  map[string]bool
 }
 
 // CheckPromises returns the violations in a history.
 func CheckPromises(h *history.History) Result {
-	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}}}
+	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}}, isExercised: map[string]bool{}}
 	c.checkReservations()
 	c.checkRequests()
+	c.trackReservationExercise()
 	c.checkDeliveries()
 	for _, exit := range h.Exits {
 		c.addViolation(Violation{Kind: UnexpectedExit}, exit.At, "%s ended without a fault: %s", exit.Node, exit.Status)
 	}
+	for _, fault := range h.UnappliedFaults {
+		c.addViolation(Violation{Kind: FaultNotApplied}, fault.At, "line %d was not applied: %s", fault.Line, fault.Reason)
+	}
+	c.result.Promises = c.listPromiseVerdicts()
 	slices.SortStableFunc(c.result.Violations, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.AtSeconds, b.AtSeconds), cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.Receiver, b.Receiver))
 	})

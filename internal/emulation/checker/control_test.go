@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -61,12 +62,54 @@ func TestResponsesMustMatchListingsAndQuorum(t *testing.T) {
 		{"no response without a quorum", func(h *history.History) { leaveUnanswered(h); h.Faults = killAt(0, "m1", "m2") }, ""},
 		{"never active", func(h *history.History) { h.Streams[0].Subscriptions[0].Active.Start = history.Never }, "P2 never-started"},
 		{"policed within the rate", func(h *history.History) { h.Transmissions[0].CompliantDropCount = 1 }, "P2 policed"},
+		{"message of another stream", func(h *history.History) { h.Receptions[0].ForeignCount = 1 }, "P3 misdelivered"},
+		{"delivery after a removal", func(h *history.History) { h.Streams[0].Subscriptions[0].RemovedAt = defectAt }, "P1 not-removed"},
+		{"fault that was not applied", func(h *history.History) { h.UnappliedFaults = []history.UnappliedFault{{Line: 2}} }, "fault-not-applied"},
 		{"crash", func(h *history.History) { h.Exits = []history.Exit{{Node: "r3"}} }, "unexpected-exit"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := historytest.RecordHistory(t, historytest.DeliverAll)
 			test.modify(h)
 			requireViolations(t, CheckPromises(h), test.expected)
+		})
+	}
+}
+
+func TestEachPromiseIsHeldBrokenOrNotExercised(t *testing.T) {
+	setFaults := func(faults ...history.Fault) func(*history.History) {
+		return func(h *history.History) { h.Faults = faults }
+	}
+	overloads := []history.Interval{{Start: time.Second, End: defectAt}}
+	for _, test := range []struct {
+		name   string
+		modify func(*history.History)
+		// expected leaves out the promises that were not exercised.
+		expected string
+	}{
+		{"no fault", setFaults(), ""},
+		{"manager failure before a listing", setFaults(killAt(500*ms, "m1")...), "P1 held"},
+		{"manager failure after the last listing", setFaults(killAt(defectAt, "m1")...), ""},
+		{"overload of another stream", func(h *history.History) { h.Streams = append(h.Streams, &history.Stream{Key: 9, Overloads: overloads}) }, "P2 held"},
+		{"overload of the only stream", func(h *history.History) { h.Streams[0].Overloads = overloads }, ""},
+		{"failure on the primary tree", setFaults(killAt(defectAt, "r1")...), "P3 held"},
+		{"failure on the backup tree", setFaults(killAt(defectAt, "r2")...), ""},
+		{"two failures at once", setFaults(killAt(defectAt, "r1", "r2")...), ""},
+		{"failure after the stream", setFaults(killAt(time.Hour, "r1")...), ""},
+		{"loss of the quorum", setFaults(killAt(defectAt, "m1", "m2")...), "P4 held"},
+		{"violation", func(h *history.History) { h.Transmissions[0].CompliantDropCount = 1 }, "P2 broken"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := historytest.RecordHistory(t, historytest.DeliverAll)
+			test.modify(h)
+			var exercised []string
+			for _, verdict := range CheckPromises(h).Promises {
+				if verdict.Status != NotExercised {
+					exercised = append(exercised, verdict.Promise+" "+string(verdict.Status))
+				}
+			}
+			if actual := strings.Join(exercised, ", "); actual != test.expected {
+				t.Errorf("exercised promises are %q, expected %q", actual, test.expected)
+			}
 		})
 	}
 }

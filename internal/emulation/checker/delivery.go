@@ -16,14 +16,25 @@ type receiverChecker struct {
 	sent         history.Transmission
 	receptions   []history.Reception
 	// No promise applies in exemptions, and no limit on latency in overloads.
-	exemptions, overloads, switchovers intervalSet
+	exemptions, overloads intervalSet
+	// bursts holds the times in which the sender's bursts may add to the latency.
+	bursts                        intervalSet
+	switchovers, lossySwitchovers intervalSet
+	primaryFailureTimes           []time.Duration
 }
 
 func (c *checker) checkDeliveries() {
 	transmissions, receptions, listings := c.MergeTransmissions(), c.GroupReceptions(), c.groupListings()
 	for _, stream := range c.Streams {
+		c.allOverloads = append(c.allOverloads, stream.Overloads...)
+	}
+	for _, stream := range c.Streams {
 		failures := c.listPlanFailures(stream, listings[stream.ID])
-		r := receiverChecker{checker: c, stream: stream, sent: transmissions[stream.Key], overloads: listOverloadTimes(stream), switchovers: listSwitchovers(failures)}
+		r := receiverChecker{
+			checker: c, stream: stream, sent: transmissions[stream.Key],
+			overloads: listBacklogTimes(stream, stream.Overloads), bursts: listBacklogTimes(stream, stream.Bursts),
+			switchovers: listSwitchovers(failures), primaryFailureTimes: listPrimaryFailureTimes(failures, listings[stream.ID]),
+		}
 		exemptions := append(c.listUncoveredTimes(stream, failures, listings[stream.ID]), c.listGatewayOutages(stream.Spec.Source)...)
 		if c.IsPolicerDisabled {
 			exemptions = append(exemptions, r.overloads...)
@@ -34,7 +45,9 @@ func (c *checker) checkDeliveries() {
 		for _, subscription := range stream.Subscriptions {
 			r.subscription, r.receptions = subscription, receptions[subscription.Key]
 			r.exemptions = slices.Concat(exemptions, c.listGatewayOutages(subscription.Site))
+			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
 			r.checkReceiver()
+			r.trackDeliveryExercise()
 		}
 	}
 }
@@ -42,6 +55,7 @@ func (c *checker) checkDeliveries() {
 func (r *receiverChecker) checkReceiver() {
 	for index, reception := range r.receptions {
 		r.checkIntegrity(reception)
+		r.checkRemoval(reception)
 		r.checkTiming(reception)
 		for _, loss := range reception.Losses {
 			r.checkLoss(loss.Count, loss.Sent)
@@ -102,6 +116,7 @@ func (r *receiverChecker) checkIntegrity(reception history.Reception) {
 		{Duplicated, reception.DuplicateCount, "%d messages arrived more than once"},
 		{Reordered, reception.ReorderedCount, "%d messages arrived after later ones"},
 		{Corrupted, reception.CorruptCount, "%d messages differ from those sent"},
+		{Misdelivered, reception.ForeignCount, "%d messages belong to another stream"},
 		{UnannouncedLoss, reception.SilentGapCount, "%d gaps in the sequence had no discontinuity"},
 	} {
 		if defect.count > 0 {
@@ -110,15 +125,31 @@ func (r *receiverChecker) checkIntegrity(reception history.Reception) {
 	}
 }
 
-// checkTiming verifies gaps and rate. The sender is evenly paced, so a receiver that
-// gets less than the rate sees its latency grow. A switchover may add one gap and one longer path.
+// checkRemoval verifies that an acknowledged removal took effect (I10).
+func (r *receiverChecker) checkRemoval(reception history.Reception) {
+	// clockError allows for a sender on another host than the player.
+	const clockError = 50 * time.Millisecond
+	if removedAt := r.subscription.RemovedAt; removedAt > 0 && reception.LastSentAt > removedAt+clockError {
+		r.addViolation(r.newViolation("P1", NotRemoved), removedAt,
+			"a message that was sent %d ms after the acknowledged removal of the receiver still arrived", (reception.LastSentAt - removedAt).Milliseconds())
+	}
+}
+
+// checkTiming verifies gaps and rate. A receiver that gets less than the rate sees its latency
+// grow. A switchover may add one gap and one longer path, and a burst its own length.
 func (r *receiverChecker) checkTiming(reception history.Reception) {
 	for _, gap := range reception.LongGaps {
 		r.checkGap(gap, 0)
 	}
 	for _, delay := range reception.Delays {
-		isSwitchover := r.switchovers.contains(delay.Start) && delay.MaxExtraLatency <= 2*history.MaxGap
-		if !isSwitchover && !r.overloads.contains(delay.Start) && !r.exemptions.contains(delay.Start) {
+		limit := history.MaxGap
+		if r.switchovers.contains(delay.Start) {
+			limit += history.MaxGap
+		}
+		if r.bursts.contains(delay.Start) {
+			limit += r.stream.GetBurst()
+		}
+		if delay.MaxExtraLatency > limit && !r.overloads.contains(delay.Start) && !r.exemptions.contains(delay.Start) {
 			r.reportViolation(Starved, delay.Interval, "delivery fell %d ms behind the sender", delay.MaxExtraLatency.Milliseconds())
 		}
 	}
@@ -144,7 +175,7 @@ func (r *receiverChecker) checkLoss(count uint64, sent history.Interval) {
 		r.result.ReliableLostCount += count
 		r.addViolation(r.newViolation("P3", Lost), sent.Start, "%d reliable messages never arrived", count)
 	default:
-		if r.result.BestEffortLostCount += count; !r.switchovers.covers(sent) {
+		if r.result.BestEffortLostCount += count; !r.lossySwitchovers.covers(sent) {
 			r.reportViolation(Lost, sent, "%d best-effort messages were lost outside a switchover", count)
 		}
 	}

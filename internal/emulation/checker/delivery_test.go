@@ -110,6 +110,18 @@ func TestExemptionsApplyOnlyUnderTheirConditions(t *testing.T) {
 	restartAt := func(at time.Duration, target string) history.Fault {
 		return historytest.NewFault(at, workload.OpRestart, target)
 	}
+	slowRelay := historytest.NewFault(5*time.Second, workload.OpSlow, "r1")
+	slowRelay.StopMs, slowRelay.RunMs = 40, 40
+	emptyRestart := restartAt(5*time.Second, "east")
+	emptyRestart.Disk = workload.DiskEmpty
+	dropSteadily := func(sentAt time.Duration, _ []byte) []time.Duration {
+		return historytest.DropMessages(max(defectAt, sentAt.Truncate(time.Second)), ms)(sentAt, nil)
+	}
+	setBursts := func(burstMs float64) func(*history.History) {
+		return func(h *history.History) {
+			h.Streams[0].Spec.BurstMs, h.Streams[0].Bursts = &burstMs, []history.Interval{h.Run}
+		}
+	}
 	setBestEffort := func(h *history.History) { h.Streams[0].Spec.Mode = api.ModeBestEffort }
 	listExposed := func(h *history.History) { h.Snapshots[0].Streams[0].ExposedFailures = []string{"r1", "east:r2"} }
 	for _, test := range []struct {
@@ -122,6 +134,12 @@ func TestExemptionsApplyOnlyUnderTheirConditions(t *testing.T) {
 		{"best-effort loss in a switchover", drop, killAt(defectAt, "r1"), setBestEffort, ""},
 		{"best-effort loss after a switchover", drop, killAt(5*time.Second, "r1"), setBestEffort, "P2 lost"},
 		{"best-effort loss in another stream's switchover", drop, killAt(defectAt, "r3"), setBestEffort, "P2 lost"},
+		{"best-effort loss in the late switchover from a slow relay", drop, []history.Fault{slowRelay}, setBestEffort, ""},
+		{"steady best-effort loss behind a slow relay", dropSteadily, []history.Fault{slowRelay}, setBestEffort, "P3 lost"},
+		{"gap behind a slow relay", hold, []history.Fault{slowRelay}, nil, interrupted},
+		{"backlog within the burst", deliverAt98Percent, nil, setBursts(1000), ""},
+		{"backlog beyond the burst", deliverAt98Percent, nil, setBursts(100), "P2 starved"},
+		{"empty disk without a quorum", hold, append(killAt(time.Second, "m1", "m2"), emptyRestart), nil, "P4 long-gap, P4 starved"},
 		{"two failures in the plan", hold, killAt(defectAt, "r1", "r2"), nil, ""},
 		{"one of two failures in the plan", hold, killAt(defectAt, "r1", "r3"), nil, interrupted},
 		{"second failure after 5 s", hold, append(killAt(10*time.Second, "r1"), cutBackup), nil, ""},

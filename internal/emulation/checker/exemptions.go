@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 const (
@@ -19,7 +18,6 @@ const (
 	reprotectionTime = 9900 * time.Millisecond
 	// drainTimePerBurst is how many times its own length a burst needs to drain on the repair headroom alone.
 	drainTimePerBurst = 20
-	defaultBurstMs    = 1000.0
 )
 
 // intervalSet is a union of intervals.
@@ -79,18 +77,15 @@ func (c *checker) listPlanFailures(stream *history.Stream, listings []listing) [
 	}
 	return slices.DeleteFunc(slices.Clone(c.timeline.Failures), func(failure history.Failure) bool {
 		return failure.Component == history.ComponentGateway ||
-			!slices.ContainsFunc(plans, func(trees api.Plan) bool { return usesComponent(trees, failure.ID) })
+			!slices.ContainsFunc(plans, func(trees api.Plan) bool {
+				return usesComponent(trees.Primary, failure.ID) || usesComponent(trees.Backup, failure.ID)
+			})
 	})
 }
 
-func usesComponent(trees api.Plan, id string) bool {
+func usesComponent(parents map[string]string, id string) bool {
 	a, b, isLink := strings.Cut(id, ":")
-	for _, parents := range []map[string]string{trees.Primary, trees.Backup} {
-		if (isLink && (parents[a] == b || parents[b] == a)) || parents[id] != "" {
-			return true
-		}
-	}
-	return false
+	return (isLink && (parents[a] == b || parents[b] == a)) || parents[id] != ""
 }
 
 // listUncoveredTimes returns the times in which a stream's failures exceed what
@@ -116,20 +111,26 @@ func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.
 
 // wasListedAsCovered reports whether the last listing before failure shows the stream without it in exposed_failures.
 func wasListedAsCovered(listings []listing, failure history.Failure) bool {
-	for _, entry := range slices.Backward(listings) {
-		if entry.at <= failure.Start {
-			return !slices.Contains(entry.stream.ExposedFailures, failure.ID)
-		}
-	}
-	return false
+	listed := findListing(listings, failure.Start)
+	return listed != nil && !slices.Contains(listed.ExposedFailures, failure.ID)
 }
 
-// listSwitchovers returns the times in which failures may delay messages, and lose best-effort ones.
-// A link that is only degraded can go down at any time, or never.
+// findListing returns the stream as it was last listed before at, or nil.
+func findListing(listings []listing, at time.Duration) *api.Stream {
+	for _, entry := range slices.Backward(listings) {
+		if entry.at <= at {
+			return entry.stream
+		}
+	}
+	return nil
+}
+
+// listSwitchovers returns the times in which failures may delay messages.
+// A relay or link that is only degraded can cause its switchover at any time, or never.
 func listSwitchovers(failures []history.Failure) intervalSet {
 	var switchovers intervalSet
 	for _, failure := range failures {
-		if failure.Cause.Impairment == (workload.Impairment{}) {
+		if !failure.Cause.IsDegradation() {
 			failure.End = failure.Start
 		}
 		switchovers = append(switchovers, failure.Extend(transitTime, transitTime))
@@ -137,12 +138,35 @@ func listSwitchovers(failures []history.Failure) intervalSet {
 	return switchovers
 }
 
-// listOverloadTimes returns the times in which a stream's sender exceeded its rate, or its backlog from that drained.
-func listOverloadTimes(stream *history.Stream) intervalSet {
-	burst := time.Duration(max(*cmp.Or(stream.Spec.BurstMs, new(0.0)), defaultBurstMs) * float64(time.Millisecond))
-	var overloads intervalSet
-	for _, overload := range stream.Overloads {
-		overloads = append(overloads, overload.Extend(transitTime, drainTimePerBurst*burst))
+// listLossySwitchovers returns the send times of the best-effort messages that a receiver may
+// lose. A degradation has one switchover, which starts with the first loss that it causes.
+func listLossySwitchovers(failures []history.Failure, receptions []history.Reception) intervalSet {
+	var switchovers intervalSet
+	for _, failure := range failures {
+		startedAt := failure.Start
+		if failure.Cause.IsDegradation() {
+			startedAt = max(startedAt, findFirstLoss(receptions, failure.Interval))
+		}
+		switchovers = append(switchovers, history.Interval{Start: startedAt - transitTime, End: startedAt + transitTime})
 	}
-	return overloads
+	return switchovers
+}
+
+// findFirstLoss returns when the first loss within interval began, or else the end of interval.
+func findFirstLoss(receptions []history.Reception, interval history.Interval) time.Duration {
+	for _, reception := range receptions {
+		if index := slices.IndexFunc(reception.Losses, func(loss history.Loss) bool { return loss.Sent.Overlaps(interval) }); index >= 0 {
+			return reception.Losses[index].Sent.Start
+		}
+	}
+	return interval.End
+}
+
+// listBacklogTimes extends the times in which a stream's sender emptied its token bucket until its backlog from that has drained.
+func listBacklogTimes(stream *history.Stream, times []history.Interval) intervalSet {
+	var backlogs intervalSet
+	for _, interval := range times {
+		backlogs = append(backlogs, interval.Extend(transitTime, drainTimePerBurst*max(stream.GetBurst(), history.DefaultBurst)))
+	}
+	return backlogs
 }

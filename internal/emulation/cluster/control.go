@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/rpc"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/palomar-broadcast/treecast/internal/config"
@@ -28,7 +30,7 @@ type FaultRequest struct {
 
 // FaultResponse is the result of a FaultRequest. Exactly one field is set.
 type FaultResponse struct {
-	// Target is the node id or the "a:b" link that the fault was applied to.
+	// Target is the node id or the "a:b" link that the fault was applied to. Commas separate several.
 	Target string
 	// Rejection tells why the request is invalid.
 	Rejection string
@@ -79,14 +81,17 @@ func (c *Cluster) acceptClients(ctx context.Context, listener net.Listener) erro
 }
 
 func (c *Cluster) handleFaultRequest(ctx context.Context, request FaultRequest) (FaultResponse, error) {
-	applied, _, err := c.ApplyFault(ctx, request.Op, request.Fault)
+	applied, _, err := c.ApplyFault(ctx, request.Op, request.Fault, func() error { return nil })
 	if errors.Is(err, ErrUnknownTarget) {
 		return FaultResponse{Rejection: err.Error()}, nil
 	}
-	if err == nil {
-		c.logger.Info(applied.Describe(applied.Op))
+	var targets []string
+	for _, fault := range applied {
+		c.logger.Info(fault.Describe(fault.Op))
+		targets = append(targets, fault.Target)
 	}
-	return FaultResponse{Target: applied.Target}, err
+	slices.Sort(targets)
+	return FaultResponse{Target: strings.Join(targets, ",")}, err
 }
 
 type controlService func(FaultRequest) (FaultResponse, error)

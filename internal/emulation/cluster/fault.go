@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,37 +33,61 @@ type faultState struct {
 	snapshot history.Snapshot
 }
 
-// ApplyFault resolves the target of a valid fault and applies it. It returns the
-// applied fault, and the latest listing of the streams from before it.
-func (c *Cluster) ApplyFault(ctx context.Context, op workload.Op, fault workload.Fault) (history.Fault, history.Snapshot, error) {
+// ApplyFault resolves the target of a valid fault, calls waitForTrigger, and applies the fault as soon as that
+// returns. It returns one applied fault for each node or link that it hit, and the latest earlier listing of the streams.
+func (c *Cluster) ApplyFault(ctx context.Context, op workload.Op, fault workload.Fault, waitForTrigger func() error) ([]history.Fault, history.Snapshot, error) {
 	c.faults.mutex.Lock()
 	defer c.faults.mutex.Unlock()
-	applied := history.Fault{Op: op, Fault: fault}
-	var err error
-	if applied.Target, err = c.resolveTarget(ctx, op, fault.Target); err == nil {
-		if op == workload.OpKill || op == workload.OpPause || op == workload.OpCut {
-			applied.StreamCount = countCarriedStreams(applied.Target, c.faults.snapshot.Streams)
-		}
-		if op.IsLinkFault() {
-			err = c.applyLinkFault(ctx, &applied)
-		} else {
-			err = c.applyNodeFault(ctx, &applied)
-		}
-	}
+	applied, err := c.resolveAndApplyFault(ctx, history.Fault{Op: op, Fault: fault}, waitForTrigger)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", fault.Describe(op), err)
 	}
 	return applied, c.faults.snapshot, err
 }
 
-func (c *Cluster) applyNodeFault(ctx context.Context, fault *history.Fault) error {
-	var err error
-	fault.At, err = host.ApplyNodeFault.Call(ctx, c.FindHost(fault.Target), host.NodeFault{ID: fault.Target, Op: fault.Op, Disk: fault.Disk})
-	if err == nil {
-		c.faults.lastNode = fault.Target
-		c.faults.stoppedNodes[fault.Target] = fault.Op == workload.OpKill || fault.Op == workload.OpPause
+func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault, waitForTrigger func() error) (applied []history.Fault, err error) {
+	if fault.Target, err = c.resolveTarget(ctx, fault.Op, fault.Target); err != nil {
+		return nil, err
 	}
-	return err
+	if fault.StartsFailure() {
+		fault.StreamCount = countCarriedStreams(fault.Target, c.faults.snapshot.Streams)
+	}
+	if err := waitForTrigger(); err != nil {
+		return nil, err
+	}
+	switch {
+	case fault.Target == workload.TargetManagers:
+		return c.applyNodeFaults(ctx, fault, slices.Sorted(maps.Keys(c.managers))...)
+	case fault.Op.IsNodeFault():
+		return c.applyNodeFaults(ctx, fault, fault.Target)
+	}
+	if err := c.applyLinkFault(ctx, &fault); err != nil {
+		return nil, err
+	}
+	return []history.Fault{fault}, nil
+}
+
+// applyNodeFaults applies fault to all nodeIDs at once, and returns those that succeeded in order of time.
+func (c *Cluster) applyNodeFaults(ctx context.Context, fault history.Fault, nodeIDs ...string) ([]history.Fault, error) {
+	times, errs := make([]time.Duration, len(nodeIDs)), make([]error, len(nodeIDs))
+	var running sync.WaitGroup
+	for index, id := range nodeIDs {
+		request := host.NodeFault{ID: id, Op: fault.Op, Disk: fault.Disk, StopTime: convertMs(fault.StopMs), RunTime: convertMs(fault.RunMs)}
+		running.Go(func() { times[index], errs[index] = host.ApplyNodeFault.Call(ctx, c.FindHost(id), request) })
+	}
+	running.Wait()
+	var applied []history.Fault
+	for index, id := range nodeIDs {
+		if errs[index] == nil {
+			c.faults.lastNode = fault.Target
+			c.faults.stoppedNodes[id] = fault.Op == workload.OpKill || fault.Op == workload.OpPause
+			nodeFault := fault
+			nodeFault.At, nodeFault.Target = times[index], id
+			applied = append(applied, nodeFault)
+		}
+	}
+	slices.SortFunc(applied, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
+	return applied, errors.Join(errs...)
 }
 
 func (c *Cluster) applyLinkFault(ctx context.Context, fault *history.Fault) error {
@@ -79,13 +107,18 @@ func (c *Cluster) applyLinkFault(ctx context.Context, fault *history.Fault) erro
 	return group.Wait()
 }
 
+func convertMs(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}
+
 func convertImpairment(impairment workload.Impairment) wan.Conditions {
 	return wan.Conditions{
 		Cut:              impairment == workload.Impairment{},
 		LossPercent:      impairment.LossPercent,
-		Jitter:           time.Duration(impairment.JitterMs * float64(time.Millisecond)),
+		Jitter:           convertMs(impairment.JitterMs),
 		ReorderPercent:   impairment.ReorderPercent,
 		DuplicatePercent: impairment.DuplicatePercent,
+		CapacityPercent:  impairment.CapacityPercent,
 		MTU:              impairment.MTU,
 	}
 }

@@ -58,6 +58,8 @@ func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target stri
 		return c.waitForLeader(ctx)
 	case workload.TargetFollower:
 		return c.findFollower(ctx)
+	case workload.TargetManagers:
+		return target, nil
 	case workload.TargetLast:
 		if target = c.faults.lastNode; op.IsLinkFault() {
 			target = c.faults.lastLink

@@ -18,6 +18,8 @@ const (
 	// updateWindowSeconds bounds the time from create to update for a stream that is never deleted.
 	updateWindowSeconds = 10
 	overloadFactor      = 10
+	// At burstyFactor times its rate, a sender refills the default token bucket in burstIntervalSeconds.
+	burstyFactor, burstIntervalSeconds = 0.5, 2
 )
 
 // WorkloadOptions describes a workload to generate.
@@ -31,6 +33,8 @@ type WorkloadOptions struct {
 	MeanLifetime time.Duration
 	// UpdateFraction is the fraction of the streams that get one update.
 	UpdateFraction float64
+	// BurstFraction is the fraction of the senders that use their whole burst repeatedly.
+	BurstFraction float64
 	// AllowExposed sets allow_exposed in each create.
 	AllowExposed bool
 	// FaultInterval, if not zero, adds a fault schedule with this time between its steps.
@@ -42,6 +46,7 @@ func BuildWorkload(network api.Topology, options WorkloadOptions) ([]workload.Ev
 	if err := cmp.Or(
 		checkRange("request rate", options.RequestRate, minRequestRate, maxRequestRate),
 		checkRange("update fraction", options.UpdateFraction, 0, 1),
+		checkRange("burst fraction", options.BurstFraction, 0, 1),
 		checkRange("mean lifetime in seconds", options.MeanLifetime.Seconds(), 0, maxIntervalSeconds),
 		checkRange("fault interval in seconds", options.FaultInterval.Seconds(), 0, maxIntervalSeconds),
 	); err != nil {
@@ -99,6 +104,10 @@ func (b *workloadBuilder) addStream(id string, createSeconds, endSeconds float64
 		spec.Receivers = append(spec.Receivers, b.sites[receiver].ID)
 	}
 	b.addEvent(createSeconds, workload.Event{Op: workload.OpCreate, ID: id, Spec: spec})
+	if b.options.BurstFraction > 0 && b.random.Float64() < b.options.BurstFraction {
+		b.addEvent(createSeconds, workload.Event{Op: workload.OpOverload, ID: id, Factor: burstyFactor})
+		b.addEvent(createSeconds, workload.Event{Op: workload.OpBurst, ID: id, IntervalSeconds: burstIntervalSeconds})
+	}
 
 	lifetimeSeconds := b.options.MeanLifetime.Seconds() * b.random.ExpFloat64()
 	isDeleted := lifetimeSeconds > 0 && createSeconds+lifetimeSeconds < endSeconds

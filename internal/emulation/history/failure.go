@@ -54,20 +54,24 @@ func (f Failure) AffectsLink(node, peer string) bool {
 type Timeline struct {
 	// Failures holds those of relays, gateways and links, in order of their start.
 	Failures []Failure
+	// ManagerFailures holds the times in which a manager did not run. A slow manager still runs.
+	ManagerFailures []Failure
 	// QuorumLosses holds the times in which at most half of the managers ran.
 	QuorumLosses []Interval
 }
 
 // BuildTimeline derives the failures from the faults.
 func (h *History) BuildTimeline() Timeline {
-	failures := h.listFailures()
-	timeline := Timeline{QuorumLosses: listQuorumLosses(failures, len(h.Topology.Managers))}
-	for _, failure := range failures {
+	var timeline Timeline
+	for _, failure := range h.listFailures() {
 		if failure.Component != ComponentManager {
-			failure.RecoveredAt = h.findRecovery(failure, timeline.QuorumLosses)
+			failure.RecoveredAt = h.findRecovery(failure)
 			timeline.Failures = append(timeline.Failures, failure)
+		} else if !failure.Cause.IsDegradation() {
+			timeline.ManagerFailures = append(timeline.ManagerFailures, failure)
 		}
 	}
+	timeline.QuorumLosses = listQuorumLosses(timeline.ManagerFailures, len(h.Topology.Managers))
 	return timeline
 }
 
@@ -92,7 +96,7 @@ func (h *History) listFailures() []Failure {
 			failures[openIndex].End = fault.At
 			delete(openIndices, failure.ID)
 		}
-		if fault.Op == workload.OpKill || fault.Op == workload.OpPause || fault.Op == workload.OpCut {
+		if fault.StartsFailure() {
 			openIndices[failure.ID] = len(failures)
 			failures = append(failures, failure)
 		} else if fault.Op == workload.OpRestart && !wasFailed {
@@ -125,9 +129,7 @@ func listQuorumLosses(failures []Failure, managerCount int) []Interval {
 	}
 	var changes []change
 	for _, failure := range failures {
-		if failure.Component == ComponentManager {
-			changes = append(changes, change{failure.Start, -1}, change{failure.End, +1})
-		}
+		changes = append(changes, change{failure.Start, -1}, change{failure.End, +1})
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
 	var losses []Interval
@@ -143,17 +145,8 @@ func listQuorumLosses(failures []Failure, managerCount int) []Interval {
 	return losses
 }
 
-func (h *History) findRecovery(failure Failure, quorumLosses []Interval) time.Duration {
-	repairedAt := failure.End
-	hasLostTable := slices.ContainsFunc(h.Faults, func(fault Fault) bool {
-		return fault.At == failure.End && (fault.Disk == workload.DiskEmpty || fault.Disk == workload.DiskStale)
-	})
-	for _, loss := range quorumLosses {
-		if hasLostTable && loss.Contains(repairedAt) {
-			repairedAt = loss.End // The node cannot serve until a manager sends its table.
-		}
-	}
-	linksUpAt, holdDown := repairedAt, Interval{Start: repairedAt, End: repairedAt + maxHoldDown}
+func (h *History) findRecovery(failure Failure) time.Duration {
+	linksUpAt, holdDown := failure.End, Interval{Start: failure.End, End: failure.End + maxHoldDown}
 	firstUpTimes := map[[2]string]time.Duration{}
 	for _, event := range h.LinkEvents {
 		if ends := [2]string{event.Node, event.Peer}; event.State == LinkUp && holdDown.Contains(event.At) && failure.AffectsLink(event.Node, event.Peer) {

@@ -16,6 +16,9 @@ import (
 // Never is the end of an interval that has not ended. Adding a margin to it does not overflow.
 const Never time.Duration = math.MaxInt64 / 2
 
+// DefaultBurst is the documented default of a stream's burst_ms.
+const DefaultBurst = time.Second
+
 // Interval is a closed range of times.
 type Interval struct{ Start, End time.Duration }
 
@@ -45,11 +48,12 @@ type History struct {
 	// Run lasts from the workload's time zero until the senders stop.
 	Run Interval
 
-	Requests  []Request
-	Streams   []*Stream
-	Faults    []Fault
-	Snapshots []Snapshot
-	Samples   []Sample
+	Requests        []Request
+	Streams         []*Stream
+	Faults          []Fault
+	UnappliedFaults []UnappliedFault
+	Snapshots       []Snapshot
+	Samples         []Sample
 	ProbeRecords
 	Observations
 	// Warnings describes the events that could not be played as written.
@@ -91,8 +95,18 @@ type Stream struct {
 	// Plans holds the plan of each acknowledged create and update.
 	Plans []api.Plan
 	// Overloads holds the times in which the sender exceeded the stream's rate.
-	Overloads     []Interval
+	Overloads []Interval
+	// Bursts holds the times in which the sender emptied its token bucket, once or repeatedly.
+	Bursts        []Interval
 	Subscriptions []*Subscription
+}
+
+// GetBurst returns the depth of the stream's token bucket.
+func (s *Stream) GetBurst() time.Duration {
+	if s.Spec.BurstMs == nil {
+		return DefaultBurst
+	}
+	return time.Duration(*s.Spec.BurstMs * float64(time.Millisecond))
 }
 
 // Subscription is one site's uninterrupted membership in a stream.
@@ -106,8 +120,10 @@ type Subscription struct {
 	Active Interval
 	// FirstRequired is the sender's next position at Active.Start, or zero if the source was down.
 	FirstRequired Position
-	// IsRemoved is true if the subscription ended before the run, with messages in flight.
+	// IsRemoved is true if the receiver was removed from the stream, with messages in flight.
 	IsRemoved bool
+	// RemovedAt is when the receiver's removal was acknowledged, or zero.
+	RemovedAt time.Duration
 }
 
 // Fault is one fault operation that was applied. Its target is a node id or an "a:b" link.
@@ -115,8 +131,20 @@ type Fault struct {
 	At time.Duration
 	Op workload.Op
 	workload.Fault
-	// StreamCount is the number of streams that a kill, pause or cut found on its target.
+	// StreamCount is the number of streams that a kill, pause, slow or cut found on its target.
 	StreamCount int
+}
+
+// StartsFailure reports whether the fault's target stays failed until the next operation on it.
+func (f Fault) StartsFailure() bool {
+	return f.Op == workload.OpKill || f.Op == workload.OpPause || f.Op == workload.OpSlow || f.Op == workload.OpCut
+}
+
+// UnappliedFault is a fault of the workload that could not be applied.
+type UnappliedFault struct {
+	At     time.Duration
+	Line   int
+	Reason string
 }
 
 // Snapshot is one listing of all streams, without their measurements.

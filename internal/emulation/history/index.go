@@ -22,7 +22,7 @@ func (r *ProbeRecords) MergeTransmissions() map[uint32]Transmission {
 func (r *ProbeRecords) GroupReceptions() map[uint32][]Reception {
 	groups := map[uint32][]Reception{}
 	for _, record := range r.Receptions {
-		if record.MessageCount+record.CorruptCount > 0 {
+		if record.MessageCount+record.CorruptCount+record.ForeignCount > 0 {
 			groups[record.Subscription] = append(groups[record.Subscription], record)
 		}
 	}

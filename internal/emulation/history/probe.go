@@ -63,8 +63,12 @@ type Reception struct {
 	FirstAt, LastAt        time.Duration
 	MinLatency, MaxLatency time.Duration
 	MaxGap                 Interval
+	// LastSentAt is the send time of the message that arrived at LastAt.
+	LastSentAt time.Duration
 
 	DuplicateCount, ReorderedCount, CorruptCount uint64
+	// ForeignCount counts the intact messages of other streams.
+	ForeignCount uint64
 	// SilentGapCount counts the losses and new epochs that no discontinuity announced.
 	SilentGapCount uint64
 

@@ -36,8 +36,9 @@ type node struct {
 	process   atomic.Pointer[process]
 
 	// mutex guards the following fields and orders the changes of process.
-	mutex    sync.Mutex
-	settings instrument.Settings
+	mutex     sync.Mutex
+	settings  instrument.Settings
+	dutyCycle dutyCycle
 	// earlierRecords are from processes that have ended, and latestRecords is the last copy from the current one.
 	earlierRecords, latestRecords history.ProbeRecords
 }
@@ -83,11 +84,14 @@ func (n *node) applyFault(fault NodeFault, clock probe.Clock) (time.Duration, er
 	if fault.Op != workload.OpResume {
 		n.refreshRecords()
 	}
+	n.dutyCycle.stop()
 	current, at := n.process.Load(), clock.Now()
-	if fault.Op == workload.OpPause || fault.Op == workload.OpResume {
+	if fault.Op != workload.OpKill && fault.Op != workload.OpRestart {
 		err := current.setPaused(fault.Op == workload.OpPause)
 		if errors.Is(err, os.ErrProcessDone) {
 			err = fmt.Errorf("%s is down; only restart brings it back", n.id)
+		} else if fault.Op == workload.OpSlow {
+			n.dutyCycle.start(current, fault.StopTime, fault.RunTime)
 		}
 		return at, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // The methods that a launcher calls on a host.
 const (
@@ -27,7 +27,7 @@ const (
 	ReserveAddress procedure.Method[procedure.None, string] = "ReserveAddress"
 	// StartNode starts a node for the first time.
 	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
-	// ApplyNodeFault kills, pauses, resumes or restarts a node, and returns when it began to.
+	// ApplyNodeFault kills, pauses, slows, resumes or restarts a node, and returns when it began to.
 	ApplyNodeFault procedure.Method[NodeFault, time.Duration] = "ApplyNodeFault"
 	// SetConditions replaces the faults of one direction of a link. They outlast restarts.
 	SetConditions procedure.Method[ArcConditions, procedure.None] = "SetConditions"
@@ -67,6 +67,8 @@ type NodeFault struct {
 	ID   string
 	Op   workload.Op
 	Disk workload.Disk
+	// StopTime and RunTime are the duty cycle of a slow node.
+	StopTime, RunTime time.Duration
 }
 
 // ArcConditions is the request of SetConditions. The node To runs on the host.

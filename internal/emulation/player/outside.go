@@ -14,18 +14,18 @@ type outsideSelector struct {
 	// slots is a semaphore with one element for each selected stream.
 	slots         chan struct{}
 	maxDemandMbps float64
-	isOverloaded  map[string]bool
+	emptiesBucket map[string]bool
 }
 
 func newOutsideSelector(events []workload.Event, streamCount int) *outsideSelector {
-	s := &outsideSelector{slots: make(chan struct{}, streamCount), isOverloaded: map[string]bool{}}
+	s := &outsideSelector{slots: make(chan struct{}, streamCount), emptiesBucket: map[string]bool{}}
 	var demands []float64
 	for _, event := range events {
 		if event.Op == workload.OpCreate {
 			demands = append(demands, computeDemandMbps(event.Spec))
 		}
-		if event.Factor > 1 {
-			s.isOverloaded[event.ID] = true
+		if event.Factor > 1 || event.Op == workload.OpBurst {
+			s.emptiesBucket[event.ID] = true
 		}
 	}
 	// A quarter of the streams are candidates, so that refusals and deletions leave enough.
@@ -49,7 +49,7 @@ func (s *outsideSelector) selectStream(create workload.Event) (hasOutsideReceive
 	select {
 	case s.slots <- struct{}{}:
 		burstMs := create.Spec.BurstMs
-		return true, !s.isOverloaded[create.ID] && (burstMs == nil || *burstMs > float64(probe.MaxBacklog.Milliseconds()))
+		return true, !s.emptiesBucket[create.ID] && (burstMs == nil || *burstMs > float64(probe.MaxBacklog.Milliseconds()))
 	default:
 		return false, false
 	}

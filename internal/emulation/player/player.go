@@ -38,13 +38,15 @@ type player struct {
 	Options
 	cluster *cluster.Cluster
 	// client retries until the run ends.
-	client      *client.Client
-	startedAt   time.Duration
-	abort       context.CancelCauseFunc
-	outside     *outsideSelector
-	activations activationWatcher
-	lastKey     atomic.Uint32
-	demandBps   atomic.Int64
+	client       *client.Client
+	startedAt    time.Duration
+	abort        context.CancelCauseFunc
+	outside      *outsideSelector
+	activations  activationWatcher
+	responses    responseSignals
+	isQuorumLost atomic.Bool
+	lastKey      atomic.Uint32
+	demandBps    atomic.Int64
 
 	mutex   sync.Mutex
 	history history.History
@@ -61,7 +63,7 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 	p := &player{
 		Options: options, cluster: target, client: target.Client.WithRetryTimeout(history.Never),
 		outside: newOutsideSelector(options.Events, options.OutsideStreamCount),
-		history: history.History{Topology: target.Topology}, plans: planCache{},
+		history: history.History{Topology: target.Topology}, plans: planCache{}, responses: newResponseSignals(options.Events),
 	}
 	ctx, p.abort = context.WithCancelCause(ctx)
 	defer p.abort(nil)
@@ -112,22 +114,6 @@ func (p *player) playEvents(ctx context.Context) map[string]*streamPlayer {
 	playing.Wait()
 	p.sleepUntil(ctx, max(endsAt, p.cluster.Clock.Now()+minSendingDuration))
 	return streams
-}
-
-func (p *player) playFaults(ctx context.Context) {
-	for _, event := range p.Events {
-		if !event.Op.IsFault() || !p.sleepUntil(ctx, p.startedAt+event.Offset()) {
-			continue
-		}
-		fault, snapshot, err := p.cluster.ApplyFault(ctx, event.Op, event.Fault)
-		if err != nil {
-			p.recordWarning(fmt.Sprintf("line %d was not applied: %v", event.Line, err))
-			continue
-		}
-		p.Logger.Info(fault.Describe(fault.Op), "at", (fault.At - p.startedAt).Round(10*time.Millisecond))
-		p.recordSnapshot(snapshot)
-		p.updateHistory(func(h *history.History) { h.Faults = append(h.Faults, fault) })
-	}
 }
 
 func (p *player) updateHistory(update func(*history.History)) {

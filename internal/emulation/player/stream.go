@@ -14,6 +14,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
+// unmanagedActivationTime is how long after its acknowledgement a change must be
+// active, if no quorum is left to say so (I10).
+const unmanagedActivationTime = time.Second
+
 // streamPlayer plays the events of one stream id.
 type streamPlayer struct {
 	*player
@@ -23,20 +27,28 @@ type streamPlayer struct {
 	traffic *traffic
 	// activated is closed when the latest change is active. It is nil if none is awaited.
 	activated <-chan struct{}
+	// quorumCheckAt is when the awaited change counts as active if the quorum is lost.
+	quorumCheckAt time.Duration
 }
 
 // playEvents returns when every event has its response and the stream is active.
 func (s *streamPlayer) playEvents(ctx context.Context) {
 	for ctx.Err() == nil && (len(s.events) > 0 || s.activated != nil) {
-		var due <-chan time.Time
-		if len(s.events) > 0 {
+		var due, quorumCheckDue <-chan time.Time
+		if len(s.events) > 0 && !s.isWaitingForSender(s.events[0]) {
 			due = time.After(s.startedAt + s.events[0].Offset() - s.cluster.Clock.Now())
+		}
+		if s.activated != nil {
+			quorumCheckDue = time.After(s.quorumCheckAt - s.cluster.Clock.Now())
 		}
 		select {
 		case <-ctx.Done():
 		case <-s.activated:
-			s.activated = nil
-			s.traffic.activate(ctx)
+			s.activateTraffic(ctx)
+		case <-quorumCheckDue:
+			if s.quorumCheckAt += unmanagedActivationTime; s.isQuorumLost.Load() {
+				s.activateTraffic(ctx)
+			}
 		case <-due:
 			s.playEvent(ctx, s.events[0])
 			s.events = s.events[1:]
@@ -44,7 +56,24 @@ func (s *streamPlayer) playEvents(ctx context.Context) {
 	}
 }
 
+// isWaitingForSender reports whether event is a burst of a sender that has yet to start.
+func (s *streamPlayer) isWaitingForSender(event workload.Event) bool {
+	return event.Op == workload.OpBurst && s.activated != nil && s.traffic.sendingMbps == 0
+}
+
+func (s *streamPlayer) awaitActivation() {
+	s.activated, s.quorumCheckAt = s.activations.watchStream(s.id), s.cluster.Clock.Now()+unmanagedActivationTime
+}
+
+func (s *streamPlayer) activateTraffic(ctx context.Context) {
+	s.activated = nil
+	s.traffic.activate(ctx)
+}
+
 func (s *streamPlayer) playEvent(ctx context.Context, event workload.Event) {
+	if event.Op.IsRequest() {
+		defer s.responses.signalResponse(event)
+	}
 	switch {
 	case event.Op == workload.OpCreate:
 		s.createStream(ctx, event)
@@ -56,6 +85,8 @@ func (s *streamPlayer) playEvent(ctx context.Context, event workload.Event) {
 	case event.Op == workload.OpOverload:
 		s.Logger.Info("overload "+s.id, "factor", event.Factor, "at", event.Offset())
 		s.traffic.setFactor(ctx, event.Factor)
+	case event.Op == workload.OpBurst:
+		s.traffic.startBursts(ctx, time.Duration(event.IntervalSeconds*float64(time.Second)))
 	}
 }
 
@@ -74,7 +105,7 @@ func (s *streamPlayer) createStream(ctx context.Context, event workload.Event) {
 	switch {
 	case !isNew:
 	case err != nil:
-		candidate.closeOutsideSockets(ctx)
+		candidate.closeOutsideSockets(ctx, 0)
 	default:
 		s.traffic = candidate
 		s.updateHistory(func(h *history.History) { h.Streams = append(h.Streams, candidate.record) })
@@ -96,7 +127,7 @@ func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
 		return slices.Contains(patch.RemoveReceivers, site)
 	})
 	if s.recordRequest(event, rateMbps, sites, err); err != nil {
-		s.activated = s.activations.watchStream(s.id)
+		s.awaitActivation()
 		return
 	}
 	current.removeReceivers(patch.RemoveReceivers, requestedAt)
@@ -107,15 +138,15 @@ func (s *streamPlayer) acceptChange(plan api.Plan, rateMbps float64, added []rec
 	s.traffic.admittedMbps = rateMbps
 	s.traffic.record.Plans = append(s.traffic.record.Plans, plan)
 	s.traffic.addReceivers(added)
-	s.activated = s.activations.watchStream(s.id)
+	s.awaitActivation()
 }
 
+// deleteStream leaves the receivers in place, because they must still get all that was sent.
 func (s *streamPlayer) deleteStream(ctx context.Context, event workload.Event) {
-	s.traffic.removeReceivers(s.traffic.listSites(), s.cluster.Clock.Now())
-	s.traffic.setSendingRate(ctx, 0)
+	s.traffic.stopSending(ctx)
 	_, err := s.client.DeleteStream(ctx, s.id)
 	s.recordRequest(event, 0, nil, err)
-	s.traffic.closeOutsideSockets(ctx)
+	s.traffic.closeOutsideSockets(ctx, s.traffic.record.GetBurst()+drainTimeout)
 	s.traffic, s.activated = nil, nil
 }
 

@@ -26,6 +26,7 @@ type traffic struct {
 
 	// The sender sends factor times sendingMbps, which follows admittedMbps.
 	admittedMbps, sendingMbps, factor float64
+	bursts                            probe.Bursts
 	ownDemandBps                      int64
 }
 
@@ -69,14 +70,18 @@ func (t *traffic) openOutsideEndpoint(ctx context.Context, site string, subscrip
 	return url
 }
 
-func (t *traffic) closeOutsideSockets(ctx context.Context) {
+// closeOutsideSockets lets another stream use outside sockets at once, and closes the stream's own after delay.
+func (t *traffic) closeOutsideSockets(ctx context.Context, delay time.Duration) {
 	if !t.hasOutsideReceivers {
 		return
 	}
-	for _, connection := range t.cluster.ListHosts() {
-		t.abortOnError(ctx, host.CloseOutsideStream.Send(ctx, connection, t.record.Key))
-	}
 	t.outside.releaseStream()
+	timer := time.AfterFunc(delay, func() {
+		for _, connection := range t.cluster.ListHosts() {
+			t.abortOnError(ctx, host.CloseOutsideStream.Send(ctx, connection, t.record.Key))
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
 // addEndpoints returns spec with the sender's input, and the outputs of those receivers that it names.
@@ -110,7 +115,7 @@ func (t *traffic) addReceivers(added []receiver) {
 func (t *traffic) removeReceivers(sites []string, requestedAt time.Duration) {
 	for _, site := range sites {
 		if receiver, exists := t.receivers[site]; exists {
-			receiver.Active.End, receiver.IsRemoved = requestedAt, true
+			receiver.Active.End, receiver.IsRemoved, receiver.RemovedAt = requestedAt, true, t.cluster.Clock.Now()
 			delete(t.receivers, site)
 		}
 	}
@@ -140,11 +145,26 @@ func (t *traffic) setFactor(ctx context.Context, factor float64) {
 	t.setSendingRate(ctx, t.sendingMbps)
 }
 
+// startBursts replaces earlier bursts with one now, which a positive interval repeats.
+func (t *traffic) startBursts(ctx context.Context, interval time.Duration) {
+	now := t.cluster.Clock.Now()
+	if t.bursts.Interval > 0 {
+		t.record.Bursts[len(t.record.Bursts)-1].End = now
+	}
+	times := history.Interval{Start: now, End: now}
+	if interval > 0 {
+		times.End = history.Never
+	}
+	t.record.Bursts = append(t.record.Bursts, times)
+	t.bursts = probe.Bursts{FirstAt: now, Interval: interval, Depth: t.record.GetBurst()}
+	t.setSendingRate(ctx, t.sendingMbps)
+}
+
 func (t *traffic) setSendingRate(ctx context.Context, rateMbps float64) {
 	t.sendingMbps = rateMbps
 	// Admission rounds to whole bit/s, and the sender must not exceed the result.
 	rateBps := int64(rateMbps * bpsPerMbps)
-	rate := probe.Rate{StreamBps: float64(rateBps), Factor: t.factor}
+	rate := probe.Rate{StreamBps: float64(rateBps), Factor: t.factor, Bursts: t.bursts}
 	t.abortOnError(ctx, host.SetRate.Send(ctx, t.cluster.FindHost(t.sender.Site), host.SenderRate{Sender: t.sender, Rate: rate}))
 
 	demandBps := rateBps * int64(len(t.receivers))
@@ -152,7 +172,7 @@ func (t *traffic) setSendingRate(ctx context.Context, rateMbps float64) {
 	t.ownDemandBps = demandBps
 }
 
-// stopSending ends the subscriptions that last until the end of the run.
+// stopSending ends the subscriptions that last until the end of the stream or of the run.
 func (t *traffic) stopSending(ctx context.Context) {
 	for _, receiver := range t.receivers {
 		receiver.Active.End = t.cluster.Clock.Now()

@@ -1,4 +1,4 @@
-// Package probe generates evenly paced traffic and verifies every byte of it.
+// Package probe generates evenly paced traffic and bursts, and verifies every byte of it.
 // The same senders and receivers run inside a gateway, behind its driver
 // interface, and outside it, on UDP sockets.
 package probe
@@ -15,16 +15,16 @@ import (
 
 // A message is a header and a body:
 //
-//	epoch (4) | flags (4) | sequence (8) | send time (8) | checksum (8) | body
+//	epoch (4) | stream key and overload flag (4) | sequence (8) | send time (8) | checksum (8) | body
 //
-// The checksum covers the header, the stream's key and the message's size. It
+// The checksum covers the header and the message's size. It
 // also selects the body, a window into a fixed random table, so generation is
 // one copy and verification is one comparison.
 const (
 	// MessageSize is the size of seven MPEG-TS packets.
 	MessageSize = 1316
 
-	flagsOffset    = 4
+	streamOffset   = 4
 	sequenceOffset = 8
 	sentAtOffset   = 16
 	checksumOffset = 24
@@ -42,45 +42,48 @@ var getBodyTable = sync.OnceValue(func() []byte {
 })
 
 type header struct {
+	stream     uint32
 	position   history.Position
 	sentAt     time.Duration
 	isOverload bool
 }
 
 // encodeMessage fills message, which has from headerSize to MessageSize bytes.
-func encodeMessage(message []byte, stream uint32, fields header) {
-	var flags uint32
+func encodeMessage(message []byte, fields header) {
+	streamAndFlag := fields.stream << 1
 	if fields.isOverload {
-		flags = overloadFlag
+		streamAndFlag |= overloadFlag
 	}
 	binary.LittleEndian.PutUint32(message, fields.position.Epoch)
-	binary.LittleEndian.PutUint32(message[flagsOffset:], flags)
+	binary.LittleEndian.PutUint32(message[streamOffset:], streamAndFlag)
 	binary.LittleEndian.PutUint64(message[sequenceOffset:], fields.position.Sequence)
 	binary.LittleEndian.PutUint64(message[sentAtOffset:], uint64(fields.sentAt))
-	checksum := computeChecksum(message, stream)
+	checksum := computeChecksum(message)
 	binary.LittleEndian.PutUint64(message[checksumOffset:], checksum)
 	copy(message[headerSize:], selectBody(checksum, len(message)))
 }
 
-// decodeMessage reports false unless message is exactly what encodeMessage wrote for stream.
-func decodeMessage(message []byte, stream uint32) (header, bool) {
+// decodeMessage reports false unless message is exactly what encodeMessage wrote.
+func decodeMessage(message []byte) (header, bool) {
 	if len(message) < headerSize || len(message) > MessageSize {
 		return header{}, false
 	}
-	checksum := computeChecksum(message, stream)
+	checksum := computeChecksum(message)
 	if checksum != binary.LittleEndian.Uint64(message[checksumOffset:]) || !bytes.Equal(message[headerSize:], selectBody(checksum, len(message))) {
 		return header{}, false
 	}
+	streamAndFlag := binary.LittleEndian.Uint32(message[streamOffset:])
 	return header{
+		stream:     streamAndFlag >> 1,
 		position:   history.Position{Epoch: binary.LittleEndian.Uint32(message), Sequence: binary.LittleEndian.Uint64(message[sequenceOffset:])},
 		sentAt:     time.Duration(binary.LittleEndian.Uint64(message[sentAtOffset:])),
-		isOverload: binary.LittleEndian.Uint32(message[flagsOffset:]) == overloadFlag,
+		isOverload: streamAndFlag&overloadFlag != 0,
 	}, true
 }
 
-func computeChecksum(message []byte, stream uint32) uint64 {
+func computeChecksum(message []byte) uint64 {
 	const oddMultiplier = 0x9E3779B97F4A7C15
-	checksum := (uint64(stream)<<32 | uint64(len(message))) * oddMultiplier
+	checksum := uint64(len(message)) * oddMultiplier
 	for offset := 0; offset < checksumOffset; offset += 8 {
 		checksum = (checksum ^ binary.LittleEndian.Uint64(message[offset:])) * oddMultiplier
 		checksum ^= checksum >> 32

@@ -15,33 +15,34 @@ const testStream = 7
 
 func buildMessage(epoch uint32, sequence uint64) []byte {
 	message := make([]byte, MessageSize)
-	encodeMessage(message, testStream, header{position: history.Position{Epoch: epoch, Sequence: sequence}})
+	encodeMessage(message, header{stream: testStream, position: history.Position{Epoch: epoch, Sequence: sequence}})
 	return message
 }
 
 func TestDecodeMessageDetectsEveryBitFlipTruncationAndOtherStream(t *testing.T) {
 	message := buildMessage(1, 99)
 	for offset := range message {
-		_, isTruncationValid := decodeMessage(message[:offset], testStream)
+		_, isTruncationValid := decodeMessage(message[:offset])
 		for bit := range 8 {
 			message[offset] ^= 1 << bit
-			if _, isValid := decodeMessage(message, testStream); isValid || isTruncationValid {
+			if _, isValid := decodeMessage(message); isValid || isTruncationValid {
 				t.Fatalf("a flip of bit %d, or a truncation, at offset %d is not detected", bit, offset)
 			}
 			message[offset] ^= 1 << bit
 		}
 	}
-	if _, isValid := decodeMessage(message, testStream+1); isValid {
-		t.Error("a message of another stream is not detected")
+	other := NewSet(Clock{}).openReceiver(testStream+1, 1)
+	if other.receiveMessage(0, message); other.record.ForeignCount != 1 || other.record.MessageCount != 0 {
+		t.Errorf("record is %+v after a message of another stream, expected only a foreign message", other.record)
 	}
 }
 
 func FuzzDecodeMessage(f *testing.F) {
 	f.Add(buildMessage(1, 0))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if fields, isValid := decodeMessage(message, testStream); isValid {
+		if fields, isValid := decodeMessage(message); isValid {
 			encoded := make([]byte, len(message))
-			if encodeMessage(encoded, testStream, fields); !bytes.Equal(encoded, message) {
+			if encodeMessage(encoded, fields); !bytes.Equal(encoded, message) {
 				t.Fatalf("%+v encodes differently", fields)
 			}
 		}
@@ -64,6 +65,33 @@ func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
 		}
 		if expected := rateBps * duration.Seconds(); sentBits < expected-8*min(MessageSize, max(headerSize, rateBps/8*history.MaxMessageSpacing.Seconds())) {
 			t.Errorf("at %v bit/s: %v bits, expected %v", rateBps, sentBits, expected)
+		}
+	}
+}
+
+func TestBurstsEmptyTheTokenBucketAndNeverExceedIt(t *testing.T) {
+	const rateBps, depth, messageBits = 4e6, time.Second, 8 * MessageSize
+	for _, test := range []struct {
+		factor             float64
+		interval           time.Duration
+		expectedBurstCount int
+	}{{1, 0, 1}, {0.5, 0, 1}, {0.5, 2 * time.Second, 4}, {1, 2 * time.Second, 1}} {
+		set := NewSet(Clock{})
+		set.SetRates(Rates{testStream: {StreamBps: rateBps, Factor: test.factor, Bursts: Bursts{FirstAt: time.Second, Interval: test.interval, Depth: depth}}})
+		tokens, burstCount := rateBps*depth.Seconds(), 0
+		var previousAt monotime.Time
+		for now, opened := monotime.Time(0), set.openSender(0, testStream); now <= monotime.Time(8*time.Second); now = now.Add(time.Millisecond) {
+			tokensBefore := tokens
+			opened.emitMessages(now, func(dueAt monotime.Time, _ []byte) bool {
+				tokens, previousAt = min(tokens+rateBps*dueAt.Sub(previousAt).Seconds(), rateBps*depth.Seconds())-messageBits, dueAt
+				return tokens >= 0
+			})
+			if tokensBefore > 0.99*rateBps && tokens < 2*messageBits {
+				burstCount++
+			}
+		}
+		if dropCount := set.senders[testStream].record.CompliantDropCount; burstCount != test.expectedBurstCount || dropCount > 0 {
+			t.Errorf("%+v: %d whole bursts, and %d messages above the token bucket", test, burstCount, dropCount)
 		}
 	}
 }
@@ -109,7 +137,7 @@ func BenchmarkGenerateAndVerifyMessage(b *testing.B) {
 	b.SetBytes(MessageSize)
 	b.ReportAllocs()
 	for b.Loop() {
-		encodeMessage(message, testStream, header{position: destination.record.Next})
+		encodeMessage(message, header{stream: testStream, position: destination.record.Next})
 		destination.receiveMessage(0, message)
 	}
 }

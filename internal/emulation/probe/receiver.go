@@ -16,18 +16,18 @@ type receiver struct {
 	set    *Set
 	stream uint32
 	record history.Reception
-	// sentAt is the send time of the latest message in order.
-	sentAt time.Duration
-	// isGapAnnounced is true if a discontinuity followed that message.
+	// isGapAnnounced is true if a discontinuity followed the latest message in order.
 	isGapAnnounced bool
 	isDelayed      bool
 }
 
 func (r *receiver) receiveMessage(now monotime.Time, message []byte) {
-	fields, isValid := decodeMessage(message, r.stream)
+	fields, isValid := decodeMessage(message)
 	switch {
 	case !isValid:
 		r.record.CorruptCount++
+	case fields.stream != r.stream:
+		r.record.ForeignCount++
 	case fields.position.Compare(r.record.Next) < 0:
 		r.recordOldMessage(fields.position)
 	default:
@@ -64,7 +64,7 @@ func (r *receiver) recordNewMessage(at time.Duration, fields header, size int) {
 
 	record.MessageCount++
 	record.Next = history.Position{Epoch: fields.position.Epoch, Sequence: fields.position.Sequence + 1}
-	record.LastAt, r.sentAt, r.isGapAnnounced = at, fields.sentAt, false
+	record.LastAt, record.LastSentAt, r.isGapAnnounced = at, fields.sentAt, false
 }
 
 func (r *receiver) recordSkip(fields header) {
@@ -76,7 +76,7 @@ func (r *receiver) recordSkip(fields header) {
 		return
 	}
 	if len(record.Losses) < maxLossCount {
-		record.Losses = append(record.Losses, history.Loss{First: record.Next, Sent: history.Interval{Start: r.sentAt}})
+		record.Losses = append(record.Losses, history.Loss{First: record.Next, Sent: history.Interval{Start: record.LastSentAt}})
 	}
 	loss := &record.Losses[len(record.Losses)-1]
 	loss.End, loss.Sent.End = fields.position, fields.sentAt

@@ -16,11 +16,20 @@ const MaxBacklog = 500 * time.Millisecond
 type Rate struct {
 	// The sender sends Factor times StreamBps, the stream's payload rate.
 	StreamBps, Factor float64
+	Bursts            Bursts
+}
+
+// Bursts tells a sender when to send all that its token bucket holds. The zero value sends no burst.
+type Bursts struct {
+	// FirstAt is the cluster's time of the first burst. A positive Interval repeats it.
+	FirstAt, Interval time.Duration
+	// Depth is the stream's burst_ms.
+	Depth time.Duration
 }
 
 func (r Rate) isOverload() bool { return r.Factor > 1 }
 
-// sender emits the messages of one stream on an even schedule.
+// sender emits the messages of one stream on an even schedule, and its bursts in addition.
 type sender struct {
 	set     *Set
 	record  history.Transmission
@@ -30,12 +39,19 @@ type sender struct {
 	spacing time.Duration
 	// sentAt is the scheduled time of the previous message.
 	sentAt monotime.Time
+	// cost is the time in which the token bucket gains one message, and bucketFullAt is when it is full again.
+	cost         time.Duration
+	bucketFullAt monotime.Time
+	// nextBurstAt is on the cluster's clock.
+	nextBurstAt time.Duration
 }
 
-// emitMessages passes each message that is due to offer, which reports whether
-// it was accepted. It returns when the next one is due. A message carries its
-// scheduled time, so a stall of the sender counts as latency.
-func (s *sender) emitMessages(now monotime.Time, offer func(dueAt monotime.Time, message []byte) bool) monotime.Time {
+// offerFunc takes a message that is due at dueAt, and reports whether it was accepted.
+type offerFunc func(dueAt monotime.Time, message []byte) bool
+
+// emitMessages passes each message that is due to offer, and returns when the next one is
+// due. A message carries its scheduled time, so a stall of the sender counts as latency.
+func (s *sender) emitMessages(now monotime.Time, offer offerFunc) monotime.Time {
 	if rates := s.set.rates.Load(); rates != s.rates {
 		s.rates = rates
 		s.setRate(now, (*rates)[s.record.Stream])
@@ -44,25 +60,52 @@ func (s *sender) emitMessages(now monotime.Time, offer func(dueAt monotime.Time,
 		return monotime.Never
 	}
 	s.sentAt = max(s.sentAt, now.Add(-MaxBacklog-s.spacing))
-	message := s.set.buffer[:s.size]
 	for s.sentAt.Add(s.spacing) <= now {
 		s.sentAt = s.sentAt.Add(s.spacing)
-		encodeMessage(message, s.record.Stream, header{s.record.Next, s.set.clock.ConvertTime(s.sentAt), s.rate.isOverload()})
-		switch {
-		case offer(s.sentAt, message):
-			s.record.Next.Sequence++
-		case s.rate.isOverload():
-			s.record.OverloadDropCount++
-		default:
-			s.record.CompliantDropCount++
+		s.emitMessage(offer)
+		if s.rate.Bursts.Depth > 0 {
+			s.emitDueBurst(offer)
 		}
 	}
 	return s.sentAt.Add(s.spacing)
 }
 
+func (s *sender) emitMessage(offer offerFunc) (isAccepted bool) {
+	message := s.set.buffer[:s.size]
+	encodeMessage(message, header{s.record.Stream, s.record.Next, s.set.clock.ConvertTime(s.sentAt), s.rate.isOverload()})
+	switch isAccepted = offer(s.sentAt, message); {
+	case isAccepted:
+		s.record.Next.Sequence++
+		s.bucketFullAt = max(s.bucketFullAt, s.sentAt).Add(s.cost)
+	case s.rate.isOverload():
+		s.record.OverloadDropCount++
+	default:
+		s.record.CompliantDropCount++
+	}
+	return isAccepted
+}
+
+// emitDueBurst empties the token bucket if a burst is due. It skips a burst that
+// is overdue by more than MaxBacklog, such as one from before a restart of the gateway.
+func (s *sender) emitDueBurst(offer offerFunc) {
+	bursts, at := s.rate.Bursts, s.set.clock.ConvertTime(s.sentAt)
+	if at < s.nextBurstAt {
+		return
+	}
+	for isSending := at-s.nextBurstAt <= MaxBacklog+s.spacing; isSending && s.bucketFullAt.Sub(s.sentAt)+s.cost <= bursts.Depth; {
+		isSending = s.emitMessage(offer)
+	}
+	if s.nextBurstAt = history.Never; bursts.Interval > 0 {
+		s.nextBurstAt = at + bursts.Interval
+	}
+}
+
 func (s *sender) setRate(now monotime.Time, rate Rate) {
 	if rate == s.rate {
 		return
+	}
+	if rate.Bursts != s.rate.Bursts {
+		s.nextBurstAt = rate.Bursts.FirstAt
 	}
 	if s.rate = rate; rate.StreamBps <= 0 {
 		return
@@ -70,7 +113,11 @@ func (s *sender) setRate(now monotime.Time, rate Rate) {
 	// The size suits the rate that passes the policer, so an overload does not widen the spacing at the receivers.
 	deliveredBytesPerSecond := rate.StreamBps * min(rate.Factor, 1) / 8
 	s.size = int(min(max(deliveredBytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), MessageSize))
-	s.spacing = time.Duration(math.Ceil(float64(8*s.size) / max(rate.StreamBps*rate.Factor, 1) * float64(time.Second)))
+	s.spacing, s.cost = s.computeMessageTime(rate.StreamBps*rate.Factor), s.computeMessageTime(rate.StreamBps)
 	s.record.MaxSpacing = max(s.record.MaxSpacing, s.spacing)
 	s.sentAt = max(s.sentAt, now.Add(-s.spacing))
+}
+
+func (s *sender) computeMessageTime(rateBps float64) time.Duration {
+	return time.Duration(math.Ceil(float64(8*s.size) / max(rateBps, 1) * float64(time.Second)))
 }

@@ -33,11 +33,12 @@ type Report struct {
 	FalseSuspicionCount int    `json:"false_suspicion_count"`
 	Load
 
-	Faults     []FaultEffect       `json:"faults"`
-	WorstGaps  []Gap               `json:"worst_gaps"`
-	Timeline   []Period            `json:"timeline"`
-	Warnings   []string            `json:"warnings"`
-	Violations []checker.Violation `json:"violations"`
+	Faults     []FaultEffect            `json:"faults"`
+	WorstGaps  []Gap                    `json:"worst_gaps"`
+	Timeline   []Period                 `json:"timeline"`
+	Warnings   []string                 `json:"warnings"`
+	Promises   []checker.PromiseVerdict `json:"promises"`
+	Violations []checker.Violation      `json:"violations"`
 }
 
 // builder holds a history with the indices that several figures need.
@@ -60,7 +61,7 @@ func BuildReport(h *history.History) *Report {
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
-		Warnings: append([]string{}, h.Warnings...), Violations: verdict.Violations,
+		Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
 	}
 	for _, fault := range r.Faults {
 		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)

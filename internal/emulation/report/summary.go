@@ -1,16 +1,36 @@
 package report
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
+)
 
 // SummaryRow is one topic of the report's figures, in words.
 type SummaryRow struct{ Topic, Text string }
 
-// DescribeVerdict returns one sentence that tells whether the promises held.
+// DescribeVerdict returns one line that tells whether the run passed, and which promises held.
 func (r *Report) DescribeVerdict() string {
-	if len(r.Violations) == 0 {
+	promises := map[checker.Status][]string{}
+	for _, verdict := range r.Promises {
+		promises[verdict.Status] = append(promises[verdict.Status], verdict.Promise)
+	}
+	sentences := []string{"No promise was broken."}
+	if len(r.Violations) > 0 {
+		sentences[0] = fmt.Sprintf("The run failed. Violations: %d.", len(r.Violations))
+	} else if len(promises[checker.NotExercised]) == 0 {
 		return "Every promise held."
 	}
-	return fmt.Sprintf("Promises were broken. Violations: %d.", len(r.Violations))
+	for _, group := range []struct {
+		label  string
+		status checker.Status
+	}{{"Broken", checker.Broken}, {"Held", checker.Held}, {"Not exercised", checker.NotExercised}} {
+		if names := promises[group.status]; len(names) > 0 {
+			sentences = append(sentences, fmt.Sprintf("%s: %s.", group.label, strings.Join(names, ", ")))
+		}
+	}
+	return strings.Join(sentences, " ")
 }
 
 // ListSummaryRows returns the figures as the text report and the HTML page show them.

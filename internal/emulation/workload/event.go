@@ -1,5 +1,5 @@
 // Package workload reads and writes workload files: JSON Lines of timed
-// requests, overloads and faults.
+// requests, overloads, bursts and faults.
 package workload
 
 import (
@@ -19,8 +19,10 @@ const (
 	OpUpdate   Op = "update"
 	OpDelete   Op = "delete"
 	OpOverload Op = "overload"
+	OpBurst    Op = "burst"
 	OpKill     Op = "kill"
 	OpPause    Op = "pause"
+	OpSlow     Op = "slow"
 	OpResume   Op = "resume"
 	OpRestart  Op = "restart"
 	OpCut      Op = "cut"
@@ -34,9 +36,12 @@ const (
 	maxAtSeconds = 1e9
 )
 
+// IsRequest reports whether the operation is a request to the managers.
+func (op Op) IsRequest() bool { return op == OpCreate || op == OpUpdate || op == OpDelete }
+
 // IsNodeFault reports whether the operation acts on a process.
 func (op Op) IsNodeFault() bool {
-	return op == OpKill || op == OpPause || op == OpResume || op == OpRestart
+	return op == OpKill || op == OpPause || op == OpSlow || op == OpResume || op == OpRestart
 }
 
 // IsLinkFault reports whether the operation acts on a link.
@@ -51,7 +56,7 @@ type Event struct {
 	Line      int
 	AtSeconds float64
 	Op        Op
-	// ID is the stream of a create, update, delete or overload.
+	// ID is the stream of a create, update, delete, overload or burst.
 	ID string
 	// Spec is the request of a create.
 	Spec api.StreamSpec
@@ -59,8 +64,12 @@ type Event struct {
 	Patch api.StreamPatch
 	// Factor is the multiple of its rate that the sender sends after an overload.
 	Factor float64
+	// IntervalSeconds, if positive, repeats a burst.
+	IntervalSeconds float64
 	// Fault holds the target and options of a fault.
 	Fault Fault
+	// After, if set, delays a fault until the response to the latest earlier request for that stream.
+	After string
 }
 
 // Offset returns the event's time from the start of the workload.
@@ -83,6 +92,8 @@ func (e Event) validate() error {
 		return validateRate(*e.Patch.RateMbps)
 	case e.Op == OpOverload && (e.Factor <= 0 || e.Factor > MaxOverloadFactor):
 		return fmt.Errorf("factor is %v, must be positive and at most %d", e.Factor, MaxOverloadFactor)
+	case e.IntervalSeconds < 0 || e.IntervalSeconds > maxAtSeconds:
+		return fmt.Errorf("interval_s is %v, must be from 0 to %v", e.IntervalSeconds, maxAtSeconds)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ const (
 	TargetBusiestLink  = "busiest-link"
 	TargetLeader       = "leader"
 	TargetFollower     = "follower"
+	TargetManagers     = "managers"
 	TargetLast         = "last"
 )
 
@@ -26,14 +27,18 @@ const (
 )
 
 const (
-	maxJitterMs = 1000
-	maxMTU      = 65535
+	maxJitterMs    = 1000
+	maxDutyCycleMs = 60_000
+	maxMTU         = 65535
 )
 
 // Fault holds the target and the options of a fault operation.
 type Fault struct {
 	Target string `json:"target"`
 	Disk   Disk   `json:"disk,omitempty"`
+	// A slow node alternates between stopping for StopMs and running for RunMs.
+	StopMs float64 `json:"stop_ms,omitempty"`
+	RunMs  float64 `json:"run_ms,omitempty"`
 	// OneWay limits a cut of "a:b" to the packets from a to b.
 	OneWay bool `json:"one_way,omitempty"`
 	Impairment
@@ -45,6 +50,8 @@ type Impairment struct {
 	JitterMs         float64 `json:"jitter_ms,omitempty"`
 	ReorderPercent   float64 `json:"reorder_percent,omitempty"`
 	DuplicatePercent float64 `json:"duplicate_percent,omitempty"`
+	// CapacityPercent is the share of its declared capacity that the link delivers.
+	CapacityPercent float64 `json:"capacity_percent,omitempty"`
 	// MTU is the size in bytes above which the link drops an IP packet.
 	MTU int `json:"mtu,omitempty"`
 }
@@ -54,11 +61,11 @@ func (f Fault) Validate(op Op) error {
 	namesLink := f.Target == TargetBusiestLink || strings.Contains(f.Target, ":")
 	switch {
 	case !op.IsFault():
-		return fmt.Errorf("op is %q, must be kill, pause, resume, restart, cut or heal", op)
+		return fmt.Errorf("op is %q, must be kill, pause, slow, resume, restart, cut or heal", op)
 	case f.Target == "":
 		return errors.New("target is missing")
 	case op.IsNodeFault() && namesLink:
-		return fmt.Errorf("target of %s is %q, must be a node id, busiest-relay, leader, follower or last", op, f.Target)
+		return fmt.Errorf("target of %s is %q, must be a node id, busiest-relay, leader, follower, managers or last", op, f.Target)
 	case op.IsLinkFault() && !namesLink && f.Target != TargetLast:
 		return fmt.Errorf("target of %s is %q, must be a:b, busiest-link or last", op, f.Target)
 	}
@@ -73,10 +80,12 @@ func (f Fault) validateOptions(op Op) error {
 		return fmt.Errorf("disk is %q, must be keep, empty or stale", f.Disk)
 	case f.OneWay && op != OpCut:
 		return fmt.Errorf("one_way is set for %s, but only cut takes it", op)
+	case op == OpSlow && (f.StopMs < 1 || f.RunMs < 1):
+		return fmt.Errorf("stop_ms is %v and run_ms is %v, but slow needs at least 1 for both", f.StopMs, f.RunMs)
 	}
 	for _, option := range f.listOptions() {
-		if option.value != 0 && op != OpCut {
-			return fmt.Errorf("%s is set for %s, but only cut takes it", option.name, op)
+		if option.value != 0 && op != option.op {
+			return fmt.Errorf("%s is set for %s, but only %s takes it", option.name, op, option.op)
 		}
 		if inRange := option.value >= 0 && option.value <= option.maximum; !inRange {
 			return fmt.Errorf("%s is %v, must be from 0 to %v", option.name, option.value, option.maximum)
@@ -102,17 +111,25 @@ func (f Fault) Describe(op Op) string {
 	return strings.Join(words, " ")
 }
 
-type impairmentOption struct {
+// IsDegradation reports whether the fault leaves its target working, but badly.
+func (f Fault) IsDegradation() bool { return f.StopMs > 0 || f.Impairment != Impairment{} }
+
+// numericOption is an option that only op takes.
+type numericOption struct {
+	op             Op
 	name           string
 	value, maximum float64
 }
 
-func (i Impairment) listOptions() []impairmentOption {
-	return []impairmentOption{
-		{"loss_percent", i.LossPercent, 100},
-		{"jitter_ms", i.JitterMs, maxJitterMs},
-		{"reorder_percent", i.ReorderPercent, 100},
-		{"duplicate_percent", i.DuplicatePercent, 100},
-		{"mtu", float64(i.MTU), maxMTU},
+func (f Fault) listOptions() []numericOption {
+	return []numericOption{
+		{OpSlow, "stop_ms", f.StopMs, maxDutyCycleMs},
+		{OpSlow, "run_ms", f.RunMs, maxDutyCycleMs},
+		{OpCut, "loss_percent", f.LossPercent, 100},
+		{OpCut, "jitter_ms", f.JitterMs, maxJitterMs},
+		{OpCut, "reorder_percent", f.ReorderPercent, 100},
+		{OpCut, "duplicate_percent", f.DuplicatePercent, 100},
+		{OpCut, "capacity_percent", f.CapacityPercent, 100},
+		{OpCut, "mtu", float64(f.MTU), maxMTU},
 	}
 }

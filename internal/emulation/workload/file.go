@@ -105,6 +105,12 @@ type streamHeader struct {
 	ID *string `json:"id"`
 }
 
+// optionalID is a stream id that is left out of the JSON form while it is empty.
+type optionalID string
+
+// IsZero serves the "omitzero" option of encoding/json.
+func (id *optionalID) IsZero() bool { return *id == "" }
+
 // bindDocument returns the JSON form of the event's operation, whose fields
 // point into event. Decoding and encoding both use it.
 func bindDocument(event *Event) (any, error) {
@@ -127,11 +133,17 @@ func bindDocument(event *Event) (any, error) {
 			streamHeader
 			Factor *float64 `json:"factor"`
 		}{header, &event.Factor}, nil
-	case OpKill, OpPause, OpResume, OpRestart, OpCut, OpHeal:
+	case OpBurst:
+		return &struct {
+			streamHeader
+			IntervalSeconds *float64 `json:"interval_s"`
+		}{header, &event.IntervalSeconds}, nil
+	case OpKill, OpPause, OpSlow, OpResume, OpRestart, OpCut, OpHeal:
 		return &struct {
 			eventHeader
 			*Fault
-		}{header.eventHeader, &event.Fault}, nil
+			After *optionalID `json:"after,omitzero"`
+		}{header.eventHeader, &event.Fault, (*optionalID)(&event.After)}, nil
 	}
-	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, kill, pause, resume, restart, cut or heal", event.Op)
+	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, burst, kill, pause, slow, resume, restart, cut or heal", event.Op)
 }

@@ -47,7 +47,7 @@ func newKnownIDs(network api.Topology) knownIDs {
 	known := knownIDs{
 		sites:   map[string]bool{},
 		streams: map[string]bool{},
-		targets: map[string]bool{TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true},
+		targets: map[string]bool{TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true, TargetManagers: true},
 	}
 	for _, id := range ListManagerIDs(network) {
 		known.targets[id] = true
@@ -66,6 +66,8 @@ func newKnownIDs(network api.Topology) knownIDs {
 
 func (k knownIDs) checkFault(event Event) error {
 	switch target := event.Fault.Target; {
+	case event.After != "" && !k.streams[event.After]:
+		return fmt.Errorf("after is %q, but no earlier event creates that stream", event.After)
 	case k.targets[target]:
 		k.targets[TargetLast] = true
 		return nil

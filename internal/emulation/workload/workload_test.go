@@ -80,6 +80,10 @@ func TestErrorsNameLineFieldAndValue(t *testing.T) {
 		{`{"at_s":2,"op":"cut","target":"chi:nyc","loss_percent":101}`, "loss_percent is 101"},
 		{`{"at_s":2,"op":"cut","target":"chi:nyc","loss_percent":0}`, "loss_percent is 0"},
 		{`{"at_s":2,"op":"heal","target":"chi:nyc","mtu":1000}`, "only cut"},
+		{`{"at_s":2,"op":"slow","target":"chi","stop_ms":40}`, "run_ms is 0"},
+		{`{"at_s":2,"op":"pause","target":"chi","stop_ms":40}`, "only slow"},
+		{`{"at_s":2,"op":"burst","id":"s","interval_s":-1}`, "interval_s is -1"},
+		{`{"at_s":2,"op":"kill","target":"managers","after":"other"}`, `after is "other"`},
 	} {
 		_, err := parseAndCheck(t, SmallTopology, []byte(createLine+test.line))
 		if err == nil || !strings.HasPrefix(err.Error(), "w.jsonl: line 2: ") || !strings.Contains(err.Error(), test.expected) {

@@ -1,0 +1,100 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+)
+
+// Status is the verdict on one promise.
+type Status string
+
+// Statuses of a promise.
+const (
+	Held   Status = "held"
+	Broken Status = "broken"
+	// NotExercised means that the run never had the situation that the promise is about.
+	NotExercised Status = "not-exercised"
+)
+
+// PromiseVerdict tells whether one promise held.
+type PromiseVerdict struct {
+	Promise string `json:"promise"`
+	Status  Status `json:"status"`
+	// ExercisedBy describes what a run needs to exercise the promise.
+	ExercisedBy string `json:"exercised_by"`
+}
+
+func (c *checker) listPromiseVerdicts() []PromiseVerdict {
+	verdicts := []PromiseVerdict{
+		{Promise: "P1", ExercisedBy: "a manager fails after an admission, and a quorum lists the streams afterwards"},
+		{Promise: "P2", ExercisedBy: "a stream overloads while another is delivered"},
+		{Promise: "P3", ExercisedBy: "a relay or link fails on the primary tree of a stream that is delivered and covered"},
+		{Promise: "P4", ExercisedBy: "the managers have no quorum while a stream is delivered"},
+	}
+	for index, verdict := range verdicts {
+		switch {
+		case slices.ContainsFunc(c.result.Violations, func(violation Violation) bool { return violation.Promise == verdict.Promise }):
+			verdicts[index].Status = Broken
+		case c.isExercised[verdict.Promise]:
+			verdicts[index].Status = Held
+		default:
+			verdicts[index].Status = NotExercised
+		}
+	}
+	return verdicts
+}
+
+// trackReservationExercise looks for a reservation that had to survive the failure of a manager.
+func (c *checker) trackReservationExercise() {
+	firstAdmittedAt, lastListedAt := history.Never, time.Duration(0)
+	for _, request := range c.Requests {
+		if request.Outcome == history.Acknowledged {
+			firstAdmittedAt = min(firstAdmittedAt, request.End)
+		}
+	}
+	for _, snapshot := range c.Snapshots {
+		if !snapshot.IsStale {
+			lastListedAt = max(lastListedAt, snapshot.Start)
+		}
+	}
+	c.isExercised["P1"] = slices.ContainsFunc(c.timeline.ManagerFailures, func(failure history.Failure) bool {
+		return firstAdmittedAt <= failure.Start && failure.Start < lastListedAt
+	})
+}
+
+// trackDeliveryExercise records the promises that the receiver's checks put to the test.
+func (r *receiverChecker) trackDeliveryExercise() {
+	track := func(promise string, situation history.Interval) {
+		active := r.subscription.Active
+		checked := history.Interval{Start: max(situation.Start, active.Start), End: min(situation.End, active.End)}
+		if !r.isExercised[promise] && checked.Start < checked.End && !r.exemptions.covers(checked) {
+			r.isExercised[promise] = true
+		}
+	}
+	for _, overload := range r.allOverloads {
+		if !r.overloads.covers(overload) {
+			track("P2", overload)
+		}
+	}
+	for _, at := range r.primaryFailureTimes {
+		if r.subscription.Active.Contains(at) {
+			track("P3", history.Interval{Start: at, End: at + history.MaxGap})
+		}
+	}
+	for _, loss := range r.timeline.QuorumLosses {
+		track("P4", loss)
+	}
+}
+
+// listPrimaryFailureTimes returns when failures hit the primary tree that was last listed before them.
+func listPrimaryFailureTimes(failures []history.Failure, listings []listing) []time.Duration {
+	var times []time.Duration
+	for _, failure := range failures {
+		if listed := findListing(listings, failure.Start); listed != nil && usesComponent(listed.Plan.Primary, failure.ID) {
+			times = append(times, failure.Start)
+		}
+	}
+	return times
+}
