@@ -3,6 +3,7 @@
 package nodeapi
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -36,6 +37,14 @@ type Stream struct {
 	// IsDeleted is true while a deleted stream delivers what its source has already accepted.
 	// The source accepts no more input, and ID may belong to a newer stream.
 	IsDeleted bool `json:"deleted,omitempty"`
+}
+
+// HasNeighbor reports whether peer is a parent or a child of the node in any generation.
+func (s *Stream) HasNeighbor(peer string) bool {
+	return slices.ContainsFunc(s.Routes, func(route Route) bool {
+		return route.PrimaryParent == peer || route.BackupParent == peer ||
+			slices.Contains(route.PrimaryChildren, peer) || slices.Contains(route.BackupChildren, peer)
+	})
 }
 
 // Route is one node's slice of one plan generation.

@@ -6,19 +6,20 @@ import (
 )
 
 // WatchPath is the manager endpoint that takes a POSTed WatchRequest and answers
-// with an endless sequence of JSON Updates. The client certificate names the node.
-const WatchPath = "/node/v1/watch"
+// with an endless sequence of CBOR byte strings (RFC 8742), each an encoded WatchUpdate.
+// The client certificate names the node.
+const WatchPath = "/node/v2/watch"
 
-// HeartbeatInterval is the longest time between two Updates from a replica that
+// HeartbeatInterval is the longest time between two WatchUpdates from a replica that
 // is in contact with a leader.
 const HeartbeatInterval = 500 * time.Millisecond
 
 // Position identifies a committed log entry.
 type Position struct {
 	// Epoch is the cluster epoch. Only an operator's explicit command raises it.
-	Epoch uint64 `json:"epoch"`
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
+	Epoch uint64 `json:"epoch" cbor:"1,keyasint,omitempty"`
+	Term  uint64 `json:"term" cbor:"2,keyasint,omitempty"`
+	Index uint64 `json:"index" cbor:"3,keyasint,omitempty"`
 }
 
 // Compare orders positions by epoch, then term, then index.
@@ -26,21 +27,29 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// WatchRequest opens a watch. The first Update is a snapshot at or after Position.
+// WatchRequest opens a watch. The first WatchUpdate is at or after Position.
 type WatchRequest struct {
 	Position Position `json:"position"`
-	// Resume also accepts a delta from Position as the first Update. That delta may
-	// repeat streams that the node has, and remove streams that it does not have.
+	// Resume means that the node has the tables of an earlier watch at Position, and accepts deltas to them.
 	Resume bool `json:"resume,omitempty"`
+	// PublicKey is the X25519 key for which the manager seals the node's own table.
+	PublicKey []byte `json:"public_key"`
 }
 
-// Update is a snapshot of a node's table or a delta to it. A delta without
-// changes is a heartbeat.
+// WatchUpdate brings a node to Position.
+type WatchUpdate struct {
+	Position Position `cbor:"1,keyasint"`
+	// Previous is the position that the deltas apply to. On a mismatch the node opens a new watch.
+	Previous Position `cbor:"2,keyasint"`
+	// Tables has the node's own table, followed by that of each neighbour with a registered
+	// key. It is empty in a heartbeat, whose Position equals Previous.
+	Tables []SealedTable `cbor:"3,keyasint,omitempty"`
+}
+
+// Update is a snapshot of a node's table or a delta to it, as the node installs it.
 type Update struct {
 	Position Position `json:"position"`
 	Snapshot bool     `json:"snapshot,omitempty"`
-	// Previous is the position that a delta applies to. On a mismatch the node opens a new watch.
-	Previous Position `json:"previous,omitzero"`
 	// Links replaces all the node's links when it is not nil.
 	Links []Link `json:"links,omitzero"`
 	// Revocations is set in a snapshot. Any change of it causes one.

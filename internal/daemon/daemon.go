@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
@@ -113,5 +114,8 @@ func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
 	return agent.New(agent.Options{
 		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
 		Client: agent.NewClient(options.Credentials.NewClientTLSConfig(pki.AnyManager)),
+
+		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},
+		TableEvents: dataPlane.OpenTableChannel(),
 	})
 }

@@ -48,6 +48,9 @@ func checkReadiness(status node.Status) error {
 	}
 	reasons := make([]string, len(status.Links))
 	for index, link := range status.Links {
+		if link.Up && status.IsHeld {
+			return errors.New("no manager or neighbour has confirmed that the table is current")
+		}
 		if link.Up {
 			return nil
 		}

@@ -1,7 +1,6 @@
 package change
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -11,8 +10,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
 	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/test/harness"
@@ -216,9 +215,9 @@ func (c *fullCluster) verifyEmptyAfterDeletion() {
 func (c *fullCluster) countSavedStreams(nodeID string) int {
 	settings, err := config.LoadNode(config.GetNodeFile(c.Directory, nodeID))
 	c.checkError(err)
-	data, err := os.ReadFile(filepath.Join(settings.DataDirectory, "table.json"))
+	data, err := os.ReadFile(filepath.Join(settings.DataDirectory, agent.TableFileName))
 	c.checkError(err)
-	var file struct{ Snapshot nodeapi.Update }
-	c.checkError(json.Unmarshal(data, &file))
-	return len(file.Snapshot.Streams)
+	tables, err := agent.DecodeTableFile(data)
+	c.checkError(err)
+	return len(tables[0].Records) - 1 // One record holds the settings.
 }

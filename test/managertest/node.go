@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
@@ -35,9 +36,12 @@ func (c *Cluster) NewNodeClient(id string) *http.Client {
 // StartNode starts a stopped relay or gateway.
 func (c *Cluster) StartNode(id string) {
 	settings := c.LoadNode(id)
+	credentials, err := settings.LoadCredentials()
+	c.requireSuccess(err)
 	node := &simulatedNode{cluster: c, id: id, changes: make(chan struct{}, 1)}
 	options := agent.Options{
 		Node: node, ManagerURLs: slices.Collect(maps.Values(c.Config.API)), Client: c.NewNodeClient(id), Logger: slog.New(slog.DiscardHandler),
+		Replica: tablesync.Config{NodeID: id, IsGateway: settings.Role == pki.RoleGateway, Credentials: credentials},
 	}
 	if c.options.SavesTables {
 		options.DataDirectory = settings.DataDirectory
@@ -45,8 +49,6 @@ func (c *Cluster) StartNode(id string) {
 	}
 	tasks := []func(context.Context){agent.New(options).Run}
 	if c.options.HasRelayWitnesses && settings.Role == pki.RoleRelay {
-		credentials, err := settings.LoadCredentials()
-		c.requireSuccess(err)
 		server := &http.Server{
 			Addr: settings.ListenAddress, Handler: witness.NewHandler(node.getPosition), TLSConfig: credentials.NewServerTLSConfig(pki.RoleManager),
 			ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
@@ -77,6 +79,8 @@ type simulatedNode struct {
 }
 
 func (n *simulatedNode) Changes() <-chan struct{} { return n.changes }
+
+func (*simulatedNode) AcceptTableOutput(context.Context, *tablesync.Output) error { return nil }
 
 func (n *simulatedNode) signalChange() {
 	select {

@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.replica.Close()) }()
-	m.watches = watch.NewHub(m.store, m.replica.IsCurrent)
+	m.watches = watch.NewHub(m.store, m.Credentials, m.replica.IsCurrent)
 
 	lifetime, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -38,7 +38,7 @@ func (s *State) applyCommand(command *Command) error {
 	if command.Topology == nil && !s.HasTopology() {
 		return errors.New("the first command must hold a topology")
 	}
-	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyExclusions, s.applyTokens, s.applyStreams, s.applyOutage} {
+	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyNodeKey, s.applyExclusions, s.applyTokens, s.applyStreams, s.applyOutage} {
 		if err := applyPart(command); err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ type Command struct {
 	// TopologyVersion is the version that the command was decided on.
 	TopologyVersion uint64        `json:"topology_version"`
 	Topology        *api.Topology `json:"topology,omitempty"`
+	NodeKey         *NodeKey      `json:"node_key,omitempty"`
 
 	Drain       *Drain `json:"drain,omitempty"`
 	Undrain     string `json:"undrain,omitempty"`

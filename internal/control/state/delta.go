@@ -2,8 +2,6 @@ package state
 
 import (
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -15,7 +13,7 @@ func (s *State) BuildDelta(previous *State, nodeID string) nodeapi.Update {
 	if s.hasOtherLinks(previous) {
 		return s.BuildTable(nodeID)
 	}
-	update := nodeapi.Update{Position: s.metadata.Applied, Previous: previous.metadata.Applied}
+	update := nodeapi.Update{Position: s.metadata.Applied}
 	for before, after := range diffStreams(previous.streams, s.streams) {
 		if s.isInTable(after, node) {
 			update.Streams = append(update.Streams, s.buildTableEntry(after, node))
@@ -29,28 +27,26 @@ func (s *State) BuildDelta(previous *State, nodeID string) nodeapi.Update {
 // CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
 func (s *State) CloneTables() *State { return &State{metadata: s.metadata, streams: s.streams} }
 
-// BuildCatchUp returns the update that turns a node's table at position into its table
-// in s. checkpoint is any state of the same log at or before position.
-func (s *State) BuildCatchUp(checkpoint *State, position nodeapi.Position, nodeID string) nodeapi.Update {
-	if s.hasOtherLinks(checkpoint) {
-		return s.BuildTable(nodeID)
+// StreamDiff holds the two values of a stream whose table entries differ. One of them is nil for a new or a removed stream.
+type StreamDiff struct{ Before, After *Stream }
+
+// CanDiffTables reports whether the tables in s differ from those in previous only by ListStreamDiffs.
+func (s *State) CanDiffTables(previous *State) bool { return !s.hasOtherLinks(previous) }
+
+// ListStreamDiffs returns the changes since previous, an earlier state of the same log.
+func (s *State) ListStreamDiffs(previous *State) (diffs []StreamDiff) {
+	for before, after := range diffStreams(previous.streams, s.streams) {
+		diffs = append(diffs, StreamDiff{before, after})
 	}
-	// The table at position may hold any stream that has changed or was created since checkpoint.
-	isRemoved := map[uint32]bool{}
-	for number := s.metadata.LastStreamNumber; number > checkpoint.metadata.LastStreamNumber; number-- {
-		isRemoved[number] = true
+	return diffs
+}
+
+// ListNewStreamNumbers returns the numbers of the streams created since previous, including those already removed.
+func (s *State) ListNewStreamNumbers(previous *State) (numbers []uint32) {
+	for number := s.metadata.LastStreamNumber; number > previous.metadata.LastStreamNumber; number-- {
+		numbers = append(numbers, number)
 	}
-	node, update := s.findServedNode(nodeID), nodeapi.Update{Position: s.metadata.Applied, Previous: position}
-	for before, after := range diffStreams(checkpoint.streams, s.streams) {
-		if s.isInTable(after, node) {
-			update.Streams = append(update.Streams, s.buildTableEntry(after, node))
-			delete(isRemoved, after.Number)
-		} else if before != nil {
-			isRemoved[before.Number] = true
-		}
-	}
-	update.RemovedStreams = slices.Sorted(maps.Keys(isRemoved))
-	return update
+	return numbers
 }
 
 // ListAffectedNodes returns the ids of the nodes whose table may differ from

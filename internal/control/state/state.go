@@ -48,6 +48,8 @@ type metadata struct {
 	Drains           []Drain          `json:"drains,omitempty"`
 	RevokedNodes     []string         `json:"revoked_nodes,omitempty"`
 	Tokens           []Token          `json:"tokens,omitempty"`
+
+	NodeKeys map[string][]byte `json:"node_keys,omitempty"`
 }
 
 // New returns the state of an empty log.

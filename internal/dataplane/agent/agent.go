@@ -1,6 +1,6 @@
-// Package agent connects a node to the managers. It watches the node's table on
-// any replica, saves it, and reports what the node has installed. A node forwards
-// with its last table for as long as no manager answers (P4, I7).
+// Package agent does the I/O of a node's tablesync.Replica. It watches the node's
+// table on any manager, exchanges tables with the neighbours, saves them, and reports
+// what the node has installed. A node needs no manager to keep forwarding (P4, I7).
 package agent
 
 import (
@@ -14,20 +14,22 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 )
 
 const (
 	maxErrorBodySize = 512
 	handshakeTimeout = 5 * time.Second
-	// maxConnectionCount is one for the watch and one for reports. Without this limit,
+	// maxConnectionCount is one each for the watch, reports and registrations. Without this limit,
 	// each retry starts another TLS handshake on a replica that is already overloaded.
-	maxConnectionCount = 2
+	maxConnectionCount = 3
 )
 
 // Node is the data plane that an Agent serves.
@@ -36,11 +38,16 @@ type Node interface {
 	BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error)
 	// Changes signals that a new report is due.
 	Changes() <-chan struct{}
+	// AcceptTableOutput passes output to the node's tablesync.Port.
+	AcceptTableOutput(ctx context.Context, output *tablesync.Output) error
 }
 
-// Options describes an Agent. All fields but DataDirectory are required.
+// Options describes an Agent. All fields but TableEvents and DataDirectory are required.
 type Options struct {
-	Node Node
+	Node    Node
+	Replica tablesync.Config
+	// TableEvents has the events of the node's tablesync.Port.
+	TableEvents <-chan []tablesync.Event
 	// ManagerURLs has the base URL of each replica.
 	ManagerURLs []string
 	// Client is the result of NewClient, or another client without a timeout.
@@ -58,44 +65,55 @@ func NewClient(tlsConfig *tls.Config) *http.Client {
 	}}
 }
 
-// Agent keeps one node in step with the managers.
+// Agent keeps one node in step with the managers and its neighbours.
 type Agent struct {
-	options   Options
-	tablePath string
+	options Options
 	// managerIndex selects the replica that the watch and the reports use.
-	managerIndex atomic.Uint32
-	isConnected  atomic.Bool
-	saveRequests chan struct{}
-	// canResume is false until a manager has sent a table, because another version may have saved one. Only watchTable uses it.
-	canResume bool
+	managerIndex  atomic.Uint32
+	isConnected   atomic.Bool
+	watchPosition atomic.Pointer[nodeapi.Position]
 	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
-	cancelReport atomic.Pointer[context.CancelFunc]
+	cancelReport                       atomic.Pointer[context.CancelFunc]
+	saveRequests, registrationRequests chan struct{}
+	stepTimer                          *time.Timer
+	addresses                          addressCache
+	rejectionLog                       rate.Sometimes
 
 	// mutex guards the following fields and orders the calls of Node.Apply.
-	mutex sync.Mutex
-	// table is nil until the first snapshot is installed.
-	table *table
-	// resolvedAddresses maps each link's host:port to an ip:port.
-	resolvedAddresses map[string]string
+	mutex             sync.Mutex
+	replica           *tablesync.Replica
+	installedPosition nodeapi.Position
+	// links has the addresses as the table names them.
+	links []nodeapi.Link
 }
 
 // New returns an Agent that starts at a random replica, which spreads the watches.
 func New(options Options) *Agent {
 	agent := &Agent{
-		options: options, tablePath: filepath.Join(options.DataDirectory, tableFileName),
-		saveRequests: make(chan struct{}, 1), resolvedAddresses: map[string]string{},
+		options: options, replica: tablesync.NewReplica(options.Replica), stepTimer: time.NewTimer(0),
+		saveRequests: make(chan struct{}, 1), registrationRequests: make(chan struct{}, 1),
+		addresses: addressCache{logger: options.Logger}, rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
 	agent.managerIndex.Store(rand.Uint32())
+	agent.watchPosition.Store(&nodeapi.Position{})
 	return agent
 }
 
 // Run serves the node until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
+	loaded, saved := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(saved)
+		a.runStorage(ctx, loaded)
+	}()
+	// The saved table may say that a manager is revoked, so it comes before the first watch.
+	waitForDisk(loaded)
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){a.watchTable, a.sendReports, a.saveTables, a.refreshAddresses} {
+	for _, task := range []func(context.Context){a.watchTable, a.exchangeTables, a.sendRegistrations, a.sendReports, a.refreshAddresses} {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
+	waitForDisk(saved)
 }
 
 // IsConnected reports whether the node receives from a replica that is in contact with a leader.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 )
 
 // runConnected runs test with an agent that has installed a snapshot at index 10.
@@ -15,7 +16,7 @@ func runConnected(t *testing.T, test func(*testing.T, *fixture, *openWatch)) {
 		f := newFixture(t)
 		f.startAgent()
 		watch := <-f.watches
-		watch.sendUpdate(newSnapshot(10, nodeapi.Stream{Number: 1}, nodeapi.Stream{Number: 2}))
+		watch.sendUpdate(newSnapshot(10))
 		test(t, f, watch)
 	})
 }
@@ -35,7 +36,7 @@ func TestHeartbeatsKeepTheWatchOpen(t *testing.T) {
 }
 
 func TestInvalidUpdateOpensAWatchOnAnotherReplica(t *testing.T) {
-	for name, update := range map[string]nodeapi.Update{
+	for name, update := range map[string]*nodeapi.WatchUpdate{
 		"delta after a missing one": newDelta(11, 12),
 		"older snapshot":            newSnapshot(9),
 	} {
@@ -55,9 +56,7 @@ func TestInvalidUpdateOpensAWatchOnAnotherReplica(t *testing.T) {
 
 func TestNewEpochReplacesALaterIndex(t *testing.T) {
 	runConnected(t, func(_ *testing.T, f *fixture, watch *openWatch) {
-		restored := newSnapshot(3)
-		restored.Position.Epoch = 1
-		watch.sendUpdate(restored)
+		watch.sendUpdate(sealSnapshot(nodeapi.Position{Epoch: 1, Index: 3}, "127.0.0.1:7000"))
 		f.expectAppliedIndices(10, 3)
 	})
 }
@@ -111,22 +110,34 @@ func TestRejectedReportIsSentAgain(t *testing.T) {
 	})
 }
 
-func TestHostNamesAreResolvedForTheNodeOnly(t *testing.T) {
-	f := newFixture(t)
-	agent, update := New(Options{Node: f}), newSnapshot(1)
-	update.Links[0].Address = "localhost:7000"
-	if err := agent.installUpdate(t.Context(), &update); err != nil {
-		t.Fatal(err)
-	}
-	if installed, saved := f.applied[0].Links[0].Address, agent.table.links[0].Address; installed != "127.0.0.1:7000" || saved != "localhost:7000" {
-		t.Fatalf("the node got %s and the table has %s, expected the address and the name", installed, saved)
-	}
+func TestLeaderAnswersTheQueryAfterAnInterruption(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, _ *openWatch) {
+		f.isRejectingReports.Store(true)
+		f.events <- []tablesync.Event{{Kind: tablesync.Interrupted}}
+		synctest.Wait()
+		withoutLeader := f.answeredQuery.Load()
+		f.isRejectingReports.Store(false)
+		time.Sleep(reportRetryDelay)
+		if synctest.Wait(); withoutLeader != 1 || f.answeredQuery.Load() != 2 {
+			t.Errorf("the answered query is %d without a leader and %d with one, expected 1 and 2", withoutLeader, f.answeredQuery.Load())
+		}
+	})
+}
 
-	agent.resolvedAddresses["localhost:7000"] = "127.0.0.2:7000"
-	if err := agent.reinstallLinks(t.Context(), f.applied[0].Links); err != nil {
-		t.Fatal(err)
-	}
-	if installed := f.applied[len(f.applied)-1].Links[0].Address; installed != "127.0.0.2:7000" {
-		t.Errorf("after a DNS change the node has %s, expected 127.0.0.2:7000", installed)
-	}
+func TestHostNamesAreResolvedForTheNodeOnly(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		watch.sendUpdate(sealSnapshot(newPosition(11), "localhost:7000"))
+		links := f.listApplied()[1].Links
+		if installed, named := links[0].Address, f.agent.links[0].Address; installed != "127.0.0.1:7000" || named != "localhost:7000" {
+			t.Fatalf("the node got %s and the table has %s, expected the address and the name", installed, named)
+		}
+
+		f.agent.addresses.resolved.Store("localhost:7000", "127.0.0.2:7000")
+		if err := f.agent.reinstallLinks(t.Context(), links); err != nil {
+			t.Fatal(err)
+		}
+		if installed := f.listApplied()[2].Links[0].Address; installed != "127.0.0.2:7000" {
+			t.Errorf("after a DNS change the node has %s, expected 127.0.0.2:7000", installed)
+		}
+	})
 }

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,9 +16,17 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable/sealedtabletest"
 )
+
+var nodeCredentials = sealedtabletest.Credentials{ID: "studio"}
 
 // fixture stands in for the node and for every manager. It runs in a synctest bubble.
 type fixture struct {
@@ -28,6 +38,8 @@ type fixture struct {
 	isDown, isRejectingReports atomic.Bool
 	watches                    chan *openWatch
 	changes                    chan struct{}
+	events                     chan []tablesync.Event
+	answeredQuery              atomic.Uint64
 
 	// reportDelay is the time.Duration that a manager takes to accept a report.
 	reportDelay atomic.Int64
@@ -46,21 +58,26 @@ type openWatch struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Helper()
-	return &fixture{t: t, directory: t.TempDir(), watches: make(chan *openWatch), changes: make(chan struct{}, 1)}
+	return &fixture{t: t, directory: t.TempDir(), watches: make(chan *openWatch), changes: make(chan struct{}, 1), events: make(chan []tablesync.Event)}
 }
 
 // startAgent starts the agent of a new process on the fixture's data directory.
 func (f *fixture) startAgent() {
+	f.runAgent()
+	synctest.Wait()
+}
+
+func (f *fixture) runAgent() {
 	f.agent, f.applied = New(Options{
 		Node: f, ManagerURLs: []string{"https://manager-1", "https://manager-2", "https://manager-3"},
 		Client: &http.Client{Transport: f}, DataDirectory: f.directory, Logger: slog.New(slog.DiscardHandler),
+		Replica: tablesync.Config{NodeID: nodeCredentials.ID, Credentials: nodeCredentials}, TableEvents: f.events,
 	}), nil
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var group sync.WaitGroup
 	group.Go(func() { f.agent.Run(ctx) })
 	f.stop = func() { cancel(); group.Wait() }
 	f.t.Cleanup(f.stop)
-	synctest.Wait()
 }
 
 func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -71,6 +88,8 @@ func (f *fixture) RoundTrip(request *http.Request) (*http.Response, error) {
 		return f.serveWatch(request)
 	case f.isRejectingReports.Load():
 		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	case request.URL.Path == nodeapi.RegisterPath:
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(must.Get(json.Marshal(newPosition(10)))))}, nil
 	}
 	if delay := time.Duration(f.reportDelay.Load()); delay > 0 && ctxtime.Sleep(request.Context(), delay) != nil {
 		return nil, request.Context().Err()
@@ -96,9 +115,14 @@ func (f *fixture) serveWatch(request *http.Request) (*http.Response, error) {
 	}
 }
 
+func (w *openWatch) writeUpdate(update *nodeapi.WatchUpdate) error {
+	_, err := w.body.Write(encodeUpdate(update))
+	return err
+}
+
 // sendUpdate returns once the agent has handled update.
-func (w *openWatch) sendUpdate(update nodeapi.Update) {
-	_ = json.NewEncoder(w.body).Encode(update)
+func (w *openWatch) sendUpdate(update *nodeapi.WatchUpdate) {
+	_ = w.writeUpdate(update)
 	synctest.Wait()
 }
 
@@ -114,6 +138,13 @@ func (f *fixture) BuildReport(_ context.Context, hasMeasurements bool) (*nodeapi
 		return &nodeapi.Report{Measurements: &nodeapi.Measurements{}}, nil
 	}
 	return &nodeapi.Report{}, nil
+}
+
+func (f *fixture) AcceptTableOutput(_ context.Context, output *tablesync.Output) error {
+	if output.AnsweredQuery != 0 {
+		f.answeredQuery.Store(output.AnsweredQuery)
+	}
+	return nil
 }
 
 func (f *fixture) Changes() <-chan struct{} { return f.changes }
@@ -144,10 +175,37 @@ func (f *fixture) expectAppliedIndices(expected ...uint64) {
 
 func newPosition(index uint64) nodeapi.Position { return nodeapi.Position{Term: 1, Index: index} }
 
-func newSnapshot(index uint64, streams ...nodeapi.Stream) nodeapi.Update {
-	return nodeapi.Update{Position: newPosition(index), Snapshot: true, Links: []nodeapi.Link{{Peer: "a", Address: "127.0.0.1:7000"}}, Streams: streams}
+// sealSnapshot returns a table with one link and one stream.
+func sealSnapshot(position nodeapi.Position, peerAddress string) *nodeapi.WatchUpdate {
+	privateKey, certificate := sealedtabletest.Credentials{ID: "manager-1"}.GetLinkIdentity()
+	key := must.Get(sealedtable.DeriveKey(privateKey, must.Get(sealedtable.ComputePublicKey(nodeCredentials)), nodeCredentials.ID))
+	table := nodeapi.SealedTable{Owner: nodeCredentials.ID, Position: position, Certificates: [][]byte{certificate}}
+	var digest sealedtable.Digest
+	for number, value := range []any{nodeapi.Update{Links: []nodeapi.Link{{Peer: "a", Address: peerAddress}}}, nodeapi.Stream{Number: 1}} {
+		version := nodeapi.RecordVersion{Number: uint32(number)}
+		key.ToggleVersion(&digest, version)
+		table.Manifest = append(table.Manifest, version)
+		table.Records = append(table.Records, must.Get(key.SealRecord(rand.Reader, position, version, must.Get(sealedtable.Encode(value)))))
+	}
+	table.SealedDigest = must.Get(key.SealDigest(rand.Reader, position, digest))
+	return &nodeapi.WatchUpdate{Position: position, Tables: []nodeapi.SealedTable{table}}
 }
 
-func newDelta(previousIndex, index uint64, streams ...nodeapi.Stream) nodeapi.Update {
-	return nodeapi.Update{Previous: newPosition(previousIndex), Position: newPosition(index), Streams: streams}
+func newSnapshot(index uint64) *nodeapi.WatchUpdate {
+	return sealSnapshot(newPosition(index), "127.0.0.1:7000")
+}
+
+// newDelta returns a delta that changes only the position, or a heartbeat.
+func newDelta(previousIndex, index uint64) *nodeapi.WatchUpdate {
+	update := newSnapshot(index)
+	table := &update.Tables[0]
+	update.Previous, table.IsDelta, table.Manifest, table.Records = newPosition(previousIndex), true, nil, nil
+	if index == previousIndex {
+		update.Tables = nil
+	}
+	return update
+}
+
+func encodeUpdate(update *nodeapi.WatchUpdate) []byte {
+	return must.Get(cbor.Marshal(must.Get(cbor.Marshal(update))))
 }

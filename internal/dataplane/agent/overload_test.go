@@ -1,21 +1,19 @@
 package agent
 
 import (
-	"encoding/json"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 // sendHeartbeats reports whether the watch stayed open for count heartbeats, each sent after interval.
 func (w *openWatch) sendHeartbeats(count int, interval time.Duration) bool {
 	for range count {
 		time.Sleep(interval)
-		if json.NewEncoder(w.body).Encode(newDelta(10, 10)) != nil {
+		if w.writeUpdate(newDelta(10, 10)) != nil {
 			return false
 		}
 	}
@@ -41,7 +39,7 @@ func TestWatchSettlesOnOverloadedReplicasAndThenFailsOverPromptly(t *testing.T) 
 
 func TestSlowSnapshotDoesNotTimeOut(t *testing.T) {
 	runConnected(t, func(_ *testing.T, f *fixture, watch *openWatch) {
-		for chunk := range slices.Chunk(must.Get(json.Marshal(newSnapshot(11))), 10) {
+		for chunk := range slices.Chunk(encodeUpdate(newSnapshot(11)), 10) {
 			time.Sleep(watchTimeout / 2)
 			_, _ = watch.body.Write(chunk)
 		}
@@ -52,12 +50,9 @@ func TestSlowSnapshotDoesNotTimeOut(t *testing.T) {
 
 func TestOnlyATableFromAManagerIsResumed(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, first *openWatch) {
-		second, delta := <-f.watches, newDelta(10, 11)
-		delta.RemovedStreams = []uint32{2, 3}
-		second.sendUpdate(delta)
-		if removed := f.listApplied()[1].RemovedStreams; !slices.Equal(removed, []uint32{2}) {
-			t.Errorf("the node removed streams %v, expected only 2, which it had", removed)
-		}
+		second := <-f.watches
+		second.sendUpdate(newDelta(10, 11))
+		f.expectAppliedIndices(10, 11)
 		f.stop()
 		f.isDown.Store(true)
 		f.startAgent()

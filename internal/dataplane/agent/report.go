@@ -12,8 +12,9 @@ import (
 const (
 	measurementInterval = time.Second
 	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
+	// That interval is short, because the answer to a request waits for these reports (I10).
 	reportBurst             = 6
-	sustainedReportInterval = 500 * time.Millisecond
+	sustainedReportInterval = 25 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
 	// reportTimeout is long, because a timeout closes the connection and the next report then needs a TLS handshake.
 	reportTimeout = maxWatchTimeout
@@ -48,6 +49,13 @@ func (a *Agent) sendReports(ctx context.Context) {
 	}
 }
 
+func trySend(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
 func tryReceive[T any](channel <-chan T) bool {
 	select {
 	case <-channel:
@@ -65,6 +73,7 @@ func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	if err != nil {
 		return err
 	}
+	report.NeighborCopies = *a.watchPosition.Load()
 	body, err := a.post(ctx, nodeapi.ReportPath, report)
 	if err != nil {
 		return err

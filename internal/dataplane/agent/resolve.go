@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,15 +21,11 @@ const (
 // refreshAddresses follows the DNS records of neighbours that the topology names by host name.
 func (a *Agent) refreshAddresses(ctx context.Context) {
 	for ctxtime.Sleep(ctx, resolveInterval) == nil {
-		if _, hasTable := a.getPosition(); !hasTable {
-			continue
-		}
 		a.mutex.Lock()
-		links := a.table.links
-		previous := a.substituteAddresses(links)
+		links := a.links
 		a.mutex.Unlock()
-
-		a.resolveAddresses(ctx, links)
+		previous := a.addresses.substituteAddresses(links)
+		a.addresses.resolveNames(ctx, links)
 		if err := a.reinstallLinks(ctx, previous); err != nil {
 			return
 		}
@@ -39,16 +36,28 @@ func (a *Agent) refreshAddresses(ctx context.Context) {
 func (a *Agent) reinstallLinks(ctx context.Context, previous []nodeapi.Link) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	links := a.substituteAddresses(a.table.links)
+	links := a.addresses.substituteAddresses(a.links)
 	if slices.Equal(links, previous) {
 		return nil
 	}
-	return a.options.Node.Apply(ctx, &nodeapi.Update{Position: a.table.position, Previous: a.table.position, Links: links})
+	return a.options.Node.Apply(ctx, &nodeapi.Update{Position: a.installedPosition, Links: links})
 }
 
-// resolveAddresses looks up the hosts of links. A failed lookup keeps the previous
+// addressCache maps each link's host:port to an ip:port. It is safe for concurrent use.
+type addressCache struct {
+	logger   *slog.Logger
+	resolved sync.Map
+}
+
+// resolveNewNames is substituteAddresses after a lookup of the names that the cache lacks.
+func (c *addressCache) resolveNewNames(ctx context.Context, links []nodeapi.Link) []nodeapi.Link {
+	c.resolveNames(ctx, c.substituteAddresses(links))
+	return c.substituteAddresses(links)
+}
+
+// resolveNames looks up the hosts of links. A failed lookup keeps the previous
 // result, so a DNS outage takes no link down.
-func (a *Agent) resolveAddresses(ctx context.Context, links []nodeapi.Link) {
+func (c *addressCache) resolveNames(ctx context.Context, links []nodeapi.Link) {
 	var group sync.WaitGroup
 	for _, link := range links {
 		if _, err := netip.ParseAddrPort(link.Address); err == nil {
@@ -57,12 +66,10 @@ func (a *Agent) resolveAddresses(ctx context.Context, links []nodeapi.Link) {
 		group.Go(func() {
 			resolved, err := resolveAddress(ctx, link.Address)
 			if err != nil {
-				a.options.Logger.Warn("cannot resolve a neighbour's address", "peer", link.Peer, "error", err)
+				c.logger.Warn("cannot resolve a neighbour's address", "peer", link.Peer, "error", err)
 				return
 			}
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
-			a.resolvedAddresses[link.Address] = resolved
+			c.resolved.Store(link.Address, resolved)
 		})
 	}
 	group.Wait()
@@ -84,12 +91,12 @@ func resolveAddress(ctx context.Context, address string) (string, error) {
 	return net.JoinHostPort(lowest.Unmap().String(), port), nil
 }
 
-// substituteAddresses returns a copy of links with the resolved addresses. The caller holds the mutex.
-func (a *Agent) substituteAddresses(links []nodeapi.Link) []nodeapi.Link {
+// substituteAddresses returns a copy of links with the resolved addresses.
+func (c *addressCache) substituteAddresses(links []nodeapi.Link) []nodeapi.Link {
 	links = slices.Clone(links)
 	for index, link := range links {
-		if resolved, ok := a.resolvedAddresses[link.Address]; ok {
-			links[index].Address = resolved
+		if resolved, ok := c.resolved.Load(link.Address); ok {
+			links[index].Address = resolved.(string)
 		}
 	}
 	return links

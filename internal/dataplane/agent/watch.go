@@ -3,16 +3,17 @@ package agent
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
@@ -21,8 +22,7 @@ const (
 	maxRetryDelay  = 500 * time.Millisecond
 )
 
-// watchTable follows one replica after another. When none has answered since the
-// process started, it installs the saved table (I7).
+// watchTable follows one replica after another.
 func (a *Agent) watchTable(ctx context.Context) {
 	managerCount := len(a.options.ManagerURLs)
 	silence := &silenceTimer{replicaCount: managerCount}
@@ -36,9 +36,6 @@ func (a *Agent) watchTable(ctx context.Context) {
 		}
 		if failureCount <= managerCount {
 			a.options.Logger.Warn("watch failed", "manager", a.getManagerURL(), "error", err)
-		}
-		if failureCount == managerCount {
-			a.installSavedTable(ctx)
 		}
 		a.managerIndex.Add(1)
 		if cancelReport := a.cancelReport.Load(); cancelReport != nil && (errors.Is(err, errWatchTimeout) || os.IsTimeout(err)) {
@@ -57,73 +54,38 @@ func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error 
 	defer cancel(nil)
 	silence.startWatch(cancel)
 
-	position, _ := a.getPosition()
+	a.mutex.Lock()
+	request, err := a.replica.StartWatch()
+	a.mutex.Unlock()
+	if err != nil {
+		return err
+	}
 	silence.startWait()
-	body, err := a.post(watchCtx, nodeapi.WatchPath, nodeapi.WatchRequest{Position: position, Resume: a.canResume})
+	body, err := a.post(watchCtx, nodeapi.WatchPath, request)
 	silence.endWait()
 	if err != nil {
 		return cmp.Or(context.Cause(watchCtx), err)
 	}
 	defer body.Close()
-	for decoder := json.NewDecoder(timedReader{body, silence}); ; {
-		update := &nodeapi.Update{}
-		if err := decoder.Decode(update); err != nil {
+	for decoder := cbor.NewDecoder(timedReader{body, silence}); ; {
+		var encoded []byte
+		if err := decoder.Decode(&encoded); err != nil {
 			return fmt.Errorf("read update: %w", cmp.Or(context.Cause(watchCtx), err))
 		}
-		if err := a.checkUpdate(update); err != nil {
+		update := &nodeapi.WatchUpdate{}
+		if err := cbor.Unmarshal(encoded, update); err != nil {
+			return fmt.Errorf("decode update: %w", err)
+		}
+		if err := a.updateReplica(ctx, func(now monotime.Time) error { return a.replica.ApplyWatchUpdate(now, update) }); err != nil {
 			return err
 		}
-		if err := a.installUpdate(ctx, update); err != nil {
-			return err
+		if a.isConnected.Swap(true) {
+			continue
 		}
-		a.canResume = true
-		if !a.isConnected.Swap(true) {
-			a.options.Logger.Info("watch is open", "manager", a.getManagerURL(), "position", update.Position)
+		a.options.Logger.Info("watch is open", "manager", a.getManagerURL(), "position", update.Position)
+		// A snapshot also follows a change of the node's key, and a restored backup that may lack the key.
+		if len(update.Tables) > 0 && !update.Tables[0].IsDelta {
+			trySend(a.registrationRequests)
 		}
 	}
-}
-
-// checkUpdate refuses an update that would move the node back or skip a delta.
-func (a *Agent) checkUpdate(update *nodeapi.Update) error {
-	position, hasTable := a.getPosition()
-	switch {
-	case update.Position.Compare(position) < 0:
-		return fmt.Errorf("update at %+v is older than the installed table at %+v", update.Position, position)
-	case !update.Snapshot && (!hasTable || update.Previous != position):
-		return fmt.Errorf("delta applies to %+v, but the installed table is at %+v", update.Previous, position)
-	}
-	return nil
-}
-
-func (a *Agent) getPosition() (position nodeapi.Position, hasTable bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.table == nil {
-		return nodeapi.Position{}, false
-	}
-	return a.table.position, true
-}
-
-func (a *Agent) installUpdate(ctx context.Context, update *nodeapi.Update) error {
-	a.resolveAddresses(ctx, update.Links)
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	update.RemovedStreams = slices.DeleteFunc(update.RemovedStreams, func(number uint32) bool { return update.Snapshot || !a.table.hasStream(number) })
-	hasChanges := update.Snapshot || update.Links != nil || len(update.Streams)+len(update.RemovedStreams) > 0
-	if !hasChanges && update.Position == a.table.position {
-		return nil
-	}
-	resolved := *update
-	resolved.Links = a.substituteAddresses(update.Links)
-	if err := a.options.Node.Apply(ctx, &resolved); err != nil {
-		return fmt.Errorf("install update at %+v: %w", update.Position, err)
-	}
-	if update.Snapshot {
-		a.table = newTable()
-	}
-	a.table.apply(update)
-	if hasChanges && a.options.DataDirectory != "" {
-		a.requestSave()
-	}
-	return nil
 }

@@ -137,6 +137,8 @@ func (g *countingGateway) Deliver(_ monotime.Time, payload []byte) {
 }
 
 func (g *countingGateway) Skip(monotime.Time, forwarding.Discontinuity) {}
+func (g *countingGateway) SetHeld(monotime.Time, bool) {}
+
 func (g *countingGateway) Measure(monotime.Time, *nodeapi.Measurements) {}
 func (g *countingGateway) Close()                                       { g.isClosed = true }
 

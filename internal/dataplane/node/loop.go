@@ -42,6 +42,7 @@ func (n *Node) runIteration() bool {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
 	n.engine.SetUnreadDatagrams(!isDrained)
+	n.stepTableChannel(now)
 	for range len(n.commands) {
 		(<-n.commands)(now)
 	}

@@ -65,6 +65,8 @@ type Options struct {
 // Gateway is the inputs and outputs of a site, driven by the event loop.
 type Gateway interface {
 	Apply(now monotime.Time, update *nodeapi.Update)
+	// SetHeld stops or resumes the flow of messages between the streams and the inputs and outputs.
+	SetHeld(now monotime.Time, isHeld bool)
 	// Step moves the messages that are ready and returns when it has work again.
 	// The event loop calls it at every tick regardless.
 	Step(now monotime.Time) monotime.Time
@@ -83,6 +85,7 @@ type Node struct {
 	// Only the event loop uses the remaining fields.
 	engine              *forwarding.Engine
 	gateway             Gateway
+	tables              tableChannel
 	socket              *udpbatch.Socket
 	reader              *udpbatch.Reader
 	transmitter         *transmitter

@@ -32,6 +32,8 @@ func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) 
 type Status struct {
 	Installed nodeapi.Position
 	Links     []forwarding.LinkStatus
+	// IsHeld is true for a gateway that does not know whether its table is current.
+	IsHeld bool
 	// DetouredStreamCount is the number of streams that bypass a link that is down.
 	DetouredStreamCount int
 	Engine              forwarding.Counters
@@ -45,7 +47,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	err := n.Execute(ctx, func(monotime.Time) {
 		status = Status{
 			Installed: n.GetInstalledPosition(), Links: n.engine.ListLinks(), DetouredStreamCount: len(n.engine.ListDetouredStreams()),
-			Engine: n.engine.Counters(), Socket: n.socket.Counters(), Loop: n.counters,
+			Engine: n.engine.Counters(), Socket: n.socket.Counters(), Loop: n.counters, IsHeld: n.tables.isGatewayHeld,
 		}
 	})
 	return status, err

@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -21,13 +24,21 @@ const (
 
 func (s *Server) registerNodeProtocol() {
 	s.addRoute(http.MethodPost, nodeapi.WatchPath, handlerFunc(s.serveWatch))
-	onLeader := s.routeToLeader(s.recordReport)
-	s.addRoute(http.MethodPost, nodeapi.ReportPath, handlerFunc(func(response http.ResponseWriter, request *http.Request) error {
-		if _, err := s.identifyReporter(request); err != nil {
+	s.addRoute(http.MethodPost, nodeapi.ReportPath, s.routeNodeToLeader(s.recordReport))
+	s.addRoute(http.MethodPost, nodeapi.RegisterPath, s.routeNodeToLeader(s.registerNode))
+}
+
+// routeNodeToLeader calls next on the leader, with the id of the node that sent the request.
+func (s *Server) routeNodeToLeader(next func(response http.ResponseWriter, request *http.Request, nodeID string) error) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		nodeID, err := s.identifyReporter(request)
+		if err != nil {
 			return err
 		}
-		return onLeader(response, request)
-	}))
+		return s.routeToLeader(func(response http.ResponseWriter, request *http.Request) error {
+			return next(response, request, nodeID)
+		})(response, request)
+	}
 }
 
 func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request) error {
@@ -39,23 +50,37 @@ func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request)
 	if err := decodeBody(response, request, maxBodyBytes, &watch); err != nil {
 		return err
 	}
-	response.Header().Set("Content-Type", "application/jsonl")
-	controller, encoder := http.NewResponseController(response), json.NewEncoder(response)
-	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch, func(update nodeapi.Update) error {
-		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(update), controller.Flush())
+	response.Header().Set("Content-Type", "application/cbor-seq")
+	controller, encoder := http.NewResponseController(response), cbor.NewEncoder(response)
+	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch, func(update *nodeapi.WatchUpdate) error {
+		// The length of the byte string saves the node from parsing a large update again after each read.
+		encoded, err := cbor.Marshal(update)
+		if err != nil {
+			return err
+		}
+		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(encoded), controller.Flush())
 	})
-	if api.IsProblem(err, api.ProblemNoQuorum) {
+	if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
 		return err
 	}
 	s.config.Logger.Debug("watch ended", "node", nodeID, "cause", err)
 	return nil
 }
 
-func (s *Server) recordReport(response http.ResponseWriter, request *http.Request) error {
-	nodeID, err := s.identifyReporter(request)
-	if err != nil {
+func (s *Server) registerNode(response http.ResponseWriter, request *http.Request, nodeID string) error {
+	var registration nodeapi.Registration
+	if err := decodeBody(response, request, maxBodyBytes, &registration); err != nil {
 		return err
 	}
+	change := leader.Change{Request: admission.RegisterNodeKey{NodeID: nodeID, PublicKey: registration.PublicKey}}
+	if err := getSession(request.Context()).Submit(request.Context(), change); err != nil {
+		return err
+	}
+	response.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(response).Encode(s.config.Store.Load().Position())
+}
+
+func (s *Server) recordReport(response http.ResponseWriter, request *http.Request, nodeID string) error {
 	var report admission.EncodedReport
 	if err := decodeBody(response, request, maxReportBytes, &report); err != nil {
 		return err

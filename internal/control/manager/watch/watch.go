@@ -1,4 +1,4 @@
-// Package watch sends each node its slice of the applied state: a snapshot,
+// Package watch sends each node its own table and its neighbours': a snapshot,
 // then deltas and heartbeats.
 //
 // A watch has no queue. It remembers the state that it sent last and sends the
@@ -9,6 +9,7 @@ package watch
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"sync"
@@ -16,9 +17,11 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/coalesce"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/tablefeed"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
 )
 
 const (
@@ -26,11 +29,11 @@ const (
 	heartbeatPeriod = nodeapi.HeartbeatInterval * 9 / 10
 	// catchUpTimeout is how long a new watch waits for a replica that is behind the node.
 	catchUpTimeout = nodeapi.HeartbeatInterval
-	// After burstWakeupCount deltas, a burst of commits gives each node one delta in each
-	// deltaPeriod. That must stay below the 500 ms for which a node waits for its parent
-	// to accept a subscription. See journal/control-plane-cpu.md.
-	burstWakeupCount = 256
-	deltaPeriod      = 200 * time.Millisecond
+	// After it has woken watches, the hub waits delayPerWakeup for each of them. That bounds the updates
+	// and reports of a burst, and delays no change in a small cluster. See journal/table-copies.md.
+	delayPerWakeup = 500 * time.Microsecond
+	// maxWakeupDelay is below the 500 ms for which a node waits for its parent to accept a subscription.
+	maxWakeupDelay = 200 * time.Millisecond
 )
 
 var errRevoked = errors.New("the node was revoked")
@@ -38,6 +41,7 @@ var errRevoked = errors.New("the node was revoked")
 // Hub serves the watches of one replica. It is safe for concurrent use.
 type Hub struct {
 	store     *store.Store
+	identity  sealedtable.Identity
 	isCurrent func() bool
 	history   history
 
@@ -48,9 +52,10 @@ type Hub struct {
 // watchSet maps the wakeup channel of each watch to the id of its node.
 type watchSet map[chan struct{}]string
 
-// NewHub returns a Hub. isCurrent reports whether the replica has caught up and is in contact with a leader.
-func NewHub(applied *store.Store, isCurrent func() bool) *Hub {
-	return &Hub{store: applied, isCurrent: isCurrent, watches: watchSet{}}
+// NewHub returns a Hub that seals tables with identity. isCurrent reports
+// whether the replica has caught up and is in contact with a leader.
+func NewHub(applied *store.Store, identity sealedtable.Identity, isCurrent func() bool) *Hub {
+	return &Hub{store: applied, identity: identity, isCurrent: isCurrent, watches: watchSet{}}
 }
 
 // Run wakes the watches whose tables have changed, until ctx ends.
@@ -58,16 +63,12 @@ func (h *Hub) Run(ctx context.Context) {
 	var recorder sync.WaitGroup
 	defer recorder.Wait()
 	recorder.Go(func() { h.history.recordCheckpoints(ctx, h.store) })
-	throttle := coalesce.Throttle{Period: deltaPeriod, BurstCost: burstWakeupCount}
 	for previous := state.New(); ctx.Err() == nil; {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
-		if affected := h.listAffectedWatches(previous, current); len(affected) > 0 {
-			throttle.Wait(ctx, len(affected))
-			previous, current = current, h.store.Load()
-			maps.Copy(affected, h.listAffectedWatches(previous, current))
-			wakeWatches(affected)
-		}
+		affected := h.listAffectedWatches(previous, current)
+		wakeWatches(affected)
 		previous = current
+		_ = ctxtime.Sleep(ctx, min(time.Duration(len(affected))*delayPerWakeup, maxWakeupDelay)) // The loop checks ctx.
 	}
 }
 
@@ -80,38 +81,43 @@ func (h *Hub) CountWatches() int {
 
 // ServeWatch calls send with the node's table at or after request.Position, and then with
 // deltas, until ctx ends or send fails. It returns an *api.Problem only before the first call.
-func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.WatchRequest, send func(nodeapi.Update) error) error {
+func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.WatchRequest, send func(*nodeapi.WatchUpdate) error) error {
 	wakeups := h.addWatch(nodeID)
 	defer h.removeWatch(wakeups)
 	current, err := h.waitForPosition(ctx, request.Position)
 	if err != nil {
 		return err
 	}
-	for update := h.buildFirstUpdate(current, nodeID, request); ; {
-		sent := current.CloneTables()
+	if err := sealedtable.ValidatePublicKey(request.PublicKey); err != nil {
+		return api.NewProblem(api.ProblemInvalid, "%v", err)
+	}
+	feed := tablefeed.New(h.identity, rand.Reader, nodeID, request.PublicKey)
+	if request.Resume {
+		feed.Resume(request.Position, h.findCheckpoint(current, request.Position))
+	}
+	for ; ; current = h.store.Load() {
+		isRevoked := current.IsRevoked(nodeID)
+		update, err := feed.BuildUpdate(current)
+		if err != nil {
+			return err
+		}
 		if err := send(update); err != nil {
 			return err
 		}
-		if sent.IsRevoked(nodeID) {
+		if isRevoked {
 			return errRevoked
 		}
 		if err := h.waitUntilDue(ctx, wakeups); err != nil {
 			return err
 		}
-		current = h.store.Load()
-		update = current.BuildDelta(sent, nodeID)
 	}
 }
 
-func (h *Hub) buildFirstUpdate(current *state.State, nodeID string, request nodeapi.WatchRequest) nodeapi.Update {
-	checkpoint := current
-	if current.Position() != request.Position {
-		checkpoint = h.history.findCheckpoint(request.Position)
+func (h *Hub) findCheckpoint(current *state.State, position nodeapi.Position) *state.State {
+	if current.Position() == position {
+		return current.CloneTables()
 	}
-	if !request.Resume || checkpoint == nil {
-		return current.BuildTable(nodeID)
-	}
-	return current.BuildCatchUp(checkpoint, request.Position, nodeID)
+	return h.history.findCheckpoint(position)
 }
 
 func (h *Hub) waitForPosition(ctx context.Context, position nodeapi.Position) (*state.State, error) {

@@ -13,8 +13,13 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable/sealedtabletest"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
+
+var nodeKey = must.Get(sealedtable.ComputePublicKey(sealedtabletest.Credentials{ID: "source"}))
 
 // watchFixture is one watch of the source of every stream.
 type watchFixture struct {
@@ -23,7 +28,7 @@ type watchFixture struct {
 	hub        *Hub
 	spec       api.StreamSpec
 	isIsolated atomic.Bool
-	updates    chan nodeapi.Update
+	updates    chan *nodeapi.WatchUpdate
 }
 
 func startWatch(t *testing.T) *watchFixture {
@@ -31,14 +36,14 @@ func startWatch(t *testing.T) *watchFixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &watchFixture{test: t, store: store.New(), updates: make(chan nodeapi.Update)}
+	f := &watchFixture{test: t, store: store.New(), updates: make(chan *nodeapi.WatchUpdate)}
 	f.spec = api.StreamSpec{Source: network.Sites[0].ID, Receivers: []string{network.Sites[1].ID}, RateMbps: 1}
 	f.commitRequest(admission.Bootstrap{Topology: network})
-	f.hub = NewHub(f.store, func() bool { return !f.isIsolated.Load() })
+	f.hub = NewHub(f.store, sealedtabletest.Credentials{ID: "manager-1"}, func() bool { return !f.isIsolated.Load() })
 	go f.hub.Run(t.Context())
 	synctest.Wait()
 	go func() {
-		_ = f.hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.WatchRequest{}, func(update nodeapi.Update) error {
+		_ = f.hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.WatchRequest{PublicKey: nodeKey}, func(update *nodeapi.WatchUpdate) error {
 			select {
 			case f.updates <- update:
 			case <-t.Context().Done():
@@ -70,7 +75,7 @@ func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
 		f.commitRequest(admission.DeleteStream{ID: "b"})
 		start := time.Now()
 		snapshot, delta := <-f.updates, <-f.updates
-		if !snapshot.Snapshot || delta.Previous != snapshot.Position || len(delta.Streams) != 2 || len(delta.RemovedStreams) != 0 {
+		if snapshot.Tables[0].IsDelta || delta.Previous != snapshot.Position || len(delta.Tables[0].Records) != 2 || len(delta.Tables[0].Removed) != 0 {
 			t.Errorf("updates are %+v and %+v, expected a snapshot and a delta with two streams", snapshot, delta)
 		}
 		if delay := time.Since(start); delay > 0 {
@@ -112,16 +117,17 @@ func TestResumedWatchStartsWithADelta(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := startWatch(t)
 			f.commitRequest(admission.CreateStream{ID: "installed", Spec: f.spec})
-			request := nodeapi.WatchRequest{Position: f.store.Load().Position(), Resume: test.resume}
+			request := nodeapi.WatchRequest{Position: f.store.Load().Position(), Resume: test.resume, PublicKey: nodeKey}
 			time.Sleep(checkpointInterval * 3 / 2)
 			f.commitRequest(admission.CreateStream{ID: "missed", Spec: f.spec})
 			time.Sleep(test.absence)
-			var first nodeapi.Update
-			_ = f.hub.ServeWatch(t.Context(), f.spec.Source, request, func(update nodeapi.Update) error {
+			var first *nodeapi.WatchUpdate
+			_ = f.hub.ServeWatch(t.Context(), f.spec.Source, request, func(update *nodeapi.WatchUpdate) error {
 				first = update
 				return io.EOF
 			})
-			if first.Snapshot != test.expectsSnapshot || len(first.Streams) != test.expectedStreamCount {
+			// The first update of a watch also has the record with the settings.
+			if own := first.Tables[0]; own.IsDelta == test.expectsSnapshot || len(own.Records)-1 != test.expectedStreamCount {
 				t.Errorf("the first update is %+v in case %+v", first, test)
 			}
 		})

@@ -1,0 +1,121 @@
+package tablesync
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// statusInterval is how often the two ends of a link compare positions.
+const statusInterval = 250 * time.Millisecond
+
+// neighbor is the state of one open channel. Both ends have both tables, and each fetches what the other has newer.
+type neighbor struct {
+	id string
+	// own fetches this node's table, and held the neighbour's.
+	own, held fetcher
+	// ownUpload serves this node's table, and heldUpload the neighbour's.
+	ownUpload, heldUpload upload
+
+	isStatusDue  bool
+	statusSentAt monotime.Time
+	// echo is the neighbour's query that the next status answers.
+	echo   uint64
+	answer answer
+	// hasStayedConnected is true if the channel has been open since the node was last current.
+	hasStayedConnected bool
+}
+
+func (r *Replica) receiveFrame(now monotime.Time, sender *neighbor, body []byte) {
+	var received message
+	switch err := cbor.Unmarshal(body, &received); {
+	case err != nil:
+		r.reportError(fmt.Errorf("table frame from %s: %w", sender.id, err))
+	case received.Status != nil:
+		r.receiveStatus(now, sender, received.Status)
+	case received.Request != nil:
+		r.serveRequest(sender, received.Request)
+	case received.Chunk != nil:
+		r.receiveChunk(now, sender, &sender.own, r.config.NodeID, received.Chunk)
+		r.receiveChunk(now, sender, &sender.held, sender.id, received.Chunk)
+	}
+}
+
+func (r *Replica) receiveStatus(now monotime.Time, sender *neighbor, received *status) {
+	sender.own.offered, sender.held.offered = received.ReceiverTable, received.SenderTable
+	if received.Query != 0 {
+		sender.echo, sender.isStatusDue = received.Query, true
+	}
+	if received.Echo == r.query.number && sender.answer.receivedAt == 0 {
+		sender.answer = answer{now, received.ReceiverTable}
+	}
+}
+
+func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
+	needsAnswer := !r.IsCurrent() && peer.answer.receivedAt == 0
+	if peer.isStatusDue || (needsAnswer && now.Sub(peer.statusSentAt) >= pollInterval) {
+		sent := &status{ReceiverTable: r.held[peer.id].getPosition(), Echo: peer.echo}
+		if r.canOfferOwnTable(peer.id) {
+			sent.SenderTable = r.position
+		}
+		if needsAnswer {
+			sent.Query = r.query.number
+		}
+		r.sendMessage(peer, message{Status: sent})
+		peer.isStatusDue, peer.statusSentAt, peer.echo = false, now, 0
+	}
+	r.pollFetchers(now, peer)
+}
+
+// canOfferOwnTable requires a complete table, so that the neighbour's copy lacks no record that it should hold.
+func (r *Replica) canOfferOwnTable(peer string) bool {
+	return r.own.getTable() != nil && r.own.getPosition() == r.installed.position && r.installed.hasLink(peer)
+}
+
+func (r *Replica) serveRequest(peer *neighbor, received *request) {
+	served := &peer.ownUpload
+	if received.IsForSenderTable {
+		served = &peer.heldUpload
+	}
+	if received.TransferID < served.transferID {
+		return
+	}
+	if received.TransferID > served.transferID {
+		*served = upload{received.TransferID, slices.Collect(slices.Chunk(r.encodeSnapshot(peer.id, received), chunkSize))}
+	}
+	for _, answer := range served.listChunks(received.ChunkIndices) {
+		r.sendMessage(peer, message{Chunk: answer})
+	}
+}
+
+// encodeSnapshot returns what peer has requested, or nil if the node cannot give it.
+func (r *Replica) encodeSnapshot(peer string, received *request) []byte {
+	isNew := func(record nodeapi.Record) bool { return record.SealedAt.Compare(received.Since) > 0 }
+	switch held := r.held[peer].getTable(); {
+	case received.IsForSenderTable && held != nil:
+		return r.encode(held.BuildSnapshot(isNew))
+	case !received.IsForSenderTable && r.canOfferOwnTable(peer):
+		return r.encode(r.own.getTable().BuildSnapshot(func(record nodeapi.Record) bool {
+			entry, isStream := r.installed.entries[record.Version.Number]
+			return isNew(record) && (!isStream || r.config.IsGateway || entry.stream.HasNeighbor(peer))
+		}))
+	}
+	return nil
+}
+
+func (r *Replica) sendMessage(peer *neighbor, sent message) {
+	r.output.Frames = append(r.output.Frames, Frame{peer.id, r.encode(sent)})
+}
+
+func (r *Replica) encode(value any) []byte {
+	encoded, err := cbor.Marshal(value)
+	if err != nil {
+		r.reportError(err)
+	}
+	return encoded
+}

@@ -1,0 +1,120 @@
+package tablesync
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+)
+
+// installedTable is the decrypted table that the replica has given to the node.
+type installedTable struct {
+	// isOutdated is true if the sealed table has changed since.
+	isOutdated         bool
+	position           nodeapi.Position
+	settings           nodeapi.Update
+	settingsCiphertext []byte
+	entries            map[uint32]*installedEntry
+}
+
+type installedEntry struct {
+	stream     nodeapi.Stream
+	ciphertext []byte
+}
+
+// findLink returns a link to peer. Without one, peer is not a neighbour in the node's table.
+func (t *installedTable) findLink(peer string) (nodeapi.Link, bool) {
+	if index := slices.IndexFunc(t.settings.Links, func(link nodeapi.Link) bool { return link.Peer == peer }); index >= 0 {
+		return t.settings.Links[index], true
+	}
+	return nodeapi.Link{}, false
+}
+
+func (t *installedTable) hasLink(peer string) bool {
+	_, found := t.findLink(peer)
+	return found
+}
+
+// CountStreams returns the number of streams in the node's sealed table.
+func (r *Replica) CountStreams() int { return len(r.installed.entries) }
+
+// installTable outputs the difference between the sealed table and the installed one: a
+// snapshot if the settings have changed, and otherwise a delta.
+func (r *Replica) installTable() {
+	installed, table := &r.installed, r.own.getTable()
+	if !installed.isOutdated {
+		return
+	}
+	installed.isOutdated = false
+	hasNewSettings, err := installed.updateSettings(r.opener, table)
+	if err != nil {
+		r.reportError(err)
+		return
+	}
+	update, err := installed.updateEntries(r.opener, table)
+	if err != nil {
+		r.reportError(err)
+	} else {
+		installed.position = r.position
+	}
+	if hasNewSettings {
+		update = installed.buildSnapshot()
+		maps.DeleteFunc(r.held, func(owner string, _ tableCopy) bool { return !installed.hasLink(owner) })
+		r.resetOpener() // The settings say which managers the node trusts.
+	}
+	update.Position = installed.position
+	slices.SortFunc(update.Streams, func(a, b nodeapi.Stream) int { return cmp.Compare(a.Number, b.Number) })
+	slices.Sort(update.RemovedStreams)
+	r.output.Update = update
+}
+
+func (t *installedTable) updateSettings(opener *sealedtable.Opener, table *sealedtable.Table) (hasChanged bool, err error) {
+	record, found := table.FindRecord(nodeapi.SettingsNumber)
+	if found && bytes.Equal(record.Ciphertext, t.settingsCiphertext) {
+		return false, nil
+	}
+	var settings nodeapi.Update
+	if err := opener.OpenRecord(record, &settings); err != nil {
+		return false, err
+	}
+	t.settings, t.settingsCiphertext = settings, record.Ciphertext
+	return true, nil
+}
+
+// updateEntries returns the delta also with an error. A record that cannot be opened leaves its entry as it was.
+func (t *installedTable) updateEntries(opener *sealedtable.Opener, table *sealedtable.Table) (delta *nodeapi.Update, err error) {
+	if delta = new(nodeapi.Update); t.entries == nil {
+		t.entries = map[uint32]*installedEntry{}
+	}
+	for number := range t.entries {
+		if _, found := table.FindRecord(number); !found {
+			delete(t.entries, number)
+			delta.RemovedStreams = append(delta.RemovedStreams, number)
+		}
+	}
+	for record := range table.Records() {
+		number := record.Version.Number
+		if entry := t.entries[number]; number == nodeapi.SettingsNumber || (entry != nil && bytes.Equal(entry.ciphertext, record.Ciphertext)) {
+			continue
+		}
+		entry := &installedEntry{ciphertext: record.Ciphertext}
+		if openErr := opener.OpenRecord(record, &entry.stream); openErr != nil {
+			err = openErr
+			continue
+		}
+		t.entries[number], delta.Streams = entry, append(delta.Streams, entry.stream)
+	}
+	return delta, err
+}
+
+func (t *installedTable) buildSnapshot() *nodeapi.Update {
+	snapshot := t.settings
+	snapshot.Snapshot = true
+	for _, entry := range t.entries {
+		snapshot.Streams = append(snapshot.Streams, entry.stream)
+	}
+	return &snapshot
+}

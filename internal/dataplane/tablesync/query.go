@@ -1,0 +1,86 @@
+package tablesync
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	// firstQuery is the number of the query at the start of the process. Each interruption starts the next.
+	firstQuery = 1
+	// answerTimeout is how long a node waits for its other neighbours after the first answer.
+	answerTimeout = time.Second
+)
+
+// query finds out whether the node has missed a change. An answer is the position at which a
+// manager or a neighbour has the node's table, and it counts once the node has fetched that table.
+type query struct {
+	number     uint64
+	isAnswered bool
+	// managerPosition is the answer of a manager, or nil.
+	managerPosition *nodeapi.Position
+}
+
+// answer is a neighbour's answer to the query in progress. The zero value means that there is none.
+type answer struct {
+	receivedAt monotime.Time
+	position   nodeapi.Position
+}
+
+// IsCurrent reports whether the node has caught up since it started or was last interrupted.
+func (r *Replica) IsCurrent() bool { return r.query.isAnswered }
+
+// GetQuery returns the number of the latest query.
+func (r *Replica) GetQuery() uint64 { return r.query.number }
+
+// ReceiveManagerAnswer takes the position of a linearizable read that began after GetQuery returned number.
+func (r *Replica) ReceiveManagerAnswer(number uint64, position nodeapi.Position) {
+	if number == r.query.number && r.query.managerPosition == nil {
+		r.query.managerPosition = &position
+	}
+}
+
+func (r *Replica) startQuery() {
+	for _, neighbor := range r.neighbors {
+		neighbor.hasStayedConnected = neighbor.hasStayedConnected || r.IsCurrent()
+		neighbor.answer, neighbor.isStatusDue = answer{}, true
+	}
+	r.query = query{number: r.query.number + 1}
+}
+
+func (r *Replica) evaluateQuery(now monotime.Time) {
+	if r.query.isAnswered || r.installed.position != r.position {
+		return
+	}
+	hasManagerAnswer := r.query.managerPosition != nil && r.position.Compare(*r.query.managerPosition) >= 0
+	if hasManagerAnswer || r.haveNeighborsAnswered(now) {
+		r.query.isAnswered, r.output.AnsweredQuery = true, r.query.number
+	}
+}
+
+// haveNeighborsAnswered reports whether every neighbour has answered, or one has and answerTimeout
+// has passed. One answer alone proves little, because that neighbour may have restarted on an old
+// disk too. If its link has stayed up it has not, so the node then does not wait for links that are down.
+func (r *Replica) haveNeighborsAnswered(now monotime.Time) bool {
+	var hasDownLink, hasMissingAnswer, hasStayedConnected bool
+	firstAnswerAt := monotime.Never
+	for _, link := range r.installed.settings.Links {
+		switch neighbor := r.findNeighbor(link.Peer); {
+		case neighbor == nil:
+			hasDownLink = true
+		case neighbor.answer.receivedAt != 0 && r.getFetchedPosition(neighbor).Compare(neighbor.answer.position) >= 0:
+			firstAnswerAt = min(firstAnswerAt, neighbor.answer.receivedAt)
+			hasStayedConnected = hasStayedConnected || neighbor.hasStayedConnected
+		case neighbor.own.download != nil && now.Sub(neighbor.own.download.progressAt) < answerTimeout+2*link.Delay:
+			return false // A newer table is arriving.
+		default:
+			hasMissingAnswer = true
+		}
+	}
+	if firstAnswerAt == monotime.Never {
+		return false
+	}
+	return now.Sub(firstAnswerAt) >= answerTimeout || (!hasMissingAnswer && (!hasDownLink || hasStayedConnected))
+}
