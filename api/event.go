@@ -28,11 +28,18 @@ const (
 	EventLeaderElected   EventKind = "leader-elected"
 	EventManagerAdded    EventKind = "manager-added"
 	EventManagerRemoved  EventKind = "manager-removed"
+	// EventClusterRestored is the first event of an epoch that a restore has started.
+	EventClusterRestored EventKind = "cluster-restored"
+
+	EventCertificateExpiring EventKind = "certificate-expiring"
+	EventCertificateExpired  EventKind = "certificate-expired"
+	EventCertificateRenewed  EventKind = "certificate-renewed"
 )
 
 // Event is one entry of the replicated event log.
 type Event struct {
-	// Sequence starts at 1 and has no gaps, so a reader can detect dropped events.
+	// Sequence starts at 1 and has no gaps, so a reader can detect dropped events. The exception
+	// is an EventClusterRestored, which skips the numbers of all the events that the restore has undone.
 	Sequence uint64    `json:"sequence"`
 	Time     time.Time `json:"time"`
 	Kind     EventKind `json:"kind"`

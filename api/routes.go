@@ -48,12 +48,15 @@ var (
 	RouteCreateToken = Route{"POST", "/v1/tokens", RoleAdmin}        // TokenSpec -> Token
 	RouteRevokeToken = Route{"DELETE", "/v1/tokens/{id}", RoleAdmin} // Token
 
+	RouteListCertificates = Route{"GET", "/v1/certificates", RoleViewer} // CertificateList
+
 	RouteListEvents = Route{"GET", "/v1/events", RoleViewer} // EventList
 	RouteGetStatus  = Route{"GET", "/v1/status", RoleViewer} // Status
 
-	RouteGetBackup     = Route{"GET", "/v1/backup", RoleAdmin}           // application/octet-stream
-	RouteAddManager    = Route{"PUT", "/v1/managers/{id}", RoleAdmin}    // TopologyManager -> Status
-	RouteRemoveManager = Route{"DELETE", "/v1/managers/{id}", RoleAdmin} // Status
+	RouteGetBackup     = Route{"GET", "/v1/backup", RoleAdmin}                   // application/octet-stream
+	RouteAddManager    = Route{"PUT", "/v1/managers/{id}", RoleAdmin}            // TopologyManager -> Status
+	RouteRevokeManager = Route{"PUT", "/v1/managers/{id}/revocation", RoleAdmin} // Status
+	RouteRemoveManager = Route{"DELETE", "/v1/managers/{id}", RoleAdmin}         // Status
 )
 
 // Query parameters.

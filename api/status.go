@@ -19,6 +19,8 @@ type Status struct {
 	Relays                HealthCounts `json:"relays"`
 	Gateways              HealthCounts `json:"gateways"`
 	Links                 HealthCounts `json:"links"`
+	// Warnings names the certificates that have expired, or will within CertificateWarningPeriod.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // HealthCounts counts nodes or links by Health.

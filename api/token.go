@@ -27,6 +27,13 @@ func (r Role) Includes(required Role) bool {
 type TokenSpec struct {
 	Name string `json:"name"`
 	Role Role   `json:"role" enum:"viewer,operator,admin"`
+	// ExpiresAt, unless zero, is when the token stops authorizing new requests. Open connections stay open.
+	ExpiresAt time.Time `json:"expires_at,omitzero" required:"false"`
+}
+
+// IsExpired reports whether the token has expired at now.
+func (s TokenSpec) IsExpired(now time.Time) bool {
+	return !s.ExpiresAt.IsZero() && !now.Before(s.ExpiresAt)
 }
 
 // Token describes a bearer token.

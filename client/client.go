@@ -38,6 +38,7 @@ type Client struct {
 	transport *http.Transport
 	baseURLs  []string
 	token     string
+	caFile    string
 	// replicaIndex selects the element of baseURLs that the next attempt uses. Copies of a Client share it.
 	replicaIndex *atomic.Int64
 
@@ -56,6 +57,7 @@ func Load(clusterFile string) (*Client, error) {
 }
 
 // New reads the CA and token files of cluster and returns a Client. It does not connect.
+// Each connection reads the CA file again, so a rotation of the authority needs no new Client.
 func New(cluster api.ClusterConfig) (*Client, error) {
 	baseURLs, err := listBaseURLs(cluster.API)
 	if err != nil {
@@ -71,7 +73,7 @@ func New(cluster api.ClusterConfig) (*Client, error) {
 	}
 	transport := &http.Transport{
 		DialContext:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:       pki.NewAnonymousTLSConfig(roots, pki.AnyManager),
+		TLSClientConfig:       pki.NewReloadingTLSConfig(cluster.CAFile, roots, pki.AnyManager),
 		TLSHandshakeTimeout:   connectTimeout,
 		ResponseHeaderTimeout: responseTimeout,
 		IdleConnTimeout:       time.Minute,
@@ -79,7 +81,7 @@ func New(cluster api.ClusterConfig) (*Client, error) {
 		HTTP2:                 &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}
 	return &Client{
-		transport: transport, baseURLs: baseURLs, token: token,
+		transport: transport, baseURLs: baseURLs, token: token, caFile: cluster.CAFile,
 		replicaIndex: new(atomic.Int64), retryTimeout: DefaultRetryTimeout,
 	}, nil
 }

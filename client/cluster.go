@@ -43,7 +43,7 @@ func (c *Client) ListTokens(ctx context.Context) ([]api.Token, error) {
 	return list.Tokens, err
 }
 
-// RevokeToken deletes a token.
+// RevokeToken deletes a token, and closes its senders, receivers and waiting requests.
 func (c *Client) RevokeToken(ctx context.Context, name string) (api.Token, error) {
 	return callDelete(ctx, c, request{route: api.RouteRevokeToken, id: name}, api.Token{TokenSpec: api.TokenSpec{Name: name}})
 }
@@ -58,7 +58,12 @@ func (c *Client) AddManager(ctx context.Context, manager api.TopologyManager) (a
 	return callJSON[api.Status](ctx, c, request{route: api.RouteAddManager, id: manager.ID, body: manager})
 }
 
-// RemoveManager removes a replica from the cluster.
+// RemoveManager removes a replica from the cluster and revokes its id.
 func (c *Client) RemoveManager(ctx context.Context, id string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, request{route: api.RouteRemoveManager, id: id})
+}
+
+// RevokeManager is RemoveManager that also accepts the id of a manager that is not a member.
+func (c *Client) RevokeManager(ctx context.Context, id string) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, request{route: api.RouteRevokeManager, id: id})
 }

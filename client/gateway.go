@@ -65,7 +65,7 @@ func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (sock
 	upgrade.Header.Set(native.CreditHeader, "1")
 	transport := &http.Transport{
 		DialContext:           c.transport.DialContext,
-		TLSClientConfig:       pki.NewAnonymousTLSConfig(c.transport.TLSClientConfig.RootCAs, pki.FormatServerName(ticket.Site)),
+		TLSClientConfig:       pki.NewReloadingTLSConfig(c.caFile, c.transport.TLSClientConfig.RootCAs, pki.FormatServerName(ticket.Site)),
 		TLSHandshakeTimeout:   connectTimeout,
 		ResponseHeaderTimeout: upgradeTimeout,
 	}

@@ -35,16 +35,27 @@ addresses of a member. The manager gets a vote once it has stored the log.`,
 }
 
 func newManagerRemoveCommand() *cobra.Command {
+	return newManagerRevocationCommand("remove", "Remove a manager from the cluster and revoke its credentials", (*client.Client).RemoveManager)
+}
+
+func newManagerRevokeCommand() *cobra.Command {
+	return newManagerRevocationCommand("revoke", "Revoke a manager's credentials, and remove it if it is a member", (*client.Client).RevokeManager)
+}
+
+func newManagerRevocationCommand(name, summary string, call func(*client.Client, context.Context, string) (api.Status, error)) *cobra.Command {
 	var flags apiFlags
 	cmd := &cobra.Command{
-		Use:     "remove ID",
-		Short:   "Remove a manager from the cluster",
-		Long:    "Remove a manager, unless that would leave fewer than two or no responding majority.",
-		Example: "  treecast manager remove manager-2 --config cluster.json",
+		Use:   name + " ID",
+		Short: summary,
+		Long: summary + `.
+
+Every node rejects the id permanently, so a replacement needs a new one. The command
+refuses to leave fewer than two managers, or no responding majority.`,
+		Example: "  treecast manager " + name + " manager-2 --config cluster.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runAPICall(cmd, &flags, writeManagersText, func(ctx context.Context, apiClient *client.Client) (api.Status, error) {
-				return apiClient.RemoveManager(ctx, arguments[0])
+				return call(apiClient, ctx, arguments[0])
 			})
 		},
 	}

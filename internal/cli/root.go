@@ -87,6 +87,7 @@ func newRootCommand() *cobra.Command {
 	addHelpSection(root, "Install and maintain:", []*cobra.Command{
 		newInitCommand(),
 		newRenewCommand(),
+		newCACommand(),
 		newDoctorCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

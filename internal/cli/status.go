@@ -44,6 +44,9 @@ func writeStatus(output io.Writer, status api.Status) error {
 	table.addRow("Gateways:", formatHealthCounts(status.Gateways))
 	table.addRow("Links:", formatHealthCounts(status.Links))
 	table.addRow("Streams:", fmt.Sprintf("%d (%d installing, %d exposed)", status.StreamCount, status.InstallingStreamCount, status.ExposedStreamCount))
+	for _, warning := range status.Warnings {
+		table.addRow("Warning:", warning)
+	}
 	return table.flush()
 }
 

@@ -20,19 +20,27 @@ func newTokenCommand() *cobra.Command {
 func newTokenCreateCommand() *cobra.Command {
 	var flags apiFlags
 	var role string
+	var lifetime time.Duration
+	var expiresAt time.Time
 	cmd := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create a token and print its secret, which cannot be read again",
 		Example: "  (umask 077; treecast token create scheduler --role operator > scheduler.token)",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if cmd.Flags().Changed("expires-in") {
+				expiresAt = time.Now().Add(lifetime)
+			}
 			return runAPICall(cmd, &flags, writeTokenSecret, func(ctx context.Context, apiClient *client.Client) (api.Token, error) {
-				return apiClient.CreateToken(ctx, api.TokenSpec{Name: arguments[0], Role: api.Role(role)})
+				return apiClient.CreateToken(ctx, api.TokenSpec{Name: arguments[0], Role: api.Role(role), ExpiresAt: expiresAt})
 			})
 		},
 	}
 	flags.addChangeFlags(cmd, waitUntilCommitted)
 	cmd.Flags().StringVar(&role, "role", string(api.RoleViewer), "viewer (reads), operator (also streams and drains) or admin (everything)")
+	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
+	cmd.Flags().TimeVar(&expiresAt, "expires-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the token expires")
+	cmd.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
 	return cmd
 }
 
@@ -60,9 +68,9 @@ func newTokenListCommand() *cobra.Command {
 }
 
 func writeTokenList(output io.Writer, list api.TokenList) error {
-	table := newTextTable(output, "NAME", "ROLE", "CREATED")
+	table := newTextTable(output, "NAME", "ROLE", "CREATED", "EXPIRES")
 	for _, token := range list.Tokens {
-		table.addRow(token.Name, token.Role, token.CreatedAt.UTC().Format(time.RFC3339))
+		table.addRow(token.Name, token.Role, token.CreatedAt.UTC().Format(time.RFC3339), formatOptionalTime(token.ExpiresAt))
 	}
 	return table.flush()
 }
@@ -75,7 +83,7 @@ func newTokenRevokeCommand() *cobra.Command {
 	}
 	cmd := &cobra.Command{
 		Use:               "revoke NAME",
-		Short:             "Revoke a token",
+		Short:             "Revoke a token, and close its senders, receivers and followers",
 		Example:           "  treecast token revoke scheduler",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: flags.completeArgument(listTokenNames),

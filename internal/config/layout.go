@@ -4,6 +4,7 @@
 // everything that one node needs, with relative paths, so that it can be moved.
 //
 //	ca.crt, ca.key      the certificate authority
+//	ca.next.key         during a rotation: the key and the certificate of the next authority
 //	admin.token         the first admin token
 //	cluster.json        the client configuration (see WriteCluster)
 //	nodes/ID/
@@ -19,6 +20,7 @@ const (
 	ClusterFileName     = "cluster.json"
 	CAFileName          = "ca.crt"
 	CAKeyFileName       = "ca.key"
+	NextCAFileName      = "ca.next.key"
 	TokenFileName       = "admin.token"
 	NodeFileName        = "node.json"
 	CertificateFileName = "node.crt"

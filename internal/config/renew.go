@@ -18,6 +18,12 @@ func RenewCertificates(directory string, ids []string, validity time.Duration) (
 	if err != nil {
 		return nil, err
 	}
+	return updateBundles(directory, ids, true, func(bundleDirectory string) error { return writer.renewCertificate(bundleDirectory, validity) })
+}
+
+// updateBundles calls update for the bundle of each of ids, or for every bundle if ids is empty.
+// issuesCertificate tells whether update writes a new certificate.
+func updateBundles(directory string, ids []string, issuesCertificate bool, update func(bundleDirectory string) error) (_ []BundleSummary, err error) {
 	if len(ids) == 0 {
 		if ids, err = listBundleIDs(directory); err != nil {
 			return nil, err
@@ -25,18 +31,18 @@ func RenewCertificates(directory string, ids []string, validity time.Duration) (
 	}
 	summaries := make([]BundleSummary, len(ids))
 	for index, id := range ids {
-		if err := writer.renewCertificate(id, validity); err != nil {
+		if err := update(GetBundleDirectory(directory, id)); err != nil {
 			return nil, fmt.Errorf("node %s: %w", id, err)
 		}
-		if summaries[index], err = summarizeBundle(directory, id, true); err != nil {
+		if summaries[index], err = summarizeBundle(directory, id, issuesCertificate); err != nil {
 			return nil, err
 		}
 	}
 	return summaries, nil
 }
 
-func (w *bundleWriter) renewCertificate(id string, validity time.Duration) error {
-	path := filepath.Join(GetBundleDirectory(w.directory, id), CertificateFileName)
+func (w *bundleWriter) renewCertificate(bundleDirectory string, validity time.Duration) error {
+	path := filepath.Join(bundleDirectory, CertificateFileName)
 	certificate, err := pki.LoadCertificate(path)
 	if err != nil {
 		return err

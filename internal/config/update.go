@@ -21,6 +21,8 @@ type BundleSummary struct {
 	ListenAddress string    `json:"listen_address"`
 	Directory     string    `json:"directory"`
 	ExpiresAt     time.Time `json:"expires_at"`
+	// Issuer is the name of the authority that signed the certificate.
+	Issuer string `json:"issuer"`
 	// IsIssued is true if the call that returned the summary wrote the certificate.
 	IsIssued bool `json:"issued"`
 }
@@ -116,7 +118,7 @@ func summarizeBundle(directory, id string, isIssued bool) (BundleSummary, error)
 	}
 	return BundleSummary{
 		ID: id, Role: node.Role, ListenAddress: node.ListenAddress,
-		Directory: bundleDirectory, ExpiresAt: certificate.NotAfter, IsIssued: isIssued,
+		Directory: bundleDirectory, ExpiresAt: certificate.NotAfter, Issuer: certificate.Issuer.CommonName, IsIssued: isIssued,
 	}, nil
 }
 

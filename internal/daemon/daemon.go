@@ -55,15 +55,16 @@ func Run(ctx context.Context, options Options) error {
 
 	routes, nodeOptions := http.NewServeMux(), buildNodeOptions(options)
 	if options.Config.Role == pki.RoleGateway {
-		nodeOptions.NewGateway = prepareGateway(routes, options)
+		nodeOptions.NewGateway = prepareGateway(ctx, routes, options)
 	}
 	dataPlane, err := node.New(nodeOptions)
 	if err != nil {
 		return err
 	}
 	if options.Config.Role == pki.RoleRelay {
-		routes.Handle(witness.Path, requireManager(options.Credentials, witness.NewHandler(dataPlane.GetInstalledPosition)))
+		routes.Handle(witness.Path, options.Credentials.RequireManager(witness.NewHandler(dataPlane.GetInstalledPosition)))
 	}
+	routes.Handle("GET "+nodeapi.CredentialsPath, options.Credentials.NewReportHandler())
 	return runServices(ctx, options, dataPlane, routes)
 }
 
@@ -112,7 +113,7 @@ func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
 		urls[index] = "https://" + manager.Address
 	}
 	return agent.New(agent.Options{
-		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
+		Node: credentialedNode{dataPlane, options.Credentials}, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
 		Client: agent.NewClient(options.Credentials.NewClientTLSConfig(pki.AnyManager)),
 
 		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},

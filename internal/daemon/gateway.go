@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"maps"
 	"net/http"
 
@@ -13,10 +14,11 @@ import (
 
 // prepareGateway mounts the native protocol on routes, and returns the constructor
 // of a gateway with the standard drivers.
-func prepareGateway(routes *http.ServeMux, options Options) func(*forwarding.Engine) node.Gateway {
-	allDrivers, nativeHandler := drivers.New(options.Credentials, options.Logger)
+func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options) func(*forwarding.Engine) node.Gateway {
+	allDrivers, nativeDriver := drivers.New(options.Credentials, options.Logger)
 	maps.Copy(allDrivers, options.Gateway.Drivers)
-	routes.Handle(native.Path, nativeHandler)
+	routes.Handle(native.Path, nativeDriver)
+	go closeRevokedConnections(ctx, nativeDriver, options.Credentials)
 	gatewayOptions := options.Gateway
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
 	return func(engine *forwarding.Engine) node.Gateway { return gateway.New(engine, gatewayOptions) }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 
 	"github.com/palomar-broadcast/treecast/internal/httpserver"
-	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // serveHTTP serves HTTP/1.1 on address until ctx ends. A nil tlsConfig selects plain HTTP.
@@ -29,15 +28,4 @@ func serveHTTP(ctx context.Context, address string, tlsConfig *tls.Config, handl
 		return fmt.Errorf("serve %s: %w", address, err)
 	}
 	return nil
-}
-
-// requireManager restricts handler to clients whose manager certificate is valid now.
-func requireManager(credentials *pki.Credentials, handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if identity, err := credentials.AuthenticateRequest(writer, request); err != nil || identity.Role != pki.RoleManager {
-			http.Error(writer, "this path needs a valid certificate of a manager", http.StatusForbidden)
-			return
-		}
-		handler.ServeHTTP(writer, request)
-	})
 }

@@ -79,19 +79,9 @@ func (a *Authority) EncodeCertificate() []byte { return encodeCertificate(a.cert
 // IssueKeyPair generates a node's keys and signs its certificate. The certificate is
 // also valid for hosts: the DNS names and IP addresses that browsers and curl connect to.
 func (a *Authority) IssueKeyPair(identity Identity, hosts []string, now time.Time, validity time.Duration) (KeyPair, error) {
-	signingKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return KeyPair{}, fmt.Errorf("generate TLS key of %s: %w", identity.ID, err)
-	}
-	linkKey, err := ecdh.X25519().GenerateKey(rand.Reader)
-	if err != nil {
-		return KeyPair{}, fmt.Errorf("generate link key of %s: %w", identity.ID, err)
-	}
 	subject := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: identity.ID, OrganizationalUnit: []string{string(identity.Role)}},
-		PublicKey: signingKey.Public(),
-		DNSNames:  []string{FormatServerName(identity.ID)},
-		URIs:      []*url.URL{formatLinkKeyURI(linkKey.PublicKey().Bytes())},
+		Subject:  pkix.Name{CommonName: identity.ID, OrganizationalUnit: []string{string(identity.Role)}},
+		DNSNames: []string{FormatServerName(identity.ID)},
 	}
 	if identity.Role == RoleManager {
 		subject.DNSNames = append(subject.DNSNames, AnyManager)
@@ -103,6 +93,21 @@ func (a *Authority) IssueKeyPair(identity Identity, hosts []string, now time.Tim
 			subject.DNSNames = append(subject.DNSNames, host)
 		}
 	}
+	return a.ReplaceKeys(subject, now, validity)
+}
+
+// ReplaceKeys generates keys, and certifies them for the names in previous, whichever authority has issued that.
+func (a *Authority) ReplaceKeys(previous *x509.Certificate, now time.Time, validity time.Duration) (KeyPair, error) {
+	signingKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("generate TLS key of %s: %w", previous.Subject.CommonName, err)
+	}
+	linkKey, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("generate link key of %s: %w", previous.Subject.CommonName, err)
+	}
+	subject := new(*previous)
+	subject.PublicKey, subject.URIs = signingKey.Public(), []*url.URL{formatLinkKeyURI(linkKey.PublicKey().Bytes())}
 	certificate, err := a.signCertificate(subject, now, validity)
 	if err != nil {
 		return KeyPair{}, err

@@ -42,8 +42,13 @@ type Identity struct {
 	Role Role
 }
 
-// AnyManager is the TLS server name that every manager's certificate has, and no other.
-const AnyManager = "manager.treecast.internal"
+// TLS server names.
+const (
+	// AnyManager is the name that every manager's certificate has, and no other.
+	AnyManager = "manager.treecast.internal"
+	// AnyNode makes a configuration of Credentials accept every certificate of the cluster.
+	AnyNode = ""
+)
 
 const (
 	linkKeyURIPrefix = "treecast:link-key:"

@@ -21,23 +21,20 @@ func (c *Credentials) AddRevocations(list nodeapi.Revocations) {
 	})
 }
 
-// ListRevocations returns signed lists that together hold every revocation that c knows.
-func (c *Credentials) ListRevocations() []nodeapi.Revocations { return c.current.Load().revocations }
-
-// ListLostRevocations returns the lists with entries that the last list given to AddRevocations lacks.
-func (c *Credentials) ListLostRevocations() []nodeapi.Revocations {
-	lists := c.ListRevocations()
-	return lists[:max(0, len(lists)-1)]
+// BuildReport returns the node's status, and the lists with entries that the last list given to AddRevocations lacks.
+func (c *Credentials) BuildReport() nodeapi.CredentialReport {
+	lists := c.current.Load().revocations
+	return nodeapi.CredentialReport{CertificateStatus: c.GetStatus(), Revocations: lists[:max(0, len(lists)-1)]}
 }
 
 // IsRevoked reports whether the manager, relay or gateway id is revoked.
 func (c *Credentials) IsRevoked(id string) bool {
-	return slices.ContainsFunc(c.ListRevocations(), func(list nodeapi.Revocations) bool { return list.HasNode(id) })
+	return slices.ContainsFunc(c.current.Load().revocations, func(list nodeapi.Revocations) bool { return list.HasNode(id) })
 }
 
 // IsTokenRevoked reports whether the API token with the given fingerprint is revoked.
 func (c *Credentials) IsTokenRevoked(fingerprint string) bool {
-	return slices.ContainsFunc(c.ListRevocations(), func(list nodeapi.Revocations) bool { return list.HasToken(fingerprint) })
+	return slices.ContainsFunc(c.current.Load().revocations, func(list nodeapi.Revocations) bool { return list.HasToken(fingerprint) })
 }
 
 // SignRevocations returns list with the signature of this manager.

@@ -18,7 +18,7 @@ func (c *Credentials) NewServerTLSConfig(clientRoles ...Role) *tls.Config {
 	config := c.NewOptionalClientTLSConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		client, err := c.authenticateHandshake(state, "")
+		client, err := c.authenticateHandshake(state, AnyNode)
 		if err == nil && !slices.Contains(clientRoles, client.Role) {
 			return fmt.Errorf("client %s has role %s, must have one of %v", client.ID, client.Role, clientRoles)
 		}
@@ -41,13 +41,13 @@ func (c *Credentials) NewOptionalClientTLSConfig() *tls.Config {
 			if len(state.PeerCertificates) == 0 {
 				return nil
 			}
-			return c.current.Load().verifyHandshake(state, "")
+			return c.current.Load().verifyHandshake(state, AnyNode)
 		},
 	}
 }
 
 // NewClientTLSConfig returns a configuration that presents the node's certificate and
-// accepts only serverName, which is AnyManager or a result of FormatServerName.
+// accepts only serverName, which is AnyManager, AnyNode or a result of FormatServerName.
 func (c *Credentials) NewClientTLSConfig(serverName string) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: serverName, InsecureSkipVerify: true,
@@ -62,6 +62,21 @@ func (c *Credentials) NewClientTLSConfig(serverName string) *tls.Config {
 // NewAnonymousTLSConfig is Credentials.NewClientTLSConfig for a client that is not a node.
 func NewAnonymousTLSConfig(roots *x509.CertPool, serverName string) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: serverName}
+}
+
+// NewReloadingTLSConfig is NewAnonymousTLSConfig for a client that may run through a rotation of the
+// authority. It reads caFile for each handshake, and uses fallbackRoots while that fails.
+func NewReloadingTLSConfig(caFile string, fallbackRoots *x509.CertPool, serverName string) *tls.Config {
+	config := NewAnonymousTLSConfig(fallbackRoots, serverName)
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		roots, err := LoadRoots(caFile)
+		if err != nil {
+			roots = fallbackRoots
+		}
+		return bundle{roots: roots}.verifyHandshake(state, serverName)
+	}
+	return config
 }
 
 func (c *Credentials) authenticateHandshake(state tls.ConnectionState, serverName string) (Identity, error) {

@@ -12,11 +12,11 @@ import (
 // expiryCheckInterval is how often an open connection compares its peer's expiry with the wall clock, which may step.
 const expiryCheckInterval = time.Second
 
-// NewManagerTransport returns an HTTP transport from this node to any manager. It closes a
-// connection once AuthenticatePeer rejects the manager, or Replace has changed this node's keys.
+// NewTransport returns an HTTP transport with the result of NewClientTLSConfig. It closes a
+// connection once AuthenticatePeer rejects the server, or Replace has changed this node's keys.
 // A long request then fails, and the next one gets a new handshake.
-func (c *Credentials) NewManagerTransport(dialTimeout, handshakeTimeout time.Duration) *http.Transport {
-	transport := &http.Transport{TLSClientConfig: c.NewClientTLSConfig(AnyManager)}
+func (c *Credentials) NewTransport(serverName string, dialTimeout, handshakeTimeout time.Duration) *http.Transport {
+	transport := &http.Transport{TLSClientConfig: c.NewClientTLSConfig(serverName)}
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 		if err != nil {
@@ -65,14 +65,4 @@ type notifyingConnection struct {
 func (n notifyingConnection) Close() error {
 	n.onClose()
 	return n.Conn.Close()
-}
-
-// AuthenticateRequest is AuthenticatePeer for an HTTP handler. If it rejects a certificate, the
-// connection closes after the response, so that a client that has loaded a new one presents that.
-func (c *Credentials) AuthenticateRequest(response http.ResponseWriter, request *http.Request) (Identity, error) {
-	identity, err := c.AuthenticatePeer(request.TLS)
-	if err != nil && request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
-		response.Header().Set("Connection", "close")
-	}
-	return identity, err
 }

@@ -95,11 +95,10 @@ func (b bundle) verifyLinkCertificate(certificate *x509.Certificate, linkPublicK
 	if certifiedKey, err := ParseLinkKey(certificate); err != nil || !bytes.Equal(certifiedKey, linkPublicKey) {
 		return Identity{}, errors.New("the link key does not match the certificate")
 	}
-	return b.verifyChain(certificate, "", time.Now())
+	return b.verifyChain(certificate, AnyNode, time.Now())
 }
 
-// verifyChain checks that a trusted authority has signed certificate for serverName,
-// which may be empty, and that it has not expired at now.
+// verifyChain checks that a trusted authority has signed certificate for serverName, and that it has not expired at now.
 func (b bundle) verifyChain(certificate *x509.Certificate, serverName string, now time.Time) (Identity, error) {
 	// A wall clock that steps backward must not take links down at their next handshake.
 	if now.Before(certificate.NotBefore) {

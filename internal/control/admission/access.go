@@ -1,12 +1,17 @@
 package admission
 
 import (
+	"time"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
 // MaxTokenCount is the limit on bearer tokens.
 const MaxTokenCount = 1_000
+
+// maxTokenYears keeps an expiry far from the year 10,000, which JSON cannot encode.
+const maxTokenYears = 100
 
 // CreateToken adds a bearer token. The caller generates the random Secret; only its hash is committed.
 type CreateToken struct {
@@ -21,48 +26,28 @@ func (r CreateToken) decide(in Input) (Decision, error) {
 	if !r.Spec.Role.Includes(api.RoleViewer) {
 		return Decision{}, newInvalidProblem("role is %.80q, must be %q, %q or %q", r.Spec.Role, api.RoleViewer, api.RoleOperator, api.RoleAdmin)
 	}
+	if r.Spec.IsExpired(in.Now) || r.Spec.ExpiresAt.After(in.Now.AddDate(maxTokenYears, 0, 0)) {
+		return Decision{}, newInvalidProblem("expires_at is %s, must be after the current time, %s, by at most %d years",
+			r.Spec.ExpiresAt.Format(time.RFC3339), in.Now.UTC().Format(time.RFC3339), maxTokenYears)
+	}
 	if _, exists := in.State.FindTokenByName(r.Spec.Name); exists {
 		return Decision{}, api.NewProblem(api.ProblemConflict, "token %s exists; revoke it first", r.Spec.Name)
 	}
 	if len(in.State.ListTokens()) >= MaxTokenCount {
 		return Decision{}, api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d tokens", MaxTokenCount)
 	}
-	return commitWithEvent(state.Command{CreateToken: in.newToken(r.Spec, state.HashSecret(r.Secret))},
-		in.newEvent(api.EventTokenCreated, r.Spec.Name, "role %s", r.Spec.Role)), nil
+	r.Spec.ExpiresAt = r.Spec.ExpiresAt.UTC()
+	return commitWithEvent(state.Command{CreateToken: in.newToken(r.Spec, state.HashSecret(r.Secret))}, in.newTokenEvent(r.Spec)), nil
 }
 
 func (in Input) newToken(spec api.TokenSpec, hash []byte) *state.Token {
 	return &state.Token{Token: api.Token{TokenSpec: spec, CreatedAt: in.Now.UTC()}, Hash: hash}
 }
 
-// RevokeToken removes a bearer token, unless it is the last one with the admin role.
-type RevokeToken struct {
-	Name string
-}
-
-func (r RevokeToken) decide(in Input) (Decision, error) {
-	token, exists := in.State.FindTokenByName(r.Name)
-	if !exists {
-		return Decision{}, api.NewProblem(api.ProblemNotFound, "token %.140q does not exist", r.Name)
+func (in Input) newTokenEvent(spec api.TokenSpec) api.Event {
+	event := in.newEvent(api.EventTokenCreated, spec.Name, "role %s", spec.Role)
+	if !spec.ExpiresAt.IsZero() {
+		event.Message += ", expires at " + spec.ExpiresAt.Format(time.RFC3339)
 	}
-	if !in.State.HasAdminTokenExcept(r.Name) {
-		return Decision{}, api.NewProblem(api.ProblemRefused, "token %s is the last admin token; create another first", r.Name)
-	}
-	return commitWithEvent(state.Command{RevokeToken: r.Name}, in.newEvent(api.EventTokenRevoked, r.Name, "role %s", token.Role)), nil
-}
-
-// RevokeNode permanently rejects a node's credentials. Its neighbours drop their
-// links to it, and the Reconciler moves the streams off a revoked relay.
-type RevokeNode struct {
-	ID string
-}
-
-func (r RevokeNode) decide(in Input) (Decision, error) {
-	if _, found := in.State.Graph().FindNode(r.ID); !found {
-		return Decision{}, api.NewProblem(api.ProblemNotFound, "the topology has no relay or site %.140q", r.ID)
-	}
-	if in.State.IsRevoked(r.ID) {
-		return Decision{}, nil
-	}
-	return commitWithEvent(state.Command{RevokeNode: r.ID}, in.newEvent(api.EventNodeRevoked, r.ID, "credentials revoked")), nil
+	return event
 }

@@ -137,25 +137,25 @@ func TestTopologyChangeNeedsTheCurrentVersion(t *testing.T) {
 func TestStreamsLeaveARevokedRelay(t *testing.T) {
 	c := newTransitCluster(t)
 	relay := c.getPrimaryTransit("s")
-	c.mustSubmit(admission.RevokeNode{ID: relay})
+	c.mustSubmit(admission.RevokeNode{ID: relay, Signer: newSigner(t)})
 	c.runFor(2 * time.Second)
 	c.expectGenerations("s", api.StreamActive, 2)
 	c.mustSubmit(c.newRelayRemoval(relay))
 	if !c.IsRevoked(relay) {
 		t.Error("removing the relay ended its revocation")
 	}
-	c.mustSubmit(admission.RevokeNode{ID: "east"})
+	c.mustSubmit(admission.RevokeNode{ID: "east", Signer: newSigner(t)})
 	c.expectProblem(admission.CreateStream{ID: "later", Spec: newSpec(8, "west", "east")}, api.ProblemInvalid)
 }
 
 func TestTokenLifecycle(t *testing.T) {
 	c := newSmallCluster(t)
 	second := admission.CreateToken{Spec: api.TokenSpec{Name: "second", Role: api.RoleAdmin}, Secret: "second secret"}
-	c.expectProblem(admission.RevokeToken{Name: "admin"}, api.ProblemRefused)
+	c.expectProblem(admission.RevokeToken{Name: "admin", Signer: newSigner(t)}, api.ProblemRefused)
 	c.expectProblem(admission.CreateToken{Spec: api.TokenSpec{Name: "other", Role: "root"}}, api.ProblemInvalid)
 	c.mustSubmit(second)
 	c.expectProblem(second, api.ProblemConflict)
-	c.mustSubmit(admission.RevokeToken{Name: "admin"})
+	c.mustSubmit(admission.RevokeToken{Name: "admin", Signer: newSigner(t)})
 
 	_, isFirstValid := c.FindToken("first secret")
 	if _, isSecondValid := c.FindToken("second secret"); isFirstValid || !isSecondValid {

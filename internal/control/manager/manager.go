@@ -65,6 +65,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.watches.Run(lifetime) })
 	tasks.Go(func() { m.logEvents(lifetime) })
+	tasks.Go(func() { m.followRevocations(lifetime) })
 	tasks.Go(func() { stop(m.serveAPI(lifetime)) })
 	stop(m.runSessions(lifetime))
 	tasks.Wait()
@@ -111,7 +112,11 @@ func (m *manager) runSession(ctx, leadership context.Context) {
 	m.session.Store(session)
 	// Requests are forwarded again as soon as the leadership ends, while Run may still wait for a planner.
 	context.AfterFunc(ctx, func() { m.session.CompareAndSwap(session, nil) })
+	var review sync.WaitGroup
+	review.Go(func() { m.reviewCredentials(ctx, session) })
 	m.Logger.Info("admission stopped", "cause", session.Run(ctx))
+	cancel(nil)
+	review.Wait()
 }
 
 // logEvents copies the events of this replica's leaderships to its log.

@@ -25,9 +25,13 @@ type Command struct {
 	RevokeNode  string `json:"revoke_node,omitempty"`
 	CreateToken *Token `json:"create_token,omitempty"`
 	RevokeToken string `json:"revoke_token,omitempty"`
+	// Credentials supersedes RevokeNode and RevokeToken, which only the logs of earlier releases hold.
+	Credentials *CredentialChange `json:"credentials,omitempty"`
 
 	Streams []StreamChange `json:"streams,omitempty"`
 	Outage  *OutageChange  `json:"outage,omitempty"`
+	// SkipEventsTo makes the sequence number of the next event exceed it.
+	SkipEventsTo uint64 `json:"skip_events_to,omitempty"`
 	// Events get their sequence numbers on apply.
 	Events []api.Event `json:"events,omitempty"`
 }

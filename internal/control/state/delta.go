@@ -76,10 +76,10 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 	return ids, false
 }
 
-// hasOtherLinks reports whether the links of some node may differ from those in previous.
+// hasOtherLinks reports whether the links or the revocations of some node may differ from those in previous.
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
-		len(s.metadata.RevokedNodes) != len(previous.metadata.RevokedNodes)
+		s.HasOtherRevocations(previous)
 }
 
 // diffStreams yields the two values of each stream whose table entries differ.

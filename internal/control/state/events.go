@@ -49,3 +49,10 @@ func (s *State) ListEvents(after uint64, limit int) []api.Event {
 	}
 	return events
 }
+
+// ListNewestEvents returns the last limit events, oldest first.
+func (s *State) ListNewestEvents(limit int) []api.Event {
+	chunks := s.events.fullChunks[max(0, len(s.events.fullChunks)-1-limit/eventChunkSize):]
+	events := append(slices.Concat(chunks...), s.events.openChunk...)
+	return events[max(0, len(events)-limit):]
+}

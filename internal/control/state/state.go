@@ -49,7 +49,8 @@ type metadata struct {
 	RevokedNodes     []string         `json:"revoked_nodes,omitempty"`
 	Tokens           []Token          `json:"tokens,omitempty"`
 
-	NodeKeys map[string][]byte `json:"node_keys,omitempty"`
+	NodeKeys    map[string][]byte  `json:"node_keys,omitempty"`
+	Credentials credentialMetadata `json:"credentials,omitzero"`
 }
 
 // New returns the state of an empty log.

@@ -13,7 +13,7 @@ import (
 // an unknown or revoked node is empty.
 func (s *State) BuildTable(nodeID string) nodeapi.Update {
 	node := s.findServedNode(nodeID)
-	update := nodeapi.Update{Position: s.metadata.Applied, Snapshot: true, Links: s.buildLinks(node)}
+	update := nodeapi.Update{Position: s.metadata.Applied, Snapshot: true, Links: s.buildLinks(node), Revocations: s.GetRevocations()}
 	for _, stream := range s.streams {
 		if s.isInTable(stream, node) {
 			update.Streams = append(update.Streams, s.buildTableEntry(stream, node))

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/base64"
 	"fmt"
 	"slices"
 
@@ -21,21 +22,33 @@ func HashSecret(secret string) []byte {
 	return hash[:]
 }
 
-// FindToken returns the token with the given secret.
-func (s *State) FindToken(secret string) (api.Token, bool) {
+// Fingerprint identifies the token in tickets and revocations. A name cannot, because a later token may reuse it.
+func (t Token) Fingerprint() string {
+	const fingerprintSize = 12
+	digest := sha256.Sum256(t.Hash)
+	return base64.RawURLEncoding.EncodeToString(digest[:fingerprintSize])
+}
+
+// IsPermanentAdmin reports whether the token has the admin role and does not expire. A cluster needs one such token.
+func (t Token) IsPermanentAdmin() bool { return t.Role == api.RoleAdmin && t.ExpiresAt.IsZero() }
+
+// FindToken returns the token with the given secret, even if it has expired.
+func (s *State) FindToken(secret string) (Token, bool) {
 	hash := HashSecret(secret)
-	return s.findTokenFunc(func(token Token) bool { return subtle.ConstantTimeCompare(token.Hash, hash) == 1 })
+	return s.FindTokenFunc(func(token Token) bool { return subtle.ConstantTimeCompare(token.Hash, hash) == 1 })
 }
 
 // FindTokenByName returns the token with the given name.
-func (s *State) FindTokenByName(name string) (api.Token, bool) {
-	return s.findTokenFunc(func(token Token) bool { return token.Name == name })
+func (s *State) FindTokenByName(name string) (Token, bool) {
+	return s.FindTokenFunc(func(token Token) bool { return token.Name == name })
 }
 
-// HasAdminTokenExcept reports whether an admin token would remain without the one with the given name.
-func (s *State) HasAdminTokenExcept(name string) bool {
-	_, found := s.findTokenFunc(func(token Token) bool { return token.Role == api.RoleAdmin && token.Name != name })
-	return found
+// FindTokenFunc returns the oldest token that matches.
+func (s *State) FindTokenFunc(matches func(Token) bool) (Token, bool) {
+	if offset := slices.IndexFunc(s.metadata.Tokens, matches); offset >= 0 {
+		return s.metadata.Tokens[offset], true
+	}
+	return Token{}, false
 }
 
 // ListTokens returns the tokens in order of creation.
@@ -47,13 +60,6 @@ func (s *State) ListTokens() []api.Token {
 	return tokens
 }
 
-func (s *State) findTokenFunc(matches func(Token) bool) (api.Token, bool) {
-	if offset := slices.IndexFunc(s.metadata.Tokens, matches); offset >= 0 {
-		return s.metadata.Tokens[offset].Token, true
-	}
-	return api.Token{}, false
-}
-
 func (s *State) applyTokens(command *Command) error {
 	if token := command.CreateToken; token != nil {
 		if _, exists := s.FindTokenByName(token.Name); exists {
@@ -62,7 +68,7 @@ func (s *State) applyTokens(command *Command) error {
 		s.metadata.Tokens = append(slices.Clone(s.metadata.Tokens), *token)
 	}
 	if name := command.RevokeToken; name != "" {
-		if !s.HasAdminTokenExcept(name) {
+		if _, found := s.FindTokenFunc(func(token Token) bool { return token.Role == api.RoleAdmin && token.Name != name }); !found {
 			return fmt.Errorf("%w: token %s is the last admin token", ErrConflict, name)
 		}
 		s.metadata.Tokens = slices.DeleteFunc(slices.Clone(s.metadata.Tokens), func(token Token) bool { return token.Name == name })

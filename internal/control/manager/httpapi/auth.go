@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
 // Each token may make maxRequestRate requests a second, in bursts of maxRequestBurst.
@@ -17,6 +20,7 @@ const (
 )
 
 // requireRole calls next if the request's token includes role and is within its rate limit.
+// If the token is revoked while next runs, the request's context ends. An expiry ends nothing.
 func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
 		secret, err := getBearerSecret(request)
@@ -32,16 +36,43 @@ func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
 			return err
 		}
 		response.Header().Set("Cache-Control", "no-store")
-		next.ServeHTTP(response, addContextValue(request, actorKey{}, token.Name))
+		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), tokenKey{}, token))
+		defer cancel(nil)
+		go func() { cancel(s.waitForRevocation(ctx, token)) }()
+		next.ServeHTTP(response, request.WithContext(ctx))
 		return nil
 	}
 }
 
-func (s *Server) authorizeToken(secret string, role api.Role) (api.Token, error) {
+// waitForRevocation returns the error of checkRevocation as soon as there is one, or nil when ctx ends.
+func (s *Server) waitForRevocation(ctx context.Context, token state.Token) error {
+	for {
+		changed := s.config.Credentials.Changed()
+		if err := s.checkRevocation(token); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *Server) checkRevocation(token state.Token) error {
+	if s.config.Credentials.IsTokenRevoked(token.Fingerprint()) {
+		return api.NewProblem(api.ProblemUnauthenticated, "token %s is revoked", token.Name)
+	}
+	return nil
+}
+
+func (s *Server) authorizeToken(secret string, role api.Role) (state.Token, error) {
 	token, found := s.config.Store.Load().FindToken(secret)
 	switch {
 	case !found:
 		return token, api.NewProblem(api.ProblemUnauthenticated, "the token is unknown or revoked")
+	case token.IsExpired(time.Now()):
+		return token, api.NewProblem(api.ProblemUnauthenticated, "token %s expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
 	case !token.Role.Includes(role):
 		return token, api.NewProblem(api.ProblemForbidden, "token %s has role %s, this operation needs %s", token.Name, token.Role, role)
 	case !s.rateLimits.allowRequest(token.Name):

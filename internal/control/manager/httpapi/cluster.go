@@ -3,18 +3,15 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"net/http"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
-
-type addManagerInput struct {
-	IDParameter
-	Body api.TopologyManager
-}
 
 type backupOutput struct {
 	ContentType string `header:"Content-Type"`
@@ -24,8 +21,8 @@ type backupOutput struct {
 func (s *Server) registerClusterRoutes() {
 	registerRead(s, api.RouteGetStatus, "Get status", s.getStatus)
 	registerOperation(s, api.RouteGetBackup, s.describeOperation(api.RouteGetBackup, "Get backup"), s.getBackup)
-	register(s, api.RouteAddManager, "Add manager", s.addManager)
-	register(s, api.RouteRemoveManager, "Remove manager", s.removeManager)
+	registerRead(s, api.RouteListCertificates, "List certificates", s.listCertificates)
+	s.addRoute(http.MethodGet, nodeapi.CredentialsPath, s.config.Credentials.NewReportHandler())
 }
 
 func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, error) {
@@ -33,6 +30,7 @@ func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, er
 	leader, _ := s.config.Replica.GetLeader()
 	status.Leader, status.Replica, status.Managers = leader.ID, s.config.Credentials.ID, s.config.Replica.ListMembers()
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
+	status.Warnings = admission.ListExpiryWarnings(admission.ListCertificates(cluster.State, s.listMemberIDs()), time.Now())
 	return status, nil
 }
 
@@ -43,28 +41,6 @@ func (s *Server) getBackup(ctx context.Context, _ *struct{}) (*backupOutput, err
 	return &backupOutput{ContentType: "application/octet-stream", Body: backup.Bytes()}, err
 }
 
-func (s *Server) addManager(ctx context.Context, input *addManagerInput) (api.Status, error) {
-	if input.Body.ID != input.ID {
-		return api.Status{}, api.NewProblem(api.ProblemInvalid, "id is %.80q in the body and %.80q in the path", input.Body.ID, input.ID)
-	}
-	if err := s.config.Replica.AddMember(ctx, input.Body); err != nil {
-		return api.Status{}, err
-	}
-	return s.recordMembershipChange(ctx, admission.RecordEvent{Kind: api.EventManagerAdded, Subject: input.ID, Message: "at " + input.Body.Address})
-}
-
-func (s *Server) removeManager(ctx context.Context, input *IDParameter) (api.Status, error) {
-	if err := s.config.Replica.RemoveMember(ctx, input.ID); err != nil {
-		return api.Status{}, err
-	}
-	return s.recordMembershipChange(ctx, admission.RecordEvent{Kind: api.EventManagerRemoved, Subject: input.ID, Message: "is not a member"})
-}
-
-// recordMembershipChange succeeds without the event, because a leader that has removed itself cannot commit it.
-func (s *Server) recordMembershipChange(ctx context.Context, event admission.RecordEvent) (api.Status, error) {
-	if err := getSession(ctx).Submit(ctx, leader.Change{Request: event, Actor: getActor(ctx)}); err != nil {
-		s.config.Logger.Warn("membership change is missing from the event log",
-			"kind", event.Kind, "manager", event.Subject, "actor", getActor(ctx), "error", err)
-	}
-	return s.getStatus(getSession(ctx).BuildView(s.config.Store.Load()), nil)
+func (s *Server) listCertificates(cluster view.View, _ *ReadParameters) (api.CertificateList, error) {
+	return api.CertificateList{Certificates: admission.ListCertificates(cluster.State, s.listMemberIDs())}, nil
 }

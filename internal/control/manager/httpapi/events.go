@@ -24,13 +24,17 @@ func (s *Server) listEvents(ctx context.Context, input *listEventsInput) (api.Ev
 	if err != nil {
 		return api.EventList{}, err
 	}
-	after := uint64(input.After)
 	if input.After < 0 {
-		last := cluster.State.LastEventSequence()
-		after = last - min(last, uint64(input.Limit))
+		return api.EventList{Events: cluster.State.ListNewestEvents(input.Limit)}, nil
+	}
+	// Waiting would skip the events up to after. Only a replica that may lag must expect a reader that is ahead of it.
+	after, last := uint64(input.After), cluster.State.LastEventSequence()
+	if after > last && getSession(ctx) != nil {
+		return api.EventList{}, api.NewProblem(api.ProblemStaleVersion,
+			"after is %d, but the newest event is %d, so it is from another cluster or epoch; list the events again", after, last)
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(input.WaitSeconds*float64(time.Second)))
 	defer cancel()
 	current, _ := s.config.Store.WaitUntil(ctx, func(current *state.State) bool { return current.LastEventSequence() > after })
-	return api.EventList{Events: current.ListEvents(after, input.Limit)}, nil
+	return api.EventList{Events: current.ListEvents(after, input.Limit)}, s.checkRevocation(getToken(ctx))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/http/httputil"
@@ -46,15 +45,12 @@ func (p *bufferPool) Get() []byte {
 func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*copyBuffer)(buffer)) }
 
 func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: replicaTimeout}).DialContext,
-		TLSClientConfig:     credentials.NewClientTLSConfig(pki.AnyManager),
-		TLSHandshakeTimeout: replicaTimeout,
-		IdleConnTimeout:     time.Minute,
-		ForceAttemptHTTP2:   true,
-		MaxConnsPerHost:     1, // Otherwise each request that waited for an election starts its own TLS handshake.
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: replicaTimeout, PingTimeout: replicaTimeout},
-	}
+	transport := credentials.NewTransport(pki.AnyManager, replicaTimeout, replicaTimeout)
+	transport.IdleConnTimeout = time.Minute
+	transport.ForceAttemptHTTP2 = true
+	transport.MaxConnsPerHost = 1 // Otherwise each request that waited for an election starts its own TLS handshake.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: replicaTimeout, PingTimeout: replicaTimeout}
+	return transport
 }
 
 // routeToLeader calls next on the leader, and forwards the request on any other
@@ -97,7 +93,7 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 		BufferPool: &s.copyBuffers,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(&url.URL{Scheme: "https", Host: leader.Address})
-			sender, _ := pki.GetPeerIdentity(request.TLS)
+			sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 			proxied.Out.Header.Set(forwardedNodeHeader, sender.ID)
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
@@ -125,7 +121,7 @@ func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error 
 
 // isFromReplica reports whether the client's certificate is that of a current member.
 func (s *Server) isFromReplica(request *http.Request) bool {
-	sender, _ := pki.GetPeerIdentity(request.TLS)
+	sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 	return sender.Role == pki.RoleManager &&
 		slices.ContainsFunc(s.config.Replica.ListMembers(), func(member api.TopologyManager) bool { return member.ID == sender.ID })
 }

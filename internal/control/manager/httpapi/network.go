@@ -29,7 +29,7 @@ func (s *Server) registerNetworkRoutes() {
 	registerRead(s, api.RouteGetNodeDrain, "Get node drain", getDrain)
 	register(s, api.RouteDrainNode, "Drain node", startDrain)
 	register(s, api.RouteUndrainNode, "Undrain node", endDrain)
-	register(s, api.RouteRevokeNode, "Revoke node", revokeNode)
+	register(s, api.RouteRevokeNode, "Revoke node", s.revokeNode)
 	registerRead(s, api.RouteGetTopology, "Get topology", s.getTopology)
 	register(s, api.RouteApplyTopology, "Apply topology", applyTopology)
 	registerRead(s, api.RouteGetWhatIf, "Predict failure", predictFailure)
@@ -70,8 +70,8 @@ func submitDrainChange(ctx context.Context, isDryRun bool, request admission.Req
 	})
 }
 
-func revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {
-	return submitChange(ctx, input.DryRun, admission.RevokeNode{ID: input.ID}, func(outcome leader.Outcome) api.Node {
+func (s *Server) revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {
+	return submitChange(ctx, input.DryRun, admission.RevokeNode{ID: input.ID, Signer: s.config.Credentials}, func(outcome leader.Outcome) api.Node {
 		index, _ := outcome.After.Graph().FindNode(input.ID)
 		return getSession(ctx).BuildView(outcome.After).ListNodes()[index]
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -58,6 +59,7 @@ func NewServer(config Config) *Server {
 	s.registerTokenRoutes()
 	s.registerEventRoutes()
 	s.registerClusterRoutes()
+	s.registerMemberRoutes()
 	s.registerNodeProtocol()
 	s.registerMonitoringRoutes()
 	s.registerOpenAPIDocument()
@@ -77,7 +79,7 @@ func (s *Server) Close() { s.transport.CloseIdleConnections() }
 
 type (
 	sessionKey struct{}
-	actorKey   struct{}
+	tokenKey   struct{}
 )
 
 func addContextValue(request *http.Request, key, value any) *http.Request {
@@ -90,8 +92,11 @@ func getSession(ctx context.Context) *leader.Session {
 	return session
 }
 
-// getActor returns the name of the token that requireRole accepted.
-func getActor(ctx context.Context) string {
-	actor, _ := ctx.Value(actorKey{}).(string)
-	return actor
+// getToken returns the token that requireRole accepted.
+func getToken(ctx context.Context) state.Token {
+	token, _ := ctx.Value(tokenKey{}).(state.Token)
+	return token
 }
+
+// getActor returns the name that the event log records for the request.
+func getActor(ctx context.Context) string { return getToken(ctx).Name }

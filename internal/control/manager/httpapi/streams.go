@@ -36,7 +36,7 @@ func (s *Server) registerStreamRoutes() {
 	registerOperation(s, api.RouteCreateStream, describeCreation[api.Stream](s, api.RouteCreateStream, "Create stream"), createStream)
 	register(s, api.RouteUpdateStream, "Update stream", updateStream)
 	register(s, api.RouteDeleteStream, "Delete stream", deleteStream)
-	registerRead(s, api.RouteCreateTicket, "Create ticket", s.createTicket)
+	register(s, api.RouteCreateTicket, "Create ticket", s.createTicket)
 }
 
 func listStreams(cluster view.View, input *listStreamsInput) (api.StreamList, error) {

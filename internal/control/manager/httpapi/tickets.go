@@ -1,12 +1,12 @@
 package httpapi
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -18,7 +18,11 @@ type createTicketInput struct {
 	Body api.TicketRequest
 }
 
-func (s *Server) createTicket(cluster view.View, input *createTicketInput) (api.Ticket, error) {
+func (s *Server) createTicket(ctx context.Context, input *createTicketInput) (api.Ticket, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.Ticket{}, err
+	}
 	stream, err := admission.FindStream(cluster.State, input.ID)
 	if err != nil {
 		return api.Ticket{}, err
@@ -36,7 +40,8 @@ func (s *Server) createTicket(cluster view.View, input *createTicketInput) (api.
 			ticket.Address = node.Address
 		}
 	}
-	ticket.Secret, err = s.config.Credentials.SignTicket(pki.Grant{Site: site, StreamID: input.ID, Direction: input.Body.Direction}, ticket.ExpiresAt)
+	grant := pki.Grant{Site: site, StreamID: input.ID, Direction: input.Body.Direction, Token: getToken(ctx).Fingerprint()}
+	ticket.Secret, err = s.config.Credentials.SignTicket(grant, ticket.ExpiresAt)
 	return ticket, err
 }
 

@@ -19,7 +19,7 @@ type createTokenInput struct {
 func (s *Server) registerTokenRoutes() {
 	registerRead(s, api.RouteListTokens, "List tokens", listTokens)
 	registerOperation(s, api.RouteCreateToken, describeCreation[api.Token](s, api.RouteCreateToken, "Create token"), createToken)
-	register(s, api.RouteRevokeToken, "Revoke token", revokeToken)
+	register(s, api.RouteRevokeToken, "Revoke token", s.revokeToken)
 }
 
 func listTokens(cluster view.View, _ *ReadParameters) (api.TokenList, error) {
@@ -31,16 +31,21 @@ func createToken(ctx context.Context, input *createTokenInput) (*output[api.Toke
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *output[api.Token] {
 		token, _ := outcome.After.FindTokenByName(input.Body.Name)
 		if input.DryRun {
-			return &output[api.Token]{Status: http.StatusOK, Body: token}
+			return &output[api.Token]{Status: http.StatusOK, Body: token.Token}
 		}
 		token.Secret = request.Secret
-		return &output[api.Token]{Status: http.StatusCreated, Body: token}
+		return &output[api.Token]{Status: http.StatusCreated, Body: token.Token}
 	})
 }
 
-func revokeToken(ctx context.Context, input *objectChange) (api.Token, error) {
-	return submitChange(ctx, input.DryRun, admission.RevokeToken{Name: input.ID}, func(outcome leader.Outcome) api.Token {
+func (s *Server) revokeToken(ctx context.Context, input *objectChange) (api.Token, error) {
+	// A revocation cancels the token's requests, but a token that revokes itself must get the response.
+	if input.ID == getActor(ctx) {
+		ctx = context.WithoutCancel(ctx)
+	}
+	request := admission.RevokeToken{Name: input.ID, Signer: s.config.Credentials}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.Token {
 		token, _ := outcome.Before.FindTokenByName(input.ID)
-		return token
+		return token.Token
 	})
 }

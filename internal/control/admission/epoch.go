@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// eventsPerEpoch separates the sequence numbers of two epochs. It lasts six years at 50 events
+// a second, and keeps the numbers of the highest epoch exact in JavaScript.
+const eventsPerEpoch = 10_000_000_000
+
+// BeginEpoch amends a state that was recovered from a backup or from one disk, before any manager
+// serves it. That state may lack changes whose effects must not be undone: it gets the revocations
+// that the nodes report, and its event log continues above every number that a reader has seen.
+type BeginEpoch struct {
+	Epoch uint64
+	// Reports is keyed by node id.
+	Reports map[string]nodeapi.CredentialReport
+	Signer  RevocationSigner
+	// AdminSecret becomes a new admin token if each one in the state expires or has been revoked.
+	AdminSecret string
+}
+
+func (r BeginEpoch) decide(in Input) (Decision, error) {
+	lost, revocationEvents := in.findLostRevocations(r.Signer, r.Reports)
+	decision, err := in.commitRevocations(r.Signer, lost, in.newEvent(api.EventClusterRestored, "",
+		"epoch %d starts with the state after event %d; later changes are undone, except revocations", r.Epoch, in.State.LastEventSequence()))
+	if err != nil {
+		return Decision{}, err
+	}
+	command := decision.Command
+	command.Events = append(command.Events, revocationEvents...)
+	command.SkipEventsTo, command.Credentials.CancelRemovals = r.Epoch*eventsPerEpoch, true
+	if !in.keepsPermanentAdmin(lost) {
+		spec := api.TokenSpec{Name: fmt.Sprintf("admin-epoch-%d", r.Epoch), Role: api.RoleAdmin}
+		command.CreateToken = in.newToken(spec, state.HashSecret(r.AdminSecret))
+		command.Events = append(command.Events, in.newTokenEvent(spec))
+	}
+	return decision, nil
+}

@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// RevocationSigner is the leader's key. *pki.Credentials implements it.
+type RevocationSigner interface {
+	SignRevocations(nodeapi.Revocations) (nodeapi.Revocations, error)
+	VerifyRevocations(nodeapi.Revocations) error
+}
+
+// commitRevocations returns the decision that adds the entries of added to the cluster's list and signs the result.
+func (in Input) commitRevocations(signer RevocationSigner, added nodeapi.Revocations, events ...api.Event) (Decision, error) {
+	list, err := signer.SignRevocations(in.State.GetRevocations().Union(added))
+	if err != nil {
+		return Decision{}, err
+	}
+	return Decision{Command: &state.Command{Credentials: &state.CredentialChange{Revocations: &list}, Events: events}}, nil
+}
+
+// RevokeToken deletes a bearer token and ends its connections, unless it is the last admin token that does not expire.
+type RevokeToken struct {
+	Name   string
+	Signer RevocationSigner
+}
+
+func (r RevokeToken) decide(in Input) (Decision, error) {
+	token, exists := in.State.FindTokenByName(r.Name)
+	if !exists {
+		return Decision{}, api.NewProblem(api.ProblemNotFound, "token %.140q does not exist", r.Name)
+	}
+	added := nodeapi.Revocations{Tokens: []string{token.Fingerprint()}}
+	if token.IsPermanentAdmin() && !in.keepsPermanentAdmin(added) {
+		return Decision{}, api.NewProblem(api.ProblemRefused, "token %s is the last admin token that does not expire; create another first", r.Name)
+	}
+	return in.commitRevocations(r.Signer, added, in.newEvent(api.EventTokenRevoked, r.Name, "role %s", token.Role))
+}
+
+// keepsPermanentAdmin reports whether an admin token that does not expire remains without those in added.
+func (in Input) keepsPermanentAdmin(added nodeapi.Revocations) bool {
+	_, found := in.State.FindTokenFunc(func(token state.Token) bool { return token.IsPermanentAdmin() && !added.HasToken(token.Fingerprint()) })
+	return found
+}
+
+// RevokeNode permanently rejects the credentials of a relay or a gateway. Its neighbours
+// drop their links to it, and the Reconciler moves the streams off a revoked relay.
+type RevokeNode struct {
+	ID     string
+	Signer RevocationSigner
+}
+
+func (r RevokeNode) decide(in Input) (Decision, error) {
+	if _, found := in.State.Graph().FindNode(r.ID); !found {
+		return Decision{}, api.NewProblem(api.ProblemNotFound, "the topology has no relay or site %.140q", r.ID)
+	}
+	if in.State.IsRevoked(r.ID) {
+		return Decision{}, nil
+	}
+	return in.commitRevocations(r.Signer, nodeapi.Revocations{Nodes: []string{r.ID}}, in.newEvent(api.EventNodeRevoked, r.ID, "credentials revoked"))
+}
+
+// BeginManagerRemoval precedes the removal of a member. If no RevokeManager follows that, ReviewCredentials revokes it.
+type BeginManagerRemoval struct {
+	ID string
+}
+
+func (r BeginManagerRemoval) decide(in Input) (Decision, error) {
+	if in.State.HasPendingRemoval(r.ID) {
+		return Decision{}, nil
+	}
+	change := &state.CredentialChange{BeginRemoval: &state.ManagerRemoval{ID: r.ID, Actor: in.Actor}}
+	return Decision{Command: &state.Command{Credentials: change}}, nil
+}
+
+// RevokeManager permanently rejects the credentials of a manager that is not a member.
+type RevokeManager struct {
+	ID     string
+	Signer RevocationSigner
+}
+
+func (RevokeManager) reachesEveryNode() {}
+
+func (r RevokeManager) decide(in Input) (Decision, error) {
+	if err := validateName("id", r.ID); err != nil {
+		return Decision{}, err
+	}
+	if _, found := in.State.Graph().FindNode(r.ID); found {
+		return Decision{}, newInvalidProblem("%s is a relay or a site, not a manager; use 'treecast node revoke'", r.ID)
+	}
+	if in.State.IsRevoked(r.ID) {
+		return Decision{}, nil
+	}
+	return in.commitRevocations(r.Signer, nodeapi.Revocations{Nodes: []string{r.ID}}, in.newRemovalEvent(state.ManagerRemoval{ID: r.ID, Actor: in.Actor}))
+}
+
+func (in Input) newRemovalEvent(removal state.ManagerRemoval) api.Event {
+	in.Actor = removal.Actor
+	return in.newEvent(api.EventManagerRemoved, removal.ID, "is not a member; credentials revoked")
+}
+
+// findLostRevocations returns what the nodes know to be revoked and the state does not, and an event for
+// each node and each existing token in that. It ignores lists that no manager has signed.
+func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]nodeapi.CredentialReport) (nodeapi.Revocations, []api.Event) {
+	var lost nodeapi.Revocations
+	current := in.State.GetRevocations()
+	for _, report := range reports {
+		for _, list := range report.Revocations {
+			if added := list.Subtract(current); !lost.Includes(added) && signer.VerifyRevocations(list) == nil {
+				lost = lost.Union(added)
+			}
+		}
+	}
+	const message = "was revoked before the managers were restored"
+	var events []api.Event
+	for _, id := range lost.Nodes {
+		events = append(events, in.newEvent(api.EventNodeRevoked, id, message))
+	}
+	for _, fingerprint := range lost.Tokens {
+		if token, exists := in.State.FindTokenFunc(func(token state.Token) bool { return token.Fingerprint() == fingerprint }); exists {
+			events = append(events, in.newEvent(api.EventTokenRevoked, token.Name, message))
+		}
+	}
+	return lost, events
+}

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+)
+
+type addManagerInput struct {
+	IDParameter
+	Body api.TopologyManager
+}
+
+func (s *Server) registerMemberRoutes() {
+	register(s, api.RouteAddManager, "Add manager", s.addManager)
+	register(s, api.RouteRemoveManager, "Remove manager", s.removeManager)
+	register(s, api.RouteRevokeManager, "Revoke manager", s.revokeManager)
+}
+
+func (s *Server) addManager(ctx context.Context, input *addManagerInput) (api.Status, error) {
+	if input.Body.ID != input.ID {
+		return api.Status{}, api.NewProblem(api.ProblemInvalid, "id is %.80q in the body and %.80q in the path", input.Body.ID, input.ID)
+	}
+	if s.config.Store.Load().IsRevoked(input.ID) {
+		return api.Status{}, api.NewProblem(api.ProblemInvalid, "the credentials of %s are revoked; add the manager under a new id", input.ID)
+	}
+	if err := s.config.Replica.AddMember(ctx, input.Body); err != nil {
+		return api.Status{}, err
+	}
+	event := admission.RecordEvent{Kind: api.EventManagerAdded, Subject: input.ID, Message: "at " + input.Body.Address}
+	if err := submitRequest(ctx, event); err != nil {
+		s.config.Logger.Warn("new manager is missing from the event log", "manager", input.ID, "actor", getActor(ctx), "error", err)
+	}
+	return s.describeMembership(ctx)
+}
+
+// removeManager is revokeManager for an id that is or was a member, so that a misspelt one is an error.
+func (s *Server) removeManager(ctx context.Context, input *IDParameter) (api.Status, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.Status{}, err
+	}
+	if ids := s.listMemberIDs(); !slices.Contains(ids, input.ID) && !cluster.State.HasPendingRemoval(input.ID) && !cluster.State.IsRevoked(input.ID) {
+		return api.Status{}, api.NewProblem(api.ProblemNotFound, "%.80q is not a manager; the managers are %s", input.ID, strings.Join(ids, ", "))
+	}
+	return s.revokeManager(ctx, input)
+}
+
+// revokeManager removes a member before it revokes it, because a revoked member would count in the quorum and never vote.
+func (s *Server) revokeManager(ctx context.Context, input *IDParameter) (api.Status, error) {
+	if slices.Contains(s.listMemberIDs(), input.ID) {
+		if err := submitRequest(ctx, admission.BeginManagerRemoval{ID: input.ID}); err != nil {
+			return api.Status{}, err
+		}
+		if err := s.config.Replica.RemoveMember(ctx, input.ID); err != nil {
+			return api.Status{}, err
+		}
+	}
+	// A leader that has removed itself can commit nothing. The next one revokes it.
+	if input.ID != s.config.Credentials.ID {
+		if err := submitRequest(ctx, admission.RevokeManager{ID: input.ID, Signer: s.config.Credentials}); err != nil {
+			return api.Status{}, err
+		}
+	}
+	return s.describeMembership(ctx)
+}
+
+func submitRequest(ctx context.Context, request admission.Request) error {
+	return getSession(ctx).Submit(ctx, leader.Change{Request: request, Actor: getActor(ctx)})
+}
+
+func (s *Server) describeMembership(ctx context.Context) (api.Status, error) {
+	return s.getStatus(getSession(ctx).BuildView(s.config.Store.Load()), nil)
+}
+
+func (s *Server) listMemberIDs() []string {
+	var ids []string
+	for _, member := range s.config.Replica.ListMembers() {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}
