@@ -39,8 +39,11 @@ type StreamGeneration struct {
 type LinkState struct {
 	Peer string `json:"peer"`
 	Up   bool   `json:"up"`
-	// DownReason is "starting", "timeout", "peer-down", "peer-restart", "mtu" or "loss".
+	// DownReason is "starting", "timeout", "peer-down", "peer-restart", "mtu", "loss",
+	// "send-error", "version", "certificate", "refused" or "address".
 	DownReason string `json:"down_reason,omitempty"`
+	// DownDetail describes what keeps the link down, if the node knows.
+	DownDetail string `json:"down_detail,omitempty"`
 	// DownCount counts transitions from up to down since the process started.
 	DownCount uint64 `json:"down_count,omitempty"`
 }

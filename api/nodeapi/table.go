@@ -11,6 +11,8 @@ import (
 
 // Link describes one neighbour of a node. A revoked neighbour has no Link.
 type Link struct {
+	// ID distinguishes parallel links to one peer. Empty means the default id, "a:b".
+	ID          string        `json:"id,omitempty"`
 	Peer        string        `json:"peer"`
 	Address     string        `json:"address"`
 	CapacityBps int64         `json:"capacity_bps"`

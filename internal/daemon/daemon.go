@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
@@ -20,6 +19,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
@@ -31,11 +31,10 @@ type Options struct {
 	Config      *config.Node
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
-	// Period, EmulateLink, OnEvent and RunCatchUp are those of node.Options.
-	Period      time.Duration
-	EmulateLink func(nodeapi.Link) node.EmulatedLink
-	OnEvent     func(forwarding.Event)
-	RunCatchUp  func(catchUp func())
+	// Period, Listen and OnEvent are those of node.Options.
+	Period  time.Duration
+	Listen  udpbatch.ListenFunc
+	OnEvent func(forwarding.Event)
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
 	Gateway gateway.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
@@ -72,10 +71,8 @@ func buildNodeOptions(options Options) node.Options {
 	credentials := options.Credentials
 	return node.Options{
 		ID: options.Config.ID, Address: options.Config.ListenAddress,
-		Identity: link.Identity{
-			PrivateKey: credentials.LinkPrivateKey(), GetCredential: credentials.LinkCredential, VerifyPeer: credentials.VerifyLinkPeer,
-		},
-		Period: options.Period, EmulateLink: options.EmulateLink, OnEvent: options.OnEvent, RunCatchUp: options.RunCatchUp, Logger: options.Logger,
+		Identity: link.Identity{GetKey: credentials.GetLinkIdentity, VerifyPeer: credentials.VerifyLinkPeer},
+		Period:   options.Period, Listen: options.Listen, OnEvent: options.OnEvent, Logger: options.Logger,
 	}
 }
 

@@ -52,13 +52,14 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 
 func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
 	for reason, count := range map[string]uint64{
-		"unknown-source":  status.Loop.UnknownSourceCount,
+		"unknown-source":  status.Engine.UnknownSessionCount,
 		"malformed":       status.Engine.MalformedCount,
 		"unauthenticated": status.Engine.UnauthenticatedCount,
 		"replayed":        status.Engine.ReplayedCount,
 		"duplicate":       status.Engine.DuplicateCount,
 		"control-queue":   status.Engine.ControlDropCount,
 		"socket-overflow": status.Socket.OverflowCount,
+		"host-queue":      status.Socket.QueueDropCount,
 		"send-error":      status.Socket.SendDropCount,
 	} {
 		samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"reason": reason}}

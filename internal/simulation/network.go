@@ -68,7 +68,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 		streams: map[uint32]*stream{}, violationCounts: map[string]int{},
 	}
 	n.StartManager()
-	if err := n.Submit(admission.Bootstrap{Topology: description}); err != nil {
+	if err := n.Submit(admission.Bootstrap{Topology: assignAddresses(description)}); err != nil {
 		return nil, err
 	}
 	n.graph = n.state.Graph()

@@ -68,7 +68,7 @@ func (n *node) start() {
 	n.engine = forwarding.New(forwarding.Config{
 		NodeID:    n.id,
 		IsGateway: !n.network.graph.IsRelay(n.index),
-		Identity:  link.Identity{PrivateKey: privateKey[:], GetCredential: func() []byte { return []byte(n.id) }, VerifyPeer: verifyPeer},
+		Identity:  link.Identity{GetKey: func() ([]byte, []byte) { return privateKey[:], []byte(n.id) }, VerifyPeer: verifyPeer},
 		Random:    rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
 		OnEvent: func(event forwarding.Event) {
 			if n.network.OnEvent != nil {
@@ -172,20 +172,21 @@ func (n *node) step() {
 	n.checkQueues()
 }
 
-// readDatagram takes the next datagram that has arrived from peer, and reports whether there was one.
-func (n *node) readDatagram(peer int) bool {
-	datagram, ok := n.network.arcs[n.outgoingArcs[peer].Reverse()].Dequeue(n.network.now)
+// readDatagram takes the next datagram that has arrived from neighbor, and reports whether there was one.
+func (n *node) readDatagram(neighbor topology.Neighbor) bool {
+	datagram, ok := n.network.arcs[neighbor.Arc.Reverse()].Dequeue(n.network.now)
 	if ok && n.engine != nil {
 		n.readCount++
-		n.engine.Receive(n.readClock(), forwarding.PeerIndex(peer), datagram)
+		n.engine.Receive(n.readClock(), link.Path{Remote: getAddress(neighbor.Node)}, datagram)
 	}
 	return ok
 }
 
 // Allocate implements forwarding.Transmitter.
-func (n *node) Allocate(peer forwarding.PeerIndex, size int) []byte {
+func (n *node) Allocate(_ forwarding.PeerIndex, path link.Path, size int) []byte {
 	n.flushDatagram()
-	n.datagram, n.datagramArc = n.buffer[:size], n.outgoingArcs[peer]
+	n.datagram = n.buffer[:size]
+	n.datagramArc, _ = n.network.graph.FindArc(n.index, findNodeByAddress(path.Remote))
 	return n.datagram
 }
 

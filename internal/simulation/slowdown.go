@@ -1,6 +1,10 @@
 package simulation
 
-import "time"
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
 
 // Slowdown describes a node that is alive, but lacks CPU time. The zero value is a healthy node.
 type Slowdown struct {
@@ -34,7 +38,7 @@ func (n *node) isStopped() bool {
 // readSocket passes the datagrams that have arrived to the engine, as far as ReadRate allows.
 func (n *node) readSocket() (isDrained bool) {
 	if n.slowdown.ReadRate == 0 || n.engine == nil {
-		for peer := range n.outgoingArcs {
+		for _, peer := range n.network.graph.Neighbors(n.index) {
 			for n.readDatagram(peer) {
 				continue
 			}
@@ -54,10 +58,10 @@ func (n *node) readSocket() (isDrained bool) {
 }
 
 // findOldestDatagram returns the peer whose datagram has waited longest.
-func (n *node) findOldestDatagram() (oldestPeer int, isWaiting bool) {
+func (n *node) findOldestDatagram() (oldestPeer topology.Neighbor, isWaiting bool) {
 	oldestArrival := n.network.now + 1
-	for peer, arc := range n.outgoingArcs {
-		if arrival := n.network.arcs[arc.Reverse()].GetDeadline(); arrival < oldestArrival {
+	for _, peer := range n.network.graph.Neighbors(n.index) {
+		if arrival := n.network.arcs[peer.Arc.Reverse()].GetDeadline(); arrival < oldestArrival {
 			oldestPeer, oldestArrival, isWaiting = peer, arrival, true
 		}
 	}

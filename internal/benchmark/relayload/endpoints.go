@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -22,8 +23,7 @@ const timestampSize = 8
 // the gateways without the time that a message waits for either one's event loop.
 //
 // As a gateway.Driver it prefixes each message with the time of the iteration that
-// sends it. As a node.EmulatedLink it passes each datagram on at once, and learns
-// when the datagram reached the socket.
+// sends it. Its socket records when each datagram reached the kernel.
 type endpoints struct {
 	clock     probe.Clock
 	probes    *probe.Set
@@ -57,14 +57,29 @@ func (e *endpoints) checkDelivery() error {
 	return nil
 }
 
-func (e *endpoints) Offer(_, arrivedAt monotime.Time, _ []byte) bool {
-	e.arrivedAt = arrivedAt
-	return true
+func (e *endpoints) listen(address string, options udpbatch.Options) (udpbatch.Conn, error) {
+	options.Timestamps = true
+	conn, err := udpbatch.ListenConn(address, options)
+	return &timingConn{Conn: conn, endpoints: e}, err
 }
 
-func (e *endpoints) GetTransitTime(int) time.Duration { return 0 }
+// timingConn returns one message at a time, so that each delivery has the arrival time of its own datagram.
+type timingConn struct {
+	udpbatch.Conn
+	endpoints *endpoints
+	unread    []udpbatch.Message
+	isDrained bool
+}
 
-func (e *endpoints) Dequeue(monotime.Time) ([]byte, bool) { return nil, false }
+func (c *timingConn) Read(now monotime.Time) (messages []udpbatch.Message, isDrained bool) {
+	if len(c.unread) == 0 {
+		c.unread, c.isDrained = c.Conn.Read(now)
+	}
+	if len(c.unread) > 0 {
+		messages, c.unread, c.endpoints.arrivedAt = c.unread[:1], c.unread[1:], c.unread[0].ArrivedAt
+	}
+	return messages, c.isDrained && len(c.unread) == 0
+}
 
 func (e *endpoints) OpenInput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
 	input, err := e.probes.OpenInput(now, stream, address)

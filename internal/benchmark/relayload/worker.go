@@ -67,12 +67,12 @@ func buildNodeOptions(self identity, endpoints *endpoints) node.Options {
 		ID: self.ID, Address: "127.0.0.1:0", Period: self.Period,
 		// Certificates are checked only in handshakes, which are not measured.
 		Identity: link.Identity{
-			PrivateKey: privateKey, GetCredential: func() []byte { return nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },
+			GetKey: func() ([]byte, []byte) { return privateKey, nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },
 		},
 	}
 	if self.ID != relayID {
 		options.NewGateway = endpoints.newGateway
-		options.EmulateLink = func(nodeapi.Link) node.EmulatedLink { return endpoints }
+		options.Listen = endpoints.listen
 	}
 	return options
 }

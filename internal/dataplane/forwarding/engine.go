@@ -54,9 +54,9 @@ type PeerIndex int
 
 // Transmitter takes the datagrams of one Step, grouped by peer.
 type Transmitter interface {
-	// Allocate returns a buffer of size bytes for one datagram. The engine fills
+	// Allocate returns a buffer of size bytes for one datagram on path. The engine fills
 	// it before the next call and before Step returns.
-	Allocate(peer PeerIndex, size int) []byte
+	Allocate(peer PeerIndex, path link.Path, size int) []byte
 }
 
 // Engine is the forwarding state of one node.
@@ -70,6 +70,7 @@ type Engine struct {
 	counters  Counters
 	overload  overloadMonitor
 
+	sessions     sessionTable
 	tableHandler TableHandler
 
 	transmitter     Transmitter     // set during Step
@@ -99,6 +100,7 @@ func New(config Config) *Engine {
 		pool:      streamlog.Pool{Allocator: config.Allocator},
 		deadline:  monotime.Never,
 	}
+	engine.sessions = newSessionTable(engine)
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
 	return engine
 }
@@ -189,6 +191,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
 	e.steppedAt = now
+	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	for _, peer := range e.peers {
 		deadline = min(deadline, peer.transmitAt)

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"bytes"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func newChain(mode api.Mode) *chain {
 		c.engines[index] = New(Config{
 			NodeID: id, Random: rand.NewChaCha8([32]byte{byte(index)}),
 			Identity: link.Identity{
-				PrivateKey: bytes.Repeat([]byte(id), 8), GetCredential: func() []byte { return nil },
+				GetKey:     func() ([]byte, []byte) { return bytes.Repeat([]byte{byte(index)}, 32), nil },
 				VerifyPeer: func(string, []byte, []byte) error { return nil },
 			},
 		})
@@ -54,17 +55,25 @@ func newChain(mode api.Mode) *chain {
 		var links []nodeapi.Link
 		if stream.Input = (&nodeapi.Input{}); index != sourceIndex {
 			stream.Input, stream.Routes[0].PrimaryParent = nil, chainIDs[index-1]
-			links = append(links, nodeapi.Link{Peer: chainIDs[index-1], CapacityBps: 1e9, MTU: 1500})
+			links = append(links, newChainLink(index-1, 1e9))
 		}
 		if stream.Output = (&nodeapi.Output{Mode: mode}); index != receiverIndex {
 			stream.Output, stream.Routes[0].PrimaryChildren = nil, []string{chainIDs[index+1]}
-			links = append(links, nodeapi.Link{Peer: chainIDs[index+1], CapacityBps: 1e9, MTU: 1500})
+			links = append(links, newChainLink(index+1, 1e9))
 		}
 		c.engines[index].Apply(c.now, &nodeapi.Update{Snapshot: true, Links: links, Streams: []nodeapi.Stream{stream}})
 	}
 	c.engines[receiverIndex].FindStream(testStream).SetSink(c)
 	c.run(500 * time.Millisecond)
 	return c
+}
+
+func getChainAddress(index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index))
+}
+
+func newChainLink(peerIndex int, capacityBps int64) nodeapi.Link {
+	return nodeapi.Link{Peer: chainIDs[peerIndex], Address: getChainAddress(peerIndex).String(), CapacityBps: capacityBps, MTU: 1500}
 }
 
 func (*chain) Prefetch() {}
@@ -75,9 +84,9 @@ func (c *chain) Skip(_ monotime.Time, discontinuity Discontinuity) {
 	c.discontinuities = append(c.discontinuities, discontinuity)
 }
 
-func (c *chain) Allocate(peer PeerIndex, size int) []byte {
+func (c *chain) Allocate(_ PeerIndex, path link.Path, size int) []byte {
 	c.flush()
-	c.to, c.datagram = slices.Index(chainIDs[:], c.engines[c.from].peers[peer].id), c.buffer[:size]
+	c.to, c.datagram = int(path.Remote.Port()), c.buffer[:size]
 	return c.datagram
 }
 
@@ -89,8 +98,7 @@ func (c *chain) flush() {
 }
 
 func (c *chain) receive(datagram []byte) {
-	peer, _ := c.engines[c.to].FindPeer(chainIDs[c.from])
-	c.engines[c.to].Receive(c.now, peer, datagram)
+	c.engines[c.to].Receive(c.now, link.Path{Remote: getChainAddress(c.from)}, datagram)
 }
 
 func (c *chain) run(duration time.Duration) {

@@ -1,8 +1,6 @@
 package forwarding
 
 import (
-	"errors"
-
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -16,15 +14,19 @@ const (
 	keyedPacketCount = 3
 )
 
-// Receive processes datagrams from a neighbour, in order. It may call a Sink, and it
+// Receive processes datagrams that arrived on one path, in order. It may call a Sink, and it
 // neither retains nor modifies datagrams. What it causes is sent by the next Step.
-func (e *Engine) Receive(now monotime.Time, index PeerIndex, datagrams ...[]byte) {
-	peer := e.peers[index]
-	if peer.session == nil {
-		e.counters.UnauthenticatedCount += uint64(len(datagrams))
-		return
-	}
+func (e *Engine) Receive(now monotime.Time, from link.Path, datagrams ...[]byte) {
+	var peer *peer
 	for _, datagram := range datagrams {
+		if next := e.sessions.findListedPeer(datagram, peer); next != peer {
+			e.flushPipeline(now, peer)
+			peer = next
+		}
+		if peer == nil {
+			e.countReceiveError(e.receiveUnlisted(now, from, datagram))
+			continue
+		}
 		// A rejected payload changes how the link treats the next datagram.
 		if e.receiveDatagram(now, peer, datagram); now < peer.verificationEnd {
 			e.flushPipeline(now, peer)
@@ -47,16 +49,11 @@ func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte)
 	for err == nil && len(frames) > 0 {
 		frames, err = e.receiveFrame(now, peer, frames)
 	}
-	switch {
-	case err == nil:
-		peer.counters.ReceivedBytes += uint64(len(datagram) + wire.UDPOverhead)
-	case errors.Is(err, link.ErrUnauthenticated):
-		e.counters.UnauthenticatedCount++
-	case errors.Is(err, link.ErrReplayed):
-		e.counters.ReplayedCount++
-	default:
-		e.counters.MalformedCount++
+	if err != nil {
+		e.countReceiveError(err)
+		return
 	}
+	peer.counters.ReceivedBytes += uint64(len(datagram) + wire.UDPOverhead)
 }
 
 // receiveFrame handles the first of frames and returns the others. Tables change

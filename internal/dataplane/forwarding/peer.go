@@ -22,8 +22,10 @@ type peer struct {
 	index  PeerIndex
 	id     string
 	// session is nil while the table has no link to the neighbour.
-	session *link.Session
-	health  link.Health
+	session               *link.Session
+	diagnosis             link.Diagnosis
+	hasFailedSegmentation bool
+	health                link.Health
 	// Until verificationEnd, a relay authenticates every payload from the neighbour.
 	verificationEnd monotime.Time
 	scheduler       scheduler.Scheduler
@@ -42,25 +44,16 @@ type peer struct {
 
 func (e *Engine) getOrAddPeer(id string) *peer {
 	if e.peersByID[id] == nil {
-		added := &peer{engine: e, index: PeerIndex(len(e.peers)), id: id}
-		added.control.peer, added.control.flow.Sender = added, &added.control
-		e.peers, e.peersByID[id] = append(e.peers, added), added
+		e.peersByID[id] = e.addPeer(id)
 	}
 	return e.peersByID[id]
 }
 
-func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
-	for _, peer := range e.peers {
-		if !slices.ContainsFunc(links, func(entry nodeapi.Link) bool { return entry.Peer == peer.id }) {
-			peer.session = nil
-			peer.setHealth(now, link.Down)
-		}
-	}
-	for _, entry := range links {
-		if err := e.getOrAddPeer(entry.Peer).configure(entry); err != nil {
-			e.emitEvent(Event{Time: now, Kind: LinkDown, Peer: entry.Peer, Reason: err.Error()})
-		}
-	}
+func (e *Engine) addPeer(id string) *peer {
+	added := &peer{engine: e, index: PeerIndex(len(e.peers)), id: id}
+	added.control.peer, added.control.flow.Sender = added, &added.control
+	e.peers = append(e.peers, added)
+	return added
 }
 
 // isIsolated reports whether every link is down.
@@ -68,29 +61,17 @@ func (e *Engine) isIsolated() bool {
 	return !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.health != link.Down })
 }
 
-func (p *peer) configure(entry nodeapi.Link) error {
-	if p.session == nil {
-		config := &p.engine.config
-		session, err := link.NewSession(link.Config{
-			LocalID: config.NodeID, PeerID: p.id, Identity: config.Identity, Random: config.Random,
-			Delay: entry.Delay, Allocate: p.allocate, OnHealthChange: p.handleHealthChange,
-		})
-		if err != nil {
-			return err
-		}
-		p.session = session
-	}
+func (p *peer) configure(entry nodeapi.Link) {
 	p.session.SetPath(entry.MTU, entry.CapacityBps)
 	p.scheduler.SetCapacity(entry.CapacityBps)
 	p.scheduler.Configure(&p.control.flow, scheduler.Control, plan.ComputeControlBps(entry.CapacityBps))
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
 	p.tables.configure(p, entry)
-	return nil
 }
 
-func (p *peer) allocate(size int) []byte {
+func (p *peer) allocate(path link.Path, size int) []byte {
 	p.counters.SentBytes += uint64(size + wire.UDPOverhead)
-	return p.engine.transmitter.Allocate(p.index, size)
+	return p.engine.transmitter.Allocate(p.index, path, size)
 }
 
 // transmit serves the flows and then sends hellos, which never wait for the pacer. In

@@ -19,6 +19,10 @@ const (
 	LinkUp        EventKind = "link-up"
 	LinkDown      EventKind = "link-down"
 	LinkSuspected EventKind = "link-suspected"
+	// LinkDiagnosed means that the cause that keeps a link down has become known, or has changed.
+	LinkDiagnosed EventKind = "link-diagnosed"
+	// SegmentationFailed means that a link sends without segmentation offload, because that loses its datagrams.
+	SegmentationFailed EventKind = "segmentation-failed"
 	// LinkCleared ends a suspicion that turned out to be false.
 	LinkCleared   EventKind = "link-cleared"
 	DetourStarted EventKind = "detour-started"
@@ -34,6 +38,8 @@ type Event struct {
 	Peer   string
 	Stream uint32
 	Reason string
+	// Detail describes the Reason of LinkDiagnosed.
+	Detail string
 }
 
 // Counters counts what an engine dropped or did since it started.
@@ -42,6 +48,8 @@ type Counters struct {
 	MalformedCount       uint64
 	UnauthenticatedCount uint64
 	ReplayedCount        uint64
+	// UnknownSessionCount counts the datagrams that name no open session, as after a restart of this node.
+	UnknownSessionCount uint64
 	// DuplicateCount counts packets that the log already had, which is normal with two upstreams.
 	DuplicateCount   uint64
 	ControlDropCount uint64
@@ -71,9 +79,9 @@ type LinkStatus struct {
 	Up, Suspected bool
 	// DownReason is a link.Reason while the link is down.
 	DownReason string
-	// HandshakeError is why a link that is down could not be authenticated, or nil.
-	HandshakeError error
-	RoundTrip      time.Duration
+	// DownDetail describes what keeps the link down, if that is known.
+	DownDetail string
+	RoundTrip  time.Duration
 	LinkCounters
 }
 
@@ -86,10 +94,10 @@ func (e *Engine) ListLinks() []LinkStatus {
 		}
 		status := LinkStatus{
 			Peer: peer.id, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected,
-			HandshakeError: peer.session.HandshakeError(), RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
+			RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
 		}
 		if !status.Up {
-			status.DownReason = string(peer.session.Reason())
+			status.DownReason, status.DownDetail = string(cmp.Or(peer.diagnosis.Reason, peer.session.Reason())), peer.diagnosis.FormatDetail()
 		}
 		statuses = append(statuses, status)
 	}
@@ -100,7 +108,9 @@ func (e *Engine) ListLinks() []LinkStatus {
 func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams()}
 	for _, status := range e.ListLinks() {
-		report.Links = append(report.Links, nodeapi.LinkState{Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownCount: status.DownCount})
+		report.Links = append(report.Links, nodeapi.LinkState{
+			Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount,
+		})
 	}
 	return report
 }

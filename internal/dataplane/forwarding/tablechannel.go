@@ -59,9 +59,11 @@ func (e *Engine) SendTable(now monotime.Time, peerID string, body []byte) bool {
 
 // findTableQueue returns the queue of a link to peerID that is up, or nil.
 func (e *Engine) findTableQueue(peerID string) *tableQueue {
-	for _, peer := range e.peers {
-		if peer.tables.isOpen && peer.id == peerID {
-			return &peer.tables
+	for _, peers := range [...][]*peer{e.peers, e.sessions.unlisted} {
+		for _, peer := range peers {
+			if peer.tables.isOpen && peer.id == peerID {
+				return &peer.tables
+			}
 		}
 	}
 	return nil

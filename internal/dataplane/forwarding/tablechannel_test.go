@@ -48,7 +48,7 @@ func TestTableFramesUseIdleCapacityAndProgressOnAFullLink(t *testing.T) {
 	} {
 		c, recorder := newChain(api.ModeReliable), &tableRecorder{}
 		c.engines[relayIndex].SetTableHandler(recorder)
-		c.engines[sourceIndex].Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{{Peer: "relay", CapacityBps: capacityBps, MTU: 1500}}})
+		c.engines[sourceIndex].Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{newChainLink(relayIndex, capacityBps)}})
 		for range stepCount {
 			c.fillTableQueue()
 			c.publish(test.packetsPerStep)
@@ -65,7 +65,7 @@ func TestTableFramesUseIdleCapacityAndProgressOnAFullLink(t *testing.T) {
 func TestTableFramesWaitForOtherControlFrames(t *testing.T) {
 	c, recorder := newChain(api.ModeReliable), &tableRecorder{}
 	c.engines[relayIndex].SetTableHandler(recorder)
-	c.engines[sourceIndex].Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{{Peer: "relay", CapacityBps: 2e6, MTU: 1500}}})
+	c.engines[sourceIndex].Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{newChainLink(relayIndex, 2e6)}})
 	control := &c.engines[sourceIndex].peers[0].control
 	c.fillTableQueue()
 	for range 1000 {

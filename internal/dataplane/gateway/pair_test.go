@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -96,7 +97,7 @@ type site struct {
 	outgoing   [][]byte
 }
 
-func (s *site) Allocate(_ forwarding.PeerIndex, size int) []byte {
+func (s *site) Allocate(_ forwarding.PeerIndex, _ link.Path, size int) []byte {
 	s.outgoing = append(s.outgoing, make([]byte, size))
 	return s.outgoing[len(s.outgoing)-1]
 }
@@ -137,8 +138,8 @@ func newPair(t *testing.T, latency time.Duration) *pair {
 }
 
 func (p *pair) startSite(s *site) {
-	identity := link.Identity{PrivateKey: bytes.Repeat([]byte(s.id), 32), VerifyPeer: func(string, []byte, []byte) error { return nil }}
-	identity.GetCredential = func() []byte { return nil }
+	identity := link.Identity{VerifyPeer: func(string, []byte, []byte) error { return nil }}
+	identity.GetKey = func() ([]byte, []byte) { return bytes.Repeat([]byte(s.id), 32), nil }
 	s.engine = forwarding.New(forwarding.Config{NodeID: s.id, Identity: identity, Random: p.random})
 	s.gateway = New(s.engine, Options{
 		Drivers: map[string]Driver{endpoint.SchemeUDP: p.endpoints, endpoint.SchemeProbe: p.endpoints},
@@ -147,8 +148,11 @@ func (p *pair) startSite(s *site) {
 	p.applyTable(s, s.entry)
 }
 
+// peerAddress is the address of the other site.
+const peerAddress = "192.0.2.1:7000"
+
 func (p *pair) applyTable(s *site, streams ...nodeapi.Stream) {
-	links := []nodeapi.Link{{Peer: s.peerID, CapacityBps: rateBps * 12 / 10, Delay: tick, MTU: 1500}}
+	links := []nodeapi.Link{{Peer: s.peerID, Address: peerAddress, CapacityBps: rateBps * 12 / 10, Delay: tick, MTU: 1500}}
 	update := &nodeapi.Update{Snapshot: true, Links: links, Streams: streams}
 	s.engine.Apply(p.now, update)
 	s.gateway.Apply(p.now, update)
@@ -169,9 +173,9 @@ func (p *pair) advance(duration time.Duration) {
 }
 
 func (p *pair) stepSite(s, peer *site) {
-	if peerIndex, _ := s.engine.FindPeer(peer.id); !p.isCut {
+	if !p.isCut {
 		for _, datagram := range peer.outgoing {
-			s.engine.Receive(p.now, peerIndex, datagram)
+			s.engine.Receive(p.now, link.Path{Remote: netip.MustParseAddrPort(peerAddress)}, datagram)
 		}
 	}
 	peer.outgoing = nil

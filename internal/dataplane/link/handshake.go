@@ -2,7 +2,7 @@ package link
 
 import (
 	"bytes"
-	"encoding/binary"
+	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,171 +10,219 @@ import (
 
 	"github.com/flynn/noise"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
+// A handshake is Noise IX with a state cookie, as in SCTP (RFC 9260):
+//
+//	initiator                                   responder
+//	request:  e, s, credential              ->  keeps no state, because anyone can send this
+//	                                        <-  response: e, ee, se, s, es, credential, cookie
+//	confirm:  cookie, tag under the new key ->  installs the key
+//	installs the key                        <-  any datagram under the new key
+//
+// Either end may start one. If both do at once, the two run independently, and
+// each end opens datagrams under both keys. This file has the initiator, and responder.go the responder.
+
 const (
-	rekeyInterval          = 2 * time.Minute
 	handshakeRetryInterval = 50 * time.Millisecond
-	handshakeTimeout       = 500 * time.Millisecond
-	// minRequestInterval bounds the public-key work that forged requests can cause.
-	minRequestInterval = 20 * time.Millisecond
-	incarnationSize    = 8
+	// Three round trips after handshakeTimeout, the initiator starts again with a new request.
+	handshakeTimeout = 500 * time.Millisecond
 )
 
-var (
-	cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 
-	errUnexpectedHandshake = fmt.Errorf("%w: unexpected handshake message", ErrUnauthenticated)
-)
-
-// Identity authenticates a node to its neighbours, and them to it.
-type Identity struct {
-	// PrivateKey is the node's static X25519 key.
-	PrivateKey []byte
-	// GetCredential returns what binds the node's id to its public key, in under 900 bytes.
-	// Each handshake calls it, so a renewed credential needs no restart.
-	GetCredential func() []byte
-	// VerifyPeer returns an error unless credential binds peerID to publicKey.
-	VerifyPeer func(peerID string, publicKey, credential []byte) error
+// initiator is the state of the handshake that this end has started.
+type initiator struct {
+	// message is the request, and after its response the confirm. It is nil without a handshake.
+	message          []byte
+	sentAt, deadline monotime.Time
+	// header is that of the latest request. Its counter is random, and a reply must repeat it.
+	header wire.Header
+	// keys and payload reproduce the request's Noise state. They are nil once it has a response.
+	keys           *handshakeKeys
+	payload        []byte
+	addressToken   addressToken
+	responseBudget scheduler.Bucket
 }
 
-// handshake is the state of the Noise IX exchange. The end with the lower id
-// initiates: at the start, when the link is silent, and to replace an old key.
-type handshake struct {
-	initiator *noise.HandshakeState // set while a request awaits its response
-	keyID     uint16
-	request   []byte
-	response  []byte
-	// isResponseDue is set when the responder has a request to answer.
-	isResponseDue bool
-	startedAt     monotime.Time
-	sentAt        monotime.Time
+func (i *initiator) stop() { i.message, i.keys, i.payload = nil, nil, nil }
+
+// handshakeKeys is the local end's input to one handshake.
+type handshakeKeys struct {
+	static                noise.DHKey
+	ephemeral, credential []byte
 }
 
-func (s *Session) isInitiator() bool { return s.config.LocalID < s.config.PeerID }
-
-func (s *Session) pollHandshake(now monotime.Time) {
-	h := &s.handshake
-	if h.isResponseDue {
-		h.isResponseDue = false
-		copy(s.config.Allocate(len(h.response)), h.response)
-	}
-	hasWorkingKey := s.keys.current != nil && now.Sub(s.keys.current.createdAt) < rekeyInterval &&
-		now.Sub(s.receivedAt) < plan.DetectionTime
-	if hasWorkingKey || !s.isInitiator() || now.Sub(h.sentAt) < max(handshakeRetryInterval, s.probeInterval) {
-		return
-	}
-	h.sentAt = now
-	isInProgress := h.initiator != nil || s.keys.pending != nil
-	if !isInProgress || now.Sub(h.startedAt) > handshakeTimeout+3*s.RoundTrip() {
-		if err := s.startHandshake(now); err != nil {
-			s.handshakeError = err
-			return
-		}
-	}
-	if s.keys.pending != nil {
-		s.seal(s.keys.pending, wire.Transport, nil, nil)
-		return
-	}
-	copy(s.config.Allocate(len(h.request)), h.request)
-}
-
-func (s *Session) startHandshake(now monotime.Time) error {
-	h := &s.handshake
-	state, err := s.newHandshakeState()
+func (e *Endpoint) generateHandshakeKeys() *handshakeKeys {
+	privateKey, credential := e.config.Identity.GetKey()
+	static, err := ecdh.X25519().NewPrivateKey(privateKey)
 	if err != nil {
-		return err
+		panic(fmt.Errorf("link private key of %d bytes: %w", len(privateKey), err))
 	}
-	h.keyID++
-	request, _, _, err := state.WriteMessage(wire.Header{Type: wire.HandshakeRequest, KeyID: h.keyID}.Append(nil), s.buildHandshakePayload())
-	if err != nil {
-		return fmt.Errorf("write handshake request: %w", err)
+	return &handshakeKeys{
+		static:    noise.DHKey{Private: privateKey, Public: static.PublicKey().Bytes()},
+		ephemeral: e.generateBytes(cipherSuite.DHLen()), credential: credential,
 	}
-	h.initiator, h.request, h.startedAt, s.keys.pending = state, request, now, nil
-	return nil
 }
 
-func (s *Session) receiveRequest(now monotime.Time, keyID uint16, datagram []byte) error {
-	h := &s.handshake
-	if s.isInitiator() || now.Sub(h.startedAt) < minRequestInterval {
-		return errUnexpectedHandshake
-	}
-	h.startedAt = now
-	if bytes.Equal(datagram, h.request) {
-		h.isResponseDue = true
-		return nil
-	}
-	state, err := s.newHandshakeState()
-	if err != nil {
-		return err
-	}
-	payload, _, _, err := state.ReadMessage(nil, datagram[wire.HeaderSize:])
-	if err != nil || !s.verifyPeer(state, payload) {
-		return ErrUnauthenticated
-	}
-	response, receive, send, err := state.WriteMessage(wire.Header{Type: wire.HandshakeResponse, KeyID: keyID}.Append(nil), s.buildHandshakePayload())
-	if err != nil {
-		return ErrUnauthenticated
-	}
-	h.request, h.response, h.isResponseDue = bytes.Clone(datagram), response, true
-	return s.setPendingKey(now, keyID, payload, send, receive)
-}
-
-func (s *Session) receiveResponse(now monotime.Time, keyID uint16, datagram []byte) error {
-	h := &s.handshake
-	if s.isInitiator() && bytes.Equal(datagram, h.response) {
-		return nil // the answer to a repeated request
-	}
-	if h.initiator == nil || keyID != h.keyID {
-		return errUnexpectedHandshake
-	}
-	state := h.initiator
-	h.initiator = nil
-	payload, send, receive, err := state.ReadMessage(nil, datagram[wire.HeaderSize:])
-	if err != nil || !s.verifyPeer(state, payload) {
-		return ErrUnauthenticated
-	}
-	h.response, h.sentAt = bytes.Clone(datagram), 0
-	return s.setPendingKey(now, keyID, payload, send, receive)
-}
-
-func (s *Session) newHandshakeState() (*noise.HandshakeState, error) {
-	local, peer := s.config.LocalID, s.config.PeerID
-	return noise.NewHandshakeState(noise.Config{
+// newNoiseState returns the state for the handshake whose request has requestHeader.
+func (k *handshakeKeys) newNoiseState(requestHeader wire.Header, isInitiator bool) *noise.HandshakeState {
+	// It fails only with a pre-shared key.
+	state, _ := noise.NewHandshakeState(noise.Config{
 		CipherSuite:   cipherSuite,
-		Random:        s.config.Random,
+		Random:        bytes.NewReader(k.ephemeral),
 		Pattern:       noise.HandshakeIX,
-		Initiator:     s.isInitiator(),
-		Prologue:      fmt.Appendf(nil, "treecast link %d %q %q", wire.Version, min(local, peer), max(local, peer)),
-		StaticKeypair: s.staticKey,
+		Initiator:     isInitiator,
+		Prologue:      requestHeader.Append([]byte("treecast link")),
+		StaticKeypair: k.static,
 	})
+	return state
 }
 
-// verifyPeer checks a handshake payload: the peer's incarnation, then its credential.
-func (s *Session) verifyPeer(state *noise.HandshakeState, payload []byte) bool {
-	if len(payload) < incarnationSize {
-		return false
+// SetAddress sets where the session sends its handshake requests. Without a valid address it only answers the peer's.
+func (s *Session) SetAddress(address Path) {
+	if address != s.address {
+		s.address, s.rekeyAt = address, 0
+		s.initiator.stop()
 	}
-	s.handshakeError = s.config.Identity.VerifyPeer(s.config.PeerID, state.PeerStatic(), payload[incarnationSize:])
-	return s.handshakeError == nil
 }
 
-func (s *Session) setPendingKey(now monotime.Time, keyID uint16, payload []byte, send, receive *noise.CipherState) error {
-	sendAEAD, sendErr := newAEAD(send)
-	receiveAEAD, receiveErr := newAEAD(receive)
-	if err := errors.Join(sendErr, receiveErr); err != nil {
-		return fmt.Errorf("create link cipher: %w", err)
+// pollHandshake runs a handshake while the session has no key, an old key, or a silent peer.
+func (s *Session) pollHandshake(now monotime.Time) {
+	i := &s.initiator
+	if s.health == Down && s.keys.current != nil && s.keys.current.hasExpired(now) {
+		s.keys = keyRing{pending: s.keys.pending}
 	}
-	s.keys.pending = &keyPair{
-		id: keyID, send: sendAEAD, receive: receiveAEAD,
-		peerIncarnation: binary.BigEndian.Uint64(payload), createdAt: now,
+	if !s.address.Remote.IsValid() || (now < s.rekeyAt && s.GetSilence(now) < plan.DetectionTime) {
+		i.stop()
+		return
+	}
+	if now.Sub(i.sentAt) < max(handshakeRetryInterval, s.probeInterval, s.RoundTrip()*5/4) {
+		return
+	}
+	if i.sentAt = now; i.message == nil || now >= i.deadline {
+		s.startHandshake(now)
+	}
+	path := s.address
+	if i.keys == nil {
+		path = s.keys.pending.path
+	}
+	copy(s.config.Allocate(path, len(i.message)), i.message)
+}
+
+func (s *Session) startHandshake(now monotime.Time) {
+	i, e := &s.initiator, s.endpoint
+	// The two ends use different key ids, so that a datagram is rarely tried under two keys.
+	keyID := (i.header.KeyID + 2) &^ 1
+	if s.hasLowerID() {
+		keyID++
+	}
+	i.header = wire.Header{Type: wire.HandshakeRequest, SessionIndex: s.index, KeyID: keyID, Counter: e.generateNumber() & wire.MaxCounter}
+	i.keys = e.generateHandshakeKeys()
+	payload := e.buildPayload(i.keys, s.index, s.linkMTU, s.capacityBps)
+	payload.SenderID, payload.ReceiverID, payload.LinkID = e.config.LocalID, s.name.PeerID, s.name.LinkID
+	i.payload = payload.Append(nil)
+	_, message := s.writeRequest()
+	s.setHandshakeMessage(now, slices.Concat(i.header.Append(nil), i.addressToken[:], message))
+}
+
+func (e *Endpoint) buildPayload(keys *handshakeKeys, sessionIndex uint16, mtu int, capacityBps int64) wire.Handshake {
+	return wire.Handshake{
+		Parameters: wire.Parameters{
+			Versions: e.config.Versions, Incarnation: e.incarnation, SessionIndex: sessionIndex, MTU: uint16(mtu), CapacityBps: capacityBps,
+		},
+		Credential: keys.credential,
+	}
+}
+
+func (s *Session) setHandshakeMessage(now monotime.Time, message []byte) {
+	s.initiator.message, s.initiator.deadline = message, now.Add(handshakeTimeout+3*s.RoundTrip())
+}
+
+// writeRequest returns the request's Noise message and the state after it. Each response is
+// read with a new state, because a forged one would leave it unusable for the authentic one.
+func (s *Session) writeRequest() (*noise.HandshakeState, []byte) {
+	i := &s.initiator
+	state := i.keys.newNoiseState(i.header, true)
+	message, _, _, err := state.WriteMessage(nil, i.payload)
+	if err != nil {
+		panic(err) // The first message has no input from the peer, and its payload is below Noise's 64 KiB.
+	}
+	return state, message
+}
+
+// receiveReply processes what follows the header of a response or a refusal.
+func (s *Session) receiveReply(now monotime.Time, from Path, header wire.Header, body []byte) error {
+	i := &s.initiator
+	switch {
+	case header.Counter != i.header.Counter:
+		return ErrUnauthenticated
+	case i.keys == nil:
+		return nil // The request was repeated, or the peer's own handshake has finished first.
+	case header.Type == wire.HandshakeResponse:
+		return s.receiveResponse(now, from, header, body)
+	case wire.RefusalCode(body[0]) == wire.RefusalRetry:
+		i.addressToken = addressToken(body[1:])
+		copy(i.message[wire.HeaderSize:], i.addressToken[:])
+	default:
+		s.recordRefusal(now, wire.RefusalCode(body[0]), body[1:])
 	}
 	return nil
 }
 
-func (s *Session) buildHandshakePayload() []byte {
-	return slices.Concat(s.localIncarnation, s.config.Identity.GetCredential())
+func (s *Session) receiveResponse(now monotime.Time, from Path, header wire.Header, body []byte) error {
+	message, sealedCookie, err := wire.SplitResponse(body)
+	if err != nil || !spendBudget(now, &s.initiator.responseBudget, sharedWorkRate) {
+		return ErrUnauthenticated
+	}
+	state, _ := s.writeRequest()
+	plaintext, send, receive, readErr := state.ReadMessage(nil, message)
+	peer, parseErr := wire.ParseHandshake(plaintext)
+	if errors.Join(readErr, parseErr) != nil {
+		return ErrUnauthenticated
+	}
+	if code, err := s.endpoint.verifyPeer(s.name.PeerID, state, &peer); err != nil {
+		s.faults.record(now, refusalReasons[code], err)
+		return ErrUnauthenticated
+	}
+	key := &keyPair{
+		id: s.initiator.header.KeyID, send: newAEAD(extractKey(send)), receive: newAEAD(extractKey(receive)),
+		createdAt: now, peer: peer.Parameters, path: Path{Local: from.Local, Remote: s.address.Remote},
+	}
+	cookie, err := key.receive.Open(nil, header.Append(nil), sealedCookie, nil)
+	if err != nil {
+		return ErrUnauthenticated
+	}
+	s.startConfirm(now, key, cookie)
+	return nil
+}
+
+func (s *Session) startConfirm(now monotime.Time, key *keyPair, cookie []byte) {
+	// The confirm announces the next counter without using it up. Its type makes the nonce unique.
+	header := wire.Header{Type: wire.HandshakeConfirm, SessionIndex: key.peer.SessionIndex, KeyID: key.id, Counter: s.sendCounter + 1}.Append(nil)
+	s.initiator.stop()
+	s.setHandshakeMessage(now, slices.Concat(header, key.send.Seal(nil, header, nil, cookie), cookie))
+	s.keys.pending, s.initiator.sentAt = key, 0
+}
+
+// verifyPeer checks the versions and the credential in the peer's payload.
+func (e *Endpoint) verifyPeer(peerID string, state *noise.HandshakeState, peer *wire.Handshake) (wire.RefusalCode, error) {
+	if _, err := e.config.Versions.Negotiate(peer.Versions); err != nil {
+		return wire.RefusalVersion, err
+	}
+	return wire.RefusalCertificate, e.config.Identity.VerifyPeer(peerID, state.PeerStatic(), peer.Credential)
+}
+
+// GetVersion returns the negotiated protocol version, or zero without a key. A frame type that
+// the peer must understand may be sent only from the version that introduced it.
+func (s *Session) GetVersion() uint8 {
+	if s.keys.current == nil {
+		return 0
+	}
+	version, _ := s.endpoint.config.Versions.Negotiate(s.keys.current.peer.Versions) // The handshake has checked them.
+	return version
 }

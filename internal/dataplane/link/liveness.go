@@ -137,7 +137,7 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 
 func (s *Session) enterDownState(now monotime.Time, reason Reason) {
 	s.setState(wire.StateDown)
-	s.probeCount, s.suspicion.silence, s.mtu, s.handshakeError = 0, 0, mtuMonitor{}, nil
+	s.probeCount, s.suspicion.silence, s.mtu = 0, 0, mtuMonitor{}
 	if s.health == Down {
 		return
 	}

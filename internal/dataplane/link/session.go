@@ -4,14 +4,9 @@
 package link
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"time"
-
-	"github.com/flynn/noise"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -21,28 +16,36 @@ import (
 var (
 	ErrUnauthenticated = errors.New("datagram failed authentication")
 	ErrReplayed        = errors.New("datagram was already received")
+	ErrUnknownSession  = errors.New("datagram names no open session")
 )
 
 // Config describes one end of a link.
 type Config struct {
-	LocalID, PeerID string
-	Identity        Identity
-	Random          io.Reader
 	// Delay is the expected one-way delay. It seeds the round-trip estimate.
 	Delay time.Duration
 	// Allocate returns the buffer for one outgoing datagram of size bytes.
-	Allocate func(size int) []byte
+	Allocate func(path Path, size int) []byte
 	// OnHealthChange is called from Receive and UpdateHealth after Health has changed.
 	OnHealthChange func(now monotime.Time, previous Health)
 }
 
-// Session is one end of a link. It is not safe for concurrent use.
+// Session is one end of a link, which Endpoint.OpenSession creates. It is not safe for concurrent use.
 type Session struct {
-	config           Config
-	staticKey        noise.DHKey
-	localIncarnation []byte
-	handshake        handshake
-	handshakeError   error
+	config      Config
+	endpoint    *Endpoint
+	name        Name
+	index       uint16
+	isClosed    bool
+	address     Path
+	linkMTU     int
+	capacityBps int64
+
+	initiator initiator
+	rekeyAt   monotime.Time
+	// lastVoidCookie is the serial of the newest cookie that can no longer install a key.
+	lastVoidCookie uint64
+	faults         faultLog
+	segmentation   segmentationTest
 
 	keys         keyRing
 	sendCounter  uint64
@@ -58,58 +61,56 @@ type Session struct {
 	roundTrip roundTripMonitor
 }
 
-// NewSession returns a session that is down. Call SetPath before Poll.
-func NewSession(config Config) (*Session, error) {
-	staticKey, err := cipherSuite.GenerateKeypair(bytes.NewReader(config.Identity.PrivateKey))
-	if err != nil {
-		return nil, fmt.Errorf("link private key of %d bytes: %w", len(config.Identity.PrivateKey), err)
-	}
-	incarnation := make([]byte, incarnationSize)
-	if _, err := io.ReadFull(config.Random, incarnation); err != nil {
-		return nil, fmt.Errorf("generate link incarnation: %w", err)
-	}
-	return &Session{
-		config:           config,
-		staticKey:        staticKey,
-		handshake:        handshake{keyID: binary.BigEndian.Uint16(incarnation)},
-		localIncarnation: incarnation,
-		liveness:         liveness{reason: ReasonStarting},
-		roundTrip:        roundTripMonitor{smoothed: 2 * config.Delay},
-	}, nil
-}
+// Name returns the name of the session's link.
+func (s *Session) Name() Name { return s.name }
+
+// Index returns the wire.ParseSessionIndex of the datagrams for Receive.
+func (s *Session) Index() uint16 { return s.index }
+
+// Close discards the session's keys. The caller must not use it afterwards.
+func (s *Session) Close() { s.isClosed, s.keys, s.initiator = true, keyRing{}, initiator{} }
 
 // SetPath sets the link's MTU and capacity, which size and pace the probes.
 func (s *Session) SetPath(mtu int, capacityBps int64) {
-	s.probe = make([]byte, wire.MaxPlaintextSize(mtu))
+	if mtu != s.linkMTU {
+		s.rekeyAt = 0 // Only a handshake tells the peer.
+	}
+	s.linkMTU, s.capacityBps = mtu, capacityBps
+	s.resizeProbe()
 	// Probes take at most a quarter of a very thin link.
 	s.probeInterval = max(minProbeInterval, 4*time.Duration(mtu*8)*time.Second/time.Duration(max(capacityBps, 1)))
 }
 
-// Receive processes one datagram from the peer and returns what the caller must handle,
+// resizeProbe uses the lower of the two ends' MTUs, so that the link also comes up while one has an old table.
+func (s *Session) resizeProbe() {
+	mtu := s.linkMTU
+	if key := s.keys.current; key != nil {
+		mtu = min(mtu, max(int(key.peer.MTU), wire.MinMTU))
+	}
+	s.probe = make([]byte, wire.MaxPlaintextSize(mtu))
+}
+
+// Receive processes one sealed datagram from the peer and returns what the caller must handle,
 // if anything: frames, or the header of a stream packet and its sealed payload. The
 // plaintext aliases buffer, which holds wire.MaxFramesSize bytes. The payload aliases
 // datagram, and the link authenticates only its size.
 func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext, payload []byte, err error) {
 	header, err := wire.ParseHeader(datagram)
-	switch {
-	case err != nil:
-		if !errors.Is(err, wire.ErrMalformed) {
-			s.handshakeError = err
-		}
+	if err != nil {
 		return nil, nil, err
-	case header.Type == wire.HandshakeRequest:
-		return nil, nil, s.receiveRequest(now, header.KeyID, datagram)
-	case header.Type == wire.HandshakeResponse:
-		return nil, nil, s.receiveResponse(now, header.KeyID, datagram)
-	case header.Type != wire.Transport:
+	}
+	if !header.Type.IsSealed() {
+		return nil, nil, wire.ErrMalformed
+	}
+	if header.Type != wire.Transport {
 		payload = datagram[header.Type.GetPayloadOffset():]
 	}
-	plaintext, key := s.keys.open(header.KeyID, datagram[:len(datagram)-len(payload)], s.encodeSize(payload), buffer)
+	plaintext, key := s.keys.open(now, header.KeyID, datagram[:len(datagram)-len(payload)], s.encodeSize(payload), buffer)
 	if key == nil {
 		return nil, nil, ErrUnauthenticated
 	}
-	if key == s.keys.pending && s.keys.promotePending() {
-		s.resetPeer(now, header.Counter)
+	if key == s.keys.pending {
+		s.installKey(now, key, header.Counter)
 	}
 	previousHighest := s.replay.highest
 	if !s.replay.accept(header.Counter) {
@@ -123,15 +124,29 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	s.mtu.observe(len(datagram))
 
 	if payload == nil {
-		if frameType, _, rest, err := wire.SplitFrame(plaintext); err == nil && frameType == wire.FrameHello {
-			s.receiveHello(now, header.Counter, plaintext) // with the padding that makes it a probe
-			plaintext = rest
-		}
+		plaintext = s.receiveSessionFrame(now, header.Counter, plaintext)
 	}
 	if s.health == Down {
 		return nil, nil, nil
 	}
 	return plaintext, payload, nil
+}
+
+// receiveSessionFrame handles the first of frames if it is for the session itself, and returns those that remain.
+func (s *Session) receiveSessionFrame(now monotime.Time, counter uint64, frames []byte) []byte {
+	frameType, _, rest, _ := wire.SplitFrame(frames) // The caller of Receive reports a malformed frame.
+	switch frameType {
+	case wire.FrameHello:
+		s.checkProbes(now, frames)
+		s.receiveHello(now, counter, frames) // with the padding that makes it a probe
+	case wire.FrameSegmentProbe:
+		s.segmentation.receiveProbe(counter)
+	case wire.FrameSegmentAck:
+		s.segmentation.hasPassed = true
+	default:
+		return frames
+	}
+	return rest
 }
 
 // RejectPayload treats a datagram that Receive accepted as lost, because its
@@ -152,13 +167,13 @@ func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
 
 // Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
 func (s *Session) Send(now monotime.Time, frames []byte) int {
-	return s.recordSend(now, s.seal(s.keys.current, wire.Transport, frames, nil))
+	return s.recordSend(now, s.seal(wire.Transport, frames, nil, s.segmentation.hasPassed))
 }
 
 // SendPacket is Send for a stream packet, whose payload the source has sealed.
 func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, payload []byte) int {
 	plaintext, datagramType := header.Append(s.headerBuffer[:0])
-	return s.recordSend(now, s.seal(s.keys.current, datagramType, plaintext, payload))
+	return s.recordSend(now, s.seal(datagramType, plaintext, payload, s.segmentation.hasPassed))
 }
 
 func (s *Session) recordSend(now monotime.Time, datagramSize int) (wireSize int) {
@@ -166,10 +181,13 @@ func (s *Session) recordSend(now monotime.Time, datagramSize int) (wireSize int)
 	return datagramSize + wire.UDPOverhead
 }
 
-func (s *Session) seal(key *keyPair, datagramType wire.DatagramType, plaintext, payload []byte) int {
+func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte, maySegment bool) int {
+	key := s.keys.current
+	path := key.path
+	path.MaySegment = maySegment
 	s.sendCounter++
-	datagram := s.config.Allocate(wire.HeaderSize + len(plaintext) + wire.TagSize + len(payload))
-	header := wire.Header{Type: datagramType, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
+	datagram := s.config.Allocate(path, wire.HeaderSize+len(plaintext)+wire.TagSize+len(payload))
+	header := wire.Header{Type: datagramType, SessionIndex: key.peer.SessionIndex, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
 	copy(datagram[len(key.send.Seal(header, header, plaintext, s.encodeSize(payload))):], payload)
 	return len(datagram)
 }
@@ -182,6 +200,7 @@ func (s *Session) encodeSize(payload []byte) []byte {
 // Poll sends the handshake messages and hellos that are due, and returns the next deadline.
 func (s *Session) Poll(now monotime.Time) monotime.Time {
 	s.pollHandshake(now)
+	s.pollSegmentation(now)
 	return s.pollHello(now)
 }
 
@@ -191,10 +210,5 @@ func (s *Session) RoundTrip() time.Duration { return s.roundTrip.smoothed }
 // ReorderWindow returns how late datagrams have recently arrived behind their successors.
 func (s *Session) ReorderWindow() time.Duration { return s.reorder.window }
 
-// HandshakeError returns why a link that is down could not be authenticated, or nil.
-func (s *Session) HandshakeError() error {
-	if s.health != Down {
-		return nil
-	}
-	return s.handshakeError
-}
+// GetSilence returns the time since the peer's last sign of life.
+func (s *Session) GetSilence(now monotime.Time) time.Duration { return now.Sub(s.receivedAt) }

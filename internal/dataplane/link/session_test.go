@@ -1,138 +1,14 @@
 package link
 
 import (
-	"bytes"
-	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
-	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
-
-const testDelay = 5 * time.Millisecond
-
-var (
-	errWrongCredential = errors.New("credential names another node")
-	testPayload        = make([]byte, 1316)
-)
-
-type flight struct {
-	arrival  monotime.Time
-	datagram []byte
-}
-
-// testLink joins two sessions in virtual time. Both send one data frame a millisecond.
-type testLink struct {
-	t        testing.TB
-	now      monotime.Time
-	random   *rand.ChaCha8
-	ends     [2]*Session
-	inFlight [2][]flight
-	// filter can replace or, with nil, drop a datagram that arrives at end 1.
-	filter       func(datagram []byte) []byte
-	frameCounts  [2]int
-	downReasons  [2][]Reason
-	receiveError error
-}
-
-func newTestLink(t testing.TB) *testLink {
-	// The microsecond timestamps of hellos wrap one second after this start.
-	l := &testLink{t: t, now: monotime.Time(math.MaxUint32*time.Microsecond - time.Second), random: rand.NewChaCha8([32]byte{})}
-	l.startEnd(0, "a")
-	l.startEnd(1, "b")
-	l.ends[0].handshake.keyID = math.MaxUint16 - 1
-	l.waitForHealth(Up, 200*time.Millisecond)
-	return l
-}
-
-func (l *testLink) startEnd(index int, credential string) {
-	ids := [...]string{"a", "b"}
-	session, err := NewSession(Config{
-		LocalID: ids[index], PeerID: ids[1-index], Random: l.random,
-		Identity: Identity{
-			PrivateKey: bytes.Repeat([]byte(ids[index]), 32), GetCredential: func() []byte { return []byte(credential) },
-			VerifyPeer: func(peerID string, _, credential []byte) error {
-				if peerID != string(credential) {
-					return errWrongCredential
-				}
-				return nil
-			},
-		},
-		Allocate: func(size int) []byte {
-			datagram := make([]byte, size)
-			l.inFlight[1-index] = append(l.inFlight[1-index], flight{l.now.Add(testDelay), datagram})
-			return datagram
-		},
-		OnHealthChange: func(monotime.Time, Health) {
-			if l.ends[index].Health() == Down {
-				l.downReasons[index] = append(l.downReasons[index], l.ends[index].Reason())
-			}
-		},
-	})
-	if err != nil {
-		l.t.Fatal(err)
-	}
-	session.SetPath(1500, 1e9)
-	l.ends[index] = session
-}
-
-func (l *testLink) receive(index int, datagram []byte) error {
-	_, payload, err := l.ends[index].Receive(l.now, datagram, make([]byte, wire.MaxFramesSize))
-	if bytes.Equal(payload, testPayload) {
-		l.frameCounts[index]++
-	}
-	return err
-}
-
-func (l *testLink) run(duration time.Duration) {
-	for end := l.now.Add(duration); l.now < end; l.now = l.now.Add(time.Millisecond) {
-		for index, session := range l.ends {
-			for ; len(l.inFlight[index]) > 0 && l.inFlight[index][0].arrival <= l.now; l.inFlight[index] = l.inFlight[index][1:] {
-				datagram := l.inFlight[index][0].datagram
-				if index == 1 && l.filter != nil {
-					datagram = l.filter(datagram)
-				}
-				if datagram != nil {
-					l.receiveError = l.receive(index, datagram)
-				}
-			}
-			session.UpdateHealth(l.now)
-			if session.Poll(l.now); session.Health() != Down {
-				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
-			}
-		}
-	}
-}
-
-func (l *testLink) waitForHealth(expected Health, timeout time.Duration) time.Duration {
-	l.t.Helper()
-	start := l.now
-	for l.ends[0].Health() != expected || l.ends[1].Health() != expected {
-		if l.run(time.Millisecond); l.now.Sub(start) > timeout {
-			l.t.Fatalf("health is %d and %d after %v, expected %d", l.ends[0].Health(), l.ends[1].Health(), timeout, expected)
-		}
-	}
-	return l.now.Sub(start)
-}
-
-func dropIf(condition func(datagram []byte) bool) func([]byte) []byte {
-	return func(datagram []byte) []byte {
-		if condition(datagram) {
-			return nil
-		}
-		return datagram
-	}
-}
-
-func dropRandomly(ratio float64) func([]byte) []byte {
-	random := rand.New(rand.NewPCG(1, 2))
-	return dropIf(func([]byte) bool { return random.Float64() < ratio })
-}
 
 func TestOneWayFaultsTakeBothEndsDown(t *testing.T) {
 	var recorded []byte
@@ -200,31 +76,6 @@ func TestRestartIsNoticed(t *testing.T) {
 		if len(l.downReasons[1-index]) != 1 {
 			t.Errorf("restart of %s: peer went down for %v, expected once", id, l.downReasons[1-index])
 		}
-	}
-}
-
-func TestCredentialOfAnotherNodeIsRefused(t *testing.T) {
-	for index := range 2 {
-		l := newTestLink(t)
-		l.startEnd(index, "c")
-		l.run(2 * time.Second)
-		l.waitForHealth(Down, 0)
-		if err := l.ends[1-index].HandshakeError(); !errors.Is(err, errWrongCredential) {
-			t.Errorf("end %d: HandshakeError is %v, expected %v", 1-index, err, errWrongCredential)
-		}
-	}
-}
-
-func TestReplayedHandshakeDoesNotDisturbTheLink(t *testing.T) {
-	l := newTestLink(t)
-	oldRequest := l.ends[0].handshake.request
-	l.startEnd(0, "a")
-	l.waitForHealth(Up, time.Second)
-	l.downReasons[1] = nil
-	_ = l.receive(1, oldRequest)
-	l.run(time.Second)
-	if len(l.downReasons[1]) > 0 || l.receiveError != nil {
-		t.Fatalf("down for %v, last error %v", l.downReasons[1], l.receiveError)
 	}
 }
 
@@ -309,17 +160,17 @@ func TestReplayFilterAgreesWithSet(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	l := newTestLink(f)
-	f.Add(l.ends[0].handshake.request)
-	f.Add(l.ends[0].handshake.response)
-	f.Add(append(wire.Header{Type: wire.Transport, KeyID: l.ends[0].keys.current.id}.Append(nil), testPayload...))
+	l := newIdleLink(f)
+	l.onArrival = func(_ int, datagram []byte) { f.Add(datagram) }
+	l.waitForHealth(Up, 200*time.Millisecond)
+	l.onArrival = nil
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		frameCounts := l.frameCounts
 		_, _ = l.receive(0, datagram), l.receive(1, datagram)
 		if l.frameCounts != frameCounts {
 			t.Fatal("an unauthenticated datagram yielded frames")
 		}
-		if l.run(minRequestInterval); len(l.downReasons[0])+len(l.downReasons[1]) > 0 {
+		if l.run(20 * time.Millisecond); len(l.downReasons[0])+len(l.downReasons[1]) > 0 {
 			t.Fatalf("link went down for %v", l.downReasons)
 		}
 	})

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
@@ -36,8 +38,8 @@ func startNode(t *testing.T, credentials *pki.Credentials, options Options) *tes
 	if options.ID == "" {
 		options.ID = credentials.ID
 	}
-	options.Address, options.Period = "127.0.0.1:0", testPeriod
-	options.Identity = link.Identity{PrivateKey: credentials.LinkPrivateKey(), GetCredential: credentials.LinkCredential, VerifyPeer: credentials.VerifyLinkPeer}
+	options.Address, options.Period = cmp.Or(options.Address, "127.0.0.1:0"), testPeriod
+	options.Identity = link.Identity{GetKey: credentials.GetLinkIdentity, VerifyPeer: credentials.VerifyLinkPeer}
 	node, err := New(options)
 	if err != nil {
 		t.Fatal(err)
@@ -142,24 +144,23 @@ func (g *countingGateway) SetHeld(monotime.Time, bool) {}
 func (g *countingGateway) Measure(monotime.Time, *nodeapi.Measurements) {}
 func (g *countingGateway) Close()                                       { g.isClosed = true }
 
-// recordingLink is an EmulatedLink without delay that keeps every datagram.
-type recordingLink struct {
-	datagrams     [][]byte
-	releasedCount int
-	transitTime   time.Duration
+// recordingConn keeps every datagram that it reads.
+type recordingConn struct {
+	udpbatch.Conn
+	datagrams [][]byte
 }
 
-func (l *recordingLink) GetTransitTime(int) time.Duration { return l.transitTime }
-
-func (l *recordingLink) Offer(_, _ monotime.Time, datagram []byte) bool {
-	l.datagrams = append(l.datagrams, bytes.Clone(datagram))
-	return false
+func (c *recordingConn) listen(address string, options udpbatch.Options) (_ udpbatch.Conn, err error) {
+	c.Conn, err = udpbatch.ListenConn(address, options)
+	return c, err
 }
 
-func (l *recordingLink) Dequeue(monotime.Time) ([]byte, bool) {
-	if l.releasedCount == len(l.datagrams) {
-		return nil, false
+func (c *recordingConn) Read(now monotime.Time) ([]udpbatch.Message, bool) {
+	messages, isDrained := c.Conn.Read(now)
+	for _, message := range messages {
+		for datagram := range message.Datagrams() {
+			c.datagrams = append(c.datagrams, bytes.Clone(datagram))
+		}
 	}
-	l.releasedCount++
-	return l.datagrams[l.releasedCount-1], true
+	return messages, isDrained
 }

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"net/netip"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -11,8 +13,8 @@ import (
 // One iteration stops reading at either limit, so that a flood cannot delay the
 // node's own hellos, and packets are still in the cache when they are sent.
 const (
-	maxReadBytes      = 1 << 20
-	maxReadBatchCount = 128
+	maxReadBytes        = 1 << 20
+	maxReadMessageCount = 1024
 )
 
 const maxIterationPeriods = 2
@@ -20,14 +22,9 @@ const maxIterationPeriods = 2
 // Run runs the event loop until ctx ends, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
 	n.iteratedAt = monotime.Now()
-	catchUp := func() {
-		for ctx.Err() == nil && !n.runIteration() {
-			continue
-		}
-	}
 	for ctx.Err() == nil {
 		if isOnTime := n.runIteration(); !isOnTime {
-			n.options.RunCatchUp(catchUp)
+			continue // to catch up without waiting for a tick
 		}
 		if err := n.ticker.wait(); err != nil {
 			return errors.Join(err, n.close())
@@ -51,6 +48,7 @@ func (n *Node) runIteration() bool {
 	}
 	n.transmitter.selectMode(now)
 	n.engine.Step(now, n.transmitter)
+	n.socket.VisitSendErrors(func(destination netip.AddrPort, err error) { n.engine.RecordSendError(now, destination, err) })
 
 	duration := monotime.Now().Sub(startedAt)
 	n.recordIteration(startedAt, duration)
@@ -60,38 +58,29 @@ func (n *Node) runIteration() bool {
 // readSocket reports whether it has read every waiting datagram. It reads the clock before
 // the socket, so the engine has then seen all that arrived until now when it measures a silence.
 func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
-	byteCount := 0
-	for batchCount := 0; !isDrained && batchCount < maxReadBatchCount && byteCount < maxReadBytes; batchCount++ {
+	for byteCount, messageCount := 0, 0; !isDrained && messageCount < maxReadMessageCount && byteCount < maxReadBytes; {
+		var messages []udpbatch.Message
 		now = monotime.Now()
-		n.releaseEmulatedDatagrams(now) // so that newer datagrams need not queue behind them
-		messages := n.reader.Read(n.socket)
-		for index := range messages {
-			message, sender := &messages[index], n.neighboursByAddress[messages[index].Source]
-			byteCount += len(message.Data)
-			if sender == nil || sender.emulator == nil || !n.retainMessage(now, sender, message, index) {
-				n.receiveMessage(now, sender, message)
-			}
-		}
-		isDrained = len(messages) < udpbatch.ReadBatchSize
+		messages, isDrained = n.socket.Read(now)
+		byteCount += n.receiveMessages(now, messages)
+		messageCount += max(len(messages), 1)
 	}
-	n.releaseEmulatedDatagrams(now)
 	return now, isDrained
 }
 
-func (n *Node) receiveMessage(now monotime.Time, sender *neighbour, message *udpbatch.Message) {
-	n.datagrams = n.datagrams[:0]
-	for datagram := range message.Datagrams() {
-		if sender == nil {
-			n.counters.UnknownSourceCount++
-		} else if sender.emulator == nil || sender.emulator.Offer(now, message.ArrivedAt, datagram) {
+// receiveMessages returns the size of messages. It passes consecutive ones of a path
+// to the engine in one call, in which the engine prefetches for later datagrams.
+func (n *Node) receiveMessages(now monotime.Time, messages []udpbatch.Message) (byteCount int) {
+	for index := range messages {
+		message, next := &messages[index], index+1
+		byteCount += len(message.Data)
+		for datagram := range message.Datagrams() {
 			n.datagrams = append(n.datagrams, datagram)
 		}
+		if next == len(messages) || messages[next].Source != message.Source || messages[next].Destination != message.Destination {
+			n.engine.Receive(now, link.Path{Local: message.Destination, Remote: message.Source}, n.datagrams...)
+			n.datagrams = n.datagrams[:0]
+		}
 	}
-	n.passDatagrams(now, sender)
-}
-
-func (n *Node) passDatagrams(now monotime.Time, sender *neighbour) {
-	if len(n.datagrams) > 0 {
-		n.engine.Receive(now, sender.index, n.datagrams...)
-	}
+	return byteCount
 }

@@ -50,14 +50,10 @@ type Options struct {
 	Period time.Duration
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
 	NewGateway func(*forwarding.Engine) Gateway
-	// EmulateLink, if set, returns the emulator for the datagrams from a neighbour.
-	// It is called again whenever the node's links change.
-	EmulateLink func(nodeapi.Link) EmulatedLink
+	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn.
+	Listen udpbatch.ListenFunc
 	// OnEvent, if set, gets each event of the engine.
 	OnEvent func(forwarding.Event)
-	// RunCatchUp, if set, must call catchUp on any goroutine and wait for it. catchUp
-	// runs the iterations of a loop that has fallen behind.
-	RunCatchUp func(catchUp func())
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 }
@@ -83,19 +79,16 @@ type Node struct {
 	installed atomic.Pointer[nodeapi.Position]
 
 	// Only the event loop uses the remaining fields.
-	engine              *forwarding.Engine
-	gateway             Gateway
-	tables              tableChannel
-	socket              *udpbatch.Socket
-	reader              *udpbatch.Reader
-	transmitter         *transmitter
-	neighboursByAddress map[netip.AddrPort]*neighbour
-	emulatedNeighbours  []*neighbour
-	datagrams           [][]byte // a buffer for the arguments of Engine.Receive
-	slabs               *slabAllocator
-	ticker              *ticker
-	counters            LoopCounters
-	rates               rateMeter
+	engine      *forwarding.Engine
+	gateway     Gateway
+	tables      tableChannel
+	socket      udpbatch.Conn
+	transmitter *transmitter
+	datagrams   [][]byte // a buffer for the arguments of Engine.Receive
+	slabs       *slabAllocator
+	ticker      *ticker
+	counters    LoopCounters
+	rates       rateMeter
 	// iteratedAt is the start of the previous iteration.
 	iteratedAt monotime.Time
 }
@@ -104,15 +97,15 @@ type Node struct {
 func New(options Options) (*Node, error) {
 	options.Period = cmp.Or(options.Period, DefaultPeriod)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.RunCatchUp == nil {
-		options.RunCatchUp = func(catchUp func()) { catchUp() }
+	if options.Listen == nil {
+		options.Listen = udpbatch.ListenConn
 	}
 	if options.Period < MinPeriod || options.Period > MaxPeriod {
 		return nil, fmt.Errorf("loop period is %v, must be from %v to %v", options.Period, MinPeriod, MaxPeriod)
 	}
-	socket, err := udpbatch.Listen(options.Address, udpbatch.Options{
+	socket, err := options.Listen(options.Address, udpbatch.Options{
 		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
-		DontFragment: true, Timestamps: options.EmulateLink != nil,
+		DontFragment: true, Destinations: true, CountQueueDrops: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open overlay socket: %w", err)
@@ -125,7 +118,7 @@ func New(options Options) (*Node, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, socket: socket, reader: udpbatch.NewReader(), transmitter: startTransmitter(socket),
+		options: options, socket: socket, transmitter: startTransmitter(socket),
 		ticker: ticker, slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),

@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net"
 	"strings"
 	"testing"
@@ -49,9 +51,9 @@ func TestStreamCrossesARelayAndIsReported(t *testing.T) {
 }
 
 func TestInvalidDatagramsAreCountedAndKeepNoLinkUp(t *testing.T) {
-	authority, recorder := pkitest.NewAuthority(t), &recordingLink{}
+	authority, recorder := pkitest.NewAuthority(t), &recordingConn{}
 	a := startNode(t, authority.IssueCredentials("a", pki.RoleRelay), Options{})
-	b := startNode(t, authority.IssueCredentials("b", pki.RoleRelay), Options{EmulateLink: func(nodeapi.Link) EmulatedLink { return recorder }})
+	b := startNode(t, authority.IssueCredentials("b", pki.RoleRelay), Options{Listen: recorder.listen})
 	connectNodes(a, b)
 	b.waitForStatus("the link to come up", areLinksUp)
 
@@ -90,15 +92,15 @@ func TestLinkNeedsTheNeighboursOwnCertificate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, b := startNode(t, credentials, Options{ID: "a"}), startNode(t, authority.IssueCredentials("b", pki.RoleRelay), Options{})
 			connectNodes(a, b)
-			status := b.waitForStatus("refused handshakes", func(status Status) bool { return status.Engine.UnauthenticatedCount >= 3 })
-			if link := status.Links[0]; link.Up || link.HandshakeError == nil || link.SentBytes > 0 {
-				t.Errorf("link = %+v, expected it down with a handshake error and no answer", link)
+			status := b.waitForStatus("refused handshakes", func(status Status) bool { return status.Links[0].DownReason == "certificate" })
+			if link := status.Links[0]; link.Up || !strings.Contains(link.DownDetail, "certificate") || link.ReceivedBytes > 0 {
+				t.Errorf("link = %+v, expected it down with the certificate's error and no authenticated byte", link)
 			}
 		})
 	}
 }
 
-func TestRemovedNeighbourBecomesAnUnknownSource(t *testing.T) {
+func TestRemovedNeighbourLosesItsSession(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	a, b := startNode(t, authority.IssueCredentials("a", pki.RoleRelay), Options{}), startNode(t, authority.IssueCredentials("b", pki.RoleRelay), Options{})
 	connectNodes(a, b)
@@ -107,7 +109,38 @@ func TestRemovedNeighbourBecomesAnUnknownSource(t *testing.T) {
 
 	b.installTable(nil)
 	a.waitForStatus("the link to go down", func(status Status) bool { return !areLinksUp(status) })
-	b.waitForStatus("dropped datagrams", func(status Status) bool { return status.Loop.UnknownSourceCount > before.Loop.UnknownSourceCount })
+	b.waitForStatus("dropped datagrams", func(status Status) bool { return status.Engine.UnknownSessionCount > before.Engine.UnknownSessionCount })
+}
+
+func TestLinkComesUpOnSecondaryAddressesOfWildcardListeners(t *testing.T) {
+	authority, options := pkitest.NewAuthority(t), Options{Address: ":0"}
+	nodes := []*testNode{startNode(t, authority.IssueCredentials("a", pki.RoleRelay), options), startNode(t, authority.IssueCredentials("b", pki.RoleRelay), options)}
+	for index, node := range nodes {
+		// The kernel selects 127.0.0.1 as the source address.
+		peer := nodes[1-index]
+		entry := nodeapi.Link{Peer: peer.options.ID, Address: fmt.Sprintf("127.0.0.%d:%d", 2+index, peer.Address().Port()), CapacityBps: 1e9, MTU: 1500}
+		if err := node.Apply(t.Context(), &nodeapi.Update{Links: []nodeapi.Link{entry}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, node := range nodes {
+		node.waitForStatus("the link to come up", areLinksUp)
+	}
+}
+
+func TestSendErrorIsReportedAndLogged(t *testing.T) {
+	var log bytes.Buffer
+	node := startNode(t, pkitest.NewAuthority(t).IssueCredentials("a", pki.RoleRelay), Options{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	// The kernel refuses to send to port 0.
+	if err := node.Apply(t.Context(), &nodeapi.Update{Links: []nodeapi.Link{{Peer: "b", Address: "127.0.0.1:0", CapacityBps: 1e9, MTU: 1500}}}); err != nil {
+		t.Fatal(err)
+	}
+	node.waitForStatus("a diagnosis", func(status Status) bool { return status.Links[0].DownReason == "send-error" })
+	report, _ := node.BuildReport(t.Context(), false)
+	const expected = "send to 127.0.0.1:0: invalid argument"
+	if node.stop(); report.Links[0].DownDetail != expected || strings.Count(log.String(), expected) != 1 {
+		t.Errorf("report has %+v and the log %q, expected %q once in each", report.Links, log.String(), expected)
+	}
 }
 
 func TestNewRejectsInvalidOptions(t *testing.T) {

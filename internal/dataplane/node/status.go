@@ -17,8 +17,6 @@ type LoopCounters struct {
 	BusyTime time.Duration
 	// MaxLateness is the longest delay of an iteration. A large value means that the host was saturated or paused.
 	MaxLateness time.Duration
-	// UnknownSourceCount counts the datagrams from addresses that are not neighbours.
-	UnknownSourceCount uint64
 }
 
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
@@ -72,6 +70,11 @@ func (n *Node) handleEvent(event forwarding.Event) {
 	case forwarding.LinkDown:
 		logger.Warn("link is down", "peer", event.Peer, "reason", event.Reason)
 		n.signalChange()
+	case forwarding.LinkDiagnosed:
+		logger.Warn("link cannot come up", "peer", event.Peer, "reason", event.Reason, "detail", event.Detail)
+		n.signalChange()
+	case forwarding.SegmentationFailed:
+		logger.Warn("datagrams with segmentation offload do not reach the peer, so the link sends without it, at a higher CPU cost", "peer", event.Peer)
 	case forwarding.DetourStopped, forwarding.GenerationConfirmed:
 		n.signalChange()
 	case forwarding.LinkSuspected, forwarding.LinkCleared, forwarding.DetourStarted:

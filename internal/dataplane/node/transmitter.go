@@ -1,13 +1,13 @@
 package node
 
 import (
-	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/cpu"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -24,24 +24,16 @@ const (
 
 // lane is the send buffer of one goroutine.
 type lane struct {
-	writer    *udpbatch.Writer
+	writer    udpbatch.Sender
 	sentBytes int
 	_         cpu.CacheLinePad
-}
-
-// destination is the sending side of a link.
-type destination struct {
-	address netip.AddrPort
-	// lane belongs to the goroutine that serves the link in the current Step.
-	lane *lane
 }
 
 // transmitter implements forwarding.Transmitter on a socket. Sealing and sending
 // are most of a relay's work, so a busy one spreads its links over several cores.
 type transmitter struct {
-	socket *udpbatch.Socket
-	// destinations is indexed by forwarding.PeerIndex.
-	destinations []destination
+	// peerLanes holds, for each forwarding.PeerIndex, the lane of the goroutine that serves it in the current Step.
+	peerLanes []*lane
 	// The first lane is the event loop's.
 	lanes      [1 + workerCount]lane
 	isParallel bool
@@ -53,11 +45,11 @@ type transmitter struct {
 	unfinished sync.WaitGroup
 }
 
-func startTransmitter(socket *udpbatch.Socket) *transmitter {
+func startTransmitter(socket udpbatch.Conn) *transmitter {
 	const taskQueueLength = 256
-	started := &transmitter{socket: socket, tasks: make(chan forwarding.PeerIndex, taskQueueLength)}
+	started := &transmitter{tasks: make(chan forwarding.PeerIndex, taskQueueLength)}
 	for index := range started.lanes {
-		started.lanes[index].writer = udpbatch.NewWriter()
+		started.lanes[index].writer = socket.NewSender()
 	}
 	for index := range workerCount {
 		go func() {
@@ -70,27 +62,33 @@ func startTransmitter(socket *udpbatch.Socket) *transmitter {
 }
 
 // Allocate lets the engine seal straight into the send buffer.
-func (t *transmitter) Allocate(peer forwarding.PeerIndex, size int) []byte {
-	target := &t.destinations[peer]
-	target.lane.sentBytes += size
-	return target.lane.writer.Allocate(t.socket, target.address, size)
+func (t *transmitter) Allocate(peer forwarding.PeerIndex, path link.Path, size int) []byte {
+	own := &t.lanes[0]
+	if peer != forwarding.NoPeer {
+		own = t.peerLanes[peer]
+	}
+	own.sentBytes += size
+	return own.writer.Allocate(udpbatch.Route{Source: path.Local, Destination: path.Remote, MaySegment: path.MaySegment}, size)
 }
 
 // forEachPeer is forwarding.Config.ForEachPeer. Every datagram is sent when it returns.
 func (t *transmitter) forEachPeer(peerCount int, transmit func(forwarding.PeerIndex)) {
-	t.addDestinations(peerCount)
+	for len(t.peerLanes) < peerCount {
+		t.peerLanes = append(t.peerLanes, nil)
+	}
 	if t.transmit = transmit; t.isParallel {
 		t.transmitInParallel(peerCount)
 		return
 	}
 	for peer := range forwarding.PeerIndex(peerCount) {
-		t.destinations[peer].lane = &t.lanes[0]
+		t.peerLanes[peer] = &t.lanes[0]
 		transmit(peer)
 	}
 	t.lanes[0].writer.Flush()
 }
 
 func (t *transmitter) transmitInParallel(peerCount int) {
+	t.lanes[0].writer.Flush() // The workers may take every task, and the lane may hold datagrams for NoPeer.
 	t.unfinished.Add(peerCount)
 	for peer := range forwarding.PeerIndex(peerCount) {
 		t.tasks <- peer
@@ -108,7 +106,7 @@ func (t *transmitter) transmitInParallel(peerCount int) {
 
 func (t *transmitter) runTask(peer forwarding.PeerIndex, own *lane) {
 	defer t.unfinished.Done()
-	t.destinations[peer].lane = own
+	t.peerLanes[peer] = own
 	t.transmit(peer)
 	own.writer.Flush()
 }
@@ -122,17 +120,6 @@ func (t *transmitter) selectMode(now monotime.Time) {
 	}
 	t.sentBps = (t.sentBps*rateWindow.Seconds() + float64(sentBytes)*8) / (rateWindow + elapsed).Seconds()
 	t.isParallel, t.measuredAt = sentBytes >= minParallelBatchSize && t.sentBps >= minParallelBps, now
-}
-
-func (t *transmitter) setAddress(peer forwarding.PeerIndex, address netip.AddrPort) {
-	t.addDestinations(int(peer) + 1)
-	t.destinations[peer].address = address
-}
-
-func (t *transmitter) addDestinations(peerCount int) {
-	for len(t.destinations) < peerCount {
-		t.destinations = append(t.destinations, destination{})
-	}
 }
 
 func (t *transmitter) close() { close(t.tasks) }

@@ -6,25 +6,23 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 func TestParallelTransmissionKeepsEachPeersOrder(t *testing.T) {
 	const peerCount, stepCount, datagramsPerStep = 1 + workerCount, 20, 4
-	socket, err := udpbatch.Listen("127.0.0.1:0", udpbatch.Options{})
+	socket, err := udpbatch.ListenConn("127.0.0.1:0", udpbatch.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer socket.Close()
 	sender := startTransmitter(socket)
 	defer sender.close()
-	for peer := range forwarding.PeerIndex(peerCount) {
-		sender.setAddress(peer, socket.LocalAddress())
-	}
 
 	var sentCounts, receivedCounts [peerCount]byte
-	reader, deadline := udpbatch.NewReader(), time.Now().Add(testTimeout)
+	path, deadline := link.Path{Remote: socket.LocalAddress(), MaySegment: true}, time.Now().Add(testTimeout)
 	for step := range stepCount {
 		sender.isParallel = step%4 != 0
 		var barrier sync.WaitGroup
@@ -34,12 +32,13 @@ func TestParallelTransmissionKeepsEachPeersOrder(t *testing.T) {
 				barrier.Wait() // returns only if all peers are served at once
 			}
 			for range datagramsPerStep {
-				copy(sender.Allocate(peer, 2), []byte{byte(peer), sentCounts[peer]})
+				copy(sender.Allocate(peer, path, 2), []byte{byte(peer), sentCounts[peer]})
 				sentCounts[peer]++
 			}
 		})
 		for receivedCounts != sentCounts && time.Now().Before(deadline) {
-			countDatagramsInOrder(reader.Read(socket), receivedCounts[:])
+			messages, _ := socket.Read(monotime.Now())
+			countDatagramsInOrder(messages, receivedCounts[:])
 		}
 	}
 	if receivedCounts != sentCounts || sentCounts[0] != stepCount*datagramsPerStep {

@@ -25,8 +25,10 @@ type Message struct {
 	// SegmentSize is the size of each datagram in Data. The last one may be shorter.
 	SegmentSize int
 	// Source is never IPv4-mapped and has no zone.
-	Source    netip.AddrPort
-	ArrivedAt monotime.Time
+	Source netip.AddrPort
+	// Destination is the local address of the message, or the zero address. See Options.Destinations.
+	Destination netip.Addr
+	ArrivedAt   monotime.Time
 }
 
 // Datagrams yields the datagrams of the message. It yields nothing for an empty datagram.
@@ -101,9 +103,20 @@ func (h *messageHeader) resetLengths() {
 // next Read. The only errors of an open UDP socket are an empty queue and ICMP
 // errors for earlier sends, so Read reports none.
 func (r *Reader) Read(socket *Socket) []Message {
-	count, _ := socket.transfer(unix.SYS_RECVMMSG, r.headers[:])
+	messages, _ := r.readBatch(socket)
+	return messages
+}
+
+func (r *Reader) readBatch(socket *Socket) (messages []Message, isDrained bool) {
+	if socket.hasErrorQueue && socket.hasFailedCall.Swap(false) {
+		socket.discardQueuedErrors()
+	}
+	count, errno := socket.transfer(unix.SYS_RECVMMSG, r.headers[:], 0)
 	if count == 0 {
-		return nil
+		if errno != unix.EAGAIN {
+			socket.hasFailedCall.Store(true)
+		}
+		return nil, errno == unix.EAGAIN
 	}
 	wallTime, now := time.Now().UnixNano(), monotime.Now()
 	for index := range count {
@@ -113,7 +126,7 @@ func (r *Reader) Read(socket *Socket) []Message {
 		socket.applyControlMessages(message, storage.control[:header.Controllen], wallTime)
 		header.resetLengths()
 	}
-	return r.messages[:count]
+	return r.messages[:count], count < ReadBatchSize
 }
 
 func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime int64) {
@@ -124,6 +137,10 @@ func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime
 			return
 		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO:
 			message.SegmentSize = int(*viewAs[int32](data))
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO:
+			message.Destination = netip.AddrFrom4(viewAs[unix.Inet4Pktinfo](data).Addr)
+		case header.Level == unix.SOL_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			message.Destination = netip.AddrFrom16(viewAs[unix.Inet6Pktinfo](data).Addr).Unmap()
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			// The kernel stamps with the wall clock, so only the age is meaningful.
 			age := time.Duration(wallTime - viewAs[unix.Timespec](data).Nano())

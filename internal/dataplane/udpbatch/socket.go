@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,15 +27,10 @@ type Options struct {
 	Timestamps bool
 	// DontFragment forbids IP fragmentation and ignores the kernel's path MTU estimate.
 	DontFragment bool
-}
-
-// Counters counts the datagrams that a Socket lost.
-type Counters struct {
-	// OverflowCount counts the kernel's drops on a full receive buffer, where one
-	// GRO batch is one drop. The next datagram that arrives updates it.
-	OverflowCount uint64
-	// SendDropCount counts the datagrams that the kernel refused to send.
-	SendDropCount uint64
+	// Destinations sets Message.Destination if the socket is bound to the wildcard address.
+	Destinations bool
+	// CountQueueDrops enables Counters.QueueDropCount, and hides ICMP errors.
+	CountQueueDrops bool
 }
 
 // Socket is a non-blocking UDP socket for a Reader and a Writer.
@@ -44,12 +38,7 @@ type Socket struct {
 	descriptor        int
 	localAddress      netip.AddrPort
 	receiveBufferSize int
-
-	counters        Counters
-	kernelDropCount uint32
-	sendError       unix.Errno
-	// sendDropMutex orders the updates of concurrent Writers.
-	sendDropMutex sync.Mutex
+	dropLog
 }
 
 // Listen opens a socket on address, a host:port.
@@ -97,11 +86,20 @@ func (s *Socket) configure(options Options) error {
 	if options.Timestamps {
 		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	}
-	if options.DontFragment {
-		setOption(unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	// A dual-stack socket needs the options of both families.
+	setIPOption := func(ipv4Name, ipv6Name, value int) {
+		if setOption(unix.SOL_IP, ipv4Name, value); family == unix.AF_INET6 {
+			setOption(unix.SOL_IPV6, ipv6Name, value)
+		}
 	}
-	if options.DontFragment && family == unix.AF_INET6 {
-		setOption(unix.SOL_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	if options.DontFragment {
+		setIPOption(unix.IP_MTU_DISCOVER, unix.IPV6_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	}
+	if options.Destinations && s.localAddress.Addr().IsUnspecified() {
+		setIPOption(unix.IP_PKTINFO, unix.IPV6_RECVPKTINFO, 1)
+	}
+	if s.hasErrorQueue = options.CountQueueDrops; s.hasErrorQueue {
+		setIPOption(unix.IP_RECVERR, unix.IPV6_RECVERR, 1)
 	}
 	return errors.Join(err, s.SetReceiveBufferSize(options.ReceiveBufferSize),
 		s.setBufferSize(unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, options.SendBufferSize))
@@ -127,18 +125,6 @@ func (s *Socket) LocalAddress() netip.AddrPort { return s.localAddress }
 
 // ReceiveBufferSize returns how much of Options.ReceiveBufferSize the kernel granted.
 func (s *Socket) ReceiveBufferSize() int { return s.receiveBufferSize }
-
-// Counters returns the socket's counters.
-func (s *Socket) Counters() Counters { return s.counters }
-
-// TakeSendError returns the cause of the latest send drop since the previous call, or nil.
-func (s *Socket) TakeSendError() error {
-	errno := s.sendError
-	if s.sendError = 0; errno == 0 {
-		return nil
-	}
-	return errno
-}
 
 // Close closes the socket. Later reads return nothing, and later writes are dropped.
 func (s *Socket) Close() error {

@@ -15,8 +15,8 @@ type messageHeader struct {
 	size uint32
 }
 
-// controlSize holds the control messages for a timestamp, a drop count and a segment size.
-const controlSize = 96
+// controlSize holds the control messages for a timestamp, a drop count, a segment size and the destination in both families.
+const controlSize = 160
 
 // messageStorage is the memory, other than the data, that one messageHeader points to.
 type messageStorage struct {
@@ -33,9 +33,9 @@ func (h *messageHeader) attach(storage *messageStorage) {
 // transfer calls recvmmsg or sendmmsg and returns the number of messages moved.
 // The call cannot block, so it bypasses the Go scheduler, which would otherwise
 // wake its monitor thread and hand the processor to another one.
-func (s *Socket) transfer(systemCall uintptr, headers []messageHeader) (int, unix.Errno) {
+func (s *Socket) transfer(systemCall uintptr, headers []messageHeader, flags uintptr) (int, unix.Errno) {
 	count, _, errno := unix.RawSyscall6(systemCall, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+		uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT|flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -46,6 +46,17 @@ func (s *Socket) transfer(systemCall uintptr, headers []messageHeader) (int, uni
 func viewAs[T any](buffer []byte) *T {
 	var value T
 	return (*T)(unsafe.Pointer(unsafe.SliceData(buffer[:unsafe.Sizeof(value)])))
+}
+
+// appendControlMessage appends a control message with value to control, which must have the capacity.
+func appendControlMessage[T any](control []byte, level, messageType int32, value T) []byte {
+	start, size := len(control), int(unsafe.Sizeof(value))
+	control = control[:start+unix.CmsgSpace(size)]
+	header := viewAs[unix.Cmsghdr](control[start:])
+	header.Level, header.Type = level, messageType
+	header.SetLen(unix.CmsgLen(size))
+	*viewAs[T](control[start+unix.CmsgLen(0):]) = value
+	return control
 }
 
 // socketAddress is a struct sockaddr_in or a struct sockaddr_in6.

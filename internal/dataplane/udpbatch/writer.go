@@ -15,21 +15,21 @@ const (
 	maxSegmentCount = 64
 	// maxSegmentSize fills an IPv4 packet of 1,500 bytes. GSO cannot fragment, so larger datagrams go singly.
 	maxSegmentSize = 1472
-	// segmentOptionSize is the size of the UDP_SEGMENT control message's value.
-	segmentOptionSize = 2
+	// maxSendAttemptCount outlasts the ICMP errors for other destinations, each of which fails one call.
+	maxSendAttemptCount = 4
 )
 
-// run is consecutive datagrams to one destination that the kernel takes as one
+// run is consecutive datagrams on one route that the kernel takes as one
 // message. All but the last have segmentSize bytes.
 type run struct {
-	destination               netip.AddrPort
+	Route
 	start, end                int
 	segmentSize, segmentCount int
 }
 
-func (r *run) canAppend(destination netip.AddrPort, size int) bool {
+func (r *run) canAppend(route *Route, size int) bool {
 	byteCount := r.end - r.start
-	return size > 0 && size <= r.segmentSize && r.segmentSize <= maxSegmentSize && destination == r.destination &&
+	return size > 0 && size <= r.segmentSize && r.segmentSize <= maxSegmentSize && r.MaySegment && *route == r.Route &&
 		byteCount == r.segmentSize*r.segmentCount && r.segmentCount < maxSegmentCount && byteCount+size <= MaxDatagramSize
 }
 
@@ -50,9 +50,6 @@ func NewWriter() *Writer {
 	writer := &Writer{buffer: make([]byte, flushSize+MaxDatagramSize), runs: make([]run, 0, writeBatchSize)}
 	for index := range writer.headers {
 		writer.headers[index].attach(&writer.storage[index])
-		option := viewAs[unix.Cmsghdr](writer.storage[index].control[:])
-		option.Level, option.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		option.SetLen(unix.CmsgLen(segmentOptionSize))
 	}
 	return writer
 }
@@ -62,8 +59,12 @@ func NewWriter() *Writer {
 // because any call may send what is queued. The destination is the zero address
 // for a connected socket. An IPv6 zone must be an interface index.
 func (w *Writer) Allocate(socket *Socket, destination netip.AddrPort, size int) []byte {
-	if socket != w.socket || len(w.runs) == 0 || !w.runs[len(w.runs)-1].canAppend(destination, size) {
-		w.startRun(socket, destination, size)
+	return w.allocate(socket, &Route{Destination: destination, MaySegment: true}, size)
+}
+
+func (w *Writer) allocate(socket *Socket, route *Route, size int) []byte {
+	if socket != w.socket || len(w.runs) == 0 || !w.runs[len(w.runs)-1].canAppend(route, size) {
+		w.startRun(socket, route, size)
 	}
 	last := &w.runs[len(w.runs)-1]
 	start := w.usedSize
@@ -78,12 +79,12 @@ func (w *Writer) Write(socket *Socket, destination netip.AddrPort, datagram []by
 	copy(w.Allocate(socket, destination, len(datagram)), datagram)
 }
 
-func (w *Writer) startRun(socket *Socket, destination netip.AddrPort, segmentSize int) {
+func (w *Writer) startRun(socket *Socket, route *Route, segmentSize int) {
 	if socket != w.socket || len(w.runs) == writeBatchSize || w.usedSize > flushSize {
 		w.Flush()
 	}
 	w.socket = socket
-	w.runs = append(w.runs, run{destination: destination, start: w.usedSize, segmentSize: segmentSize})
+	w.runs = append(w.runs, run{Route: *route, start: w.usedSize, segmentSize: segmentSize})
 }
 
 // Flush sends the queued datagrams. Those that the kernel refuses are dropped and
@@ -93,7 +94,7 @@ func (w *Writer) Flush() {
 		w.prepareHeader(index, w.buffer[queued.start:queued.end])
 	}
 	for index := 0; index < len(w.runs); {
-		sentCount, errno := w.socket.transfer(unix.SYS_SENDMMSG, w.headers[index:len(w.runs)])
+		sentCount, errno := w.socket.send(w.headers[index:len(w.runs)])
 		if index += sentCount; errno != 0 {
 			w.handleSendError(index, errno)
 			index++
@@ -105,14 +106,35 @@ func (w *Writer) Flush() {
 // prepareHeader makes the header at index send data, which is all or part of the run at index.
 func (w *Writer) prepareHeader(index int, data []byte) {
 	queued, header, storage := &w.runs[index], &w.headers[index], &w.storage[index]
-	header.Namelen = storage.address.encode(queued.destination)
+	header.Namelen = storage.address.encode(queued.Destination)
 	storage.vector.Base = &data[:1][0]
 	storage.vector.SetLen(len(data))
-	header.SetControllen(0)
+	control := storage.control[:0]
 	if len(data) > queued.segmentSize {
-		*viewAs[uint16](storage.control[unix.CmsgLen(0):]) = uint16(queued.segmentSize)
-		header.SetControllen(unix.CmsgSpace(segmentOptionSize))
+		control = appendControlMessage(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(queued.segmentSize))
 	}
+	if source := queued.Source; source.Is4() {
+		control = appendControlMessage(control, unix.SOL_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: source.As4()})
+	} else if source.Is6() {
+		control = appendControlMessage(control, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: source.As16()})
+	}
+	header.SetControllen(len(control))
+}
+
+// isCongestion reports whether a send has failed because a queue of the host is full.
+func isCongestion(errno unix.Errno) bool { return errno == unix.EAGAIN || errno == unix.ENOBUFS }
+
+// send sends a prefix of headers and returns its length, or the error of the first.
+func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
+	for range maxSendAttemptCount {
+		if count, errno = s.transfer(unix.SYS_SENDMMSG, headers, 0); count < len(headers) {
+			s.hasFailedCall.Store(true)
+		}
+		if errno == 0 || isCongestion(errno) || !s.hasErrorQueue {
+			break
+		}
+	}
+	return count, errno
 }
 
 // handleSendError sends the datagrams of a refused run singly. GSO fails where
@@ -120,21 +142,14 @@ func (w *Writer) prepareHeader(index int, data []byte) {
 // that needs fragmentation.
 func (w *Writer) handleSendError(index int, errno unix.Errno) {
 	refused := &w.runs[index]
-	if refused.segmentCount == 1 || errno == unix.EAGAIN {
-		w.socket.countSendDrops(refused.segmentCount, errno)
+	if refused.segmentCount == 1 || isCongestion(errno) {
+		w.socket.countSendDrops(refused.Destination, refused.segmentCount, errno)
 		return
 	}
 	for datagram := range slices.Chunk(w.buffer[refused.start:refused.end], refused.segmentSize) {
 		w.prepareHeader(index, datagram)
-		if _, errno := w.socket.transfer(unix.SYS_SENDMMSG, w.headers[index:index+1]); errno != 0 {
-			w.socket.countSendDrops(1, errno)
+		if _, errno := w.socket.send(w.headers[index : index+1]); errno != 0 {
+			w.socket.countSendDrops(refused.Destination, 1, errno)
 		}
 	}
-}
-
-func (s *Socket) countSendDrops(datagramCount int, errno unix.Errno) {
-	s.sendDropMutex.Lock()
-	defer s.sendDropMutex.Unlock()
-	s.counters.SendDropCount += uint64(datagramCount)
-	s.sendError = errno
 }

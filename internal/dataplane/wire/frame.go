@@ -5,7 +5,7 @@ import "encoding/binary"
 // FrameType is the first byte of a frame. The size of the frame's fields follows it, in two bytes.
 type FrameType uint8
 
-// Frame types. Frames can share a datagram, in which a Hello must be the first.
+// Frame types. Frames can share a datagram, in which a Hello, SegmentProbe or SegmentAck must be the first.
 const (
 	// FramePadding has no size field and extends to the end of the datagram.
 	FramePadding FrameType = iota
@@ -16,6 +16,8 @@ const (
 	FrameRepairRequest
 	FrameExpired
 	FrameTable
+	FrameSegmentProbe
+	FrameSegmentAck
 )
 
 const frameHeaderSize = 3

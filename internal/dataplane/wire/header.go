@@ -11,8 +11,9 @@ import (
 	"fmt"
 )
 
-// Version is the wire format version. It is the first byte of each datagram.
-const Version = 3
+// Format is the first byte of each datagram. It stands for the layout of the Header and the
+// handshake, which later releases keep. What they add is negotiated as a VersionRange.
+const Format = 3
 
 // Sizes in bytes.
 const (
@@ -29,6 +30,9 @@ const (
 	// MaxFramesSize is the largest plaintext of one datagram on any link.
 	MaxFramesSize = MaxDatagramSize - HeaderSize - TagSize
 
+	// MinMTU is the smallest MTU of any link.
+	MinMTU = 1200
+
 	maxMTU          = 1500
 	ipv6UDPOverhead = 48
 )
@@ -36,11 +40,11 @@ const (
 // ErrMalformed reports a datagram or frame that is truncated or has an unknown type.
 var ErrMalformed = errors.New("malformed datagram")
 
-// VersionError reports a datagram of another wire format version.
-type VersionError uint8
+// FormatError reports a datagram of another wire format.
+type FormatError uint8
 
-func (v VersionError) Error() string {
-	return fmt.Sprintf("wire format version is %d, this node supports %d", uint8(v), Version)
+func (v FormatError) Error() string {
+	return fmt.Sprintf("the peer uses wire format %d and this node uses %d; upgrade the older one", uint8(v), Format)
 }
 
 // MaxPlaintextSize returns how many bytes of frames fit one IPv4 or IPv6 packet of size mtu.
@@ -58,12 +62,17 @@ type DatagramType uint8
 const (
 	HandshakeRequest DatagramType = iota + 1
 	HandshakeResponse
+	HandshakeConfirm
+	HandshakeRefusal
 	// Transport carries frames.
 	Transport
 	// Packet carries one stream packet, and KeyedPacket also the key of its payload.
 	Packet
 	KeyedPacket
 )
+
+// IsSealed reports whether a datagram belongs to an established session, and not to a handshake.
+func (t DatagramType) IsSealed() bool { return t >= Transport }
 
 // GetPayloadOffset returns where a datagram's sealed payload starts, or zero if it has none.
 func (t DatagramType) GetPayloadOffset() int {
@@ -73,34 +82,51 @@ func (t DatagramType) GetPayloadOffset() int {
 	return HeaderSize + packetIDSize + int(t-Packet)*keySize + TagSize
 }
 
+const (
+	counterBits = 56
+	// MaxCounter is the highest Header.Counter. At ten million datagrams a second, it lasts for 228 years.
+	MaxCounter = 1<<counterBits - 1
+)
+
 // Header is the cleartext start of a datagram. Its encoding is also the AEAD
 // nonce, which authenticates it.
 type Header struct {
-	Type  DatagramType
-	KeyID uint16
+	Type DatagramType
+	// SessionIndex is what the receiver has chosen for the session. A request has the index that its reply needs.
+	SessionIndex uint16
+	KeyID        uint8
 	// Counter numbers a sender's sealed datagrams. It continues across keys.
 	Counter uint64
 }
 
 // Append appends the encoded header to buffer.
 func (h Header) Append(buffer []byte) []byte {
-	buffer = append(buffer, Version, byte(h.Type))
-	buffer = binary.BigEndian.AppendUint16(buffer, h.KeyID)
-	return binary.BigEndian.AppendUint64(buffer, h.Counter)
+	buffer = append(buffer, Format, byte(h.Type))
+	buffer = binary.BigEndian.AppendUint16(buffer, h.SessionIndex)
+	return binary.BigEndian.AppendUint64(buffer, uint64(h.KeyID)<<counterBits|h.Counter)
 }
 
-// ParseHeader decodes the first HeaderSize bytes of datagram.
+// ParseSessionIndex returns the session index of datagram, and whether it is a sealed datagram of this format.
+func ParseSessionIndex(datagram []byte) (index uint16, isSealed bool) {
+	if len(datagram) < HeaderSize {
+		return 0, false
+	}
+	return binary.BigEndian.Uint16(datagram[2:]), datagram[0] == Format && DatagramType(datagram[1]).IsSealed()
+}
+
+// ParseHeader decodes the first HeaderSize bytes of datagram. If it succeeds, at least SealOverhead bytes follow them.
 func ParseHeader(datagram []byte) (Header, error) {
-	if len(datagram) < HeaderSize+TagSize || len(datagram) > MaxDatagramSize {
+	if len(datagram) < HeaderSize+SealOverhead || len(datagram) > MaxDatagramSize {
 		return Header{}, ErrMalformed
 	}
-	if datagram[0] != Version {
-		return Header{}, VersionError(datagram[0])
+	if datagram[0] != Format {
+		return Header{}, FormatError(datagram[0])
 	}
 	header := Header{
-		Type:    DatagramType(datagram[1]),
-		KeyID:   binary.BigEndian.Uint16(datagram[2:]),
-		Counter: binary.BigEndian.Uint64(datagram[4:]),
+		Type:         DatagramType(datagram[1]),
+		SessionIndex: binary.BigEndian.Uint16(datagram[2:]),
+		KeyID:        datagram[4],
+		Counter:      binary.BigEndian.Uint64(datagram[4:]) & MaxCounter,
 	}
 	if header.Type < HandshakeRequest || header.Type > KeyedPacket || len(datagram) < header.Type.GetPayloadOffset()+SealOverhead {
 		return Header{}, ErrMalformed

@@ -108,8 +108,8 @@ func TestTruncatedFramesAreMalformed(t *testing.T) {
 }
 
 func TestParseHeader(t *testing.T) {
-	header := Header{Type: Transport, KeyID: 513, Counter: 1 << 50}
-	valid := append(header.Append(nil), make([]byte, TagSize)...)
+	header := Header{Type: Transport, SessionIndex: 513, KeyID: 255, Counter: 1 << 50}
+	valid := append(header.Append(nil), make([]byte, SealOverhead)...)
 	replaceByte := func(index int, value byte) []byte {
 		changed := bytes.Clone(valid)
 		changed[index] = value
@@ -119,12 +119,12 @@ func TestParseHeader(t *testing.T) {
 		datagram []byte
 		expected error
 	}{
-		"valid":           {valid, nil},
-		"truncated":       {valid[:len(valid)-1], ErrMalformed},
-		"oversized":       {append(bytes.Clone(valid), make([]byte, MaxDatagramSize)...), ErrMalformed},
-		"no payload":      {replaceByte(1, byte(Packet)), ErrMalformed},
-		"unknown type":    {replaceByte(1, 9), ErrMalformed},
-		"unknown version": {replaceByte(0, 1), VersionError(1)},
+		"valid":        {valid, nil},
+		"truncated":    {valid[:len(valid)-1], ErrMalformed},
+		"oversized":    {append(bytes.Clone(valid), make([]byte, MaxDatagramSize)...), ErrMalformed},
+		"no payload":   {replaceByte(1, byte(Packet)), ErrMalformed},
+		"unknown type": {replaceByte(1, 9), ErrMalformed},
+		"other format": {replaceByte(0, 2), FormatError(2)},
 	} {
 		actual, err := ParseHeader(test.datagram)
 		if !errors.Is(err, test.expected) || (err == nil && actual != header) {

@@ -119,6 +119,9 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	if err := c.createClients(); err != nil {
 		return err
 	}
+	if err := c.setLinks(ctx, c.Topology); err != nil {
+		return err
+	}
 	c.logger.Info("starting nodes", "managers", len(c.Topology.Managers), "relays", len(c.saved.Launched.Relays),
 		"gateways", len(c.saved.Launched.Sites), "hosts", len(c.hosts), "directory", c.Directory)
 	if err := c.startNodes(ctx, isNew); err != nil {

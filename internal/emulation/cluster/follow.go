@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
@@ -16,10 +17,13 @@ import (
 const topologyPollInterval = 250 * time.Millisecond
 
 // followTopology gives each relay and site that an operator adds without an address
-// a process on the local host, and stops those that an operator removes, until ctx ends.
+// a process on the local host, stops those that an operator removes, and updates the
+// emulated links, until ctx ends.
 func (c *Cluster) followTopology(ctx context.Context) {
 	var followedVersion uint64
 	removedNodes := map[string]bool{}
+	changes := make(chan struct{}, 1)
+	go c.signalTopologyChanges(ctx, changes)
 	for ticks := time.Tick(topologyPollInterval); ctx.Err() == nil; {
 		status, err := c.Client.WithStaleReads().WithRetryTimeout(0).GetStatus(ctx)
 		if err == nil && status.TopologyVersion > followedVersion {
@@ -31,7 +35,23 @@ func (c *Cluster) followTopology(ctx context.Context) {
 		}
 		select {
 		case <-ticks:
+		case <-changes:
 		case <-ctx.Done():
+		}
+	}
+}
+
+// signalTopologyChanges follows the events, so that an emulated link changes about when its nodes do, and not at the next poll.
+func (c *Cluster) signalTopologyChanges(ctx context.Context, changes chan<- struct{}) {
+	for sequence := uint64(0); ctx.Err() == nil; {
+		events, err := c.Client.ListEventsAfter(ctx, sequence, time.Second)
+		if err != nil {
+			_ = ctxtime.Sleep(ctx, topologyPollInterval) // The loop checks ctx.
+		}
+		for _, event := range events {
+			if sequence = event.Sequence; event.Kind == api.EventTopologyChanged && len(changes) == 0 {
+				changes <- struct{}{}
+			}
 		}
 	}
 }
@@ -42,7 +62,10 @@ func (c *Cluster) matchTopology(ctx context.Context, removedNodes map[string]boo
 		return err
 	}
 	lacksAddress := slices.ContainsFunc(slices.Concat(network.Relays, network.Sites), func(node api.TopologyNode) bool { return node.Address == "" })
-	if err := c.matchProcesses(ctx, network, removedNodes); err != nil || !lacksAddress {
+	if err := c.matchProcesses(ctx, network, removedNodes); err != nil {
+		return err
+	}
+	if err := c.setLinks(ctx, network); err != nil || !lacksAddress {
 		return err
 	}
 	_, err = c.Client.ApplyTopology(ctx, network)

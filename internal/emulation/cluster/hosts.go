@@ -9,6 +9,7 @@ import (
 	"net/rpc"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
@@ -20,12 +21,9 @@ const (
 
 	// Nodes that share cores need a longer loop period than a real node, because
 	// wake-ups are most of their CPU time. Only gateways get the longest: a path has many relays.
-	dedicatedLoopPeriod        = time.Millisecond
 	sharedLoopPeriod           = 2 * time.Millisecond
 	oversubscribedLoopPeriod   = 4 * time.Millisecond
 	oversubscribedNodesPerCore = 4
-	// Each hop of a detour waits for two ticks. With fewer relays, a shorter period is not worth its CPU time.
-	minDedicatedRelayCount = 4
 	// A host with minBatchNodeCount nodes is taken to be dedicated to the cluster.
 	minBatchNodeCount = 48
 )
@@ -60,7 +58,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		nodeCounts[index]++
 	}
 	for index, connection := range c.hosts {
-		period := selectLoopPeriod(nodeCounts[index], coreCounts[index], len(c.Topology.Relays))
+		period := selectLoopPeriod(nodeCounts[index], coreCounts[index])
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
 			ClockOrigin:       origin + clockOffsets[index],
 			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, min(period, sharedLoopPeriod)),
@@ -95,12 +93,13 @@ func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, cl
 	return coreCount, clockOffset, nil
 }
 
-func selectLoopPeriod(nodeCount, coreCount, relayCount int) time.Duration {
+// selectLoopPeriod returns the default of a real node if each node has a core.
+func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
 	switch {
 	case nodeCount > oversubscribedNodesPerCore*coreCount:
 		return oversubscribedLoopPeriod
-	case nodeCount > coreCount, relayCount < minDedicatedRelayCount:
+	case nodeCount > coreCount:
 		return sharedLoopPeriod
 	}
-	return dedicatedLoopPeriod
+	return node.DefaultPeriod
 }

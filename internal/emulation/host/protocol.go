@@ -6,6 +6,7 @@ package host
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
@@ -29,6 +30,8 @@ const (
 	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
 	// ApplyNodeFault kills, pauses, slows, resumes or restarts a node, and returns when it began to.
 	ApplyNodeFault procedure.Method[NodeFault, time.Duration] = "ApplyNodeFault"
+	// SetLinks replaces the emulated links, also for nodes that start later.
+	SetLinks procedure.Method[IncomingLinks, procedure.None] = "SetLinks"
 	// SetConditions replaces the faults of one direction of a link. They outlast restarts.
 	SetConditions procedure.Method[ArcConditions, procedure.None] = "SetConditions"
 
@@ -70,6 +73,9 @@ type NodeFault struct {
 	// StopTime and RunTime are the duty cycle of a slow node.
 	StopTime, RunTime time.Duration
 }
+
+// IncomingLinks is the request of SetLinks: by node id, the links that lead to that node.
+type IncomingLinks map[string][]nodeapi.Link
 
 // ArcConditions is the request of SetConditions. The node To runs on the host.
 type ArcConditions struct {

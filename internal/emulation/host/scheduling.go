@@ -7,12 +7,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// gatewayNiceIncrement gives a relay twice the CPU share of a gateway. Both add priority.NiceIncrement themselves.
-const gatewayNiceIncrement = 3
+const (
+	// nodeNiceIncrement favours the launcher, whose outside clients stand for equipment with its own processor.
+	nodeNiceIncrement = 8
+	// gatewayNiceIncrement gives a relay twice the CPU share of a gateway.
+	gatewayNiceIncrement = 3
+)
 
 // scheduling is how a node's process competes for the host's cores.
 type scheduling struct {
@@ -39,7 +42,7 @@ func (s scheduling) startCommand(command *exec.Cmd) error {
 func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 	// Nice values apply only within a session. A process group also keeps the terminal's signals away.
 	command.SysProcAttr.Setsid, command.SysProcAttr.Setpgid = false, true
-	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(priority.GetNiceValue())}
+	attributes := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(getNiceValue() + nodeNiceIncrement)}
 	switch s.role {
 	case pki.RoleGateway:
 		attributes.Nice += gatewayNiceIncrement
@@ -52,8 +55,15 @@ func (s scheduling) prepareBatchCommand(command *exec.Cmd) {
 // inheritNiceValue makes "nice treecast" apply to a node. Linux divides the CPU between
 // sessions first (see autogroup in sched(7)), and a new session starts at nice 0.
 func inheritNiceValue(pid int) {
-	if value := priority.GetNiceValue(); value != 0 {
+	if value := getNiceValue(); value != 0 {
 		// The kernel may have no autogroups, and limits how often an unprivileged user changes one.
 		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, value), privateFileMode)
 	}
+}
+
+// getNiceValue returns the nice value of the calling thread.
+func getNiceValue() int {
+	const defaultPriority = 20                            // getpriority(2) returns this minus the nice value
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // It cannot fail for the caller.
+	return defaultPriority - priority
 }

@@ -7,13 +7,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 func TestBatchSchedulingFavoursRelays(t *testing.T) {
 	const maxNiceValue = 19
-	launcherValue := priority.GetNiceValue()
+	launcherValue := getNiceValue()
 	for role, increment := range map[pki.Role]int{pki.RoleRelay: 0, pki.RoleGateway: gatewayNiceIncrement, pki.RoleManager: 0} {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		command.SysProcAttr = newCommand().SysProcAttr
@@ -23,15 +22,15 @@ func TestBatchSchedulingFavoursRelays(t *testing.T) {
 		}
 		attributes, err := unix.SchedGetAttr(command.Process.Pid, 0)
 		started.stop(syscall.SIGKILL)
-		expected, policy := min(launcherValue+increment, maxNiceValue), uint32(unix.SCHED_BATCH)
+		expected, policy := min(launcherValue+nodeNiceIncrement+increment, maxNiceValue), uint32(unix.SCHED_BATCH)
 		if role == pki.RoleManager {
-			policy = unix.SCHED_IDLE
+			expected, policy = launcherValue, unix.SCHED_IDLE // This policy ignores a new nice value.
 		}
 		if err != nil || attributes.Policy != policy || int(attributes.Nice) != expected {
 			t.Errorf("%s has %+v (%v), expected policy %d at nice %d", role, attributes, err, policy, expected)
 		}
 	}
-	if value := priority.GetNiceValue(); value != launcherValue {
+	if value := getNiceValue(); value != launcherValue {
 		t.Errorf("the launcher's nice value changed from %d to %d", launcherValue, value)
 	}
 }

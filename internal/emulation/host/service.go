@@ -49,6 +49,7 @@ type service struct {
 
 	mutex sync.Mutex
 	nodes map[string]*node
+	links IncomingLinks
 	exits []history.Exit
 	// outsideRates and inputAddresses describe the outside senders, by stream.
 	outsideRates   probe.Rates
@@ -116,6 +117,9 @@ func (s *service) installNode(spec NodeSpec) (*node, error) {
 		id: spec.ID, directory: config.GetBundleDirectory(s.Directory, spec.ID),
 		settings: instrument.Settings{StartOptions: s.startOptions, Conditions: map[string]wan.Conditions{}, Rates: probe.Rates{}},
 	}
+	s.mutex.Lock()
+	n.settings.Links = s.links[spec.ID]
+	s.mutex.Unlock()
 	n.onExit = func(status string) { s.recordExit(n, status) }
 	if err := writeBundle(n.directory, spec.Bundle); err != nil {
 		return nil, err
@@ -157,6 +161,17 @@ func (s *service) ApplyNodeFault(fault NodeFault, at *time.Duration) error {
 		*at, err = target.applyFault(fault, s.clock)
 	}
 	return err
+}
+
+func (s *service) SetLinks(links IncomingLinks, _ *procedure.None) error {
+	s.mutex.Lock()
+	s.links = links
+	s.mutex.Unlock()
+	mapNodes(s, func(n *node) procedure.None {
+		n.changeSettings(func(settings *instrument.Settings) { settings.Links = links[n.id] })
+		return procedure.None{}
+	})
+	return nil
 }
 
 func (s *service) SetConditions(arc ArcConditions, _ *procedure.None) error {

@@ -1,5 +1,5 @@
 // Package instrument runs a relay or gateway of an emulated cluster: the
-// production daemon with emulated links, probes, and a connection over which
+// production daemon with a socket behind emulated links, probes, and a connection over which
 // the launcher applies link faults and reads measurements.
 package instrument
 
@@ -13,13 +13,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/daemon"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
-	"github.com/palomar-broadcast/treecast/internal/emulation/priority"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -71,17 +68,6 @@ func Run(ctx context.Context, options daemon.Options) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if s.options.IsBatchScheduled {
-		thread, err := priority.ReserveThread()
-		if err != nil {
-			return err
-		}
-		options.RunCatchUp = thread.Run
-		// An idle relay has no room for it within its 64 MiB.
-		if options.Config.Role == pki.RoleGateway {
-			prefault.PopulateHeap()
-		}
-	}
 	return daemon.Run(ctx, s.extendOptions(options))
 }
 
@@ -89,7 +75,7 @@ func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	if options.Period = s.options.GatewayLoopPeriod; options.Config.Role == pki.RoleRelay {
 		options.Period = s.options.RelayLoopPeriod
 	}
-	options.EmulateLink = func(link nodeapi.Link) node.EmulatedLink { return s.network.ConfigureLink(link) }
+	options.Listen = s.network.Listen
 	options.OnEvent = s.recordEvent
 	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}
 	options.Gateway.DisablePolicer = s.options.DisablePolicer
@@ -112,6 +98,7 @@ func (s *service) Configure(settings Settings, _ *procedure.None) error {
 		defer close(s.configured)
 	}
 	s.version = settings.Version
+	s.network.SetLinks(settings.Links)
 	for peer, conditions := range settings.Conditions {
 		s.network.SetConditions(peer, conditions)
 	}

@@ -3,6 +3,7 @@ package instrument
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
@@ -28,7 +29,7 @@ const (
 type StartOptions struct {
 	// ClockOrigin is the argument of probe.NewClock on the node's host.
 	ClockOrigin time.Duration
-	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH, and each catch up at a higher priority.
+	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH.
 	IsBatchScheduled                   bool
 	RelayLoopPeriod, GatewayLoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
@@ -40,6 +41,8 @@ type Settings struct {
 	// Version orders the calls, which a paused node executes in any order.
 	Version uint64
 	StartOptions
+	// Links holds the links that lead to the node.
+	Links []nodeapi.Link
 	// Conditions holds the faults of the link from each peer that has ever had one.
 	Conditions map[string]wan.Conditions
 	Rates      probe.Rates

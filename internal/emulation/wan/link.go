@@ -2,8 +2,8 @@
 // queue that drains at the link's capacity, then delay and faults.
 //
 // A link counts wire bytes and knows nothing of streams, so an overbooked link
-// shows as queue drops. The package does no I/O and reads no clock, so it runs in
-// real and in virtual time.
+// shows as queue drops. A Link does no I/O and reads no clock, so it also runs in
+// virtual time. Network.Listen puts links in front of a real socket.
 package wan
 
 import (

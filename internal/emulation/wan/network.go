@@ -3,6 +3,7 @@ package wan
 import (
 	"hash/crc32"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -13,6 +14,8 @@ type Network struct {
 	seed  uint64
 	mutex sync.Mutex
 	links map[string]*Link
+	// changedLinks passes the argument of SetLinks to the socket's goroutine.
+	changedLinks atomic.Pointer[[]nodeapi.Link]
 }
 
 // NewNetwork returns a network whose links draw their faults from seed.
@@ -20,9 +23,12 @@ func NewNetwork(seed uint64) *Network {
 	return &Network{seed: seed, links: map[string]*Link{}}
 }
 
-// ConfigureLink applies properties to the link from properties.Peer and returns
+// SetLinks replaces the links of the socket from its next Read on. The caller must not modify them afterwards.
+func (n *Network) SetLinks(links []nodeapi.Link) { n.changedLinks.Store(&links) }
+
+// configureLink applies properties to the link from properties.Peer and returns
 // that link. Only the goroutine that enqueues on the link may call it.
-func (n *Network) ConfigureLink(properties nodeapi.Link) *Link {
+func (n *Network) configureLink(properties nodeapi.Link) *Link {
 	link := n.getOrAddLink(properties.Peer)
 	link.Configure(properties)
 	return link

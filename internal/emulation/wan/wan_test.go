@@ -139,8 +139,8 @@ func TestSeedDeterminesTheFaults(t *testing.T) {
 func TestNetworkKeepsConditionsSetBeforeALinkIsConfigured(t *testing.T) {
 	network := NewNetwork(1)
 	network.SetConditions(testLink.Peer, Conditions{Cut: true})
-	transferDatagrams(network.ConfigureLink(testLink), transmissionTime)
-	transferDatagrams(network.ConfigureLink(nodeapi.Link{Peer: "b", CapacityBps: 100e6, MTU: 1200}), transmissionTime)
+	transferDatagrams(network.configureLink(testLink), transmissionTime)
+	transferDatagrams(network.configureLink(nodeapi.Link{Peer: "b", CapacityBps: 100e6, MTU: 1200}), transmissionTime)
 	if counters, expected := network.Counters(), (Counters{FaultDropCount: sentCount, MTUDropCount: sentCount}); counters != expected {
 		t.Errorf("Counters = %+v, expected %+v", counters, expected)
 	}

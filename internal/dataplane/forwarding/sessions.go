@@ -1,0 +1,137 @@
+package forwarding
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"syscall"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// NoPeer is the PeerIndex of a datagram that belongs to no link of the table. Step sends these before it calls ForEachPeer.
+const NoPeer PeerIndex = -1
+
+// sessionTable connects the link sessions to their peers. A datagram names its
+// session by an index, so its source address does not matter.
+type sessionTable struct {
+	endpoint *link.Endpoint
+	// listed holds the peer of each link in the node's table, by session index.
+	listed map[uint16]*peer
+	// unlisted holds the peers of unlisted.go, which are not among Engine.peers.
+	unlisted []*peer
+	// unlistedLinkIDs holds, by peer id, the link ids that have ever had an unlisted session.
+	unlistedLinkIDs map[string][]string
+}
+
+func newSessionTable(e *Engine) sessionTable {
+	endpoint := link.NewEndpoint(link.EndpointConfig{
+		LocalID: e.config.NodeID, Identity: e.config.Identity, Random: e.config.Random, Versions: wire.GetSupportedVersions(),
+		AllowsUnlisted: e.allowsUnlisted, OpenUnlisted: e.openUnlisted,
+	})
+	return sessionTable{endpoint: endpoint, listed: map[uint16]*peer{}, unlistedLinkIDs: map[string][]string{}}
+}
+
+func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
+	names := make([]link.Name, len(links))
+	for index, entry := range links {
+		names[index] = e.sessions.endpoint.BuildName(entry.Peer, entry.ID)
+	}
+	for _, peer := range e.peers {
+		if peer.session != nil && !slices.Contains(names, peer.session.Name()) {
+			delete(e.sessions.listed, peer.session.Index())
+			peer.session.Close()
+			peer.session = nil
+			peer.setHealth(now, link.Down)
+		}
+	}
+	for index, entry := range links {
+		peer := findPeerByLink(e.peers, names[index])
+		if peer == nil {
+			peer = e.openLink(names[index], entry)
+		}
+		address, _ := netip.ParseAddrPort(entry.Address) // The session's diagnosis reports an invalid address.
+		peer.session.SetAddress(link.Path{Remote: netip.AddrPortFrom(address.Addr().Unmap(), address.Port())})
+		peer.configure(entry)
+		e.adoptUnlisted(now, peer)
+	}
+}
+
+func findPeerByLink(peers []*peer, name link.Name) *peer {
+	for _, peer := range peers {
+		if peer.session != nil && peer.session.Name() == name {
+			return peer
+		}
+	}
+	return nil
+}
+
+// openLink gives a link its session. Routes name a node, and so use the first of parallel links.
+func (e *Engine) openLink(name link.Name, entry nodeapi.Link) *peer {
+	peer := e.getOrAddPeer(entry.Peer)
+	if peer.session != nil {
+		peer = e.addPeer(entry.Peer)
+	}
+	peer.session = e.sessions.endpoint.OpenSession(name, link.Config{Delay: entry.Delay, Allocate: peer.allocate, OnHealthChange: peer.handleHealthChange})
+	e.sessions.listed[peer.session.Index()] = peer
+	return peer
+}
+
+// findListedPeer returns the peer whose session a sealed datagram names, or nil. It is usually the previous datagram's.
+func (t *sessionTable) findListedPeer(datagram []byte, previous *peer) *peer {
+	index, isSealed := wire.ParseSessionIndex(datagram)
+	if !isSealed {
+		return nil
+	}
+	if previous != nil && previous.session.Index() == index {
+		return previous
+	}
+	return t.listed[index]
+}
+
+func (e *Engine) countReceiveError(err error) {
+	switch {
+	case errors.Is(err, link.ErrUnknownSession):
+		e.counters.UnknownSessionCount++
+	case errors.Is(err, link.ErrUnauthenticated):
+		e.counters.UnauthenticatedCount++
+	case errors.Is(err, link.ErrReplayed):
+		e.counters.ReplayedCount++
+	case err != nil:
+		e.counters.MalformedCount++
+	}
+}
+
+// RecordSendError tells the engine that the host refused a datagram to remote.
+func (e *Engine) RecordSendError(now monotime.Time, remote netip.AddrPort, err error) {
+	reason := link.ReasonSendError
+	if errors.Is(err, syscall.EMSGSIZE) {
+		reason = link.ReasonMTU
+	}
+	e.sessions.endpoint.RecordFault(now, remote, reason, fmt.Errorf("send to %s: %w", remote, err))
+}
+
+// stepSessions sends what belongs to no link of the table, and reports each new fault of a link.
+func (e *Engine) stepSessions(now monotime.Time) {
+	e.sessions.endpoint.SendReplies(func(path link.Path, size int) []byte { return e.transmitter.Allocate(NoPeer, path, size) })
+	e.stepUnlisted(now)
+	for _, peer := range e.peers {
+		if peer.session != nil {
+			peer.reportFaults(now)
+		}
+	}
+}
+
+func (p *peer) reportFaults(now monotime.Time) {
+	previousReason, hadFailedSegmentation := p.diagnosis.Reason, p.hasFailedSegmentation
+	if p.diagnosis = p.session.Diagnose(now); p.diagnosis.Reason != previousReason && p.diagnosis.Reason != "" {
+		p.engine.emitEvent(Event{Time: now, Kind: LinkDiagnosed, Peer: p.id, Reason: string(p.diagnosis.Reason), Detail: p.diagnosis.FormatDetail()})
+	}
+	if p.hasFailedSegmentation = p.session.HasFailedSegmentation(now); p.hasFailedSegmentation && !hadFailedSegmentation {
+		p.engine.emitEvent(Event{Time: now, Kind: SegmentationFailed, Peer: p.id})
+	}
+}

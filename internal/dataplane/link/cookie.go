@@ -1,0 +1,58 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	cookieLifetime   = 10 * time.Second
+	cookieSerialSize = 8
+)
+
+// cookieSecrets is the part of a cookie that the responder has computed.
+type cookieSecrets struct {
+	IssuedAt            monotime.Time
+	SendKey, ReceiveKey secretKey
+}
+
+// cookie is the responder's state between its response and the confirm. The initiator
+// holds it, sealed under a key that never leaves the responder's process.
+type cookie struct {
+	cookieSecrets
+	// serial numbers the cookies of an endpoint. It precedes the sealed cookie and is its nonce.
+	serial uint64
+	// peer is the request's payload without the credential, which the responder has verified.
+	peer wire.Handshake
+}
+
+func buildCookieNonce(serial uint64) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, wire.NonceSize-cookieSerialSize), serial)
+}
+
+func (e *Endpoint) sealCookie(secrets cookieSecrets, peer *wire.Handshake) []byte {
+	e.cookieSerial++
+	plaintext, _ := binary.Append(nil, binary.BigEndian, secrets) // It fails only for a type without a fixed size.
+	plaintext = (&wire.Handshake{Parameters: peer.Parameters, SenderID: peer.SenderID, LinkID: peer.LinkID}).Append(plaintext)
+	return e.cookieCipher.Seal(binary.BigEndian.AppendUint64(nil, e.cookieSerial), buildCookieNonce(e.cookieSerial), plaintext, nil)
+}
+
+func (e *Endpoint) openCookie(now monotime.Time, sealed []byte) (cookie, error) {
+	if len(sealed) < cookieSerialSize {
+		return cookie{}, wire.ErrMalformed
+	}
+	opened := cookie{serial: binary.BigEndian.Uint64(sealed)}
+	plaintext, err := e.cookieCipher.Open(nil, buildCookieNonce(opened.serial), sealed[cookieSerialSize:], nil)
+	if err != nil {
+		return cookie{}, ErrUnauthenticated
+	}
+	size, err := binary.Decode(plaintext, binary.BigEndian, &opened.cookieSecrets)
+	if err != nil || now.Sub(opened.IssuedAt) > cookieLifetime {
+		return cookie{}, ErrUnauthenticated
+	}
+	opened.peer, err = wire.ParseHandshake(plaintext[size:])
+	return opened, err
+}

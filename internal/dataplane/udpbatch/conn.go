@@ -1,0 +1,76 @@
+package udpbatch
+
+import (
+	"net/netip"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// Conn is a batch socket as an event loop uses it. No method blocks, and one goroutine calls them all.
+type Conn interface {
+	// Read returns the oldest waiting messages, which are valid until the next Read. isDrained
+	// reports that every datagram that had arrived at now has been returned. It may be false without a message.
+	Read(now monotime.Time) (messages []Message, isDrained bool)
+	// NewSender returns a send buffer. Different Senders may be used concurrently.
+	NewSender() Sender
+	// VisitSendErrors calls visit for each destination to which the host has refused a datagram since the previous call.
+	VisitSendErrors(visit func(destination netip.AddrPort, err error))
+	LocalAddress() netip.AddrPort
+	ReceiveBufferSize() int
+	Counters() Counters
+	Close() error
+}
+
+// Sender collects the datagrams for one Conn and sends them in order.
+type Sender interface {
+	// Allocate queues a datagram of size bytes and returns its buffer, which the caller fills before its next call.
+	Allocate(route Route, size int) []byte
+	// Flush sends the queued datagrams.
+	Flush()
+}
+
+// Route tells how to send a datagram.
+type Route struct {
+	// Source is the zero address to let the kernel select it.
+	Source      netip.Addr
+	Destination netip.AddrPort
+	// MaySegment allows GSO.
+	MaySegment bool
+}
+
+// ListenFunc opens a Conn on address, a host:port.
+type ListenFunc func(address string, options Options) (Conn, error)
+
+// ListenConn is the ListenFunc of a UDP socket.
+func ListenConn(address string, options Options) (Conn, error) {
+	return NewReader().ListenConn(address, options)
+}
+
+// ListenConn is the ListenFunc of a UDP socket whose messages r holds.
+func (r *Reader) ListenConn(address string, options Options) (Conn, error) {
+	socket, err := Listen(address, options)
+	if err != nil {
+		return nil, err
+	}
+	return &socketConn{Socket: socket, reader: r}, nil
+}
+
+type socketConn struct {
+	*Socket
+	reader *Reader
+}
+
+func (c *socketConn) Read(monotime.Time) ([]Message, bool) { return c.reader.readBatch(c.Socket) }
+
+func (c *socketConn) NewSender() Sender { return &socketSender{writer: NewWriter(), socket: c.Socket} }
+
+type socketSender struct {
+	writer *Writer
+	socket *Socket
+}
+
+func (s *socketSender) Allocate(route Route, size int) []byte {
+	return s.writer.allocate(s.socket, &route, size)
+}
+
+func (s *socketSender) Flush() { s.writer.Flush() }

@@ -1,0 +1,139 @@
+package wan
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
+)
+
+// socket wraps a udpbatch.Conn, and passes each datagram that it reads through the link from its source.
+type socket struct {
+	udpbatch.Conn
+	reader  *udpbatch.Reader
+	network *Network
+
+	sources          []*source
+	sourcesByAddress map[netip.AddrPort]*source
+	// due is the result of the latest Read, and offered holds the retained messages that it aliases.
+	due, offered  []udpbatch.Message
+	isDequeueOnly bool
+}
+
+// source is the far end of a link.
+type source struct {
+	link    *Link
+	address netip.AddrPort
+	// retained messages stay in their read buffers until they can be due, which saves the link a copy.
+	retained []retainedMessage
+}
+
+type retainedMessage struct {
+	udpbatch.Message
+	offerAt monotime.Time
+}
+
+// Listen is the udpbatch.ListenFunc of the one socket that the network's links lead to.
+// A datagram from an address without a link arrives unchanged.
+func (n *Network) Listen(address string, options udpbatch.Options) (udpbatch.Conn, error) {
+	options.Timestamps = true // A datagram enters its link when it reaches the kernel, however late it is read.
+	reader := udpbatch.NewReader()
+	conn, err := reader.ListenConn(address, options)
+	if err != nil {
+		return nil, err
+	}
+	return &socket{Conn: conn, reader: reader, network: n}, nil
+}
+
+// Read implements udpbatch.Conn.
+func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
+	for index := range s.offered {
+		s.reader.Release(&s.offered[index])
+	}
+	s.due, s.offered = s.due[:0], s.offered[:0]
+	if links := s.network.changedLinks.Swap(nil); links != nil {
+		s.configureSources(*links)
+	}
+	// Newer datagrams would be copied to queue behind those that are due, and an Offer
+	// overwrites what Dequeue has returned. Every other Read may therefore only dequeue.
+	if s.isDequeueOnly = !s.isDequeueOnly && s.dequeueDatagrams(now); s.isDequeueOnly {
+		return s.due, false
+	}
+	messages, isDrained := s.Conn.Read(now)
+	for index := range messages {
+		s.acceptMessage(now, &messages[index], index)
+	}
+	for _, from := range s.sources {
+		s.offerRetainedMessages(now, from, now)
+	}
+	s.dequeueDatagrams(now)
+	return s.due, isDrained
+}
+
+// configureSources keeps the source of a removed link, which may have datagrams in flight.
+func (s *socket) configureSources(links []nodeapi.Link) {
+	s.sourcesByAddress = map[netip.AddrPort]*source{}
+	for _, properties := range links {
+		link := s.network.configureLink(properties)
+		index := slices.IndexFunc(s.sources, func(other *source) bool { return other.link == link })
+		if index < 0 {
+			index, s.sources = len(s.sources), append(s.sources, &source{link: link})
+		}
+		if address, err := netip.ParseAddrPort(properties.Address); err == nil {
+			s.sources[index].address, s.sourcesByAddress[address] = address, s.sources[index]
+		}
+	}
+}
+
+// acceptMessage takes the message at index of the latest read.
+func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, index int) {
+	from := s.sourcesByAddress[message.Source]
+	if from == nil {
+		s.due = append(s.due, *message)
+		return
+	}
+	datagramCount := len(message.Data) / max(message.SegmentSize, 1)
+	offerAt := message.ArrivedAt.Add(from.link.GetTransitTime(len(message.Data) + (datagramCount+1)*wire.UDPOverhead))
+	if (len(from.retained) > 0 || (now < offerAt && datagramCount > 1)) && s.reader.Retain(index) {
+		from.retained = append(from.retained, retainedMessage{Message: *message, offerAt: offerAt})
+		return
+	}
+	s.offerRetainedMessages(now, from, monotime.Never) // so that the order is kept
+	s.offerMessage(now, from, message)
+}
+
+func (s *socket) offerRetainedMessages(now monotime.Time, from *source, maxOfferAt monotime.Time) {
+	count := 0
+	for ; count < len(from.retained) && from.retained[count].offerAt <= maxOfferAt; count++ {
+		s.offerMessage(now, from, &from.retained[count].Message)
+		s.offered = append(s.offered, from.retained[count].Message)
+	}
+	from.retained = slices.Delete(from.retained, 0, count)
+}
+
+func (s *socket) offerMessage(now monotime.Time, from *source, message *udpbatch.Message) {
+	for datagram := range message.Datagrams() {
+		if from.link.Offer(now, message.ArrivedAt, datagram) {
+			prefetch.Bytes(&datagram[0], uintptr(wire.Packet.GetPayloadOffset())) // A retained message has left the cache.
+			s.deliverDatagram(now, from, datagram)
+		}
+	}
+}
+
+// dequeueDatagrams reports whether the current Read has a message to return.
+func (s *socket) dequeueDatagrams(now monotime.Time) bool {
+	for _, from := range s.sources {
+		for datagram, ok := from.link.Dequeue(now); ok; datagram, ok = from.link.Dequeue(now) {
+			s.deliverDatagram(now, from, datagram)
+		}
+	}
+	return len(s.due) > 0
+}
+
+func (s *socket) deliverDatagram(now monotime.Time, from *source, datagram []byte) {
+	s.due = append(s.due, udpbatch.Message{Data: datagram, SegmentSize: len(datagram), Source: from.address, ArrivedAt: now})
+}
