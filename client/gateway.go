@@ -25,6 +25,8 @@ type gatewayConnection struct {
 	close  context.CancelFunc
 	reader *native.Reader
 	writer *native.Writer
+	// usesCredit is set if the gateway sends native.FrameCredit.
+	usesCredit bool
 }
 
 // CreateTicket returns the address of a stream's gateway and the credential for it.
@@ -40,11 +42,8 @@ func (c *Client) connectGateway(ctx context.Context, id string, spec api.TicketR
 		return nil, err
 	}
 	for deadline := time.Now().Add(c.retryTimeout); ; {
-		socket, canRetry, err := c.upgradeConnection(ctx, ticket)
+		connection, canRetry, err := c.upgradeConnection(ctx, ticket)
 		if err == nil {
-			connection := &gatewayConnection{reader: native.NewReader(socket), writer: native.NewWriter(socket)}
-			connection.ctx, connection.close = context.WithCancel(ctx)
-			context.AfterFunc(connection.ctx, func() { _ = socket.Close() })
 			return connection, nil
 		}
 		if canRetry {
@@ -56,7 +55,7 @@ func (c *Client) connectGateway(ctx context.Context, id string, spec api.TicketR
 	}
 }
 
-func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (socket io.ReadWriteCloser, canRetry bool, err error) {
+func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (connection *gatewayConnection, canRetry bool, err error) {
 	upgrade, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+ticket.Address+native.Path, nil)
 	if err != nil {
 		return nil, false, err
@@ -75,7 +74,12 @@ func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (sock
 		return nil, true, err
 	}
 	if socket, isUpgraded := response.Body.(io.ReadWriteCloser); isUpgraded {
-		return socket, false, nil
+		connection = &gatewayConnection{
+			reader: native.NewReader(socket), writer: native.NewWriter(socket), usesCredit: response.Header.Get(native.CreditHeader) != "",
+		}
+		connection.ctx, connection.close = context.WithCancel(ctx)
+		context.AfterFunc(connection.ctx, func() { _ = socket.Close() })
+		return connection, false, nil
 	}
 	defer response.Body.Close()
 	refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize))

@@ -99,7 +99,7 @@ func (s *Sender) Close() { s.connection.close() }
 
 // writeMessage waits for credit, and buffers the message.
 func (s *Sender) writeMessage(message []byte) error {
-	for s.totalCost >= s.creditLimit.Load() {
+	for s.connection.usesCredit && s.totalCost >= s.creditLimit.Load() {
 		if err := s.connection.writer.Flush(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -127,6 +128,50 @@ func TestNativeReceiverSeesEveryDiscontinuity(t *testing.T) {
 	stream.expectNext("discontinuity (join)")
 	cluster.RunCommand("stream", "delete", "native")
 	stream.expectNext("does not exist")
+}
+
+// countBytes reads messages until the first error.
+func (n nativeStream) countBytes() (byteCount int, err error) {
+	for err == nil {
+		var message []byte
+		message, err = n.receiver.Receive()
+		byteCount += len(message)
+	}
+	return byteCount, err
+}
+
+func TestSendHasBackpressureAndStopsAtOnce(t *testing.T) {
+	const rateMbps, bytesPerSecond = 1.5, 187_500
+	cluster := harness.StartCluster(t, strings.ReplaceAll(harness.MeshTopology, "capacity_mbps: 100,", "capacity_mbps: 2,"))
+	stream := startNativeStream(t, cluster, rateMbps)
+
+	// With their headers, these messages exceed what the source's log holds.
+	const fileSize = 200_000
+	send := harness.NewCommand(t, "send", "native", "--message-size", "1", "--dir", cluster.Directory)
+	send.Stdin = bytes.NewReader(make([]byte, fileSize))
+	startErr := send.Start()
+	byteCount, receiveErr := stream.countBytes()
+	if err := errors.Join(startErr, send.Wait()); err != nil || byteCount != fileSize || !errors.Is(receiveErr, io.EOF) {
+		t.Fatalf("tiny messages: got %d of %d bytes and then %v; send: %v", byteCount, fileSize, receiveErr, err)
+	}
+
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		send = harness.NewCommand(t, "send", "native", "--dir", cluster.Directory)
+		send.Stdin = strings.NewReader(strings.Repeat("a", 60*bytesPerSecond))
+		startedAt := time.Now()
+		if err := send.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for range 100 {
+			stream.expectNext(strings.Repeat("a", 1316))
+		}
+		_, _ = send.Process.Signal(signal), send.Wait()
+		// The stream may have accepted its burst of 1 s, and its rate while the sender ran.
+		maxByteCount := int((time.Since(startedAt) + time.Second).Seconds() * bytesPerSecond)
+		if byteCount, err := stream.countBytes(); byteCount > maxByteCount || !strings.Contains(err.Error(), "sender-abort") {
+			t.Fatalf("%v: got %d more bytes and then %v, expected at most %d and an abort", signal, byteCount, err, maxByteCount)
+		}
+	}
 }
 
 func TestNativeExample(t *testing.T) {

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -14,7 +12,7 @@ import (
 
 const (
 	// defaultMessageSize is seven MPEG-TS packets, which is what decoders expect in a datagram.
-	defaultMessageSize = 1316
+	defaultMessageSize = 7 * tsPacketSize
 	stdioBufferSize    = 256 << 10
 )
 
@@ -27,7 +25,11 @@ func newSendCommand() *cobra.Command {
 		Long: `Send standard input through the source gateway of a stream that has no input URL.
 
 The gateway slows the sender down to the stream's rate, so nothing is dropped. The
-command returns when the stream holds all of the input. Start the receivers first.`,
+command returns when the stream holds all of the input. Start the receivers first.
+Ctrl-C takes the sender off air at once.
+
+MPEG-TS is always cut into whole messages. Other input that pauses in the middle of a
+message is sent after 100 ms.`,
 		Example: "  treecast send match-1 --dir /tmp/cluster < match.ts",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -58,29 +60,5 @@ func sendUntilEnd(sender *client.Sender, input io.Reader, messageSize int) error
 			return err
 		}
 		return sender.Finish()
-	}
-}
-
-// splitIntoMessages sends whatever each read returns, so live input is not delayed. A
-// message never crosses a multiple of messageSize, so a short read does not shift later ones.
-func splitIntoMessages(input io.Reader, messageSize int, send func(...[]byte) error) error {
-	buffer, nextSize := make([]byte, stdioBufferSize/messageSize*messageSize), messageSize
-	var messages [][]byte
-	for {
-		readSize, readErr := input.Read(buffer)
-		messages = messages[:0]
-		for rest := buffer[:readSize]; len(rest) > 0; {
-			size := min(nextSize, len(rest))
-			messages, rest = append(messages, rest[:size]), rest[size:]
-			if nextSize -= size; nextSize == 0 {
-				nextSize = messageSize
-			}
-		}
-		if err := send(messages...); err != nil || errors.Is(readErr, io.EOF) {
-			return err
-		}
-		if readErr != nil {
-			return fmt.Errorf("read standard input: %w", readErr)
-		}
 	}
 }

@@ -71,8 +71,8 @@ func addInputFields(table textTable, stream api.Stream) {
 		state += " from " + status.Sender
 	}
 	table.addRow("Input state:", state)
-	table.addRow("Input drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected",
-		status.PolicerDropCount, status.SocketDropCount, status.RejectedCount))
+	table.addRow("Input drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected, %d discarded",
+		status.PolicerDropCount, status.SocketDropCount, status.RejectedCount, status.DiscardCount))
 }
 
 func addReceiverRows(table textTable, stream api.Stream) {

@@ -111,6 +111,7 @@ type pair struct {
 	source, receiver *site
 	endpoints        memoryDriver
 	log              bytes.Buffer
+	capacityBps      int64
 	isCut            bool
 	sent             [][]byte
 
@@ -124,7 +125,7 @@ func newPair(t *testing.T, latency time.Duration) *pair {
 	reservedBps := plan.ComputeReservedBps(rateBps)
 	entry := nodeapi.Stream{Number: 1, ID: "match", RateBps: rateBps, Burst: time.Second, MTU: 1500}
 	p := &pair{
-		t: t, now: monotime.Time(time.Hour), random: rand.NewChaCha8([32]byte{}), endpoints: memoryDriver{},
+		t: t, now: monotime.Time(time.Hour), random: rand.NewChaCha8([32]byte{}), endpoints: memoryDriver{}, capacityBps: rateBps * 12 / 10,
 		source: &site{id: "a", peerID: "b", entry: entry}, receiver: &site{id: "b", peerID: "a", entry: entry},
 	}
 	p.source.entry.Input = &nodeapi.Input{URL: inputURL}
@@ -152,10 +153,37 @@ func (p *pair) startSite(s *site) {
 const peerAddress = "192.0.2.1:7000"
 
 func (p *pair) applyTable(s *site, streams ...nodeapi.Stream) {
-	links := []nodeapi.Link{{Peer: s.peerID, Address: peerAddress, CapacityBps: rateBps * 12 / 10, Delay: tick, MTU: 1500}}
+	links := []nodeapi.Link{{Peer: s.peerID, Address: peerAddress, CapacityBps: p.capacityBps, Delay: tick, MTU: 1500}}
 	update := &nodeapi.Update{Snapshot: true, Links: links, Streams: streams}
 	s.engine.Apply(p.now, update)
 	s.gateway.Apply(p.now, update)
+}
+
+// changeStream applies edit to the entry of each site, and installs the results.
+func (p *pair) changeStream(edit func(*nodeapi.Stream)) {
+	for _, s := range []*site{p.source, p.receiver} {
+		edit(&s.entry)
+		p.applyTable(s, s.entry)
+	}
+}
+
+// setRate changes the rate that the source polices. The reservation and the link only grow.
+func (p *pair) setRate(newBps int64) {
+	p.capacityBps = max(p.capacityBps, newBps*12/10)
+	p.changeStream(func(entry *nodeapi.Stream) {
+		entry.RateBps, entry.Routes = newBps, slices.Clone(entry.Routes)
+		entry.Routes[0].ReservedBps = max(entry.Routes[0].ReservedBps, plan.ComputeReservedBps(newBps))
+	})
+}
+
+// queueInput leaves count messages of size bytes in the input, as in the buffer of its socket.
+func (p *pair) queueInput(count, size int) {
+	input := p.endpoints[p.source.entry.Input.URL]
+	for range count {
+		message := make([]byte, size)
+		_, _ = p.random.Read(message)
+		input.messages, p.sent = append(input.messages, message), append(p.sent, message)
+	}
 }
 
 func (p *pair) advance(duration time.Duration) {
@@ -185,13 +213,12 @@ func (p *pair) stepSite(s, peer *site) {
 
 // send offers random messages that cycle through sizes, at offeredBps for duration.
 func (p *pair) send(offeredBps float64, duration time.Duration, sizes ...int) {
-	input, credit := p.endpoints[p.source.entry.Input.URL], 0.0
+	credit := 0.0
 	for end := p.now.Add(duration); p.now < end; p.advance(tick) {
 		for credit += offeredBps / 8 * tick.Seconds(); credit > 0; {
-			message := make([]byte, sizes[len(p.sent)%len(sizes)])
-			_, _ = p.random.Read(message)
-			input.messages, p.sent = append(input.messages, message), append(p.sent, message)
-			credit -= float64(len(message))
+			size := sizes[len(p.sent)%len(sizes)]
+			p.queueInput(1, size)
+			credit -= float64(size)
 		}
 	}
 }

@@ -68,6 +68,47 @@ func TestSilentSenderIsDisplaced(t *testing.T) {
 	}
 }
 
+func TestSenderThatLeavesGoesOffAir(t *testing.T) {
+	for _, isFinishing := range []bool{false, true} {
+		inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Never}
+		first := must.Get(inbox.Claim(t.Context(), "a"))
+		_ = first.Push(monotime.Now(), []byte("ahead of the rate"))
+		inbox.Poll(monotime.Now(), &recorder)
+		_ = first.Push(monotime.Now(), []byte("behind a discarded message"))
+		if first.cancel(nil); isFinishing && first.Finish() == nil {
+			t.Error("Finish succeeded before the stream had the messages")
+		}
+		first.Release()
+		inbox.offerTaken(monotime.Now(), &recorder)
+		recorder.AdmissionTime = 0
+		_ = must.Get(inbox.Claim(t.Context(), "b")).Push(monotime.Now(), []byte("new"))
+		inbox.Poll(monotime.Now(), &recorder)
+		if !slices.Equal(recorder.Messages, []string{"new"}) || !slices.Equal(recorder.Ends, []bool{false}) {
+			t.Errorf("isFinishing %t: got %+v, expected one abort and the new sender's message", isFinishing, recorder)
+		}
+	}
+}
+
+func TestSenderWithBacklogIsNotDisplaced(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Never}
+	sender := must.Get(inbox.Claim(t.Context(), "a"))
+	_ = sender.Push(monotime.Now(), []byte("waiting"))
+	if inbox.Poll(monotime.Now(), &recorder); sender.hasTimedOut(monotime.Now().Add(time.Minute)) {
+		t.Error("the sender timed out while its message waited for the stream")
+	}
+}
+
+func TestReportedLossKeepsItsPosition(t *testing.T) {
+	inbox, recorder := NewInbox(DropExcess), gatewaytest.Recorder{}
+	sender := must.Get(inbox.Claim(t.Context(), "a"))
+	_ = sender.Push(monotime.Now(), []byte("first"))
+	sender.ReportLoss()
+	_ = sender.Push(monotime.Now(), []byte("third"))
+	if inbox.Poll(monotime.Now(), &recorder); len(recorder.Messages) != 2 || !slices.Equal(recorder.LossIndices, []int{1}) {
+		t.Errorf("got %+v, expected a loss between two messages", recorder)
+	}
+}
+
 func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
 	outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
 	output, slow, fast := gatewaytest.Output{Output: outbox}, must.Get(outbox.Subscribe()), must.Get(outbox.Subscribe())

@@ -51,8 +51,12 @@ func (i *input) serveClient(response http.ResponseWriter, request *http.Request)
 		return err
 	}
 	defer sender.Release()
+	usesCredit := request.Header.Get(native.CreditHeader) != ""
+	if usesCredit {
+		response.Header().Set(native.CreditHeader, "1")
+	}
 	return serveConnection(response, request, func(client *connection) error {
-		if request.Header.Get(native.CreditHeader) != "" {
+		if usesCredit {
 			go client.writeCredits(sender)
 		}
 		return client.readMessages(sender)

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+func TestDeletedStreamDeliversWhatWasAccepted(t *testing.T) {
+	const latency = 1200 * time.Millisecond
+	for name, test := range map[string]struct {
+		beforeDeletion func(*pair)
+		drainTime      time.Duration
+	}{
+		"even sender":        {func(*pair) {}, latency},
+		"burst in the input": {func(p *pair) { p.queueInput(700, 1316) }, latency + 110*time.Millisecond},
+		"dead source": {func(p *pair) {
+			p.advance(10 * tick)
+			p.isCut = true
+		}, time.Second + drainTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, latency)
+			p.send(rateBps, time.Second, 1316)
+			test.beforeDeletion(p)
+			p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted = true })
+			if !p.endpoints[inputURL].isClosed {
+				t.Error("the input is still open")
+			}
+			p.advance(test.drainTime - 20*tick)
+			if draining := p.receiver.gateway.ListDrainingStreams(); !slices.Equal(draining, []uint32{1}) || p.endpoints[timedURL].isClosed {
+				t.Errorf("the draining streams are %v, expected stream 1 with an open output", draining)
+			}
+			p.advance(40 * tick)
+			p.expectAllDelivered(timedURL, directURL)
+			for range 2 {
+				if draining := p.receiver.gateway.ListDrainingStreams(); len(draining) > 0 {
+					t.Errorf("the draining streams are %v, expected none", draining)
+				}
+				for url, opened := range p.endpoints {
+					if !opened.isClosed {
+						t.Errorf("%s is open", url)
+					}
+				}
+				p.changeStream(func(*nodeapi.Stream) {}) // a repeated snapshot must reopen nothing
+			}
+		})
+	}
+}
