@@ -121,6 +121,8 @@ func (g *countingGateway) Apply(monotime.Time, *nodeapi.Update) {
 	g.engine.FindStream(streamNumber).SetSink(g)
 }
 
+func (*countingGateway) ListDrainingStreams() []uint32 { return nil }
+
 func (g *countingGateway) Step(now monotime.Time) monotime.Time {
 	const batchSize = 5
 	for range min(batchSize, g.publishLimit.Load()-g.publishedCount) {
@@ -139,7 +141,7 @@ func (g *countingGateway) Deliver(_ monotime.Time, payload []byte) {
 }
 
 func (g *countingGateway) Skip(monotime.Time, forwarding.Discontinuity) {}
-func (g *countingGateway) SetHeld(monotime.Time, bool) {}
+func (g *countingGateway) SetHeld(monotime.Time, bool)                  {}
 
 func (g *countingGateway) Measure(monotime.Time, *nodeapi.Measurements) {}
 func (g *countingGateway) Close()                                       { g.isClosed = true }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
@@ -34,7 +35,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // runIteration reads, updates, schedules and writes. It reports whether it has read
-// every waiting datagram and ended within maxIterationPeriods.
+// every waiting datagram, done all of the gateway's work, and ended within maxIterationPeriods.
 func (n *Node) runIteration() bool {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
@@ -43,16 +44,25 @@ func (n *Node) runIteration() bool {
 	for range len(n.commands) {
 		(<-n.commands)(now)
 	}
-	if n.gateway != nil {
-		n.gateway.Step(now)
-	}
+	isGatewayDone := n.gateway == nil || n.stepGateway(now)
 	n.transmitter.selectMode(now)
 	n.engine.Step(now, n.transmitter)
 	n.socket.VisitSendErrors(func(destination netip.AddrPort, err error) { n.engine.RecordSendError(now, destination, err) })
 
 	duration := monotime.Now().Sub(startedAt)
 	n.recordIteration(startedAt, duration)
-	return isDrained && duration < maxIterationPeriods*n.options.Period
+	return isDrained && isGatewayDone && duration < maxIterationPeriods*n.options.Period
+}
+
+// stepGateway reports whether the gateway has done all the work that is due. One step
+// gives each stream a bounded share, so a stream that needs more gets only idle time.
+func (n *Node) stepGateway(now monotime.Time) bool {
+	deadline := n.gateway.Step(now)
+	if draining := n.gateway.ListDrainingStreams(); !slices.Equal(draining, n.drainingStreams) {
+		n.drainingStreams = slices.Clone(draining)
+		n.signalChange()
+	}
+	return deadline > now
 }
 
 // readSocket reports whether it has read every waiting datagram. It reads the clock before

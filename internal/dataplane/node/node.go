@@ -66,6 +66,8 @@ type Gateway interface {
 	// Step moves the messages that are ready and returns when it has work again.
 	// The event loop calls it at every tick regardless.
 	Step(now monotime.Time) monotime.Time
+	// ListDrainingStreams returns nodeapi.Report.DrainingStreams, which is valid until the next Apply or Step.
+	ListDrainingStreams() []uint32
 	Measure(now monotime.Time, measurements *nodeapi.Measurements)
 	Close()
 }
@@ -89,6 +91,8 @@ type Node struct {
 	ticker      *ticker
 	counters    LoopCounters
 	rates       rateMeter
+	// drainingStreams is the gateway's list after its latest step.
+	drainingStreams []uint32
 	// iteratedAt is the start of the previous iteration.
 	iteratedAt monotime.Time
 }

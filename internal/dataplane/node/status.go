@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -91,6 +92,9 @@ func (n *Node) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.
 	report := &nodeapi.Report{}
 	err := n.Execute(ctx, func(now monotime.Time) {
 		*report = n.engine.BuildReport(n.GetInstalledPosition())
+		if n.gateway != nil {
+			report.DrainingStreams = slices.Clone(n.gateway.ListDrainingStreams())
+		}
 		if !hasMeasurements {
 			return
 		}
