@@ -15,6 +15,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -172,6 +174,21 @@ func TestSendHasBackpressureAndStopsAtOnce(t *testing.T) {
 			t.Fatalf("%v: got %d more bytes and then %v, expected at most %d and an abort", signal, byteCount, err, maxByteCount)
 		}
 	}
+}
+
+func TestDeleteAfterSendDeliversTheWholeFile(t *testing.T) {
+	cluster, outputURL := harness.StartCluster(t, harness.MeshTopology), "udp://"+harness.FindFreeUDPAddress(t)
+	decoder, spec := gatewaytest.OpenInput(t, udpio.NewDriver(), outputURL), newEastSpec(1, "")
+	spec.LatencyMs, spec.Outputs = nil, map[string]api.URLList{"east": {outputURL}}
+	cluster.CreateStream("file", spec)
+	messages := gatewaytest.BuildMessages("m", 120, 1316)
+	send := harness.NewCommand(t, "send", "file", "--dir", cluster.Directory)
+	send.Stdin, send.Stderr = strings.NewReader(strings.Join(messages, "")), t.Output()
+	if err := send.Run(); err != nil {
+		t.Fatal(err)
+	}
+	cluster.RunCommand("stream", "delete", "file")
+	decoder.ExpectMessages(messages...)
 }
 
 func TestNativeExample(t *testing.T) {

@@ -16,10 +16,13 @@ const (
 	// minCapacity. The factor pays for the queue's entries, even for messages of one byte.
 	capacityFactor = 8
 	minCapacity    = 4 << 20
-	// maxWriteCount bounds the time that one Release takes from the event loop. Each message is one write for each output.
-	maxWriteCount = 1024
-	// nominalMessageSize, one MPEG-TS packet, converts a stream's rate to its share of the writes.
-	nominalMessageSize = 188
+
+	// Streams share the event loop as a weighted round robin, in which one Release is a turn. A turn
+	// has turnWriteCount writes to outputs, or more if turnDuration of the stream takes more in messages
+	// of nominalMessageSize. A stream of tiny messages therefore needs many turns, and delays no other.
+	turnWriteCount     = 1024
+	turnDuration       = 50 * time.Millisecond
+	nominalMessageSize = 1316
 )
 
 // Config describes the stream of a Buffer.
@@ -52,15 +55,14 @@ type timing struct {
 
 // Buffer holds messages until their playout time. Call Configure before any other method.
 type Buffer struct {
-	config   Config
-	capacity int
-	queue    messagequeue.Queue[timing]
-	clock    *sourceClock
-	pacer    pacer
+	config       Config
+	capacity     int
+	maxBatchSize int
+	queue        messagequeue.Queue[timing]
+	clock        *sourceClock
+	pacer        pacer
 	// released is the timing of the latest message that left the buffer.
 	released timing
-	// polledAt is the time of the latest Release.
-	polledAt monotime.Time
 	counters Counters
 }
 
@@ -70,6 +72,8 @@ func (b *Buffer) Configure(config Config) {
 	b.config = config
 	maxBufferingTime := config.Latency + config.Burst + maxPacingDelay
 	b.capacity = max(b.capacity, minCapacity+capacityFactor*int(float64(config.RateBps)/8*maxBufferingTime.Seconds()))
+	nominalCount := int(float64(config.RateBps) / 8 * turnDuration.Seconds() / nominalMessageSize)
+	b.maxBatchSize = max(turnWriteCount/max(config.OutputCount, 1), min(nominalCount, turnWriteCount))
 	b.pacer.setRate(config.RateBps)
 }
 
@@ -102,8 +106,6 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byt
 // Release appends the messages that are due to batch. They are valid until the
 // next Push. It also returns when the next message is due, or monotime.Never.
 func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.Time) {
-	maxBatchSize := b.computeMaxBatchSize(now.Sub(b.polledAt))
-	b.polledAt = now
 	for b.queue.Len() > 0 {
 		entry, message := b.queue.Peek()
 		var spacing time.Duration
@@ -112,7 +114,7 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 		}
 		readyAt := max(b.computePlayoutTime(entry), entry.arrivedAt)
 		pacedAt := min(b.pacer.computeReleaseTime(spacing, entry.minSpacing), readyAt.Add(maxPacingDelay))
-		if dueAt := max(readyAt, pacedAt); dueAt > now || len(batch) >= maxBatchSize {
+		if dueAt := max(readyAt, pacedAt); dueAt > now || len(batch) >= b.maxBatchSize {
 			return batch, max(dueAt, now)
 		}
 		b.queue.Pop()
@@ -121,14 +123,6 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 		batch = append(batch, message)
 	}
 	return batch, monotime.Never
-}
-
-// computeMaxBatchSize shares the event loop among streams, as a weighted round robin. In each
-// round a stream gets maxWriteCount writes, or more if its rate has earned them in the elapsed
-// time. So a stream of tiny messages waits for further rounds, and delays no other stream.
-func (b *Buffer) computeMaxBatchSize(elapsed time.Duration) int {
-	earnedCount := catchUpSpeed * float64(b.config.RateBps) / 8 / nominalMessageSize * elapsed.Seconds()
-	return max(maxWriteCount/max(b.config.OutputCount, 1), int(min(earnedCount, maxWriteCount)))
 }
 
 // computePlayoutTime limits the wait to twice the latency, whatever the timestamp says.
