@@ -38,8 +38,10 @@ func (r *Replica) receiveFrame(now monotime.Time, sender *neighbor, body []byte)
 		r.reportError(fmt.Errorf("table frame from %s: %w", sender.id, err))
 	case received.Status != nil:
 		r.receiveStatus(now, sender, received.Status)
+	case received.Request != nil && received.Request.IsForSenderTable:
+		sender.heldUpload.request = received.Request
 	case received.Request != nil:
-		r.serveRequest(sender, received.Request)
+		sender.ownUpload.request = received.Request
 	case received.Chunk != nil:
 		r.receiveChunk(now, sender, &sender.own, r.config.NodeID, received.Chunk)
 		r.receiveChunk(now, sender, &sender.held, sender.id, received.Chunk)
@@ -70,6 +72,8 @@ func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
 		peer.isStatusDue, peer.statusSentAt, peer.echo = false, now, 0
 	}
 	r.pollFetchers(now, peer)
+	r.serveRequest(peer, &peer.heldUpload)
+	r.serveRequest(peer, &peer.ownUpload)
 }
 
 // canOfferOwnTable requires a complete table, so that the neighbour's copy lacks no record that it should hold.
@@ -77,16 +81,13 @@ func (r *Replica) canOfferOwnTable(peer string) bool {
 	return r.own.getTable() != nil && r.own.getPosition() == r.installed.position && r.installed.hasLink(peer)
 }
 
-func (r *Replica) serveRequest(peer *neighbor, received *request) {
-	served := &peer.ownUpload
-	if received.IsForSenderTable {
-		served = &peer.heldUpload
-	}
-	if received.TransferID < served.transferID {
+func (r *Replica) serveRequest(peer *neighbor, served *upload) {
+	received := served.request
+	if served.request = nil; received == nil || received.TransferID < served.transferID {
 		return
 	}
 	if received.TransferID > served.transferID {
-		*served = upload{received.TransferID, slices.Collect(slices.Chunk(r.encodeSnapshot(peer.id, received), chunkSize))}
+		served.transferID, served.chunks = received.TransferID, slices.Collect(slices.Chunk(r.encodeSnapshot(peer.id, received), chunkSize))
 	}
 	for _, answer := range served.listChunks(received.ChunkIndices) {
 		r.sendMessage(peer, message{Chunk: answer})

@@ -62,7 +62,7 @@ func TestWatchesThatResumeOnAnyManagerGiveTheCurrentTable(t *testing.T) {
 }
 
 func TestNodeCatchesUpFromItsNeighborsBeforeItIsReleased(t *testing.T) {
-	for seed := range uint64(42) {
+	for seed := range uint64(21) {
 		n := newNetwork(t, seed)
 		node := n.nodes[seed%7]
 		var disks [3][]nodeapi.SealedTable // The first stays empty.

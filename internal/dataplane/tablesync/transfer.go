@@ -72,6 +72,8 @@ func (d *download) addChunk(now monotime.Time, received *chunk) (data []byte, is
 type upload struct {
 	transferID uint64
 	chunks     [][]byte
+	// request is the one that the next Step answers, or nil. A flood of requests therefore costs one window.
+	request *request
 }
 
 // listChunks returns the answers to a request for the chunks at indices.
