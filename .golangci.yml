@@ -88,6 +88,9 @@ linters:
         deterministic:
           files:
             - "${base-path}/internal/plan/**"
+            - "${base-path}/internal/sealedtable/**"
+            - "${base-path}/internal/control/tablefeed/**"
+            - "${base-path}/internal/dataplane/tablesync/**"
             - "${base-path}/internal/control/state/**"
             - "${base-path}/internal/control/planner/**"
             - "${base-path}/internal/control/ledger/**"
@@ -120,7 +123,7 @@ linters:
     paths: [node_modules, ^scratch/]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(plan|topology|control/(state|planner|ledger|coverage|admission)|dataplane/(forwarding|link|scheduler|streamlog|wire))/
+        path-except: ^internal/(plan|topology|sealedtable|control/(state|tablefeed|planner|ledger|coverage|admission)|dataplane/(forwarding|link|scheduler|streamlog|tablesync|wire))/
       - linters: [forbidigo, gocognit]
         path: _test\.go$
 
