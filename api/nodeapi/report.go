@@ -44,6 +44,8 @@ type LinkState struct {
 	DownReason string `json:"down_reason,omitempty"`
 	// DownDetail describes what keeps the link down, if the node knows.
 	DownDetail string `json:"down_detail,omitempty"`
+	// DegradeReason is "loss", "delay" or "peer-late" while the traffic from Peer is degraded.
+	DegradeReason string `json:"degrade_reason,omitempty"`
 	// DownCount counts transitions from up to down since the process started.
 	DownCount uint64 `json:"down_count,omitempty"`
 }

@@ -8,6 +8,20 @@ const (
 	// have their guarantee. Detours usually start earlier, on suspicion.
 	DetectionTime = 100 * time.Millisecond
 
+	// MaxLateness is how far a relay or a link may fall behind its guarantees. Beyond
+	// it, the children use their detours (I12).
+	MaxLateness = 50 * time.Millisecond
+
+	// MaxLead is the longest burst that leaves a source unshaped, and so the most by
+	// which idle links can put a receiver ahead of its backup path (I13).
+	MaxLead = 40 * time.Millisecond
+
+	// RepairTime is the time in which a link must repair a loss. A best-effort receiver waits that long.
+	RepairTime = 240 * time.Millisecond
+
+	// RetryMargin is added to the round-trip time before a request is repeated.
+	RetryMargin = 10 * time.Millisecond
+
 	// OverheadFactor is the link capacity used for each unit of payload rate.
 	OverheadFactor = float64(reservedPerMille) / (1000 - controlPerMille)
 

@@ -10,7 +10,8 @@ const (
 	// MaxGap is the limit that I2 puts on a plan's predicted gap.
 	MaxGap = 300 * time.Millisecond
 
-	gapMargin         = 50 * time.Millisecond
+	// gapMargin covers a primary path that is late or ahead when it fails.
+	gapMargin         = max(MaxLateness, MaxLead)
 	nominalPacketBits = 1400 * 8
 	// maxPacketSpacing applies to slow streams, whose packets leave partly filled.
 	maxPacketSpacing = 50 * time.Millisecond

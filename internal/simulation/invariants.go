@@ -42,7 +42,7 @@ func (n *node) checkBranches() {
 	n.checkedInputs = inputs
 	clear(n.claimedBps)
 	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
-		if branch.Class == scheduler.Uncovered {
+		if branch.Class > scheduler.Backup {
 			return
 		}
 		n.claimedBps[branch.Peer] += branch.RateBps

@@ -15,14 +15,19 @@ import (
 // branch sends a stream to one peer. It is a cursor into the log, so it queues no
 // packet, and it sends each packet once however many generations the peer subscribes to.
 type branch struct {
-	stream      *Stream
-	peer        *peer
-	hasMarker   bool
+	stream *Stream
+	peer   *peer
+	// hasMarker is set while a marker waits. The first may leave when the cursor has reached markerSequence.
+	hasMarker      bool
+	markerSequence uint64
+	// hasCaughtUp is set once the branch has been on time.
 	hasCaughtUp bool
 	isClosed    bool
 	sentKeys    sentKeys
 	flow        scheduler.Flow
 	cursor      streamlog.Cursor
+	// childNext is the latest position that the peer has reported.
+	childNext uint64
 }
 
 // sentKeys counts the packets that have carried each payload key. Few may, because
@@ -62,9 +67,11 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	if s.epoch != 0 && from.Epoch == s.epoch {
 		s.fetchRange(now, peer, streamlog.Range{From: from.Sequence, To: s.log.Next()})
 		opened.cursor.MoveTo(from.Sequence)
+		opened.childNext = from.Sequence
 	}
 	s.branches = append(s.branches, opened)
 	opened.reconfigure()
+	s.skipToChildren(now)
 	opened.activate(now)
 }
 
@@ -84,18 +91,19 @@ func (b *branch) listSubscribedArcs() iter.Seq2[*route, *child] {
 }
 
 // getEntitlement returns the best class and the highest rate among the peer's
-// subscriptions. An uncovered subscription never raises a guaranteed rate.
+// subscriptions. A subscription without a guarantee never raises a guaranteed rate.
 func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
-	class = scheduler.Uncovered
-	var guaranteedBps, uncoveredBps int64
+	class = scheduler.Opportunistic
+	var guaranteedBps, otherBps int64
 	for route, arc := range b.listSubscribedArcs() {
-		if arcClass := route.getClass(arc); arcClass == scheduler.Uncovered {
-			uncoveredBps = max(uncoveredBps, route.entry.ReservedBps)
+		arcClass := route.getClass(arc)
+		if class = min(class, arcClass); arcClass <= scheduler.Backup {
+			guaranteedBps = max(guaranteedBps, route.entry.ReservedBps)
 		} else {
-			class, guaranteedBps = min(class, arcClass), max(guaranteedBps, route.entry.ReservedBps)
+			otherBps = max(otherBps, route.entry.ReservedBps)
 		}
 	}
-	return class, cmp.Or(guaranteedBps, uncoveredBps)
+	return class, cmp.Or(guaranteedBps, otherBps)
 }
 
 // reconfigure follows a change of the peer's subscriptions, and closes the branch after the last.

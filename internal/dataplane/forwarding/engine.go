@@ -19,23 +19,15 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-const (
-	// normalLateness is how far past its deadline a Step can run on a healthy host.
-	normalLateness = 6 * time.Millisecond
-	// After a longStall, neighbours may report their links down within stallEffectTime.
-	longStall        = plan.DetectionTime * 3 / 4
-	stallEffectTime  = 500 * time.Millisecond
-	poolTrimInterval = 10 * time.Second
-)
+const poolTrimInterval = 10 * time.Second
 
 // Config describes the node that an Engine runs in.
 type Config struct {
 	NodeID   string
 	Identity link.Identity
-	// IsGateway exempts the links of an isolated node from flap damping, because no detour leads around a site.
+	// IsGateway is set for a node that no detour leads around.
 	IsGateway bool
 	// Random supplies keys and epochs. Like crypto/rand.Reader, it must never fail.
 	Random io.Reader
@@ -68,7 +60,7 @@ type Engine struct {
 	timers    streamHeap
 	pool      streamlog.Pool
 	counters  Counters
-	overload  overloadMonitor
+	node      nodeMonitor
 
 	sessions     sessionTable
 	tableHandler TableHandler
@@ -76,9 +68,7 @@ type Engine struct {
 	transmitter     Transmitter     // set during Step
 	transmit        func(PeerIndex) // allocated once
 	steppedAt       monotime.Time
-	deadline        monotime.Time
 	poolTrimmedAt   monotime.Time
-	stalledAt       monotime.Time
 	subscribeSerial uint64
 	branchRevision  uint64
 
@@ -98,7 +88,6 @@ func New(config Config) *Engine {
 		peersByID: map[string]*peer{},
 		streams:   map[uint32]*Stream{},
 		pool:      streamlog.Pool{Allocator: config.Allocator},
-		deadline:  monotime.Never,
 	}
 	engine.sessions = newSessionTable(engine)
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
@@ -165,23 +154,16 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
-	if e.overload.update(now); e.overload.isOverloaded {
-		e.counters.OverloadTime += now.Sub(e.steppedAt)
-	}
-	if now.Add(-longStall) > e.deadline {
-		e.stalledAt = now
-	}
-	deadline, isDamped := now.Add(link.HelloInterval), !e.config.IsGateway || !e.isIsolated()
+	stall, deadline := e.updateNode(now), now.Add(link.HelloInterval)
 	for _, peer := range e.peers {
 		if peer.session == nil {
 			continue
 		}
-		if now.Add(-normalLateness) > e.deadline {
-			peer.session.DiscountStall(now, now.Sub(e.deadline)-normalLateness)
+		if stall > 0 {
+			peer.session.DiscountStall(now, stall)
 		}
-		peer.session.SetDamping(isDamped)
-		if e.overload.isBehind() {
-			peer.session.DiscountLoss()
+		if e.node.isBacklogged() {
+			peer.session.DiscountBacklog()
 		}
 		deadline = min(deadline, peer.session.UpdateHealth(now))
 	}
@@ -200,13 +182,11 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		e.poolTrimmedAt = now
 		e.pool.Trim()
 	}
-	e.transmitter, e.deadline = nil, deadline
+	if len(e.timers) > 0 {
+		deadline = min(deadline, e.timers[0].deadline)
+	}
+	e.transmitter = nil
 	return deadline
-}
-
-// hasJustStalled is also correct in a Receive that precedes the first Step after the stall.
-func (e *Engine) hasJustStalled(now monotime.Time) bool {
-	return now.Add(-longStall) > e.deadline || now.Sub(e.stalledAt) < stallEffectTime
 }
 
 func (e *Engine) emitEvent(event Event) {

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // These tests cover single engines. Package simulation tests whole networks under faults.
@@ -131,7 +132,7 @@ func TestOnlyBestEffortGivesUpOnAHole(t *testing.T) {
 		}
 		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, testPayload[:droppedSize])
 		c.publish(2)
-		c.run(2 * bestEffortTimeout)
+		c.run(2 * plan.RepairTime)
 		c.onDatagram = nil
 		c.run(200 * time.Millisecond)
 		if !slices.Equal(c.discontinuities, expected) || c.deliveredCount != 3-len(expected) {
@@ -349,11 +350,12 @@ func FuzzFrames(f *testing.F) {
 	for _, sequence := range []uint64{0, 9, maxSequence, maxSequence * 2} {
 		id := wire.PacketID{Stream: testStream, Epoch: epoch, Sequence: sequence}
 		f.Add(wire.Marker{Next: id, Generation: 1, Serial: 99}.Append(nil))
+		f.Add(wire.Position{Next: id}.Append(wire.Synchronized{Next: id}.Append(nil)))
 		f.Add(wire.RepairRequest{From: id, Count: 1 << 31}.Append(wire.Expired{Floor: id}.Append(nil)))
 		header, _ := (&wire.PacketHeader{PacketID: id, HasKey: true}).Append(nil)
 		f.Add(append(header, make([]byte, wire.SealOverhead)...))
 		cancel := wire.Subscribe{From: id, Generation: 1, Serial: 98}.Append(nil)
-		f.Add(wire.Subscribe{From: id, Generation: 1, Serial: 99, Demand: wire.Demand{Active: true, Hops: 3}}.Append(cancel))
+		f.Add(wire.Subscribe{From: id, Generation: 1, Serial: 99, Demand: wire.Demand{Active: true, Hops: [4]uint8{3}}}.Append(cancel))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		c := newChain(api.ModeBestEffort)

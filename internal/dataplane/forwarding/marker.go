@@ -1,9 +1,23 @@
 package forwarding
 
 import (
+	"math"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
+
+// markerQueue holds the newest marker that an arc has yet to send.
+//
+// A marker at every receiver confirms a generation, and the managers then release the
+// previous one. So an arc's first marker stays behind the packets that preceded it,
+// which may need the previous generation's rate. Later markers overtake the backlog.
+type markerQueue struct {
+	hasMarker, hasSequence bool
+	// sequence is the packet that followed the arc's first marker.
+	sequence uint64
+}
 
 func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker) {
 	route := s.findRoute(marker.Generation)
@@ -23,19 +37,60 @@ func (r *route) forwardMarker(now monotime.Time, serial uint64) {
 	for index := range r.children {
 		if arc := &r.children[index]; arc.demand.Active {
 			branch := r.stream.findBranch(arc.peer)
-			arc.hasMarker, branch.hasMarker = true, true
+			if !arc.markers.hasSequence {
+				arc.markers.hasSequence, arc.markers.sequence = true, r.stream.getAcceptedEnd()
+			}
+			if !branch.hasMarker || arc.markers.sequence < branch.markerSequence {
+				branch.markerSequence = arc.markers.sequence
+			}
+			arc.markers.hasMarker, branch.hasMarker = true, true
 			branch.activate(now)
 		}
 	}
 }
 
-// queueMarkers passes the branch's markers to its peer, and returns their size. The
+// getAcceptedEnd returns the sequence after the packets that the node has, including those in a source's shaper.
+func (s *Stream) getAcceptedEnd() uint64 {
+	if s.source != nil {
+		return s.log.Next() + s.source.shaper.countPackets()
+	}
+	return s.log.Next()
+}
+
+// clearMarkers forgets the markers of an epoch that has ended.
+func (s *Stream) clearMarkers() {
+	for _, route := range s.routes {
+		route.markerSerial = 0
+		for index := range route.children {
+			route.children[index].markers = markerQueue{}
+		}
+	}
+	for _, branch := range s.branches {
+		branch.hasMarker = false
+	}
+}
+
+// isMarkerDue reports whether a waiting marker may leave. A new branch holds its markers
+// until it is on time, so that a path that lags confirms no generation.
+func (b *branch) isMarkerDue(now monotime.Time) bool {
+	if b.cursor.Next() < b.markerSequence {
+		return false
+	}
+	b.hasCaughtUp = b.hasCaughtUp || !b.cursor.HasBacklogSince(&b.stream.log, now.Add(-plan.MaxLateness))
+	return b.hasCaughtUp
+}
+
+// queueMarkers passes the markers that are due to the peer, and returns their size. The
 // markers of all streams share a datagram, because each short one ends a batch of the kernel.
 func (b *branch) queueMarkers(now monotime.Time) (size int) {
-	b.hasMarker = false
+	b.hasMarker, b.markerSequence = false, math.MaxUint64
 	peer, next := b.peer, b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
 	for route, arc := range b.listSubscribedArcs() {
-		if !arc.hasMarker {
+		if !arc.markers.hasMarker {
+			continue
+		}
+		if b.cursor.Next() < arc.markers.sequence {
+			b.hasMarker, b.markerSequence = true, min(b.markerSequence, arc.markers.sequence)
 			continue
 		}
 		if len(peer.markers)+wire.MarkerSize > peer.control.datagramSize {
@@ -45,7 +100,7 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 			size += wire.TransportOverhead
 		}
 		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(peer.markers)
-		arc.hasMarker, size = false, size+wire.MarkerSize
+		arc.markers.hasMarker, size = false, size+wire.MarkerSize
 	}
 	return size
 }

@@ -1,14 +1,10 @@
 package forwarding
 
 import (
-	"time"
-
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
-
-// bestEffortTimeout is how long a best-effort output waits for a hole.
-const bestEffortTimeout = 240 * time.Millisecond
 
 // DiscontinuityReason tells why a Sink does not get the next packet.
 type DiscontinuityReason string
@@ -117,7 +113,7 @@ func (o *output) release(now monotime.Time) monotime.Time {
 func (o *output) getTimeout(hole uint64) monotime.Time {
 	timeout := o.stream.getRetention()
 	if o.stream.entry.Output.Mode == api.ModeBestEffort {
-		timeout = bestEffortTimeout
+		timeout = plan.RepairTime
 	}
 	return max(o.stream.log.SeenAt(hole), o.advancedAt).Add(timeout)
 }

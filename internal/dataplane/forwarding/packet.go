@@ -86,6 +86,16 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		if stream := e.streams[expired.Floor.Stream]; stream != nil {
 			stream.receiveExpired(now, peer, expired)
 		}
+	case wire.FramePosition:
+		position := wire.ParsePosition(frame)
+		if stream := e.streams[position.Next.Stream]; stream != nil {
+			stream.receivePosition(now, peer, position)
+		}
+	case wire.FrameSynchronized:
+		confirmation := wire.ParseSynchronized(frame)
+		if stream := e.streams[confirmation.Next.Stream]; stream != nil {
+			stream.receiveSynchronized(now, peer, confirmation)
+		}
 	case wire.FrameTable:
 		peer.tables.receive(now, wire.ParseTable(frame))
 	case wire.FrameHello:
@@ -147,7 +157,6 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, sealed []byte) 
 }
 
 // SendNext implements scheduler.Sender. Repairs go first, then markers, then the backlog.
-// The first marker waits for the backlog, so that a path that lags confirms no generation.
 func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	if b.isClosed {
 		return 0, false
@@ -156,13 +165,13 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
 		size = b.sendPacket(now, sequence, sealed)
-	} else if b.hasMarker && (b.hasCaughtUp || !b.cursor.HasBacklog(log)) {
-		size, b.hasCaughtUp = b.queueMarkers(now), true
+	} else if b.hasMarker && b.isMarkerDue(now) {
+		size = b.queueMarkers(now)
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed)
 	}
-	return size, b.hasMarker || b.cursor.HasBacklog(log)
+	return size, b.cursor.HasBacklog(log) || (b.hasMarker && b.isMarkerDue(now))
 }
 
 func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {

@@ -2,19 +2,15 @@ package forwarding
 
 import (
 	"slices"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
-
-// rejoinTime is how long a link may take to come up after the node's own
-// failure. It covers the longest hold-down.
-const rejoinTime = 10 * time.Second
 
 // peer is a neighbour: its link session and the scheduler of the arc to it.
 type peer struct {
@@ -37,9 +33,10 @@ type peer struct {
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
 	transmitAt monotime.Time
 	sendBuffer [wire.MaxFramesSize]byte
-	// Until rejoinEnd, the link is down because of this node's own failure. The
-	// spare capacity for that failure belongs to the node's children.
-	rejoinEnd monotime.Time
+	// hasJoined is set once the link has been up since the node was last isolated.
+	hasJoined bool
+	// degradeReason is set from the start of a degrade until the link is down or fully restored.
+	degradeReason link.Reason
 }
 
 func (e *Engine) getOrAddPeer(id string) *peer {
@@ -54,11 +51,6 @@ func (e *Engine) addPeer(id string) *peer {
 	added.control.peer, added.control.flow.Sender = added, &added.control
 	e.peers = append(e.peers, added)
 	return added
-}
-
-// isIsolated reports whether every link is down.
-func (e *Engine) isIsolated() bool {
-	return !slices.ContainsFunc(e.peers, func(p *peer) bool { return p.health != link.Down })
 }
 
 func (p *peer) configure(entry nodeapi.Link) {
@@ -82,7 +74,9 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	p.session.SetOverloaded(p.engine.overload.isOverloaded)
+	load := p.engine.node.load
+	isLate := p.scheduler.GetLateness() > plan.MaxLateness || (load == protection.Saturated && !p.engine.config.IsGateway)
+	p.session.SetLoad(load != protection.OnTime, isLate)
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
 	p.sendMarkers(now)
@@ -92,41 +86,39 @@ func (p *peer) transmit(now monotime.Time) {
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
-	event := Event{Time: now, Kind: LinkCleared, Peer: p.id, Reason: string(p.session.Reason())}
+	event := Event{Time: now, Peer: p.id, Reason: string(p.session.Reason())}
 	switch health := p.session.Health(); {
 	case health == link.Down:
-		event.Kind = LinkDown
+		event.Kind, p.degradeReason = LinkDown, ""
 		p.counters.DownCount++
 	case health == link.Suspected:
 		event.Kind = LinkSuspected
 		p.counters.SuspicionCount++
 	case previous == link.Down:
 		event.Kind = LinkUp
+	case health == link.Degraded && p.degradeReason == "":
+		event.Kind, p.degradeReason = LinkDegraded, p.session.Reason()
+		p.counters.DegradeCount++
+	case health == link.Up && p.degradeReason != "":
+		event.Kind, p.degradeReason = LinkRestored, ""
+	case previous == link.Suspected:
+		event.Kind = LinkCleared
 	}
-	p.engine.emitEvent(event)
+	if event.Kind != "" {
+		p.engine.emitEvent(event)
+	}
 	p.setHealth(now, p.session.Health())
-}
-
-// trackRejoin runs before the link changes to health. A node has itself failed if it
-// had no link, or if it stalled for long enough that neighbours timed out.
-func (p *peer) trackRejoin(now monotime.Time, health link.Health) {
-	if p.engine.isIsolated() {
-		for _, other := range p.engine.peers {
-			other.rejoinEnd = now.Add(rejoinTime)
-		}
-	}
-	p.rejoinEnd = 0
-	if health == link.Down && p.engine.hasJustStalled(now) {
-		p.rejoinEnd = now.Add(rejoinTime)
-	}
 }
 
 func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	if p.health == health {
 		return
 	}
-	p.trackRejoin(now, health)
-	p.health = health
+	wasDown := p.health == link.Down
+	p.health, p.hasJoined = health, true
+	if wasDown || health == link.Down {
+		p.engine.handleLinkCountChange(now)
+	}
 	p.tables.handleHealthChange(now, health)
 	if health == link.Down {
 		p.control.clear()

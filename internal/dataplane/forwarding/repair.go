@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -48,7 +49,7 @@ type repairState struct {
 	holes []hole
 	// hasUnreadable is set if a hole may stand for a payload that the node could not open.
 	hasUnreadable bool
-	// floor is the sequence below which an upstream has reported the packets expired.
+	// floor is the sequence below which every upstream has reported the packets expired.
 	floor    uint64
 	requests scheduler.Bucket
 }
@@ -89,8 +90,8 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	current.bounds.From = max(current.bounds.From, s.repair.floor)
 	// Behind an overflowing socket, only a lost key is worth a request: no later packet is usable without it.
-	if s.repair.requests.Tokens <= 0 || (s.engine.overload.isBehind() && !s.repair.hasUnreadable) {
-		current.dueAt = now.Add(retryMargin)
+	if s.repair.requests.Tokens <= 0 || (s.engine.node.isBacklogged() && !s.repair.hasUnreadable) {
+		current.dueAt = now.Add(plan.RetryMargin)
 		return true
 	}
 	var missingCount uint64
@@ -102,7 +103,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	}
 	// Asking again while repairs arrive would duplicate those in flight.
 	isFilling := missingCount < current.missingCount
-	current.missingCount, current.dueAt = missingCount, now.Add(retryMargin)
+	current.missingCount, current.dueAt = missingCount, now.Add(plan.RetryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
 	if isFilling || preferred == nil {
 		return true
@@ -155,7 +156,7 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 		if upstream.next > sequence {
 			score += 2
 		}
-		if upstream.peer.health == link.Up {
+		if upstream.peer.health >= link.WaitingToRestore {
 			score++
 		}
 		if score > bestScore || (score == bestScore && upstream.receivedAt > best.receivedAt) {
@@ -178,6 +179,11 @@ func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Rang
 		}
 		s.cache.extend(now, relayCacheTime) // so that they can be repaired in turn
 	}
+	s.requestDeferredHoles(now, needed)
+}
+
+// requestDeferredHoles starts the repair of the needed packets that no child had asked for.
+func (s *Stream) requestDeferredHoles(now monotime.Time, needed streamlog.Range) {
 	for index, deferred := range s.repair.holes {
 		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
 		if deferred.dueAt == monotime.Never && !overlap.IsEmpty() {
@@ -203,9 +209,20 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 	branch.activate(now)
 }
 
+// receiveExpired gives up the packets that none of the subscribed parents has any more.
 func (s *Stream) receiveExpired(now monotime.Time, peer *peer, expired wire.Expired) {
-	if s.findUpstream(peer) != nil && expired.Floor.Epoch == s.epoch && expired.Floor.Sequence > s.repair.floor {
-		s.repair.floor = expired.Floor.Sequence
+	sender, floor := s.findUpstream(peer), expired.Floor.Sequence
+	if sender == nil || expired.Floor.Epoch != s.epoch {
+		return
+	}
+	sender.floor = max(sender.floor, floor)
+	for _, upstream := range s.upstreams {
+		if upstream.isSubscribed {
+			floor = min(floor, upstream.floor)
+		}
+	}
+	if floor > s.repair.floor {
+		s.repair.floor = floor
 		s.scheduleUpdate(now)
 	}
 }

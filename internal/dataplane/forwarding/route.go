@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -16,7 +17,9 @@ type route struct {
 	installedAt     monotime.Time
 	primary, backup subscription
 	children        []child
-	detour          detour
+	state           protection.RouteState
+	// reversionSequence is where the primary parent takes over from the detour: the end of the log when it recovered.
+	reversionSequence uint64
 	// markerSerial is the newest marker that has crossed the generation to this node.
 	markerSerial uint64
 	isConfirmed  bool
@@ -29,7 +32,7 @@ type child struct {
 	isUncovered bool
 	serial      uint64
 	demand      wire.Demand
-	hasMarker   bool
+	markers     markerQueue
 }
 
 func (r *route) configure(entry nodeapi.Route) {
@@ -62,13 +65,17 @@ func (r *route) findChild(peer *peer, tree wire.Tree) *child {
 
 // getClass returns the scheduler class that a child's demand is entitled to.
 func (r *route) getClass(arc *child) scheduler.Class {
-	switch {
+	switch priority, _ := arc.demand.GetPriority(); {
 	case arc.tree == wire.PrimaryTree || r.entry.Hitless:
 		return scheduler.Primary
-	case arc.demand.GuaranteedHops > 0 && !arc.isUncovered:
-		return scheduler.Backup
+	case priority == wire.PriorityPrecaution:
+		return scheduler.Opportunistic
+	case priority == wire.PriorityRecovery || arc.isUncovered:
+		return scheduler.Uncovered
+	case priority == wire.PrioritySignalDegrade:
+		return scheduler.Degraded
 	}
-	return scheduler.Uncovered
+	return scheduler.Backup
 }
 
 func (r *route) listSubscriptions() [2]*subscription {
@@ -78,12 +85,12 @@ func (r *route) listSubscriptions() [2]*subscription {
 func (r *route) clearPeerSubscriptions(peer *peer) {
 	for index := range r.children {
 		if arc := &r.children[index]; arc.peer == peer {
-			arc.serial, arc.demand, arc.hasMarker = 0, wire.Demand{}, false
+			arc.serial, arc.demand, arc.markers = 0, wire.Demand{}, markerQueue{}
 		}
 	}
 	for _, parent := range r.listSubscriptions() {
 		if parent.isTo(peer) {
-			*parent = subscription{upstream: parent.upstream, tree: parent.tree}
+			parent.handleLinkDown()
 		}
 	}
 }
@@ -99,14 +106,18 @@ func (r *route) cancelSubscriptions(now monotime.Time) {
 // update derives the demand on both parents from the children and the health of
 // the primary parent. It returns the time of the route's next timer.
 func (r *route) update(now monotime.Time) monotime.Time {
-	primaryDemand, backupDemand := wire.Demand{Active: true, Dependent: true}, wire.Demand{Active: true}
+	for _, parent := range r.listSubscriptions() {
+		parent.observeParent(now)
+	}
+	primaryDemand, backupDemand := wire.Demand{Active: true}, wire.Demand{Active: true}
 	deadline := monotime.Never
 	if !r.entry.Hitless {
-		var hasDependents bool
-		hasDependents, backupDemand = r.sumChildDemand()
-		deadline = r.updateDetour(now, hasDependents)
-		primaryDemand.Dependent = hasDependents && !r.isDetourWorking(now)
-		backupDemand = r.addDetourDemand(backupDemand)
+		hasDependents, passed := r.sumChildDemand()
+		r.updateDetour(now, hasDependents)
+		backupDemand = r.addDetourDemand(passed)
+	}
+	if r.state != protection.Normal && r.primary.state.IsServed() {
+		deadline = now.Add(synchronizationInterval) // a packet schedules no update, so the reversion polls
 	}
 	return min(deadline, r.requestDemand(now, &r.primary, primaryDemand), r.requestDemand(now, &r.backup, backupDemand))
 }
@@ -116,10 +127,12 @@ func (r *route) update(now monotime.Time) monotime.Time {
 func (r *route) sumChildDemand() (hasDependents bool, passed wire.Demand) {
 	hasDependents = r.stream.output != nil
 	for index := range r.children {
-		demand := r.children[index].demand
-		hasDependents = hasDependents || demand.Dependent || demand.Hops == 1 || demand.GuaranteedHops == 1
-		passed.Hops = max(passed.Hops, max(demand.Hops, 1)-1)
-		passed.GuaranteedHops = max(passed.GuaranteedHops, max(demand.GuaranteedHops, 1)-1)
+		arc := &r.children[index]
+		hasDependents = hasDependents || (arc.demand.Active && arc.tree == wire.PrimaryTree)
+		for priority, hops := range arc.demand.Hops {
+			hasDependents = hasDependents || hops == 1
+			passed.Hops[priority] = max(passed.Hops[priority], max(hops, 1)-1)
+		}
 	}
 	return hasDependents, passed
 }

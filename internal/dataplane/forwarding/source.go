@@ -27,6 +27,7 @@ const (
 
 // source is the state that only the source gateway has.
 type source struct {
+	shaper                    shaper
 	publishedAt, markerSentAt monotime.Time
 	// isTailUnmarked is set while no marker has followed the newest packet.
 	isTailUnmarked bool
@@ -41,17 +42,32 @@ func (s *Stream) startSource(now monotime.Time) {
 	for ; epoch == 0; epoch = wire.Epoch(binary.BigEndian.Uint32(encoded[:])) {
 		s.engine.readRandom(encoded[:])
 	}
-	s.source = &source{}
+	s.source = &source{shaper: newShaper(&s.engine.pool)}
 	s.startEpoch(now, wire.PacketID{Epoch: epoch})
 }
 
-// Publish numbers a packet and offers it to the children. It copies payload, which
-// must fit wire.MaxPayloadSize for the stream's MTU. It does nothing unless the
-// node is the stream's source.
-func (s *Stream) Publish(now monotime.Time, payload []byte) {
-	if s.source == nil {
-		return
+func (s *Stream) stopSource() {
+	if s.source != nil {
+		s.source.shaper.queue.Reset(0)
+		s.source = nil
 	}
+}
+
+// Publish passes a packet to the stream's shaper, from which it goes to the children.
+// It copies payload, which must fit wire.MaxPayloadSize for the stream's MTU. It does
+// nothing unless the node is the stream's source.
+func (s *Stream) Publish(now monotime.Time, payload []byte) {
+	switch {
+	case s.source == nil:
+	case s.source.shaper.admit(now, payload):
+		s.sealPacket(now, payload)
+	case s.source.shaper.countPackets() == 1:
+		s.scheduleUpdate(now)
+	}
+}
+
+// sealPacket numbers and encrypts a packet, and offers it to the children.
+func (s *Stream) sealPacket(now monotime.Time, payload []byte) {
 	s.source.publishedAt, s.source.isTailUnmarked = now, true
 	if now >= s.source.keyExpiresAt {
 		s.replaceKey(now)

@@ -23,7 +23,10 @@ const (
 	LinkDiagnosed EventKind = "link-diagnosed"
 	// SegmentationFailed means that a link sends without segmentation offload, because that loses its datagrams.
 	SegmentationFailed EventKind = "segmentation-failed"
-	// LinkCleared ends a suspicion that turned out to be false.
+	// LinkDegraded starts a signal degrade. LinkRestored ends it, after the wait to restore.
+	LinkDegraded EventKind = "link-degraded"
+	LinkRestored EventKind = "link-restored"
+	// LinkCleared ends a suspicion after which the link is still up.
 	LinkCleared   EventKind = "link-cleared"
 	DetourStarted EventKind = "detour-started"
 	DetourStopped EventKind = "detour-stopped"
@@ -71,6 +74,7 @@ type LinkCounters struct {
 	ResentCount    uint64
 	DownCount      uint64
 	SuspicionCount uint64
+	DegradeCount   uint64
 }
 
 // LinkStatus is the local view of one link.
@@ -79,6 +83,8 @@ type LinkStatus struct {
 	Up, Suspected bool
 	// DownReason is a link.Reason while the link is down.
 	DownReason string
+	// DegradeReason is a link.Reason while the traffic from the peer is degraded, or waits to be restored after that.
+	DegradeReason string
 	// DownDetail describes what keeps the link down, if that is known.
 	DownDetail string
 	RoundTrip  time.Duration
@@ -93,7 +99,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 			continue
 		}
 		status := LinkStatus{
-			Peer: peer.id, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected,
+			Peer: peer.id, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected, DegradeReason: string(peer.degradeReason),
 			RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
 		}
 		if !status.Up {
@@ -109,7 +115,7 @@ func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams()}
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
-			Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount,
+			Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount, DegradeReason: status.DegradeReason,
 		})
 	}
 	return report
@@ -131,11 +137,11 @@ func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 }
 
 // ListDetouredStreams returns, in order, the streams for which this node uses
-// its own detour around a link that went down.
+// its own detour around a link that is down or degraded.
 func (e *Engine) ListDetouredStreams() []uint32 {
 	var numbers []uint32
 	for _, stream := range e.timers {
-		if slices.ContainsFunc(stream.routes, func(r *route) bool { return r.detour.level == guaranteedDetour }) {
+		if slices.ContainsFunc(stream.routes, (*route).isDetoured) {
 			numbers = append(numbers, stream.number)
 		}
 	}
@@ -158,7 +164,7 @@ func (s *Stream) Status() StreamStatus {
 	treeMask := 0
 	for _, route := range s.routes {
 		for _, parent := range route.listSubscriptions() {
-			if parent.isAccepted {
+			if parent.state.IsServed() {
 				treeMask |= 1 << parent.tree
 			}
 		}

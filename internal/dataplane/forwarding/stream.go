@@ -28,11 +28,13 @@ type Stream struct {
 	epoch wire.Epoch
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
-	log        streamlog.Log
-	keys       streamkey.Ring
-	cache      relayCache
-	source     *source // set at the source gateway
-	output     *output // set at a receiving gateway
+	// positionedAt is when a parent or a child last showed the end of the log to be current.
+	positionedAt monotime.Time
+	log          streamlog.Log
+	keys         streamkey.Ring
+	cache        relayCache
+	source       *source // set at the source gateway
+	output       *output // set at a receiving gateway
 	// branches and upstreams have one element for each peer, however many routes use it.
 	branches []*branch
 	// These are the first storage of output, branches and upstreams, because each
@@ -65,15 +67,18 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 		reservedBps = max(reservedBps, route.ReservedBps)
 	}
 	maxAge := s.getRetention()
-	s.log.SetLimits(streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
+	s.log.SetLimits(now, streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
 	s.repair.setRate(reservedBps)
 	s.cache.nanosecondsPerByte = 8 * float64(time.Second) / float64(reservedBps)
 	s.setRoutes(now, entry.Routes)
 
 	if entry.Input == nil {
-		s.source = nil
-	} else if s.source == nil {
-		s.startSource(now)
+		s.stopSource()
+	} else {
+		if s.source == nil {
+			s.startSource(now)
+		}
+		s.source.shaper.configure(entry.RateBps, reservedBps, entry.Burst)
 	}
 	if entry.Output == nil {
 		s.output = nil
@@ -112,7 +117,8 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 
 func (s *Stream) close(now monotime.Time) {
 	s.setRoutes(now, nil)
-	s.source, s.output = nil, nil
+	s.stopSource()
+	s.output = nil
 	s.clearEpoch()
 }
 
@@ -133,7 +139,7 @@ func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
 // clears the subscriptions in both directions.
 func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 	branch := s.findBranch(peer)
-	if branch != nil || s.findUpstream(peer) != nil || peer.health == link.Down {
+	if branch != nil || s.findUpstream(peer) != nil {
 		s.scheduleUpdate(now)
 	}
 	if peer.health != link.Down {
@@ -152,7 +158,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 func (s *Stream) update(now monotime.Time) monotime.Time {
 	deadline := now.Add(maxUpdateInterval)
 	for _, upstream := range s.upstreams {
-		upstream.isSubscribed = false
+		upstream.isSubscribed, upstream.needsSynchronization = false, false
 	}
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))
@@ -160,7 +166,7 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	switch {
 	case s.source != nil:
 		s.evictPackets(now)
-		return min(deadline, s.sendMarkers(now))
+		return min(deadline, s.source.shaper.release(now, s.sealPacket), s.sendMarkers(now))
 	case s.output != nil:
 		deadline = min(deadline, s.output.release(now))
 	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):
@@ -169,5 +175,5 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	default:
 		s.evictPackets(now)
 	}
-	return min(deadline, s.requestRepairs(now))
+	return min(deadline, s.requestRepairs(now), s.synchronizeUpstreams(now))
 }

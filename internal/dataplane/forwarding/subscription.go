@@ -4,29 +4,25 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-const (
-	// retryMargin is added to the round-trip time before a request is repeated.
-	retryMargin = 10 * time.Millisecond
-	// maxSubscribeBackoff bounds the extra wait for a parent that does not answer.
-	maxSubscribeBackoff = 500 * time.Millisecond
-)
+// maxSubscribeBackoff bounds the extra wait for a parent that does not answer.
+const maxSubscribeBackoff = 500 * time.Millisecond
 
 // subscription is the child's side of one arc of one generation.
 type subscription struct {
 	upstream *upstream // nil if the node has no parent on this tree
 	tree     wire.Tree
-	demand   wire.Demand
-	// pendingSerial identifies the request for demand until the parent acknowledges it.
+	state    protection.SubscriptionState
+	// demand is what the latest request asked for.
+	demand wire.Demand
+	// pendingSerial identifies that request until the parent acknowledges it.
 	pendingSerial uint64
-	// isAccepted is set once the parent serves the subscription.
-	isAccepted bool
-	// isRejoining is set if the demand has waited for the link to come up. It then
-	// starts at the newest packet, because another path has usually delivered the rest.
-	isRejoining                     bool
+	// activatedAt is the time of the first request for the stream, and changedAt that of the latest.
 	activatedAt, changedAt, retryAt monotime.Time
 }
 
@@ -38,8 +34,34 @@ func (s *subscription) setParent(upstream *upstream, tree wire.Tree) {
 
 func (s *subscription) isTo(peer *peer) bool { return s.upstream != nil && s.upstream.peer == peer }
 
-func (s *subscription) isIgnored(now monotime.Time) bool {
-	return s.demand.Active && !s.isAccepted && now.Sub(s.activatedAt) >= acknowledgeTimeout
+// observeParent passes to the state machine what the parent has done, or failed to do, since the first request.
+func (s *subscription) observeParent(now monotime.Time) {
+	if now.Sub(s.activatedAt) >= plan.MaxGap {
+		s.state = s.state.Next(protection.AcknowledgementTimeout)
+	}
+	if s.upstream != nil && s.upstream.receivedAt > s.activatedAt {
+		s.state = s.state.Next(protection.Delivery)
+	}
+}
+
+// handleLinkDown forgets the request, as the parent does.
+func (s *subscription) handleLinkDown() {
+	if s.demand.Active {
+		s.state = s.state.Next(protection.DemandWithoutLink)
+	}
+	s.demand, s.pendingSerial = wire.Demand{}, 0
+}
+
+func (s *Stream) classifyDemand(now monotime.Time, peer *peer, demand wire.Demand) protection.SubscriptionInput {
+	switch {
+	case !demand.Active:
+		return protection.NoDemand
+	case peer.health == link.Down:
+		return protection.DemandWithoutLink
+	case s.hasPosition(now):
+		return protection.DemandWithPosition
+	}
+	return protection.DemandWithoutPosition
 }
 
 // requestDemand sends demand to a parent when it changes, repeats it until it is
@@ -48,32 +70,34 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 	if parent.upstream == nil {
 		return monotime.Never
 	}
-	engine, peer := r.stream.engine, parent.upstream.peer
-	parent.isRejoining = demand.Active && !parent.isAccepted && (parent.isRejoining || peer.health == link.Down)
-	if peer.health == link.Down {
+	stream, peer := r.stream, parent.upstream.peer
+	if parent.state = parent.state.Next(stream.classifyDemand(now, peer, demand)); peer.health == link.Down {
 		return monotime.Never
 	}
-	parent.upstream.isSubscribed = parent.upstream.isSubscribed || demand.Active
+	parent.upstream.isSubscribed = parent.upstream.isSubscribed || parent.state.IsRequested()
 	if demand != parent.demand {
-		if demand.Active != parent.demand.Active {
-			parent.isAccepted, parent.activatedAt = false, now
+		if !parent.demand.Active {
+			parent.activatedAt = now
 		}
-		engine.subscribeSerial++
-		parent.demand, parent.pendingSerial, parent.changedAt, parent.retryAt = demand, engine.subscribeSerial, now, now
+		stream.engine.subscribeSerial++
+		parent.demand, parent.pendingSerial, parent.changedAt, parent.retryAt = demand, stream.engine.subscribeSerial, now, now
+		if parent.state.IsServed() {
+			stream.sendPosition(now, parent.upstream) // a detour that was starved at its previous priority has a backlog
+		}
 	}
 	if parent.pendingSerial == 0 {
 		return monotime.Never
 	}
 	if now >= parent.retryAt {
 		request := wire.Subscribe{
-			From: r.stream.getPacketID(r.stream.log.Next()), Generation: r.entry.Generation,
+			From: wire.PacketID{Stream: stream.number}, Generation: r.entry.Generation,
 			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand,
 		}
-		if parent.isRejoining || r.stream.isStarvedRelay(now) {
-			request.From.Epoch = 0
+		if parent.state == protection.Resuming {
+			request.From = stream.getPacketID(stream.log.Next())
 		}
-		peer.control.enqueue(now, request.Append(engine.sendBuffer[:0]))
-		parent.retryAt = now.Add(peer.session.RoundTrip() + retryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))
+		peer.control.enqueue(now, request.Append(stream.engine.sendBuffer[:0]))
+		parent.retryAt = now.Add(peer.session.RoundTrip() + plan.RetryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))
 	}
 	return parent.retryAt
 }
@@ -85,7 +109,7 @@ func (s *Stream) receiveSubscribeAck(now monotime.Time, peer *peer, ack wire.Sub
 	}
 	for _, parent := range route.listSubscriptions() {
 		if parent.isTo(peer) && parent.pendingSerial == ack.Serial {
-			parent.pendingSerial, parent.isAccepted = 0, parent.demand.Active
+			parent.pendingSerial, parent.state = 0, parent.state.Next(protection.Acknowledgement)
 			s.scheduleUpdate(now)
 		}
 	}

@@ -87,7 +87,7 @@ func (q *tableQueue) configure(peer *peer, entry nodeapi.Link) {
 	q.limit = min(int(float64(entry.CapacityBps)/8*tableQueueSeconds), maxTableQueueBytes)
 	q.maxBodySize = wire.MaxTableSize(entry.MTU)
 	q.guarantee.Rate = tableShare * float64(controlBps) / 8
-	peer.scheduler.Configure(&q.idleFlow, scheduler.Uncovered, controlBps)
+	peer.scheduler.Configure(&q.idleFlow, scheduler.Opportunistic, controlBps)
 }
 
 func (q *tableQueue) handleHealthChange(now monotime.Time, health link.Health) {

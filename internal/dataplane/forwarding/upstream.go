@@ -26,6 +26,9 @@ type upstream struct {
 	epoch      wire.Epoch
 	next       uint64
 	receivedAt monotime.Time
+	// floor is the sequence below which the peer has reported the packets expired.
+	floor uint64
+	synchronization
 }
 
 func (s *Stream) findUpstream(peer *peer) *upstream {
@@ -84,25 +87,19 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		}
 		s.addHole(streamlog.Range{From: next, To: id.Sequence}, dueAt)
 	}
-	upstream.receivedAt, s.receivedAt = now, now
+	upstream.receivedAt, s.receivedAt, s.positionedAt = now, now, now
 	return upstream
-}
-
-// isStarvedRelay reports whether a relay has had no feed for longer than a failover
-// takes. Its position then says nothing about what the receivers still need.
-func (s *Stream) isStarvedRelay(now monotime.Time) bool {
-	return s.output == nil && s.receivedAt != 0 && now.Sub(s.receivedAt) > plan.MaxGap
 }
 
 // startEpoch restarts the log, the branches and the output at packet first.
 func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
 	isRestart := s.epoch != 0
 	s.clearEpoch()
-	s.epoch = first.Epoch
+	s.epoch, s.positionedAt = first.Epoch, now
 	s.log.Reset(first.Sequence)
 	for _, branch := range s.branches {
 		branch.cursor.MoveTo(first.Sequence)
-		branch.sentKeys = sentKeys{}
+		branch.sentKeys, branch.childNext = sentKeys{}, 0
 	}
 	if s.output != nil {
 		s.output.start(now, first.Sequence, isRestart)
@@ -116,9 +113,7 @@ func (s *Stream) clearEpoch() {
 	s.keys = streamkey.Ring{}
 	s.repair.holes, s.repair.floor = nil, 0
 	for _, upstream := range s.upstreams {
-		upstream.next = 0
+		upstream.next, upstream.floor, upstream.synchronization = 0, 0, synchronization{}
 	}
-	for _, route := range s.routes {
-		route.markerSerial = 0
-	}
+	s.clearMarkers()
 }

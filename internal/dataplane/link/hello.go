@@ -26,15 +26,17 @@ type helloTimers struct {
 	largestSent                      int
 	isProbeRequested                 bool
 	isOverloaded, isPeerOverloaded   bool
+	isLate                           bool
 	probeInterval                    time.Duration
 	// probe is a full-size plaintext: a Hello, then zeros.
 	probe []byte
 }
 
-// SetOverloaded sets whether the local node lacks CPU time. The next Poll tells the peer of a change.
-func (s *Session) SetOverloaded(isOverloaded bool) {
-	if isOverloaded != s.isOverloaded {
-		s.isOverloaded, s.helloSentAt = isOverloaded, 0
+// SetLoad sets whether the local node lacks CPU time, and whether it is behind its
+// guarantees on this link. The next Poll tells the peer of a change.
+func (s *Session) SetLoad(isOverloaded, isLate bool) {
+	if isOverloaded != s.isOverloaded || isLate != s.isLate {
+		s.isOverloaded, s.isLate, s.helloSentAt = isOverloaded, isLate, 0
 	}
 }
 
@@ -69,7 +71,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		State:        s.state,
 		RequestProbe: s.mtu.missingSize > 0,
 		IsOverloaded: s.isOverloaded,
-		SkipHoldDown: s.skipsHoldDown,
+		IsLate:       s.isLate,
 		LargestSent:  uint16(s.largestSent),
 		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
@@ -102,8 +104,8 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	if s.health != Down {
 		s.mtu.compare(now, int(hello.LargestSent))
 	}
-	if s.skipsHoldDown || hello.SkipHoldDown {
-		s.holdDownUntil = 0
+	if s.degrade.observeHello(now, hello.Timestamp); hello.IsLate {
+		s.degrade.signal(now, ReasonPeerLate)
 	}
 	s.followPeerState(now, hello.State)
 }

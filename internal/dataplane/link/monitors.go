@@ -24,6 +24,8 @@ type lossMonitor struct {
 	score            float64
 	normalAt, lostAt monotime.Time
 	isSustained      bool
+	// datagramCount and gapCount accumulate until the degradeMonitor takes them.
+	datagramCount, gapCount int
 }
 
 func (m *lossMonitor) isElevated() bool { return m.score > elevatedLossScore }
@@ -33,8 +35,12 @@ func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64
 	if counter > previousHighest {
 		change = float64(min(counter-previousHighest-1, maxCountedGap))*(1-tolerableLoss) - tolerableLoss
 	}
+	m.datagramCount++
 	if change > 0 {
 		m.lostAt = now
+		m.gapCount++
+	} else if counter < previousHighest {
+		m.gapCount--
 	}
 	m.addToScore(now, change)
 }

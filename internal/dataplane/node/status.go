@@ -71,6 +71,12 @@ func (n *Node) handleEvent(event forwarding.Event) {
 	case forwarding.LinkDown:
 		logger.Warn("link is down", "peer", event.Peer, "reason", event.Reason)
 		n.signalChange()
+	case forwarding.LinkDegraded:
+		logger.Warn("traffic from the peer is degraded", "peer", event.Peer, "reason", event.Reason)
+		n.signalChange()
+	case forwarding.LinkRestored:
+		logger.Info("traffic from the peer is no longer degraded", "peer", event.Peer)
+		n.signalChange()
 	case forwarding.LinkDiagnosed:
 		logger.Warn("link cannot come up", "peer", event.Peer, "reason", event.Reason, "detail", event.Detail)
 		n.signalChange()

@@ -8,13 +8,18 @@ import (
 // Class orders the guarantees of a link. A lower class is served first.
 type Class uint8
 
-// Classes.
+// Classes. Admission ensures that the first three fit the link under any single failure.
 const (
 	Control Class = iota
 	Primary
+	// Backup flows are the detours around a failure.
 	Backup
-	// Uncovered flows have no guarantee and use idle capacity only.
+	// Degraded flows are the detours around a slow relay or link. They fit unless something else fails too.
+	Degraded
+	// Uncovered flows have no reservation, and get their rate if the classes above leave it.
 	Uncovered
+	// Opportunistic flows have no rate of their own, and only share idle capacity.
+	Opportunistic
 )
 
 const (

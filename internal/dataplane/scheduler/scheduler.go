@@ -6,6 +6,7 @@ package scheduler
 import (
 	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -30,7 +31,7 @@ type Scheduler struct {
 	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
 	pacer, idlePacer Bucket
 	// active holds each class's flows that may have a backlog, in round-robin order.
-	active               [Uncovered + 1][]*Flow
+	active               [Opportunistic + 1][]*Flow
 	spare                []*Flow
 	borrowers            flowHeap
 	virtualTime          float64
@@ -91,7 +92,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt.
 	s.idlePacer.Tokens = max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth)
 
-	for class := range Uncovered {
+	for class := range Opportunistic {
 		for s.serveGuarantees(now, class) {
 			continue
 		}
@@ -100,6 +101,16 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 		s.shareIdleCapacity(now)
 	}
 	return s.getDeadline()
+}
+
+// GetLateness returns how far the link is behind its primary guarantees after a Run: the
+// time that it needs to send what the flows with a backlog were entitled to and did not get.
+func (s *Scheduler) GetLateness() time.Duration {
+	owedBytes := 0.0
+	for _, flow := range s.active[Primary] {
+		owedBytes += max(flow.guarantee.Tokens, 0)
+	}
+	return time.Duration(owedBytes / s.pacer.Rate * float64(time.Second))
 }
 
 // serveGuarantees offers one datagram to each flow of a class that is within
@@ -169,7 +180,7 @@ func (s *Scheduler) getDeadline() monotime.Time {
 		if len(flows) > 0 {
 			deadline = min(deadline, s.idlePacer.GetReadyTime())
 		}
-		if Class(class) == Uncovered {
+		if Class(class) == Opportunistic {
 			break
 		}
 		for _, flow := range flows {

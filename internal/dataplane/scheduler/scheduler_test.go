@@ -62,7 +62,9 @@ func TestShares(t *testing.T) {
 		"full link with overloads":               {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
 		"idle capacity in proportion":            {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
 		"overbooked backups throttle no primary": {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
-		"uncovered flows take no guarantee":      {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Uncovered, 500, 500, 8}},
+		"opportunistic flows take no guarantee":  {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Opportunistic, 500, 500, 8}},
+		"a signal fail outranks a degrade":       {{Primary, 50, 500, 50}, {Backup, 40, 40, 40}, {Degraded, 40, 40, 10}},
+		"a degrade outranks uncovered detours":   {{Primary, 50, 500, 50}, {Degraded, 40, 40, 40}, {Uncovered, 40, 40, 10}},
 		"control is first but capped":            {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
 	} {
 		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond, 20 * time.Millisecond} {

@@ -27,6 +27,15 @@ func (c *Cursor) MoveTo(sequence uint64) {
 	c.start, c.next, c.resends = sequence, sequence, c.resends[:0]
 }
 
+// SkipTo drops the packets before sequence from the backlog and from the resends.
+func (c *Cursor) SkipTo(sequence uint64) {
+	c.next = max(c.next, sequence)
+	c.resends = slices.DeleteFunc(c.resends, func(resend Range) bool { return resend.To <= sequence })
+	if len(c.resends) > 0 {
+		c.resends[0].From = max(c.resends[0].From, sequence)
+	}
+}
+
 // Next returns the first sequence that the cursor has not passed.
 func (c *Cursor) Next() uint64 { return c.next }
 
@@ -98,6 +107,12 @@ func (c *Cursor) ReadNext(log *Log) (sequence uint64, packet []byte) {
 		}
 	}
 	return 0, nil
+}
+
+// HasBacklogSince reports whether the cursor has yet to pass a sequence that log has known since start.
+func (c *Cursor) HasBacklogSince(log *Log, start monotime.Time) bool {
+	next := max(c.next, log.base)
+	return next < log.next && log.SeenAt(next) <= start
 }
 
 // HasBacklog reports whether a read might return a packet.

@@ -53,13 +53,22 @@ type Log struct {
 	// floor is the lowest sequence that was never evicted. The window can grow down to it.
 	floor     uint64
 	byteCount int
+	// nextLimits replaces limits at the first EvictExpired after nextLimitsAt.
+	nextLimits   Limits
+	nextLimitsAt monotime.Time
 }
 
 // New returns an empty log that starts at sequence zero.
 func New(pool *Pool) *Log { return &Log{pool: pool} }
 
-// SetLimits takes effect at the next insertion or eviction.
-func (l *Log) SetLimits(limits Limits) { l.limits = limits }
+// SetLimits changes the limits. Lower ones apply only once the packets that the
+// previous limits were sized for have expired.
+func (l *Log) SetLimits(now monotime.Time, limits Limits) {
+	if limits != l.nextLimits {
+		l.limits = Limits{MaxAge: max(l.limits.MaxAge, limits.MaxAge), MaxBytes: max(l.limits.MaxBytes, limits.MaxBytes)}
+		l.nextLimits, l.nextLimitsAt = limits, now.Add(l.limits.MaxAge)
+	}
+}
 
 // Reset empties the log and restarts it at sequence start.
 func (l *Log) Reset(start uint64) {
@@ -204,6 +213,9 @@ func (l *Log) RemoveInvalid(bounds Range, isValid func(sequence uint64, packet [
 
 // EvictExpired evicts the packets and holes that are older than Limits.MaxAge.
 func (l *Log) EvictExpired(now monotime.Time) {
+	if now >= l.nextLimitsAt {
+		l.limits = l.nextLimits
+	}
 	base := l.base
 	for base < l.next && now.Sub(l.SeenAt(base)) > l.limits.MaxAge {
 		base++

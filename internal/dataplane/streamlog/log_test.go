@@ -16,7 +16,7 @@ const packetSize = 1000
 
 func newTestLog(packetCount int) *Log {
 	log := New(&Pool{})
-	log.SetLimits(Limits{MaxAge: time.Second, MaxBytes: packetCount * packetSize})
+	log.SetLimits(0, Limits{MaxAge: time.Second, MaxBytes: packetCount * packetSize})
 	return log
 }
 

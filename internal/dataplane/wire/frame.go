@@ -18,6 +18,8 @@ const (
 	FrameTable
 	FrameSegmentProbe
 	FrameSegmentAck
+	FramePosition
+	FrameSynchronized
 )
 
 const frameHeaderSize = 3
@@ -33,6 +35,8 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameSubscribeAck:  subscribeAckSize,
 	FrameRepairRequest: repairRequestSize,
 	FrameExpired:       packetIDEnd,
+	FramePosition:      packetIDEnd,
+	FrameSynchronized:  packetIDEnd,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

@@ -21,8 +21,8 @@ type Hello struct {
 	RequestProbe bool
 	// IsOverloaded asks the peer to send only what is guaranteed.
 	IsOverloaded bool
-	// SkipHoldDown asks the peer not to damp the link, because the sender has no other.
-	SkipHoldDown bool
+	// IsLate signals a degrade: the sender has fallen behind its guarantees on this link.
+	IsLate bool
 	// LargestSent is the size of the largest datagram since the sender's previous Hello.
 	LargestSent uint16
 	// Timestamp is the sender's clock in microseconds, modulo 2^32.
@@ -34,7 +34,7 @@ type Hello struct {
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
 	buffer = appendFrameHeader(buffer, FrameHello, helloSize)
-	buffer = append(buffer, byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.SkipHoldDown))
+	buffer = append(buffer, byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.IsLate))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	return binary.BigEndian.AppendUint32(buffer, h.Echo)
@@ -47,7 +47,7 @@ func ParseHello(frame []byte) Hello {
 		State:        SessionState(fields[0]),
 		RequestProbe: fields[1] != 0,
 		IsOverloaded: fields[2] != 0,
-		SkipHoldDown: fields[3] != 0,
+		IsLate:       fields[3] != 0,
 		LargestSent:  binary.BigEndian.Uint16(fields[4:]),
 		Timestamp:    binary.BigEndian.Uint32(fields[6:]),
 		Echo:         binary.BigEndian.Uint32(fields[10:]),

@@ -3,7 +3,7 @@ package wire
 import "encoding/binary"
 
 const (
-	subscribeSize    = packetIDEnd + 17
+	subscribeSize    = packetIDEnd + 14 + priorityCount
 	subscribeAckSize = frameHeaderSize + 16
 )
 
@@ -16,17 +16,38 @@ const (
 	BackupTree
 )
 
+// Priority is a detour's claim on spare capacity. A lower value outranks a higher one.
+type Priority uint8
+
+const (
+	// PrioritySignalFail has the spare capacity that is reserved for the failure.
+	PrioritySignalFail Priority = iota
+	// PrioritySignalDegrade has the same capacity, unless a signal fail elsewhere needs it.
+	PrioritySignalDegrade
+	// PriorityRecovery is for a detour that is still needed, but has no reservation of its own.
+	PriorityRecovery
+	// PriorityPrecaution is for a detour beside a primary path that may well work. It gets idle capacity only.
+	PriorityPrecaution
+
+	priorityCount = iota
+)
+
 // Demand is what a child asks of one parent. The zero Demand cancels a subscription.
 type Demand struct {
 	Active bool
-	// Dependent, on the primary tree, means that a receiver has no other working
-	// path than through the parent. A reversion subscription leaves it unset.
-	Dependent bool
-	// Hops, on the backup tree, is the remaining detour length, this arc included.
-	Hops uint8
-	// GuaranteedHops is the part of Hops that serves a detected failure and may
-	// use reserved spare capacity. The rest serves a suspicion.
-	GuaranteedHops uint8
+	// Hops, on the backup tree, holds the remaining length of the longest detour of
+	// each priority, this arc included.
+	Hops [priorityCount]uint8
+}
+
+// GetPriority returns the best priority among the detours, and false if there is none.
+func (d Demand) GetPriority() (priority Priority, hasDetour bool) {
+	for index, hops := range d.Hops {
+		if hops > 0 {
+			return Priority(index), true
+		}
+	}
+	return PriorityPrecaution, false
 }
 
 // Subscribe sets a child's Demand on one arc of one generation.
@@ -44,8 +65,7 @@ type Subscribe struct {
 func (s Subscribe) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(s.From.append(buffer, FrameSubscribe, subscribeSize), s.Generation)
 	buffer = binary.BigEndian.AppendUint64(buffer, s.Serial)
-	demand := s.Demand
-	return append(buffer, byte(s.Tree), encodeBool(demand.Active), encodeBool(demand.Dependent), demand.Hops, demand.GuaranteedHops)
+	return append(append(buffer, byte(s.Tree), encodeBool(s.Demand.Active)), s.Demand.Hops[:]...)
 }
 
 // ParseSubscribe decodes a Subscribe frame.
@@ -56,7 +76,7 @@ func ParseSubscribe(frame []byte) Subscribe {
 		Generation: binary.BigEndian.Uint32(fields),
 		Serial:     binary.BigEndian.Uint64(fields[4:]),
 		Tree:       Tree(fields[12]),
-		Demand:     Demand{Active: fields[13] != 0, Dependent: fields[14] != 0, Hops: fields[15], GuaranteedHops: fields[16]},
+		Demand:     Demand{Active: fields[13] != 0, Hops: [priorityCount]uint8(fields[14:])},
 	}
 }
 

@@ -13,13 +13,15 @@ type appender interface{ Append([]byte) []byte }
 var (
 	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
 	sampleFrames = []appender{
-		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, SkipHoldDown: true, LargestSent: 1452, Timestamp: 7, Echo: 9},
+		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
-		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, Hops: 5, GuaranteedHops: 2}},
+		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true},
 		Expired{Floor: sampleID},
 		Table("opaque"),
+		Position{Next: sampleID},
+		Synchronized{Next: sampleID},
 	}
 )
 
@@ -33,6 +35,8 @@ func parseFrame(frameType FrameType, frame []byte) appender {
 		FrameRepairRequest: func() appender { return ParseRepairRequest(frame) },
 		FrameExpired:       func() appender { return ParseExpired(frame) },
 		FrameTable:         func() appender { return ParseTable(frame) },
+		FramePosition:      func() appender { return ParsePosition(frame) },
+		FrameSynchronized:  func() appender { return ParseSynchronized(frame) },
 	}[frameType]
 	if parse == nil {
 		return nil

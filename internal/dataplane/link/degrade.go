@@ -1,0 +1,92 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// degradeHoldTime is how long a link stays degraded after the last sign of it.
+	degradeHoldTime = time.Second
+
+	// maxResidualLoss is the share of packets that may still be missing after plan.RepairTime.
+	maxResidualLoss = 1e-9
+	// maxCountedAttempts is the number of repair attempts beyond which the reservation's headroom, not time, limits repair.
+	maxCountedAttempts = 8
+
+	// baselineRiseDivisor lets the lowest known delay rise by 1 ms a second. That exceeds
+	// the drift between two clocks, and in time accepts a circuit that was rerouted.
+	baselineRiseDivisor = 1000
+)
+
+// repairableLoss holds the highest loss ratio that each number of repair attempts can mend.
+// An attempt fails if the request or the repair is lost, so with a loss ratio of p,
+// p(2p)^n of the packets are still missing after n attempts. Repairs also need
+// capacity, of which the reservation has enough for half of tolerableLoss beside a burst.
+var repairableLoss = func() (ratios [maxCountedAttempts + 1]float64) {
+	for attemptCount := range ratios {
+		ratios[attemptCount] = min(math.Pow(2*maxResidualLoss, 1/float64(attemptCount+1))/2, tolerableLoss/2)
+	}
+	return ratios
+}()
+
+// degradeMonitor detects a link that is up, but does not deliver in time (I12).
+type degradeMonitor struct {
+	reason Reason
+	endsAt monotime.Time
+	// lossScore is a CUSUM test like that of lossMonitor. It counts consecutive losses once, because one request repairs them.
+	lossScore float64
+
+	// baselineOffset is the local minus the peer's timestamp on an empty link, at baselineAt.
+	baselineOffset uint32
+	baselineAt     monotime.Time
+	// queueDelays holds by how much the last two hellos exceeded that baseline.
+	queueDelays [2]time.Duration
+}
+
+// signal starts or prolongs a degrade. One that is in progress keeps its first reason.
+func (m *degradeMonitor) signal(now monotime.Time, reason Reason) {
+	if now >= m.endsAt {
+		m.reason = reason
+	}
+	m.endsAt = now.Add(degradeHoldTime)
+}
+
+func countRepairAttempts(roundTrip time.Duration) int {
+	return int(min(plan.RepairTime/(roundTrip+plan.RetryMargin), maxCountedAttempts))
+}
+
+// observeLoss takes the numbers of datagrams and of gaps between them since the previous call.
+func (m *degradeMonitor) observeLoss(now monotime.Time, datagramCount, gapCount int, roundTrip time.Duration) {
+	attemptCount := countRepairAttempts(roundTrip)
+	m.lossScore = max(0, m.lossScore+float64(gapCount)-float64(datagramCount)*repairableLoss[attemptCount])
+	// The fewer attempts fit, the more each loss risks, so the less evidence the test waits for.
+	if limit := float64(min(2*attemptCount, elevatedLossScore)); m.lossScore > limit {
+		m.lossScore = limit
+		m.signal(now, ReasonLoss)
+	}
+}
+
+// observeHello measures how long a hello was queued on the link. Timestamp arithmetic is modulo 2^32.
+func (m *degradeMonitor) observeHello(now monotime.Time, timestamp uint32) {
+	offset := convertToTimestamp(now) - timestamp
+	m.baselineOffset += uint32((now.Sub(m.baselineAt) / baselineRiseDivisor).Microseconds())
+	if m.baselineAt == 0 || int32(offset-m.baselineOffset) < 0 {
+		m.baselineOffset = offset
+	}
+	m.baselineAt = now
+	m.queueDelays = [2]time.Duration{m.queueDelays[1], time.Duration(offset-m.baselineOffset) * time.Microsecond}
+}
+
+// updateDegrade runs once every waiting datagram has been received, so the newest hellos did not wait in the local socket.
+func (s *Session) updateDegrade(now monotime.Time) {
+	s.degrade.observeLoss(now, s.loss.datagramCount, s.loss.gapCount, s.RoundTrip())
+	s.loss.datagramCount, s.loss.gapCount = 0, 0
+	// One late hello is no queue. On a thin link, each also waits for the packets before it, for which probeInterval allows.
+	if min(s.degrade.queueDelays[0], s.degrade.queueDelays[1]) > plan.MaxLateness+s.probeInterval {
+		s.degrade.signal(now, ReasonDelay)
+	}
+}
