@@ -14,7 +14,7 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) {
 	if !r.state.IsRestoring() {
 		r.reversionSequence = r.stream.log.Next()
 	}
-	previous, request := r.state, r.getRequest(hasDependents)
+	previous, request := r.state, r.getRequest(now, hasDependents)
 	r.state = previous.Next(request)
 	if r.state.IsRestoring() && request == protection.Unsynchronized {
 		r.primary.upstream.needsSynchronization = true
@@ -31,14 +31,14 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) {
 }
 
 // getRequest returns the highest request that applies to the primary path.
-func (r *route) getRequest(hasDependents bool) protection.Request {
+func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Request {
 	// Without dependents, a detour would draw capacity that is reserved for the node's children.
 	if !hasDependents || r.primary.upstream == nil || r.backup.upstream == nil || r.entry.DetourHops == 0 {
 		return protection.Lockout
 	}
 	switch parent := r.primary.upstream.peer; {
 	case parent.health == link.Down:
-		return parent.attributeFailure()
+		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now))
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered:
@@ -53,13 +53,14 @@ func (r *route) getRequest(hasDependents bool) protection.Request {
 	return protection.NoRequest
 }
 
-// attributeFailure decides which end has caused a link to be down.
-func (p *peer) attributeFailure() protection.Request {
+// attributeFailure decides which end has caused a link to be down. isServing tells
+// whether an output or a child may be getting the stream through this node.
+func (p *peer) attributeFailure(isServing bool) protection.Request {
 	switch state := p.engine.node.state; {
 	case state == protection.Joined:
 		return protection.SignalFail
-	case state == protection.Isolated, !p.hasJoined && !p.engine.config.IsGateway:
-		// The children of a relay that returns stay on their own detours until it has its feed.
+	case state == protection.Isolated, !p.hasJoined && !isServing:
+		// The children of a relay that returns stay on their own detours until it has a feed.
 		return protection.Lockout
 	case !p.hasJoined, p.session != nil && p.session.Reason() == link.ReasonPeerDown:
 		return protection.LocalFail
