@@ -12,6 +12,8 @@ type Status struct {
 	AppliedIndex    uint64            `json:"applied_index"`
 	TopologyVersion uint64            `json:"topology_version"`
 	Managers        []TopologyManager `json:"managers"`
+	// ManagerStates is parallel to Managers. It is what Replica knows about each one.
+	ManagerStates []ManagerStatus `json:"manager_states"`
 
 	StreamCount           int          `json:"stream_count"`
 	InstallingStreamCount int          `json:"installing_stream_count"`
@@ -21,6 +23,26 @@ type Status struct {
 	Links                 HealthCounts `json:"links"`
 	// Warnings names the certificates that have expired, or will within CertificateWarningPeriod.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// ManagerState says whether a manager takes part in the cluster.
+type ManagerState string
+
+// The values of ManagerState.
+const (
+	ManagerUp ManagerState = "up"
+	// ManagerBehind is a manager that runs, but is catching up or has no contact with a leader.
+	ManagerBehind      ManagerState = "behind"
+	ManagerDiskStalled ManagerState = "disk-stalled"
+	ManagerUnreachable ManagerState = "unreachable"
+)
+
+// ManagerStatus is the state of one manager.
+type ManagerStatus struct {
+	ID    string       `json:"id"`
+	State ManagerState `json:"state"`
+	// AppliedIndex is the last value that the manager has reported, or 0.
+	AppliedIndex uint64 `json:"applied_index"`
 }
 
 // HealthCounts counts nodes or links by Health.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +37,7 @@ func newStatusCommand() *cobra.Command {
 func writeStatus(output io.Writer, status api.Status) error {
 	table := newTextTable(output)
 	table.addRow("Leader:", status.Leader)
-	table.addRow("Managers:", formatIDList(collectManagerIDs(status.Managers)))
+	table.addRow("Managers:", formatManagers(status))
 	table.addRow("Replica:", fmt.Sprintf("%s, version %s", status.Replica, status.Version))
 	table.addRow("Log:", fmt.Sprintf("epoch %d, term %d, index %d", status.Epoch, status.Term, status.AppliedIndex))
 	table.addRow("Topology:", fmt.Sprintf("version %d", status.TopologyVersion))
@@ -48,6 +49,17 @@ func writeStatus(output io.Writer, status api.Status) error {
 		table.addRow("Warning:", warning)
 	}
 	return table.flush()
+}
+
+// formatManagers lists the managers, with the state of each one that is not up.
+func formatManagers(status api.Status) string {
+	names := collectManagerIDs(status.Managers)
+	for _, manager := range status.ManagerStates {
+		if index := slices.Index(names, manager.ID); index >= 0 && manager.State != api.ManagerUp {
+			names[index] = fmt.Sprintf("%s (%s)", manager.ID, manager.State)
+		}
+	}
+	return formatIDList(names)
 }
 
 func formatHealthCounts(counts api.HealthCounts) string {

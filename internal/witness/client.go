@@ -19,12 +19,15 @@ type Client struct {
 }
 
 // NewClient returns a client that calls local directly for the node localID and
-// every other node over HTTPS. dial may be nil.
-func NewClient(localID string, local *Handler, dial DialFunc, clientTLS func(peerID string) *tls.Config) *Client {
+// every other node over HTTPS. verifyPeer is called for each response, and an error
+// discards the response and closes its connection. dial and verifyPeer may be nil.
+func NewClient(localID string, local *Handler, dial DialFunc, clientTLS func(peerID string) *tls.Config,
+	verifyPeer func(tls.ConnectionState) error,
+) *Client {
 	return &Client{
 		localID: localID,
 		local:   local,
-		pools:   connectionPools{dial: dial, clientTLS: clientTLS, transports: map[string]*http.Transport{}},
+		pools:   connectionPools{dial: dial, clientTLS: clientTLS, verifyPeer: verifyPeer, transports: map[string]*http.Transport{}},
 	}
 }
 

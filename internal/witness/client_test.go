@@ -34,7 +34,7 @@ func TestSubstitutionFailsIfAReplicaChangesDuringTheRound(t *testing.T) {
 			server.TLS = credentials.NewServerTLSConfig(pki.RoleManager)
 			server.StartTLS()
 			defer server.Close()
-			client := NewClient("A", newEmptyHandler(), nil, func(string) *tls.Config { return credentials.NewClientTLSConfig(pki.AnyManager) })
+			client := NewClient("A", newEmptyHandler(), nil, func(string) *tls.Config { return credentials.NewClientTLSConfig(pki.AnyManager) }, nil)
 			defer client.Close()
 			quorum := Quorum{Replicas: []Node{{ID: "A"}, {ID: "B", Address: server.Listener.Addr().String()}}}
 			err := client.ClaimTerm(t.Context(), quorum, Term{Number: 1}, nodeapi.Position{})

@@ -45,8 +45,9 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 
 // connectionPools has one pool for each node, because each node is verified against its own id.
 type connectionPools struct {
-	dial      DialFunc
-	clientTLS func(peerID string) *tls.Config
+	dial       DialFunc
+	clientTLS  func(peerID string) *tls.Config
+	verifyPeer func(tls.ConnectionState) error
 
 	mutex      sync.Mutex
 	transports map[string]*http.Transport
@@ -89,13 +90,20 @@ func (p *connectionPools) postRequest(ctx context.Context, node Node, message re
 	if err != nil {
 		return response{}, err
 	}
-	httpResponse, err := p.getTransport(node.ID).RoundTrip(httpRequest)
+	transport := p.getTransport(node.ID)
+	httpResponse, err := transport.RoundTrip(httpRequest)
 	if err != nil {
 		return response{}, err
 	}
 	defer httpResponse.Body.Close()
 	if body, err = io.ReadAll(io.LimitReader(httpResponse.Body, maxMessageBytes)); err != nil {
 		return response{}, fmt.Errorf("read response: %w", err)
+	}
+	if p.verifyPeer != nil {
+		if err := p.verifyPeer(*httpResponse.TLS); err != nil {
+			transport.CloseIdleConnections()
+			return response{}, err
+		}
 	}
 	if httpResponse.StatusCode != http.StatusOK {
 		return response{}, fmt.Errorf("status %d: %q", httpResponse.StatusCode, bytes.TrimSpace(body))

@@ -69,7 +69,7 @@ func TestRoundNeedsTheLocalWitness(t *testing.T) {
 	local := newEmptyHandler()
 	local.mark.Term = Term{Number: 5}
 	// The client has no TLS configuration, because the round must end before it contacts a member.
-	client := NewClient("A", local, nil, nil)
+	client := NewClient("A", local, nil, nil, nil)
 	quorum := Quorum{Configuration: Configuration{Members: makeMembers("xyz")}}
 	for _, err := range []error{
 		client.ClaimTerm(t.Context(), quorum, Term{Number: 5}, nodeapi.Position{}),

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +42,7 @@ type proxiedCluster struct {
 	directory  string
 	network    proxyNetwork
 	processes  map[string]*exec.Cmd
+	disks      map[string]*stallableDisk
 	portOffset int
 	// clients has a client for each manager that reaches it directly and makes one attempt.
 	clients map[string]*client.Client
@@ -49,7 +51,7 @@ type proxiedCluster struct {
 func startProxiedCluster(t *testing.T) *proxiedCluster {
 	t.Helper()
 	c := &proxiedCluster{t: t, directory: t.TempDir(), processes: map[string]*exec.Cmd{}, clients: map[string]*client.Client{}}
-	c.portOffset = rand.IntN(portCount)
+	c.portOffset, c.disks = rand.IntN(portCount), map[string]*stallableDisk{}
 	network := c.buildTopology()
 	cluster, err := config.WriteBundles(c.directory, network)
 	c.require(err)
@@ -70,6 +72,10 @@ func startProxiedCluster(t *testing.T) *proxiedCluster {
 		t.Cleanup(direct.Close)
 		c.clients[id] = direct.WithRetryTimeout(0)
 		c.require(harness.NewCommand(t, "manager", "bootstrap", "--config", config.GetNodeFile(c.directory, id)).Run())
+		if id == managerIDs[0] {
+			// The log of a new epoch starts with a snapshot, which every manager with an empty disk then needs.
+			c.require(harness.NewCommand(t, "manager", "new-epoch", "--config", config.GetNodeFile(c.directory, id)).Run())
+		}
 		c.saveDisk(id)
 	}
 	t.Cleanup(func() { c.killNodes(slices.Collect(maps.Keys(c.processes))...) })
@@ -149,7 +155,8 @@ func (c *proxiedCluster) startNodes(ids ...string) {
 		c.require(err)
 		process := harness.NewCommand(c.t, string(c.loadNode(id).Role), "--config", config.GetNodeFile(c.directory, id))
 		process.Stderr = log
-		c.require(process.Start())
+		c.disks[id] = &stallableDisk{}
+		c.require(c.disks[id].startProcess(process))
 		c.processes[id] = process
 		c.require(log.Close())
 	}
@@ -164,6 +171,7 @@ func (c *proxiedCluster) killNodes(ids ...string) {
 			c.t.Errorf("%s had already ended with %v", id, process.ProcessState)
 		}
 		delete(c.processes, id)
+		c.disks[id].hasProcessEnded.Store(true)
 	}
 }
 
@@ -187,6 +195,17 @@ func (c *proxiedCluster) rollBackDisk(id string) {
 func (c *proxiedCluster) replaceDirectory(destination, source string) {
 	c.require(os.RemoveAll(destination))
 	c.require(os.CopyFS(destination, os.DirFS(source)))
+}
+
+// isReady reports whether a manager answers its readiness probe with status 200.
+func (c *proxiedCluster) isReady(id string) bool {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "https://"+c.loadNode(id).ListenAddress+api.ReadinessPath, nil)
+	c.require(err)
+	transport := &http.Transport{TLSClientConfig: c.network.credentials[id].NewClientTLSConfig(pki.AnyManager), DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport, Timeout: harness.Timeout}).Do(request)
+	c.require(err)
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
 
 // waitForStatus polls one manager until its status satisfies isExpected.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
 var (
@@ -25,6 +27,8 @@ var (
 
 const (
 	maxResumeDelay = 2 * time.Second
+	// maxStallFailoverTime is the time from a stall of the leader's disk to another leader.
+	maxStallFailoverTime = 5 * time.Second
 	// changesBetweenFaults makes sure that each fault finds entries that a saved disk or a cut manager lacks.
 	changesBetweenFaults = 6
 )
@@ -51,6 +55,9 @@ var faults = []struct {
 	{"kill while a relay is cut off", (*faultRun).killLeaderWithRelayCutOff},
 	{"majority with an empty disk", func(f *faultRun) { f.leaveOutdatedMajority(f.eraseDisk) }},
 	{"majority with a stale disk", func(f *faultRun) { f.leaveOutdatedMajority(f.rollBackDisk) }},
+	{"stalled disk", (*faultRun).stallLeaderDisk},
+	{"kill after stalled disks of other nodes", (*faultRun).stallOtherDisks},
+	{"kill after a snapshot and a lost response", (*faultRun).loseResponseAfterSnapshot},
 }
 
 // measureFailover calls injectFault, and waits until another term acknowledges changes.
@@ -112,6 +119,45 @@ func (f *faultRun) leaveOutdatedMajority(loseDisk func(id string)) {
 	// This waits for as long as an election takes. If one succeeds, the history shows the lost changes.
 	_, _ = f.clients[laggingID].GetStatus(f.t.Context())
 	f.startNodes(f.leaderID)
+}
+
+// stallLeaderDisk requires changes both before and after another manager has taken over.
+func (f *faultRun) stallLeaderDisk() {
+	stalled, _ := f.measureFailover(func() { f.disks[f.leaderID].isStalled.Store(true) })
+	defer f.disks[f.leaderID].isStalled.Store(false)
+	elected := f.load.getTime()
+	failoverTime := elected - stalled + f.load.waitForChanges(elected, changesBetweenFaults)
+	f.t.Logf("another leader acknowledged a change %v after the stall", failoverTime.Round(time.Millisecond))
+	if *leaderChangeCount > 0 && failoverTime > maxStallFailoverTime {
+		f.t.Errorf("the failover took %v, expected at most %v", failoverTime, maxStallFailoverTime)
+	}
+	if f.isReady(f.leaderID) || !f.isReady(f.followerIDs[0]) {
+		f.t.Errorf("expected that %s is ready, and that %s with its stalled disk is not", f.followerIDs[0], f.leaderID)
+	}
+}
+
+// stallOtherDisks stalls one follower and every relay and gateway. The follower
+// resumes as the leader dies, and the witnesses stay stalled during the election.
+func (f *faultRun) stallOtherDisks() {
+	for id, disk := range f.disks {
+		disk.isStalled.Store(id != f.leaderID && id != f.followerIDs[0])
+		defer disk.isStalled.Store(false)
+	}
+	harness.WaitUntil(f.t, "the stalled follower is not ready", func() bool { return !f.isReady(f.followerIDs[1]) })
+	f.load.waitForChanges(f.load.getTime(), changesBetweenFaults)
+	f.disks[f.followerIDs[1]].isStalled.Store(false)
+	f.killLeader()
+}
+
+// loseResponseAfterSnapshot ends with the leader's death, so that the majority needs the follower whose response was lost.
+func (f *faultRun) loseResponseAfterSnapshot() {
+	f.killNodes(f.followerIDs[1])
+	f.eraseDisk(f.followerIDs[1])
+	f.network.lostResponseNumber.Store(1 + rand.Int64N(2))
+	f.startNodes(f.followerIDs[1])
+	harness.WaitUntil(f.t, "the response is lost", func() bool { return f.network.lostResponseNumber.Load() == 0 })
+	f.waitUntilHealthy()
+	f.killLeader()
 }
 
 func TestAdmissionIsLinearizableUnderManagerFaults(t *testing.T) {

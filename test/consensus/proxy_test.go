@@ -1,11 +1,14 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -17,6 +20,9 @@ import (
 type proxyNetwork struct {
 	credentials map[string]*pki.Credentials
 	cutPairs    sync.Map
+	// lostResponseNumber selects a response after the next snapshot, counting from 1. The proxy loses
+	// that response together with its connection, and then sets the number to 0.
+	lostResponseNumber atomic.Int64
 }
 
 type nodePair [2]string
@@ -74,13 +80,41 @@ func (n *proxyNetwork) forwardConnection(ctx context.Context, accepted net.Conn,
 	backend := tls.Client(dialed, clientTLS)
 
 	ctx, cancel := context.WithCancel(ctx)
-	copyData := func(destination, origin net.Conn) {
+	copyData := func(destination io.Writer, origin io.Reader) {
 		defer cancel()
 		_, _ = io.Copy(&partitionedWriter{ctx.Done(), n, makeNodePair(source.ID, managerID), destination}, origin)
 	}
-	go copyData(backend, frontend)
-	go copyData(frontend, backend)
+	var requests, responses io.Reader = frontend, backend
+	if strings.HasPrefix(state.NegotiatedProtocol, "treecast-raft/") {
+		requests, responses = n.injectResponseLoss(requests, responses)
+	}
+	go copyData(backend, requests)
+	go copyData(frontend, responses)
 	<-ctx.Done()
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
+
+// injectResponseLoss applies lostResponseNumber to the two directions of a Raft connection.
+func (n *proxyNetwork) injectResponseLoss(requests, responses io.Reader) (io.Reader, io.Reader) {
+	const snapshotHeaderField = `"applied_index"`
+	var remainingCount atomic.Int64
+	findSnapshot := func(data []byte) (int, error) {
+		if bytes.Contains(data, []byte(snapshotHeaderField)) {
+			remainingCount.Store(n.lostResponseNumber.Load())
+		}
+		return len(data), nil
+	}
+	loseResponse := func(data []byte) (int, error) {
+		if remainingCount.Add(-1) != 0 {
+			return len(data), nil
+		}
+		n.lostResponseNumber.Store(0)
+		return 0, net.ErrClosed
+	}
+	return io.TeeReader(requests, writerFunc(findSnapshot)), io.TeeReader(responses, writerFunc(loseResponse))
 }
 
 // partitionedWriter blocks while pair is cut.

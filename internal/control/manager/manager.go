@@ -86,6 +86,7 @@ func (m *manager) openReplica(ctx context.Context) error {
 		Listener:      listener,
 		ServerTLS:     m.Credentials.NewServerTLSConfig(pki.RoleManager),
 		ClientTLS:     func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		VerifyPeer:    m.Credentials.VerifyPeer,
 		StateMachine:  m.store,
 		Logger:        m.Logger,
 	})

@@ -1,28 +1,38 @@
 package replica
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// applier adapts a StateMachine to raft.FSM, and applies the replica's own entries.
+// applier drives the StateMachine. It has its own goroutine, so a slow command delays no heartbeat.
 type applier struct {
 	machine StateMachine
-	stop    func(error)
-	// progress is replaced under mutex, and read without it so that a slow Apply delays no election.
-	progress atomic.Pointer[snapshotHeader]
+	tasks   *queue[applyTask]
+	// applied is replaced under mutex, and read without it.
+	applied atomic.Pointer[logSummary]
 	// appliedBytes sums the sizes of the entries that this process has applied.
 	appliedBytes atomic.Int64
 
 	mutex sync.Mutex
-	// err is set once an entry has failed. No later entry is applied.
+	// err is set once an entry or a snapshot has failed. The state is then neither changed nor captured again.
 	err error
+}
+
+// applyTask is either a committed entry or a snapshot from the leader.
+type applyTask struct {
+	entry    *raftpb.Entry
+	snapshot *raftpb.Snapshot
+	// result is set if this replica proposed entry. It has room for one value.
+	result chan<- applyResult
 }
 
 type applyResult struct {
@@ -31,84 +41,85 @@ type applyResult struct {
 	err      error
 }
 
-func newApplier(machine StateMachine, stop func(error)) *applier {
-	a := &applier{machine: machine, stop: stop}
-	a.progress.Store(&snapshotHeader{})
+func newApplier(machine StateMachine) *applier {
+	a := &applier{machine: machine, tasks: newQueue[applyTask]()}
+	a.applied.Store(&logSummary{})
 	return a
 }
 
-// Apply returns an applyResult.
-func (a *applier) Apply(entry *raft.Log) any {
+// run executes the queued tasks until ctx ends or one fails.
+func (a *applier) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		for _, task := range a.tasks.takeAll(ctx) {
+			if err := a.runTask(task); err != nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *applier) runTask(task applyTask) error {
+	if task.snapshot != nil {
+		return a.restoreSnapshot(bytes.NewReader(task.snapshot.GetData()))
+	}
+	value, err := a.applyEntry(task.entry)
+	if err == nil && task.result != nil {
+		task.result <- applyResult{value: value, position: unpackPosition(task.entry.GetTerm(), task.entry.GetIndex())}
+	}
+	return err
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry) (value any, err error) {
+	err = a.changeState(func() (logSummary, error) {
+		summary, err := a.applied.Load().addEntry(entry)
+		if format, command := decodeEntryData(entry.GetData()); format == commandFormat {
+			if value, err = a.machine.Apply(summary.Position, command); err != nil {
+				err = fmt.Errorf("apply log entry %d: %w", summary.Position.Index, err)
+			}
+		}
+		return summary, err
+	})
+	a.appliedBytes.Add(int64(len(entry.GetData())))
+	return value, err
+}
+
+func (a *applier) restoreSnapshot(source io.Reader) error {
+	return a.changeState(func() (logSummary, error) {
+		summary, state, err := readSnapshotHeader(source)
+		if err == nil {
+			err = a.machine.Restore(summary.Position, state)
+		}
+		if err != nil {
+			err = fmt.Errorf("restore snapshot: %w", err)
+		}
+		return summary, err
+	})
+}
+
+// changeState calls change unless an earlier one has failed, and publishes the summary that it returns.
+func (a *applier) changeState(change func() (logSummary, error)) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.err != nil {
-		return applyResult{err: ErrUnknownOutcome}
+		return a.err
 	}
-	result := applyResult{position: unpackPosition(entry.Term, entry.Index)}
-	progress := *a.progress.Load()
-	progress.AppliedIndex = entry.Index
-	a.appliedBytes.Add(int64(len(entry.Data)))
-	switch format, isObsolete := decodeEntryHeader(entry); {
-	case isObsolete:
-		result.err = ErrNotLeader
-	case format == commandFormat:
-		progress.Position = result.position
-		result.value, a.err = a.machine.Apply(result.position, entry.Data)
-	case format == witnessesFormat:
-		progress.Witnesses, a.err = decodeWitnesses(entry)
-	default:
-		a.err = fmt.Errorf("entry format is %q, this program supports %q and %q", format, commandFormat, witnessesFormat)
+	var summary logSummary
+	if summary, a.err = change(); a.err == nil {
+		a.applied.Store(&summary)
 	}
-	if a.err != nil {
-		a.stop(fmt.Errorf("apply log entry %d: %w", result.position.Index, a.err))
-		return applyResult{err: ErrUnknownOutcome}
-	}
-	a.progress.Store(&progress)
-	return result
+	return a.err
 }
 
-// StoreConfiguration implements raft.ConfigurationStore, so that a membership change counts as applied.
-func (a *applier) StoreConfiguration(index uint64, _ raft.Configuration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	progress := *a.progress.Load()
-	progress.AppliedIndex = index
-	a.progress.Store(&progress)
-}
-
-func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
-	captured, err := a.captureSnapshot()
-	if err != nil {
-		return nil, err
-	}
-	return captured, nil
-}
-
-func (a *applier) captureSnapshot() (*snapshot, error) {
+func (a *applier) captureState() (capturedState, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.err != nil {
-		return nil, a.err
+		return capturedState{}, a.err
 	}
 	writeState, err := a.machine.Snapshot()
 	if err != nil {
-		return nil, fmt.Errorf("capture state: %w", err)
+		return capturedState{}, fmt.Errorf("capture state: %w", err)
 	}
-	return &snapshot{header: *a.progress.Load(), writeState: writeState}, nil
-}
-
-func (a *applier) Restore(source io.ReadCloser) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	header, state, err := readSnapshotHeader(source)
-	if err == nil {
-		err = a.machine.Restore(header.Position, state)
-	}
-	if err != nil {
-		a.err = fmt.Errorf("restore snapshot: %w", err)
-		a.stop(a.err)
-		return a.err
-	}
-	a.progress.Store(&header)
-	return nil
+	return capturedState{summary: *a.applied.Load(), writeState: writeState}, nil
 }

@@ -22,7 +22,7 @@ func (r *Replica) Backup(ctx context.Context, writer io.Writer) error {
 	if err := r.ConfirmLeadership(ctx); err != nil {
 		return err
 	}
-	captured, err := r.applier.captureSnapshot()
+	captured, err := r.node.applier.captureState()
 	if err != nil {
 		return err
 	}
@@ -41,13 +41,13 @@ func ReadBackup(backup io.Reader, machine StateMachine) (nodeapi.Position, error
 	if err != nil || decompressor.Name != backupName {
 		return nodeapi.Position{}, fmt.Errorf("%w: it does not start with a Treecast backup header", ErrInvalidBackup)
 	}
-	restored := newApplier(machine, func(error) {})
-	if err := restored.Restore(decompressor); err != nil {
+	restored := newApplier(machine)
+	if err := restored.restoreSnapshot(decompressor); err != nil {
 		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
 	// gzip verifies its checksum at the end of the stream, which machine need not have read.
 	if _, err := io.Copy(io.Discard, decompressor); err != nil {
 		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
-	return restored.progress.Load().Position, nil
+	return restored.applied.Load().Position, nil
 }

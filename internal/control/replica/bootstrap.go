@@ -1,11 +1,12 @@
 package replica
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -20,43 +21,34 @@ type Bootstrap struct {
 // InitializeStorage prepares the data directory of a founding member. It leaves
 // existing state unchanged. The first election needs all the members.
 func InitializeStorage(dataDirectory, localID string, bootstrap *Bootstrap) error {
-	store, err := openStorage(filepath.Join(dataDirectory, storageDirectoryName), func(error) {})
-	if err != nil {
-		return err
-	}
-	return errors.Join(bootstrapStorage(store, localID, bootstrap), store.Close())
-}
-
-// bootstrapStorage writes the first log entries of a new cluster on its first
-// member. The other members receive them by replication, so they cannot differ.
-func bootstrapStorage(store *storage, localID string, bootstrap *Bootstrap) error {
 	if len(bootstrap.Members) == 0 {
 		return fmt.Errorf("%w: no managers are listed", ErrInvalidMembership)
 	}
-	members, err := encodeMembers(bootstrap.Members)
-	if err != nil || bootstrap.Members[0].ID != localID {
+	members, err := newMembership(bootstrap.Members)
+	if err != nil {
 		return err
 	}
-	if hasState, err := raft.HasExistingState(store, store, store); err != nil || hasState {
+	store, stored, err := openStorage(filepath.Join(dataDirectory, storageDirectoryName))
+	if err != nil {
 		return err
 	}
-	// raft.BootstrapCluster could not store the command in the same transaction.
-	const term = 1
-	entries := []*raft.Log{{Index: 1, Term: term, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(members)}}
-	if len(bootstrap.Command) > 0 {
-		entries = append(entries, &raft.Log{
-			Index: 2, Term: term, Type: raft.LogCommand, Data: bootstrap.Command, Extensions: encodeEntryHeader(term, commandFormat),
-		})
+	// Only the first member writes entries. The others receive them by replication, so they cannot differ.
+	if members[0].ID == localID && stored.hardState.GetTerm() == 0 {
+		err = writeFirstEntries(store, members, bootstrap.Command)
 	}
-	return store.StoreLogs(entries)
+	return errors.Join(err, store.Close())
 }
 
-// raiseStoredTerm makes Raft's term at least that of the last entry, which a bootstrap or a restore wrote.
-func raiseStoredTerm(store *storage) error {
-	last := store.getLastPosition()
-	lastTerm := packCounter(last.Epoch, last.Term)
-	if term, err := store.GetUint64([]byte(currentTermKey)); err == nil && term >= lastTerm {
-		return nil
+func writeFirstEntries(store *storage, members membership, command []byte) error {
+	const term, membersIndex uint64 = 1, 1
+	payload, err := json.Marshal(members)
+	if err != nil {
+		return fmt.Errorf("encode members: %w", err)
 	}
-	return store.SetUint64([]byte(currentTermKey), lastTerm)
+	entries := []*raftpb.Entry{{Term: new(term), Index: new(membersIndex), Data: encodeEntryData(membersFormat, payload)}}
+	if len(command) > 0 {
+		entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(membersIndex + 1), Data: encodeEntryData(commandFormat, command)})
+	}
+	// A membership takes effect once it is committed, and the first election needs one.
+	return store.saveUpdates(logUpdate{hardState: &raftpb.HardState{Term: new(term), Commit: new(membersIndex)}, entries: entries})
 }

@@ -40,6 +40,8 @@ type testCluster struct {
 	replicas     map[string]*Replica
 	machines     map[string]*listMachine
 	relayServers map[string]*http.Server
+	// adjustConfig, if set, changes the configuration of each replica that starts.
+	adjustConfig func(*Config)
 	// acknowledged lists the commands that every replica must end up with.
 	acknowledged []string
 }
@@ -105,6 +107,9 @@ func (c *testCluster) openReplica(id string) error {
 	config := c.buildConfig(id)
 	machine := &listMachine{relays: c.relays}
 	config.Listener, config.StateMachine = c.network.listen(id), machine
+	if c.adjustConfig != nil {
+		c.adjustConfig(&config)
+	}
 	opened, err := Open(config)
 	if err == nil {
 		c.replicas[id], c.machines[id] = opened, machine
@@ -126,6 +131,18 @@ func (c *testCluster) stopReplicas(ids ...string) {
 		c.network.disconnectHost(id)
 		delete(c.replicas, id)
 	}
+}
+
+// restartWithConfig restarts every replica with a changed configuration.
+func (c *testCluster) restartWithConfig(adjustConfig func(*Config)) {
+	c.t.Helper()
+	c.adjustConfig = adjustConfig
+	for _, member := range c.members {
+		c.stopReplicas(member.ID)
+		c.startReplicas(member.ID)
+	}
+	c.waitForConvergence()
+	time.Sleep(witnessCheckInterval)
 }
 
 func (c *testCluster) startRelays(ids ...string) {
@@ -235,7 +252,7 @@ func (c *testCluster) commitUntilCompacted() {
 	}
 	for id, running := range c.replicas {
 		c.waitUntil(id+" compacts its log", func() bool {
-			firstIndex, err := running.storage.FirstIndex()
+			firstIndex, err := running.node.log.FirstIndex()
 			return err == nil && firstIndex > testSnapshotThreshold/2
 		})
 	}

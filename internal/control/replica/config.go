@@ -8,25 +8,19 @@ import (
 	"net"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
 const (
-	// heartbeatTimeout is the silence after which a leader steps down. A follower
-	// campaigns after one to three times this long, unless failoverMonitor is faster.
-	heartbeatTimeout = time.Second
-	// commitTimeout is how long an idle leader waits before it sends the commit
-	// index, and so how far a watch on a follower lags.
-	commitTimeout = 25 * time.Millisecond
-	// retryInterval separates attempts to reach a follower or the witnesses.
+	// tickInterval is the unit of the election and disk timers. They count ticks,
+	// so a pause of this process or of its whole host counts only once.
+	tickInterval = 50 * time.Millisecond
+	// retryInterval separates attempts to reach a replica or the witnesses.
 	retryInterval = 50 * time.Millisecond
 
 	defaultSnapshotThreshold = 2048
-	snapshotCheckInterval    = time.Second
 )
 
 // StateMachine is the state that a Replica replicates. Apply, Snapshot and
@@ -54,7 +48,10 @@ type Config struct {
 	// ServerTLS must accept only managers' certificates.
 	ServerTLS *tls.Config
 	// ClientTLS returns a configuration that accepts only the manager or relay peerID.
-	ClientTLS    func(peerID string) *tls.Config
+	ClientTLS func(peerID string) *tls.Config
+	// VerifyPeer, if set, is called for each message from a replica or a witness, so it must be
+	// cheap. An error closes the connection, which is how a revocation reaches open connections.
+	VerifyPeer   func(tls.ConnectionState) error
 	StateMachine StateMachine
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -63,6 +60,9 @@ type Config struct {
 	// SnapshotThreshold is the number of new log entries that triggers a snapshot.
 	// Compaction keeps half as many. It defaults to 2,048.
 	SnapshotThreshold uint64
+
+	// beforeWrite, if set, is called before each write of the log. Tests block in it to stall the disk.
+	beforeWrite func()
 }
 
 func (c Config) applyDefaults() Config {
@@ -71,21 +71,8 @@ func (c Config) applyDefaults() Config {
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
 	}
+	if c.VerifyPeer == nil {
+		c.VerifyPeer = func(tls.ConnectionState) error { return nil }
+	}
 	return c
-}
-
-func (c Config) buildRaftConfig() *raft.Config {
-	config := raft.DefaultConfig()
-	config.LocalID = raft.ServerID(c.ID)
-	config.Logger = newRaftLogger(c.Logger)
-	config.HeartbeatTimeout = heartbeatTimeout
-	config.ElectionTimeout = heartbeatTimeout
-	config.LeaderLeaseTimeout = heartbeatTimeout
-	config.CommitTimeout = commitTimeout
-	config.SnapshotInterval = snapshotCheckInterval
-	config.SnapshotThreshold = c.SnapshotThreshold
-	config.TrailingLogs = c.SnapshotThreshold / 2
-	config.ShutdownOnRemove = false
-	config.NoLegacyTelemetry = true
-	return config
 }

@@ -1,165 +1,219 @@
 package replica
 
 import (
-	"context"
+	"errors"
 	"fmt"
-	"sync"
+	"math/rand/v2"
+	"time"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
-// claim is the one attempt to claim a term, which the vote requests to all peers share.
+// Raft's own timer waits for a random time of one to two timeouts. This one gives the
+// voters consecutive turns, so the first campaign starts after exactly one timeout.
+// It affects only when an election starts, not its safety.
+const (
+	// warmUpTickCount is the leader's silence after which a follower connects to the witnesses.
+	warmUpTickCount = 6
+	// leaseTickCount is the silence after which a follower may vote for another replica.
+	leaseTickCount = 10
+	// silenceTickCount is the silence after which the first follower campaigns. Each other one waits turnTickCount longer.
+	silenceTickCount = 12
+	turnTickCount    = 2
+	// deferTickCount is the time that a replica leaves to a candidate that it supports. It is less
+	// than retryTickCount, so that a candidate which cannot win does not block the others.
+	deferTickCount = 8
+	// A campaign is repeated after retryTickCount plus a random part of jitterTickCount. The jitter
+	// doubles with each term that elects no leader, in case the disks or the network need longer.
+	retryTickCount   = 10
+	jitterTickCount  = 4
+	maxDoublingCount = 4
+
+	warningInterval = 10 * time.Second
+)
+
+// campaignPhase is a step on the way to leadership. The first two raise no term, so a
+// replica that cannot win does not disturb the others.
+type campaignPhase int
+
+const (
+	phaseIdle      campaignPhase = iota
+	phaseChecking                // The witnesses are asked whether a claim would succeed.
+	phasePreVoting               // The voters are asked whether they would vote.
+	phaseClaiming                // The term is claimed on the witnesses.
+	phaseVoting                  // The voters are asked for their votes.
+)
+
+// election is the timer and the campaign of a replica that does not lead. The node's mutex guards it.
+type election struct {
+	// silentTicks counts up from the last message of lastLeaderID, and remainingTicks down to the next campaign.
+	silentTicks, remainingTicks int
+	lastLeaderID                uint64
+	// candidacyCount is the number of terms that this replica has started since it last had a leader.
+	candidacyCount int
+
+	phase campaignPhase
+	// claim is that of the last term in which this replica was a candidate.
+	claim claim
+	// heldMessages is the vote gate: the vote requests, and the candidate's own vote, wait here for the claim.
+	heldMessages []*raftpb.Message
+	warnings     rate.Sometimes
+}
+
+// claim holds the parameters with which a candidate claims a term on the witnesses.
 type claim struct {
-	term      uint64
-	getResult func() (*leadership, error)
+	term   uint64
+	last   nodeapi.Position
+	quorum witness.Quorum
 }
 
-// checkClaim reports whether a log that ends at last could lead, and changes nothing.
-func (r *Replica) checkClaim(term uint64, last nodeapi.Position) error {
-	quorum, err := r.findClaimQuorum(term, last)
-	if err != nil {
-		return err
-	}
-	// Raft ignores a denial, and the term in it, that arrives after the election timeout.
-	ctx, cancel := context.WithTimeout(r.lifetime, heartbeatTimeout*9/10)
-	defer cancel()
-	return r.witnesses.CheckClaim(ctx, quorum, unpackTerm(term), last)
+func (e *election) hasClaimed(term uint64) bool {
+	return e.phase == phaseVoting && e.claim.term == term
 }
 
-// claimTerm claims term for a log that ends at last. It returns the leadership
-// that this replica has if it also wins the election.
-func (r *Replica) claimTerm(term uint64, last nodeapi.Position) (*leadership, error) {
-	r.mutex.Lock()
-	if r.claim.term < term {
-		r.claim = claim{term: term, getResult: sync.OnceValues(func() (*leadership, error) { return r.runClaim(term, last) })}
+// holdMessage drops a message of a campaign that has ended.
+func (e *election) holdMessage(message *raftpb.Message) {
+	if e.phase == phaseClaiming && e.claim.term == message.GetTerm() {
+		e.heldMessages = append(e.heldMessages, message)
 	}
-	latest := r.claim
-	r.mutex.Unlock()
-	if latest.term != term {
-		return nil, ErrNotLeader
-	}
-	return latest.getResult()
 }
 
-func (r *Replica) runClaim(term uint64, last nodeapi.Position) (*leadership, error) {
-	quorum, err := r.findClaimQuorum(term, last)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.witnesses.ClaimTerm(r.lifetime, quorum, unpackTerm(term), last); err != nil {
-		return nil, err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.claim.term != term {
-		return nil, ErrNotLeader
-	}
-	if r.leadership != nil {
-		r.leadership.end(ErrNotLeader)
-	}
-	r.leadership = newLeadership(r, term, quorum.Configuration)
-	return r.leadership, nil
+// enterPhase gives phase a full timeout, after which the campaign starts again.
+func (e *election) enterPhase(phase campaignPhase) {
+	e.phase, e.heldMessages = phase, nil
+	e.remainingTicks = retryTickCount + rand.IntN(jitterTickCount<<min(e.candidacyCount, maxDoublingCount))
 }
 
-func (r *Replica) findClaimQuorum(term uint64, last nodeapi.Position) (witness.Quorum, error) {
-	<-r.started
-	if err := r.Err(); err != nil {
-		return witness.Quorum{}, err
-	}
-	if epoch := unpackTerm(term).Epoch; last.Epoch < epoch {
-		return witness.Quorum{}, fmt.Errorf("the log is from epoch %d, but the cluster is in epoch %d", last.Epoch, epoch)
-	}
-	configuration, err := r.findWitnesses(packCounter(last.Epoch, last.Index))
-	return witness.Quorum{Configuration: configuration, Replicas: r.listVoters()}, err
-}
-
-// findWitnesses returns the last witness configuration in the log up to lastIndex, committed or not.
-func (r *Replica) findWitnesses(lastIndex uint64) (witness.Configuration, error) {
-	applied := r.applier.progress.Load()
-	for index := lastIndex; index > max(applied.AppliedIndex, r.storage.getSnapshotIndex()); index-- {
-		var entry raft.Log
-		if err := r.storage.GetLog(index, &entry); err != nil {
-			return witness.Configuration{}, fmt.Errorf("find the witness configuration: %w", err)
-		}
-		if format, isObsolete := decodeEntryHeader(&entry); format == witnessesFormat && !isObsolete {
-			return decodeWitnesses(&entry)
+// resetElectionTimer ends any campaign. The voters take turns in the order of their Raft ids, with the last leader at the end.
+func (n *node) resetElectionTimer() {
+	e := &n.election
+	e.phase, e.heldMessages, e.candidacyCount = phaseIdle, nil, 0
+	e.silentTicks, e.remainingTicks = 0, silenceTickCount
+	for _, id := range n.log.committed.Members.buildConfState().GetVoters() {
+		if id != e.lastLeaderID && (id < n.raftID || n.raftID == e.lastLeaderID) {
+			e.remainingTicks += turnTickCount
 		}
 	}
-	// A snapshot may have ended the search early, so applied may be out of date.
-	return r.applier.progress.Load().Witnesses, nil
 }
 
-// watchElections runs each leadership that this replica wins, until the replica stops.
-func (r *Replica) watchElections() {
-	endPrevious := func() {}
-	for {
-		select {
-		case <-r.Done():
-			endPrevious()
-			return
-		case isLeader := <-r.raft.LeaderCh():
-			// The channel drops unread values, so two elections may arrive without a loss between them.
-			endPrevious()
-			if isLeader {
-				ctx, cancel := context.WithCancel(r.lifetime)
-				endPrevious = cancel
-				term := r.raft.CurrentTerm()
-				r.tasks.Go(func() { r.runLeadership(ctx, term) })
+// deferCampaign is called when this replica supports candidateID. If two replicas
+// request pre-votes at once and support each other, only the lower id continues.
+func (n *node) deferCampaign(candidateID uint64) {
+	e := &n.election
+	e.remainingTicks = max(e.remainingTicks, deferTickCount)
+	if e.phase == phaseChecking || (e.phase == phasePreVoting && candidateID < n.raftID) {
+		e.phase = phaseIdle
+	}
+}
+
+func (n *node) advanceElectionTimer() {
+	e := &n.election
+	if e.silentTicks++; e.silentTicks == leaseTickCount {
+		_ = n.raft.ForgetLeader() // Raft returns no error for a local request.
+	}
+	if !n.log.committed.Members.isVoter(n.config.ID) || n.disk.isStalled() {
+		return
+	}
+	if e.remainingTicks--; e.remainingTicks <= 0 {
+		e.enterPhase(phaseChecking)
+		n.checkClaim(n.startPreVote)
+	} else if e.silentTicks == warmUpTickCount {
+		n.checkClaim(func(error) {})
+	}
+}
+
+// prepareClaim uses the last witnesses and members in the log, committed or not.
+func (n *node) prepareClaim(term uint64) (claim, error) {
+	summary, err := n.log.summarizeAll()
+	last := unpackPosition(summary.Term, summary.Index)
+	if epoch := unpackTerm(term).Epoch; err == nil && last.Epoch < epoch {
+		err = fmt.Errorf("the log is from epoch %d, but the cluster is in epoch %d", last.Epoch, epoch)
+	}
+	return claim{term: term, last: last, quorum: witness.Quorum{Configuration: summary.Witnesses, Replicas: summary.Members.listVoters()}}, err
+}
+
+// callWitnesses runs call in the background, and then handleResult as an event.
+func (n *node) callWitnesses(call func() error, handleResult func(error)) {
+	n.tasks.Go(func() {
+		err := call()
+		n.handleEvent(func() { handleResult(err) })
+	})
+}
+
+// checkClaim finds out whether this replica could claim the next term, and changes no witness.
+func (n *node) checkClaim(handleResult func(error)) {
+	next, err := n.prepareClaim(n.log.hardState.GetTerm() + 1)
+	if err != nil {
+		handleResult(err)
+		return
+	}
+	n.callWitnesses(func() error { return n.witnesses.CheckClaim(n.lifetime, next.quorum, unpackTerm(next.term), next.last) }, handleResult)
+}
+
+func (n *node) startPreVote(checkErr error) {
+	switch {
+	case n.election.phase != phaseChecking:
+	case checkErr != nil:
+		n.abandonCampaign(checkErr)
+	default:
+		n.election.enterPhase(phasePreVoting)
+		_ = n.raft.Campaign() // Raft returns no error for a local request.
+	}
+}
+
+// followRole starts and ends the claim and the leadership as Raft changes its state.
+func (n *node) followRole(status raft.BasicStatus) {
+	if status.RaftState != raft.StateLeader {
+		n.endLeadership(errLeadershipLost)
+	}
+	switch {
+	case status.RaftState == raft.StateCandidate && status.GetTerm() != n.election.claim.term:
+		n.claimTerm(status.GetTerm())
+	case status.RaftState == raft.StateLeader && n.leadership == nil:
+		n.election.lastLeaderID = n.raftID
+		n.resetElectionTimer()
+		n.startLeadership(n.election.claim)
+	}
+}
+
+// claimTerm opens the vote gate if the witnesses confirm that the log holds every committed entry.
+func (n *node) claimTerm(term uint64) {
+	e := &n.election
+	e.enterPhase(phaseClaiming)
+	e.candidacyCount++
+	own, err := n.prepareClaim(term)
+	if e.claim = own; err != nil {
+		n.abandonCampaign(err)
+		return
+	}
+	n.callWitnesses(func() error { return n.witnesses.ClaimTerm(n.lifetime, own.quorum, unpackTerm(term), own.last) }, func(err error) {
+		switch {
+		case e.phase != phaseClaiming || e.claim.term != term:
+		case err != nil:
+			n.abandonCampaign(err)
+		default:
+			held := e.heldMessages
+			e.enterPhase(phaseVoting)
+			for _, message := range held {
+				n.sendMessage(message)
 			}
 		}
-	}
+	})
 }
 
-func (r *Replica) runLeadership(ctx context.Context, term uint64) {
-	if len(r.listVoters()) == 1 {
-		// A sole voter requests no votes. The barrier lets its log settle before the claim.
-		if waitForFuture(ctx, func() raft.Future { return r.raft.Barrier(0) }) != nil {
-			return
-		}
-		if _, err := r.claimTerm(term, r.storage.getLastPosition()); err != nil {
-			r.stop(fmt.Errorf("claim term as the only replica: %w", err))
-		}
-	}
-	if leader := r.findLeadership(term); leader != nil {
-		leader.run(ctx)
-	}
-}
-
-// findLeadership returns nil unless this replica has claimed term and has not stepped down.
-func (r *Replica) findLeadership(term uint64) *leadership {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.leadership == nil || r.leadership.term != term || r.leadership.lifetime.Err() != nil {
-		return nil
-	}
-	return r.leadership
-}
-
-// findReadyLeadership returns nil unless this replica leads and has applied all entries of earlier terms.
-func (r *Replica) findReadyLeadership() *leadership {
-	if leader := r.findLeadership(r.raft.CurrentTerm()); leader != nil && leader.isReady.Load() && r.raft.State() == raft.Leader {
-		return leader
-	}
-	return nil
-}
-
-// WaitForLeadership blocks until this replica is the leader and has applied
-// every committed entry. The context that it returns ends with that leadership.
-func (r *Replica) WaitForLeadership(ctx context.Context) (context.Context, error) {
-	for {
-		elected := r.elected.getChannel()
-		if leader := r.findReadyLeadership(); leader != nil {
-			return leader.lifetime, nil
-		}
-		select {
-		case <-elected:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-r.Done():
-			return nil, r.Err()
-		}
+// abandonCampaign adopts a higher term from the witnesses, so a replica that has lost its own catches up in one step.
+func (n *node) abandonCampaign(cause error) {
+	n.election.phase = phaseIdle
+	n.election.warnings.Do(func() { n.config.Logger.Warn("this replica cannot become the leader", "error", cause) })
+	own := unpackTerm(n.log.hardState.GetTerm())
+	if superseded, ok := errors.AsType[*witness.SupersededError](cause); ok && superseded.Term.Epoch == own.Epoch && superseded.Term.Number > own.Number {
+		n.log.hardState = &raftpb.HardState{Term: new(packCounter(own.Epoch, superseded.Term.Number)), Commit: n.log.hardState.Commit}
+		n.saveHardState()
+		n.stepDown(cause)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/hashicorp/raft"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -33,6 +32,9 @@ type Recovery struct {
 	Dial      witness.DialFunc
 	// MinEpoch is a lower bound on the new epoch, for when no node that knows the last one responds.
 	MinEpoch uint64
+	// Prepare, if set, is called with the new epoch once StateMachine holds the recovered state.
+	// Its changes to that state become part of the epoch, and an error leaves the storage unchanged.
+	Prepare func(ctx context.Context, epoch uint64) error
 }
 
 // RecoveryResult describes a new epoch.
@@ -50,12 +52,12 @@ func (r Recovery) RestoreBackup(ctx context.Context, backup io.Reader) (Recovery
 	if err != nil {
 		return RecoveryResult{}, err
 	}
-	switch store, err := openStorage(r.getStorageDirectory(), func(error) {}); {
+	switch store, stored, err := openStorage(r.getStorageDirectory()); {
 	case errors.Is(err, errStorageLocked):
 		return RecoveryResult{}, err
 	case err == nil:
 		defer store.Close()
-		position.Epoch = max(position.Epoch, store.getLastPosition().Epoch)
+		position.Epoch = max(position.Epoch, stored.getLastPosition().Epoch)
 	}
 	return r.writeEpoch(ctx, position)
 }
@@ -63,16 +65,16 @@ func (r Recovery) RestoreBackup(ctx context.Context, backup io.Reader) (Recovery
 // RecoverLog starts a new epoch with the replica's own snapshot and whole log,
 // including entries that were never committed.
 func (r Recovery) RecoverLog(ctx context.Context) (RecoveryResult, error) {
-	store, err := openStorage(r.getStorageDirectory(), func(error) {})
+	store, stored, err := openStorage(r.getStorageDirectory())
 	if err != nil {
 		return RecoveryResult{}, err
 	}
 	defer store.Close()
-	position := store.getLastPosition()
+	position := stored.getLastPosition()
 	if position.Index == 0 {
 		return RecoveryResult{}, fmt.Errorf("storage in %s is empty: use another manager's, or a backup", store.directory)
 	}
-	if err := replayStorage(store, newApplier(r.StateMachine, func(error) {})); err != nil {
+	if err := replayLog(stored, newApplier(r.StateMachine)); err != nil {
 		return RecoveryResult{}, err
 	}
 	return r.writeEpoch(ctx, position)
@@ -82,36 +84,23 @@ func (r Recovery) getStorageDirectory() string {
 	return filepath.Join(r.DataDirectory, storageDirectoryName)
 }
 
-func replayStorage(store *storage, target *applier) error {
-	snapshots, err := store.List()
-	if err != nil {
-		return fmt.Errorf("list snapshots: %w", err)
-	}
-	if len(snapshots) > 0 {
-		_, reader, err := store.Open(snapshots[0].ID)
-		if err != nil {
-			return fmt.Errorf("open snapshot %s: %w", snapshots[0].ID, err)
-		}
-		if err := errors.Join(target.Restore(reader), reader.Close()); err != nil {
+func replayLog(stored logUpdate, target *applier) error {
+	if stored.snapshot != nil {
+		if err := target.restoreSnapshot(bytes.NewReader(stored.snapshot.GetData())); err != nil {
 			return err
 		}
 	}
-	last := store.getLastPosition()
-	for index := store.getSnapshotIndex() + 1; index <= packCounter(last.Epoch, last.Index) && target.err == nil; index++ {
-		var entry raft.Log
-		if err := store.GetLog(index, &entry); err != nil {
+	for _, entry := range stored.entries {
+		if _, err := target.applyEntry(entry); err != nil {
 			return err
 		}
-		if entry.Type == raft.LogCommand {
-			target.Apply(&entry)
-		}
 	}
-	return target.err
+	return nil
 }
 
 // writeEpoch replaces the storage with a snapshot of the state machine, which is at position previous.
 func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (RecoveryResult, error) {
-	members, err := encodeMembers(r.Members)
+	members, err := newMembership(r.Members)
 	if err != nil {
 		return RecoveryResult{}, err
 	}
@@ -124,6 +113,11 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 	}
 	if result.Epoch > maxEpoch {
 		return RecoveryResult{}, fmt.Errorf("epoch is %d, must be at most %d", result.Epoch, maxEpoch)
+	}
+	if r.Prepare != nil {
+		if err := r.Prepare(ctx, result.Epoch); err != nil {
+			return RecoveryResult{}, err
+		}
 	}
 	staging, err := os.MkdirTemp(r.DataDirectory, storageDirectoryName+".new-")
 	if err != nil {
@@ -145,45 +139,28 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 }
 
 // selectEpoch asks the other nodes too, because the same backup may have been restored before.
-func (r Recovery) selectEpoch(ctx context.Context, knownEpoch uint64, members raft.Configuration) RecoveryResult {
-	client := witness.NewClient("", nil, r.Dial, r.ClientTLS)
+func (r Recovery) selectEpoch(ctx context.Context, knownEpoch uint64, members membership) RecoveryResult {
+	client := witness.NewClient("", nil, r.Dial, r.ClientTLS, nil)
 	defer client.Close()
-	var managers []witness.Node
-	for _, server := range members.Servers {
-		managers = append(managers, convertToWitness(server))
-	}
-	managerEpoch, _ := client.FindHighestEpoch(ctx, managers)
+	managerEpoch, _ := client.FindHighestEpoch(ctx, members.listVoters())
 	relayEpoch, relayCount := client.FindHighestEpoch(ctx, listRelayWitnesses(r.StateMachine))
 	return RecoveryResult{Epoch: max(max(knownEpoch, managerEpoch, relayEpoch)+1, r.MinEpoch), RespondingRelayCount: relayCount}
 }
 
-func (r Recovery) writeSnapshot(directory string, position nodeapi.Position, members raft.Configuration) (err error) {
+func (r Recovery) writeSnapshot(directory string, position nodeapi.Position, members membership) error {
 	writeState, err := r.StateMachine.Snapshot()
 	if err != nil {
 		return fmt.Errorf("capture state: %w", err)
 	}
-	store, err := openStorage(directory, func(error) {})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, store.Close()) }()
 	term, index := packCounter(position.Epoch, position.Term), packCounter(position.Epoch, position.Index)
-	_, addressEncoder := raft.NewInmemTransport("")
-	sink, err := store.Create(raft.SnapshotVersionMax, index, term, members, index, addressEncoder)
+	captured := capturedState{summary: logSummary{Term: term, Index: index, Position: position, Members: members}, writeState: writeState}
+	snapshot, err := captured.buildSnapshot()
 	if err != nil {
 		return err
 	}
-	captured := snapshot{header: snapshotHeader{Position: position, AppliedIndex: index}, writeState: writeState}
-	if err := captured.encode(sink); err != nil {
-		return errors.Join(err, sink.Cancel())
-	}
-	return sink.Close()
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
+	store, _, err := openStorage(directory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(store.saveSnapshot(snapshot), store.Close())
 }

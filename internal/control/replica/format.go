@@ -2,21 +2,24 @@ package replica
 
 import (
 	"bufio"
-	"encoding/binary"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
-// The formats of the data in a raft.LogCommand entry.
+// The data of a log entry is the name of its format, a newline and the payload.
+// The entry with which Raft starts a term has no data.
 const (
 	commandFormat   = "command/1"
 	witnessesFormat = "witnesses/1"
+	membersFormat   = "members/1"
 )
 
 const (
@@ -24,72 +27,90 @@ const (
 	maxSnapshotHeaderBytes = 64 << 10
 )
 
-// encodeEntryHeader returns the Extensions field of an entry that the leader of term proposes.
-func encodeEntryHeader(term uint64, format string) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, term), format...)
+func encodeEntryData(format string, payload []byte) []byte {
+	return slices.Concat([]byte(format+"\n"), payload)
 }
 
-// decodeEntryHeader returns the format of entry's data. A proposal can wait in
-// Raft's queue while its replica loses one term and wins another. It is then
-// obsolete, because it was derived from an earlier state, and has no effect.
-func decodeEntryHeader(entry *raft.Log) (format string, isObsolete bool) {
-	const termBytes = 8
-	if len(entry.Extensions) < termBytes {
-		return "", false
-	}
-	return string(entry.Extensions[termBytes:]), binary.BigEndian.Uint64(entry.Extensions) != entry.Term
+func decodeEntryData(data []byte) (format string, payload []byte) {
+	name, payload, _ := bytes.Cut(data, []byte("\n"))
+	return string(name), payload
 }
 
-func decodeWitnesses(entry *raft.Log) (witness.Configuration, error) {
-	var configuration witness.Configuration
-	if err := json.Unmarshal(entry.Data, &configuration); err != nil {
-		return configuration, fmt.Errorf("decode witness configuration: %w", err)
+// logSummary is what the replica itself derives from the log up to one entry.
+type logSummary struct {
+	// Term and Index are those of that entry, as Raft counts them.
+	Term  uint64 `json:"applied_term"`
+	Index uint64 `json:"applied_index"`
+	// Position is that of the last command for the state machine.
+	Position  nodeapi.Position      `json:"position"`
+	Witnesses witness.Configuration `json:"witnesses"`
+	Members   membership            `json:"members"`
+}
+
+// addEntry returns the summary of the log that continues with entry.
+func (s logSummary) addEntry(entry *raftpb.Entry) (logSummary, error) {
+	s.Term, s.Index = entry.GetTerm(), entry.GetIndex()
+	var err error
+	switch format, payload := decodeEntryData(entry.GetData()); {
+	case len(entry.GetData()) == 0:
+	case format == commandFormat:
+		s.Position = unpackPosition(s.Term, s.Index)
+	case format == witnessesFormat:
+		s.Witnesses = witness.Configuration{} // Unmarshal would overwrite the slices of the previous summary.
+		err = json.Unmarshal(payload, &s.Witnesses)
+	case format == membersFormat:
+		s.Members = nil
+		err = json.Unmarshal(payload, &s.Members)
+	default:
+		err = fmt.Errorf("entry format is %.40q, this program supports %q", format, []string{commandFormat, witnessesFormat, membersFormat})
 	}
-	return configuration, nil
+	if err != nil {
+		return s, fmt.Errorf("decode log entry %d: %w", s.Index&counterMask, err)
+	}
+	return s, nil
 }
 
 // snapshotHeader is the first line of a snapshot. The state machine's bytes follow it.
 type snapshotHeader struct {
 	Version int `json:"version"`
-	// Position is that of the last command that the state machine applied.
-	Position  nodeapi.Position      `json:"position"`
-	Witnesses witness.Configuration `json:"witnesses"`
-	// AppliedIndex is the Raft index of the last applied entry of any kind.
-	AppliedIndex uint64 `json:"applied_index"`
+	logSummary
 }
 
-// readSnapshotHeader returns the header and a reader of the state machine's bytes.
-func readSnapshotHeader(source io.Reader) (snapshotHeader, io.Reader, error) {
-	var header snapshotHeader
+// readSnapshotHeader returns the summary in the header and a reader of the state machine's bytes.
+func readSnapshotHeader(source io.Reader) (logSummary, io.Reader, error) {
 	reader := bufio.NewReaderSize(source, maxSnapshotHeaderBytes)
 	line, err := reader.ReadSlice('\n')
 	if err != nil {
-		return header, nil, fmt.Errorf("read snapshot header: %w", err)
+		return logSummary{}, nil, fmt.Errorf("read snapshot header: %w", err)
 	}
+	var header snapshotHeader
 	if err := json.Unmarshal(line, &header); err != nil {
-		return header, nil, fmt.Errorf("decode snapshot header: %w", err)
+		return logSummary{}, nil, fmt.Errorf("decode snapshot header: %w", err)
 	}
 	if header.Version != snapshotVersion {
-		return header, nil, fmt.Errorf("snapshot format version is %d, this program supports %d", header.Version, snapshotVersion)
+		return logSummary{}, nil, fmt.Errorf("snapshot format version is %d, this program supports %d", header.Version, snapshotVersion)
 	}
-	return header, reader, nil
+	return header.logSummary, reader, nil
 }
 
-// snapshot is a captured state. It implements raft.FSMSnapshot.
-type snapshot struct {
-	header     snapshotHeader
+// capturedState is the state at one log entry, ready to be written as a snapshot.
+type capturedState struct {
+	summary    logSummary
 	writeState func(io.Writer) error
 }
 
-func (s *snapshot) encode(writer io.Writer) error {
-	s.header.Version = snapshotVersion
-	if err := json.NewEncoder(writer).Encode(s.header); err != nil {
+func (s capturedState) encode(writer io.Writer) error {
+	if err := json.NewEncoder(writer).Encode(snapshotHeader{snapshotVersion, s.summary}); err != nil {
 		return fmt.Errorf("write snapshot header: %w", err)
 	}
 	return s.writeState(writer)
 }
 
-// Persist writes the snapshot. Raft closes or cancels sink afterwards.
-func (s *snapshot) Persist(sink raft.SnapshotSink) error { return s.encode(sink) }
-
-func (s *snapshot) Release() {}
+func (s capturedState) buildSnapshot() (*raftpb.Snapshot, error) {
+	var data bytes.Buffer
+	if err := s.encode(&data); err != nil {
+		return nil, fmt.Errorf("encode snapshot: %w", err)
+	}
+	metadata := &raftpb.SnapshotMetadata{Term: new(s.summary.Term), Index: new(s.summary.Index), ConfState: s.summary.Members.buildConfState()}
+	return &raftpb.Snapshot{Metadata: metadata, Data: data.Bytes()}, nil
+}

@@ -2,137 +2,174 @@ package replica
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/raft"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
-// witnessCheckInterval is how often the leader looks for witnesses that have restarted or stopped responding.
-const witnessCheckInterval = 500 * time.Millisecond
+// saveTimeout is how long a leader tries to reach the witnesses before it steps
+// down in favour of a replica that may reach them.
+const saveTimeout = 1500 * time.Millisecond
 
-// leadership is one term that this replica has claimed. Once lifetime has ended,
-// the transport makes Raft step down.
+var errLeadershipLost = errors.New("a majority of the replicas no longer follows this one")
+
+// leadership is one term in which this replica leads. It saves the commit position on the
+// witnesses in rounds. One round serves all the entries and reads that wait when it starts.
 type leadership struct {
-	*markWriter
-	replica *Replica
-	end     context.CancelCauseFunc
+	node     *node
+	term     uint64
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	roundDue wakeup
+
+	// The node's mutex guards the other fields.
+
+	// quorum has the last witnesses and voters in the log, committed or not.
+	quorum witness.Quorum
+	gate   commitGate
+	// proposals maps the index of each uncommitted entry to the channel for its result.
+	proposals map[uint64]chan<- applyResult
+	// nextRoundDone is closed when the next round to start has succeeded. It is nil if no read waits for that.
+	nextRoundDone chan struct{}
+	// membershipIndex is that of the last membership change in this term.
+	membershipIndex uint64
 	// isReady is set once all entries of earlier terms are applied.
-	isReady atomic.Bool
+	isReady bool
 }
 
-func newLeadership(r *Replica, term uint64, witnesses witness.Configuration) *leadership {
-	lifetime, end := context.WithCancelCause(r.lifetime)
-	return &leadership{replica: r, end: end, markWriter: &markWriter{
-		lifetime:      lifetime,
-		term:          term,
-		localID:       r.config.ID,
-		client:        r.witnesses,
-		listVoters:    r.listVoters,
-		wakeups:       make(chan struct{}, 1),
-		configuration: witnesses,
-		matchIndices:  map[string]uint64{},
-	}}
-}
-
-// run blocks until ctx ends, which means that Raft has stepped down, or until the witnesses fail.
-func (l *leadership) run(ctx context.Context) {
-	defer context.AfterFunc(ctx, func() { l.end(raft.ErrLeadershipLost) })()
-	l.replica.tasks.Go(func() { l.end(l.writeMarks()) })
-	l.end(l.maintainWitnesses())
-	l.replica.config.Logger.Info("leadership ended", "term", unpackTerm(l.term).Number, "cause", context.Cause(l.lifetime))
-}
-
-// maintainWitnesses announces the leadership and then keeps the witness set filled with live processes.
-func (l *leadership) maintainWitnesses() error {
-	if err := l.finishPreviousTerms(); err != nil {
-		return err
+func (n *node) startLeadership(won claim) {
+	l := &leadership{
+		node:      n,
+		term:      won.term,
+		roundDue:  make(wakeup, 1),
+		quorum:    won.quorum,
+		gate:      commitGate{firstIndex: packCounter(won.last.Epoch, won.last.Index) + 1, storedIndices: map[uint64]uint64{}},
+		proposals: map[uint64]chan<- applyResult{},
 	}
-	l.replica.catchUpIndex.Store(l.replica.applier.progress.Load().AppliedIndex)
-	l.isReady.Store(true)
-	l.replica.elected.broadcast()
+	l.lifetime, l.cancel = context.WithCancelCause(n.lifetime)
+	n.leadership = l
+	n.config.Logger.Info("leadership started", "term", unpackTerm(l.term).Number)
+	for _, task := range []func() error{l.runRounds, l.maintainWitnesses} {
+		n.tasks.Go(func() {
+			cause := task()
+			l.handleEvent(func() { n.stepDown(cause) })
+		})
+	}
+}
+
+// endLeadership does nothing unless this replica leads.
+func (n *node) endLeadership(cause error) {
+	l := n.leadership
+	if l == nil {
+		return
+	}
+	n.leadership = nil
+	l.cancel(cause)
+	for _, result := range l.proposals {
+		result <- applyResult{err: newUnknownOutcome(cause)}
+	}
+	n.config.Logger.Info("leadership ended", "term", unpackTerm(l.term).Number, "cause", cause)
+}
+
+// handleEvent runs event on the node, and reports whether it did. It does not once the leadership has ended.
+func (l *leadership) handleEvent(event func()) (isLeader bool) {
+	l.node.handleEvent(func() {
+		if isLeader = l.node.leadership == l; isLeader {
+			event()
+		}
+	})
+	return isLeader
+}
+
+// admitAcknowledgement reports whether acknowledgement passes the commit gate now. Raft counts none from another term.
+func (l *leadership) admitAcknowledgement(acknowledgement *raftpb.Message) bool {
+	isAdmitted := acknowledgement.GetTerm() != l.term || l.gate.admit(acknowledgement)
+	if !isAdmitted {
+		l.roundDue.signal()
+	}
+	return isAdmitted
+}
+
+// confirmTerm blocks until a round that started after this call has succeeded.
+func (l *leadership) confirmTerm(ctx context.Context) error {
+	var roundDone chan struct{}
+	l.handleEvent(func() {
+		if l.nextRoundDone == nil {
+			l.nextRoundDone = make(chan struct{})
+		}
+		roundDone = l.nextRoundDone
+		l.roundDue.signal()
+	})
+	select {
+	case <-roundDone:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-l.lifetime.Done():
+		return context.Cause(l.lifetime)
+	}
+}
+
+// runRounds runs rounds on demand until the leadership ends or a round fails.
+func (l *leadership) runRounds() error {
 	for {
-		if err := l.updateWitnesses(); err != nil {
-			return err
-		}
-		l.wake() // A membership change may have completed a majority without a new response.
-		if ctxtime.Sleep(l.lifetime, witnessCheckInterval) != nil {
+		select {
+		case <-l.lifetime.Done():
 			return context.Cause(l.lifetime)
+		case <-l.roundDue:
+			if err := l.runRound(); err != nil {
+				return fmt.Errorf("save the commit position: %w", err)
+			}
 		}
 	}
 }
 
-// finishPreviousTerms applies the inherited log and completes an inherited change of witnesses.
-func (l *leadership) finishPreviousTerms() error {
-	// Repeating the configuration acts as a barrier. Unlike raft.Barrier, it also
-	// reaches the followers' appliers, which is how they detect that they have caught up.
-	inherited := l.getConfiguration()
-	if err := l.commitWitnesses(inherited); err != nil {
+func (l *leadership) runRound() error {
+	var (
+		quorum    witness.Quorum
+		index     uint64
+		roundDone chan struct{}
+		isNeeded  bool
+	)
+	l.handleEvent(func() {
+		quorum, index = l.quorum, l.gate.findIndexToWitness(l.node.log.committed.Members.buildConfState().GetVoters())
+		roundDone, l.nextRoundDone = l.nextRoundDone, nil
+		isNeeded = roundDone != nil || index > l.gate.witnessedIndex
+	})
+	if !isNeeded {
+		return nil
+	}
+	if err := l.saveIndex(quorum, index); err != nil {
 		return err
 	}
-	switch {
-	case len(inherited.Next) > 0:
-		return l.commitWitnesses(witness.Configuration{Members: inherited.Next})
-	case len(inherited.Members) == 0:
-		return l.updateWitnesses() // Until there are members, the cluster tolerates no failure.
+	l.handleEvent(func() {
+		for _, acknowledgement := range l.gate.release(index) {
+			l.node.stepRaft(acknowledgement)
+		}
+	})
+	if roundDone != nil {
+		close(roundDone)
 	}
 	return nil
 }
 
-// updateWitnesses replaces the members, if necessary, by joint consensus.
-func (l *leadership) updateWitnesses() error {
-	voters := l.listVoters()
-	if len(voters) == 1 {
-		return nil // A sole replica has no other copy to catch up from.
+func (l *leadership) saveIndex(quorum witness.Quorum, index uint64) error {
+	var position nodeapi.Position
+	if index > 0 {
+		position = unpackPosition(l.term, index)
 	}
-	relays := listRelayWitnesses(l.replica.config.StateMachine)
-	current := l.getConfiguration().Members
-	next, err := l.client.SelectMembers(l.lifetime, unpackTerm(l.term), current, voters, relays)
-	if err != nil || slices.Equal(current, next) {
-		return err
-	}
-	if 2*len(next) <= len(voters) {
-		// This leader is probably isolated, and must not make later elections depend on itself.
-		return l.confirmTerm(l.lifetime)
-	}
-	if err := l.commitWitnesses(witness.Configuration{Members: current, Next: next}); err != nil {
-		return err
-	}
-	l.replica.config.Logger.Info("witnesses changed", "witnesses", listMemberIDs(next))
-	return l.commitWitnesses(witness.Configuration{Members: next})
-}
-
-// commitWitnesses puts configuration into effect and then commits it. The previous one must be committed or equal.
-func (l *leadership) commitWitnesses(configuration witness.Configuration) error {
-	data, err := json.Marshal(configuration)
-	if err != nil {
-		return fmt.Errorf("encode witness configuration: %w", err)
-	}
-	l.setConfiguration(configuration)
-	_, err = l.commitEntry(l.lifetime, witnessesFormat, data)
-	return err
-}
-
-func listRelayWitnesses(machine StateMachine) []witness.Node {
-	var relays []witness.Node
-	for _, relay := range machine.ListRelays() {
-		if relay.Address != "" {
-			relays = append(relays, witness.Node{ID: relay.ID, Address: relay.Address})
+	ctx, cancel := context.WithTimeout(l.lifetime, saveTimeout)
+	defer cancel()
+	for {
+		err := l.node.witnesses.SavePosition(ctx, quorum, unpackTerm(l.term), position)
+		if !errors.Is(err, witness.ErrNoQuorum) || ctxtime.Sleep(ctx, retryInterval) != nil {
+			return err
 		}
 	}
-	return relays
-}
-
-func listMemberIDs(members []witness.Member) []string {
-	ids := make([]string, len(members))
-	for index, member := range members {
-		ids[index] = member.ID
-	}
-	return ids
 }

@@ -6,106 +6,87 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
-	"time"
 
-	"github.com/hashicorp/raft"
+	"golang.org/x/time/rate"
 
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/httpserver"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
-const (
-	// raftProtocol is the ALPN name, and so the version, of the replication protocol.
-	raftProtocol = "treecast-raft/1"
-	// networkTimeout bounds a handshake or one Raft request. Raft scales it up for snapshots.
-	networkTimeout = 2 * time.Second
-)
+// raftProtocol is the ALPN name, and so the version, of the replication protocol.
+const raftProtocol = "treecast-raft/2"
 
-// network serves the Raft address, and implements raft.StreamLayer. ALPN
-// separates Raft connections from HTTPS requests to the replica's witness.
-type network struct {
-	config   Config
-	lifetime context.Context
-	server   *http.Server
-	accepted chan net.Conn
-}
-
-func newNetwork(lifetime context.Context, config Config, localWitness http.Handler) *network {
-	n := &network{config: config, lifetime: lifetime, accepted: make(chan net.Conn)}
+// serveRaftAddress blocks until the replica stops or the listener fails. ALPN
+// separates the replicas' connections from HTTPS requests to the local witness.
+func (n *node) serveRaftAddress() error {
 	routes := http.NewServeMux()
-	routes.Handle("POST "+witness.Path, localWitness)
-	n.server = &http.Server{
-		Handler:           routes,
-		ReadHeaderTimeout: networkTimeout,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){raftProtocol: n.serveRaftConnection},
+	routes.HandleFunc("POST "+witness.Path, n.serveWitness)
+	server := httpserver.New(routes, n.config.Logger)
+	// A manager whose handshake fails repeats it many times a second, and logs the cause itself.
+	server.ErrorLog = slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		raftProtocol: func(_ *http.Server, secured *tls.Conn, _ http.Handler) { n.servePeer(secured) },
 	}
-	return n
-}
-
-// serve blocks until Close is called or the listener fails.
-func (n *network) serve() error {
+	defer server.Close()
+	defer context.AfterFunc(n.lifetime, func() { _ = server.Close() })()
 	serverTLS := n.config.ServerTLS.Clone()
 	serverTLS.NextProtos = []string{raftProtocol, "http/1.1"}
-	err := n.server.Serve(tls.NewListener(n.config.Listener, serverTLS))
+	err := server.Serve(tls.NewListener(n.config.Listener, serverTLS))
 	return fmt.Errorf("serve Raft address %s: %w", n.config.Listener.Addr(), err)
 }
 
-// serveRaftConnection blocks while Raft uses connection, because the HTTP server closes it on return.
-func (n *network) serveRaftConnection(_ *http.Server, connection *tls.Conn, _ http.Handler) {
-	ctx, release := context.WithCancel(n.lifetime)
-	defer release()
-	select {
-	case n.accepted <- &acceptedConnection{Conn: connection, release: release}:
-		<-ctx.Done()
-	case <-ctx.Done():
+func (n *node) serveWitness(response http.ResponseWriter, request *http.Request) {
+	if err := n.config.VerifyPeer(*request.TLS); err != nil {
+		response.Header().Set("Connection", "close")
+		http.Error(response, err.Error(), http.StatusForbidden)
+		return
+	}
+	n.localWitness.ServeHTTP(response, request)
+}
+
+// servePeer accepts any manager, because a replica with an empty or old disk does not know the members.
+func (n *node) servePeer(secured *tls.Conn) {
+	identity, err := pki.GetPeerIdentity(new(secured.ConnectionState()))
+	if err == nil {
+		err = n.runConnection(identity.ID, newConnection(n.lifetime, secured))
+	}
+	n.config.Logger.Debug("a manager's connection has closed", "manager", identity.ID, "error", err)
+}
+
+// keepConnected dials target until ctx ends. It does not back off, because a majority may be waiting for target.
+func (n *node) keepConnected(ctx context.Context, target witness.Node) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for {
+		secured, err := n.dialPeer(ctx, target)
+		if err == nil {
+			dialed := newConnection(ctx, secured)
+			n.handleEvent(func() { n.attachConnection(target.ID, dialed) })
+			err = n.runConnection(target.ID, dialed)
+		}
+		if ctxtime.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+		warnings.Do(func() {
+			n.config.Logger.Warn("a manager is unreachable", "manager", target.ID, "raft_address", target.Address, "error", err)
+		})
 	}
 }
 
-type acceptedConnection struct {
-	net.Conn
-	release func()
-}
-
-func (c *acceptedConnection) Close() error {
-	c.release()
-	return nil
-}
-
-func (n *network) Accept() (net.Conn, error) {
-	select {
-	case connection := <-n.accepted:
-		return connection, nil
-	case <-n.lifetime.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (n *network) Close() error { return n.server.Close() }
-
-// Addr returns the replica's id. Raft only compares the local address, to tell
-// candidates apart, and replicas that listen on a wildcard would have equal ones.
-func (n *network) Addr() net.Addr { return localAddress(n.config.ID) }
-
-type localAddress string
-
-func (a localAddress) Network() string { return raftProtocol }
-func (a localAddress) String() string  { return string(a) }
-
-func (n *network) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
-	member := decodeMember(address)
-	ctx, cancel := context.WithTimeout(n.lifetime, timeout)
+func (n *node) dialPeer(ctx context.Context, target witness.Node) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, networkTimeout)
 	defer cancel()
-	connection, err := n.config.Dial(ctx, "tcp", member.RaftAddress)
+	dialed, err := n.config.Dial(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}
-	clientTLS := n.config.ClientTLS(member.ID).Clone()
+	clientTLS := n.config.ClientTLS(target.ID).Clone()
 	clientTLS.NextProtos = []string{raftProtocol}
-	secured := tls.Client(connection, clientTLS)
+	secured := tls.Client(dialed, clientTLS)
 	if err := secured.HandshakeContext(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("negotiate %s with %s: %w", raftProtocol, member.ID, err), connection.Close())
+		return nil, errors.Join(fmt.Errorf("negotiate %s: %w", raftProtocol, err), dialed.Close())
 	}
 	return secured, nil
 }

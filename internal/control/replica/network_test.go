@@ -119,4 +119,4 @@ func (l *testListener) Close() error {
 	return nil
 }
 
-func (l *testListener) Addr() net.Addr { return localAddress(l.host) }
+func (l *testListener) Addr() net.Addr { return &net.UnixAddr{Name: l.host} }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
@@ -19,22 +17,20 @@ var (
 
 // Propose replicates command and returns what StateMachine.Apply returned for
 // it. By then a majority has stored the command and the witnesses know its
-// position. An error wraps either ErrNotLeader or ErrUnknownOutcome. The caller
-// must not modify command afterwards.
+// position. An error wraps either ErrNotLeader or ErrUnknownOutcome.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, nodeapi.Position, error) {
 	leader := r.findReadyLeadership()
 	if leader == nil {
 		return nil, nodeapi.Position{}, ErrNotLeader
 	}
-	result, err := leader.commitEntry(ctx, commandFormat, command)
-	return result.value, result.position, err
+	result := leader.commitEntry(ctx, encodeEntryData(commandFormat, command), nil)
+	return result.value, result.position, result.err
 }
 
 // ConfirmLeadership makes a following read of the state machine linearizable.
 // An error wraps ErrNotLeader.
 //
-// It asks the witnesses. raft.VerifyLeader would trust a follower that has
-// forgotten a newer term, and counts responses to heartbeats sent before the call.
+// It asks the witnesses. Raft's ReadIndex would trust a follower that has forgotten a newer term.
 func (r *Replica) ConfirmLeadership(ctx context.Context) error {
 	leader := r.findReadyLeadership()
 	if leader == nil {
@@ -46,32 +42,35 @@ func (r *Replica) ConfirmLeadership(ctx context.Context) error {
 	return nil
 }
 
-func (l *leadership) commitEntry(ctx context.Context, format string, data []byte) (applyResult, error) {
-	var future raft.ApplyFuture
-	err := l.waitForCommit(ctx, func() raft.Future {
-		future = l.replica.raft.ApplyLog(raft.Log{Data: data, Extensions: encodeEntryHeader(l.term, format)}, 0)
-		return future
+// commitEntry appends an entry in this term and waits until it is applied.
+// onAppend, if not nil, gets the entry's index in the event that appends it.
+func (l *leadership) commitEntry(ctx context.Context, data []byte, onAppend func(index uint64)) applyResult {
+	var applied chan applyResult
+	l.handleEvent(func() {
+		if ctx.Err() != nil || l.node.raft.Propose(data) != nil {
+			return
+		}
+		_, previousIndex := l.node.log.getLastEntry() // The entry reaches the log at the end of this event.
+		applied = make(chan applyResult, 1)
+		l.proposals[previousIndex+1] = applied
+		if onAppend != nil {
+			onAppend(previousIndex + 1)
+		}
 	})
-	if err != nil {
-		return applyResult{}, err
+	if applied == nil {
+		return applyResult{err: errors.Join(ErrNotLeader, ctx.Err())}
 	}
-	result, _ := future.Response().(applyResult)
-	return result, result.err
+	select {
+	case result := <-applied:
+		return result
+	case <-ctx.Done():
+		return applyResult{err: newUnknownOutcome(context.Cause(ctx))}
+	case <-l.node.lifetime.Done():
+		return applyResult{err: newUnknownOutcome(context.Cause(l.node.lifetime))}
+	}
 }
 
-// waitForCommit runs a Raft call that appends to the log, and classifies its error.
-func (l *leadership) waitForCommit(ctx context.Context, start func() raft.Future) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	// Raft completes its futures when it steps down, but not all of them when it shuts down.
-	defer context.AfterFunc(l.replica.lifetime, func() { cancel(l.replica.Err()) })()
-	switch err := waitForFuture(ctx, start); {
-	case err == nil:
-		return nil
-	case errors.Is(err, raft.ErrNotLeader):
-		return ErrNotLeader
-	default:
-		// The cause is not wrapped, because it may itself be ErrNotLeader.
-		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
-	}
+// newUnknownOutcome does not wrap cause, because that may be ErrNotLeader, which promises that nothing changed.
+func newUnknownOutcome(cause error) error {
+	return fmt.Errorf("%w: %s", ErrUnknownOutcome, cause.Error())
 }

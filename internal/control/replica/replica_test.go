@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -183,4 +185,31 @@ func requireErrorText(t *testing.T, err error, expected string) {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("error = %v, expected one with %q", err, expected)
 	}
+}
+
+func TestRevokedManagerLosesItsOpenConnections(t *testing.T) {
+	runClusterTest(t, 3, 0, func(t *testing.T, c *testCluster) {
+		var revokedIDs sync.Map
+		c.restartWithConfig(func(config *Config) {
+			config.VerifyPeer = func(state tls.ConnectionState) error {
+				identity, err := pki.GetPeerIdentity(&state)
+				if _, isRevoked := revokedIDs.Load(identity.ID); isRevoked {
+					return errors.New("the certificate is revoked")
+				}
+				return err
+			}
+		})
+		revokedID, followerIDs := c.waitForLeader()
+		revokedIDs.Store(revokedID, true)
+		if err := c.replicas[revokedID].ConfirmLeadership(t.Context()); err == nil {
+			t.Fatal("the witnesses confirmed a revoked leader")
+		}
+		c.commit("hidden from the revoked manager")
+		time.Sleep(settleTime)
+		witnessIDs, commands := c.replicas[followerIDs[0]].GetStatus().Witnesses, c.machines[revokedID].listCommands()
+		if !slices.Equal(witnessIDs, followerIDs) || len(commands) == len(c.acknowledged) {
+			t.Errorf("the witnesses are %q and %s has commands %q, expected it to be excluded", witnessIDs, revokedID, commands)
+		}
+		c.requireMemberState(followerIDs[0], revokedID, api.ManagerUnreachable)
+	})
 }

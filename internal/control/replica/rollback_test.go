@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -106,9 +107,11 @@ func TestSupersededLeaderNeitherAppliesNorReads(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
 				leaderID, followerIDs := c.waitForLeader()
-				successor := c.replicas[followerIDs[0]]
-				_, err := successor.claimTerm(successor.raft.CurrentTerm()+100, successor.storage.getLastPosition())
-				c.require(err)
+				successor := c.replicas[followerIDs[0]].node
+				var later claim
+				var err error
+				successor.handleEvent(func() { later, err = successor.prepareClaim(successor.log.hardState.GetTerm() + 100) })
+				c.require(errors.Join(err, successor.witnesses.ClaimTerm(t.Context(), later.quorum, unpackTerm(later.term), later.last)))
 				c.stopReplicas(followerIDs[0])
 				c.startReplicas(followerIDs[0])
 
@@ -164,10 +167,13 @@ func TestWitnessesAreReplacedAsRelaysFailAndRestart(t *testing.T) {
 func TestCandidateThatLosesAClaimDoesNotRaiseItsTerm(t *testing.T) {
 	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
 		leaderID, followerIDs := c.waitForLeader()
-		term, loser := c.replicas[leaderID].raft.CurrentTerm(), c.replicas[followerIDs[0]]
-		_, err := loser.claimTerm(term, loser.storage.getLastPosition())
-		if denialTerm := (&transport{replica: loser}).handleFailedClaim(term, err); err == nil || denialTerm != term {
-			t.Errorf("the claim ended with %v and term %d, expected a denial in term %d", err, denialTerm, term)
-		}
+		term, loser := c.replicas[leaderID].GetStatus().Term, c.replicas[followerIDs[0]].node
+		loser.handleEvent(func() { loser.claimTerm(term) })
+		synctest.Wait()
+		loser.handleEvent(func() {
+			if phase, loserTerm := loser.election.phase, loser.log.hardState.GetTerm(); phase != phaseIdle || loserTerm != term {
+				t.Errorf("the claim ended in phase %d and term %d, expected an idle follower in term %d", phase, loserTerm, term)
+			}
+		})
 	})
 }

@@ -7,57 +7,103 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// contactTimeout is the silence of the leader after which a follower's state no longer counts as current.
-const contactTimeout = time.Second
-
 // Status is a replica's own view of the cluster.
 type Status struct {
 	// IsLeader is true while WaitForLeadership would return at once.
 	IsLeader bool
-	Epoch    uint64
-	Term     uint64
+	// IsDiskStalled is true while a write has taken so long that the replica neither leads nor votes.
+	IsDiskStalled bool
+	Epoch         uint64
+	Term          uint64
 	// Applied is the position of the last command that the state machine applied.
 	Applied nodeapi.Position
 	// Witnesses holds the ids of the managers and relays that serve as witnesses.
 	Witnesses []string
+	// Members holds what each member has last reported to this replica.
+	Members []api.ManagerStatus
 }
 
 // GetStatus returns the replica's status without contacting another node.
 func (r *Replica) GetStatus() Status {
-	term := unpackTerm(r.raft.CurrentTerm())
-	progress := r.applier.progress.Load()
-	return Status{
-		IsLeader:  r.findReadyLeadership() != nil,
-		Epoch:     term.Epoch,
-		Term:      term.Number,
-		Applied:   progress.Position,
-		Witnesses: listMemberIDs(progress.Witnesses.Members),
+	n := r.node
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	term, applied := unpackTerm(n.log.hardState.GetTerm()), n.applier.applied.Load()
+	status := Status{
+		IsLeader:      n.isReadyLeader(),
+		IsDiskStalled: n.disk.isStalled(),
+		Epoch:         term.Epoch,
+		Term:          term.Number,
+		Applied:       applied.Position,
+		Witnesses:     listMemberIDs(applied.Witnesses.Members),
 	}
+	for _, replica := range n.log.committed.Members {
+		status.Members = append(status.Members, n.describeMember(replica.ID))
+	}
+	return status
 }
 
 // GetLeader returns the replica that this one believes to be the leader.
 func (r *Replica) GetLeader() (api.TopologyManager, bool) {
-	_, leaderID := r.raft.LeaderWithID()
-	for _, server := range r.listServers() {
-		if server.ID == leaderID {
-			return decodeMember(server.Address), true
+	r.node.mutex.Lock()
+	defer r.node.mutex.Unlock()
+	leaderID := r.node.raft.BasicStatus().Lead
+	for _, replica := range r.node.log.committed.Members {
+		if getRaftID(replica.ID) == leaderID {
+			return replica.TopologyManager, true
 		}
 	}
 	return api.TopologyManager{}, false
 }
 
-// IsCurrent reports whether this replica is the leader, or is in contact with
-// one and has caught up since it started. Only then may it answer from its state.
-func (r *Replica) IsCurrent() bool {
-	if r.findReadyLeadership() != nil {
-		return true
-	}
-	leader, hasLeader := r.GetLeader()
-	return r.Err() == nil && hasLeader && leader.ID != r.config.ID && time.Since(r.raft.LastContact()) < contactTimeout && r.HasCaughtUp()
-}
+// IsCurrent reports whether this replica is the leader, or is in contact with one and
+// keeps up with it. Only then may it answer from its state. A stalled disk makes it false.
+func (r *Replica) IsCurrent() bool { return r.node.getSenderState().IsCurrent }
 
 // HasCaughtUp reports whether this process has led, or has applied what a leader had committed when it made contact.
 func (r *Replica) HasCaughtUp() bool {
-	catchUpIndex := r.catchUpIndex.Load()
-	return catchUpIndex > 0 && r.applier.progress.Load().AppliedIndex >= catchUpIndex
+	r.node.mutex.Lock()
+	defer r.node.mutex.Unlock()
+	r.node.catchUp.recordProgress(r.node.applier.applied.Load())
+	return !r.node.catchUp.caughtUpAt.IsZero()
+}
+
+func (n *node) getSenderState() senderState {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.buildSenderState()
+}
+
+func (n *node) buildSenderState() senderState {
+	applied := n.applier.applied.Load()
+	n.catchUp.recordProgress(applied)
+	isCurrentFollower := n.lifetime.Err() == nil && !n.disk.isStalled() && n.catchUp.isCurrent(time.Now())
+	return senderState{
+		CommitIndex:   n.log.committed.Index,
+		AppliedIndex:  applied.Position.Index,
+		IsCurrent:     n.isReadyLeader() || isCurrentFollower,
+		IsDiskStalled: n.disk.isStalled(),
+	}
+}
+
+func (n *node) isReadyLeader() bool {
+	return n.leadership != nil && n.leadership.isReady && n.lifetime.Err() == nil
+}
+
+func (n *node) describeMember(id string) api.ManagerStatus {
+	state, isReachable := n.buildSenderState(), true
+	if id != n.config.ID {
+		other := n.getPeer(getRaftID(id))
+		state, isReachable = other.state, time.Since(other.receivedAt) < contactTimeout
+	}
+	status := api.ManagerStatus{ID: id, State: api.ManagerUp, AppliedIndex: state.AppliedIndex}
+	switch {
+	case !isReachable:
+		status.State = api.ManagerUnreachable
+	case state.IsDiskStalled:
+		status.State = api.ManagerDiskStalled
+	case !state.IsCurrent:
+		status.State = api.ManagerBehind
+	}
+	return status
 }

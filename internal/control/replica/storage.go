@@ -1,75 +1,74 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"time"
 
-	"github.com/hashicorp/go-hclog"
-	"github.com/hashicorp/raft"
-	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
 	storageDirectoryName = "raft"
 	databaseFileName     = "log.db"
-	storageVersion       = 1
-	storageVersionKey    = "TreecastStorageVersion"
-	// currentTermKey is the key under which Raft stores its term.
-	currentTermKey = "CurrentTerm"
-	lockTimeout    = 2 * time.Second
+	storageVersion       = 2
+	lockTimeout          = 2 * time.Second
+)
+
+// The version has the same bucket and key in every format, so that any release can refuse a later one.
+var (
+	stateBucket  = []byte("conf")
+	versionKey   = []byte("TreecastStorageVersion")
+	hardStateKey = []byte("HardState")
+	entryBucket  = []byte("entries")
 )
 
 var errStorageLocked = errors.New("another process, probably a running manager, has locked the database")
 
-// storage is a replica's disk. It implements Raft's LogStore, StableStore and
-// SnapshotStore, and stops the replica on the first failure. Raft by itself
-// would retry some failures forever and panic on others.
+// storage is a replica's disk: a snapshot file, and a database with the term, the
+// vote and the entries after the snapshot. It is read only when it is opened.
 type storage struct {
 	directory string
-	database  *raftboltdb.BoltStore
-	snapshots *raft.FileSnapshotStore
-	stop      func(error)
+	database  *bbolt.DB
 
-	mutex                   sync.Mutex
-	lastEntry, lastSnapshot nodeapi.Position
+	snapshotMutex sync.Mutex
+	snapshotIndex uint64
 }
 
-// openStorage opens or creates the storage in directory and verifies all of it.
-func openStorage(directory string, stop func(error)) (*storage, error) {
-	s := &storage{directory: directory, stop: stop}
-	if err := s.runOperation("open", s.openFiles); err != nil {
-		return nil, err
+// openStorage opens or creates the storage in directory, verifies all of it and returns its content.
+func openStorage(directory string) (*storage, logUpdate, error) {
+	s := &storage{directory: directory}
+	if err := s.runOperation("open", s.openDatabase); err != nil {
+		return nil, logUpdate{}, err
 	}
-	for _, verify := range []func() error{s.verifyVersion, s.verifySnapshot, s.verifyLog} {
-		if err := s.runOperation("verify", verify); err != nil {
-			return nil, errors.Join(err, s.Close())
+	var stored logUpdate
+	err := s.runOperation("load", func() (err error) {
+		if err := s.prepareFormat(); err != nil {
+			return err
 		}
+		stored, err = s.loadLog()
+		return err
+	})
+	if err != nil {
+		return nil, logUpdate{}, errors.Join(err, s.Close())
 	}
-	return s, nil
+	return s, stored, nil
 }
 
-func (s *storage) openFiles() (err error) {
+func (s *storage) openDatabase() (err error) {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	// An older snapshot is useless, because compaction removes the entries that follow it.
-	const retainedSnapshotCount = 1
-	if s.snapshots, err = raft.NewFileSnapshotStoreWithLogger(s.directory, retainedSnapshotCount, hclog.NewNullLogger()); err != nil {
-		return err
-	}
-	s.database, err = raftboltdb.New(raftboltdb.Options{
-		Path:        filepath.Join(s.directory, databaseFileName),
-		BoltOptions: &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType},
-	})
+	options := &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType}
+	s.database, err = bbolt.Open(filepath.Join(s.directory, databaseFileName), 0o600, options)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return errStorageLocked
 	}
@@ -78,7 +77,7 @@ func (s *storage) openFiles() (err error) {
 
 func (s *storage) Close() error { return s.database.Close() }
 
-// runOperation stops the replica if operation fails. bbolt reports a corrupt
+// runOperation adds context to the error of operation. bbolt reports a corrupt
 // page with a panic or a fault in its memory map, so both become errors here.
 func (s *storage) runOperation(name string, operation func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -88,53 +87,80 @@ func (s *storage) runOperation(name string, operation func() error) (err error) 
 		}
 		if err != nil {
 			err = fmt.Errorf("storage in %s: %s: %w", s.directory, name, err)
-			s.stop(err)
 		}
 	}()
 	return operation()
 }
 
-func (s *storage) verifyVersion() error {
-	version, err := s.database.GetUint64([]byte(storageVersionKey))
-	if errors.Is(err, raftboltdb.ErrKeyNotFound) {
-		return s.database.SetUint64([]byte(storageVersionKey), storageVersion)
-	}
-	if err == nil && version != storageVersion {
-		return fmt.Errorf("storage format version is %d, this program supports %d", version, storageVersion)
-	}
-	return err
-}
-
-func (s *storage) Get(key []byte) ([]byte, error) { return s.database.Get(key) }
-
-func (s *storage) GetUint64(key []byte) (uint64, error) { return s.database.GetUint64(key) }
-
-func (s *storage) Set(key, value []byte) error {
-	return s.runOperation("write "+string(key), func() error { return s.database.Set(key, value) })
-}
-
-// SetUint64 hides a failure to write the term, on which Raft would panic. The
-// replica has stopped by then, and its transport passes no further message.
-func (s *storage) SetUint64(key []byte, value uint64) error {
-	err := s.runOperation("write "+string(key), func() error { return s.database.SetUint64(key, value) })
-	if string(key) == currentTermKey {
+// prepareFormat initializes a new database, and migrates one of the previous version.
+func (s *storage) prepareFormat() error {
+	var version uint64
+	err := s.database.View(func(transaction *bbolt.Tx) error {
+		if state := transaction.Bucket(stateBucket); state != nil {
+			version = decodeUint64(state.Get(versionKey))
+		}
 		return nil
+	})
+	switch {
+	case err != nil:
+	case version == 0:
+		err = errors.Join(s.database.Update(createBuckets), syncDirectory(s.directory), syncDirectory(filepath.Dir(s.directory)))
+	case version == 1:
+		err = s.migrateVersion1()
+	case version != storageVersion:
+		err = fmt.Errorf("storage format version is %d, this program supports at most %d", version, storageVersion)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	// This is the last step of the migration, which a crash may have left undone.
+	return os.RemoveAll(filepath.Join(s.directory, version1SnapshotDirectory))
 }
 
-// getLastPosition returns the position at which the stored log ends.
-func (s *storage) getLastPosition() nodeapi.Position {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lastEntry.Compare(s.lastSnapshot) < 0 {
-		return s.lastSnapshot
+func createBuckets(transaction *bbolt.Tx) error {
+	if _, err := transaction.CreateBucket(entryBucket); err != nil {
+		return err
 	}
-	return s.lastEntry
+	state, err := transaction.CreateBucketIfNotExists(stateBucket)
+	if err != nil {
+		return err
+	}
+	return state.Put(versionKey, encodeUint64(storageVersion))
 }
 
-func (s *storage) setPosition(field *nodeapi.Position, raftTerm, raftIndex uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	*field = unpackPosition(raftTerm, raftIndex)
+func encodeUint64(value uint64) []byte { return binary.BigEndian.AppendUint64(nil, value) }
+
+// decodeUint64 returns 0 for the value of a missing key.
+func decodeUint64(data []byte) uint64 {
+	if data == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint64(data)
+}
+
+var (
+	checksumTable       = crc32.MakeTable(crc32.Castagnoli)
+	errChecksumMismatch = errors.New("checksum mismatch")
+)
+
+// encodeRecord appends a checksum to message, because bbolt checksums only its meta pages.
+func encodeRecord(message proto.Message) ([]byte, error) {
+	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(message)+crc32.Size), message)
+	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), err
+}
+
+func decodeRecord(record []byte, message proto.Message) error {
+	length := len(record) - crc32.Size
+	if length < 0 || binary.BigEndian.Uint32(record[length:]) != crc32.Checksum(record[:length], checksumTable) {
+		return errChecksumMismatch
+	}
+	return proto.Unmarshal(record[:length], message)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -3,77 +3,59 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"os"
+	"path/filepath"
 
-	"github.com/hashicorp/raft"
+	"github.com/google/renameio/v2"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
-func (s *storage) List() ([]*raft.SnapshotMeta, error) { return s.snapshots.List() }
+const snapshotFileName = "snapshot"
 
-// Open verifies the snapshot's checksum. A missing snapshot is no failure of the
-// disk: a newer one may have replaced it since the caller's List.
-func (s *storage) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
-	metadata, reader, err := s.snapshots.Open(id)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.stop(fmt.Errorf("storage in %s: snapshot %s is corrupt: %w", s.directory, id, err))
+// saveSnapshot replaces the snapshot file atomically, unless that holds a later snapshot.
+// It may run concurrently with saveUpdates, so a large snapshot delays no commit.
+func (s *storage) saveSnapshot(snapshot *raftpb.Snapshot) error {
+	s.snapshotMutex.Lock()
+	defer s.snapshotMutex.Unlock()
+	if snapshot.GetMetadata().GetIndex() <= s.snapshotIndex {
+		return nil
 	}
-	return metadata, reader, err
+	return s.runOperation("write a snapshot", func() error {
+		record, err := encodeRecord(snapshot)
+		if err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(filepath.Join(s.directory, snapshotFileName), record, 0o600, renameio.WithTempDir(s.directory)); err != nil {
+			return err
+		}
+		if err := syncDirectory(s.directory); err != nil {
+			return err
+		}
+		s.snapshotIndex = snapshot.GetMetadata().GetIndex()
+		return nil
+	})
 }
 
-func (s *storage) Create(version raft.SnapshotVersion, index, term uint64, members raft.Configuration,
-	membersIndex uint64, transport raft.Transport,
-) (raft.SnapshotSink, error) {
-	sink := &snapshotSink{storage: s, term: term, index: index}
-	err := s.runOperation("create a snapshot", func() (err error) {
-		sink.SnapshotSink, err = s.snapshots.Create(version, index, term, members, membersIndex, transport)
-		return err
-	})
+// loadSnapshot returns nil if there is no snapshot. It deletes the files of interrupted writes.
+func (s *storage) loadSnapshot() (*raftpb.Snapshot, error) {
+	temporaryNames, err := fs.Glob(os.DirFS(s.directory), "."+snapshotFileName+"*")
+	for _, name := range temporaryNames {
+		err = errors.Join(err, os.Remove(filepath.Join(s.directory, name)))
+	}
 	if err != nil {
 		return nil, err
 	}
-	return sink, nil
-}
-
-func (s *storage) verifySnapshot() error {
-	snapshots, err := s.List()
-	if err != nil || len(snapshots) == 0 {
-		return err
+	record, err := os.ReadFile(filepath.Join(s.directory, snapshotFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	metadata, reader, err := s.snapshots.Open(snapshots[0].ID)
-	if err != nil {
-		return fmt.Errorf("snapshot %s is corrupt: %w", snapshots[0].ID, err)
+	snapshot := &raftpb.Snapshot{}
+	if err := decodeRecord(record, snapshot); err != nil {
+		return nil, fmt.Errorf("the snapshot is corrupt: %w", err)
 	}
-	s.setPosition(&s.lastSnapshot, metadata.Term, metadata.Index)
-	return reader.Close()
-}
-
-// snapshotSink stops the replica when a snapshot cannot be written.
-type snapshotSink struct {
-	raft.SnapshotSink
-	storage     *storage
-	term, index uint64
-}
-
-func (s *snapshotSink) Write(data []byte) (count int, err error) {
-	err = s.storage.runOperation("write a snapshot", func() (err error) {
-		count, err = s.SnapshotSink.Write(data)
-		return err
-	})
-	return count, err
-}
-
-func (s *snapshotSink) Close() error {
-	if err := s.storage.runOperation("write a snapshot", s.SnapshotSink.Close); err != nil {
-		return err
-	}
-	s.storage.setPosition(&s.storage.lastSnapshot, s.term, s.index)
-	return nil
-}
-
-// getSnapshotIndex returns the Raft index of the last entry that the snapshot replaces.
-func (s *storage) getSnapshotIndex() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return packCounter(s.lastSnapshot.Epoch, s.lastSnapshot.Index)
+	s.snapshotIndex = snapshot.GetMetadata().GetIndex()
+	return snapshot, nil
 }

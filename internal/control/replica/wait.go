@@ -3,8 +3,6 @@ package replica
 import (
 	"context"
 	"sync"
-
-	"github.com/hashicorp/raft"
 )
 
 // condition is a condition variable that a select statement can wait on. The zero value is ready to use.
@@ -32,18 +30,41 @@ func (c *condition) broadcast() {
 	}
 }
 
-// waitForFuture adds cancellation to a Raft call, whose own timeout bounds only
-// the wait for the queue. The operation continues after ctx has ended.
-func waitForFuture(ctx context.Context, start func() raft.Future) error {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	finished := make(chan error, 1)
-	go func() { finished <- start().Error() }()
+// wakeup tells one goroutine that it has work. Create it with a capacity of one.
+type wakeup chan struct{}
+
+func (w wakeup) signal() {
 	select {
-	case err := <-finished:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	case w <- struct{}{}:
+	default:
 	}
+}
+
+// queue passes work to one goroutine, in order, and never blocks the sender.
+type queue[T any] struct {
+	mutex  sync.Mutex
+	items  []T
+	pushed wakeup
+}
+
+func newQueue[T any]() *queue[T] { return &queue[T]{pushed: make(wakeup, 1)} }
+
+func (q *queue[T]) push(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
+	q.pushed.signal()
+}
+
+// takeAll waits for a push or the end of ctx, and removes the queued items. The result may be empty.
+func (q *queue[T]) takeAll(ctx context.Context) (items []T) {
+	select {
+	case <-q.pushed:
+	case <-ctx.Done():
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	items, q.items = q.items, nil
+	return items
 }

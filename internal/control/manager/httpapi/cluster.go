@@ -31,6 +31,7 @@ func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, er
 	status.Leader, status.Replica, status.Managers = leader.ID, s.config.Credentials.ID, s.config.Replica.ListMembers()
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
 	status.Warnings = admission.ListExpiryWarnings(admission.ListCertificates(cluster.State, s.listMemberIDs()), time.Now())
+	status.ManagerStates = local.Members
 	return status, nil
 }
 

@@ -22,6 +22,9 @@ func serveHealth(response http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Request) error {
+	if s.config.Replica.GetStatus().IsDiskStalled {
+		return api.NewProblem(api.ProblemNoQuorum, "this replica's disk has stalled")
+	}
 	if !s.config.Replica.IsCurrent() {
 		return api.NewProblem(api.ProblemNoQuorum, "this replica is catching up or has no contact with a leader")
 	}
