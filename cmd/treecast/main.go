@@ -6,12 +6,16 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/palomar-broadcast/treecast/internal/cli"
 )
 
 func main() {
+	// By default a Go program that crashes exits with status 2, which here means invalid input, and
+	// which a supervisor therefore does not restart. With this setting it ends by SIGABRT.
+	debug.SetTraceback("crash")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal cancels ctx. A second one terminates the process.
 	context.AfterFunc(ctx, stop)

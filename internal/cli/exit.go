@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 )
 
+// A crash has none of these statuses: cmd/treecast makes it end by SIGABRT.
 const (
 	exitSuccess = 0
 	exitFailure = 1 // a refusal, a failure or a violated promise
