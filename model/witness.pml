@@ -237,7 +237,7 @@ inline confirm_substitution(replica_id) {
 	}
 }
 
-/* replica.transport */
+/* The vote gate and the commit gate of package replica */
 
 #ifdef RAFT_MAJORITIES
 #define GRANTS_VOTE(r) (LAST_POSITION(self) >= LAST_POSITION(r))

@@ -8,9 +8,19 @@ import (
 )
 
 func TestFailoverTakesOneSilenceTimeout(t *testing.T) {
-	for _, replicaCount := range []int{3, 5} {
-		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
-			runClusterTest(t, replicaCount, 4, func(t *testing.T, c *testCluster) {
+	tests := []struct {
+		replicaCount         int
+		roundTrip, maxMedian time.Duration
+	}{
+		{3, 0, 700 * time.Millisecond},
+		{5, 0, 700 * time.Millisecond},
+		{3, 80 * time.Millisecond, 1500 * time.Millisecond},
+		{5, 80 * time.Millisecond, 1500 * time.Millisecond},
+	}
+	for _, test := range tests {
+		t.Run(fmt.Sprint(test.replicaCount, " replicas, round trip ", test.roundTrip), func(t *testing.T) {
+			runClusterTest(t, test.replicaCount, 4, func(t *testing.T, c *testCluster) {
+				c.network.delay.Store(int64(test.roundTrip / 2))
 				var delays []time.Duration
 				for number := range 5 {
 					leaderID, _ := c.waitForLeader()
@@ -25,8 +35,8 @@ func TestFailoverTakesOneSilenceTimeout(t *testing.T) {
 				slices.Sort(delays)
 				median := delays[len(delays)/2]
 				t.Logf("virtual failover time: median %v, maximum %v", median, slices.Max(delays))
-				if limit := 700 * time.Millisecond; median > limit {
-					t.Errorf("the median is %v, expected at most %v", median, limit)
+				if median > test.maxMedian {
+					t.Errorf("the median is %v, expected at most %v", median, test.maxMedian)
 				}
 			})
 		})

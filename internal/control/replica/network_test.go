@@ -1,16 +1,21 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // testNetwork is an in-memory network on which each host's name is its node id.
 // It blocks only on channels, so tests run in the virtual time of testing/synctest.
 type testNetwork struct {
+	// delay is the time.Duration that data takes in each direction.
+	delay atomic.Int64
+
 	mutex       sync.Mutex
 	listeners   map[string]*testListener
 	isCut       map[hostPair]bool
@@ -72,7 +77,7 @@ func (n *testNetwork) dial(ctx context.Context, source, address string) (net.Con
 		n.mutex.Unlock()
 		return nil, fmt.Errorf("%s is unreachable", address)
 	}
-	client, server := newBufferedPipe()
+	client, server := n.newBufferedPipe()
 	n.connections[pair] = append(n.connections[pair], client, server)
 	n.mutex.Unlock()
 	select {
@@ -85,17 +90,36 @@ func (n *testNetwork) dial(ctx context.Context, source, address string) (net.Con
 	return nil, fmt.Errorf("%s refused the connection", address)
 }
 
-// newBufferedPipe is net.Pipe with a buffer of one write, so that closing a TLS connection does not block.
-func newBufferedPipe() (client, server net.Conn) {
+// newBufferedPipe is net.Pipe with the network's delay and a buffer, so that closing a TLS connection does not block.
+func (n *testNetwork) newBufferedPipe() (client, server net.Conn) {
 	client, clientPeer := net.Pipe()
 	server, serverPeer := net.Pipe()
-	forward := func(destination, source net.Conn) {
-		_, _ = io.CopyBuffer(destination, source, make([]byte, 4096))
-		_ = destination.Close()
-	}
-	go forward(serverPeer, clientPeer)
-	go forward(clientPeer, serverPeer)
+	go n.forwardData(serverPeer, clientPeer)
+	go n.forwardData(clientPeer, serverPeer)
 	return client, server
+}
+
+func (n *testNetwork) forwardData(destination, source net.Conn) {
+	type segment struct {
+		data      []byte
+		arrivesAt time.Time
+	}
+	segments := make(chan segment, 64)
+	defer close(segments)
+	go func() {
+		defer destination.Close()
+		for next := range segments {
+			time.Sleep(time.Until(next.arrivesAt))
+			_, _ = destination.Write(next.data)
+		}
+	}()
+	for buffer := make([]byte, 4096); ; {
+		count, err := source.Read(buffer)
+		if err != nil {
+			return
+		}
+		segments <- segment{bytes.Clone(buffer[:count]), time.Now().Add(time.Duration(n.delay.Load()))}
+	}
 }
 
 type testListener struct {
