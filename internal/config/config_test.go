@@ -106,7 +106,7 @@ func TestSyncBundlesAddsNodesAndKeepsKeys(t *testing.T) {
 	if len(relay.Managers) != 2 || relay.MetricsAddress != "192.0.2.1:7410" {
 		t.Errorf("relay configuration is %+v", relay)
 	}
-	if !bytes.Equal(must.Get(relay.LoadCredentials()).LinkPrivateKey(), oldRelay.LinkPrivateKey()) {
+	if !bytes.Equal(getLinkKey(must.Get(relay.LoadCredentials())), getLinkKey(oldRelay)) {
 		t.Error("the relay's key changed")
 	}
 	added := must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-2")))

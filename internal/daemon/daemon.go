@@ -111,8 +111,8 @@ func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
 		urls[index] = "https://" + manager.Address
 	}
 	return agent.New(agent.Options{
-		Node: credentialedNode{dataPlane, options.Credentials}, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
-		Client: agent.NewClient(options.Credentials.NewClientTLSConfig(pki.AnyManager)),
+		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
+		Client: agent.NewClient(options.Credentials), Credentials: options.Credentials,
 
 		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},
 		TableEvents: dataPlane.OpenTableChannel(),

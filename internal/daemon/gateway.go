@@ -8,8 +8,10 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/drivers"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/native"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // prepareGateway mounts the native protocol on routes, and returns the constructor
@@ -22,4 +24,17 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options)
 	gatewayOptions := options.Gateway
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
 	return func(engine *forwarding.Engine) node.Gateway { return gateway.New(engine, gatewayOptions) }
+}
+
+// closeRevokedConnections ends the native connections of each token that is revoked, until ctx ends.
+func closeRevokedConnections(ctx context.Context, driver *nativeio.Driver, credentials *pki.Credentials) {
+	for {
+		changed := credentials.Changed()
+		driver.SetAuthorizer(credentials.AuthorizeGrant)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }

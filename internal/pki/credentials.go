@@ -120,9 +120,3 @@ func (c *Credentials) GetLinkIdentity() (privateKey, credential []byte) {
 	current := c.current.Load()
 	return current.linkKey.Bytes(), current.certificate.Leaf.Raw
 }
-
-// LinkPrivateKey returns the first result of GetLinkIdentity.
-func (c *Credentials) LinkPrivateKey() []byte { return c.current.Load().linkKey.Bytes() }
-
-// LinkCredential returns the second result of GetLinkIdentity.
-func (c *Credentials) LinkCredential() []byte { return c.current.Load().certificate.Leaf.Raw }

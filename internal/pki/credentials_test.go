@@ -39,6 +39,8 @@ func (a testAuthority) renewAt(credentials *Credentials, offset time.Duration) *
 	return must.Get(ParseCertificates(must.Get(a.RenewCertificate(leaf, time.Now().Add(offset), DefaultValidity))))[0]
 }
 
+func getDER(credentials *Credentials) []byte { return credentials.current.Load().certificate.Leaf.Raw }
+
 func getLinkPublicKey(credentials *Credentials) []byte {
 	return credentials.current.Load().linkKey.PublicKey().Bytes()
 }
@@ -61,14 +63,14 @@ func TestVerifyLinkPeer(t *testing.T) {
 		credential    []byte
 		expectedError string
 	}{
-		{"valid", peer, peer.LinkCredential(), ""},
+		{"valid", peer, getDER(peer), ""},
 		{"clock before the validity period", peer, authority.renewAt(peer, DefaultValidity).Raw, ""},
 		{"expired", peer, authority.renewAt(peer, -2*DefaultValidity).Raw, "expired"},
-		{"copied certificate", local, peer.LinkCredential(), "link key does not match"},
-		{"another id", local, local.LinkCredential(), "certificate of relay nyc"},
-		{"manager", manager, manager.LinkCredential(), "certificate of manager chi"},
-		{"another authority", foreign, foreign.LinkCredential(), "unknown authority"},
-		{"truncated", peer, peer.LinkCredential()[:100], "malformed"},
+		{"copied certificate", local, getDER(peer), "link key does not match"},
+		{"another id", local, getDER(local), "certificate of relay nyc"},
+		{"manager", manager, getDER(manager), "certificate of manager chi"},
+		{"another authority", foreign, getDER(foreign), "unknown authority"},
+		{"truncated", peer, getDER(peer)[:100], "malformed"},
 	}
 	for _, test := range tests {
 		checkError(t, test.name, local.VerifyLinkPeer("chi", getLinkPublicKey(test.keyOwner), test.credential), test.expectedError)
@@ -76,7 +78,7 @@ func TestVerifyLinkPeer(t *testing.T) {
 }
 
 func TestLinkCredentialFitsHandshake(t *testing.T) {
-	if size := len(newTestAuthority().issueCredentials(strings.Repeat("x", 64), RoleGateway).LinkCredential()); size >= 900 {
+	if size := len(getDER(newTestAuthority().issueCredentials(strings.Repeat("x", 64), RoleGateway))); size >= 900 {
 		t.Errorf("credential has %d bytes, expected fewer than 900", size)
 	}
 }
@@ -155,14 +157,14 @@ func TestConfigurationsFollowRotation(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s on %s: %v", step.name, node.ID, err)
 			}
-			if !bytes.Equal(serverState.PeerCertificates[0].Raw, relay.LinkCredential()) || !bytes.Equal(clientState.PeerCertificates[0].Raw, manager.LinkCredential()) {
+			if !bytes.Equal(serverState.PeerCertificates[0].Raw, getDER(relay)) || !bytes.Equal(clientState.PeerCertificates[0].Raw, getDER(manager)) {
 				t.Errorf("%s on %s: the handshake does not use the current certificates", step.name, node.ID)
 			}
 		}
 		_, _, handshakeErr := runHandshake(serverConfig, outdated.NewClientTLSConfig(AnyManager))
 		for name, err := range map[string]error{
 			"new connection": handshakeErr, "open connection": manager.VerifyPeer(firstConnection),
-			"link": relay.VerifyLinkPeer("chi", getLinkPublicKey(outdated), outdated.LinkCredential()),
+			"link": relay.VerifyLinkPeer("chi", getLinkPublicKey(outdated), getDER(outdated)),
 		} {
 			if (err == nil) != step.acceptsPrevious {
 				t.Errorf("%s: %s with a certificate of the previous authority has error %v", step.name, name, err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/pki/pkitest"
 )
@@ -12,6 +13,7 @@ import (
 func TestVerifyTicket(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	manager, gateway := authority.IssueCredentials("manager-1", pki.RoleManager), authority.IssueCredentials("east", pki.RoleGateway)
+	gateway.AddRevocations(nodeapi.Revocations{Nodes: []string{"manager-2"}, Tokens: []string{"revoked token"}})
 	for name, test := range map[string]struct {
 		signer   *pki.Credentials
 		site     string
@@ -20,11 +22,13 @@ func TestVerifyTicket(t *testing.T) {
 	}{
 		"valid":             {manager, "east", time.Hour, true},
 		"expired":           {manager, "east", -time.Hour, false},
+		"revoked token":     {manager, "east", time.Hour, false},
+		"revoked manager":   {authority.IssueCredentials("manager-2", pki.RoleManager), "east", time.Hour, false},
 		"another site":      {manager, "west", time.Hour, false},
 		"signed by a relay": {authority.IssueCredentials("r1", pki.RoleRelay), "east", time.Hour, false},
 		"another cluster":   {pkitest.NewAuthority(t).IssueCredentials("manager-1", pki.RoleManager), "east", time.Hour, false},
 	} {
-		grant := pki.Grant{Site: test.site, StreamID: "match", Direction: api.DirectionReceive}
+		grant := pki.Grant{Site: test.site, StreamID: "match", Direction: api.DirectionReceive, Token: name}
 		ticket, err := test.signer.SignTicket(grant, time.Now().Add(test.lifetime))
 		if err != nil {
 			t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"time"
@@ -13,7 +14,7 @@ import (
 const expiryCheckInterval = time.Second
 
 // NewTransport returns an HTTP transport with the result of NewClientTLSConfig. It closes a
-// connection once AuthenticatePeer rejects the server, or Replace has changed this node's keys.
+// connection once AuthenticatePeer rejects the server, or Replace has withdrawn this node's certificate.
 // A long request then fails, and the next one gets a new handshake.
 func (c *Credentials) NewTransport(serverName string, dialTimeout, handshakeTimeout time.Duration) *http.Transport {
 	transport := &http.Transport{TLSClientConfig: c.NewClientTLSConfig(serverName)}
@@ -23,7 +24,7 @@ func (c *Credentials) NewTransport(serverName string, dialTimeout, handshakeTime
 			return nil, err
 		}
 		lifetime, endLifetime := context.WithCancel(context.Background())
-		publicKey := c.getPublicKey()
+		presented := c.current.Load().certificate.Leaf
 		// The transport has added HTTP/2 to its TLSClientConfig by now, if the caller has enabled that.
 		connection := tls.Client(notifyingConnection{socket, endLifetime}, transport.TLSClientConfig)
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -32,17 +33,17 @@ func (c *Credentials) NewTransport(serverName string, dialTimeout, handshakeTime
 			_ = connection.NetConn().Close()
 			return nil, err
 		}
-		go c.closeWhenOutdated(lifetime, connection, publicKey)
+		go c.closeWhenOutdated(lifetime, connection, presented)
 		return connection, nil
 	}
 	return transport
 }
 
-// closeWhenOutdated monitors a connection on which this node has presented publicKey, until lifetime ends.
-func (c *Credentials) closeWhenOutdated(lifetime context.Context, connection *tls.Conn, publicKey []byte) {
+// closeWhenOutdated monitors a connection on which this node has sent the certificate presented, until lifetime ends.
+func (c *Credentials) closeWhenOutdated(lifetime context.Context, connection *tls.Conn, presented *x509.Certificate) {
 	defer connection.NetConn().Close()
 	state := connection.ConnectionState()
-	for changed := c.Changed(); c.VerifyPeer(state) == nil && bytes.Equal(c.getPublicKey(), publicKey); changed = c.Changed() {
+	for changed := c.Changed(); c.VerifyPeer(state) == nil && !c.isWithdrawn(presented); changed = c.Changed() {
 		select {
 		case <-changed:
 		case <-time.After(expiryCheckInterval):
@@ -52,8 +53,11 @@ func (c *Credentials) closeWhenOutdated(lifetime context.Context, connection *tl
 	}
 }
 
-func (c *Credentials) getPublicKey() []byte {
-	return c.current.Load().certificate.Leaf.RawSubjectPublicKeyInfo
+// isWithdrawn reports whether the node's certificate now has other keys or an earlier expiry
+// than previous. An ordinary renewal has neither, and so interrupts no request.
+func (c *Credentials) isWithdrawn(previous *x509.Certificate) bool {
+	current := c.current.Load().certificate.Leaf
+	return !bytes.Equal(current.RawSubjectPublicKeyInfo, previous.RawSubjectPublicKeyInfo) || current.NotAfter.Before(previous.NotAfter)
 }
 
 // notifyingConnection calls onClose when it is closed.

@@ -28,7 +28,7 @@ func (c *Cluster) NewNodeClient(id string) *http.Client {
 	c.test.Helper()
 	credentials, err := c.LoadNode(id).LoadCredentials()
 	c.requireSuccess(err)
-	nodeClient := agent.NewClient(credentials.NewClientTLSConfig(pki.AnyManager))
+	nodeClient := agent.NewClient(credentials)
 	c.test.Cleanup(nodeClient.CloseIdleConnections)
 	return nodeClient
 }
@@ -40,9 +40,11 @@ func (c *Cluster) StartNode(id string) {
 	c.requireSuccess(err)
 	node := &simulatedNode{cluster: c, id: id, changes: make(chan struct{}, 1)}
 	options := agent.Options{
-		Node: node, ManagerURLs: slices.Collect(maps.Values(c.Config.API)), Client: c.NewNodeClient(id), Logger: slog.New(slog.DiscardHandler),
+		Node: node, ManagerURLs: slices.Collect(maps.Values(c.Config.API)), Logger: slog.New(slog.DiscardHandler),
+		Client: agent.NewClient(credentials), Credentials: credentials,
 		Replica: tablesync.Config{NodeID: id, IsGateway: settings.Role == pki.RoleGateway, Credentials: credentials},
 	}
+	c.test.Cleanup(options.Client.CloseIdleConnections)
 	if c.options.SavesTables {
 		options.DataDirectory = settings.DataDirectory
 		c.requireSuccess(os.MkdirAll(settings.DataDirectory, 0o700))

@@ -6,13 +6,11 @@ package agent
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -22,6 +20,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 const (
@@ -42,10 +41,12 @@ type Node interface {
 	AcceptTableOutput(ctx context.Context, output *tablesync.Output) error
 }
 
-// Options describes an Agent. All fields but TableEvents and DataDirectory are required.
+// Options describes an Agent. All fields but Credentials, TableEvents and DataDirectory are required.
 type Options struct {
 	Node    Node
 	Replica tablesync.Config
+	// Credentials gets the revocations in the table, and its state is added to each report.
+	Credentials *pki.Credentials
 	// TableEvents has the events of the node's tablesync.Port.
 	TableEvents <-chan []tablesync.Event
 	// ManagerURLs has the base URL of each replica.
@@ -57,12 +58,11 @@ type Options struct {
 	Logger        *slog.Logger
 }
 
-// NewClient returns the HTTP client of an Agent. tlsConfig authenticates the node to the managers and them to it.
-func NewClient(tlsConfig *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext: (&net.Dialer{Timeout: watchTimeout}).DialContext, MaxConnsPerHost: maxConnectionCount,
-		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: handshakeTimeout,
-	}}
+// NewClient returns the HTTP client of an Agent. credentials authenticates the node to the managers and them to it.
+func NewClient(credentials *pki.Credentials) *http.Client {
+	transport := credentials.NewTransport(pki.AnyManager, watchTimeout, handshakeTimeout)
+	transport.MaxConnsPerHost = maxConnectionCount
+	return &http.Client{Transport: transport}
 }
 
 // Agent keeps one node in step with the managers and its neighbours.
@@ -89,6 +89,9 @@ type Agent struct {
 
 // New returns an Agent that starts at a random replica, which spreads the watches.
 func New(options Options) *Agent {
+	if options.Credentials != nil {
+		options.Node = credentialedNode{options.Node, options.Credentials}
+	}
 	agent := &Agent{
 		options: options, replica: tablesync.NewReplica(options.Replica), stepTimer: time.NewTimer(0),
 		saveRequests: make(chan struct{}, 1), registrationRequests: make(chan struct{}, 1),

@@ -53,6 +53,10 @@ func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error 
 	watchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence.startWatch(cancel)
+	if credentials := a.options.Credentials; credentials != nil {
+		changed := credentials.Changed()
+		go func() { cancel(a.waitUntilTablesAreUntrusted(watchCtx, changed)) }()
+	}
 
 	a.mutex.Lock()
 	request, err := a.replica.StartWatch()

@@ -21,8 +21,7 @@ type watchState struct {
 
 // StartWatch returns the request for a new watch, whose updates go to ApplyWatchUpdate.
 func (r *Replica) StartWatch() (nodeapi.WatchRequest, error) {
-	r.resetOpener()
-	r.watch.canResume = r.watch.canResume && r.canOpenWatchedTables()
+	r.watch.canResume = !r.HasUntrustedTables() && r.watch.canResume
 	if r.watch.minPosition = r.watch.position; !r.watch.canResume {
 		r.watch.minPosition = selectLater(r.position, r.own.getPosition())
 	}
@@ -30,7 +29,13 @@ func (r *Replica) StartWatch() (nodeapi.WatchRequest, error) {
 	return nodeapi.WatchRequest{Position: r.watch.minPosition, Resume: r.watch.canResume, PublicKey: publicKey}, err
 }
 
-// canOpenWatchedTables reports false after the node's key has changed, or a manager is no longer trusted.
+// HasUntrustedTables verifies the tables of the watch again. It reports true after the
+// node's key has changed, or a manager that has sealed one is no longer trusted.
+func (r *Replica) HasUntrustedTables() bool {
+	r.resetOpener()
+	return r.watch.canResume && !r.canOpenWatchedTables()
+}
+
 func (r *Replica) canOpenWatchedTables() bool {
 	for certificate := range r.watch.certificates {
 		if _, err := r.config.Credentials.VerifyManager([]byte(certificate)); err != nil {

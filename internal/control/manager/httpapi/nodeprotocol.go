@@ -31,7 +31,7 @@ func (s *Server) registerNodeProtocol() {
 // routeNodeToLeader calls next on the leader, with the id of the node that sent the request.
 func (s *Server) routeNodeToLeader(next func(response http.ResponseWriter, request *http.Request, nodeID string) error) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		nodeID, err := s.identifyReporter(request)
+		nodeID, err := s.identifyReporter(response, request)
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ func (s *Server) routeNodeToLeader(next func(response http.ResponseWriter, reque
 }
 
 func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request) error {
-	nodeID, err := s.identifyNode(request)
+	nodeID, err := s.identifyNode(response, request)
 	if err != nil {
 		return err
 	}
@@ -53,6 +53,10 @@ func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request)
 	response.Header().Set("Content-Type", "application/cbor-seq")
 	controller, encoder := http.NewResponseController(response), cbor.NewEncoder(response)
 	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch, func(update *nodeapi.WatchUpdate) error {
+		// A watch outlives certificates. A revoked node still gets its empty table, after which the hub ends the watch.
+		if err := s.config.Credentials.VerifyPeer(*request.TLS); err != nil && !errors.Is(err, pki.ErrRevoked) {
+			return err
+		}
 		// The length of the byte string saves the node from parsing a large update again after each read.
 		encoded, err := cbor.Marshal(update)
 		if err != nil {
@@ -90,23 +94,25 @@ func (s *Server) recordReport(response http.ResponseWriter, request *http.Reques
 }
 
 // identifyReporter accepts another replica's statement of the sender. No other client may report for a node.
-func (s *Server) identifyReporter(request *http.Request) (string, error) {
+func (s *Server) identifyReporter(response http.ResponseWriter, request *http.Request) (string, error) {
 	if s.isFromReplica(request) {
 		return request.Header.Get(forwardedNodeHeader), nil
 	}
-	return s.identifyNode(request)
+	return s.identifyNode(response, request)
 }
 
 // identifyNode returns the id in the certificate of a relay or a gateway. A node
 // that is not in the topology is accepted: its table is empty until it is added.
-func (s *Server) identifyNode(request *http.Request) (string, error) {
-	node, err := pki.GetPeerIdentity(request.TLS)
-	if err != nil {
-		return "", api.NewProblem(api.ProblemUnauthenticated, "%v", err)
-	}
+func (s *Server) identifyNode(response http.ResponseWriter, request *http.Request) (string, error) {
+	node, err := s.config.Credentials.AuthenticateRequest(response, request)
 	current := s.config.Store.Load()
-	if current.IsRevoked(node.ID) {
-		return "", api.NewProblem(api.ProblemForbidden, "the credentials of node %s are revoked", node.ID)
+	switch {
+	case errors.Is(err, pki.ErrRevoked):
+		return "", api.NewProblem(api.ProblemForbidden, "%v", err)
+	case err != nil:
+		return "", api.NewProblem(api.ProblemUnauthenticated, "%v", err)
+	case current.IsRevoked(node.ID): // The credentials follow the state with a short delay.
+		return "", api.NewProblem(api.ProblemForbidden, "the credentials of %s %s are revoked", node.Role, node.ID)
 	}
 	hasValidRole := node.Role != pki.RoleManager
 	if hasValidRole && current.HasTopology() {
