@@ -89,7 +89,8 @@ func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (conn
 // readFrame turns a FrameError into an error.
 func (g *gatewayConnection) readFrame() (native.FrameType, []byte, error) {
 	frameType, payload, err := g.reader.ReadFrame()
-	if err != nil {
+	// The gateway's answer to our own close must not hide why we closed.
+	if err != nil || frameType == native.FrameError && g.ctx.Err() != nil {
 		return 0, nil, fmt.Errorf("read from the gateway: %w", cmp.Or(context.Cause(g.ctx), err))
 	}
 	if frameType == native.FrameError {

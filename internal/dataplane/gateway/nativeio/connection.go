@@ -63,7 +63,9 @@ func serveConnection(response http.ResponseWriter, request *http.Request, serve 
 	stop := context.AfterFunc(client.ctx, client.interrupt)
 	defer stop()
 	if err = serve(client); err != nil {
-		err = cmp.Or(context.Cause(client.ctx), err)
+		if err = cmp.Or(context.Cause(client.ctx), err); errors.Is(err, context.Canceled) {
+			err = errClientClosed // net/http cancels the request when a read fails
+		}
 		_ = client.sendFrame(native.FrameError, []byte(err.Error())) // the client may be gone
 	}
 	return err
