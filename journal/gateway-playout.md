@@ -42,3 +42,20 @@ machine, a Python receiver with the default buffer got all 9,119 datagrams of a 
 
 The 20 ms limit depends on the host's scheduler, so it is behind `-max-output-gap`. The default run
 requires exact delivery and that no message missed its playout time.
+
+## Sharing the event loop
+
+One step released up to 1,024 messages of a stream to each of its outputs, so one-byte messages to 16
+outputs made steps of 16,384 writes, during which no other stream ran.
+
+| Option | Result |
+| --- | --- |
+| A hard limit on a stream's writes in each second | Not built. It would drop messages while the CPU is idle, after `send` has reported success |
+| A turn of 1,024 writes, or what the stream's rate earned since its last turn | Built in "Hold, drain and count every message at a gateway". A long step earned a longer one: 4,992 writes after a stall, as before |
+| A turn of 1,024 writes, or 50 ms of the rate; the loop skips its sleep while work remains | Chosen |
+
+The turn alone, with the loop still sleeping between steps, dropped 54,701 messages at 0.18 cores. With
+both, 2 Mbit/s of one-byte messages to 16 outputs lost none at 0.61 cores, where `c0872c7` dropped 606,588 at 0.93.
+So such a stream still uses idle CPU time. At 8 Mbit/s it saturates the loop in both versions and loses
+its own messages. A second stream with a spacing of 10.5 ms then had a 99th percentile gap of 16.6 ms, against
+25.5 ms. These are single runs on a busy two-core machine.
