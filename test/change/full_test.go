@@ -204,10 +204,10 @@ func (c *fullCluster) verifyEmptyAfterDeletion() {
 		_, err := c.Client.DeleteStream(c.t.Context(), stream.ID)
 		c.checkError(err)
 	}
+	harness.WaitUntil(c.t, "no arc has a reservation", func() bool {
+		return !slices.ContainsFunc(c.listNodes(), func(node api.Node) bool { return node.ReservedBps != 0 })
+	})
 	for _, node := range c.listNodes() {
-		if node.ReservedBps != 0 {
-			c.t.Errorf("the arcs from %s reserve %d bit/s, expected 0", node.ID, node.ReservedBps)
-		}
 		harness.WaitUntil(c.t, "the saved table of "+node.ID+" is empty", func() bool { return c.countSavedStreams(node.ID) == 0 })
 	}
 }

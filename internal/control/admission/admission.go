@@ -14,8 +14,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// maxRetryCount bounds how often one request is answered with a Decision.Retry.
-const maxRetryCount = 2
+const (
+	// maxRetryCount bounds how often one request waits for changes of other streams.
+	maxRetryCount = 2
+	// settleTimeout bounds each of those waits for a stream that has nothing left to deliver.
+	settleTimeout = 3 * time.Second
+)
 
 // Options adjusts admission. The zero value is the manager's default.
 type Options struct {
@@ -41,6 +45,8 @@ type Input struct {
 	retryCount int
 	// clearedPlan is the plan for which an earlier decision on the request made room.
 	clearedPlan *plan.Plan
+	// awaitedDeletions holds the numbers of the deleted streams that the request has already waited for.
+	awaitedDeletions []uint32
 }
 
 // Request is a change that an operator or the Reconciler asks for.
@@ -54,9 +60,24 @@ type Decision struct {
 	// it, the caller decides the same request again on the newer state.
 	Command *state.Command
 	// Retry is set if the request is not complete. The caller commits Command,
-	// waits a bounded time until State.IsSettled(Await), and then decides Retry.
+	// waits at most ComputeAwaitTimeout until State.IsSettled(Await), and then decides Retry.
 	Retry Request
 	Await []string
+}
+
+// ComputeAwaitTimeout returns how long the streams in d.Await may take to settle.
+func (d Decision) ComputeAwaitTimeout(current *state.State) time.Duration {
+	var drainTime time.Duration
+	for _, id := range d.Await {
+		for _, stream := range current.ListStreamsWithID(id) {
+			// The marker that confirms a generation follows any burst that preceded it.
+			drainTime = max(drainTime, stream.Burst())
+			if stream.IsDeleted {
+				drainTime = max(drainTime, computeDrainTimeout(stream))
+			}
+		}
+	}
+	return settleTimeout + drainTime
 }
 
 // Decide answers request. An error that the client caused is an *api.Problem.
@@ -73,18 +94,19 @@ func Decide(in Input, request Request) (Decision, error) {
 
 // retriedRequest carries what earlier decisions on a request have found.
 type retriedRequest struct {
-	request         Request
-	retryCount      int
-	clearedPlan     *plan.Plan
-	topologyVersion uint64
+	request          Request
+	retryCount       int
+	clearedPlan      *plan.Plan
+	topologyVersion  uint64
+	awaitedDeletions []uint32
 }
 
 func (in Input) newRetry(request Request, clearedPlan *plan.Plan) Request {
-	return retriedRequest{request, in.retryCount + 1, clearedPlan, in.State.TopologyVersion()}
+	return retriedRequest{request, in.retryCount + 1, clearedPlan, in.State.TopologyVersion(), in.awaitedDeletions}
 }
 
 func (r retriedRequest) decide(in Input) (Decision, error) {
-	in.retryCount = r.retryCount
+	in.retryCount, in.awaitedDeletions = r.retryCount, r.awaitedDeletions
 	if r.topologyVersion == in.State.TopologyVersion() {
 		in.clearedPlan = r.clearedPlan
 	}

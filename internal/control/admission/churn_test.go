@@ -101,7 +101,7 @@ func (c *cluster) deleteAllAndExpectNothingLeft() {
 	for _, stream := range c.ListStreams() {
 		c.mustSubmit(admission.DeleteStream{ID: stream.ID})
 	}
-	if !c.Ledger().IsEmpty() {
+	if c.runStep(); !c.Ledger().IsEmpty() {
 		c.t.Error("reservations remain")
 	}
 	for node := range topology.NodeIndex(c.Graph().NodeCount()) {

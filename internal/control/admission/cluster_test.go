@@ -45,6 +45,13 @@ func newCluster(t testing.TB, network api.Topology) *cluster {
 	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0)}
 	c.replaceLeader()
 	c.mustSubmit(admission.Bootstrap{Topology: network, AdminTokenHash: state.HashSecret("first secret")})
+	var registrations []*state.Command
+	for _, node := range slices.Concat(network.Relays, network.Sites) {
+		registrations = append(registrations, &state.Command{TopologyVersion: 1, NodeKey: &state.NodeKey{NodeID: node.ID, PublicKey: []byte(node.ID)}})
+	}
+	if err := c.Apply(c.Position(), registrations...); err != nil {
+		t.Fatal(err)
+	}
 	return c
 }
 
@@ -91,7 +98,7 @@ func (c *cluster) submitRequest(request admission.Request) error {
 	if err != nil || decision.Retry == nil {
 		return err
 	}
-	for deadline := c.now.Add(3 * time.Second); !c.IsSettled(decision.Await) && c.now.Before(deadline); {
+	for deadline := c.now.Add(decision.ComputeAwaitTimeout(c.State)); !c.IsSettled(decision.Await) && c.now.Before(deadline); {
 		c.runStep()
 	}
 	return c.submitRequest(decision.Retry)
@@ -157,7 +164,7 @@ func (c *cluster) runStep() {
 	graph := c.Graph()
 	outage := coverage.NewOutage(graph, c.down...)
 	for node := range topology.NodeIndex(graph.NodeCount()) {
-		report := nodeapi.Report{Installed: c.Position()}
+		report := nodeapi.Report{Installed: c.Position(), NeighborCopies: c.Position()}
 		for _, neighbor := range graph.Neighbors(node) {
 			report.Links = append(report.Links, nodeapi.LinkState{Peer: graph.NodeID(neighbor.Node), Up: !outage.BlocksArc(neighbor.Arc)})
 		}

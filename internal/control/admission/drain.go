@@ -83,6 +83,11 @@ func DescribeDrain(current *state.State, target string) (api.Drain, error) {
 			document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 		}
 	}
+	for _, stream := range current.ListDeletedStreams() {
+		if slices.ContainsFunc(stream.Generations, usesTarget) && !slices.Contains(document.MovingStreams, stream.ID) {
+			document.MovingStreams = append(document.MovingStreams, stream.ID)
+		}
+	}
 	document.SafeToPowerOff = isDrained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
 		(drain.AllowExposed || len(document.ExposedStreams) == 0)
 	return document, nil

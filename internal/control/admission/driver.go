@@ -69,7 +69,7 @@ func (d *Driver) commitRequest(request Request) error {
 
 func (d *Driver) confirmAll() error {
 	var progress recordProgress
-	for _, stream := range d.State().ListStreams() {
+	for _, stream := range d.State().ListReservedStreams() {
 		if !stream.IsActive {
 			progress = append(progress, newConfirmation(stream))
 		}

@@ -22,11 +22,17 @@ type Health struct {
 	isOutageStable bool
 	// stalledRelays are not down, but do not report or do not install.
 	stalledRelays []string
+	// getLiveNodes returns the result of markLiveNodes.
+	getLiveNodes func() []bool
+	// getNodeKey is State.GetNodeKey.
+	getNodeKey func(nodeID string) []byte
 }
 
 type linkHealth struct {
 	state      api.Health
 	downReason string
+	// isStarting is true for a link that has never been up, and does not count as down yet.
+	isStarting bool
 }
 
 func newHealth(now time.Time, current *state.State, records []*nodeRecord, unresponsiveRelays []topology.NodeIndex) *Health {
@@ -45,6 +51,7 @@ func newHealth(now time.Time, current *state.State, records []*nodeRecord, unres
 		h.nodes = append(h.nodes, h.assessNode(node))
 	}
 	h.outage = coverage.NewOutage(graph, h.listDownIDs(current.Outage())...)
+	h.getNodeKey = current.CloneTables().GetNodeKey
 	h.stalledRelays = listNodeIDs(graph, slices.DeleteFunc(unresponsiveRelays, h.outage.ContainsNode))
 	return h
 }
@@ -78,10 +85,13 @@ func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record 
 	for _, reported := range record.report.Links {
 		peer, _ := h.graph.FindNode(reported.Peer)
 		arc, found := h.graph.FindArc(peer, node)
-		if since, isStarting := record.startingSince[reported.Peer]; !found || (isStarting && now.Sub(since) < linkStartTimeout) {
+		if !found {
 			continue
 		}
+		since, isStarting := record.startingSince[reported.Peer]
 		switch link := &h.links[arc.Link()]; {
+		case isStarting && now.Sub(since) < linkStartTimeout:
+			link.isStarting = true
 		case reported.Up && link.state == api.HealthUnknown:
 			link.state = api.HealthUp
 		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down"):

@@ -27,9 +27,9 @@ const (
 // Monitor keeps the latest report of each node, as soft state of one leadership
 // term. The zero value is ready to use, and it is safe for concurrent use.
 type Monitor struct {
-	mutex         sync.Mutex
-	firstReportAt time.Time
-	records       map[string]*nodeRecord
+	mutex                          sync.Mutex
+	firstReportAt, firstAssessedAt time.Time
+	records                        map[string]*nodeRecord
 	// overdue holds a position that a relay did not install in time.
 	overdue map[string]nodeapi.Position
 	// downIDs is the outage of the last assessment, which has been the same since downIDsChangedAt.
@@ -101,6 +101,16 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 	}
 }
 
+// getReport returns the latest report of a node, or an empty one.
+func (m *Monitor) getReport(nodeID string) *nodeapi.Report {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if record := m.records[nodeID]; record != nil {
+		return &record.report
+	}
+	return &nodeapi.Report{}
+}
+
 // markOverdue makes a relay count as stalled until it installs position.
 func (m *Monitor) markOverdue(nodeID string, position nodeapi.Position) {
 	m.mutex.Lock()
@@ -128,8 +138,13 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 			unresponsiveRelays = append(unresponsiveRelays, node)
 		}
 	}
+	if m.firstAssessedAt.IsZero() {
+		m.firstAssessedAt = now
+	}
+	hasAllReports := now.Sub(m.firstAssessedAt) >= InstallationTimeout
 	m.mutex.Unlock()
 	health := newHealth(now, current, records, unresponsiveRelays)
+	health.getLiveNodes = sync.OnceValue(func() []bool { return health.markLiveNodes(now, hasAllReports) })
 	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
 	m.latest.Store(&assessment{health, now, current.Unavailable()})
 	return health

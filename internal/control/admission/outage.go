@@ -21,7 +21,7 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 	outage := coverage.NewOutage(in.State.Graph(), r.down...)
 	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State, outage)}
 	committed := in.State.Outage().IDs()
-	if slices.Equal(change.Down, committed) && !slices.ContainsFunc(in.State.ListStreams(), func(stream *state.Stream) bool {
+	if slices.Equal(change.Down, committed) && !slices.ContainsFunc(in.State.ListReservedStreams(), func(stream *state.Stream) bool {
 		return !slices.Equal(stream.UncoveredArcs, change.UncoveredArcs[stream.Number])
 	}) {
 		return Decision{}, nil
@@ -41,7 +41,7 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 
 // assignUncoveredArcs favours the streams that were admitted first.
 func assignUncoveredArcs(current *state.State, outage *coverage.Outage) map[uint32][]topology.ArcIndex {
-	streams := slices.SortedFunc(slices.Values(current.ListStreams()), func(a, b *state.Stream) int { return cmp.Compare(a.Number, b.Number) })
+	streams := slices.SortedFunc(slices.Values(current.ListReservedStreams()), func(a, b *state.Stream) int { return cmp.Compare(a.Number, b.Number) })
 	generations, previous := make([][]plan.Generation, len(streams)), make([][]topology.ArcIndex, len(streams))
 	for offset, stream := range streams {
 		generations[offset], previous[offset] = state.ListReservedPlans(stream.Generations), stream.UncoveredArcs

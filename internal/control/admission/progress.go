@@ -14,13 +14,15 @@ type recordProgress []state.StreamChange
 
 func (r recordProgress) decide(in Input) (Decision, error) {
 	return commitChanges(slices.DeleteFunc(slices.Clone(r), func(change state.StreamChange) bool {
-		stream := in.State.FindStream(change.ID)
-		return stream == nil || stream.Version != change.Expected
+		return !in.State.HasStreamVersion(change.ID, change.Expected)
 	})...), nil
 }
 
-// newConfirmation completes the change in progress, and retires all but the stream's target generations.
+// newConfirmation completes the change in progress. It releases a deleted stream, and retires all but the target generations of any other.
 func newConfirmation(stream *state.Stream) state.StreamChange {
+	if stream.IsDeleted {
+		return state.StreamChange{ID: stream.ID, Expected: stream.Version, Delete: true}
+	}
 	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Confirm: true}
 	for _, generation := range stream.Generations {
 		if generation.Number != stream.Base().Number && generation.Number != stream.Newest().Number {
@@ -70,6 +72,12 @@ func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex 
 	for _, receiver := range base.ListReceivers(h.graph) {
 		if h.isLagging(receiver, stream.EndpointsChangedAt) || !h.canSwitchReceiver(stream, targets, receiver) {
 			pending = append(pending, receiver)
+		}
+	}
+	// Only the older generations name a removed receiver, and a repeated request must still find it (I10).
+	for _, removed := range listRemovedReceivers(h.graph, stream) {
+		if !h.isDelivered(delivery{node: removed, position: stream.Base().CommittedAt}) {
+			pending = append(pending, removed)
 		}
 	}
 	return pending

@@ -89,7 +89,7 @@ func (r *Reconciler) stepOutage(now time.Time, applied *state.State, health *Hea
 	return []Request{recordOutage{health: health, down: down}}
 }
 
-// stepChanges confirms and abandons changes, and retires bypasses that are no longer needed.
+// stepChanges confirms and abandons changes, releases deleted streams, and retires bypasses that are no longer needed.
 func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *Health) []Request {
 	var requests []Request
 	var progress recordProgress
@@ -104,6 +104,11 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 		return now.Sub(since) >= duration
 	}
 	setPace(r.returnPacer, now, len(applied.ListStreams()), returnDuration)
+	for _, stream := range applied.ListDeletedStreams() {
+		if health.canRelease(stream, hasWaited(stream, computeDrainTimeout(stream))) {
+			progress = append(progress, newConfirmation(stream))
+		}
+	}
 	for _, stream := range applied.ListStreams() {
 		if stream.IsActive {
 			if hasSurplusBypass(applied, stream) && hasWaited(stream, returnDelay) && r.returnPacer.TokensAt(now) >= 1 && health.canReturnToBase(stream) {
@@ -114,7 +119,7 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 		}
 		if pending := health.ListPendingNodes(stream); len(pending) == 0 {
 			progress = append(progress, newConfirmation(stream))
-		} else if hasWaited(stream, installTimeout) {
+		} else if hasWaited(stream, health.computeConfirmationTimeout(stream)) {
 			r.waitingSince[stream.Version] = now
 			r.markOverdueRelays(health, stream.Newest())
 			requests = append(requests, abandonChange{streamID: stream.ID, expected: stream.Version, pendingNodes: pending})
@@ -124,6 +129,14 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 		requests = slices.Insert(requests, 0, Request(progress))
 	}
 	return requests
+}
+
+// computeConfirmationTimeout adds the stream's burst to installTimeout once only markers are missing, because they follow that burst.
+func (h *Health) computeConfirmationTimeout(stream *state.Stream) time.Duration {
+	if len(h.listLaggingNodes(stream.Newest())) > 0 {
+		return installTimeout
+	}
+	return installTimeout + stream.Burst()
 }
 
 func hasSurplusBypass(applied *state.State, stream *state.Stream) bool {

@@ -197,15 +197,17 @@ func TestBypassStaysUntilTheRecoveredRelayHasItsTable(t *testing.T) {
 	c.expectGenerations("s", api.StreamActive, 1)
 }
 
+func reportLinksStarting(_ string, report *nodeapi.Report) bool {
+	for offset := range report.Links {
+		report.Links[offset].DownReason = "starting"
+	}
+	return true
+}
+
 func TestStartingLinksAreNotFailuresAtFirst(t *testing.T) {
 	c := newCluster(t, newTransitTopology(100))
 	c.down = []string{"t1"}
-	c.editReport = func(_ string, report *nodeapi.Report) bool {
-		for offset := range report.Links {
-			report.Links[offset].DownReason = "starting"
-		}
-		return true
-	}
+	c.editReport = reportLinksStarting
 	c.runFor(2 * time.Second)
 	expectIDs(t, "down during the start", c.Outage().IDs())
 	c.runFor(2 * time.Second)

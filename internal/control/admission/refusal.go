@@ -28,6 +28,9 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	if !isRefusal {
 		return Decision{}, fmt.Errorf("plan stream %s: %w", refused.streamID, refused.err)
 	}
+	if blocking := in.listBlockingDeletions(refused); len(blocking) > 0 {
+		return in.awaitDeletions(request, blocking)
+	}
 	if releasing := listReleasingStreams(in.State, refusal.Shortfalls); len(releasing) > 0 && in.retryCount == 0 {
 		return Decision{Retry: in.newRetry(request, nil), Await: releasing}, nil
 	}
@@ -39,21 +42,23 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	return Decision{}, in.explainRefusal(refused, refusal)
 }
 
-// listReleasingStreams returns the ids of the streams on the short arcs that are
-// about to retire a generation, such as those that a former leader began to move.
+// listReleasingStreams returns the ids of the streams on the short arcs that are deleted
+// or about to retire a generation, such as those that a former leader began to move.
 func listReleasingStreams(current *state.State, shortfalls []ledger.Shortfall) []string {
 	var ids []string
-	for _, stream := range current.ListStreams() {
-		isReleasing := stream.ConfirmedGeneration > 0 && len(stream.Generations) > len(stream.ListTargets())
-		if isReleasing && slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return usesArc(current.Graph(), stream, shortfall.Arc) }) {
+	for _, stream := range current.ListReservedStreams() {
+		isReleasing := stream.IsDeleted || (stream.ConfirmedGeneration > 0 && len(stream.Generations) > len(stream.ListTargets()))
+		if isReleasing && usesShortArc(current.Graph(), stream, shortfalls) {
 			ids = append(ids, stream.ID)
 		}
 	}
 	return ids
 }
 
-func usesArc(graph *topology.Graph, stream *state.Stream, arc topology.ArcIndex) bool {
-	return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool { return coverage.UsesArc(graph, generation.Plan, arc) })
+func usesShortArc(graph *topology.Graph, stream *state.Stream, shortfalls []ledger.Shortfall) bool {
+	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
+		return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool { return coverage.UsesArc(graph, generation.Plan, shortfall.Arc) })
+	})
 }
 
 func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *api.Problem {

@@ -39,6 +39,9 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	if err := checkNewStream(in.State, r.ID, spec); err != nil {
 		return Decision{}, err
 	}
+	if holders := in.State.ListOutputHolders(spec); len(holders) > 0 {
+		return in.awaitDeletions(r, holders)
+	}
 
 	graph := in.State.Graph()
 	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
@@ -88,22 +91,6 @@ func computeLatencyParts(graph *topology.Graph, generation state.Generation, bur
 		BurstMs:    math.Ceil(burstMs * maxWireFactor * float64(generation.RateBps) / float64(generation.ReservedBps())),
 		SlackMs:    latencySlackMs,
 	}
-}
-
-// DeleteStream removes a stream with all its generations.
-type DeleteStream struct {
-	ID string
-}
-
-func (r DeleteStream) decide(in Input) (Decision, error) {
-	stream, err := FindStream(in.State, r.ID)
-	if err != nil {
-		return Decision{}, err
-	}
-	return commitWithEvent(
-		state.Command{Streams: []state.StreamChange{{ID: r.ID, Expected: stream.Version, Delete: true}}},
-		in.newEvent(api.EventStreamDeleted, r.ID, "released %v Mbit/s from %s", stream.Spec.RateMbps, stream.Spec.Source),
-	), nil
 }
 
 // FindStream returns the stream with the given id, or a not-found problem.

@@ -60,6 +60,9 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 	}
 	command := state.Command{TopologyVersion: version, Topology: &next}
 	if err := in.State.Clone().Apply(state.PendingPosition, &command); err != nil {
+		if buildDrainedState(in.State).Apply(state.PendingPosition, &command) == nil {
+			return in.awaitDeletions(r, in.State.ListDeletedStreams())
+		}
 		return Decision{}, api.NewProblem(api.ProblemRefused, "%v", err)
 	}
 	return commitWithEvent(command, in.newEvent(api.EventTopologyChanged, "", "version %d: %s", version+1, summary)), nil

@@ -35,6 +35,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if len(changes) == 0 {
 		return Decision{}, nil
 	}
+	if holders := in.State.ListOutputHolders(stream.Spec); len(holders) > 0 {
+		return in.awaitDeletions(r, holders)
+	}
 	if stream.Spec.Input != previous.Spec.Input {
 		stream.InputRevision++
 	}

@@ -35,11 +35,9 @@ func TestStreamLifecycle(t *testing.T) {
 	f.expectResponse("DELETE /v1/streams/news?dry_run=true", "", http.StatusOK, `"id":"news"`)
 	f.expectResponse("DELETE /v1/streams/news", "", http.StatusOK, `"id":"news"`)
 	f.expectProblem("DELETE /v1/streams/news", "", api.ProblemNotFound)
-	for _, node := range must.Get(f.Client.ListNodes(t.Context())) {
-		if node.ReservedBps != 0 || node.StreamCount != 0 {
-			t.Errorf("node is %+v after the last deletion", node)
-		}
-	}
+	f.WaitUntil("the deleted stream is released", func() bool {
+		return !slices.ContainsFunc(must.Get(f.Client.ListNodes(t.Context())), func(node api.Node) bool { return node.ReservedBps != 0 || node.StreamCount != 0 })
+	})
 }
 
 func TestInvalidRequestsNameTheirCause(t *testing.T) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -89,13 +90,17 @@ func (c StreamChange) changesReservations() bool {
 }
 
 func (s *State) applyStreamChange(change StreamChange) error {
-	offset, exists := s.searchStream(change.ID)
+	// A new stream gets the highest number, so it follows the deleted streams with its id.
+	offset, exists := s.searchStream(change.ID, cmp.Or(change.Expected.Number, math.MaxUint32))
 	if !exists {
+		if other := s.FindStream(change.ID); other != nil {
+			return newVersionConflict(other, change)
+		}
 		s.streams = slices.Insert(s.streams, offset, &Stream{ID: change.ID})
 	}
 	previous := s.streams[offset]
 	if previous.Version != change.Expected {
-		return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, previous.Version, change.Expected)
+		return newVersionConflict(previous, change)
 	}
 	editsLedger := change.changesReservations() && !s.isLedgerFinal
 	if exists && editsLedger {
@@ -117,6 +122,10 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return nil
 	}
 	return s.reserveCapacity(s.getChangedReservations(stream, change))
+}
+
+func newVersionConflict(actual *Stream, change StreamChange) error {
+	return fmt.Errorf("%w: version is %+v, expected %+v", ErrConflict, actual.Version, change.Expected)
 }
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
@@ -141,9 +150,6 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 	}
 	if change.Definition != nil {
 		stream.setDefinition(s.graph, *change.Definition)
-		if err := s.checkListenerSet(stream.ID, stream.listeners); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrConflict, err)
-		}
 	}
 	if err := s.changeGenerations(stream, change); err != nil {
 		return nil, err
@@ -166,10 +172,11 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
 	hasNewURLs := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
-	if hasNewURLs {
+	s.IsDeleted = s.IsDeleted || change.MarkDeleted
+	if hasNewURLs || change.MarkDeleted {
 		s.IsActive, s.EndpointsChangedAt = false, position
 	}
-	if hasNewURLs || change.changesReservations() {
+	if hasNewURLs || change.MarkDeleted || change.changesReservations() {
 		s.TableRevision++
 	}
 }

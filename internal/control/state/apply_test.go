@@ -32,12 +32,9 @@ func TestApplyRejectsCapacityGrantedTwice(t *testing.T) {
 func TestRejectedCommandChangesNothing(t *testing.T) {
 	f := newFixture(t)
 	existing := f.newCreation("existing", 10, "east")
-	existing.Definition.Spec.Input = "udp://127.0.0.1:5000"
 	f.changeStream(existing)
 	f.mustApply(state.Command{CreateToken: newAdminToken("admin")})
 	version := f.FindStream("existing").Version
-	sameAddress := f.newCreation("other", 1, "east")
-	sameAddress.Definition.Spec.Input = "udp://:5000"
 	afterValidChange := func(change state.StreamChange) state.Command {
 		return state.Command{Streams: []state.StreamChange{f.newCreation("valid", 1, "west"), change}}
 	}
@@ -56,7 +53,6 @@ func TestRejectedCommandChangesNothing(t *testing.T) {
 		{"stale revision", afterValidChange(state.StreamChange{ID: "existing", Expected: state.Version{Number: 1}, Delete: true}), "version is"},
 		{"deleted stream", afterValidChange(state.StreamChange{ID: "absent", Expected: version, Confirm: true}), "version is"},
 		{"overbooking", afterValidChange(f.newCreation("large", 80, "east")), "lacks"},
-		{"address in use", afterValidChange(sameAddress), "stream existing already listens"},
 		{"last generation retired", afterValidChange(state.StreamChange{ID: "existing", Expected: version, Retire: []uint32{1}}), "base generation"},
 		{"invalid plan", afterValidChange(state.StreamChange{ID: "existing", Expected: version, Add: []state.Generation{{Plan: &plan.Plan{}, RateBps: 1}}}), "plan source"},
 		{"token name in use", state.Command{CreateToken: newAdminToken("admin")}, "exists"},
@@ -84,6 +80,20 @@ func TestRejectedCommandChangesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyTheLeaderChecksListeners(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.newCreation("first", 1, "east"), f.newCreation("second", 1, "east")
+	first.Definition.Spec.Input, second.Definition.Spec.Input = "udp://127.0.0.1:5000", "udp://:5000"
+	f.changeStream(first)
+
+	staged := f.Clone()
+	err := staged.Stage(&state.Command{TopologyVersion: 1, Streams: []state.StreamChange{second}})
+	if !errors.Is(err, state.ErrConflict) || !strings.Contains(err.Error(), "stream first already listens") || !reflect.DeepEqual(staged, f.State) {
+		t.Errorf("Stage returned %v, expected a conflict with stream first and no change", err)
+	}
+	f.changeStream(second) // A leader with another URL parser has accepted it.
 }
 
 func TestApplyRejectsCommandForAnotherTopology(t *testing.T) {

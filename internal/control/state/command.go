@@ -40,11 +40,13 @@ type Command struct {
 type StreamChange struct {
 	ID string `json:"id"`
 	// Expected is the version that the change was decided on.
-	Expected   Version      `json:"expected,omitzero"`
-	Delete     bool         `json:"delete,omitempty"`
-	Definition *Definition  `json:"definition,omitempty"`
-	Retire     []uint32     `json:"retire,omitempty"`
-	Add        []Generation `json:"add,omitempty"`
+	Expected Version `json:"expected,omitzero"`
+	// MarkDeleted sets Stream.IsDeleted. Delete removes the stream and releases its capacity.
+	MarkDeleted bool         `json:"mark_deleted,omitempty"`
+	Delete      bool         `json:"delete,omitempty"`
+	Definition  *Definition  `json:"definition,omitempty"`
+	Retire      []uint32     `json:"retire,omitempty"`
+	Add         []Generation `json:"add,omitempty"`
 	// Confirm records that the nodes have installed every earlier change.
 	Confirm bool `json:"confirm,omitempty"`
 	// ReplanRefusal sets Stream.ReplanRefusal. A new generation or a new drain clears it.

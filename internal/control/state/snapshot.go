@@ -131,7 +131,7 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 			if stored.err != nil {
 				return fmt.Errorf("snapshot stream %d of %d: %w", len(s.streams)+1, streamCount, stored.err)
 			}
-			if len(s.streams) > 0 && s.streams[len(s.streams)-1].ID >= stored.stream.ID {
+			if len(s.streams) > 0 && s.streams[len(s.streams)-1].compareKey(stored.stream.ID, stored.stream.Number) >= 0 {
 				return fmt.Errorf("snapshot stream id %q is out of order", stored.stream.ID)
 			}
 			s.streams = append(s.streams, stored.stream)

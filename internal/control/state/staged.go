@@ -1,11 +1,32 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 )
+
+// Stage is the Apply of a leader that has not proposed commands yet. It also rejects two streams that listen on
+// one address. That check depends on this build's URL parser, so the replicas must not repeat it.
+func (s *State) Stage(commands ...*Command) error {
+	next := s.Clone()
+	if err := next.Apply(PendingPosition, commands...); err != nil {
+		return err
+	}
+	for _, command := range commands {
+		for _, change := range command.Streams {
+			if stream := next.FindStream(change.ID); stream != nil && change.Definition != nil {
+				if err := next.checkListenerSet(stream.ID, stream.listeners); err != nil {
+					return fmt.Errorf("stream %s: %w: %w", stream.ID, ErrConflict, err)
+				}
+			}
+		}
+	}
+	*s = *next
+	return nil
+}
 
 // StagedBatch is the result of a leader's own Apply of the commands that it proposes.
 type StagedBatch struct {

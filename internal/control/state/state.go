@@ -4,6 +4,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ type State struct {
 	ledgerEditor *ledger.Editor
 	// isLedgerFinal is false except during TryApplyStaged.
 	isLedgerFinal bool
-	// streams is sorted by id.
+	// streams includes the deleted streams that still drain. It is sorted by id and then by number.
 	streams []*Stream
 	events  eventLog
 
@@ -87,25 +88,64 @@ func (s *State) ExportTopology() api.Topology {
 	return exported
 }
 
-// ListStreams returns all streams in order of id.
-func (s *State) ListStreams() []*Stream { return s.streams }
+// ListReservedStreams returns the streams that hold capacity, deleted ones included, in order of id.
+func (s *State) ListReservedStreams() []*Stream { return s.streams }
 
-// FindStream returns the stream with the given id, or nil.
+// ListStreams returns the streams that are not deleted, in order of id.
+func (s *State) ListStreams() []*Stream {
+	isDeleted := func(stream *Stream) bool { return stream.IsDeleted }
+	if !slices.ContainsFunc(s.streams, isDeleted) {
+		return s.streams
+	}
+	return slices.DeleteFunc(slices.Clone(s.streams), isDeleted)
+}
+
+// ListDeletedStreams returns the deleted streams that have not drained yet, in order of id.
+func (s *State) ListDeletedStreams() []*Stream {
+	var deleted []*Stream
+	for _, stream := range s.streams {
+		if stream.IsDeleted {
+			deleted = append(deleted, stream)
+		}
+	}
+	return deleted
+}
+
+// ListStreamsWithID returns the reserved streams with the given id, oldest first. All but the last are deleted.
+func (s *State) ListStreamsWithID(id string) []*Stream {
+	start, _ := s.searchStream(id, 0)
+	end := start
+	for end < len(s.streams) && s.streams[end].ID == id {
+		end++
+	}
+	return s.streams[start:end]
+}
+
+// FindStream returns the stream with the given id, or nil if it is absent or deleted.
 func (s *State) FindStream(id string) *Stream {
-	if offset, found := s.searchStream(id); found {
-		return s.streams[offset]
+	if streams := s.ListStreamsWithID(id); len(streams) > 0 && !streams[len(streams)-1].IsDeleted {
+		return streams[len(streams)-1]
 	}
 	return nil
 }
 
-// IsSettled reports whether none of the given streams has a change in progress.
+// HasStreamVersion reports whether a reserved stream has the given id and version.
+func (s *State) HasStreamVersion(id string, version Version) bool {
+	offset, found := s.searchStream(id, version.Number)
+	return found && s.streams[offset].Version == version
+}
+
+// IsSettled reports whether no stream with one of the given ids has a change or a deletion in progress.
 func (s *State) IsSettled(streamIDs []string) bool {
 	return !slices.ContainsFunc(streamIDs, func(id string) bool {
-		stream := s.FindStream(id)
-		return stream != nil && !stream.IsActive
+		return slices.ContainsFunc(s.ListStreamsWithID(id), func(stream *Stream) bool { return !stream.IsActive })
 	})
 }
 
-func (s *State) searchStream(id string) (int, bool) {
-	return slices.BinarySearchFunc(s.streams, id, func(stream *Stream, id string) int { return strings.Compare(stream.ID, id) })
+func (s *State) searchStream(id string, number uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.streams, id, func(stream *Stream, id string) int { return stream.compareKey(id, number) })
+}
+
+func (s *Stream) compareKey(id string, number uint32) int {
+	return cmp.Or(strings.Compare(s.ID, id), cmp.Compare(s.Number, number))
 }

@@ -66,6 +66,9 @@ func (d *Definition) LatencyMs() float64 {
 	return parts.PathMs + parts.FailoverMs + parts.BurstMs + parts.SlackMs
 }
 
+// Burst returns the depth of the source's token bucket.
+func (d *Definition) Burst() time.Duration { return ConvertMsToDuration(*d.Spec.BurstMs) }
+
 // ComputeLatencyExcess returns by how much the path delay and the predicted gap
 // of generation exceed what the automatic latency allows, or zero.
 func (d *Definition) ComputeLatencyExcess(graph *topology.Graph, generation Generation) time.Duration {

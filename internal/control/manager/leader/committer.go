@@ -128,7 +128,7 @@ func (c *committer) stageRequests(requests ...*stagingRequest) {
 	}
 	before, last := c.getStagedState()
 	outcome := Outcome{Before: before, After: before.Clone()}
-	switch err := outcome.After.Apply(state.PendingPosition, commands...); {
+	switch err := outcome.After.Stage(commands...); {
 	case err == nil:
 		if len(c.open.Commands) == 0 {
 			c.open.Before = outcome.Before.Ledger()

@@ -55,11 +55,17 @@ type Session struct {
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	requestPool, replanPool *plannerPool
 	streamLocks             keyedLocks
+	// lifetime ends with Run's context, and ends the requests that wait for nodes or other streams.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // NewSession returns a session for a leader whose store has applied every entry of earlier terms.
 func NewSession(config Config) *Session {
+	lifetime, endLifetime := context.WithCancel(context.Background())
 	return &Session{
+		lifetime:    lifetime,
+		endLifetime: endLifetime,
 		config:      config,
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay),
@@ -71,6 +77,7 @@ func NewSession(config Config) *Session {
 // staged state is then unreliable, so the session refuses all further requests.
 func (s *Session) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, s.endLifetime)
 	tasks.Go(func() error { return s.committer.run(ctx) })
 	tasks.Go(func() error { return s.committer.forwardBackgroundWakeups(ctx) })
 	tasks.Go(func() error {

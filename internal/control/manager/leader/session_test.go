@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -38,6 +39,8 @@ type manualLog struct {
 	proposalResults chan error
 	entryCount      uint64
 	leadershipError error
+	// withholdsReports keeps the nodes from reporting each entry as installed.
+	withholdsReports bool
 }
 
 func (l *manualLog) Propose(ctx context.Context, entry []byte) (any, nodeapi.Position, error) {
@@ -47,9 +50,18 @@ func (l *manualLog) Propose(ctx context.Context, entry []byte) (any, nodeapi.Pos
 			return nil, nodeapi.Position{}, err
 		}
 		result, err := l.applyEntry(entry)
+		if l.session != nil && !l.withholdsReports {
+			l.sendReports()
+		}
 		return result, nodeapi.Position{}, err
 	case <-ctx.Done():
 		return nil, nodeapi.Position{}, ctx.Err()
+	}
+}
+
+func (l *manualLog) sendReports() {
+	for _, id := range []string{"r1", "r2", "a", "b"} {
+		l.session.RecordReport(id, admission.EncodedReport{Report: nodeapi.Report{Installed: l.store.Load().Position()}})
 	}
 }
 
@@ -139,6 +151,48 @@ func TestRequestsDuringCommitShareNextEntry(t *testing.T) {
 		for _, call := range calls[1:] {
 			call.expectResult(t, succeeded)
 		}
+	})
+}
+
+func TestAnswerAndItsRepetitionWaitForTheNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		request          admission.Request
+		expectedOnRepeat api.ProblemType
+	}{
+		"create": {newCreate("new", 1), succeeded},
+		"delete": {admission.DeleteStream{ID: "old"}, api.ProblemNotFound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSession(t, func(t *testing.T, log *manualLog) {
+				log.startCall(t.Context(), newCreate("old", 1))
+				log.finishProposal(nil)
+				log.finishProposal(nil) // the confirmation
+				log.withholdsReports = true
+				first := log.startCall(t.Context(), test.request)
+				log.finishProposal(nil)
+				first.expectResult(t, pending)
+				time.Sleep(admission.InstallationTimeout + installationPollInterval)
+				first.expectResult(t, api.ProblemUnknownOutcome)
+
+				repeated := log.startCall(t.Context(), test.request)
+				repeated.expectResult(t, pending)
+				log.sendReports()
+				time.Sleep(2 * installationPollInterval)
+				repeated.expectResult(t, test.expectedOnRepeat)
+			})
+		})
+	}
+}
+
+func TestDeposedLeaderDoesNotTakeSilentNodesForDead(t *testing.T) {
+	runWithSession(t, func(t *testing.T, log *manualLog) {
+		log.withholdsReports = true
+		time.Sleep(admission.ReportTimeout)
+		create := log.startCall(t.Context(), newCreate("news", 1))
+		log.finishProposal(nil)
+		log.leadershipError = errDeposed
+		time.Sleep(admission.InstallationTimeout + installationPollInterval)
+		create.expectResult(t, api.ProblemUnknownOutcome)
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 const (
 	// maxConflictCount bounds how often a request is decided again because another one took its capacity.
 	maxConflictCount = 16
-	// moveTimeout bounds the wait for the streams that defragmentation moves.
-	moveTimeout = 3 * time.Second
+	// installationPollInterval adds at most this much to an answer.
+	installationPollInterval = 4 * time.Millisecond
 )
 
 // Change is an operator's request.
@@ -44,8 +44,8 @@ type Outcome struct {
 	Before, After *state.State
 }
 
-// Submit decides change and returns once its command is applied. Every result,
-// a refusal included, is linearizable, except a problem with status 503.
+// Submit decides change and returns once its command is applied and has reached the nodes (I10).
+// Every result, a refusal included, is linearizable, except a problem with status 503.
 func (s *Session) Submit(ctx context.Context, change Change) error {
 	if change.IsDryRun {
 		return s.Preview(ctx, func(in admission.Input) error {
@@ -56,6 +56,41 @@ func (s *Session) Submit(ctx context.Context, change Change) error {
 			return err
 		})
 	}
+	err := s.commitChange(ctx, change)
+	// A client that repeats a deletion takes "not found" as its success.
+	if err != nil && !api.IsProblem(err, api.ProblemNotFound) {
+		return err
+	}
+	return cmp.Or(s.waitForInstallation(ctx, change.Request), err)
+}
+
+// waitForInstallation returns nil once the committed request takes effect without any manager.
+func (s *Session) waitForInstallation(ctx context.Context, request admission.Request) error {
+	installation := admission.NewInstallation(time.Now(), s.config.Store.Load(), request)
+	ticker := time.NewTicker(installationPollInterval)
+	defer ticker.Stop()
+	for {
+		now := time.Now()
+		if isDone, err := installation.Check(now, s.config.Store.Load(), &s.monitor); isDone {
+			if err == nil && installation.IsOverdue(now) {
+				// This success relies on the silence of some node, and nodes do not report to a deposed leader.
+				if cause := s.config.Log.ConfirmLeadership(ctx); cause != nil {
+					return newUnknownOutcomeProblem(cause)
+				}
+			}
+			return err
+		}
+		select {
+		case <-ticker.C:
+		case <-s.lifetime.Done():
+			return newUnknownOutcomeProblem(errors.New("the leadership ended before the nodes had installed it"))
+		case <-ctx.Done():
+			return newUnknownOutcomeProblem(context.Cause(ctx))
+		}
+	}
+}
+
+func (s *Session) commitChange(ctx context.Context, change Change) error {
 	switch request := change.Request.(type) {
 	case admission.CreateStream:
 		return s.changeStream(ctx, request.ID, change, s.requestPool)
@@ -96,7 +131,7 @@ func (s *Session) changeStream(ctx context.Context, id string, change Change, po
 	return err
 }
 
-// executeChange repeats a request for as long as admission moves other streams to make room for it.
+// executeChange repeats a request for as long as other streams move or drain to make room for it.
 func (s *Session) executeChange(ctx context.Context, change Change, pool *plannerPool) error {
 	for {
 		var staged stagedDecision
@@ -109,8 +144,10 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 		if staged.Retry == nil {
 			return staged.err
 		}
-		moveCtx, cancel := context.WithTimeout(ctx, moveTimeout)
-		s.config.Store.WaitUntil(moveCtx, func(current *state.State) bool { return current.IsSettled(staged.Await) })
+		awaitCtx, cancel := context.WithTimeout(ctx, staged.ComputeAwaitTimeout(s.config.Store.Load()))
+		stopWatching := context.AfterFunc(s.lifetime, cancel)
+		s.config.Store.WaitUntil(awaitCtx, func(current *state.State) bool { return current.IsSettled(staged.Await) })
+		stopWatching()
 		cancel()
 		change.Request = staged.Retry
 	}

@@ -75,8 +75,8 @@ func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
 		f.commitRequest(admission.DeleteStream{ID: "b"})
 		start := time.Now()
 		snapshot, delta := <-f.updates, <-f.updates
-		if snapshot.Tables[0].IsDelta || delta.Previous != snapshot.Position || len(delta.Tables[0].Records) != 2 || len(delta.Tables[0].Removed) != 0 {
-			t.Errorf("updates are %+v and %+v, expected a snapshot and a delta with two streams", snapshot, delta)
+		if snapshot.Tables[0].IsDelta || delta.Previous != snapshot.Position || len(delta.Tables[0].Records) != 3 || len(delta.Tables[0].Removed) != 0 {
+			t.Errorf("updates are %+v and %+v, expected a snapshot and a delta with three streams, the deleted one included", snapshot, delta)
 		}
 		if delay := time.Since(start); delay > 0 {
 			t.Errorf("the delta waited for %v", delay)

@@ -1,0 +1,98 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// drainMargin exceeds the silence after which a receiver stops waiting for the end of a stream whose source is dead.
+const drainMargin = 3 * time.Second
+
+// DeleteStream frees a stream's id and input. The Reconciler releases its capacity
+// and its outputs once the receivers have delivered what the source accepted.
+type DeleteStream struct {
+	ID string
+}
+
+func (r DeleteStream) decide(in Input) (Decision, error) {
+	stream, err := FindStream(in.State, r.ID)
+	if err != nil {
+		return Decision{}, err
+	}
+	return commitWithEvent(
+		state.Command{Streams: []state.StreamChange{{ID: r.ID, Expected: stream.Version, MarkDeleted: true}}},
+		in.newEvent(api.EventStreamDeleted, r.ID, "released %v Mbit/s from %s", stream.Spec.RateMbps, stream.Spec.Source),
+	), nil
+}
+
+// computeDrainTimeout bounds the time from a deletion until a gateway has sent the stream's last message.
+// A burst waits at the source, and a playout buffer that paces it can hold it for twice the latency.
+func computeDrainTimeout(stream *state.Stream) time.Duration {
+	return stream.Burst() + 2*state.ConvertMsToDuration(stream.LatencyMs()) + drainMargin
+}
+
+// canRelease reports whether every live gateway of a deleted stream has drained it. Once that is
+// overdue, it is enough that the deletion reaches them, which a repeated request relies on (I10).
+func (h *Health) canRelease(stream *state.Stream, isOverdue bool) bool {
+	return !slices.ContainsFunc(listGateways(h.graph, stream.Base().Plan), func(gateway topology.NodeIndex) bool {
+		if h.isKnownDown(gateway) {
+			return false
+		}
+		if isOverdue {
+			return !h.isDelivered(delivery{node: gateway, position: stream.EndpointsChangedAt})
+		}
+		report, _ := h.GetReport(gateway)
+		return h.isLagging(gateway, stream.EndpointsChangedAt) || slices.Contains(report.DrainingStreams, stream.Number)
+	})
+}
+
+// awaitDeletions decides request again after the given deleted streams are released, unless it has already waited for all of them.
+func (in Input) awaitDeletions(request Request, deleted []*state.Stream) (Decision, error) {
+	var ids []string
+	var numbers []uint32
+	for _, stream := range deleted {
+		ids, numbers = append(ids, stream.ID), append(numbers, stream.Number)
+	}
+	if len(subtractIDs(numbers, in.awaitedDeletions)) == 0 {
+		return Decision{}, api.NewProblem(api.ProblemOverloaded,
+			"the request needs the capacity or an output address of deleted streams that are still draining (%s); retry later", formatIDs(ids))
+	}
+	retry := retriedRequest{request, in.retryCount, in.clearedPlan, in.State.TopologyVersion(), slices.Concat(in.awaitedDeletions, numbers)}
+	return Decision{Retry: retry, Await: ids}, nil
+}
+
+// listBlockingDeletions returns deleted streams whose release is enough for the refused plan to fit, or nil.
+func (in Input) listBlockingDeletions(refused *refusedPlan) []*state.Stream {
+	deleted := in.State.ListDeletedStreams()
+	if len(deleted) == 0 || !refused.hasReason(planner.ReasonCapacity) {
+		return nil
+	}
+	found, err := planner.FindPlan(buildDrainedState(in.State).Ledger(), refused.request, in.Options.Planner)
+	if err != nil {
+		return nil
+	}
+	graph := in.State.Graph()
+	needed := plan.ComputeReservations(graph, plan.Generation{Plan: found, ReservedBps: plan.ComputeReservedBps(refused.request.PayloadBps)})
+	shortfalls := replaceReservations(in.State.Ledger(), refused.request.Held, nil).Check(needed)
+	if len(shortfalls) == 0 {
+		return deleted // The planner is a heuristic, and finds this plan only without their load.
+	}
+	return slices.DeleteFunc(deleted, func(stream *state.Stream) bool { return !usesShortArc(graph, stream, shortfalls) })
+}
+
+// buildDrainedState returns a copy of current in which every deleted stream is released.
+func buildDrainedState(current *state.State) *state.State {
+	command := &state.Command{TopologyVersion: current.TopologyVersion()}
+	for _, stream := range current.ListDeletedStreams() {
+		command.Streams = append(command.Streams, newConfirmation(stream))
+	}
+	drained := current.Clone()
+	_ = drained.Apply(state.PendingPosition, command) // The versions are those of current, so nothing conflicts.
+	return drained
+}

@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// InstallationTimeout is how long an answer waits for a live node. It exceeds the interval of a node's reports.
+const InstallationTimeout = 2 * time.Second
+
+// clusterWideRequest is a request that changes the table of every node.
+type clusterWideRequest interface{ reachesEveryNode() }
+
+func (ApplyTopology) reachesEveryNode() {}
+func (RevokeNode) reachesEveryNode()    {}
+func (RevokeToken) reachesEveryNode()   {}
+
+// Installation decides when a committed request may be acknowledged, which is when
+// it takes effect even if every manager dies (I10). It is not safe for concurrent use.
+type Installation struct {
+	// graph is the topology that the indices in pending refer to.
+	graph    *topology.Graph
+	pending  []delivery
+	deadline time.Time
+}
+
+// NewInstallation returns the Installation of a request that applied already includes. It reads what is
+// unconfirmed from the state, so a repeated request waits like the first, also on another leader.
+func NewInstallation(now time.Time, applied *state.State, request Request) *Installation {
+	i := &Installation{graph: applied.Graph(), deadline: now.Add(InstallationTimeout)}
+	switch request := request.(type) {
+	case CreateStream:
+		i.addStream(applied.FindStream(request.ID))
+	case UpdateStream:
+		i.addStream(applied.FindStream(request.ID))
+	case DeleteStream:
+		for _, stream := range applied.ListStreamsWithID(request.ID) {
+			if stream.IsDeleted {
+				i.addStream(stream)
+			}
+		}
+	case clusterWideRequest:
+		for node := range topology.NodeIndex(i.graph.NodeCount()) {
+			i.pending = append(i.pending, delivery{node: node, position: applied.Position()})
+		}
+	}
+	return i
+}
+
+// addStream accepts nil, for a stream that a concurrent request has deleted.
+func (i *Installation) addStream(stream *state.Stream) {
+	if stream != nil {
+		i.pending = append(i.pending, listDeliveries(i.graph, stream)...)
+	}
+}
+
+// IsOverdue reports whether InstallationTimeout has passed.
+func (i *Installation) IsOverdue(now time.Time) bool { return !now.Before(i.deadline) }
+
+// Check returns true once the answer is known, which is after InstallationTimeout at the
+// latest. The error is then nil for a success, or a problem that names the late nodes.
+func (i *Installation) Check(now time.Time, applied *state.State, monitor *Monitor) (isDone bool, err error) {
+	health := monitor.GetRecentHealth(now, applied)
+	for len(i.pending) > 0 && i.isComplete(i.pending[0], monitor, health) {
+		i.pending = i.pending[1:]
+	}
+	if len(i.pending) == 0 || !i.IsOverdue(now) {
+		return len(i.pending) == 0, nil
+	}
+	if lateIDs := i.listLateNodes(monitor.AssessHealth(now, applied)); len(lateIDs) > 0 {
+		return true, api.NewProblem(api.ProblemUnknownOutcome,
+			"the change is committed, but after %v neither %s nor all their live neighbours have it; the request is safe to retry",
+			InstallationTimeout, formatIDs(lateIDs))
+	}
+	return true, nil
+}
+
+// isComplete reports whether the node of d has installed it, or is down and gets it from any neighbour when it returns.
+func (i *Installation) isComplete(d delivery, monitor *Monitor, health *Health) bool {
+	isDown := func(node topology.NodeIndex) bool {
+		index, found := health.graph.FindNode(i.graph.NodeID(node))
+		return !found || health.isKnownDown(index)
+	}
+	if monitor.getReport(i.graph.NodeID(d.node)).Installed.Compare(d.position) >= 0 {
+		return true
+	}
+	return isDown(d.node) && !slices.ContainsFunc(d.listHolders(i.graph), func(holder topology.Neighbor) bool {
+		return monitor.getReport(i.graph.NodeID(holder.Node)).NeighborCopies.Compare(d.position) < 0 && !isDown(holder.Node)
+	})
+}
+
+func (i *Installation) listLateNodes(health *Health) []string {
+	var late []topology.NodeIndex
+	for _, d := range i.pending {
+		// After a change of the topology the indices differ, and only a repeated request can succeed.
+		if health.graph != i.graph || !health.isDelivered(d) {
+			late = append(late, d.node)
+		}
+	}
+	slices.Sort(late)
+	return listNodeIDs(i.graph, slices.Compact(late))
+}
