@@ -15,9 +15,11 @@ type Status struct {
 	// ManagerStates is parallel to Managers. It is what Replica knows about each one.
 	ManagerStates []ManagerStatus `json:"manager_states"`
 
-	StreamCount           int          `json:"stream_count"`
-	InstallingStreamCount int          `json:"installing_stream_count"`
-	ExposedStreamCount    int          `json:"exposed_stream_count"`
+	StreamCount           int `json:"stream_count"`
+	InstallingStreamCount int `json:"installing_stream_count"`
+	ExposedStreamCount    int `json:"exposed_stream_count"`
+	// RecoveringStreamCount counts the streams that do not yet have the protection that the relays and links in service allow.
+	RecoveringStreamCount int          `json:"recovering_stream_count"`
 	Relays                HealthCounts `json:"relays"`
 	Gateways              HealthCounts `json:"gateways"`
 	Links                 HealthCounts `json:"links"`

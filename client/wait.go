@@ -88,7 +88,7 @@ func (c *Client) WaitUntilUp(ctx context.Context, target string) error {
 }
 
 // WaitUntilHealthy polls until every manager is ready, every node and link is up and every
-// stream is active, or ctx ends. It keeps polling while the managers are unreachable.
+// stream is active and has recovered its protection, or ctx ends. It keeps polling while the managers are unreachable.
 func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
 	var status api.Status
 	err := pollUntil(ctx, func() (err error) {
@@ -105,7 +105,25 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
 		if nodeCount+linkCount+status.InstallingStreamCount > 0 {
 			return newPendingError("%d nodes and %d links are not up, and %d streams are installing", nodeCount, linkCount, status.InstallingStreamCount)
 		}
-		return nil
+		return checkProtection(status)
 	})
 	return status, err
+}
+
+// WaitUntilProtected polls until every stream is active and has the protection that the relays and links in service allow, or ctx ends.
+func (c *Client) WaitUntilProtected(ctx context.Context) error {
+	return pollUntil(ctx, func() error {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		return checkProtection(status)
+	})
+}
+
+func checkProtection(status api.Status) error {
+	if status.InstallingStreamCount+status.RecoveringStreamCount > 0 {
+		return newPendingError("%d streams have not recovered their protection, and %d are installing", status.RecoveringStreamCount, status.InstallingStreamCount)
+	}
+	return nil
 }

@@ -101,14 +101,26 @@ func newUndrainCommand(kind drainTargetKind) *cobra.Command {
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
 				if flags.isWaiting() {
-					if err := apiClient.WaitUntilUp(ctx, arguments[0]); err != nil {
-						return api.Drain{}, err
-					}
+					return endDrainAndWait(ctx, apiClient, arguments[0])
 				}
 				return apiClient.EndDrain(ctx, arguments[0])
 			})
 		},
 	}
-	flags.addChangeFlags(cmd, "the "+kind.noun+" is up, and keep it drained until then")
+	flags.addChangeFlags(cmd, "the "+kind.noun+" is up and the streams are protected again; it stays drained until it is up")
 	return cmd
+}
+
+func endDrainAndWait(ctx context.Context, apiClient *client.Client, target string) (api.Drain, error) {
+	if err := apiClient.WaitUntilUp(ctx, target); err != nil {
+		return api.Drain{}, err
+	}
+	drain, err := apiClient.EndDrain(ctx, target)
+	if err != nil {
+		return drain, err
+	}
+	if err := apiClient.WaitUntilProtected(ctx); err != nil {
+		return drain, fmt.Errorf("%s is in service, but %w", drain.Target, err)
+	}
+	return drain, nil
 }

@@ -30,7 +30,7 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	flags.addReadFlags(cmd)
-	cmd.Flags().BoolVar(&flags.shouldWait, "wait", false, "return only when every manager is ready, every node and link is up and every stream is active")
+	cmd.Flags().BoolVar(&flags.shouldWait, "wait", false, "return only when every manager is ready, every node and link is up and every stream is active and protected")
 	return cmd
 }
 

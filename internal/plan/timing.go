@@ -29,6 +29,8 @@ type Timing struct {
 	MaxDelayIncrease time.Duration
 	// PredictedGap is the longest delivery gap expected from a single failure (I2).
 	PredictedGap time.Duration
+	// LateFailures holds the failures that start a detour whose predicted gap exceeds MaxGap. It may repeat one.
+	LateFailures []topology.FailureIndex
 }
 
 // ComputeTiming returns the plan's delays, and its predicted gap at the given payload rate.
@@ -39,18 +41,25 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 		timing.PathDelays[offset] = t.computePathDelay(node.Index)
 		timing.MaxPathDelay = max(timing.MaxPathDelay, timing.PathDelays[offset])
 	}
-	var switchover time.Duration
+	timing.PredictedGap = ComputeGapOverhead(payloadBps)
 	for _, detour := range t.detours {
 		increase := t.computePathDelay(detour.Origin) + detour.Delay - t.computePathDelay(detour.Node)
 		timing.MaxDetourDelay = max(timing.MaxDetourDelay, detour.Delay)
 		timing.MaxDelayIncrease = max(timing.MaxDelayIncrease, increase)
 		// A detour that is faster than the primary leaves a gap when its node goes back to the primary.
-		switchover = max(switchover, increase.Abs())
+		switchover := increase.Abs()
+		if !p.Hitless {
+			switchover = max(switchover, DetectionTime+2*detour.Delay)
+		}
+		gap := switchover + ComputeGapOverhead(payloadBps)
+		timing.PredictedGap = max(timing.PredictedGap, gap)
+		if gap > MaxGap {
+			timing.LateFailures = append(timing.LateFailures, detour.Failures...)
+		}
 	}
 	if !p.Hitless {
-		switchover = max(switchover, DetectionTime+2*timing.MaxDetourDelay)
+		timing.PredictedGap = max(timing.PredictedGap, DetectionTime+ComputeGapOverhead(payloadBps))
 	}
-	timing.PredictedGap = switchover + ComputeGapOverhead(payloadBps)
 	return timing
 }
 

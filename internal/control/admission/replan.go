@@ -10,8 +10,8 @@ import (
 )
 
 // ReplanStream is the Reconciler's request to give one stream a better
-// generation: off a drained relay or link, around a failure, or with less
-// exposure. It runs the planner, and changes nothing if there is no better one.
+// generation: off a drained relay or link, around a failure, within its limits
+// on delay, or with less exposure. It runs the planner, and changes nothing if there is no better one.
 type ReplanStream struct {
 	ID string
 	// isRetry is set if the same relays and links were unavailable at the last attempt.
@@ -101,6 +101,14 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 		if err != nil {
 			return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 		}
+		return []state.Generation{moved}, nil
+	}
+	if in.State.CheckTiming(stream, base).Exists() {
+		moved, refused := in.planBase(stream)
+		if refused != nil {
+			return nil, refused
+		}
+		moved.Kind = state.Moved
 		return []state.Generation{moved}, nil
 	}
 	if base.IsExposed {

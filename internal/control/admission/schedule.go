@@ -90,7 +90,7 @@ func isDeficient(applied *state.State, stream *state.Stream) bool {
 	base := stream.Base()
 	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
 		needsCover(stream) || (base.IsExposed && !stream.Spec.AllowExposed) ||
-		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan))
+		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan)) || applied.CheckTiming(stream, base).Exists()
 }
 
 // mayImprove reports whether a recovery or a new link could give stream a better plan.

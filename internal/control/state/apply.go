@@ -214,5 +214,5 @@ func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
 			s.Spec.Receivers[offset] = graph.NodeID(node)
 		}
 	}
-	s.listeners, s.exposure = collectListeners(s.Spec), new(exposureCache)
+	s.listeners, s.exposure, s.timing = collectListeners(s.Spec), new(exposureCache), new(timingCache)
 }

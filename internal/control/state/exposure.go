@@ -8,7 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// exposureCache holds the last result of ListExposedFailures for a stream. During
+// exposureCache holds the last result of listUncoveredFailures for a stream. During
 // an outage that result is costly, and status pages ask for it every second.
 type exposureCache = atomic.Pointer[exposure]
 
@@ -18,8 +18,16 @@ type exposure struct {
 	failures []topology.FailureIndex
 }
 
-// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream.
+// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
+	failures := s.listUncoveredFailures(stream)
+	if late := s.CheckTiming(stream, stream.Newest()).LateFailures; len(late) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(failures, late))))
+	}
+	return failures
+}
+
+func (s *State) listUncoveredFailures(stream *Stream) []topology.FailureIndex {
 	base := stream.Base()
 	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !s.outage.Intersects(base.Plan) {
 		return nil

@@ -117,6 +117,7 @@ type Stream struct {
 
 	listeners listenerSet
 	exposure  *exposureCache
+	timing    *timingCache
 }
 
 // Newest returns the generation with the highest number.

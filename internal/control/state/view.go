@@ -41,6 +41,9 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if unreached := s.ListUnreachedReceivers(stream, s.outage); len(unreached) > 0 {
 		document.Warnings = append(document.Warnings, "failures have cut off "+strings.Join(unreached, ", "))
 	}
+	for _, generation := range stream.ListTargets() {
+		document.Warnings = append(document.Warnings, s.CheckTiming(stream, generation).Warnings...)
+	}
 	if stream.ReplanRefusal != "" && s.unavailable.Intersects(stream.Newest().Plan) {
 		document.Warnings = append(document.Warnings, "no plan avoids what is down or drained: "+stream.ReplanRefusal)
 	}

@@ -37,6 +37,7 @@ func (v View) BuildStatus() api.Status {
 			status.ExposedStreamCount++
 		}
 	}
+	status.RecoveringStreamCount = len(v.health.ListRecoveringStreams(v.State))
 	for node := range topology.NodeIndex(graph.NodeCount()) {
 		if graph.IsRelay(node) {
 			status.Relays.Add(v.health.GetNodeHealth(node))

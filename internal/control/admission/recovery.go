@@ -1,0 +1,63 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// ListRecoveringStreams returns the ids of the streams that do not yet have the protection that the
+// relays and links in service allow. While there is one, the next relay must not be taken out of service.
+func (h *Health) ListRecoveringStreams(current *state.State) []string {
+	isDetoured := map[uint32]bool{}
+	for node := range topology.NodeIndex(len(h.records)) {
+		if report, _ := h.GetReport(node); !h.outage.ContainsNode(node) {
+			for _, number := range report.DetouredStreams {
+				isDetoured[number] = true
+			}
+		}
+	}
+	paths := reachability{graph: h.graph, unavailable: h.outage.Union(current.Excluded()), cache: map[reachabilityKey][]bool{}}
+	var ids []string
+	for _, stream := range current.ListStreams() {
+		base := stream.Base()
+		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
+		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
+		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed
+		if isReverting || (!isAdmittedExposed && slices.ContainsFunc(current.ListExposedFailures(stream), func(failure topology.FailureIndex) bool {
+			return paths.canAvoid(stream, failure)
+		})) {
+			ids = append(ids, stream.ID)
+		}
+	}
+	return ids
+}
+
+// reachability caches which nodes a source reaches without what is unavailable and one further failure.
+type reachability struct {
+	graph       *topology.Graph
+	unavailable *coverage.Outage
+	cache       map[reachabilityKey][]bool
+}
+
+type reachabilityKey struct {
+	source  topology.NodeIndex
+	failure topology.FailureIndex
+}
+
+// canAvoid reports whether each receiver of stream that has a path also has one without failure.
+func (r reachability) canAvoid(stream *state.Stream, failure topology.FailureIndex) bool {
+	base := stream.Base().Plan
+	before, after := r.markReachable(base.Source, topology.NoFailure), r.markReachable(base.Source, failure)
+	return !slices.ContainsFunc(base.ListReceivers(r.graph), func(receiver topology.NodeIndex) bool { return before[receiver] && !after[receiver] })
+}
+
+func (r reachability) markReachable(source topology.NodeIndex, failure topology.FailureIndex) []bool {
+	key := reachabilityKey{source, failure}
+	if r.cache[key] == nil {
+		r.cache[key] = r.unavailable.Union(coverage.NewOutage(r.graph, r.graph.FailureID(failure))).MarkReachable(source)
+	}
+	return r.cache[key]
+}

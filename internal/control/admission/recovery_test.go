@@ -1,0 +1,106 @@
+package admission_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+func (c *cluster) listRecoveringStreams() []string {
+	return c.monitor.AssessHealth(c.now, c.State).ListRecoveringStreams(c.State)
+}
+
+func TestStreamIsRecoveringUntilAnUndrainHasRestoredItsProtection(t *testing.T) {
+	c := newTransitCluster(t)
+	c.mustSubmit(admission.Drain{Target: "e1", AllowExposed: true})
+	c.runUntil(5*time.Second, "the end of the drain", func() bool { return c.getDrain("e1").SafeToPowerOff })
+	expectIDs(t, "recovering streams while no plan could be better", c.listRecoveringStreams())
+
+	c.mustSubmit(admission.Undrain{Target: "e1"})
+	expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "s")
+	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	expectIDs(t, "exposed failures", c.getStream("s").ExposedFailures)
+}
+
+func TestStreamIsRecoveringUntilAFailureHasEnded(t *testing.T) {
+	for name, editReport := range map[string]func(*nodeapi.Report){
+		"a node uses its detour":    func(report *nodeapi.Report) { report.DetouredStreams = []uint32{1} },
+		"a node has an empty table": func(report *nodeapi.Report) { report.Installed = nodeapi.Position{} },
+	} {
+		c := newTransitCluster(t)
+		c.editReport = func(nodeID string, report *nodeapi.Report) bool {
+			if nodeID == "e1" {
+				editReport(report)
+			}
+			return true
+		}
+		c.runStep()
+		expectIDs(t, "recovering streams while "+name, c.listRecoveringStreams(), "s")
+	}
+}
+
+func TestHigherDelayIsReplannedOrReported(t *testing.T) {
+	for name, test := range map[string]struct {
+		maxDelayMs *float64
+		// findSlowRelays returns the relays whose backbone links get delayMs.
+		findSlowRelays  func(*cluster) []string
+		delayMs         float64
+		expectedWarning string
+	}{
+		"gap, with another relay": {
+			findSlowRelays: func(c *cluster) []string { return []string{c.getPrimaryTransit("s")} }, delayMs: 200,
+		},
+		"gap, which a hitless plan meets": {
+			findSlowRelays: func(c *cluster) []string { return []string{c.getStream("s").Plan.Backup["east"]} }, delayMs: 120,
+		},
+		"gap, which no plan meets": {
+			findSlowRelays: func(c *cluster) []string { return []string{c.getStream("s").Plan.Backup["east"]} }, delayMs: 400,
+			expectedWarning: "above the limit of 300ms",
+		},
+		"max_delay_ms, with another relay": {
+			maxDelayMs: new(10.0), findSlowRelays: func(c *cluster) []string { return []string{c.getPrimaryTransit("s")} }, delayMs: 20,
+		},
+		"max_delay_ms, which no plan meets": {
+			maxDelayMs: new(10.0), findSlowRelays: func(*cluster) []string { return []string{"e1", "e2"} }, delayMs: 20,
+			expectedWarning: "above max_delay_ms 10",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, spec := newCluster(t, newTransitTopology(100)), newSpec(8, "west", "east")
+			spec.MaxDelayMs = test.maxDelayMs
+			c.createActiveStream("s", spec)
+			slower, slowRelays := c.ExportTopology(), test.findSlowRelays(c)
+			for offset, link := range slower.Links {
+				if link.A != "east" && (slices.Contains(slowRelays, link.A) || slices.Contains(slowRelays, link.B)) {
+					slower.Links[offset].DelayMs = test.delayMs
+				}
+			}
+			findWarning := func(stream api.Stream) string {
+				return strings.Join(slices.DeleteFunc(stream.Warnings, func(warning string) bool { return !strings.Contains(warning, "delay_ms") }), "; ")
+			}
+			expectHonestExposure := func() {
+				t.Helper()
+				gap := c.FindStream("s").Newest().Plan.ComputeTiming(c.Graph(), 8e6).PredictedGap
+				if exposed := c.getStream("s").ExposedFailures; (gap > plan.MaxGap) != (len(exposed) > 0) {
+					t.Errorf("the predicted gap is %v, and exposed_failures is %v", gap, exposed)
+				}
+			}
+
+			c.mustSubmit(admission.ApplyTopology{Topology: slower})
+			if expectHonestExposure(); findWarning(c.getStream("s")) == "" {
+				t.Error("the stream has no warning right after the change")
+			}
+			c.runFor(5 * time.Second)
+			expectHonestExposure()
+			if warning := findWarning(c.getStream("s")); !strings.Contains(warning, test.expectedWarning) || (warning == "") != (test.expectedWarning == "") {
+				t.Errorf("the warning after 5 s is %q, expected %q", warning, test.expectedWarning)
+			}
+		})
+	}
+}
