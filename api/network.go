@@ -62,6 +62,8 @@ type Node struct {
 	State   Health   `json:"state"`
 	Drained bool     `json:"drained"`
 	Revoked bool     `json:"revoked"`
+	// Version is the build in the node's last report.
+	Version string `json:"version,omitempty"`
 	// StreamCount is the number of streams in the node's table.
 	StreamCount int `json:"stream_count"`
 	// ReservedBps sums the primary and spare reservations of the node's outgoing arcs.

@@ -53,6 +53,8 @@ var (
 	RouteListEvents = Route{"GET", "/v1/events", RoleViewer} // EventList
 	RouteGetStatus  = Route{"GET", "/v1/status", RoleViewer} // Status
 
+	RouteRaiseClusterVersion = Route{"PUT", "/v1/cluster-version", RoleAdmin} // ClusterVersion -> ClusterVersion
+
 	RouteGetBackup     = Route{"GET", "/v1/backup", RoleAdmin}                   // application/octet-stream
 	RouteAddManager    = Route{"PUT", "/v1/managers/{id}", RoleAdmin}            // TopologyManager -> Status
 	RouteRevokeManager = Route{"PUT", "/v1/managers/{id}/revocation", RoleAdmin} // Status

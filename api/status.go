@@ -23,7 +23,12 @@ type Status struct {
 	Relays                HealthCounts `json:"relays"`
 	Gateways              HealthCounts `json:"gateways"`
 	Links                 HealthCounts `json:"links"`
-	// Warnings names the certificates that have expired, or will within CertificateWarningPeriod.
+	// DrainingStreams holds the ids of the deleted streams that are still delivering what they accepted.
+	DrainingStreams []string `json:"draining_streams,omitempty"`
+	// ClusterVersion selects the behaviour in use. Builds lists the programs that the processes run.
+	ClusterVersion uint32       `json:"cluster_version"`
+	Builds         []BuildCount `json:"builds"`
+	// Warnings names the managers whose states differ, and the certificates that have expired or will within CertificateWarningPeriod.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

@@ -67,3 +67,8 @@ func (c *Client) RemoveManager(ctx context.Context, id string) (api.Status, erro
 func (c *Client) RevokeManager(ctx context.Context, id string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, request{route: api.RouteRevokeManager, id: id})
 }
+
+// RaiseClusterVersion sets the cluster version. It is refused unless every manager, relay and gateway supports version.
+func (c *Client) RaiseClusterVersion(ctx context.Context, version uint32) (api.ClusterVersion, error) {
+	return callJSON[api.ClusterVersion](ctx, c, request{route: api.RouteRaiseClusterVersion, body: api.ClusterVersion{ClusterVersion: version}})
+}

@@ -54,6 +54,17 @@ func (c *Client) WaitUntilActive(ctx context.Context, id string) (api.Stream, er
 	return stream, err
 }
 
+// WaitUntilReleased polls until a deleted stream has delivered what it accepted and holds no capacity, or ctx ends.
+func (c *Client) WaitUntilReleased(ctx context.Context, id string) error {
+	return pollUntil(ctx, func() error {
+		status, err := c.GetStatus(ctx)
+		if err == nil && slices.Contains(status.DrainingStreams, id) {
+			return newPendingError("stream %s is deleted but still draining", id)
+		}
+		return err
+	})
+}
+
 // WaitUntilDrained polls a drain until no stream is moving or ctx ends. Streams that cannot
 // move may remain, so the caller must check SafeToPowerOff.
 func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain, error) {

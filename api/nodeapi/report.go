@@ -19,9 +19,8 @@ type Report struct {
 	Unconfirmed []StreamGeneration `json:"unconfirmed,omitempty"`
 	// DrainingStreams lists the deleted streams at Installed whose messages this gateway has not all sent.
 	DrainingStreams []uint32 `json:"draining_streams,omitempty"`
-	// Version is the node's build, and MaxClusterVersion the highest cluster version that it supports.
-	Version           string `json:"version,omitempty"`
-	MaxClusterVersion uint32 `json:"max_cluster_version,omitempty"`
+	// Build is the program that the node runs.
+	Build api.Build `json:"build,omitzero"`
 	// DetouredStreams lists the streams for which this node uses its own detour.
 	DetouredStreams []uint32      `json:"detoured_streams,omitempty"`
 	Measurements    *Measurements `json:"measurements,omitempty"`

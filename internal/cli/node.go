@@ -36,7 +36,7 @@ func newNodeListCommand() *cobra.Command {
 }
 
 func writeNodeList(output io.Writer, list api.NodeList) error {
-	table := newTextTable(output, "ID", "ROLE", "STATE", "ADDRESS", "STREAMS", "RESERVED MBIT/S", "MEASURED MBIT/S")
+	table := newTextTable(output, "ID", "ROLE", "STATE", "ADDRESS", "STREAMS", "RESERVED MBIT/S", "MEASURED MBIT/S", "VERSION")
 	for _, node := range list.Nodes {
 		state := string(node.State)
 		if node.Drained {
@@ -45,7 +45,7 @@ func writeNodeList(output io.Writer, list api.NodeList) error {
 		if node.Revoked {
 			state += ", revoked"
 		}
-		table.addRow(node.ID, node.Role, state, node.Address, node.StreamCount, formatMbps(node.ReservedBps), formatMbps(node.MeasuredBps))
+		table.addRow(node.ID, node.Role, state, node.Address, node.StreamCount, formatMbps(node.ReservedBps), formatMbps(node.MeasuredBps), node.Version)
 	}
 	return table.flush()
 }

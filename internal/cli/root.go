@@ -91,6 +91,7 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newClusterCommand(),
 		newVersionCommand(),
 	})
 	return root

@@ -45,6 +45,14 @@ func writeStatus(output io.Writer, status api.Status) error {
 	table.addRow("Gateways:", formatHealthCounts(status.Gateways))
 	table.addRow("Links:", formatHealthCounts(status.Links))
 	table.addRow("Streams:", fmt.Sprintf("%d (%d installing, %d exposed)", status.StreamCount, status.InstallingStreamCount, status.ExposedStreamCount))
+	if len(status.DrainingStreams) > 0 {
+		table.addRow("Deleted, draining:", formatIDList(status.DrainingStreams))
+	}
+	table.addRow("Cluster:", fmt.Sprintf("version %d", status.ClusterVersion))
+	for _, build := range status.Builds {
+		table.addRow("Build:", fmt.Sprintf("%s (up to cluster version %d) on %d managers, %d relays and %d gateways",
+			build.Version, build.MaxClusterVersion, build.ManagerCount, build.RelayCount, build.GatewayCount))
+	}
 	for _, warning := range status.Warnings {
 		table.addRow("Warning:", warning)
 	}

@@ -66,16 +66,20 @@ func newStreamDeleteCommand() *cobra.Command {
 	}
 	cmd := &cobra.Command{
 		Use:               "delete ID",
-		Short:             "Delete a stream and release its reservations",
+		Short:             "Close a stream's input, deliver what it accepted and release its reservations",
 		Example:           "  treecast stream delete match-1",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: flags.completeArgument(listStreamIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
-				return apiClient.DeleteStream(ctx, arguments[0])
+				stream, err := apiClient.DeleteStream(ctx, arguments[0])
+				if err == nil && flags.isWaiting() {
+					err = apiClient.WaitUntilReleased(ctx, arguments[0])
+				}
+				return stream, err
 			})
 		},
 	}
-	flags.addChangeFlags(cmd, waitUntilCommitted)
+	flags.addChangeFlags(cmd, "the stream has drained and its reservations are released")
 	return cmd
 }

@@ -40,7 +40,21 @@ func ComputeReservedBps(payloadBps int64) int64 {
 	return max((payloadBps*reservedPerMille+999)/1000, payloadBps+minHeadroomBps)
 }
 
-// ComputeControlBps returns the share of an arc that no stream may reserve.
-func ComputeControlBps(capacityBps int64) int64 {
-	return max(capacityBps*controlPerMille/1000, MinControlBps)
+// ControlShare is the part of each arc that no stream may reserve.
+type ControlShare struct {
+	PerMille int64 `json:"per_mille"`
+	MinBps   int64 `json:"min_bps"`
 }
+
+// GetControlShare returns the control share that this build needs.
+func GetControlShare() ControlShare {
+	return ControlShare{PerMille: controlPerMille, MinBps: MinControlBps}
+}
+
+// ComputeBps returns the share of an arc with the given capacity.
+func (s ControlShare) ComputeBps(capacityBps int64) int64 {
+	return max(capacityBps*s.PerMille/1000, s.MinBps)
+}
+
+// ComputeControlBps returns this build's control share of an arc.
+func ComputeControlBps(capacityBps int64) int64 { return GetControlShare().ComputeBps(capacityBps) }

@@ -34,7 +34,7 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		request.Held = outage.DegradeReservations(request.Held)
 		reserved.Add(request.Held)
 	}
-	bypass := state.Generation{Kind: state.Bypass, RateBps: base.RateBps}
+	bypass := state.NewGeneration(state.Bypass, nil, base.RateBps)
 	var err error
 	if in.State.Excluded().Intersects(base.Plan) {
 		// Powering off must cost no receiver a packet. Otherwise the drain reports the stream as blocked.

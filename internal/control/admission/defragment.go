@@ -92,7 +92,7 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount()/graph.RelayCount())),
 	}
 	for closest := range d.iterateClosestPlans(refused.request, refusal) {
-		generations := []state.Generation{{Plan: closest, RateBps: refused.request.PayloadBps}}
+		generations := []state.Generation{state.NewGeneration(state.Requested, closest, refused.request.PayloadBps)}
 		if requester := in.State.FindStream(refused.streamID); requester != nil {
 			generations = append(generations, requester.Generations...)
 		}
@@ -264,7 +264,7 @@ func exposesReceiver(graph *topology.Graph, base state.Generation, target *plan.
 // addMove appends the move of holder to target, unless that would harm holder or violate I3 before the later moves.
 func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	graph, base := d.State.Graph(), holder.Base()
-	moved := state.Generation{Kind: state.Moved, Plan: target, RateBps: base.RateBps}
+	moved := state.NewGeneration(state.Moved, target, base.RateBps)
 	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}

@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -24,7 +26,7 @@ func (r Bootstrap) decide(in Input) (Decision, error) {
 	if err := topology.Validate(r.Topology); err != nil {
 		return Decision{}, newInvalidProblem("%v", err)
 	}
-	command := state.Command{Topology: &r.Topology}
+	command := state.Command{Topology: &r.Topology, ControlShare: plan.GetControlShare(), ClusterVersion: nodeapi.MaxClusterVersion}
 	if len(r.AdminTokenHash) > 0 {
 		command.CreateToken = in.newToken(api.TokenSpec{Name: "admin", Role: api.RoleAdmin}, r.AdminTokenHash)
 	}
@@ -58,7 +60,7 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 	if err := checkNodeRoles(in.State.Graph(), graph); err != nil {
 		return Decision{}, err
 	}
-	command := state.Command{TopologyVersion: version, Topology: &next}
+	command := state.Command{TopologyVersion: version, Topology: &next, ControlShare: plan.GetControlShare()}
 	if err := in.State.Clone().Apply(state.PendingPosition, &command); err != nil {
 		if buildDrainedState(in.State).Apply(state.PendingPosition, &command) == nil {
 			return in.awaitDeletions(r, in.State.ListDeletedStreams())

@@ -19,13 +19,16 @@ type Ledger struct {
 	rows          []row
 }
 
-// New returns an empty ledger.
-func New(graph *topology.Graph) *Ledger {
+// New returns an empty ledger with this build's control share.
+func New(graph *topology.Graph) *Ledger { return NewWithControlShare(graph, plan.GetControlShare()) }
+
+// NewWithControlShare returns an empty ledger that keeps share of each arc free.
+func NewWithControlShare(graph *topology.Graph, share plan.ControlShare) *Ledger {
 	l := &Ledger{graph: graph, reservableBps: make([]int64, graph.ArcCount()), rows: make([]row, graph.ArcCount())}
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
 		l.rows[arc].spare = emptySpareTable
 		capacityBps := graph.Arc(arc).CapacityBps
-		l.reservableBps[arc] = max(0, capacityBps-plan.ComputeControlBps(capacityBps))
+		l.reservableBps[arc] = max(0, capacityBps-share.ComputeBps(capacityBps))
 	}
 	return l
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -41,7 +42,7 @@ func PrepareEpoch(
 	for node := range topology.NodeIndex(len(addresses)) {
 		addresses[node] = before.Graph().Node(node).Address
 	}
-	fetcher := newReportFetcher(credentials, recoveryFetchTimeout)
+	fetcher := newReportFetcher[nodeapi.CredentialReport](credentials, nodeapi.CredentialsPath, recoveryFetchTimeout)
 	defer fetcher.client.CloseIdleConnections()
 	request := admission.BeginEpoch{Epoch: epoch, Reports: fetcher.fetchReports(ctx, addresses), Signer: credentials, AdminSecret: rand.Text()}
 	if err := applyRequest(recovered, request); err != nil {

@@ -1,11 +1,12 @@
 // Package manager assembles the manager process from its parts:
 //
-//	store    the applied state, which the Raft replica drives
-//	leader   the admission pipeline and the reconciler, while this replica leads
-//	watch    each node's table, as a snapshot and deltas
-//	view     the API's documents
-//	httpapi  the HTTPS handlers
-//	metrics  the Prometheus metrics
+//	store        the applied state, which the Raft replica drives
+//	leader       the admission pipeline and the reconciler, while this replica leads
+//	watch        each node's table, as a snapshot and deltas
+//	consistency  the comparison of the replicas' states and builds
+//	view         the API's documents
+//	httpapi      the HTTPS handlers
+//	metrics      the Prometheus metrics
 package manager
 
 import (
@@ -20,6 +21,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
@@ -44,9 +46,10 @@ type Config struct {
 
 type manager struct {
 	Config
-	store   *store.Store
-	replica *replica.Replica
-	watches *watch.Hub
+	store       *store.Store
+	replica     *replica.Replica
+	watches     *watch.Hub
+	consistency *consistency.Checker
 	// session is nil unless this replica is the leader.
 	session atomic.Pointer[leader.Session]
 }
@@ -59,6 +62,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, m.replica.Close()) }()
 	m.watches = watch.NewHub(m.store, m.Credentials, m.replica.IsCurrent)
+	m.consistency = consistency.NewChecker(m.Node.ID, m.store.Load)
 
 	lifetime, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -66,6 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() { m.watches.Run(lifetime) })
 	tasks.Go(func() { m.logEvents(lifetime) })
 	tasks.Go(func() { m.followRevocations(lifetime) })
+	tasks.Go(func() { stop(m.compareReplicas(lifetime)) })
 	tasks.Go(func() { stop(m.serveAPI(lifetime)) })
 	stop(m.runSessions(lifetime))
 	tasks.Wait()
@@ -135,7 +140,7 @@ func (m *manager) logEvents(ctx context.Context) {
 
 func (m *manager) serveAPI(ctx context.Context) error {
 	handler := httpapi.NewServer(httpapi.Config{
-		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches,
+		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches, Consistency: m.consistency,
 		Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
 	})
 	defer handler.Close()

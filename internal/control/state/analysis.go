@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -33,8 +34,11 @@ func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
 	if g.analysis != nil && g.analysis.graph == graph {
 		return g.analysis
 	}
-	if g.Plan == nil || g.RateBps <= 0 {
+	if g.Plan == nil || g.RateBps <= 0 || g.WireBps < 0 {
 		return &analysis{graph: graph, err: fmt.Errorf("generation with rate_bps %d must have a plan and a positive rate", g.RateBps)}
+	}
+	if !slices.Contains([]GenerationKind{Requested, Moved, Bypass}, g.Kind) {
+		return &analysis{graph: graph, err: fmt.Errorf("generation kind is %q, must be %q, %q or %q", g.Kind, Requested, Moved, Bypass)}
 	}
 	reservations, exposed, err := plan.Generation{Plan: g.Plan, ReservedBps: g.ReservedBps()}.Analyze(graph)
 	return &analysis{graph: graph, err: err, isExposed: len(exposed) > 0, reservations: reservations}

@@ -54,7 +54,7 @@ func TestRejectedCommandChangesNothing(t *testing.T) {
 		{"deleted stream", afterValidChange(state.StreamChange{ID: "absent", Expected: version, Confirm: true}), "version is"},
 		{"overbooking", afterValidChange(f.newCreation("large", 80, "east")), "lacks"},
 		{"last generation retired", afterValidChange(state.StreamChange{ID: "existing", Expected: version, Retire: []uint32{1}}), "base generation"},
-		{"invalid plan", afterValidChange(state.StreamChange{ID: "existing", Expected: version, Add: []state.Generation{{Plan: &plan.Plan{}, RateBps: 1}}}), "plan source"},
+		{"invalid plan", afterValidChange(state.StreamChange{ID: "existing", Expected: version, Add: []state.Generation{{Kind: state.Moved, Plan: &plan.Plan{}, RateBps: 1}}}), "plan source"},
 		{"token name in use", state.Command{CreateToken: newAdminToken("admin")}, "exists"},
 		{"last admin token", state.Command{RevokeToken: "admin"}, "last admin"},
 		{"drain of a site", state.Command{Drain: &state.Drain{Target: "east"}}, "neither a relay nor a link"},

@@ -7,18 +7,20 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
-
-// commandFormatVersion is the first byte of a log entry. A JSON array of commands follows it.
-const commandFormatVersion = 1
 
 // Command is one atomic change. Its parts are applied in the order of the fields.
 type Command struct {
 	// TopologyVersion is the version that the command was decided on.
 	TopologyVersion uint64        `json:"topology_version"`
 	Topology        *api.Topology `json:"topology,omitempty"`
-	NodeKey         *NodeKey      `json:"node_key,omitempty"`
+	// ControlShare applies to the arcs of Topology.
+	ControlShare plan.ControlShare `json:"control_share,omitzero"`
+	// ClusterVersion raises the cluster version, unless it is lower.
+	ClusterVersion uint32   `json:"cluster_version,omitempty"`
+	NodeKey        *NodeKey `json:"node_key,omitempty"`
 
 	Drain       *Drain `json:"drain,omitempty"`
 	Undrain     string `json:"undrain,omitempty"`
@@ -61,13 +63,13 @@ type OutageChange struct {
 	UncoveredArcs map[uint32][]topology.ArcIndex `json:"uncovered_arcs,omitempty"`
 }
 
-// EncodeCommands returns the log entry for a batch of commands.
+// EncodeCommands returns the log entry for a batch of commands: the format version in one byte, and a JSON array.
 func EncodeCommands(commands []*Command) ([]byte, error) {
 	body, err := json.Marshal(commands)
 	if err != nil {
 		return nil, fmt.Errorf("encode %d commands: %w", len(commands), err)
 	}
-	return append([]byte{commandFormatVersion}, body...), nil
+	return append([]byte{formatVersion}, body...), nil
 }
 
 // DecodeCommands reverses EncodeCommands.
@@ -75,12 +77,12 @@ func DecodeCommands(entry []byte) ([]*Command, error) {
 	if len(entry) == 0 {
 		return nil, errors.New("log entry is empty")
 	}
-	if entry[0] != commandFormatVersion {
-		return nil, fmt.Errorf("log entry has format version %d, but this build reads version %d", entry[0], commandFormatVersion)
+	if err := checkFormatVersion("log entry", int(entry[0])); err != nil {
+		return nil, err
 	}
 	var commands []*Command
-	if err := json.Unmarshal(entry[1:], &commands); err != nil {
-		return nil, fmt.Errorf("decode log entry: %w", err)
+	if err := decodeStrictly(entry[1:], &commands); err != nil {
+		return nil, fmt.Errorf("decode log entry, which a newer build may have written: %w", err)
 	}
 	if slices.Contains(commands, nil) {
 		return nil, errors.New("log entry holds a null command")

@@ -8,6 +8,7 @@ import (
 
 const (
 	// MaxEventCount bounds the event log. It drops its oldest events a chunk at a time.
+	// Both values are part of the format version, because replicas must drop the same events.
 	MaxEventCount  = 10_240
 	eventChunkSize = 64
 )

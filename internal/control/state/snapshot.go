@@ -13,9 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// A snapshot is JSON Lines: a snapshotFormat, a snapshotHeader, and each Stream in order of id.
-const snapshotFormatVersion = 1
-
 // streamsPerChunk bounds the streams that are decoded in parallel, whose reservations are in memory together.
 const streamsPerChunk = 256
 
@@ -30,13 +27,21 @@ type snapshotHeader struct {
 	StreamCount int           `json:"stream_count"`
 }
 
-// WriteSnapshot writes the whole state, passphrases included.
+// WriteSnapshot writes the whole state, passphrases included, as JSON Lines: a snapshotFormat, a snapshotHeader, and each Stream.
 func (s *State) WriteSnapshot(writer io.Writer) error {
+	return s.writeJSONLines(writer, snapshotFormat{Version: formatVersion}, s.buildSnapshotHeader())
+}
+
+func (s *State) buildSnapshotHeader() snapshotHeader {
 	header := snapshotHeader{Metadata: s.metadata, Events: s.ListEvents(0, MaxEventCount), StreamCount: len(s.streams)}
 	if s.HasTopology() {
 		header.Topology = new(s.graph.Topology())
 	}
-	values := []any{snapshotFormat{Version: snapshotFormatVersion}, header}
+	return header
+}
+
+// writeJSONLines writes values and then the streams.
+func (s *State) writeJSONLines(writer io.Writer, values ...any) error {
 	for _, stream := range s.streams {
 		values = append(values, stream)
 	}
@@ -64,12 +69,15 @@ type TaskRunner func(count int, task func(index int))
 
 // ReadSnapshotInParallel is ReadSnapshot with the work on the streams divided into tasks.
 func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, error) {
-	decoder := json.NewDecoder(reader)
+	decoder := newStrictDecoder(reader)
 	header, err := readSnapshotHeader(decoder)
 	if err != nil {
 		return nil, err
 	}
 	s := &State{metadata: header.Metadata}
+	if err := s.checkClusterVersion(); err != nil {
+		return nil, err
+	}
 	for _, event := range header.Events {
 		s.events.lastSequence = event.Sequence - 1
 		s.events.appendEvent(event)
@@ -95,8 +103,8 @@ func readSnapshotHeader(decoder *json.Decoder) (*snapshotHeader, error) {
 	if err := decoder.Decode(&format); err != nil {
 		return nil, fmt.Errorf("snapshot format version: %w", err)
 	}
-	if format.Version != snapshotFormatVersion {
-		return nil, fmt.Errorf("snapshot has format version %d, but this build reads version %d", format.Version, snapshotFormatVersion)
+	if err := checkFormatVersion("snapshot", format.Version); err != nil {
+		return nil, err
 	}
 	var header snapshotHeader
 	if err := decoder.Decode(&header); err != nil {
@@ -114,7 +122,7 @@ type storedStream struct {
 }
 
 func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks TaskRunner) error {
-	editor := ledger.NewEditor(ledger.New(s.graph))
+	editor := ledger.NewEditor(s.newLedger(s.graph))
 	s.ledger = editor.Result
 	for len(s.streams) < streamCount {
 		chunk := make([]storedStream, min(streamsPerChunk, streamCount-len(s.streams)))
@@ -152,7 +160,7 @@ func readNonblankLine(reader *bufio.Reader) ([]byte, error) {
 
 func (s *storedStream) decodeLine(graph *topology.Graph) error {
 	stream := new(Stream)
-	if err := json.Unmarshal(s.line, stream); err != nil {
+	if err := decodeStrictly(s.line, stream); err != nil {
 		return err
 	}
 	if err := stream.checkRequiredFields(); err != nil {

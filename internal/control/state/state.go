@@ -1,6 +1,9 @@
 // Package state is the managers' replicated state machine: the topology, the
 // admitted streams with their plan generations, the ledger, drains, tokens and
 // the event log. It checks and applies commands, and never plans.
+//
+// Replicas may run different builds, so the result of a command must not depend on
+// anything that a build may tune. Such values belong in the command.
 package state
 
 import (
@@ -13,6 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -41,14 +45,16 @@ type State struct {
 
 // metadata is the part of State that a snapshot stores as it is.
 type metadata struct {
-	Applied          nodeapi.Position `json:"applied"`
-	TopologyVersion  uint64           `json:"topology_version"`
-	LastStreamNumber uint32           `json:"last_stream_number"`
-	ReleaseCount     uint64           `json:"release_count"`
-	Down             []string         `json:"down,omitempty"`
-	Drains           []Drain          `json:"drains,omitempty"`
-	RevokedNodes     []string         `json:"revoked_nodes,omitempty"`
-	Tokens           []Token          `json:"tokens,omitempty"`
+	Applied          nodeapi.Position  `json:"applied"`
+	TopologyVersion  uint64            `json:"topology_version"`
+	ClusterVersion   uint32            `json:"cluster_version,omitempty"`
+	ControlShare     plan.ControlShare `json:"control_share,omitzero"`
+	LastStreamNumber uint32            `json:"last_stream_number"`
+	ReleaseCount     uint64            `json:"release_count"`
+	Down             []string          `json:"down,omitempty"`
+	Drains           []Drain           `json:"drains,omitempty"`
+	RevokedNodes     []string          `json:"revoked_nodes,omitempty"`
+	Tokens           []Token           `json:"tokens,omitempty"`
 
 	NodeKeys    map[string][]byte  `json:"node_keys,omitempty"`
 	Credentials credentialMetadata `json:"credentials,omitzero"`

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Generation struct {
 	Plan *plan.Plan     `json:"plan"`
 	// RateBps is the payload rate that the generation is reserved for.
 	RateBps int64 `json:"rate_bps"`
+	// WireBps is the rate that the leader reserved for RateBps. It is zero in format version 1.
+	WireBps int64 `json:"wire_bps,omitempty"`
 	// IsPartial is true for a Bypass that lacked capacity for some receivers or detours.
 	IsPartial bool `json:"partial,omitempty"`
 
@@ -43,8 +46,15 @@ type Generation struct {
 	analysis *analysis
 }
 
+// NewGeneration returns a generation with the reservation that this build needs for the payload rate rateBps.
+func NewGeneration(kind GenerationKind, p *plan.Plan, rateBps int64) Generation {
+	return Generation{Kind: kind, Plan: p, RateBps: rateBps, WireBps: plan.ComputeReservedBps(rateBps)}
+}
+
 // ReservedBps returns the generation's rate on the wire.
-func (g Generation) ReservedBps() int64 { return plan.ComputeReservedBps(g.RateBps) }
+func (g Generation) ReservedBps() int64 {
+	return cmp.Or(g.WireBps, computeFormatOneReservedBps(g.RateBps))
+}
 
 // Definition is the part of a stream that does not depend on its current plan.
 type Definition struct {

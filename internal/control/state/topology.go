@@ -31,7 +31,8 @@ func (s *State) applyTopology(command *Command) error {
 			return topologyConflict{fmt.Errorf("stream %s: %w", stream.ID, err)}
 		}
 	}
-	s.ledger = reindexLedger(s.ledger, graph)
+	s.metadata.ControlShare = command.ControlShare
+	s.ledger = reindexLedger(s.ledger, s.newLedger(graph))
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))}
 	}
@@ -66,13 +67,17 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	return stream, nil
 }
 
-// reindexLedger is far cheaper than summing the plans again. It requires a graph
-// that has the relays and links of every plan, and so of every reservation.
-func reindexLedger(previous *ledger.Ledger, to *topology.Graph) *ledger.Ledger {
+func (s *State) newLedger(graph *topology.Graph) *ledger.Ledger {
+	return ledger.NewWithControlShare(graph, cmp.Or(s.metadata.ControlShare, formatOneControlShare))
+}
+
+// reindexLedger adds the reservations of previous to the empty ledger reindexed, which is far cheaper than summing
+// the plans again. It requires a graph that has the relays and links of every plan, and so of every reservation.
+func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
 	if previous == nil {
-		return ledger.New(to)
+		return reindexed
 	}
-	from, reindexed := previous.Graph(), ledger.New(to)
+	from, to := previous.Graph(), reindexed.Graph()
 	failures := make([]topology.FailureIndex, from.FailureCount())
 	for failure := range topology.FailureIndex(len(failures)) {
 		failures[failure], _ = to.FindFailure(from.FailureID(failure))

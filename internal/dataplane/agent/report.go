@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/buildinfo"
 )
 
 const (
@@ -73,6 +74,7 @@ func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	if err != nil {
 		return err
 	}
+	report.Build = buildinfo.GetBuild()
 	report.NeighborCopies = *a.watchPosition.Load()
 	body, err := a.post(ctx, nodeapi.ReportPath, report)
 	if err != nil {

@@ -32,6 +32,8 @@ func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, er
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
 	status.Warnings = admission.ListExpiryWarnings(admission.ListCertificates(cluster.State, s.listMemberIDs()), time.Now())
 	status.ManagerStates = local.Members
+	status.Warnings = append(status.Warnings, s.config.Consistency.ListWarnings(s.listMemberIDs())...)
+	status.Builds = cluster.CountBuilds(s.config.Consistency.CollectBuilds(s.listMemberIDs()))
 	return status, nil
 }
 

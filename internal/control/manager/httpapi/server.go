@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/dashboard"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
@@ -29,6 +30,7 @@ type Config struct {
 	Replica     *replica.Replica
 	Store       *store.Store
 	Watches     *watch.Hub
+	Consistency *consistency.Checker
 	Metrics     *metrics.Registry
 	// GetSession returns nil unless this replica is the leader.
 	GetSession func() *leader.Session
@@ -60,6 +62,7 @@ func NewServer(config Config) *Server {
 	s.registerEventRoutes()
 	s.registerClusterRoutes()
 	s.registerMemberRoutes()
+	s.registerVersionRoutes()
 	s.registerNodeProtocol()
 	s.registerMonitoringRoutes()
 	s.registerOpenAPIDocument()

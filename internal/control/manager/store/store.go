@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,8 @@ func (s *Store) PrepareEntry(staged state.StagedBatch) ([]byte, error) {
 }
 
 // Apply applies the commands of one log entry. Its result is nil, or an error
-// that joins the rejections of the check on apply.
+// that joins the conflicts that the check on apply found. The leader proposes only valid commands,
+// so any other failure means that this build does not understand one. That stops the replica.
 func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 	commands, err := state.DecodeCommands(entry)
 	if err != nil {
@@ -83,7 +85,11 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 	// One call copies far less of the ledger, but one rejected command must not reject the others.
 	if next.Apply(position, commands...) != nil {
 		for _, command := range commands {
-			rejections = append(rejections, next.Apply(position, command))
+			err := next.Apply(position, command)
+			if err != nil && !errors.Is(err, state.ErrConflict) {
+				return nil, fmt.Errorf("this build cannot apply a command that the leader accepted: %w", err)
+			}
+			rejections = append(rejections, err)
 		}
 	}
 	s.publishState(next)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -59,6 +60,27 @@ func TestBatchesAndRestoresGiveTheLedgerOfSingleCommands(t *testing.T) {
 	for name, actual := range map[string]*Store{"batches": batched, "a batch with a rejection": withRejection, "a restore": restoreCopy(t, expected)} {
 		if !reflect.DeepEqual(actual.Load().Ledger(), expected.Ledger()) {
 			t.Errorf("the ledger after %s differs from that after single commands", name)
+		}
+	}
+}
+
+func TestEntryOfANewerBuildStopsTheReplica(t *testing.T) {
+	commands, _ := buildCommands(16, 24, generate.Traffic{StreamCount: 1, MaxReceiverCount: 6})
+	creation := string(must.Get(state.EncodeCommands(commands[1:])))
+	for expectedError, entry := range map[string]string{
+		`unknown field "booking"`:  strings.Replace(creation, `"streams":`, `"booking":{},"streams":`, 1),
+		`unknown field "priority"`: strings.Replace(creation, `"rate_mbps":`, `"priority":1,"rate_mbps":`, 1),
+		"cluster version is 99":    strings.Replace(creation, `"streams":`, `"cluster_version":99,"streams":`, 1),
+		`kind is "standby"`:        strings.Replace(creation, `"requested"`, `"standby"`, 1),
+		`target "duct-7"`:          strings.Replace(creation, `"streams":`, `"drain":{"target":"duct-7"},"streams":`, 1),
+	} {
+		s := New()
+		if err := applyCommands(s, commands[:1]); err != nil {
+			t.Fatal(err)
+		}
+		before := s.Load()
+		if _, err := s.Apply(nodeapi.Position{Index: 2}, []byte(entry)); err == nil || !strings.Contains(err.Error(), expectedError) || s.Load() != before {
+			t.Errorf("Apply returned %v, expected an error with %q and no new state", err, expectedError)
 		}
 	}
 }

@@ -31,7 +31,8 @@ func (v View) ListNodes() []api.Node {
 			node.Role = api.NodeRelay
 		}
 		node.Drained, node.Revoked = v.State.IsDrained(node.ID), v.State.IsRevoked(node.ID)
-		_, node.LastReportAt = v.health.GetReport(index)
+		report, receivedAt := v.health.GetReport(index)
+		node.Version, node.LastReportAt = report.Build.Version, receivedAt
 		for _, neighbor := range graph.Neighbors(index) {
 			arc := v.describeArc(neighbor.Arc)
 			node.ReservedBps += arc.PrimaryBps + arc.SpareBps

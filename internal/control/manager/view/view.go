@@ -27,7 +27,7 @@ func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
 // BuildStatus returns the fields of the status that do not depend on the replica.
 func (v View) BuildStatus() api.Status {
 	graph := v.State.Graph()
-	status := api.Status{AppliedIndex: v.State.Position().Index, TopologyVersion: v.State.TopologyVersion()}
+	status := api.Status{AppliedIndex: v.State.Position().Index, TopologyVersion: v.State.TopologyVersion(), ClusterVersion: v.State.ClusterVersion()}
 	for _, stream := range v.State.ListStreams() {
 		status.StreamCount++
 		if !stream.IsActive {
@@ -36,6 +36,9 @@ func (v View) BuildStatus() api.Status {
 		if len(v.State.ListExposedFailures(stream)) > 0 {
 			status.ExposedStreamCount++
 		}
+	}
+	for _, stream := range v.State.ListDeletedStreams() {
+		status.DrainingStreams = append(status.DrainingStreams, stream.ID)
 	}
 	status.RecoveringStreamCount = len(v.health.ListRecoveringStreams(v.State))
 	for node := range topology.NodeIndex(graph.NodeCount()) {

@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// RaiseClusterVersion enables the behaviour of a newer build, once every manager, relay and gateway supports it.
+type RaiseClusterVersion struct {
+	Version uint32
+	// ManagerBuilds has an entry for each manager, which is zero if its build is not known.
+	ManagerBuilds map[string]api.Build
+}
+
+func (r RaiseClusterVersion) decide(in Input) (Decision, error) {
+	switch current := in.State.ClusterVersion(); {
+	case r.Version == current:
+		return Decision{}, nil
+	case r.Version < current:
+		return Decision{}, newInvalidProblem("cluster_version is %d, must not be below the current version %d", r.Version, current)
+	}
+	builds := in.Health.CollectBuilds(in.State)
+	maps.Copy(builds, r.ManagerBuilds)
+	maps.DeleteFunc(builds, func(_ string, build api.Build) bool { return build.MaxClusterVersion >= r.Version })
+	if len(builds) > 0 {
+		return Decision{}, api.NewProblem(api.ProblemRefused, "cluster version %d is not supported by, or no report has come from: %s; upgrade, start or remove each first",
+			r.Version, formatIDs(slices.Sorted(maps.Keys(builds))))
+	}
+	return commitWithEvent(state.Command{ClusterVersion: r.Version}, in.newEvent(api.EventClusterVersionRaised, "", "cluster version %d", r.Version)), nil
+}
+
+// CollectBuilds returns the build of each relay and gateway that is not revoked, by id. It is zero for a node without a report.
+func (h *Health) CollectBuilds(current *state.State) map[string]api.Build {
+	builds := map[string]api.Build{}
+	for node := range topology.NodeIndex(h.graph.NodeCount()) {
+		if report, _ := h.GetReport(node); !current.IsRevoked(h.graph.NodeID(node)) {
+			builds[h.graph.NodeID(node)] = report.Build
+		}
+	}
+	return builds
+}

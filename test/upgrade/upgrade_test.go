@@ -1,0 +1,129 @@
+// Package upgrade starts this build on the files that a released build has stored.
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+// These are the addresses of the recorded stream "feed".
+const feedInput, feedOutput = "127.77.2.1:29002", "127.77.2.3:29003"
+
+var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
+
+func TestMain(m *testing.M) { harness.RunTests(m) }
+
+// The subtests share the relays and gateways, and each starts and stops its own managers.
+func TestStoredDataOfTheFirstReleaseOpensWhole(t *testing.T) {
+	f := extractFixture(t, "testdata/c0872c7.tar.gz")
+	f.startNodes(pki.RoleRelay, "r1", "r2", "r3")
+	f.startNodes(pki.RoleGateway, "studio", "east", "west")
+	runSubtest := func(name string, test func(fixture)) {
+		t.Run(name, func(t *testing.T) { test(fixture{t, f.directory, f.clusterDirectory}) })
+	}
+
+	runSubtest("bundles and tables", fixture.expectDelivery)
+
+	runSubtest("snapshots and logs", func(f fixture) {
+		f.startNodes(pki.RoleManager, managerIDs...)
+		admin := f.expectRecordedState()
+		harness.WaitUntil(f.t, "the cluster version can be raised", func() bool {
+			_, err := admin.RaiseClusterVersion(f.t.Context(), 1)
+			return err == nil
+		})
+		// The managers know each other's builds now, so they have also compared their states.
+		if status := must.Get(admin.GetStatus(f.t.Context())); status.ClusterVersion != 1 || len(status.Warnings) > 0 {
+			f.t.Errorf("the cluster version is %d with warnings %q, expected 1 and none", status.ClusterVersion, status.Warnings)
+		}
+	})
+
+	runSubtest("backup", func(f fixture) {
+		for _, id := range managerIDs {
+			if err := os.RemoveAll(filepath.Join(config.GetBundleDirectory(f.clusterDirectory, id), "data")); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+		nodeFile := config.GetNodeFile(f.clusterDirectory, managerIDs[0])
+		if result := harness.RunCommand(f.t, "restore", "--config", nodeFile, filepath.Join(f.directory, "treecast.backup")); result.ExitStatus != 0 {
+			f.t.Fatalf("restore: %+v", result)
+		}
+		f.startNodes(pki.RoleManager, managerIDs...)
+		f.expectRecordedState()
+	})
+}
+
+// expectRecordedState compares the API's responses with those of the released build, and then changes a stream.
+func (f fixture) expectRecordedState() *client.Client {
+	ctx, cancel := context.WithTimeout(f.t.Context(), harness.Timeout)
+	defer cancel()
+	admin := f.newClient("cluster/admin.token")
+
+	streams := must.Get(admin.ListStreams(ctx, client.StreamFilter{}))
+	expectEqual(f, "streams", streams, readExpected[api.StreamList](f, "stream.json")[0].Streams, func(stream api.Stream) any {
+		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount = nil, nil, 0
+		return stream
+	})
+	expectEqual(f, "links", must.Get(admin.ListLinks(ctx)), readExpected[api.LinkList](f, "link.json")[0].Links, func(link api.Link) any {
+		link.AToB.MeasuredBps, link.BToA.MeasuredBps = 0, 0
+		return []any{link.TopologyLink, link.Drained, link.AToB, link.BToA}
+	})
+	expectEqual(f, "nodes", must.Get(admin.ListNodes(ctx)), readExpected[api.NodeList](f, "node.json")[0].Nodes, func(node api.Node) any {
+		return []any{node.TopologyNode, node.Drained, node.Revoked, node.StreamCount}
+	})
+	expectEqual(f, "tokens", must.Get(admin.ListTokens(ctx)), readExpected[api.TokenList](f, "token.json")[0].Tokens, selectAllFields)
+	expectEqual(f, "topology", []api.Topology{must.Get(admin.GetTopology(ctx))}, readExpected[api.Topology](f, "topology.json"), selectAllFields)
+	events, expectedEvents := must.Get(admin.ListEvents(ctx, 1000)), readExpected[api.Event](f, "events.json")
+	expectEqual(f, "events", events[:min(len(events), len(expectedEvents))], expectedEvents, selectAllFields)
+
+	if status, err := f.newClient("expected/valid.token").GetStatus(ctx); err != nil || status.ClusterVersion != 0 {
+		f.t.Errorf("a valid token got cluster version %d and %v, expected version 0", status.ClusterVersion, err)
+	}
+	if _, err := f.newClient("expected/revoked.token").GetStatus(ctx); !api.IsProblem(err, api.ProblemUnauthenticated) {
+		f.t.Errorf("a revoked token got %v, expected a 401", err)
+	}
+
+	must.Get(admin.UpdateStream(ctx, "feed", api.StreamPatch{RateMbps: new(3.0)}))
+	must.Get(admin.WaitUntilActive(ctx, "feed"))
+	f.expectDelivery()
+	return admin
+}
+
+func (f fixture) expectDelivery() {
+	output := must.Get(new(net.ListenConfig).ListenPacket(f.t.Context(), "udp", feedOutput))
+	defer output.Close()
+	message, buffer := strings.Repeat(f.t.Name(), 4), make([]byte, 1500)
+	harness.WaitUntil(f.t, "stream feed delivers a message", func() bool {
+		must.Get(output.WriteTo([]byte(message), must.Get(net.ResolveUDPAddr("udp", feedInput))))
+		_ = output.SetReadDeadline(time.Now().Add(100 * time.Millisecond)) // It fails only for a closed socket.
+		size, _, _ := output.ReadFrom(buffer)
+		return string(buffer[:size]) == message
+	})
+}
+
+func selectAllFields[Document any](document Document) any { return document }
+
+func expectEqual[Document any](f fixture, name string, actual, expected []Document, selectStoredFields func(Document) any) {
+	f.t.Helper()
+	if len(actual) != len(expected) || len(expected) == 0 {
+		f.t.Fatalf("%s: there are %d, expected %d", name, len(actual), len(expected))
+	}
+	for index := range expected {
+		actualText, expectedText := must.Get(json.Marshal(selectStoredFields(actual[index]))), must.Get(json.Marshal(selectStoredFields(expected[index])))
+		if string(actualText) != string(expectedText) {
+			f.t.Errorf("%s: got\n%s, expected\n%s", name, actualText, expectedText)
+		}
+	}
+}
