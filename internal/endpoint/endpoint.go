@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -25,6 +26,9 @@ const (
 	// SchemeNative is the native protocol. It has no URL: an empty input URL selects it.
 	SchemeNative = "native"
 )
+
+// hostNamePattern requires a letter in the last label, which rules out mistyped IPv4 addresses.
+var hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
 
 // Direction tells whether messages enter or leave the overlay at an endpoint.
 type Direction uint8
@@ -46,12 +50,15 @@ type Endpoint struct {
 	Port uint16
 	// Sources restricts the remote addresses that a listening endpoint accepts.
 	Sources SourceFilter
-	UDP     UDPOptions
-	SRT     SRTOptions
+	Socket  SocketOptions
+	// BufferSize is the socket buffer of a udp:// URL in bytes. Zero selects the default.
+	BufferSize int
+	SRT        SRTOptions
 	// ProbeOptions holds the query of a probe:// URL, which this package does not interpret.
 	ProbeOptions url.Values
 
-	redactedURL string
+	rawURL    string
+	ambiguity error
 }
 
 // ParseInput parses the input URL of a stream. The empty URL selects the native protocol.
@@ -67,7 +74,7 @@ func ParseOutput(rawURL string) (Endpoint, error) { return Parse(rawURL, Output)
 
 // NewNative returns the endpoint of the native protocol.
 func NewNative(direction Direction) Endpoint {
-	return Endpoint{Scheme: SchemeNative, Direction: direction, redactedURL: SchemeNative}
+	return Endpoint{Scheme: SchemeNative, Direction: direction, rawURL: SchemeNative}
 }
 
 // Parse validates rawURL for use in direction. Its errors never contain a passphrase.
@@ -75,9 +82,9 @@ func Parse(rawURL string, direction Direction) (Endpoint, error) {
 	if len(rawURL) > MaxURLLength {
 		return Endpoint{}, fmt.Errorf("URL has %d bytes, the limit is %d", len(rawURL), MaxURLLength)
 	}
-	parsed := Endpoint{Direction: direction, redactedURL: Redact(rawURL)}
+	parsed := Endpoint{Direction: direction, Socket: SocketOptions{TTL: DefaultTTL}, rawURL: rawURL}
 	if err := parsed.parse(rawURL); err != nil {
-		return Endpoint{}, fmt.Errorf("URL %q: %s", parsed.redactedURL, Redact(err.Error()))
+		return Endpoint{}, fmt.Errorf("URL %q: %s", parsed, Redact(err.Error()))
 	}
 	return parsed, nil
 }
@@ -92,11 +99,11 @@ func (e *Endpoint) parse(rawURL string) error {
 	switch strings.ToLower(scheme) {
 	case SchemeUDP, "rtp":
 		e.Scheme = SchemeUDP
-		return e.parseSocketURL(authority, query, udpOptionParsers, e.validateUDP)
+		return e.parseSocketURL(authority, query, udpOptions, e.validateUDP)
 	case SchemeSRT:
 		e.Scheme = SchemeSRT
 		e.SRT = defaultSRTOptions
-		return e.parseSocketURL(authority, query, srtOptionParsers, e.validateSRT)
+		return e.parseSocketURL(authority, query, srtOptions, e.validateSRT)
 	case SchemeProbe:
 		e.Scheme, e.Host = SchemeProbe, authority
 		var err error
@@ -107,17 +114,21 @@ func (e *Endpoint) parse(rawURL string) error {
 	}
 }
 
-func (e *Endpoint) parseSocketURL(authority, query string, parsers optionParsers, validate func() error) error {
+func (e *Endpoint) parseSocketURL(authority, query string, options optionTable, validate func() error) error {
 	if err := e.parseAuthority(authority); err != nil {
 		return err
 	}
-	if err := parsers.apply(e, query); err != nil {
+	if err := options.apply(e, query); err != nil {
 		return err
 	}
-	if len(e.Sources) > 0 && !e.IsListener() {
-		return errors.New("option sources applies only where the gateway listens")
-	}
-	if !e.IsListener() && e.isWildcard() {
+	switch {
+	case e.IsListener():
+		if err := e.adoptLocalAddress(); err != nil {
+			return err
+		}
+	case len(e.Sources.Allowed)+len(e.Sources.Blocked) > 0:
+		return errors.New("options sources and block apply only where the gateway listens")
+	case e.isWildcard():
 		return errors.New("needs the host to send to")
 	}
 	return validate()
@@ -147,8 +158,13 @@ func (e *Endpoint) parseAuthority(authority string) error {
 	return nil
 }
 
-// String returns the URL with its passphrase redacted.
-func (e Endpoint) String() string { return e.redactedURL }
+// String returns the URL as Redact leaves it.
+func (e Endpoint) String() string { return Redact(e.rawURL) }
+
+// CheckUnambiguous returns an error if the URL parses, but probably not to what its author
+// meant: an empty or a repeated option can silently remove a restriction. The manager
+// refuses such a URL in a request. Parse accepts it, because an admitted stream may have it.
+func (e Endpoint) CheckUnambiguous() error { return e.ambiguity }
 
 // IsListener reports whether the gateway binds the endpoint's address.
 func (e Endpoint) IsListener() bool {
@@ -166,7 +182,7 @@ func (e Endpoint) isWildcard() bool { return e.Host == "" || e.IP.IsUnspecified(
 
 // ConflictsWith reports whether one gateway cannot serve both endpoints,
 // because both listen on the same address. Inputs may share a multicast group,
-// and SRT listeners may share an address when their stream ids differ and their latencies agree.
+// and SRT listeners may share an address if CanShareListener allows it.
 func (e Endpoint) ConflictsWith(other Endpoint) bool {
 	if !e.IsListener() || !other.IsListener() || e.Port != other.Port {
 		return false
@@ -175,7 +191,7 @@ func (e Endpoint) ConflictsWith(other Endpoint) bool {
 		return e.overlapsByWildcard(other) || other.overlapsByWildcard(e)
 	}
 	if e.Scheme == SchemeSRT && other.Scheme == SchemeSRT {
-		return !e.SRT.CanShareListener(other.SRT)
+		return !e.CanShareListener(other)
 	}
 	return !e.IP.IsMulticast()
 }

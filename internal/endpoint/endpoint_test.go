@@ -27,10 +27,23 @@ func TestParseAcceptsCommonURLs(t *testing.T) {
 		{"rtp://localhost:5004?pkt_size=1328", Output, false, func(e Endpoint) bool { return e.Scheme == SchemeUDP && e.IP.IsLoopback() }},
 		{"udp://@:5000", Input, true, func(e Endpoint) bool { return e.Host == "" }},
 		{"udp://decoder-1.example:5000/", Output, false, func(e Endpoint) bool { return e.Host == "decoder-1.example" && !e.IP.IsValid() }},
-		{"udp://[ff02::1:3%25eth1]:5000?ttl=4", Output, false, func(e Endpoint) bool { return e.IP.Zone() == "eth1" && e.UDP.TTL == 4 }},
+		{"udp://[ff02::1:3%25eth1]:5000?ttl=4", Output, false, func(e Endpoint) bool { return e.IP.Zone() == "eth1" && e.Socket.TTL == 4 }},
 		{"udp://@232.1.1.1:5000?localaddr=192.0.2.1&sources=192.0.2.7,192.0.2.8", Input, true, func(e Endpoint) bool {
-			return e.Sources.Allows(netip.MustParseAddr("::ffff:192.0.2.8")) && !e.Sources.Allows(e.UDP.LocalAddress)
+			return e.Sources.Allows(netip.MustParseAddr("::ffff:192.0.2.8")) && !e.Sources.Allows(e.Socket.LocalAddress)
 		}},
+		{"udp://192.0.2.1:5000?bitrate=8000000&burst_bits=100000&connect=1&dscp=46&buffer_size=-1&local_port=4000", Output, false, func(e Endpoint) bool {
+			return e.Socket == SocketOptions{TTL: DefaultTTL, TOS: 0xB8, LocalPort: 4000} && e.BufferSize == 0
+		}},
+		{"udp://:5000?adapter=192.0.2.1&block=192.0.2.7", Input, true, func(e Endpoint) bool {
+			return e.Host == "192.0.2.1" && e.Sources.Allows(e.IP) && !e.Sources.Allows(netip.MustParseAddr("192.0.2.7"))
+		}},
+		{"srt://:9000?mss=1300&maxbw=-1&rcvbuf=12058624&iptos=0xB8&pbkeylen=0&latency=-1&tlpktdrop=0", Input, true, func(e Endpoint) bool {
+			return e.SRT.MSS == 1300 && e.Socket.TOS == 0xB8 && e.SRT.KeyLength == 16 && e.SRT.PeerLatency == 120*time.Millisecond
+		}},
+		{"srt://192.0.2.1:9000?bind=192.0.2.2:4000&packetfilter=fec,cols:10,rows:5", Output, false, func(e Endpoint) bool {
+			return e.Socket.LocalPort == 4000 && e.Socket.LocalAddress.IsValid() && e.SRT.PacketFilter == "fec,cols:10,rows:5"
+		}},
+		{"srt://[::]:9000?ipv6only=0", Input, true, func(e Endpoint) bool { return e.Host == "" }},
 		{"srt://:9000", Output, true, func(e Endpoint) bool { return e.SRT.PeerLatency == 120*time.Millisecond }},
 		{"srt://192.0.2.1:9000?latency=200", Input, false, func(e Endpoint) bool { return e.SRT.ReceiveLatency == 200*time.Millisecond }},
 		{"srt://[::1]:9000?mode=listener&latency=200000", Input, true, func(e Endpoint) bool { return e.SRT.PeerLatency == 200*time.Millisecond }},
@@ -80,6 +93,10 @@ func TestPassphraseNeverAppears(t *testing.T) {
 	for _, rawURL := range []string{
 		"srt://:9000?passphrase=topsecret123&latency=200",
 		"srt://:9000?streamid=#!::r=a&passphrase=#topsecret123",
+		"srt://192.0.2.1:9000?streamid=#!::r=live,u=studio,s=topsecret",
+		"srt://192.0.2.1:9000?srt_streamid=publish:live:studio:topsecret",
+		"srt://192.0.2.1:9000?streamid=%23!::r=live%3Fsign=topsecret",
+		"srt://192.0.2.1:9000?streamid=live?user=studio&token=topsecret",
 		"srt://:0?passphrase=topsecret123",
 		"srt://:9000?pasphrase=topsecret123",
 		"srt://:9000?Password=topsecret123",
@@ -118,10 +135,36 @@ func TestConflictsWith(t *testing.T) {
 		{"srt://:5000?streamid=a", "srt://:5000?streamid=b&latency=500", true},
 		{"srt://:5000?streamid=a", "srt://:5000?streamid=#!::u=x,r=a", true},
 		{"srt://:5000?streamid=a", "srt://:5000", true},
+		{"srt://:5000?streamid=a", "srt://:5000?streamid=b&mss=1300", true},
+		{"srt://:5000?streamid=#!::unit=1", "srt://:5000?streamid=#!::unit=2", false},
+		{"srt://:5000?streamid=#!::unit=1", "srt://:5000?streamid=#!::name=cam1", true},
 	} {
 		a, b := mustParse(t, test.a, Input), mustParse(t, test.b, Input)
 		if a.ConflictsWith(b) != test.expected || b.ConflictsWith(a) != test.expected {
 			t.Errorf("%s and %s: expected conflict %t", test.a, test.b, test.expected)
+		}
+	}
+}
+
+func TestStreamIDAccepts(t *testing.T) {
+	for _, test := range []struct {
+		required, offered string
+		expected          bool
+	}{
+		{"", "anything", true},
+		{"cam1", "#!::u=studio,r=cam1", true},
+		{"#!::r=cam1,m=publish", "cam1", true},
+		{"#!::unit=1,name=cam1", "#!::name=cam1,unit=1,m=publish", true},
+		{"#!::unit=1,name=cam1", "#!::unit=1,name=cam2", false},
+		{"#!::unit=1,name=cam1", "", false},
+		{"#!::r=cam1,u=studio", "#!::r=cam1,u=guest", false},
+		{"cam1", "#!::r=cam2,r=cam1", false},
+		{"#!::", "cam1", false},
+		{"#!::r=", "", false},
+		{"#!::m=publish", "cam1", false},
+	} {
+		if actual := ParseStreamID(test.required).Accepts(ParseStreamID(test.offered)); actual != test.expected {
+			t.Errorf("%+v: result is %t", test, actual)
 		}
 	}
 }

@@ -3,77 +3,51 @@ package endpoint
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
+	"strings"
 )
 
-// UDPOptions holds the options of a udp:// URL. Zero values select the defaults.
-type UDPOptions struct {
-	// LocalAddress selects the multicast interface by its address, and is an output's source address.
-	LocalAddress netip.Addr
-	// Interface selects the multicast interface by its name.
-	Interface string
-	// LocalPort is an output's source port.
-	LocalPort int
-	// TTL is an output's time to live, or hop limit in IPv6.
-	TTL int
-	// TOS is an output's type-of-service byte, or traffic class in IPv6.
-	TOS int
-	// BufferSize is the socket buffer's size in bytes.
-	BufferSize int
-}
+// Limits of Endpoint.BufferSize. Like the kernel, the parser moves other sizes into this range.
+const (
+	minBufferSize = 4096
+	maxBufferSize = 1 << 28
+)
 
-var udpOptionParsers = optionParsers{
-	"localaddr":   parseLocalAddress,
-	"adapter":     parseLocalAddress,
-	"interface":   parseInterface,
-	"iface":       parseInterface,
-	"sources":     parseSources,
-	"source":      parseSources,
-	"buffer_size": parseBufferSize,
-	"rcvbuf":      parseBufferSize,
-	"sndbuf":      parseBufferSize,
-	"localport":   func(e *Endpoint, value string) error { return parseInteger(&e.UDP.LocalPort, value, 1, 65535) },
-	"ttl":         func(e *Endpoint, value string) error { return parseInteger(&e.UDP.TTL, value, 1, 255) },
-	"iptos":       func(e *Endpoint, value string) error { return parseInteger(&e.UDP.TOS, value, 0, 255) },
-
-	"pkt_size":         ignoreOption,
-	"fifo_size":        ignoreOption,
-	"overrun_nonfatal": ignoreOption,
-	"reuse":            ignoreOption,
-	"timeout":          ignoreOption,
-}
-
-func parseLocalAddress(e *Endpoint, value string) error {
-	address, err := netip.ParseAddr(value)
-	if err != nil || address.IsMulticast() {
-		return fmt.Errorf("is %q, must be a local IP address", value)
-	}
-	if !address.IsUnspecified() {
-		e.UDP.LocalAddress = address.Unmap()
-	}
-	return nil
-}
-
-func parseInterface(e *Endpoint, value string) error {
-	e.UDP.Interface = value
-	return nil
+var udpOptions = optionTable{
+	localAddressOption, sourcesOption, blockOption, ttlOption, tosOption,
+	{[]string{"interface", "iface"}, parseInterface},
+	{[]string{"localport", "local_port", "localrtpport", "local_rtpport"}, parseLocalPort},
+	{[]string{"buffer_size"}, parseBufferSize},
+	{[]string{"rcvbuf"}, parseBufferSize},
+	{[]string{"sndbuf"}, parseBufferSize},
+	{[]string{"dscp"}, parseDSCP},
+	{[]string{"fec"}, func(*Endpoint, string) error { return errors.New("is not supported: a stream carries one port") }},
+	{names: strings.Fields(`bitrate broadcast burst_bits connect fifo_size local_rtcpport localrtcpport mcloop multicast
+		overrun_nonfatal pkt_size reuse reuse_socket rtcp_port rtcpport timeout udplite_coverage write_to_source`)},
 }
 
 func parseBufferSize(e *Endpoint, value string) error {
-	return parseInteger(&e.UDP.BufferSize, value, 4096, 1<<28)
+	var size int
+	err := parseInteger(&size, value, 0, math.MaxInt32)
+	if size > 0 {
+		e.BufferSize = min(max(size, e.BufferSize, minBufferSize), maxBufferSize)
+	}
+	return err
+}
+
+func parseDSCP(e *Endpoint, value string) error {
+	codePoint := e.Socket.TOS >> 2
+	err := parseInteger(&codePoint, value, 0, 63)
+	e.Socket.TOS = codePoint << 2
+	return err
 }
 
 func (e *Endpoint) validateUDP() error {
-	if e.UDP.Interface != "" && !e.IP.IsMulticast() {
+	if e.Socket.Interface != "" && !e.IP.IsMulticast() {
 		return errors.New("option interface applies only to a multicast group")
 	}
-	if e.Direction == Input && e.UDP.LocalPort != 0 {
-		return errors.New("option localport applies only to an output")
-	}
-	if e.Direction == Input && e.UDP.LocalAddress.IsValid() && !e.IP.IsMulticast() && e.UDP.LocalAddress != e.IP {
-		return errors.New("a unicast input takes its local address as the host, not as option localaddr")
-	}
-	for _, address := range append([]netip.Addr{e.UDP.LocalAddress}, e.Sources...) {
+	for _, address := range append([]netip.Addr{e.Socket.LocalAddress}, e.Sources.Allowed...) {
 		if address.IsValid() && e.IP.IsValid() && address.Is4() != e.IP.Is4() {
 			return fmt.Errorf("%s and %s belong to different address families", address, e.IP)
 		}

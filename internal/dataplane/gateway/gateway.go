@@ -150,6 +150,12 @@ func (g *Gateway) Close() {
 		s.close()
 	}
 	g.streams = nil
+	for _, driver := range g.options.Drivers {
+		// Such a driver has connections that outlast their outputs.
+		if closer, canClose := driver.(interface{ Close() }); canClose {
+			closer.Close()
+		}
+	}
 }
 
 func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {

@@ -29,6 +29,8 @@ type Message struct {
 	// Destination is the local address of the message, or the zero address. See Options.Destinations.
 	Destination netip.Addr
 	ArrivedAt   monotime.Time
+	// FollowsDrop is set if the kernel has dropped datagrams between the previous message and this one.
+	FollowsDrop bool
 }
 
 // Datagrams yields the datagrams of the message. It yields nothing for an empty datagram.
@@ -148,7 +150,7 @@ func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL:
 			dropCount := *viewAs[uint32](data)
 			s.counters.OverflowCount += uint64(dropCount - s.kernelDropCount)
-			s.kernelDropCount = dropCount
+			message.FollowsDrop, s.kernelDropCount = dropCount != s.kernelDropCount, dropCount
 		}
 		control = rest
 	}

@@ -4,70 +4,40 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 )
 
 const (
 	monitorInterval = 50 * time.Millisecond
+	// drainTimeout is how long, beyond the latency, a connection stays open for the packets of a peer that has left.
+	drainTimeout = time.Second
 	// packetMemoryOverhead is about what gosrt allocates for a buffered packet beyond its bytes.
 	packetMemoryOverhead = 384
-	// shutdownTopic is what gosrt logs, on the connection's own goroutine, before it acts on the peer's shutdown.
-	shutdownTopic = "control:recv:shutdown:dump"
 )
 
 var errPeerClosed = errors.New("the peer closed the connection")
 
-// shutdownHook is an srt.Logger that delays a peer's shutdown until its packets
-// have been read. gosrt would discard those that still wait for their latency.
-type shutdownHook struct {
-	connections sync.Map // socket id to *connection
-}
-
-func (h *shutdownHook) Print(topic string, socketID uint32, _ int, _ func() string) {
-	if topic != shutdownTopic {
-		return
-	}
-	stored, _ := h.connections.Load(socketID)
-	if tracked, isTracked := stored.(*connection); isTracked {
-		tracked.drain()
-	}
-}
-
-func (h *shutdownHook) HasTopic(topic string) bool { return topic == shutdownTopic }
-func (h *shutdownHook) Listen() <-chan srt.Log     { return nil }
-func (h *shutdownHook) Close()                     {}
-
-func (h *shutdownHook) track(socket srt.Conn) *connection {
-	tracked, socketID := &connection{socket: socket}, socket.SocketId()
-	tracked.ctx, tracked.close = context.WithCancelCause(context.Background())
-	h.connections.Store(socketID, tracked)
-	context.AfterFunc(tracked.ctx, func() {
-		h.connections.Delete(socketID)
-		_ = socket.Close() // always nil
-	})
-	return tracked
-}
-
 // connection is an SRT connection with a bounded receive buffer and an orderly end.
 type connection struct {
-	socket srt.Conn
+	socket      *proxy.Conn
+	idleTimeout time.Duration
 	// ctx ends, with a cause, when close is called.
 	ctx   context.Context
 	close context.CancelCauseFunc
 
-	isDraining atomic.Bool
-	readCount  atomic.Uint64
+	readCount atomic.Uint64
 }
 
-// drain waits until every received packet has been read and the connection is closed.
-func (c *connection) drain() {
-	c.isDraining.Store(true)
-	<-c.ctx.Done()
+func newConnection(socket *proxy.Conn, idleTimeout time.Duration) *connection {
+	c := &connection{socket: socket, idleTimeout: idleTimeout}
+	c.ctx, c.close = context.WithCancelCause(context.Background())
+	context.AfterFunc(c.ctx, socket.Close)
+	return c
 }
 
 // readPackets passes each packet to handle until the connection ends, and returns why it ended.
@@ -77,37 +47,61 @@ func (c *connection) readPackets(handle func(packet.Packet) error) error {
 		if err == nil {
 			err = handle(received)
 			received.Decommission()
-			c.readCount.Add(1)
 		}
 		if err != nil {
 			c.close(err)
 			return context.Cause(c.ctx)
 		}
+		c.readCount.Add(1)
 	}
 }
 
-// monitor closes the connection when ctx ends, when it has drained, or when gosrt's
-// receive buffer, which has no bound, exceeds the limit for the negotiated latency.
-func (c *connection) monitor(ctx context.Context, computeLimit func(latency time.Duration) int) {
-	var statistics srt.Statistics
+// monitor closes the connection when check returns an error, or when the peer has left and its packets have been read.
+// It counts time in ticks, so that a pause of the gateway is not taken for the peer's silence.
+func (c *connection) monitor(check func(*proxy.Statistics) error) {
+	var previousDatagramCount uint64
+	var silence time.Duration
 	for ticks := time.Tick(monitorInterval); ; {
 		select {
 		case <-c.ctx.Done():
 			return
-		case <-ctx.Done():
-			c.close(context.Cause(ctx))
-			return
 		case <-ticks:
 		}
-		isDraining := c.isDraining.Load()
-		c.socket.Stats(&statistics)
-		current := &statistics.Instantaneous
-		limit := computeLimit(time.Duration(current.MsRecvTsbPdDelay) * time.Millisecond)
-		if size := current.ByteRecvBuf + current.PktRecvBuf*packetMemoryOverhead; size > uint64(limit) {
-			c.close(fmt.Errorf("the peer filled the receive buffer to %d bytes, the limit is %d", size, limit))
+		hasPeerLeft := c.socket.HasPeerLeft()
+		statistics := c.socket.GetStatistics()
+		if silence += monitorInterval; statistics.DatagramCount != previousDatagramCount {
+			silence, previousDatagramCount = 0, statistics.DatagramCount
 		}
-		if isDraining && c.readCount.Load() >= statistics.Accumulated.PktRecvUnique {
+		switch err := check(&statistics); {
+		case err != nil:
+			c.close(err)
+		case !c.isDrained(&statistics) && silence < getReceiveLatency(&statistics)+drainTimeout:
+		case hasPeerLeft:
 			c.close(errPeerClosed)
+		case silence >= c.idleTimeout:
+			c.close(fmt.Errorf("the peer has been silent for %v", c.idleTimeout))
 		}
 	}
+}
+
+func (c *connection) isDrained(statistics *proxy.Statistics) bool {
+	return statistics.Accumulated.PktRecv >= statistics.DataPacketCount && c.countUnread(statistics) == 0
+}
+
+// countUnread returns the number of packets that gosrt has received and readPackets has not handled.
+func (c *connection) countUnread(statistics *proxy.Statistics) uint64 {
+	receivedCount := statistics.Accumulated.PktRecvUnique
+	return receivedCount - min(c.readCount.Load(), receivedCount)
+}
+
+func getReceiveLatency(statistics *proxy.Statistics) time.Duration {
+	return time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+}
+
+// checkReceiveBuffer finds a peer whose timestamps have jumped ahead. Its packets would wait for that time, so it must connect again.
+func checkReceiveBuffer(statistics *proxy.Statistics, limit int) error {
+	if size := statistics.Instantaneous.ByteRecvBuf + statistics.Instantaneous.PktRecvBuf*packetMemoryOverhead; size > uint64(limit) {
+		return fmt.Errorf("the peer filled the receive buffer to %d bytes, the limit is %d", size, limit)
+	}
+	return nil
 }

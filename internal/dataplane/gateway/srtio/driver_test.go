@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	srt "github.com/datarhei/gosrt"
@@ -26,7 +28,16 @@ type fixture struct {
 
 func newFixture(t *testing.T) fixture {
 	t.Helper()
-	return fixture{t, NewDriver(slog.New(slog.DiscardHandler)), fmt.Sprintf("127.0.0.1:%d", gatewaytest.FindFreePort(t))}
+	return fixture{t, NewDriver(slog.New(slog.DiscardHandler)), findFreeAddress(t)}
+}
+
+var addressCount atomic.Uint32
+
+// findFreeAddress uses a new loopback IP address each time, so that no concurrent test can take the port.
+func findFreeAddress(t *testing.T) string {
+	t.Helper()
+	number := addressCount.Add(1)
+	return fmt.Sprintf("127.83.%d.%d:%d", number/250, number%250+1, gatewaytest.FindFreePort(t))
 }
 
 func (f fixture) openInput(options string) *gatewaytest.Input {
@@ -147,7 +158,7 @@ func TestInvalidCallersAreRejected(t *testing.T) {
 		{"passphrase=" + passphrase, "", "another-passphrase", "its passphrase is wrong"},
 		{"sources=127.0.0.2", "", "", "not in option sources"},
 		{"", "#!::r=cam,m=request", "", "opposite direction"},
-		{"streamid=cam", "unknown", "", ""},
+		{"streamid=cam", "unknown", "", "stream id matches no"},
 	} {
 		f := newFixture(t)
 		receiver := f.openInput("mode=listener&" + test.options)
@@ -167,6 +178,37 @@ func TestAddressInUseIsAnError(t *testing.T) {
 			t.Errorf("got error %v, expected that the address is in use", err)
 		}
 	}
+}
+
+func TestListenerReopensAfterFailedAccept(t *testing.T) {
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	for _, opened := range f.driver.listeners {
+		opened.socket.CloseWithCause(syscall.ENOMEM)
+	}
+	gatewaytest.WaitUntil(t, "the input shows the failure", func() bool { return strings.Contains(receiver.PollStatus().Error, syscall.ENOMEM.Error()) })
+	gatewaytest.WaitUntil(t, "the input has reopened", func() bool { return receiver.PollStatus().Error == "" })
+	f.dialAndSend("", "message")
+	receiver.ExpectMessages("message")
+}
+
+func TestWildcardListenerRepliesFromCalledAddress(t *testing.T) {
+	for _, hosts := range [][2]string{{"0.0.0.0", "127.0.0.9"}, {"", "127.0.0.9"}, {"", "[::1]"}} {
+		driver, port := newFixture(t).driver, gatewaytest.FindFreePort(t)
+		receiver := gatewaytest.OpenInput(t, driver, fmt.Sprintf("srt://%s:%d", hosts[0], port))
+		caller, message := fixture{t, driver, fmt.Sprintf("%s:%d", hosts[1], port)}, strings.Repeat("x", srt.MAX_PAYLOAD_SIZE)
+		caller.waitForConnections(caller.openOutput(""), 1).WriteMessages(message)
+		receiver.ExpectMessages(message)
+	}
+}
+
+func TestOutputCountsUndeliveredMessages(t *testing.T) {
+	f := newFixture(t)
+	sender := gatewaytest.OpenOutput(t, f.driver, "srt://"+f.startPath(loseMatching("lost")))
+	sender.WriteMessages("before the connection")
+	f.openInput("mode=listener")
+	f.waitForConnections(sender, 1).WriteMessages("delivered", "lost", "lost")
+	gatewaytest.WaitUntil(t, "the output has counted 3 drops", func() bool { return sender.GetStatus().DropCount == 3 })
 }
 
 func TestNewSenderReplacesSilentConnection(t *testing.T) {

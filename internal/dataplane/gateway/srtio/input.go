@@ -5,17 +5,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/datarhei/gosrt/circular"
 	"github.com/datarhei/gosrt/packet"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // A sender may fill the receive buffer to minBufferLimit plus bufferLimitFactor
-// times what the policer admits within the latency.
+// times what the policer admits within the latency. A peer cannot raise that latency above maxLatency.
 const (
 	minBufferLimit    = 4 << 20
 	bufferLimitFactor = 4
@@ -39,7 +39,8 @@ func (i *input) shareStreamInfo() {
 }
 
 func (i *input) computeBufferLimit(latency time.Duration) int {
-	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeBufferSize(min(latency, maxLatency))
+	latency = min(latency, max(maxLatency, i.service.address.SRT.ReceiveLatency))
+	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeBufferSize(latency)
 }
 
 func (i *input) servePeer(ctx context.Context, peer string, connect func() (*connection, error)) error {
@@ -52,16 +53,30 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	if err != nil {
 		return err
 	}
-	go connected.monitor(sender.Context(), i.computeBufferLimit)
-	var tracker packetTracker
-	return connected.readPackets(func(received packet.Packet) error {
-		arrival, lostCount := tracker.track(monotime.Now(), received.Header())
-		i.lostCount.Add(uint64(lostCount))
-		if received.Len() == 0 {
+	context.AfterFunc(sender.Context(), func() { connected.close(context.Cause(sender.Context())) })
+	go connected.monitor(func(statistics *proxy.Statistics) error {
+		return checkReceiveBuffer(statistics, i.computeBufferLimit(getReceiveLatency(statistics)))
+	})
+	return i.receiveMessages(connected, sender)
+}
+
+// receiveMessages passes the peer's messages to sender, and returns why the connection ended.
+func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) error {
+	messages, clock := reassembler{nextSequence: connected.socket.InitialSequence}, arrivalClock{origin: monotime.Never}
+	cause := connected.readPackets(func(received packet.Packet) error {
+		arrival := clock.computeArrival(monotime.Now(), received.Header())
+		message, lostCount := messages.addPacket(received.Header(), received.Data())
+		if lostCount > 0 {
+			i.lostCount.Add(lostCount)
+			sender.ReportLoss()
+		}
+		if len(message) == 0 {
 			return nil
 		}
-		return sender.Push(arrival, received.Data())
+		return sender.Push(arrival, message)
 	})
+	i.lostCount.Add(messages.reset() + connected.countUnread(new(connected.socket.GetStatistics())))
+	return cause
 }
 
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
@@ -71,7 +86,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 
 func (i *input) FillStatus(status *api.InputStatus) {
 	i.inbox.FillStatus(status)
-	status.RejectedCount += i.service.rejectedCount.Load()
+	status.RejectedCount, status.Error = i.service.rejectedCount.Load(), i.service.getListenerFailure()
 	status.SocketDropCount = i.lostCount.Load()
 	if status.Sender == "" {
 		status.Warning = i.service.getProblem()
@@ -81,24 +96,4 @@ func (i *input) FillStatus(status *api.InputStatus) {
 func (i *input) Close() {
 	i.service.stop()
 	i.inbox.Close()
-}
-
-// packetTracker recovers the sender's spacing, which gosrt rounds to its 10 ms
-// tick, and counts the packets that SRT did not recover.
-type packetTracker struct {
-	// origin is the local time of zero on the connection's clock.
-	origin       monotime.Time
-	nextSequence circular.Number
-	hasStarted   bool
-}
-
-func (t *packetTracker) track(now monotime.Time, header *packet.PacketHeader) (arrival monotime.Time, lostCount uint32) {
-	dueAfter := time.Duration(header.PktTsbpdTime) * time.Microsecond
-	if !t.hasStarted {
-		t.hasStarted, t.origin, t.nextSequence = true, monotime.Never, header.PacketSequenceNumber
-	}
-	t.origin = min(t.origin, now.Add(-dueAfter))
-	lostCount = header.PacketSequenceNumber.Distance(t.nextSequence)
-	t.nextSequence = header.PacketSequenceNumber.Inc()
-	return t.origin.Add(dueAfter), lostCount
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func (p *faultyPeer) sendHandshake(handshake *packet.CIFHandshake, paddingSize i
 }
 
 func (p *faultyPeer) readHandshake() (handshake packet.CIFHandshake) {
-	buffer := make([]byte, maxDatagramSize)
+	buffer := make([]byte, 1500)
 	size, readErr := p.socket.Read(buffer)
 	received, err := packet.NewPacketFromData(nil, buffer[:size])
 	if errors.Join(readErr, err) != nil || received.UnmarshalCIF(&handshake) != nil {
@@ -66,8 +67,8 @@ func (p *faultyPeer) readHandshake() (handshake packet.CIFHandshake) {
 	return handshake
 }
 
-func (p *faultyPeer) connect(streamID string) {
-	handshake := p.newInduction(1, 1500)
+func (p *faultyPeer) connect(streamID string, mss uint32) {
+	handshake := p.newInduction(1, mss)
 	p.sendHandshake(handshake, 0)
 	handshake.Version, handshake.ExtensionField = 5, 0
 	handshake.HandshakeType, handshake.SynCookie = packet.HSTYPE_CONCLUSION, p.readHandshake().SynCookie
@@ -93,11 +94,12 @@ func TestOversizedAndInvalidDatagramsAreDropped(t *testing.T) {
 	f := newFixture(t)
 	receiver, peer := f.openInput("mode=listener"), f.newFaultyPeer()
 	peer.sendHandshake(peer.newInduction(1, 1500), 60000)
-	peer.sendHandshake(peer.newInduction(2, 10), 0)
 	peer.sendHandshake(peer.newInduction(3, 1500), 0)
 	if answered := peer.readHandshake().SRTSocketId; answered != 3 {
 		t.Errorf("the listener answered handshake %d, expected only the valid one", answered)
 	}
+	peer.connect("", 10)
+	gatewaytest.WaitUntil(t, "the invalid segment size is rejected", func() bool { return strings.Contains(receiver.PollStatus().Warning, "mss") })
 	f.dialAndSend("", "message")
 	receiver.ExpectMessages("message")
 }
@@ -106,7 +108,7 @@ func TestPeerThatFillsReceiveBufferIsDisconnected(t *testing.T) {
 	f := newFixture(t)
 	affected, other := f.openInput("mode=listener&streamid=cam1"), f.openInput("mode=listener&streamid=cam2")
 	peer, otherPeer := f.newFaultyPeer(), f.dialAndSend("cam2", "before")
-	peer.connect("cam1")
+	peer.connect("cam1", 1500)
 	peer.sendData(0, []byte("first"))
 	affected.ExpectMessages("first")
 	other.ExpectMessages("before")

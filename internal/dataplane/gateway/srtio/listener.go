@@ -1,51 +1,150 @@
 package srtio
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
-	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
-// maxCallerCount bounds the goroutines of one service: its peers, and the callers that wait for an answer.
-const maxCallerCount = 2 * handoff.MaxSubscriberCount
+const reopenInterval = 500 * time.Millisecond
 
-// listener is one SRT socket. It gives each caller to the service that its stream id selects.
+var errUnknownStreamID = errors.New("its stream id matches no input or output on this port")
+
+// listener is one SRT port. It gives each caller to the service that its stream id
+// selects, and opens the socket again if it fails.
 type listener struct {
-	socket srt.Listener
-	hook   shutdownHook
+	local netip.AddrPort
+	// address holds the options that all services share.
+	address endpoint.Endpoint
+	// ctx ends when the listener is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// failure holds a string: why there is no socket.
+	failure atomic.Value
 
 	mutex    sync.Mutex
+	socket   *proxy.Listener
 	services []*service
+	// outputPeerCount keeps the socket open while a closed output delivers its last messages.
+	outputPeerCount int
 }
 
-func startListener(local netip.AddrPort, first *service) (*listener, error) {
-	l := &listener{services: []*service{first}}
-	address := local.String()
-	if !local.IsValid() {
-		address = fmt.Sprintf(":%d", local.Port())
+func newListener(local netip.AddrPort, first *service) *listener {
+	l := &listener{local: local, address: first.address, services: []*service{first}}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l
+}
+
+// start opens the socket, unless the listener is closed.
+func (l *listener) start() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.ctx.Err(); err != nil {
+		return err
 	}
-	config := first.newConfig(&l.hook)
-	config.ListenerControl = configureSocket
-	var err error
-	if l.socket, err = srt.Listen("srt", address, config); err != nil {
-		return nil, err
+	public, err := udpsocket.Listen(l.local, l.address)
+	if err != nil {
+		return err
 	}
-	go l.acceptCallers()
-	return l, nil
+	socket, err := proxy.Listen(public, newConfig(l.address.SRT), l.reportRejection)
+	if err != nil {
+		return err
+	}
+	l.socket = socket
+	l.failure.Store("")
+	go l.serveSocket(socket, l.findInterfaceIndex())
+	return nil
+}
+
+// serveSocket accepts callers until socket fails, and then starts its successor.
+func (l *listener) serveSocket(socket *proxy.Listener, interfaceIndex int) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	if interfaceIndex != 0 {
+		go l.watchInterface(ctx, socket, interfaceIndex)
+	}
+	for err := l.acceptCallers(socket); err != nil; err = l.start() {
+		l.failure.Store(fmt.Sprintf("the socket on port %d is closed: %v", l.local.Port(), err))
+		if ctxtime.Sleep(ctx, reopenInterval) != nil {
+			return
+		}
+	}
+}
+
+// findInterfaceIndex returns 0 unless the socket is bound to an interface that exists.
+func (l *listener) findInterfaceIndex() int {
+	if name := cmp.Or(l.address.Socket.Interface, l.local.Addr().Zone()); name != "" {
+		if found, err := net.InterfaceByName(name); err == nil {
+			return found.Index
+		}
+	}
+	return 0
+}
+
+// watchInterface closes socket when its interface is deleted. A new interface of the same name has another index.
+func (l *listener) watchInterface(ctx context.Context, socket *proxy.Listener, interfaceIndex int) {
+	for ctxtime.Sleep(ctx, reopenInterval) == nil {
+		if l.findInterfaceIndex() != interfaceIndex {
+			socket.CloseWithCause(errors.New("its interface was deleted"))
+		}
+	}
+}
+
+func (l *listener) acceptCallers(socket *proxy.Listener) error {
+	for {
+		request, err := socket.Accept()
+		if err != nil {
+			return err
+		}
+		if candidates, isMatch := l.findServices(request.StreamId()); isMatch {
+			go candidates[0].handleCaller(request)
+		} else {
+			l.reportRejection(proxy.Rejection{Peer: request.GetPeer().Addr(), StreamID: request.StreamId(), Cause: errUnknownStreamID})
+			request.Reject(packet.REJX_NOTFOUND)
+		}
+	}
+}
+
+// findServices returns the one service that accepts streamID. Without
+// one it returns all, because the caller may have meant any of them.
+func (l *listener) findServices(streamID string) (candidates []*service, isMatch bool) {
+	offered := endpoint.ParseStreamID(streamID)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, candidate := range l.services {
+		if endpoint.ParseStreamID(candidate.address.SRT.StreamID).Accepts(offered) {
+			return []*service{candidate}, true
+		}
+	}
+	return slices.Clone(l.services), false
+}
+
+func (l *listener) reportRejection(rejection proxy.Rejection) {
+	candidates, _ := l.findServices(rejection.StreamID)
+	for _, candidate := range candidates {
+		candidate.reportRejection(rejection.Peer, rejection.Cause)
+	}
 }
 
 func (l *listener) addService(added *service) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, other := range l.services {
-		if !added.address.SRT.CanShareListener(other.address.SRT) {
+		if !added.address.CanShareListener(other.address) {
 			return fmt.Errorf("address already in use by %s", other.address)
 		}
 	}
@@ -53,75 +152,38 @@ func (l *listener) addService(added *service) error {
 	return nil
 }
 
-func (l *listener) removeService(removed *service) (isUnused bool) {
+func (l *listener) removeService(removed *service) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.services = slices.DeleteFunc(l.services, func(other *service) bool { return other == removed })
+	l.closeIfIdle()
+}
+
+func (l *listener) addOutputPeers(count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.outputPeerCount += count
+	l.closeIfIdle()
+}
+
+// closeIfUnused frees the address for a new service, even if a closed output still has peers.
+func (l *listener) closeIfUnused() (isClosed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.services) == 0 {
+		l.close()
+	}
 	return len(l.services) == 0
 }
 
-func (l *listener) findService(resource string) *service {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, candidate := range l.services {
-		if expected := endpoint.ParseStreamID(candidate.address.SRT.StreamID).Resource; expected == "" || expected == resource {
-			return candidate
-		}
-	}
-	return nil
-}
-
-// acceptCallers runs until the socket is closed.
-func (l *listener) acceptCallers() {
-	for {
-		request, err := l.socket.Accept2()
-		if err != nil {
-			return
-		}
-		if selected := l.findService(endpoint.ParseStreamID(request.StreamId()).Resource); selected != nil {
-			go selected.handleCaller(request, &l.hook)
-		} else {
-			request.Reject(srt.REJX_NOTFOUND)
-		}
+// closeIfIdle and close need l.mutex.
+func (l *listener) closeIfIdle() {
+	if len(l.services) == 0 && l.outputPeerCount == 0 {
+		l.close()
 	}
 }
 
-func (s *service) handleCaller(request srt.ConnRequest, hook *shutdownHook) {
-	s.callerCount.Add(1)
-	defer s.callerCount.Add(-1)
-	peer, _ := netip.ParseAddrPort(request.RemoteAddr().String())
-	if reason, err := s.authorizeCaller(request, peer.Addr()); err != nil {
-		s.rejectedCount.Add(1)
-		s.reportProblem("rejected a caller from %s: %v", peer.Addr(), err)
-		request.Reject(reason)
-		return
-	}
-	accept := func() (*connection, error) {
-		socket, err := request.Accept()
-		if err != nil {
-			return nil, err
-		}
-		return hook.track(socket), nil
-	}
-	if s.runPeer(peer.String(), accept) != nil {
-		request.Reject(srt.REJX_CONFLICT)
-	}
-}
-
-func (s *service) authorizeCaller(request srt.ConnRequest, peer netip.Addr) (srt.RejectionReason, error) {
-	mode, passphrase := endpoint.ParseStreamID(request.StreamId()).Mode, s.address.SRT.Passphrase
-	switch isInput := s.address.Direction == endpoint.Input; {
-	case s.callerCount.Load() > maxCallerCount:
-		return srt.REJX_OVERLOAD, fmt.Errorf("more than %d callers at once", maxCallerCount)
-	case !s.address.Sources.Allows(peer):
-		return srt.REJX_FORBIDDEN, errors.New("its address is not in option sources")
-	case mode == "request" && isInput || mode == "publish" && !isInput:
-		return srt.REJX_BAD_MODE, fmt.Errorf("its stream id has m=%s, the opposite direction", mode)
-	case request.IsEncrypted() != (passphrase != ""):
-		return srt.REJ_UNSECURE, errors.New("only one side has a passphrase")
-	case passphrase != "" && request.SetPassphrase(passphrase) != nil:
-		return srt.REJ_BADSECRET, errors.New("its passphrase is wrong")
-	default:
-		return 0, nil
-	}
+func (l *listener) close() {
+	l.cancel()
+	l.socket.CloseWithCause(net.ErrClosed)
 }

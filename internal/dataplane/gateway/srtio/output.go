@@ -1,30 +1,51 @@
 package srtio
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
 	// splitPayloadSize is seven MPEG-TS packets, which every SRT receiver accepts.
-	splitPayloadSize   = 7 * 188
-	writeRetryInterval = time.Millisecond
+	splitPayloadSize = 7 * 188
+	// lingerMargin is how long, beyond the latency, a peer has for reading the last message of a closed output.
+	lingerMargin = 250 * time.Millisecond
 )
 
 // output implements gateway.Output.
 type output struct {
 	handoff.Outbox
-	service service
+	service   service
+	isCaller  bool
+	peerCount atomic.Int32
+	// dropCount counts what the Outbox does not: the packets that a peer did not
+	// acknowledge, and the messages of a caller that has no connection.
+	dropCount atomic.Uint64
 }
 
-func (o *output) servePeer(ctx context.Context, _ string, connect func() (*connection, error)) error {
+func (o *output) Write(now monotime.Time, message []byte) {
+	if o.isCaller && o.peerCount.Load() == 0 {
+		o.dropCount.Add(1)
+	}
+	o.Outbox.Write(now, message)
+}
+
+func (o *output) servePeer(_ context.Context, _ string, connect func() (*connection, error)) error {
+	o.peerCount.Add(1)
+	defer o.peerCount.Add(-1)
 	subscriber, err := o.Subscribe()
 	if err != nil {
 		return err
@@ -34,44 +55,61 @@ func (o *output) servePeer(ctx context.Context, _ string, connect func() (*conne
 	if err != nil {
 		return err
 	}
-	go connected.monitor(ctx, func(time.Duration) int { return minBufferLimit })
-	go func() { connected.close(connected.writeMessages(subscriber)) }()
-	return connected.readPackets(func(packet.Packet) error { return nil })
+	var countedDrops uint64
+	var group sync.WaitGroup
+	group.Go(func() { _ = connected.readPackets(func(packet.Packet) error { return nil }) })
+	group.Go(func() {
+		connected.monitor(func(statistics *proxy.Statistics) error {
+			o.dropCount.Add(statistics.Accumulated.PktSendDrop - countedDrops)
+			countedDrops = statistics.Accumulated.PktSendDrop
+			return checkReceiveBuffer(statistics, minBufferLimit)
+		})
+	})
+	connected.close(o.sendMessages(connected, subscriber))
+	group.Wait()
+	final := connected.socket.GetStatistics()
+	o.dropCount.Add(final.Accumulated.PktSendDrop - countedDrops + final.Instantaneous.PktSendBuf)
+	return context.Cause(connected.ctx)
 }
 
-func (c *connection) writeMessages(subscriber *handoff.Subscriber) error {
+// sendMessages returns when the connection has ended, or when the output is closed and the peer has had
+// the time to deliver the last message. A peer discards what still waits for its latency at a shutdown.
+func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscriber) error {
+	var lastSendTime time.Time
 	for {
-		batch, err := subscriber.TakeBatch(c.ctx)
+		batch, err := subscriber.TakeBatch(connected.ctx)
 		if err != nil {
+			latency := time.Duration(connected.socket.GetStatistics().Instantaneous.MsSendTsbPdDelay) * time.Millisecond
+			_ = ctxtime.Sleep(connected.ctx, time.Until(lastSendTime.Add(latency+lingerMargin))) // The connection's end also ends the wait.
 			return err
 		}
 		for batch.Len() > 0 {
-			_, message := batch.Pop()
-			c.writeMessage(message)
+			if _, message := batch.Pop(); sendMessage(connected.socket, message) != nil {
+				o.dropCount.Add(1)
+			}
 		}
+		lastSendTime = time.Now()
 	}
 }
 
-// writeMessage splits a message that does not fit one packet, because live SRT has no larger unit.
-func (c *connection) writeMessage(message []byte) {
-	payloadSize := srt.MAX_PAYLOAD_SIZE
-	if len(message) > payloadSize {
-		payloadSize = splitPayloadSize
+// sendMessage splits a message above the limit of live SRT, because receivers read no larger one.
+func sendMessage(socket *proxy.Conn, message []byte) error {
+	if len(message) <= srt.MAX_PAYLOAD_SIZE {
+		return socket.WriteMessage(message)
 	}
-	for payload := range slices.Chunk(message, payloadSize) {
-		// gosrt returns the same error for a full queue as for a closed connection.
-		for c.ctx.Err() == nil {
-			if _, err := c.socket.Write(payload); err == nil {
-				break
-			}
-			time.Sleep(writeRetryInterval)
+	for part := range slices.Chunk(message, splitPayloadSize) {
+		if err := socket.WriteMessage(part); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (o *output) FillStatus(status *api.OutputStatus) {
-	if o.Outbox.FillStatus(status); status.ConnectionCount == 0 {
-		status.Error = o.service.getProblem()
+	o.Outbox.FillStatus(status)
+	status.DropCount += o.dropCount.Load()
+	if status.ConnectionCount == 0 {
+		status.Error = cmp.Or(o.service.getListenerFailure(), o.service.getProblem())
 	}
 }
 

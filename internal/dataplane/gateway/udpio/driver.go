@@ -3,7 +3,7 @@
 package udpio
 
 import (
-	"cmp"
+	"net/netip"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -19,6 +19,8 @@ const (
 	// A socket buffer takes memory only while datagrams wait in it.
 	minBufferSize = 2 << 20
 	maxBufferSize = 256 << 20
+	// reopenInterval is the time between two attempts to replace a socket whose interface may have gone.
+	reopenInterval = 500 * time.Millisecond
 )
 
 // Driver implements gateway.Driver. All its sockets share one read and one write buffer.
@@ -39,14 +41,14 @@ func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address 
 	if err != nil {
 		return nil, err
 	}
-	connection, err := openReceivingSocket(local, address)
-	if err != nil {
-		return nil, err
+	opened := &input{reader: d.reader, stream: stream, address: address, local: local}
+	if dependsOnInterface(local.Addr()) {
+		if opened.watcher, err = newInterfaceWatcher(); err != nil {
+			return nil, err
+		}
 	}
-	opened := &input{reader: d.reader, stream: stream, address: address}
-	opened.requestedBufferSize = opened.computeBufferSize()
-	opened.socket, err = udpbatch.NewSocket(connection, udpbatch.Options{ReceiveBufferSize: opened.requestedBufferSize, Timestamps: true})
-	if err != nil {
+	if err := opened.openSocket(); err != nil {
+		opened.Close()
 		return nil, err
 	}
 	return opened, nil
@@ -58,16 +60,15 @@ func (d *Driver) OpenOutput(_ monotime.Time, _ *gateway.StreamInfo, address endp
 	if err != nil {
 		return nil, err
 	}
-	if destination, err = convertZoneToIndex(destination); err != nil {
+	opened := &output{writer: d.writer, address: address, remote: destination}
+	if err := opened.openSocket(); err != nil {
 		return nil, err
 	}
-	connection, err := openSendingSocket(destination.Addr(), address.UDP)
-	if err != nil {
-		return nil, err
-	}
-	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{SendBufferSize: cmp.Or(address.UDP.BufferSize, minBufferSize)})
-	if err != nil {
-		return nil, err
-	}
-	return &output{writer: d.writer, socket: socket, destination: destination}, nil
+	return opened, nil
+}
+
+// dependsOnInterface reports whether a socket for address refers to an interface by
+// its index, which changes when the interface is deleted and created again.
+func dependsOnInterface(address netip.Addr) bool {
+	return address.IsMulticast() || address.Zone() != ""
 }

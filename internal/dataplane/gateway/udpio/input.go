@@ -3,6 +3,7 @@ package udpio
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -22,10 +23,48 @@ type input struct {
 	address             endpoint.Endpoint
 	requestedBufferSize int
 	selector            senderSelector
+
+	local netip.AddrPort
+	// earlierDropCount counts the drops of replaced sockets.
+	earlierDropCount uint64
+	// watcher is nil unless the socket depends on an interface.
+	watcher     *interfaceWatcher
+	nextCheckAt monotime.Time
+	reopenErr   error
+}
+
+// openSocket replaces the input's socket. After an error the socket is closed, and yields no datagram.
+func (i *input) openSocket() error {
+	i.closeSocket()
+	connection, err := openReceivingSocket(i.local, i.address)
+	if err != nil {
+		return err
+	}
+	i.requestedBufferSize = i.computeBufferSize()
+	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{ReceiveBufferSize: i.requestedBufferSize, Timestamps: true})
+	if err != nil {
+		return err
+	}
+	if i.socket != nil {
+		i.earlierDropCount += i.socket.Counters().OverflowCount
+	}
+	i.socket = socket
+	return nil
+}
+
+// reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket that still receives.
+func (i *input) reopenIfStale(now monotime.Time) {
+	if i.watcher == nil || now < i.nextCheckAt || now.Sub(i.selector.latest.arrival) < reopenInterval {
+		return
+	}
+	i.nextCheckAt = now.Add(reopenInterval)
+	if i.watcher.takeChanges() || i.reopenErr != nil {
+		i.reopenErr = i.openSocket()
+	}
 }
 
 func (i *input) computeBufferSize() int {
-	return cmp.Or(i.address.UDP.BufferSize, min(max(i.stream.ComputeBufferSize(stallTime), minBufferSize), maxBufferSize))
+	return cmp.Or(i.address.BufferSize, min(max(i.stream.ComputeBufferSize(stallTime), minBufferSize), maxBufferSize))
 }
 
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
@@ -40,6 +79,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 			datagramCount += max(i.receive(&batch[index], ingress), 1)
 		}
 		if len(batch) < udpbatch.ReadBatchSize {
+			i.reopenIfStale(now)
 			// The sender's deadline is compared with now only on a drained socket.
 			return i.selector.switchIfSilent(now, ingress)
 		}
@@ -48,6 +88,12 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 }
 
 func (i *input) receive(message *udpbatch.Message, ingress gateway.Ingress) (datagramCount int) {
+	if message.FollowsDrop {
+		ingress.ReportLoss()
+	}
+	if len(message.Data) == 0 {
+		i.selector.rejectedCount++ // A message has at least one byte.
+	}
 	isAllowed := i.address.Sources.Allows(message.Source.Addr())
 	for datagram := range message.Datagrams() {
 		datagramCount++
@@ -65,8 +111,11 @@ func (i *input) FillStatus(status *api.InputStatus) {
 	if sender := i.selector.latest.sender; sender.IsValid() {
 		status.Sender = sender.String()
 	}
+	if i.reopenErr != nil {
+		status.Error = i.reopenErr.Error()
+	}
 	status.RejectedCount = i.selector.rejectedCount
-	status.SocketDropCount = i.socket.Counters().OverflowCount
+	status.SocketDropCount = i.earlierDropCount + i.socket.Counters().OverflowCount
 	status.SocketBufferBytes = i.socket.ReceiveBufferSize()
 	if neededSize := min(i.requestedBufferSize, i.stream.ComputeBufferSize(0)); status.SocketBufferBytes < neededSize {
 		status.Warning = fmt.Sprintf("the kernel granted a socket buffer of %d bytes, too small for a burst: raise net.core.rmem_max to %d",
@@ -74,4 +123,15 @@ func (i *input) FillStatus(status *api.InputStatus) {
 	}
 }
 
-func (i *input) Close() { _ = i.socket.Close() }
+func (i *input) Close() {
+	i.closeSocket()
+	if i.watcher != nil {
+		i.watcher.close()
+	}
+}
+
+func (i *input) closeSocket() {
+	if i.socket != nil {
+		_ = i.socket.Close()
+	}
+}

@@ -16,7 +16,7 @@ import (
 )
 
 func openGroupSocket(group netip.AddrPort, address endpoint.Endpoint) (*net.UDPConn, error) {
-	multicastInterface, err := findMulticastInterface(group.Addr(), address.UDP)
+	multicastInterface, err := findMulticastInterface(group.Addr(), address.Socket)
 	if err != nil {
 		return nil, err
 	}
@@ -25,10 +25,10 @@ func openGroupSocket(group netip.AddrPort, address endpoint.Endpoint) (*net.UDPC
 		return nil, fmt.Errorf("bind group %s: %w", group, err)
 	}
 	socket, groupAddress := newOptionSetters(connection, group.Addr()), net.UDPAddrFromAddrPort(group)
-	if len(address.Sources) == 0 {
+	if len(address.Sources.Allowed) == 0 {
 		err = socket.JoinGroup(multicastInterface, groupAddress)
 	}
-	for _, source := range address.Sources {
+	for _, source := range address.Sources.Allowed {
 		err = errors.Join(err, socket.JoinSourceSpecificGroup(multicastInterface, groupAddress, &net.UDPAddr{IP: source.AsSlice()}))
 	}
 	if err != nil {
@@ -75,7 +75,7 @@ func newGroupAddress(group netip.AddrPort, multicastInterface *net.Interface) un
 }
 
 // findMulticastInterface returns nil when the URL leaves the choice to the routing table.
-func findMulticastInterface(group netip.Addr, options endpoint.UDPOptions) (found *net.Interface, err error) {
+func findMulticastInterface(group netip.Addr, options endpoint.SocketOptions) (found *net.Interface, err error) {
 	if name := cmp.Or(options.Interface, group.Zone()); name != "" {
 		found, err = findInterfaceByName(name)
 	} else if options.LocalAddress.IsValid() {

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,8 +43,9 @@ func TestGroupsOnOnePortStaySeparate(t *testing.T) {
 	expectSeparateGroups(t, "udp://232.255.77.%d:%d?localaddr=127.0.0.1", "&sources=127.0.0.1")
 }
 
-// Linux does not route IPv6 multicast over loopback, so the test runs itself again in a network namespace.
-func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
+// enterNetworkNamespace runs the test again in a new network namespace, and returns true only there.
+func enterNetworkNamespace(t *testing.T) bool {
+	t.Helper()
 	const namespaceVariable = "TREECAST_TEST_IN_NAMESPACE"
 	if os.Getenv(namespaceVariable) == "" {
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -59,18 +61,68 @@ func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
 		} else if err != nil {
 			t.Skipf("cannot create a network namespace: %v", err)
 		}
-		return
+		return false
 	}
+	return true
+}
+
+const createInterfaceCommands = `link set lo up
+	link add lan0 type veth peer name lan1
+	link set lan1 up
+	link set lan0 up
+	address add 192.0.2.1/24 dev lan0
+	address add fd00::1/64 dev lan0 nodad
+	route add 224.0.0.0/4 dev lan0
+	route replace multicast ff00::/8 dev lan0 table local metric 1`
+
+func runIPCommands(t *testing.T, commands string) {
+	t.Helper()
 	configure := exec.CommandContext(t.Context(), "ip", "-batch", "-")
-	configure.Stdin = strings.NewReader(`link set lo up
-		link add lan0 type veth peer name lan1
-		link set lan1 up
-		link set lan0 up
-		address add fd00::1/64 dev lan0 nodad
-		route replace multicast ff00::/8 dev lan0 table local metric 1`)
+	configure.Stdin = strings.NewReader(commands)
 	if output, err := configure.CombinedOutput(); err != nil {
 		t.Fatalf("ip: %v: %s", err, output)
 	}
+}
+
+func TestEndpointsReopenOnRecreatedInterface(t *testing.T) {
+	if !enterNetworkNamespace(t) {
+		return
+	}
+	runIPCommands(t, createInterfaceCommands)
+	driver, senders := NewDriver(), map[*gatewaytest.Input]gatewaytest.Output{}
+	for _, url := range []string{
+		"udp://239.1.1.1:5000?interface=lan0", "udp://239.1.1.2:5000?localaddr=192.0.2.1", "udp://239.1.1.3:5000",
+		"udp://[ff12::1%25lan0]:5000?localaddr=fd00::1",
+	} {
+		senders[gatewaytest.OpenInput(t, driver, url)] = gatewaytest.OpenOutput(t, driver, url)
+	}
+	sendUntil := func(message string, isMet func(*gatewaytest.Input) bool) {
+		gatewaytest.WaitUntil(t, "every endpoint is "+message, func() bool {
+			areAllMet := true
+			for receiver, sender := range senders {
+				sender.WriteMessages(message)
+				areAllMet = isMet(receiver) && areAllMet
+			}
+			return areAllMet
+		})
+	}
+	runIPCommands(t, "link delete lan0")
+	sendUntil("failed", func(receiver *gatewaytest.Input) bool {
+		status := senders[receiver].GetStatus()
+		return receiver.PollStatus().Error != "" && status.Error != "" && status.DropCount > 0
+	})
+	runIPCommands(t, createInterfaceCommands)
+	sendUntil("reopened", func(receiver *gatewaytest.Input) bool {
+		return receiver.PollStatus().Error == "" && slices.Contains(receiver.Messages, "reopened") && senders[receiver].GetStatus().DropCount > 0
+	})
+}
+
+// Linux does not route IPv6 multicast over loopback, so the test needs its own interface.
+func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
+	if !enterNetworkNamespace(t) {
+		return
+	}
+	runIPCommands(t, createInterfaceCommands)
 	expectSeparateGroups(t, "udp://[ff15::77:%d]:%d?interface=lan0", "")
 	expectSeparateGroups(t, "udp://[ff12::77:%d%%25lan0]:%d?localaddr=fd00::1", "")
 	expectSeparateGroups(t, "udp://[ff35::8000:%d]:%d?localaddr=fd00::1", "&sources=fd00::1")

@@ -1,0 +1,100 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+)
+
+// handshakeRetryInterval is that of libsrt.
+const handshakeRetryInterval = 250 * time.Millisecond
+
+// Dial connects to the listener that public is connected to, which must have at least minVersion. It takes over public.
+func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersion uint32) (*Conn, error) {
+	relay, err := newSession(getAddrPort(public.RemoteAddr()))
+	if err != nil {
+		return nil, errors.Join(err, public.Close())
+	}
+	closeSession := func() {
+		relay.close()
+		_ = public.Close()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	relay.startCaller(public, cancel)
+	go relay.repeatRequests(ctx)
+
+	library, err := srt.DialWithContext(ctx, "srt", relay.loopback.LocalAddr().String(), config)
+	if err != nil {
+		closeSession()
+		return nil, explainDialError(ctx, err, relay.getHandshake())
+	}
+	state := relay.getHandshake()
+	connection := newConn(library, relay, state.received, closeSession)
+	if err := state.checkPeerVersion(minVersion); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// startCaller relays in both directions, and passes each error of public to onError.
+// The kernel returns an ICMP error from the next read or write, whichever is first.
+func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
+	_ = public.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
+	handleError := func(err error) {
+		if errno, found := errors.AsType[syscall.Errno](err); found {
+			if errno == syscall.ECONNREFUSED {
+				s.hasPeerLeft.Store(true)
+			}
+			onError(errno)
+		}
+	}
+	s.sendToPeer = func(datagram []byte) {
+		_, err := public.Write(datagram)
+		handleError(err)
+	}
+	go s.forwardToPeer(func() {})
+	go func() {
+		for buffer := make([]byte, readBufferSize); ; {
+			size, err := public.Read(buffer)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if handleError(err); isValidSize(size) {
+				s.forwardToLibrary(buffer[:size])
+			}
+		}
+	}()
+}
+
+// repeatRequests sends gosrt's latest handshake request again until ctx ends.
+func (s *session) repeatRequests(ctx context.Context) {
+	for ticks := time.Tick(handshakeRetryInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if state := s.getHandshake(); state.sentDatagram != nil && !state.isConcluded() {
+			s.sendToPeer(state.sentDatagram)
+		}
+	}
+}
+
+func explainDialError(ctx context.Context, err error, state handshake) error {
+	if rejection, found := errors.AsType[*srt.RejectionError](err); found {
+		return newRejectionError(rejection.Reason)
+	}
+	if versionErr := state.checkPeerVersion(srt.SRT_VERSION); versionErr != nil && state.received.HasHS {
+		return versionErr
+	}
+	if errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
+}

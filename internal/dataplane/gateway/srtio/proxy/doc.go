@@ -1,0 +1,18 @@
+// Package proxy connects gosrt to its peers through a UDP proxy on the loopback
+// interface. gosrt implements SRT, but opens its own sockets and has no hook for their
+// datagrams. The proxy is that hook, and the only code that corrects the library:
+//
+//   - gosrt refuses a peer that has turned off too-late packet drop, periodic loss
+//     reports or timed delivery. These only change the peer's own side, so the proxy
+//     sets their flags in the peer's handshake.
+//   - A gosrt caller sends each handshake request once. The proxy repeats it.
+//   - A gosrt listener rejects some callers without telling the application. The
+//     proxy reports each of them with its cause.
+//   - On a peer's shutdown or an ICMP error, gosrt discards the packets that still
+//     wait for their latency. The proxy withholds both; see Conn.HasPeerLeft.
+//   - gosrt sends a message above the negotiated segment size as several messages.
+//     The proxy marks those packets as the parts of one, and tells the peer to drop
+//     a message that has lost a part.
+//
+// journal/gateway-srt.md has the cost of the additional hop.
+package proxy

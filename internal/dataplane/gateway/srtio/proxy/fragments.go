@@ -1,0 +1,73 @@
+package proxy
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/datarhei/gosrt/circular"
+	"github.com/datarhei/gosrt/packet"
+)
+
+// The second word of a data packet starts with its position in the message, and ends with the message number.
+const (
+	messageWordOffset = 4
+	firstPacketFlag   = 1 << 31
+	lastPacketFlag    = 1 << 30
+)
+
+// fragment is the position of a packet in its message. The zero value is a whole message.
+type fragment struct {
+	index, lastIndex uint8
+	// messageNumber is 0 until the packet is sent.
+	messageNumber uint32
+}
+
+// fragmentTable holds the position of each packet that gosrt may still send or retransmit.
+type fragmentTable struct {
+	mutex sync.Mutex
+	// entries is indexed by sequence number. It is nil until a message needs two packets.
+	entries *[MaxBufferedPacketCount]fragment
+}
+
+func (t *fragmentTable) recordPacket(sequence uint32, entry fragment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil && entry.lastIndex > 0 {
+		t.entries = new([MaxBufferedPacketCount]fragment)
+	}
+	if t.entries != nil {
+		t.entries[sequence%MaxBufferedPacketCount] = entry
+	}
+}
+
+// markPacket corrects the header of a data packet, which gosrt has marked as a whole message with its own number.
+func (t *fragmentTable) markPacket(datagram []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		return
+	}
+	entry := &t.entries[binary.BigEndian.Uint32(datagram)%MaxBufferedPacketCount]
+	word := binary.BigEndian.Uint32(datagram[messageWordOffset:])
+	if entry.index < entry.lastIndex {
+		word &^= lastPacketFlag
+	}
+	if entry.index > 0 {
+		// Message number 0 is reserved, so the subtraction stops at 1 after a wrap.
+		word = word&^firstPacketFlag - min(uint32(entry.index), word&packet.MAX_MESSAGENUMBER-1)
+	}
+	binary.BigEndian.PutUint32(datagram[messageWordOffset:], word)
+	entry.messageNumber = word & packet.MAX_MESSAGENUMBER
+}
+
+// findMessage returns the message of a packet that has been sent, unless that packet is a whole message.
+func (t *fragmentTable) findMessage(sequence circular.Number) (span messageSpan, isFragment bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.entries == nil {
+		return span, false
+	}
+	entry := t.entries[sequence.Val()%MaxBufferedPacketCount]
+	first := sequence.Sub(uint32(entry.index))
+	return messageSpan{entry.messageNumber, first, first.Add(uint32(entry.lastIndex))}, entry.lastIndex > 0 && entry.messageNumber != 0
+}

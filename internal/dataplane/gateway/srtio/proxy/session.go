@@ -1,0 +1,151 @@
+package proxy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	srt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
+)
+
+const (
+	// SocketBufferSize is the receive buffer that each socket asks for, in bytes.
+	SocketBufferSize = 4 << 20
+	// A read that fills the buffer has truncated its datagram.
+	readBufferSize = srt.MAX_MSS_SIZE + 1
+
+	// controlFlag and the control type are the first 16 bits of a control packet.
+	controlFlag       = 0x8000
+	destinationOffset = 12
+)
+
+var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
+
+// session relays the datagrams of one connection between its peer and gosrt.
+type session struct {
+	peer       netip.AddrPort
+	sendToPeer func(datagram []byte)
+	// loopback is the socket that gosrt takes for the peer.
+	loopback *net.UDPConn
+	// library is the address of gosrt's socket. A caller's session learns it from the first datagram.
+	library   atomic.Pointer[netip.AddrPort]
+	fragments fragmentTable
+	// dropRequests belongs to the goroutine that calls forwardToLibrary.
+	dropRequests dropRequests
+
+	receivedCount     atomic.Uint64
+	receivedDataCount atomic.Uint64
+	hasPeerLeft       atomic.Bool
+
+	mutex     sync.Mutex
+	handshake handshake
+}
+
+func newSession(peer netip.AddrPort) (*session, error) {
+	loopback, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(anyLoopbackPort))
+	if err != nil {
+		return nil, fmt.Errorf("open loopback socket: %w", err)
+	}
+	_ = loopback.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
+	return &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback, dropRequests: dropRequests{}}, nil
+}
+
+// forwardToLibrary takes one datagram of the peer.
+func (s *session) forwardToLibrary(datagram []byte) {
+	s.receivedCount.Add(1)
+	switch {
+	case isData(datagram):
+		s.receivedDataCount.Add(1)
+	case isControl(datagram, packet.CTRLTYPE_NAK):
+		s.scheduleDropRequests(datagram)
+	case isControl(datagram, packet.CTRLTYPE_ACK):
+		s.sendDropRequests()
+	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
+		s.hasPeerLeft.Store(true)
+		return
+	case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
+		s.updateHandshake(func(state *handshake) { state.handleReceived(datagram) })
+	}
+	if library := s.library.Load(); library != nil {
+		_, _ = s.loopback.WriteToUDPAddrPort(datagram, *library) // SRT repairs or counts a lost datagram.
+	}
+}
+
+// forwardToPeer relays gosrt's datagrams until the session is closed. It calls onHandshake before it sends a handshake.
+func (s *session) forwardToPeer(onHandshake func()) {
+	buffer := make([]byte, readBufferSize)
+	for {
+		size, source, err := s.loopback.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if !isValidSize(size) || !s.isFromLibrary(source) {
+			continue
+		}
+		datagram := buffer[:size]
+		if isData(datagram) {
+			s.fragments.markPacket(datagram)
+		} else if isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
+			s.updateHandshake(func(state *handshake) { state.handleSent(datagram) })
+			onHandshake()
+		}
+		s.sendToPeer(datagram)
+	}
+}
+
+func (s *session) isFromLibrary(source netip.AddrPort) bool {
+	if s.library.Load() == nil {
+		s.library.Store(new(source))
+	}
+	return *s.library.Load() == source
+}
+
+func (s *session) updateHandshake(update func(*handshake)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.handshake)
+}
+
+func (s *session) getHandshake() handshake {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.handshake
+}
+
+// close sends a connected peer a shutdown, because gosrt's own may still wait in the loopback socket.
+func (s *session) close() {
+	if state := s.getHandshake(); s.loopback.Close() == nil && state.isConcluded() {
+		s.sendControl(packet.CTRLTYPE_SHUTDOWN, 0, &packet.CIFShutdown{})
+	}
+}
+
+func (s *session) sendControl(controlType packet.CtrlType, typeSpecific uint32, body packet.CIF) {
+	control := packet.NewPacket(nil)
+	defer control.Decommission()
+	header := control.Header()
+	header.IsControlPacket, header.ControlType, header.TypeSpecific = true, controlType, typeSpecific
+	header.DestinationSocketId = s.getHandshake().received.SRTSocketId
+	var encoded bytes.Buffer
+	if control.MarshalCIF(body) == nil && control.Marshal(&encoded) == nil {
+		s.sendToPeer(encoded.Bytes())
+	}
+}
+
+func isValidSize(size int) bool { return size >= srt.SRT_HEADER_SIZE && size < readBufferSize }
+
+func isData(datagram []byte) bool { return binary.BigEndian.Uint16(datagram)&controlFlag == 0 }
+
+func isControl(datagram []byte, controlType packet.CtrlType) bool {
+	return binary.BigEndian.Uint16(datagram) == controlFlag|uint16(controlType)
+}
+
+func getAddrPort(address net.Addr) netip.AddrPort {
+	udpAddress, _ := address.(*net.UDPAddr)
+	return netip.AddrPortFrom(udpAddress.AddrPort().Addr().Unmap(), udpAddress.AddrPort().Port())
+}

@@ -1,0 +1,63 @@
+package srtio
+
+import (
+	"time"
+
+	"github.com/datarhei/gosrt/circular"
+	"github.com/datarhei/gosrt/packet"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// reassembler joins the packets of one connection into messages. A sender
+// uses several packets for a message that exceeds the negotiated segment size.
+type reassembler struct {
+	nextSequence circular.Number
+	// partial holds the payloads of the first partialCount packets of a message.
+	partial      []byte
+	partialCount uint64
+}
+
+// addPacket returns the message that the packet completes, if any, which is valid until the next call.
+// lostCount counts the packets that SRT did not recover, and the other packets of their messages.
+func (r *reassembler) addPacket(header *packet.PacketHeader, payload []byte) (message []byte, lostCount uint64) {
+	lostCount = uint64(header.PacketSequenceNumber.Distance(r.nextSequence))
+	r.nextSequence = header.PacketSequenceNumber.Inc()
+	position := header.PacketPositionFlag
+	isFirst := position == packet.FirstPacket || position == packet.SinglePacket
+	if lostCount > 0 || isFirst || len(r.partial)+len(payload) > api.MaxMessageSize {
+		lostCount += r.reset()
+	}
+	switch {
+	case position == packet.SinglePacket:
+		return payload, lostCount
+	case !isFirst && r.partialCount == 0:
+		return nil, lostCount + 1
+	}
+	r.partial = append(r.partial, payload...)
+	r.partialCount++
+	if position == packet.LastPacket {
+		message = r.partial
+		r.reset()
+	}
+	return message, lostCount
+}
+
+// reset starts a new message, and returns the packet count of the previous one.
+func (r *reassembler) reset() (packetCount uint64) {
+	packetCount, r.partialCount, r.partial = r.partialCount, 0, r.partial[:0]
+	return packetCount
+}
+
+// arrivalClock recovers the sender's spacing, which gosrt rounds to its 10 ms tick.
+type arrivalClock struct {
+	// origin is the local time of zero on the connection's clock. It starts as monotime.Never.
+	origin monotime.Time
+}
+
+func (c *arrivalClock) computeArrival(now monotime.Time, header *packet.PacketHeader) monotime.Time {
+	dueAfter := time.Duration(header.PktTsbpdTime) * time.Microsecond
+	c.origin = min(c.origin, now.Add(-dueAfter))
+	return c.origin.Add(dueAfter)
+}
