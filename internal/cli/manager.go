@@ -34,6 +34,8 @@ With an empty data directory, the replica waits until a leader sends it the stat
 	// planner.Options says what this gains and why it is off. See journal/relaxed-disjointness.md.
 	cmd.Flags().BoolVar(&options.Planner.RelaxDisjointness, "relax-disjointness", false,
 		"as a last resort, admit plans whose detours are disjoint only from what they bypass; set it on every replica")
+	cmd.Flags().BoolVar(&options.AllowProbes, "allow-probes", false, "admit the probe:// URLs of an emulated workload")
+	cmd.Flags().Lookup("allow-probes").Hidden = true
 	cmd.AddCommand(newManagerBootstrapCommand(), newManagerAddCommand(), newManagerRemoveCommand(), newManagerRevokeCommand(), newManagerNewEpochCommand())
 	return cmd
 }

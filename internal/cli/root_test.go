@@ -97,6 +97,8 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 	runCommandCases(t, []commandCase{
 		{"streams", 2, `unknown command "streams"`},
 		{"stream lst", 2, `unknown command "lst"`},
+		{"stream update s --remove-receivers=", 2, "--remove-receivers is empty"},
+		{"stream update s --label a=1 --label a=2", 2, `sets the key "a" twice`},
 		{"status --jsn", 2, "unknown flag: --jsn"},
 		{"stream show", 2, "accepts 1 arg"},
 		{"init", 2, `"dir", "topology" not set`},

@@ -64,6 +64,9 @@ func (f *streamFlags) parseLabels() (map[string]string, error) {
 		if !found || key == "" {
 			return nil, newUsageError("--label is %q, must be KEY=VALUE", label)
 		}
+		if _, isRepeated := labels[key]; isRepeated {
+			return nil, newUsageError("--label sets the key %q twice", key)
+		}
 		labels[key] = value
 	}
 	return labels, nil
@@ -183,6 +186,12 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	patch := &f.patch
 	if f.requestFile != "" {
 		return wrapUsageError(config.ReadStrictJSON(f.requestFile, patch))
+	}
+	// An unset shell variable gives an empty list, which would succeed without a change.
+	for _, name := range []string{"add-receivers", "remove-receivers", "remove-outputs"} {
+		if sites, _ := cmd.Flags().GetStringSlice(name); cmd.Flags().Changed(name) && len(sites) == 0 {
+			return newUsageError("--%s is empty, must name a site", name)
+		}
 	}
 	patch.RateMbps = getIfSet(cmd, "rate-mbps", f.rateMbps)
 	patch.Input = getIfSet(cmd, "input", f.input)

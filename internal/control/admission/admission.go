@@ -29,6 +29,8 @@ type Options struct {
 	// DisableRateSearch leaves api.Refusal.MaxRateMbps zero, which saves up to
 	// maxRateProbeCount plans for each refusal where no caller reads that field.
 	DisableRateSearch bool
+	// AllowProbes admits probe:// URLs, which only the gateways of an emulated cluster can open.
+	AllowProbes bool
 }
 
 // Input is everything that a decision depends on, besides the request.

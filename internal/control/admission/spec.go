@@ -13,6 +13,8 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/suggest"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // Limits on streams.
@@ -75,7 +77,7 @@ func matchesStream(spec api.StreamSpec, stream *state.Stream) bool {
 // validateSpec checks a normalized spec.
 func validateSpec(current *state.State, spec api.StreamSpec) error {
 	return cmp.Or(
-		validateSite(current, "source", spec.Source),
+		ValidateSite(current, "source", spec.Source),
 		validateReceivers(current, spec),
 		validateRange("rate_mbps", &spec.RateMbps, MinRateMbps, MaxRateMbps),
 		validateChoice("mode", spec.Mode, api.ModeReliable, api.ModeBestEffort),
@@ -102,14 +104,41 @@ func validateChoice[T ~string](field string, value, first, second T) error {
 	return nil
 }
 
-func validateSite(current *state.State, field, id string) error {
+// ValidateSite returns a problem unless id, the value of field, is a site.
+func ValidateSite(current *state.State, field, id string) error {
 	switch node, found := current.Graph().FindNode(id); {
 	case id == "":
 		return newInvalidProblem("%s is empty, must be the id of a site", field)
 	case !found:
-		return newInvalidProblem("%s %.80q is not in the topology", field, id)
+		return newInvalidProblem("%s %.80q is not in the topology; the nearest site is %q", field, id, findNearestSite(current.Graph(), id))
 	case current.Graph().IsRelay(node):
-		return newInvalidProblem("%s %q is a relay, must be a site", field, id)
+		return newInvalidProblem("%s %q is a relay, must be a site; the nearest site is %q", field, id, findNearestSite(current.Graph(), id))
+	}
+	return nil
+}
+
+func findNearestSite(graph *topology.Graph, id string) string {
+	var siteIDs []string
+	for _, site := range graph.Topology().Sites {
+		siteIDs = append(siteIDs, site.ID)
+	}
+	return suggest.FindNearest(id, siteIDs)
+}
+
+// validateRemovedSites checks the sites of patch that the patched spec no longer names.
+// The removal of a site that is no receiver changes nothing, so that a request can be repeated.
+func validateRemovedSites(current *state.State, patch api.StreamPatch) error {
+	return cmp.Or(
+		validateSites(current, "remove_receivers:", patch.RemoveReceivers),
+		validateSites(current, "outputs:", slices.Sorted(maps.Keys(patch.Outputs))),
+	)
+}
+
+func validateSites(current *state.State, field string, ids []string) error {
+	for _, id := range ids {
+		if err := ValidateSite(current, field, id); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -120,7 +149,7 @@ func validateReceivers(current *state.State, spec api.StreamSpec) error {
 	}
 	isListed := make(map[string]bool, len(spec.Receivers))
 	for _, id := range spec.Receivers {
-		if err := validateSite(current, "receivers:", id); err != nil {
+		if err := ValidateSite(current, "receivers:", id); err != nil {
 			return err
 		}
 		if id == spec.Source {

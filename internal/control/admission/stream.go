@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -36,7 +37,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		}
 		return Decision{}, nil
 	}
-	if err := checkNewStream(in.State, r.ID, spec); err != nil {
+	if err := cmp.Or(checkNewStream(in.State, r.ID, spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
 		return Decision{}, err
 	}
 	if holders := in.State.ListOutputHolders(spec); len(holders) > 0 {

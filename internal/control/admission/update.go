@@ -30,6 +30,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
 		return Decision{}, err
 	}
+	if err := in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec); err != nil {
+		return Decision{}, err
+	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
 	changes := slices.Concat(planChanges, describeOtherChanges(previous.Spec, stream.Spec))
 	if len(changes) == 0 {
@@ -77,7 +80,8 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 		return spec, newInvalidProblem("receiver %.80q is in both add_receivers and remove_receivers", ambiguous[0])
 	}
 	patched := normalizeSpec(applyPatch(spec, r.Patch))
-	if err := cmp.Or(validateSpec(current, patched), validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
+	if err := cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
+		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
 		return spec, err
 	}
 	return patched, checkListeners(current, r.ID, patched)

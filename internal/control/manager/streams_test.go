@@ -52,6 +52,8 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{create, "", api.ProblemMalformed, "body is required"},
 		{create, `{"rate_mbps": 80, ` + streamJSON[1:], api.ProblemMalformed, `duplicate key \"rate_mbps\"`},
 		{create, `{"RATE_MBPS": 80, ` + streamJSON[1:], api.ProblemInvalid, `duplicate key \"rate_mbps\"`},
+		{create + "?dry_run=false&dry_run=true", streamJSON, api.ProblemInvalid, "dry_run has 2 values"},
+		{"GET /v1/streams?site=eastt", "", api.ProblemInvalid, "the nearest site is"},
 		{create, streamJSON[:30], api.ProblemMalformed, "unexpected end"},
 		{create, "[]", api.ProblemInvalid, "expected object"},
 		{create, `{"source": "studio", "receivers": ["east"]}`, api.ProblemInvalid, "rate_mbps"},
@@ -97,6 +99,21 @@ func TestResponsesOmitPassphrases(t *testing.T) {
 		}
 	}
 	f.expectResponse("GET /v1/streams/x", "", http.StatusOK, "srt://")
+}
+
+func TestViewerSeesNoStreamID(t *testing.T) {
+	admin := startFixture(t, 1)
+	viewer := admin
+	viewer.token = must.Get(admin.Client.CreateToken(t.Context(), api.TokenSpec{Name: "wall", Role: api.RoleViewer})).Secret
+	const urls = `, "input": "srt://:9000?streamid=cam1", "outputs": {"east": "srt://192.0.2.1:9000?streamid=publish:live:studio:topsecret"}}`
+	admin.expectResponse("PUT /v1/streams/x", strings.Replace(streamJSON, "}", urls, 1), http.StatusCreated)
+	for _, requestLine := range []string{"GET /v1/streams/x", "GET /v1/streams?stale=true"} {
+		adminBody := admin.expectResponse(requestLine, "", http.StatusOK, "streamid=cam1").body
+		viewerBody := viewer.expectResponse(requestLine, "", http.StatusOK, "srt://:9000?streamid=REDACTED").body
+		if strings.Contains(viewerBody, "cam1") || strings.Contains(adminBody+viewerBody, "topsecret") {
+			t.Errorf("%s reveals a stream id: the admin gets %s, the viewer %s", requestLine, adminBody, viewerBody)
+		}
+	}
 }
 
 func TestConcurrentCreatesNeverOverbook(t *testing.T) {

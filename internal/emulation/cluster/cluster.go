@@ -36,6 +36,8 @@ type Options struct {
 	LoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
+	// AllowProbes makes the managers admit the probe:// URLs of a workload.
+	AllowProbes bool
 	// LocalIP is the address of the local nodes. The default is host.LoopbackIP.
 	LocalIP netip.Addr
 	// RemoteHosts holds a connection to the launcher of each further host. The cluster closes them.

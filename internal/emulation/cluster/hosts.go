@@ -65,6 +65,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			GatewayLoopPeriod: cmp.Or(options.LoopPeriod, period),
 			IsBatchScheduled:  nodeCounts[index] >= minBatchNodeCount,
 			DisablePolicer:    options.DisablePolicer,
+			AllowProbes:       options.AllowProbes,
 		})
 		if err != nil {
 			return fmt.Errorf("host %d: %w", index, err)

@@ -65,6 +65,8 @@ func (n *node) startProcess(disk workload.Disk) error {
 	command, hasInstrument := newCommand(string(n.role), "--config", n.getConfigFile()), n.role != pki.RoleManager
 	if command.Stdout, command.Stderr = log, log; hasInstrument {
 		command.Args = append(command.Args, "--emulated")
+	} else if n.settings.AllowProbes {
+		command.Args = append(command.Args, "--allow-probes")
 	}
 	started, err := startProcess(command, scheduling{role: n.role, isBatch: n.settings.IsBatchScheduled}, hasInstrument, n.onExit)
 	if err != nil {

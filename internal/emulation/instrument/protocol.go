@@ -34,6 +34,8 @@ type StartOptions struct {
 	RelayLoopPeriod, GatewayLoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
+	// AllowProbes makes the launcher start the managers with admission.Options.AllowProbes.
+	AllowProbes bool
 }
 
 // Settings is the complete state that a launcher requires of a node.

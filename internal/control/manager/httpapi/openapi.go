@@ -22,7 +22,7 @@ func newOperationRegistry() huma.API {
 	config := huma.DefaultConfig("Treecast", buildinfo.GetVersion())
 	// The default hook adds a $schema field to each response, and the default docs page loads scripts from the internet.
 	config.CreateHooks, config.DocsPath, config.SchemasPath, config.OpenAPIPath = nil, "", "", ""
-	config.Transformers = []huma.Transformer{transformProblem}
+	config.Transformers = []huma.Transformer{transformProblem, redactForViewer}
 	jsonFormat := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeRequestBody}
 	config.Formats = map[string]huma.Format{"application/json": jsonFormat, "json": jsonFormat}
 	config.RejectUnknownQueryParameters = true

@@ -127,7 +127,7 @@ func (s *Server) routeRequest(next handlerFunc) handlerFunc {
 	}
 }
 
-// parseQuery rejects the forms of dry_run that huma would ignore, which would commit the change.
+// parseQuery rejects what huma would ignore: a second value of a parameter, and an empty dry_run, which would commit the change.
 func parseQuery(request *http.Request) (url.Values, error) {
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
@@ -135,6 +135,11 @@ func parseQuery(request *http.Request) (url.Values, error) {
 	}
 	if query.Has(api.QueryDryRun) && query.Get(api.QueryDryRun) == "" {
 		return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must be true or false", api.QueryDryRun)
+	}
+	for name, values := range query {
+		if len(values) > 1 && name != "label" {
+			return nil, api.NewProblem(api.ProblemInvalid, "query.%.80s has %d values, must have 1", name, len(values))
+		}
 	}
 	return query, nil
 }

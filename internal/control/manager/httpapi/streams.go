@@ -40,6 +40,11 @@ func (s *Server) registerStreamRoutes() {
 }
 
 func listStreams(cluster view.View, input *listStreamsInput) (api.StreamList, error) {
+	if input.Site != "" && cluster.State.HasTopology() {
+		if err := admission.ValidateSite(cluster.State, "query.site", input.Site); err != nil {
+			return api.StreamList{}, err
+		}
+	}
 	filter := view.StreamFilter{Labels: input.Labels, Site: input.Site, State: input.State}
 	return api.StreamList{Streams: cluster.ListStreams(filter, input.Summary)}, nil
 }

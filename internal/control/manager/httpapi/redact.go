@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+// redactForViewer is a huma.Transformer that hides every SRT stream id from a token that may only read.
+func redactForViewer(ctx huma.Context, _ string, body any) (any, error) {
+	if getToken(ctx.Context()).Role.Includes(api.RoleOperator) {
+		return body, nil
+	}
+	switch body := body.(type) {
+	case api.Stream:
+		return redactStreamIDs(body), nil
+	case api.StreamList:
+		body.Streams = convertItems(body.Streams, redactStreamIDs)
+		return body, nil
+	}
+	return body, nil
+}
+
+// redactStreamIDs copies what it changes, because stream shares memory with the nodes' reports.
+func redactStreamIDs(stream api.Stream) api.Stream {
+	redact := endpoint.RedactStreamIDs
+	stream.Input, stream.Warnings = redact(stream.Input), convertItems(stream.Warnings, redact)
+	stream.Outputs = convertValues(stream.Outputs, func(urls api.URLList) api.URLList { return convertItems(urls, redact) })
+	if stream.InputStatus != nil {
+		status := *stream.InputStatus
+		status.Error, status.Warning = redact(status.Error), redact(status.Warning)
+		stream.InputStatus = &status
+	}
+	stream.ReceiverStatus = convertValues(stream.ReceiverStatus, func(receiver api.ReceiverStatus) api.ReceiverStatus {
+		receiver.Error = redact(receiver.Error)
+		receiver.Outputs = convertItems(receiver.Outputs, func(output api.OutputStatus) api.OutputStatus {
+			output.URL, output.Error = redact(output.URL), redact(output.Error)
+			return output
+		})
+		return receiver
+	})
+	return stream
+}
+
+func convertItems[Item any](items []Item, convert func(Item) Item) []Item {
+	converted := make([]Item, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}
+
+func convertValues[Value any](values map[string]Value, convert func(Value) Value) map[string]Value {
+	converted := make(map[string]Value, len(values))
+	for key, value := range values {
+		converted[key] = convert(value)
+	}
+	return converted
+}
