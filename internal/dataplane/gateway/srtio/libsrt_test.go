@@ -2,6 +2,7 @@ package srtio
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os/exec"
 	"slices"
 	"strings"
@@ -161,16 +162,43 @@ func TestRefusalOfLibsrtPeerShowsItsCause(t *testing.T) {
 	})
 }
 
-func TestUnrecoveredPacketCostsOneMessageAndIsCounted(t *testing.T) {
+// An input discards the rest of a message that has lost a packet. libsrt cannot, so it must get that rest and go on.
+func TestUnrecoveredPacketAffectsOneMessageAndIsCounted(t *testing.T) {
+	type testCase struct {
+		damaged           string
+		remainderAtLibsrt []string
+	}
 	padding := strings.Repeat("x", 1312)
-	runConcurrently(t, map[string]string{"whole": "lost", "first part": "lost" + padding, "last part": padding + "lost"}, func(t *testing.T, lost string) {
+	runConcurrently(t, map[string]testCase{
+		"whole":      {"lost", nil},
+		"first part": {"lost" + padding, []string{padding[:188]}},
+		"last part":  {padding + "lost", []string{padding[:6*188] + "\x00"}},
+	}, func(t *testing.T, test testCase) {
 		runConcurrently(t, allRoles, func(t *testing.T, side role) {
-			chain, expected := startChain(t, side, "", "mss=1300", loseMatching("lost")), gatewaytest.BuildMessages("m", 6, 1316)
-			chain.expectDelivery(slices.Insert(slices.Clone(expected), 3, lost), expected)
-			if status := chain.receiver.PollStatus(); side.isInput && (status.SocketDropCount == 0 || len(chain.receiver.LossIndices) != 1) {
+			chain, intact := startChain(t, side, "", "mss=1300", loseMatching("lost")), gatewaytest.BuildMessages("m", 3, 1316)
+			sent := slices.Concat(intact, []string{test.damaged}, intact)
+			if !side.isInput {
+				chain.expectDelivery(sent, slices.Concat(intact, test.remainderAtLibsrt, intact))
+				return
+			}
+			chain.expectDelivery(sent, slices.Concat(intact, intact))
+			if status := chain.receiver.PollStatus(); status.SocketDropCount == 0 || len(chain.receiver.LossIndices) != 1 {
 				t.Errorf("status is %+v and losses are at %v, expected one counted loss", status, chain.receiver.LossIndices)
 			}
 		})
+	})
+}
+
+func TestEncryptedFragmentsResumeAfterHeavyLoss(t *testing.T) {
+	runConcurrently(t, allRoles, func(t *testing.T, side role) {
+		// Each message has three packets. The path loses every transmission of two in seven, but no marker.
+		conditions := pathConditions{isLost: func(datagram []byte, _ bool) bool {
+			return datagram[0] < 0x80 && len(datagram) > 188 && binary.BigEndian.Uint32(datagram)%7 < 2
+		}}
+		chain := startChain(t, side, "passphrase="+passphrase, "mss=700&passphrase="+passphrase, conditions)
+		chain.sendUntilReceived("start")
+		chain.sender.WriteMessages(gatewaytest.BuildMessages("m", 14, 1316)...)
+		chain.sendUntilReceived("end")
 	})
 }
 

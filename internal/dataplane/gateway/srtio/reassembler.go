@@ -13,7 +13,8 @@ import (
 // reassembler joins the packets of one connection into messages. A sender
 // uses several packets for a message that exceeds the negotiated segment size.
 type reassembler struct {
-	nextSequence circular.Number
+	nextSequence  circular.Number
+	messageNumber uint32
 	// partial holds the payloads of the first partialCount packets of a message.
 	partial      []byte
 	partialCount uint64
@@ -25,19 +26,23 @@ func (r *reassembler) addPacket(header *packet.PacketHeader, payload []byte) (me
 	lostCount = uint64(header.PacketSequenceNumber.Distance(r.nextSequence))
 	r.nextSequence = header.PacketSequenceNumber.Inc()
 	position := header.PacketPositionFlag
-	isFirst := position == packet.FirstPacket || position == packet.SinglePacket
+	// Another gateway sets the flag "first" in every packet of a message.
+	isContinued := r.partialCount > 0 && header.MessageNumber == r.messageNumber
+	isFirst := !isContinued && (position == packet.FirstPacket || position == packet.SinglePacket)
+	isLast := position == packet.LastPacket || position == packet.SinglePacket
+	r.messageNumber = header.MessageNumber
 	if lostCount > 0 || isFirst || len(r.partial)+len(payload) > api.MaxMessageSize {
 		lostCount += r.reset()
 	}
 	switch {
-	case position == packet.SinglePacket:
+	case isFirst && isLast:
 		return payload, lostCount
 	case !isFirst && r.partialCount == 0:
 		return nil, lostCount + 1
 	}
 	r.partial = append(r.partial, payload...)
 	r.partialCount++
-	if position == packet.LastPacket {
+	if isLast {
 		message = r.partial
 		r.reset()
 	}

@@ -13,6 +13,9 @@ import (
 // MaxBufferedPacketCount is the most packets that a connection may hold in each direction.
 const MaxBufferedPacketCount = 1 << 18
 
+// transportPacketSize is the size of an MPEG-TS packet.
+const transportPacketSize = 188
+
 // Conn is an SRT connection through the proxy.
 type Conn struct {
 	library srt.Conn
@@ -24,7 +27,8 @@ type Conn struct {
 
 	payloadSize int
 	// canMarkFragments is false with AES-GCM, which authenticates a packet's header,
-	// and with forward error correction, which rebuilds each packet as a whole message.
+	// with forward error correction, which rebuilds each packet as a whole message,
+	// and for a peer that does not repeat its loss reports.
 	canMarkFragments bool
 	// nextSequence is the sequence number that gosrt gives the next packet, modulo MaxBufferedPacketCount.
 	nextSequence uint32
@@ -52,8 +56,9 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, clo
 			closeSession()
 			_ = library.Close() // always nil
 		}),
-		payloadSize: max(segmentSize-headerSize, srt.MIN_PAYLOAD_SIZE) - trailerSize, canMarkFragments: trailerSize == 0 && response.HasHS,
-		InitialSequence: response.InitialPacketSequenceNumber, nextSequence: response.InitialPacketSequenceNumber.Val(),
+		payloadSize:      max(segmentSize-headerSize, srt.MIN_PAYLOAD_SIZE) - trailerSize,
+		canMarkFragments: trailerSize == 0 && state.received.HasHS && state.received.SRTHS.SRTFlags.PERIODICNAK,
+		InitialSequence:  response.InitialPacketSequenceNumber, nextSequence: response.InitialPacketSequenceNumber.Val(),
 	}
 }
 
@@ -68,9 +73,13 @@ func (c *Conn) ReadPacket() (packet.Packet, error) {
 
 // WriteMessage queues a message of at most srt.MAX_PAYLOAD_SIZE bytes. Only one goroutine may call it.
 func (c *Conn) WriteMessage(message []byte) error {
-	lastIndex := uint8((len(message) - 1) / c.payloadSize)
+	partSize := c.payloadSize
+	if len(message) > partSize && partSize >= transportPacketSize {
+		partSize -= partSize % transportPacketSize // A decoder can then use a part that arrives alone.
+	}
+	lastIndex := uint8((len(message) - 1) / partSize)
 	for index := uint8(0); len(message) > 0; index++ {
-		size := min(len(message), c.payloadSize)
+		size := min(len(message), partSize)
 		if c.canMarkFragments {
 			c.session.fragments.recordPacket(c.nextSequence, fragment{index: index, lastIndex: lastIndex})
 		}

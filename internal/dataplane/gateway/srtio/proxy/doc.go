@@ -11,8 +11,7 @@
 //   - On a peer's shutdown or an ICMP error, gosrt discards the packets that still
 //     wait for their latency. The proxy withholds both; see Conn.HasPeerLeft.
 //   - gosrt sends a message above the negotiated segment size as several messages.
-//     The proxy marks those packets as the parts of one, and tells the peer to drop
-//     a message that has lost a part.
+//     The proxy marks those packets as the parts of one; see fragmentTable.
 //
 // journal/gateway-srt.md has the cost of the additional hop.
 package proxy

@@ -4,25 +4,31 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"github.com/datarhei/gosrt/circular"
+	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
 )
 
-// The second word of a data packet starts with its position in the message, and ends with the message number.
+// The second word of a data packet holds flags and the message number.
 const (
 	messageWordOffset = 4
-	firstPacketFlag   = 1 << 31
+	timestampOffset   = 8
 	lastPacketFlag    = 1 << 30
+	retransmittedFlag = 1 << 26
 )
 
 // fragment is the position of a packet in its message. The zero value is a whole message.
 type fragment struct {
 	index, lastIndex uint8
-	// messageNumber is 0 until the packet is sent.
-	messageNumber uint32
+	// messageWord and timestamp are copied from the packet's header. They are 0 until it is sent.
+	messageWord, timestamp uint32
 }
 
-// fragmentTable holds the position of each packet that gosrt may still send or retransmit.
+// fragmentTable joins the packets of a message that exceeds the segment size.
+//
+// In live mode, libsrt delivers nothing more once the head of its buffer is a packet
+// that does not start a message, or a message whose end is missing. So every packet
+// keeps its flag "first", and a missing end is replaced when gosrt has given it up.
+// journal/gateway-srt.md has the alternatives that failed.
 type fragmentTable struct {
 	mutex sync.Mutex
 	// entries is indexed by sequence number. It is nil until a message needs two packets.
@@ -52,22 +58,35 @@ func (t *fragmentTable) markPacket(datagram []byte) {
 	if entry.index < entry.lastIndex {
 		word &^= lastPacketFlag
 	}
-	if entry.index > 0 {
-		// Message number 0 is reserved, so the subtraction stops at 1 after a wrap.
-		word = word&^firstPacketFlag - min(uint32(entry.index), word&packet.MAX_MESSAGENUMBER-1)
-	}
+	// Message number 0 is reserved, so the subtraction stops at 1 after a wrap.
+	word -= min(uint32(entry.index), word&packet.MAX_MESSAGENUMBER-1)
 	binary.BigEndian.PutUint32(datagram[messageWordOffset:], word)
-	entry.messageNumber = word & packet.MAX_MESSAGENUMBER
+	entry.messageWord, entry.timestamp = word, binary.BigEndian.Uint32(datagram[timestampOffset:])
 }
 
-// findMessage returns the message of a packet that has been sent, unless that packet is a whole message.
-func (t *fragmentTable) findMessage(sequence circular.Number) (span messageSpan, isFragment bool) {
+// replaceDropRequest returns the datagram of a drop request, unless the first packet that it gives up
+// continues a message. It then returns a packet with one byte of padding in its place, so
+// the peer gets a truncated message. The peer's next loss report repeats the rest of the range.
+func (t *fragmentTable) replaceDropRequest(datagram []byte) []byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.entries == nil {
-		return span, false
+	var request packet.CIFDropReq
+	if t.entries == nil || request.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) != nil {
+		return datagram
 	}
-	entry := t.entries[sequence.Val()%MaxBufferedPacketCount]
-	first := sequence.Sub(uint32(entry.index))
-	return messageSpan{entry.messageNumber, first, first.Add(uint32(entry.lastIndex))}, entry.lastIndex > 0 && entry.messageNumber != 0
+	missing := request.FirstPacketSequenceNumber
+	previous := t.entries[missing.Dec().Val()%MaxBufferedPacketCount]
+	if previous.index == previous.lastIndex || previous.messageWord == 0 {
+		return datagram
+	}
+	word := previous.messageWord | retransmittedFlag
+	if previous.index+1 == previous.lastIndex {
+		word |= lastPacketFlag
+	}
+	padding := make([]byte, srt.SRT_HEADER_SIZE+1)
+	binary.BigEndian.PutUint32(padding, missing.Val())
+	binary.BigEndian.PutUint32(padding[messageWordOffset:], word)
+	binary.BigEndian.PutUint32(padding[timestampOffset:], previous.timestamp)
+	copy(padding[destinationOffset:], datagram[destinationOffset:srt.SRT_HEADER_SIZE])
+	return padding
 }

@@ -36,8 +36,6 @@ type session struct {
 	// library is the address of gosrt's socket. A caller's session learns it from the first datagram.
 	library   atomic.Pointer[netip.AddrPort]
 	fragments fragmentTable
-	// dropRequests belongs to the goroutine that calls forwardToLibrary.
-	dropRequests dropRequests
 
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
@@ -53,7 +51,7 @@ func newSession(peer netip.AddrPort) (*session, error) {
 		return nil, fmt.Errorf("open loopback socket: %w", err)
 	}
 	_ = loopback.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
-	return &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback, dropRequests: dropRequests{}}, nil
+	return &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback}, nil
 }
 
 // forwardToLibrary takes one datagram of the peer.
@@ -62,10 +60,6 @@ func (s *session) forwardToLibrary(datagram []byte) {
 	switch {
 	case isData(datagram):
 		s.receivedDataCount.Add(1)
-	case isControl(datagram, packet.CTRLTYPE_NAK):
-		s.scheduleDropRequests(datagram)
-	case isControl(datagram, packet.CTRLTYPE_ACK):
-		s.sendDropRequests()
 	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
 		s.hasPeerLeft.Store(true)
 		return
@@ -89,9 +83,12 @@ func (s *session) forwardToPeer(onHandshake func()) {
 			continue
 		}
 		datagram := buffer[:size]
-		if isData(datagram) {
+		switch {
+		case isData(datagram):
 			s.fragments.markPacket(datagram)
-		} else if isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
+		case isControl(datagram, packet.CTRLTYPE_DROPREQ):
+			datagram = s.fragments.replaceDropRequest(datagram)
+		case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
 			s.updateHandshake(func(state *handshake) { state.handleSent(datagram) })
 			onHandshake()
 		}
@@ -121,18 +118,18 @@ func (s *session) getHandshake() handshake {
 // close sends a connected peer a shutdown, because gosrt's own may still wait in the loopback socket.
 func (s *session) close() {
 	if state := s.getHandshake(); s.loopback.Close() == nil && state.isConcluded() {
-		s.sendControl(packet.CTRLTYPE_SHUTDOWN, 0, &packet.CIFShutdown{})
+		s.sendShutdown()
 	}
 }
 
-func (s *session) sendControl(controlType packet.CtrlType, typeSpecific uint32, body packet.CIF) {
+func (s *session) sendShutdown() {
 	control := packet.NewPacket(nil)
 	defer control.Decommission()
 	header := control.Header()
-	header.IsControlPacket, header.ControlType, header.TypeSpecific = true, controlType, typeSpecific
+	header.IsControlPacket, header.ControlType = true, packet.CTRLTYPE_SHUTDOWN
 	header.DestinationSocketId = s.getHandshake().received.SRTSocketId
 	var encoded bytes.Buffer
-	if control.MarshalCIF(body) == nil && control.Marshal(&encoded) == nil {
+	if control.MarshalCIF(&packet.CIFShutdown{}) == nil && control.Marshal(&encoded) == nil {
 		s.sendToPeer(encoded.Bytes())
 	}
 }
