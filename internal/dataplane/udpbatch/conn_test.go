@@ -1,0 +1,71 @@
+package udpbatch
+
+import (
+	"net/netip"
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestRouteSelectsTheSourceAndSegmentation(t *testing.T) {
+	for _, test := range []struct{ source, destination string }{{"127.0.0.2", "127.0.0.3"}, {"::1", "::1"}} {
+		t.Run(test.source, func(t *testing.T) {
+			source, destination := netip.MustParseAddr(test.source), netip.MustParseAddr(test.destination)
+			openSocket(t, netip.AddrPortFrom(source, 0).String(), Options{}) // skips a host without the address
+			sender, receiver := openSocket(t, ":0", Options{}), openSocket(t, ":0", Options{Destinations: true, Timestamps: true})
+			for maySegment, expectedSize := range map[bool]int{true: 200, false: 100} {
+				writer, route := NewWriter(), &Route{Source: source, Destination: netip.AddrPortFrom(destination, receiver.LocalAddress().Port()), MaySegment: maySegment}
+				writer.allocate(sender, route, 100)
+				writer.allocate(sender, route, 100)
+				writer.Flush()
+				if message := readMessages(t, NewReader(), receiver)[0]; message.Source.Addr() != source || message.Destination != destination || len(message.Data) != expectedSize {
+					t.Errorf("route %+v: %d bytes from %s to %s, expected %d", route, len(message.Data), message.Source, message.Destination, expectedSize)
+				}
+			}
+		})
+	}
+}
+
+func TestICMPErrorsForADeadPeerCostOtherPeersNothing(t *testing.T) {
+	tested := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true, ReceiveBufferSize: 8192})
+	live, dead := openSocket(t, "127.0.0.1:0", Options{}), openSocket(t, "127.0.0.1:0", Options{})
+	// A connected socket keeps its port, and refuses the datagrams of other senders.
+	if err := unix.Connect(dead.descriptor, &unix.SockaddrInet4{Addr: live.LocalAddress().Addr().As4(), Port: int(live.LocalAddress().Port())}); err != nil {
+		t.Fatal(err)
+	}
+	writer, datagrams := NewWriter(), generateDatagrams([]int{100})
+	for round := range 50 {
+		if writer.Write(tested, dead.LocalAddress(), datagrams[0]); round%2 == 0 {
+			writer.Flush()
+		}
+		writer.Write(tested, live.LocalAddress(), datagrams[0])
+		writer.Flush()
+		expectDatagrams(t, live, tested.LocalAddress(), datagrams)
+		sendDatagrams(live, tested.LocalAddress(), datagrams)
+		expectDatagrams(t, tested, live.LocalAddress(), datagrams)
+	}
+	if counters := tested.Counters(); counters != (Counters{}) {
+		t.Errorf("Counters = %+v, expected no drop", counters)
+	}
+}
+
+func TestDropsInTheHostsQueueAreCounted(t *testing.T) {
+	runtime.LockOSThread() // The thread and its network namespace end with the test.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skipf("create a network namespace: %v", err)
+	}
+	const script = "ip link set lo up && tc qdisc add dev lo root tbf rate 80bit burst 2000 limit 4000"
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script).CombinedOutput(); err != nil {
+		t.Skipf("limit the loopback queue: %v: %s", err, output)
+	}
+	const sentCount, maxQueuedCount = 50, 5
+	sender, receiver := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true}), openSocket(t, "127.0.0.1:0", Options{})
+	for range sentCount {
+		sendDatagrams(sender, receiver.LocalAddress(), generateDatagrams([]int{1000}))
+	}
+	if counters := sender.Counters(); counters.QueueDropCount < sentCount-maxQueuedCount || counters.QueueDropCount >= sentCount || counters.SendDropCount > 0 {
+		t.Errorf("Counters = %+v, expected all but 1 to %d of %d datagrams as queue drops", counters, maxQueuedCount, sentCount)
+	}
+}
