@@ -67,6 +67,8 @@ type faultLog [len(faultReasons)]fault
 
 func (l *faultLog) getFault(reason Reason) *fault { return &l[slices.Index(faultReasons[:], reason)] }
 
+func (l *faultLog) clear(reason Reason) { *l.getFault(reason) = fault{} }
+
 func (l *faultLog) record(now monotime.Time, reason Reason, cause error) {
 	recorded := l.getFault(reason)
 	if recorded.cause == nil || now.Sub(recorded.lastAt) > faultTimeout {
@@ -104,11 +106,12 @@ func (s *Session) recordRefusal(now monotime.Time, code wire.RefusalCode, detail
 	s.faults.record(now, cmp.Or(refusalReasons[code], ReasonRefused), fmt.Errorf("%s refuses the handshake: %q", s.address.Remote, detail))
 }
 
-// checkProbes records a fault while the hellos of a link that is down announce probes that do not arrive.
+// checkProbes takes a datagram with a hello. While a link is down, a peer that hears this end also sends
+// probes, so hellos without them are a fault. A peer that does not hear it sends handshake requests instead.
 func (s *Session) checkProbes(now monotime.Time, plaintext []byte) {
 	if len(plaintext) >= len(s.probe) {
-		*s.faults.getFault(ReasonMTU) = fault{}
-	} else if s.health == Down && int(wire.ParseHello(plaintext).LargestSent) > len(s.probe) {
+		s.faults.clear(ReasonMTU)
+	} else if s.health == Down {
 		s.faults.record(now, ReasonMTU, fmt.Errorf("small datagrams from node %s arrive, but not its probes for the link's mtu of %d", s.name.PeerID, s.linkMTU))
 	}
 }

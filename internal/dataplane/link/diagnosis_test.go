@@ -3,7 +3,6 @@ package link
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 )

@@ -1,10 +1,7 @@
 package link
 
 import (
-	"bytes"
-	"crypto/ecdh"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -33,8 +30,6 @@ const (
 	handshakeTimeout = 500 * time.Millisecond
 )
 
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
-
 // initiator is the state of the handshake that this end has started.
 type initiator struct {
 	// message is the request, and after its response the confirm. It is nil without a handshake.
@@ -50,38 +45,6 @@ type initiator struct {
 }
 
 func (i *initiator) stop() { i.message, i.keys, i.payload = nil, nil, nil }
-
-// handshakeKeys is the local end's input to one handshake.
-type handshakeKeys struct {
-	static                noise.DHKey
-	ephemeral, credential []byte
-}
-
-func (e *Endpoint) generateHandshakeKeys() *handshakeKeys {
-	privateKey, credential := e.config.Identity.GetKey()
-	static, err := ecdh.X25519().NewPrivateKey(privateKey)
-	if err != nil {
-		panic(fmt.Errorf("link private key of %d bytes: %w", len(privateKey), err))
-	}
-	return &handshakeKeys{
-		static:    noise.DHKey{Private: privateKey, Public: static.PublicKey().Bytes()},
-		ephemeral: e.generateBytes(cipherSuite.DHLen()), credential: credential,
-	}
-}
-
-// newNoiseState returns the state for the handshake whose request has requestHeader.
-func (k *handshakeKeys) newNoiseState(requestHeader wire.Header, isInitiator bool) *noise.HandshakeState {
-	// It fails only with a pre-shared key.
-	state, _ := noise.NewHandshakeState(noise.Config{
-		CipherSuite:   cipherSuite,
-		Random:        bytes.NewReader(k.ephemeral),
-		Pattern:       noise.HandshakeIX,
-		Initiator:     isInitiator,
-		Prologue:      requestHeader.Append([]byte("treecast link")),
-		StaticKeypair: k.static,
-	})
-	return state
-}
 
 // SetAddress sets where the session sends its handshake requests. Without a valid address it only answers the peer's.
 func (s *Session) SetAddress(address Path) {

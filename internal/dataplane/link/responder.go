@@ -73,6 +73,7 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	session, payload := e.findOpenSession(name), e.buildPayload(keys, e.selectIndex(name), int(peer.MTU), peer.CapacityBps)
 	if session != nil {
 		payload.MTU, payload.CapacityBps = uint16(session.linkMTU), session.capacityBps
+		session.faults.clear(ReasonMTU) // See checkProbes.
 	}
 	message, receive, send, err := state.WriteMessage(nil, payload.Append(nil))
 	if err != nil {
