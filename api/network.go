@@ -33,6 +33,8 @@ type Link struct {
 	TopologyLink
 	State      Health `json:"state"`
 	DownReason string `json:"down_reason,omitempty"`
+	// DownDetail describes what keeps the link down, if one of its nodes knows.
+	DownDetail string `json:"down_detail,omitempty"`
 	Drained    bool   `json:"drained"`
 	AToB       Arc    `json:"a_to_b"`
 	BToA       Arc    `json:"b_to_a"`

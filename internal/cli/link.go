@@ -49,5 +49,13 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 		addArc(link.B, link.AToB)
 		addArc(link.A, link.BToA)
 	}
-	return table.flush()
+	if err := table.flush(); err != nil {
+		return err
+	}
+	for _, link := range list.Links {
+		if link.DownDetail != "" {
+			fmt.Fprintf(output, "%s is down: %s\n", link.ID, link.DownDetail)
+		}
+	}
+	return nil
 }

@@ -78,8 +78,8 @@ func TestVerifyLinkPeer(t *testing.T) {
 }
 
 func TestLinkCredentialFitsHandshake(t *testing.T) {
-	if size := len(getDER(newTestAuthority().issueCredentials(strings.Repeat("x", 64), RoleGateway))); size >= 900 {
-		t.Errorf("credential has %d bytes, expected fewer than 900", size)
+	if size := len(getDER(newTestAuthority().issueCredentials(strings.Repeat("x", 64), RoleGateway))); size > 780 {
+		t.Errorf("credential has %d bytes, expected at most 780, which is link.MaxCredentialSize", size)
 	}
 }
 

@@ -31,6 +31,7 @@ type Health struct {
 type linkHealth struct {
 	state      api.Health
 	downReason string
+	downDetail string
 	// isStarting is true for a link that has never been up, and does not count as down yet.
 	isStarting bool
 }
@@ -65,6 +66,9 @@ func (h *Health) GetLinkHealth(link topology.LinkIndex) (health api.Health, down
 	return h.links[link].state, h.links[link].downReason
 }
 
+// GetLinkDownDetail describes what keeps a link down, or returns "".
+func (h *Health) GetLinkDownDetail(link topology.LinkIndex) string { return h.links[link].downDetail }
+
 // GetReport returns the node's latest report without measurements, whatever its age. Without one, receivedAt is zero.
 func (h *Health) GetReport(node topology.NodeIndex) (report nodeapi.Report, receivedAt time.Time) {
 	if record := h.records[node]; record != nil {
@@ -94,9 +98,9 @@ func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record 
 			link.isStarting = true
 		case reported.Up && link.state == api.HealthUnknown:
 			link.state = api.HealthUp
-		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down"):
+		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down" || (reported.DownDetail != "" && link.downReason != "revoked")):
 			// The end that detected the fault knows its cause.
-			*link = linkHealth{state: api.HealthDown, downReason: reported.DownReason}
+			*link = linkHealth{state: api.HealthDown, downReason: reported.DownReason, downDetail: reported.DownDetail}
 		}
 	}
 }

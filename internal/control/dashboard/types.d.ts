@@ -42,6 +42,7 @@ interface Link {
   delay_ms: number;
   state: Health;
   down_reason?: string;
+  down_detail?: string;
   drained: boolean;
   a_to_b: Arc;
   b_to_a: Arc;
