@@ -34,8 +34,8 @@ type RecordVersion struct {
 // Record is one sealed entry of a table.
 type Record struct {
 	Version RecordVersion `cbor:"1,keyasint"`
-	// SealedAt is a position at which the table had this version.
-	SealedAt Position `cbor:"2,keyasint"`
+	// SealedAt is a position at which the table had this version. Zero stands for SealedTable.Position.
+	SealedAt Position `cbor:"2,keyasint,omitzero"`
 	// CertificateIndex selects the sealing manager in SealedTable.Certificates.
 	CertificateIndex uint   `cbor:"3,keyasint,omitempty"`
 	Ciphertext       []byte `cbor:"4,keyasint"`

@@ -91,10 +91,10 @@ func (k *Key) SealDigest(random io.Reader, position nodeapi.Position, digest Dig
 	return k.seal(random, digest[:], encodePosition(position))
 }
 
-// SealRecord returns the record that holds plaintext, which is a result of Encode.
+// SealRecord returns a record for a table at position. plaintext is a result of Encode.
 func (k *Key) SealRecord(random io.Reader, position nodeapi.Position, version nodeapi.RecordVersion, plaintext []byte) (nodeapi.Record, error) {
 	ciphertext, err := k.seal(random, plaintext, appendVersion(encodePosition(position), version))
-	return nodeapi.Record{Version: version, SealedAt: position, Ciphertext: ciphertext}, err
+	return nodeapi.Record{Version: version, Ciphertext: ciphertext}, err
 }
 
 // seal returns a random nonce followed by the ciphertext. The additional data of a

@@ -45,13 +45,9 @@ func (o *Opener) VerifyTable(table *Table) error {
 
 // VerifyManifest is VerifyTable without the records.
 func (o *Opener) VerifyManifest(table *Table) error {
-	key, err := o.getKey(table.certificate)
+	key, expected, err := o.openDigest(table.certificate, table.sealedDigest, table.position)
 	if err != nil {
 		return err
-	}
-	expected, err := key.open(table.sealedDigest, encodePosition(table.position))
-	if err != nil {
-		return fmt.Errorf("digest at %+v: %w", table.position, err)
 	}
 	var digest Digest
 	for number, revision := range table.manifest {
@@ -61,6 +57,23 @@ func (o *Opener) VerifyManifest(table *Table) error {
 		return fmt.Errorf("the manifest at %+v does not match its digest", table.position)
 	}
 	return nil
+}
+
+// VerifySender returns an error unless a trusted manager sealed the digest of next, which follows previous
+// on a watch. It takes constant time, and suffices because TLS authenticates the rest. previous may be nil.
+func (o *Opener) VerifySender(previous *Table, next *nodeapi.SealedTable) error {
+	_, _, err := o.openDigest(previous.selectCertificates(next)[0], next.SealedDigest, next.Position)
+	return err
+}
+
+func (o *Opener) openDigest(certificate, sealedDigest []byte, position nodeapi.Position) (key *Key, digest []byte, err error) {
+	if key, err = o.getKey(certificate); err != nil {
+		return nil, nil, err
+	}
+	if digest, err = key.open(sealedDigest, encodePosition(position)); err != nil {
+		return nil, nil, fmt.Errorf("digest at %+v: %w", position, err)
+	}
+	return key, digest, nil
 }
 
 // OpenRecord authenticates record and decodes it into value.

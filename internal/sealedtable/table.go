@@ -1,6 +1,7 @@
 package sealedtable
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -44,10 +45,7 @@ func NewTable(snapshot *nodeapi.SealedTable) (*Table, error) {
 
 // ApplyDelta changes the table to the position of delta. After an error the table is unchanged.
 func (t *Table) ApplyDelta(delta *nodeapi.SealedTable) error {
-	certificates := delta.Certificates
-	if len(certificates) == 0 {
-		certificates = [][]byte{t.certificate}
-	}
+	certificates := t.selectCertificates(delta)
 	if slices.ContainsFunc(delta.Records, func(record nodeapi.Record) bool { return record.CertificateIndex >= uint(len(certificates)) }) {
 		return errors.New("a record refers to a certificate that the table lacks")
 	}
@@ -61,9 +59,21 @@ func (t *Table) ApplyDelta(delta *nodeapi.SealedTable) error {
 		delete(t.records, version.Number)
 	}
 	for _, record := range delta.Records {
+		record.SealedAt = cmp.Or(record.SealedAt, delta.Position)
 		t.addRecord(Record{record, certificates[record.CertificateIndex]})
 	}
 	return nil
+}
+
+// selectCertificates returns the certificates that the records of next refer to. t may be nil.
+func (t *Table) selectCertificates(next *nodeapi.SealedTable) [][]byte {
+	switch {
+	case len(next.Certificates) > 0:
+		return next.Certificates
+	case t == nil:
+		return [][]byte{nil}
+	}
+	return [][]byte{t.certificate}
 }
 
 // addRecord ignores a record that the manifest does not list, that is newer than
@@ -78,21 +88,11 @@ func (t *Table) addRecord(record Record) {
 	}
 }
 
-// Clone returns an independent copy of the table, which may be nil.
-func (t *Table) Clone() *Table {
-	if t == nil {
-		return nil
-	}
-	clone := *t
-	clone.manifest, clone.records = maps.Clone(t.manifest), maps.Clone(t.records)
-	return &clone
-}
-
 // Merge returns a new table with the newer of the two manifests, and the newest copy of each
 // record that it lists. So a record that one table lacks is kept: only a manifest deletes. t may be nil.
 func (t *Table) Merge(other *Table) *Table {
 	if t == nil {
-		return other.Clone()
+		t = other
 	}
 	merged := *t
 	if other.position.Compare(t.position) > 0 {
@@ -121,8 +121,8 @@ func (t *Table) FindRecord(number uint32) (Record, bool) {
 	return record, found
 }
 
-// Records yields the records in no particular order.
-func (t *Table) Records() iter.Seq[Record] { return maps.Values(t.records) }
+// Numbers yields the number of each record, in no particular order.
+func (t *Table) Numbers() iter.Seq[uint32] { return maps.Keys(t.records) }
 
 // HasCurrentRecord reports whether the table has the version of a record that the manifest lists.
 func (t *Table) HasCurrentRecord(number uint32) bool {

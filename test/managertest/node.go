@@ -120,7 +120,6 @@ func (n *simulatedNode) Apply(_ context.Context, update *nodeapi.Update) error {
 		delete(n.newestGenerations, number)
 	}
 	n.position = update.Position
-	n.signalChange()
 	return nil
 }
 

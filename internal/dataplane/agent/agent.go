@@ -73,11 +73,11 @@ type Agent struct {
 	isConnected   atomic.Bool
 	watchPosition atomic.Pointer[nodeapi.Position]
 	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
-	cancelReport                       atomic.Pointer[context.CancelFunc]
-	saveRequests, registrationRequests chan struct{}
-	stepTimer                          *time.Timer
-	addresses                          addressCache
-	rejectionLog                       rate.Sometimes
+	cancelReport                                      atomic.Pointer[context.CancelFunc]
+	saveRequests, registrationRequests, installations chan struct{}
+	stepTimer                                         *time.Timer
+	addresses                                         addressCache
+	rejectionLog                                      rate.Sometimes
 
 	// mutex guards the following fields and orders the calls of Node.Apply.
 	mutex             sync.Mutex
@@ -94,7 +94,7 @@ func New(options Options) *Agent {
 	}
 	agent := &Agent{
 		options: options, replica: tablesync.NewReplica(options.Replica), stepTimer: time.NewTimer(0),
-		saveRequests: make(chan struct{}, 1), registrationRequests: make(chan struct{}, 1),
+		saveRequests: make(chan struct{}, 1), registrationRequests: make(chan struct{}, 1), installations: make(chan struct{}, 1),
 		addresses: addressCache{logger: options.Logger}, rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
 	agent.managerIndex.Store(rand.Uint32())

@@ -17,6 +17,9 @@ func runConnected(t *testing.T, test func(*testing.T, *fixture, *openWatch)) {
 		f.startAgent()
 		watch := <-f.watches
 		watch.sendUpdate(newSnapshot(10))
+		f.mutex.Lock()
+		f.reports = nil
+		f.mutex.Unlock()
 		test(t, f, watch)
 	})
 }
@@ -91,8 +94,21 @@ func TestBurstOfChangesSharesReports(t *testing.T) {
 				f.changes <- struct{}{}
 			}
 		}
-		if count := len(f.listReports()); count != reportBurst+extraCount {
+		// The report of the first snapshot counts too.
+		if count := 1 + len(f.listReports()); count != reportBurst+extraCount {
 			t.Errorf("the node sent %d reports, expected %d", count, reportBurst+extraCount)
+		}
+	})
+}
+
+func TestEachInstalledUpdateIsReportedAtOnce(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		for index := range uint64(3 * reportBurst) {
+			trySend(f.changes)
+			watch.sendUpdate(newDelta(10+index, 11+index))
+			if reports := f.listReports(); reports[len(reports)-1].NeighborCopies != newPosition(11+index) {
+				t.Fatalf("the update at %d has no report", 11+index)
+			}
 		}
 	})
 }

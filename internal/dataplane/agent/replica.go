@@ -56,6 +56,7 @@ func (a *Agent) passOutput(ctx context.Context, output *tablesync.Output) error 
 			return fmt.Errorf("install update at %+v: %w", update.Position, err)
 		}
 		a.installedPosition = update.Position
+		trySend(a.installations)
 	}
 	if output.AnsweredQuery != 0 {
 		a.options.Logger.Info("table is current", "position", a.installedPosition)

@@ -12,41 +12,58 @@ import (
 
 const (
 	measurementInterval = time.Second
-	// A node sends reportBurst reports at once, and then one in each sustainedReportInterval.
-	// That interval is short, because the answer to a request waits for these reports (I10).
+	// Apart from the reports of installed updates, a node sends reportBurst reports
+	// at once, and then one in each sustainedReportInterval.
 	reportBurst             = 6
-	sustainedReportInterval = 25 * time.Millisecond
+	sustainedReportInterval = 500 * time.Millisecond
 	reportRetryDelay        = 200 * time.Millisecond
 	// reportTimeout is long, because a timeout closes the connection and the next report then needs a TLS handshake.
 	reportTimeout = maxWatchTimeout
 )
 
-// sendReports sends a report soon after each change, and one with measurements every second.
+// sendReports sends a report soon after each change, and one with measurements every second. The answer
+// to a request waits for the report of an installed update (I10), so only the watch paces those.
 func (a *Agent) sendReports(ctx context.Context) {
 	measurementTicker := time.NewTicker(measurementInterval)
 	defer measurementTicker.Stop()
 	limiter := rate.NewLimiter(rate.Every(sustainedReportInterval), reportBurst)
 	var retry <-chan time.Time
 	for {
-		hasMeasurements := false
+		hasMeasurements, hasInstalled := false, false
 		select {
 		case <-measurementTicker.C:
 			hasMeasurements = true
+		case <-a.installations:
+			hasInstalled = true
 		case <-a.options.Node.Changes():
 		case <-retry:
 		case <-ctx.Done():
 			return
 		}
-		if retry = nil; limiter.Wait(ctx) != nil {
-			return
+		if retry = nil; hasInstalled {
+			limiter.Allow() // During a burst of updates, other changes therefore share these reports.
+		} else {
+			a.waitForReportToken(ctx, limiter)
 		}
 		// One report serves all signals that arrived during the wait.
 		tryReceive(a.options.Node.Changes())
+		tryReceive(a.installations)
 		hasMeasurements = tryReceive(measurementTicker.C) || hasMeasurements
 		if err := a.sendReport(ctx, hasMeasurements); err != nil && a.IsConnected() {
 			a.options.Logger.Debug("report failed", "error", err)
 			retry = time.After(reportRetryDelay)
 		}
+	}
+}
+
+// waitForReportToken returns when limiter allows a report, the node installs an update, or ctx ends.
+func (a *Agent) waitForReportToken(ctx context.Context, limiter *rate.Limiter) {
+	reservation := limiter.Reserve()
+	select {
+	case <-time.After(reservation.Delay()):
+	case <-a.installations:
+		reservation.Cancel()
+	case <-ctx.Done():
 	}
 }
 

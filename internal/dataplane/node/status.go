@@ -53,7 +53,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 }
 
 // Changes returns a channel that gets a value after a field of the report, other
-// than its measurements, may have changed. It serves one receiver.
+// than its measurements, may have changed without an Apply. It serves one receiver.
 func (n *Node) Changes() <-chan struct{} { return n.changes }
 
 func (n *Node) signalChange() {

@@ -16,7 +16,6 @@ func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 			n.gateway.Apply(now, update)
 		}
 		n.installed.Store(new(update.Position))
-		n.signalChange()
 	})
 }
 

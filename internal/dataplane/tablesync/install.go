@@ -2,7 +2,6 @@ package tablesync
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
@@ -12,8 +11,10 @@ import (
 
 // installedTable is the decrypted table that the replica has given to the node.
 type installedTable struct {
-	// isOutdated is true if the sealed table has changed since.
-	isOutdated         bool
+	// isOutdated is true if the sealed table has changed since. marked has the numbers of the entries that may differ.
+	isOutdated bool
+	marked     []uint32
+
 	position           nodeapi.Position
 	settings           nodeapi.Update
 	settingsCiphertext []byte
@@ -36,6 +37,18 @@ func (t *installedTable) findLink(peer string) (nodeapi.Link, bool) {
 func (t *installedTable) hasLink(peer string) bool {
 	_, found := t.findLink(peer)
 	return found
+}
+
+// markDelta keeps the cost of installing a delta independent of the size of the table.
+func (t *installedTable) markDelta(delta *nodeapi.SealedTable) {
+	t.isOutdated, t.marked = true, append(t.marked, delta.Removed...)
+	for _, version := range delta.Manifest {
+		t.marked = append(t.marked, version.Number)
+	}
+}
+
+func (t *installedTable) markTable(table *sealedtable.Table) {
+	t.isOutdated, t.marked = true, slices.AppendSeq(slices.AppendSeq(t.marked, maps.Keys(t.entries)), table.Numbers())
 }
 
 // CountStreams returns the number of streams in the node's sealed table.
@@ -66,8 +79,6 @@ func (r *Replica) installTable() {
 		r.resetOpener() // The settings say which managers the node trusts.
 	}
 	update.Position = installed.position
-	slices.SortFunc(update.Streams, func(a, b nodeapi.Stream) int { return cmp.Compare(a.Number, b.Number) })
-	slices.Sort(update.RemovedStreams)
 	r.output.Update = update
 }
 
@@ -89,20 +100,22 @@ func (t *installedTable) updateEntries(opener *sealedtable.Opener, table *sealed
 	if delta = new(nodeapi.Update); t.entries == nil {
 		t.entries = map[uint32]*installedEntry{}
 	}
-	for number := range t.entries {
-		if _, found := table.FindRecord(number); !found {
+	marked := t.marked
+	slices.Sort(marked)
+	t.marked = nil
+	for _, number := range slices.Compact(marked) {
+		record, found := table.FindRecord(number)
+		previous := t.entries[number]
+		if !found && previous != nil {
 			delete(t.entries, number)
 			delta.RemovedStreams = append(delta.RemovedStreams, number)
 		}
-	}
-	for record := range table.Records() {
-		number := record.Version.Number
-		if entry := t.entries[number]; number == nodeapi.SettingsNumber || (entry != nil && bytes.Equal(entry.ciphertext, record.Ciphertext)) {
+		if !found || number == nodeapi.SettingsNumber || (previous != nil && bytes.Equal(previous.ciphertext, record.Ciphertext)) {
 			continue
 		}
 		entry := &installedEntry{ciphertext: record.Ciphertext}
 		if openErr := opener.OpenRecord(record, &entry.stream); openErr != nil {
-			err = openErr
+			t.marked, err = append(t.marked, number), openErr
 			continue
 		}
 		t.entries[number], delta.Streams = entry, append(delta.Streams, entry.stream)
@@ -113,8 +126,8 @@ func (t *installedTable) updateEntries(opener *sealedtable.Opener, table *sealed
 func (t *installedTable) buildSnapshot() *nodeapi.Update {
 	snapshot := t.settings
 	snapshot.Snapshot = true
-	for _, entry := range t.entries {
-		snapshot.Streams = append(snapshot.Streams, entry.stream)
+	for _, number := range slices.Sorted(maps.Keys(t.entries)) {
+		snapshot.Streams = append(snapshot.Streams, t.entries[number].stream)
 	}
 	return &snapshot
 }

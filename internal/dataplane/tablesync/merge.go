@@ -47,6 +47,6 @@ func (r *Replica) mergeOwnTable(table *sealedtable.Table) error {
 		r.position = merged.Position()
 	}
 	r.own.setMerged(merged)
-	r.installed.isOutdated = true
+	r.installed.markTable(merged)
 	return nil
 }

@@ -80,14 +80,18 @@ func (r *Replica) ApplyWatchUpdate(now monotime.Time, update *nodeapi.WatchUpdat
 	return nil
 }
 
-// applyOwnTable works on a clone, so that a manager that was revoked while its watch was open changes nothing.
 func (r *Replica) applyOwnTable(previous nodeapi.Position, sealed *nodeapi.SealedTable) error {
-	next := tableCopy{watched: r.own.watched.Clone()}
-	if err := next.applyWatched(previous, sealed); err != nil {
+	// The manager may have been revoked since the watch opened.
+	if err := r.opener.VerifySender(r.own.watched, sealed); err != nil {
 		return err
 	}
-	if err := r.opener.VerifyManifest(next.watched); err != nil {
+	if err := r.own.applyWatched(previous, sealed); err != nil {
 		return err
+	}
+	if sealed.IsDelta && r.own.merged == nil {
+		r.installed.markDelta(sealed)
+	} else {
+		r.installed.markTable(r.own.watched)
 	}
 	if !sealed.IsDelta {
 		r.watch.certificates = map[string]bool{}
@@ -95,7 +99,7 @@ func (r *Replica) applyOwnTable(previous nodeapi.Position, sealed *nodeapi.Seale
 	for _, certificate := range sealed.Certificates {
 		r.watch.certificates[string(certificate)] = true
 	}
-	next.setMerged(r.own.merged)
-	r.own, r.position, r.installed.isOutdated = next, selectLater(r.position, sealed.Position), true
+	r.own.setMerged(r.own.merged)
+	r.position = selectLater(r.position, sealed.Position)
 	return nil
 }
