@@ -39,3 +39,15 @@ whose framing exceeds the reservation, would queue for ever instead of using idl
 | Guess | What happened | Fix |
 | --- | --- | --- |
 | The children of a returning relay cannot revert before its parent link is up, so it needs no detour until then | Another node's detour passed through the relay and fed it. Its child reverted, that detour ended, and the gap was 310 ms (1 of 60 schedules) | The lockout ends as soon as the relay has had any feed |
+
+The first run of 4,000 of the wider schedules then failed 12, and 4,000 of the older ones none. All but one had 55 ms links.
+
+| Guess | What happened | Fix |
+| --- | --- | --- |
+| A relay that stalls looks the same to all its neighbours | Stalls of 97 to 102 ms took down its parent's link and left a child's up. The child trusted a relay that had no feed, for up to 448 ms (4 schedules) | A relay signals a degrade while its own stall has cost it a link |
+| A parent without a backlog is as early as its path allows | The backlog was one hop further up, so reverting was a gap of 302 to 736 ms (3) | The confirmation comes from the source, hop by hop |
+| It does no harm to ask every parent for a hole | The detour resent a round trip of packets that were already in flight, and the returning parent replayed what the detour was about to deliver. On a full link, during a burst, nothing drains that | Ask a parent only for what it has passed, and leave a long hole to the detour that is filling it |
+| A relay whose children are ahead can simply extend its log to their position | Its other children saw holes for packets that had not even arrived. Their requests and the duplicate repairs sustained each other (1) | The relay only forwards the position. A hole appears only where a parent really had a backlog |
+| A hole's first request went to a live parent | It went to one that had just died, and the retry waited a round trip (the same schedule) | A new subscription repeats the open requests |
+| A silent link is the peer's fault | A relay that read too slowly timed out its own parent and claimed that failure's capacity (1). Another subscribed from a position 2.4 s old, and the replay took three quarters of a link from its children (2) | A backlogged node blames itself, and a saturated one has no position |
+| The degrade comes before three attempts can fail | One schedule had 318 ms in the half second before it | Until a link is degraded, a small hole is requested every 40 ms at most |

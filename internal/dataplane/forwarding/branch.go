@@ -28,6 +28,8 @@ type branch struct {
 	cursor      streamlog.Cursor
 	// childNext is the latest position that the peer has reported.
 	childNext uint64
+	// needsConfirmation is set while that position waits for a confirmation from further up.
+	needsConfirmation bool
 }
 
 // sentKeys counts the packets that have carried each payload key. Few may, because
@@ -71,7 +73,7 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	}
 	s.branches = append(s.branches, opened)
 	opened.reconfigure()
-	s.skipToChildren(now)
+	s.forwardPosition(now)
 	opened.activate(now)
 }
 

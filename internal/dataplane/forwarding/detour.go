@@ -2,11 +2,14 @@ package forwarding
 
 import (
 	"math"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // updateDetour runs the route's state machine, which starts and stops the node's own detour.
@@ -62,10 +65,23 @@ func (p *peer) attributeFailure(isServing bool) protection.Request {
 	case state == protection.Isolated, !p.hasJoined && !isServing:
 		// The children of a relay that returns stay on their own detours until it has a feed.
 		return protection.Lockout
-	case !p.hasJoined, p.session != nil && p.session.Reason() == link.ReasonPeerDown:
+	case !p.hasJoined, p.hasDeclaredDown():
 		return protection.LocalFail
 	}
 	return protection.SignalFail // the node was running, and has seen the failure itself
+}
+
+// hasDeclaredDown reports whether the link is down because the peer has said so.
+func (p *peer) hasDeclaredDown() bool {
+	return p.session != nil && p.session.Reason() == link.ReasonPeerDown
+}
+
+// isDetourFilling reports whether a detour that the node relies on is delivering, and has yet to reach the end of bounds.
+func (s *Stream) isDetourFilling(now monotime.Time, bounds streamlog.Range) bool {
+	return slices.ContainsFunc(s.routes, func(r *route) bool {
+		return r.isDetoured() && r.backup.state == protection.Delivering && r.backup.upstream.next < bounds.To &&
+			r.backup.upstream.next == s.findFirstNeeded() && now.Sub(r.backup.upstream.receivedAt) < plan.DetectionTime
+	})
 }
 
 // addDetourDemand merges the node's own detour into the demand that it passes on.

@@ -172,7 +172,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		stream.deadline = max(stream.update(now), now+1)
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
-	e.steppedAt = now
+	e.steppedAt, e.node.isDegraded = now, e.isRelayDegraded()
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	for _, peer := range e.peers {

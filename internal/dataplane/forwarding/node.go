@@ -28,6 +28,8 @@ type nodeMonitor struct {
 	lateness  time.Duration
 	// backlogStart is when load became protection.Backlogged.
 	backlogStart monotime.Time
+	// isDegraded is the result of isRelayDegraded in the current Step.
+	isDegraded bool
 }
 
 // SetUnreadDatagrams tells the engine whether datagrams still wait for Receive at the next Step.
@@ -43,13 +45,20 @@ func (e *Engine) updateNode(now monotime.Time) (stall time.Duration) {
 	if e.node.load = e.node.load.Next(e.node.measureLoad(now)); e.node.load != protection.OnTime {
 		e.counters.OverloadTime += now.Sub(e.steppedAt)
 	}
-	if stall = now.Sub(e.steppedAt) - link.HelloInterval; stall >= plan.MaxLateness {
+	if stall = now.Sub(e.steppedAt) - link.HelloInterval; stall >= plan.MaxLateness || e.node.load == protection.Saturated {
 		e.node.rejoinEnd = now.Add(rejoinTime)
 		e.applyNodeInput(now, protection.Stall)
 	} else if e.node.state == protection.Rejoining && now >= e.node.rejoinEnd {
 		e.applyNodeInput(now, protection.RejoinTimeout)
 	}
 	return max(stall, 0)
+}
+
+// isRelayDegraded reports whether all the children of a relay should use their detours:
+// it cannot keep up with its socket, or its own stall has cost it some of its links.
+func (e *Engine) isRelayDegraded() bool {
+	return !e.config.IsGateway && (e.node.load == protection.Saturated ||
+		(e.node.state == protection.Rejoining && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() })))
 }
 
 func (m *nodeMonitor) measureLoad(now monotime.Time) protection.LoadInput {

@@ -33,7 +33,7 @@ type peer struct {
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
 	transmitAt monotime.Time
 	sendBuffer [wire.MaxFramesSize]byte
-	// hasJoined is set once the link has been up since the node was last isolated.
+	// hasJoined is set once the link has been up since the node lost it by being isolated or backlogged.
 	hasJoined bool
 	// degradeReason is set from the start of a degrade until the link is down or fully restored.
 	degradeReason link.Reason
@@ -74,9 +74,8 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	load := p.engine.node.load
-	isLate := p.scheduler.GetLateness() > plan.MaxLateness || (load == protection.Saturated && !p.engine.config.IsGateway)
-	p.session.SetLoad(load != protection.OnTime, isLate)
+	node := &p.engine.node
+	p.session.SetLoad(node.load != protection.OnTime, node.isDegraded || p.scheduler.GetLateness() > plan.MaxLateness)
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
 	deadline := p.scheduler.Run(now)
 	p.sendMarkers(now)
@@ -115,7 +114,8 @@ func (p *peer) setHealth(now monotime.Time, health link.Health) {
 		return
 	}
 	wasDown := p.health == link.Down
-	p.health, p.hasJoined = health, true
+	// A link can time out because its datagrams wait in the socket behind those of other links.
+	p.health, p.hasJoined = health, health != link.Down || !p.engine.node.isBacklogged()
 	if wasDown || health == link.Down {
 		p.engine.handleLinkCountChange(now)
 	}

@@ -71,6 +71,16 @@ func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
 	s.scheduleUpdate(dueAt)
 }
 
+// retryHoles makes the next update ask every upstream for the open holes. It follows
+// a new subscription, because the upstream that was asked first has probably failed.
+func (s *Stream) retryHoles(now monotime.Time) {
+	for index := range s.repair.holes {
+		if open := &s.repair.holes[index]; open.dueAt != monotime.Never {
+			open.dueAt, open.attemptCount, open.missingCount = now, 1, 0
+		}
+	}
+}
+
 // requestRepairs asks for the holes that are due, and returns when the next one is.
 func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
@@ -101,8 +111,9 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	if missingCount == 0 {
 		return false
 	}
-	// Asking again while repairs arrive would duplicate those in flight.
-	isFilling := missingCount < current.missingCount
+	// Asking again while repairs arrive would duplicate those in flight. A parent that returns
+	// ahead of the detour leaves a long hole, and would lag if it had to fill that itself.
+	isFilling := missingCount < current.missingCount || (missingCount > smallHoleSize && s.isDetourFilling(now, current.bounds))
 	current.missingCount, current.dueAt = missingCount, now.Add(plan.RetryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
 	if isFilling || preferred == nil {
@@ -111,14 +122,18 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	for _, upstream := range s.upstreams {
 		// The preferred upstream may itself be cut off, so a retry goes to all of them.
 		if upstream == preferred || (current.attemptCount > 0 && upstream.isSubscribed) {
-			s.sendRepairRequests(now, upstream.peer, current.bounds)
+			// The packets that it has not passed yet are on their way.
+			s.sendRepairRequests(now, upstream.peer, streamlog.Range{From: current.bounds.From, To: min(current.bounds.To, max(upstream.next, upstream.start))})
 		}
 	}
 	wait := preferred.peer.session.RoundTrip()
 	if current.attemptCount > fastRetryCount {
 		wait += slowRetryMargin
 	} else if current.attemptCount > 0 && missingCount <= smallHoleSize {
-		wait /= 8
+		wait /= fastRetryCount
+	} else if missingCount <= smallHoleSize && preferred.peer.health != link.Degraded {
+		// On a long link, few attempts would fit the repair time. The duplicates cost little, because more loss degrades it.
+		wait = min(wait, plan.RepairTime/fastRetryCount)
 	}
 	current.attemptCount++
 	current.dueAt = current.dueAt.Add(wait)

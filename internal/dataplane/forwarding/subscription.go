@@ -78,11 +78,12 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 	if demand != parent.demand {
 		if !parent.demand.Active {
 			parent.activatedAt = now
+			stream.retryHoles(now)
 		}
 		stream.engine.subscribeSerial++
 		parent.demand, parent.pendingSerial, parent.changedAt, parent.retryAt = demand, stream.engine.subscribeSerial, now, now
 		if parent.state.IsServed() {
-			stream.sendPosition(now, parent.upstream) // a detour that was starved at its previous priority has a backlog
+			stream.sendPosition(now, parent.upstream, false) // a detour that was starved at its previous priority has a backlog
 		}
 	}
 	if parent.pendingSerial == 0 {
@@ -95,6 +96,7 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		}
 		if parent.state == protection.Resuming {
 			request.From = stream.getPacketID(stream.log.Next())
+			parent.upstream.start = request.From.Sequence
 		}
 		peer.control.enqueue(now, request.Append(stream.engine.sendBuffer[:0]))
 		parent.retryAt = now.Add(peer.session.RoundTrip() + plan.RetryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))

@@ -1,8 +1,7 @@
 package forwarding
 
 import (
-	"math"
-
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -13,7 +12,8 @@ import (
 // A node that gets a stream from several parents keeps them in step, because whatever
 // the slower one lags by becomes a gap when the faster one stops (I13). It sends its
 // position to a parent that lags, and that parent skips the packets before it. The same
-// exchange ends a detour: the primary parent confirms that it has no backlog at that position.
+// exchange ends a detour: the primary parent confirms the position once it has no backlog,
+// and its own parent has confirmed the same to it.
 
 // synchronizationInterval is the time between two comparisons of the parents, and so the lag that they tolerate.
 const synchronizationInterval = plan.DetectionTime
@@ -24,9 +24,9 @@ type synchronization struct {
 	needsSynchronization bool
 	// expectedNext is the node's position at comparedAt. The upstream lags if it has not reached it one interval later.
 	expectedNext               uint64
-	comparedAt, positionSentAt monotime.Time
-	// confirmedNext is the highest position at which the upstream had no backlog.
-	confirmedNext uint64
+	comparedAt, confirmationRequestedAt monotime.Time
+	// sentNext is the latest position sent, and confirmedNext the highest that the upstream has confirmed.
+	sentNext, confirmedNext uint64
 }
 
 // findFirstNeeded returns the node's position: the first packet that it still expects from a parent.
@@ -67,30 +67,40 @@ func (s *Stream) synchronizeUpstreams(now monotime.Time) monotime.Time {
 			upstream.expectedNext = 0
 			continue
 		}
-		isLagging := false
 		if now.Sub(upstream.comparedAt) >= synchronizationInterval {
-			isLagging = max(upstream.next, upstream.confirmedNext) < upstream.expectedNext
+			if max(upstream.next, upstream.sentNext) < upstream.expectedNext {
+				s.sendPosition(now, upstream, false)
+			}
 			upstream.expectedNext, upstream.comparedAt = s.findFirstNeeded(), now
 		}
-		if isLagging || (upstream.needsSynchronization && now.Sub(upstream.positionSentAt) >= synchronizationInterval) {
-			s.sendPosition(now, upstream)
+		if upstream.needsSynchronization {
+			s.requestConfirmation(now, upstream)
 		}
 		deadline = min(deadline, upstream.comparedAt.Add(synchronizationInterval))
 	}
 	return deadline
 }
 
-func (s *Stream) sendPosition(now monotime.Time, upstream *upstream) {
+func (s *Stream) requestConfirmation(now monotime.Time, upstream *upstream) {
+	if upstream.isSubscribed && now.Sub(upstream.confirmationRequestedAt) >= synchronizationInterval {
+		upstream.confirmationRequestedAt = now
+		s.sendPosition(now, upstream, true)
+	}
+}
+
+func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfirmation bool) {
 	if s.hasPosition(now) {
-		upstream.positionSentAt = now
-		upstream.peer.control.enqueue(now, wire.Position{Next: s.getPacketID(s.findFirstNeeded())}.Append(s.engine.sendBuffer[:0]))
+		upstream.sentNext = max(s.findFirstNeeded(), s.findChildrenPosition())
+		position := wire.Position{Next: s.getPacketID(upstream.sentNext), NeedsConfirmation: needsConfirmation}
+		upstream.peer.control.enqueue(now, position.Append(s.engine.sendBuffer[:0]))
 	}
 }
 
 // hasPosition reports whether the end of the log tells what the receivers need next.
-// That is no longer so at a relay that has had no feed for longer than a failover takes.
+// That is no longer so at a relay that has had no feed for longer than a failover takes,
+// or whose feed waits in its socket.
 func (s *Stream) hasPosition(now monotime.Time) bool {
-	return s.epoch != 0 && (s.output != nil || now.Sub(s.positionedAt) <= plan.MaxGap)
+	return s.epoch != 0 && (s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated))
 }
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {
@@ -100,40 +110,60 @@ func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Po
 	}
 	branch.childNext = next
 	s.requestDeferredHoles(now, streamlog.Range{From: next, To: s.log.Next()})
-	s.skipToChildren(now)
+	s.forwardPosition(now)
 	branch.cursor.SkipTo(min(next, s.log.Next()))
 	// A packet that arrived after the previous Step has not had its turn, so it is no backlog.
-	if !branch.cursor.HasBacklogSince(&s.log, s.engine.steppedAt) {
-		peer.control.enqueue(now, wire.Synchronized(position).Append(s.engine.sendBuffer[:0]))
+	if !position.NeedsConfirmation || branch.cursor.HasBacklogSince(&s.log, s.engine.steppedAt) {
+		return
+	}
+	if branch.needsConfirmation = true; s.source != nil {
+		s.confirmPositions(now)
+	}
+	for _, upstream := range s.upstreams {
+		s.requestConfirmation(now, upstream)
 	}
 }
 
 func (s *Stream) receiveSynchronized(now monotime.Time, peer *peer, confirmation wire.Synchronized) {
 	if upstream := s.findUpstream(peer); upstream != nil && confirmation.Next.Epoch == s.epoch {
 		upstream.confirmedNext = max(upstream.confirmedNext, confirmation.Next.Sequence)
+		s.confirmPositions(now)
 		s.scheduleUpdate(now)
 	}
 }
 
-// skipToChildren moves a relay's position forward if its children are ahead of it, and
-// tells its own parents. Only the children in the best scheduler class count, so that a
-// starved detour cannot hold back a guaranteed one. The others can ask for a repair.
-func (s *Stream) skipToChildren(now monotime.Time) {
-	bestClass, next := scheduler.Class(math.MaxUint8), uint64(0)
+func (s *Stream) confirmPositions(now monotime.Time) {
 	for _, branch := range s.branches {
-		if class := branch.flow.Class(); class < bestClass || (class == bestClass && branch.childNext < next) {
-			bestClass, next = class, branch.childNext
+		if branch.needsConfirmation {
+			branch.needsConfirmation = false
+			branch.peer.control.enqueue(now, wire.Synchronized{Next: s.getPacketID(branch.childNext)}.Append(s.engine.sendBuffer[:0]))
 		}
 	}
-	if s.source != nil || next <= s.log.Next() {
+}
+
+// findChildrenPosition returns the first packet that any child still needs, or zero. A starved
+// precautionary detour must not hold back the others, so it counts only if there are no others.
+func (s *Stream) findChildrenPosition() (next uint64) {
+	hasPosition, hasOwnRate := false, false
+	for _, branch := range s.branches {
+		switch isRateServed := branch.flow.Class() != scheduler.Opportunistic; {
+		case !hasPosition, isRateServed && !hasOwnRate:
+			next, hasPosition, hasOwnRate = branch.childNext, true, isRateServed
+		case isRateServed == hasOwnRate:
+			next = min(next, branch.childNext)
+		}
+	}
+	return next
+}
+
+// forwardPosition tells a relay's parents if all its children are ahead of it.
+func (s *Stream) forwardPosition(now monotime.Time) {
+	if s.findChildrenPosition() <= s.log.Next() {
 		return
 	}
-	s.addHole(streamlog.Range{From: s.log.Next(), To: next}, monotime.Never)
-	s.log.ExtendTo(now, next)
-	s.positionedAt = now
 	for _, upstream := range s.upstreams {
 		if upstream.isSubscribed {
-			s.sendPosition(now, upstream)
+			s.sendPosition(now, upstream, false)
 		}
 	}
 }

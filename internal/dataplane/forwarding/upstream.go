@@ -26,6 +26,8 @@ type upstream struct {
 	epoch      wire.Epoch
 	next       uint64
 	receivedAt monotime.Time
+	// start is where the latest replay from the peer began.
+	start uint64
 	// floor is the sequence below which the peer has reported the packets expired.
 	floor uint64
 	synchronization
@@ -85,7 +87,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		if s.output == nil && id.Sequence-next > smallHoleSize && isAfterOutage {
 			dueAt = monotime.Never
 		}
-		s.addHole(streamlog.Range{From: next, To: id.Sequence}, dueAt)
+		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)
+		s.addHole(streamlog.Range{From: next, To: firstNeeded}, monotime.Never)
+		s.addHole(streamlog.Range{From: firstNeeded, To: id.Sequence}, dueAt)
 	}
 	upstream.receivedAt, s.receivedAt, s.positionedAt = now, now, now
 	return upstream
@@ -113,7 +117,7 @@ func (s *Stream) clearEpoch() {
 	s.keys = streamkey.Ring{}
 	s.repair.holes, s.repair.floor = nil, 0
 	for _, upstream := range s.upstreams {
-		upstream.next, upstream.floor, upstream.synchronization = 0, 0, synchronization{}
+		upstream.next, upstream.start, upstream.floor, upstream.synchronization = 0, 0, 0, synchronization{}
 	}
 	s.clearMarkers()
 }

@@ -35,7 +35,7 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameSubscribeAck:  subscribeAckSize,
 	FrameRepairRequest: repairRequestSize,
 	FrameExpired:       packetIDEnd,
-	FramePosition:      packetIDEnd,
+	FramePosition:      positionSize,
 	FrameSynchronized:  packetIDEnd,
 }
 

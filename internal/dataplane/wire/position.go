@@ -1,20 +1,28 @@
 package wire
 
+const positionSize = packetIDEnd + 1
+
 // Position tells a parent that the child needs no packet before Next, because it has them from another parent.
 type Position struct {
 	Next PacketID
+	// NeedsConfirmation asks for a Synchronized.
+	NeedsConfirmation bool
 }
 
 // Append appends the encoded frame to buffer.
 func (p Position) Append(buffer []byte) []byte {
-	return p.Next.append(buffer, FramePosition, packetIDEnd)
+	return append(p.Next.append(buffer, FramePosition, positionSize), encodeBool(p.NeedsConfirmation))
 }
 
 // ParsePosition decodes a Position frame.
-func ParsePosition(frame []byte) Position { return Position{Next: parsePacketID(frame)} }
+func ParsePosition(frame []byte) Position {
+	return Position{Next: parsePacketID(frame), NeedsConfirmation: frame[packetIDEnd] != 0}
+}
 
-// Synchronized answers a Position if the parent has no backlog for that child from Next on.
-type Synchronized Position
+// Synchronized confirms the Position with the same Next: no link from the source to the child has a backlog.
+type Synchronized struct {
+	Next PacketID
+}
 
 // Append appends the encoded frame to buffer.
 func (s Synchronized) Append(buffer []byte) []byte {
@@ -22,4 +30,4 @@ func (s Synchronized) Append(buffer []byte) []byte {
 }
 
 // ParseSynchronized decodes a Synchronized frame.
-func ParseSynchronized(frame []byte) Synchronized { return Synchronized(ParsePosition(frame)) }
+func ParseSynchronized(frame []byte) Synchronized { return Synchronized{Next: parsePacketID(frame)} }

@@ -20,7 +20,7 @@ var (
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true},
 		Expired{Floor: sampleID},
 		Table("opaque"),
-		Position{Next: sampleID},
+		Position{Next: sampleID, NeedsConfirmation: true},
 		Synchronized{Next: sampleID},
 	}
 )
