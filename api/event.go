@@ -17,6 +17,8 @@ const (
 	EventNodeUp               EventKind = "node-up"
 	EventLinkDown             EventKind = "link-down"
 	EventLinkUp               EventKind = "link-up"
+	EventLinkDegraded         EventKind = "link-degraded"
+	EventLinkDegradeEnded     EventKind = "link-degrade-ended"
 	EventFailover             EventKind = "failover"
 	EventReversion            EventKind = "reversion"
 	EventDrained              EventKind = "drained"

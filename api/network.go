@@ -35,9 +35,11 @@ type Link struct {
 	DownReason string `json:"down_reason,omitempty"`
 	// DownDetail describes what keeps the link down, if one of its nodes knows.
 	DownDetail string `json:"down_detail,omitempty"`
-	Drained    bool   `json:"drained"`
-	AToB       Arc    `json:"a_to_b"`
-	BToA       Arc    `json:"b_to_a"`
+	// DegradeReason is "peer-late", "delay" or "loss" while the link is up but does not deliver in time.
+	DegradeReason string `json:"degrade_reason,omitempty"`
+	Drained       bool   `json:"drained"`
+	AToB          Arc    `json:"a_to_b"`
+	BToA          Arc    `json:"b_to_a"`
 }
 
 // Arc is one direction of a link. Every rate is in bit/s on the wire.

@@ -38,6 +38,9 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 	table := newTextTable(output, "LINK", "TO", "STATE", "DELAY MS", "CAPACITY", "PRIMARY", "SPARE", "FREE", "RESERVED", "MEASURED")
 	for _, link := range list.Links {
 		state := appendCause(string(link.State), link.DownReason)
+		if link.DegradeReason != "" {
+			state = appendCause("degraded", link.DegradeReason)
+		}
 		if link.Drained {
 			state += ", drained"
 		}

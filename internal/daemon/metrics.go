@@ -70,6 +70,8 @@ func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
 func writeLinkMetrics(metrics chan<- prometheus.Metric, link forwarding.LinkStatus) {
 	samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"peer": link.Peer}}
 	samples.writeFlag("node_link_up", "Whether the link is up.", link.Up)
+	samples.writeFlag("node_link_degraded", "Whether the traffic from the peer is degraded.", link.DegradeReason != "")
+	samples.writeCounter("node_link_degrades_total", "Degrades of the traffic from the peer.", float64(link.DegradeCount))
 	samples.writeGauge("node_link_round_trip_seconds", "Smoothed round-trip time.", link.RoundTrip.Seconds())
 	samples.writeCounter("node_link_sent_bytes_total", "Bytes sent, with all headers.", float64(link.SentBytes))
 	samples.writeCounter("node_link_received_bytes_total", "Authenticated bytes received, with all headers.", float64(link.ReceivedBytes))

@@ -74,9 +74,15 @@ func TestASlowRelayOrLinkIsAFailure(t *testing.T) {
 			if latency, limit := network.TakeExtremes().Latency, time.Duration(test.delayMs+60)*time.Millisecond; latency > limit {
 				t.Errorf("latency is %v during the degrade, expected at most %v", latency, limit)
 			}
+			if recorded := network.State().ListDegradedLinks(); !slices.Contains(recorded, "a1:a2") {
+				t.Errorf("the manager has recorded %q as degraded, expected a1:a2 among them", recorded)
+			}
 			network.SetSlowdown("a1", Slowdown{})
 			network.SetLinkConditions("a1", "a2", wan.Conditions{})
 			network.Run(12 * time.Second)
+			if recorded := network.State().ListDegradedLinks(); len(recorded) > 0 {
+				t.Errorf("the manager still has %q as degraded", recorded)
+			}
 			*events = slices.DeleteFunc(*events, func(event string) bool { return !strings.HasPrefix(event, "a2 ") })
 			if expected := []string{"a2 link-degraded a1", "a2 link-restored a1"}; !slices.Equal(*events, expected) {
 				t.Errorf("events are %q, expected %q", *events, expected)

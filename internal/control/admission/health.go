@@ -32,6 +32,7 @@ type linkHealth struct {
 	state      api.Health
 	downReason string
 	downDetail string
+	degrade    degrade
 	// isStarting is true for a link that has never been up, and does not count as down yet.
 	isStarting bool
 }
@@ -96,8 +97,10 @@ func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record 
 		switch link := &h.links[arc.Link()]; {
 		case isStarting && now.Sub(since) < linkStartTimeout:
 			link.isStarting = true
-		case reported.Up && link.state == api.HealthUnknown:
-			link.state = api.HealthUp
+		case reported.Up && link.state != api.HealthDown:
+			if link.state = api.HealthUp; reported.DegradeReason != "" {
+				link.degrade = degrade{arc: arc, reason: reported.DegradeReason}
+			}
 		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down" || (reported.DownDetail != "" && link.downReason != "revoked")):
 			// The end that detected the fault knows its cause.
 			*link = linkHealth{state: api.HealthDown, downReason: reported.DownReason, downDetail: reported.DownDetail}

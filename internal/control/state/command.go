@@ -30,8 +30,9 @@ type Command struct {
 	// Credentials supersedes RevokeNode and RevokeToken, which only the logs of earlier releases hold.
 	Credentials *CredentialChange `json:"credentials,omitempty"`
 
-	Streams []StreamChange `json:"streams,omitempty"`
-	Outage  *OutageChange  `json:"outage,omitempty"`
+	Streams  []StreamChange `json:"streams,omitempty"`
+	Outage   *OutageChange  `json:"outage,omitempty"`
+	Degrades *DegradeChange `json:"degrades,omitempty"`
 	// SkipEventsTo makes the sequence number of the next event exceed it.
 	SkipEventsTo uint64 `json:"skip_events_to,omitempty"`
 	// Events get their sequence numbers on apply.
@@ -53,6 +54,11 @@ type StreamChange struct {
 	Confirm bool `json:"confirm,omitempty"`
 	// ReplanRefusal sets Stream.ReplanRefusal. A new generation or a new drain clears it.
 	ReplanRefusal string `json:"replan_refusal,omitempty"`
+}
+
+// DegradeChange replaces the record of the links that are degraded.
+type DegradeChange struct {
+	Links []string `json:"links,omitempty"`
 }
 
 // OutageChange replaces the record of what is down.

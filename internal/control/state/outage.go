@@ -93,7 +93,13 @@ func (s *State) reindexDrains() {
 	s.metadata.Drains = drains
 }
 
+// ListDegradedLinks returns the ids of the links that are recorded as degraded.
+func (s *State) ListDegradedLinks() []string { return s.metadata.DegradedLinks }
+
 func (s *State) applyOutage(command *Command) error {
+	if command.Degrades != nil {
+		s.metadata.DegradedLinks = command.Degrades.Links
+	}
 	if command.Outage == nil {
 		return nil
 	}

@@ -52,6 +52,7 @@ type metadata struct {
 	LastStreamNumber uint32            `json:"last_stream_number"`
 	ReleaseCount     uint64            `json:"release_count"`
 	Down             []string          `json:"down,omitempty"`
+	DegradedLinks    []string          `json:"degraded_links,omitempty"`
 	Drains           []Drain           `json:"drains,omitempty"`
 	RevokedNodes     []string          `json:"revoked_nodes,omitempty"`
 	Tokens           []Token           `json:"tokens,omitempty"`

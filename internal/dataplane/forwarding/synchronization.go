@@ -23,7 +23,7 @@ type synchronization struct {
 	// needsSynchronization is set while a route waits for the upstream's confirmation.
 	needsSynchronization bool
 	// expectedNext is the node's position at comparedAt. The upstream lags if it has not reached it one interval later.
-	expectedNext               uint64
+	expectedNext                        uint64
 	comparedAt, confirmationRequestedAt monotime.Time
 	// sentNext is the latest position sent, and confirmedNext the highest that the upstream has confirmed.
 	sentNext, confirmedNext uint64

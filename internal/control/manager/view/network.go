@@ -13,7 +13,7 @@ func (v View) ListLinks() []api.Link {
 		index := topology.LinkIndex(offset)
 		link := api.Link{ID: graph.LinkID(index), TopologyLink: configured}
 		link.State, link.DownReason = v.health.GetLinkHealth(index)
-		link.DownDetail = v.health.GetLinkDownDetail(index)
+		link.DownDetail, link.DegradeReason = v.health.GetLinkDownDetail(index), v.health.GetDegradeReason(index)
 		link.Drained = v.State.IsDrained(link.ID)
 		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
 		links[offset] = link

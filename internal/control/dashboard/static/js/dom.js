@@ -7,7 +7,7 @@ import { selectTarget } from "./selection.js";
 const statesBySeverity = {
   healthy: ["up", "on-air", "active", "primary", "both", "node-up", "link-up", "reversion"],
   warning: ["installing", "backup", "drained", "exposed", "warning", "failover", "stream-refused"],
-  failed: ["down", "lost", "failed", "none", "revoked", "node-down", "link-down", "change-abandoned"],
+  failed: ["down", "lost", "failed", "none", "revoked", "node-down", "link-down", "link-degraded", "change-abandoned"],
 };
 
 /**

@@ -1,0 +1,70 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// degrade describes one direction of a link that is up but does not deliver in time.
+type degrade struct {
+	arc    topology.ArcIndex
+	reason string
+}
+
+// GetDegradeReason returns why a link that is up does not deliver in time, or "".
+func (h *Health) GetDegradeReason(link topology.LinkIndex) string {
+	return h.links[link].degrade.reason
+}
+
+// listDegradedIDs returns the links that are degraded. Where reports are missing, it follows the committed state.
+func (h *Health) listDegradedIDs(committed []string) (ids []string) {
+	for index, link := range h.links {
+		if link.degrade.reason == "" && link.state != api.HealthUnknown {
+			continue
+		}
+		if id := h.graph.LinkID(topology.LinkIndex(index)); link.degrade.reason != "" || slices.Contains(committed, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// recordDegrades commits which links are degraded, so that each degrade has one event at its
+// start and one at its end, whichever manager leads. The nodes have already failed over.
+type recordDegrades struct {
+	health *Health
+}
+
+func (r recordDegrades) decide(in Input) (Decision, error) {
+	graph, committed := r.health.graph, in.State.ListDegradedLinks()
+	degraded := r.health.listDegradedIDs(committed)
+	if slices.Equal(degraded, committed) {
+		return Decision{}, nil
+	}
+	command := &state.Command{Degrades: &state.DegradeChange{Links: degraded}}
+	for _, id := range subtractIDs(degraded, committed) {
+		link, _ := graph.FindLink(id)
+		started := r.health.links[link].degrade
+		ends := graph.Arc(started.arc)
+		command.Events = append(command.Events, in.newEvent(api.EventLinkDegraded, id, "from %s to %s, reason %.40q; streams whose primary tree crosses it: %d",
+			graph.NodeID(ends.From), graph.NodeID(ends.To), started.reason, countDetouredStreams(in.State, id)))
+	}
+	for _, id := range subtractIDs(committed, degraded) {
+		message := "no longer degraded"
+		if link, found := graph.FindLink(id); found && r.health.links[link].state == api.HealthDown {
+			message += ", but down"
+		}
+		command.Events = append(command.Events, in.newEvent(api.EventLinkDegradeEnded, id, "%s", message))
+	}
+	return Decision{Command: command}, nil
+}
+
+func stepDegrades(applied *state.State, health *Health) []Request {
+	if committed := applied.ListDegradedLinks(); slices.Equal(health.listDegradedIDs(committed), committed) {
+		return nil
+	}
+	return []Request{recordDegrades{health: health}}
+}
