@@ -51,14 +51,14 @@ func TestEitherEndStartsAndRenewsTheSession(t *testing.T) {
 
 func TestSimultaneousRekeysWithNewStaticKeysLoseNothing(t *testing.T) {
 	l := newTestLink(t)
-	for offset := range 4 * testDelay / time.Millisecond {
+	for offset := time.Duration(0); offset < 4*testDelay; offset += time.Millisecond {
 		startedAt := l.now
 		for index, end := range l.ends {
-			end.endpoint.config.Identity, end.rekeyAt = newTestIdentity(byte(offset), testIDs[index]), l.now.Add(testDelay)
+			end.endpoint.config.Identity, end.rekeyAt = newTestIdentity(byte(offset.Milliseconds()), testIDs[index]), l.now.Add(testDelay)
 		}
-		l.ends[1].rekeyAt = l.ends[1].rekeyAt.Add(offset * time.Millisecond)
+		l.ends[1].rekeyAt = l.ends[1].rekeyAt.Add(offset)
 		if l.expectNoLoss(100 * time.Millisecond); min(l.ends[0].keys.current.createdAt, l.ends[1].keys.current.createdAt) < startedAt {
-			t.Fatalf("an end kept its key when the handshakes started %d ms apart", offset)
+			t.Fatalf("an end kept its key when the handshakes started %v apart", offset)
 		}
 	}
 }
