@@ -26,7 +26,7 @@ const (
 	Path = "/native/stream"
 	// Protocol is the value of the Upgrade header. It carries the protocol's version.
 	Protocol = "treecast/1"
-	// CreditHeader, with any value, asks the gateway for FrameCredit. The gateway agrees by repeating it.
+	// CreditHeader with any value asks the gateway for FrameCredit. The gateway agrees by repeating it.
 	CreditHeader = "Treecast-Credit"
 
 	creditSize = 8

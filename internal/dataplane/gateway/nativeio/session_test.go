@@ -30,7 +30,10 @@ func TestAuthorizerClosesOnlyRefusedConnections(t *testing.T) {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil))
 		ticket := must.Get(manager.SignTicket(grant, time.Now().Add(time.Hour)))
 		request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {native.Protocol}, "Authorization": {"Bearer " + ticket}}
-		response := must.Get(server.Client().Do(request))
+		response, err := server.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		t.Cleanup(func() { _ = response.Body.Close() })
 		return response.StatusCode, response.Body
 	}
