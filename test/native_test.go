@@ -67,6 +67,11 @@ type nativeStream struct {
 func startNativeStream(t testing.TB, cluster *harness.Cluster, rateMbps float64) nativeStream {
 	t.Helper()
 	cluster.CreateStream("native", newEastSpec(rateMbps, ""))
+	return openNativeStream(t, cluster)
+}
+
+func openNativeStream(t testing.TB, cluster *harness.Cluster) nativeStream {
+	t.Helper()
 	receiver, err := cluster.Client.OpenReceiver(t.Context(), "native", "")
 	if err != nil {
 		t.Fatal(err)
@@ -127,8 +132,26 @@ func TestNativeReceiverSeesEveryDiscontinuity(t *testing.T) {
 	cluster.ApplyFault("kill", "east")
 	cluster.ApplyFault("restart", "east")
 	stream.expectNext("discontinuity (reconnect)")
+
+	// The restarted gateway may join the stream before or after the client reconnects.
+	// A receiver that opens between two messages has no such race.
+	cluster.WaitUntilHealthy()
+	waitForStream(t, cluster, "native", "is joined again", func(s api.Stream) bool { return s.ReceiverStatus["east"].DiscontinuityCount == 1 })
+	sender := stream.openAndSend("fourth")
+	if message, err := stream.receiver.Receive(); string(message) != "fourth" {
+		if err == nil || err.Error() != "discontinuity (join)" {
+			t.Fatalf("got message %q and error %v, expected the message or a join", message, err)
+		}
+		stream.expectNext("fourth")
+	}
+	stream = openNativeStream(t, cluster)
+	if err := sender.Send([]byte("fifth")); err != nil {
+		t.Fatal(err)
+	}
 	stream.expectNext("discontinuity (join)")
+	stream.expectNext("fifth")
 	cluster.RunCommand("stream", "delete", "native")
+	stream.expectNext("discontinuity (sender-abort)")
 	stream.expectNext("does not exist")
 }
 

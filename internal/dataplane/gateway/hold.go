@@ -96,6 +96,10 @@ func (s *source) releaseHeld() {
 }
 
 func (r *receiver) releaseHeld(now monotime.Time) {
+	// This step opens the outputs that were added during the hold, so that they miss nothing.
+	r.onlyFlushes = false
+	r.activate()
+	r.step(now)
 	if r.held.hasGap {
 		// The dropped records may have included a restart of the source.
 		r.held.hasGap = false
@@ -109,6 +113,4 @@ func (r *receiver) releaseHeld(now monotime.Time) {
 			r.Skip(now, discontinuity)
 		}
 	}
-	r.onlyFlushes = false // outputs may have waited to open
-	r.activate()
 }

@@ -25,6 +25,19 @@ func TestHeldGatewayOpensNothing(t *testing.T) {
 	}
 }
 
+func TestOutputThatOpensAfterAHoldGetsTheHeldMessages(t *testing.T) {
+	p := newPair(t, 0)
+	p.receiver.entry.Output.URLs = nil
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.receiver.gateway.SetHeld(p.now, true)
+	p.receiver.entry.Output.URLs = []string{timedURL, directURL}
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.send(rateBps, 100*time.Millisecond, 1316)
+	p.receiver.gateway.SetHeld(p.now, false)
+	p.advance(time.Second)
+	p.expectAllDelivered(timedURL, directURL)
+}
+
 func TestHeldInputEntersOnlyAnUnchangedStream(t *testing.T) {
 	const heldCount = 100
 	holds := map[string]func(*pair){
