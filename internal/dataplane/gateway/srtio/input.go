@@ -40,7 +40,7 @@ func (i *input) shareStreamInfo() {
 
 func (i *input) computeBufferLimit(latency time.Duration) int {
 	latency = min(latency, max(maxLatency, i.service.address.SRT.ReceiveLatency))
-	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeBufferSize(latency)
+	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeQueueLimit(latency)
 }
 
 func (i *input) servePeer(ctx context.Context, peer string, connect func() (*connection, error)) error {
