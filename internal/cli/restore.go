@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-broadcast/treecast/internal/control/manager"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -19,8 +21,9 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Restore the managers' state from a backup",
 		Long: `Start a new cluster epoch with the state in a backup. Changes made after the
-backup are lost. Stop every manager, run this on one of them, and then start all
-the managers that its node.json lists. Relays and gateways keep running.`,
+backup are lost, except the revocations that any running node knows. Stop every
+manager, run this on one of them, and then start all the managers that its node.json
+lists. Relays and gateways keep running.`,
 		Example: "  treecast restore --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager treecast.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -72,6 +75,7 @@ type recoveryFlags struct {
 
 type recoveryResult struct {
 	replica.RecoveryResult
+	manager.EpochSummary
 	StreamCount int      `json:"stream_count"`
 	Managers    []string `json:"managers"`
 }
@@ -89,9 +93,14 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 		return err
 	}
 	recovered := store.New()
+	var summary manager.EpochSummary
 	epoch, err := start(replica.Recovery{
 		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch,
 		ClientTLS: func(peerID string) *tls.Config { return credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		Prepare: func(ctx context.Context, epoch uint64) (err error) {
+			summary, err = manager.PrepareEpoch(ctx, recovered, credentials, node.Managers, epoch)
+			return err
+		},
 	})
 	if err != nil {
 		return err
@@ -101,13 +110,22 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	}
 	result := recoveryResult{
 		RecoveryResult: epoch,
+		EpochSummary:   summary,
 		StreamCount:    len(recovered.Load().ListStreams()),
 		Managers:       collectManagerIDs(node.Managers),
 	}
 	if f.isJSON {
 		return writeJSON(cmd.OutOrStdout(), result)
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Epoch %d starts with %d streams. The previous storage is in %s.\nNow start %s.\n",
-		result.Epoch, result.StreamCount, result.ArchiveDirectory, formatIDList(result.Managers))
+	_, err = fmt.Fprint(cmd.OutOrStdout(), result.formatText())
 	return err
+}
+
+func (r recoveryResult) formatText() string {
+	text := fmt.Sprintf("Epoch %d starts with %d streams. The previous storage is in %s.\n%d nodes responded, and added %d revocations.\n",
+		r.Epoch, r.StreamCount, r.ArchiveDirectory, r.RespondingNodeCount, r.RecoveredRevocationCount)
+	if r.AdminToken != "" {
+		text += "Each admin token is revoked or expires. Save this new one, which cannot be read again: " + r.AdminToken + "\n"
+	}
+	return text + "Now start " + formatIDList(r.Managers) + ".\n"
 }

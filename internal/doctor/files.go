@@ -9,13 +9,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-const (
-	renewalPeriod = 30 * 24 * time.Hour
-	minFreeMiB    = 1024
-)
+const minFreeMiB = 1024
 
 func checkKeyMode(keyFile string) Finding {
 	const check = "private key"
@@ -38,7 +36,7 @@ func checkValidity(certificateFile string, now time.Time) Finding {
 	case now.Before(certificate.NotBefore):
 		return newFinding(check, Failed, "valid from %s, but the clock of this host reads %s",
 			certificate.NotBefore.Format(time.RFC3339), now.Format(time.RFC3339))
-	case certificate.NotAfter.Sub(now) < renewalPeriod:
+	case certificate.NotAfter.Sub(now) < api.CertificateWarningPeriod:
 		return newFinding(check, Warning, "expires on %s; run 'treecast renew'", certificate.NotAfter.Format(time.DateOnly))
 	default:
 		return newFinding(check, Passed, "valid until %s", certificate.NotAfter.Format(time.DateOnly))
