@@ -14,7 +14,9 @@ import (
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -53,8 +55,11 @@ func TestDeploymentPage(t *testing.T) {
 
 	n.runSection("Restart every node in turn")
 	checkRenewal(n)
-	checkRestore(n, deployment.Managers)
-	checkAlertMetricsExist(n, deployment.Managers)
+	checkRotation(n)
+	checkManagerRevocation(n)
+	remainingManagers := deployment.Managers[:2]
+	checkRestore(n, remainingManagers)
+	checkAlertMetricsExist(n, remainingManagers)
 	video.waitForDelivery()
 	video.stopAndVerify()
 	checkDoctorFindsSmallMTU(n)
@@ -81,17 +86,67 @@ func checkRenewal(n *network) {
 	harness.WaitUntil(n.t, "the gateway uses its new certificate", func() bool { return n.runScript(readExpiry) != oldExpiry })
 }
 
+// expectManagerAccess connects to a manager, a relay and a gateway with the manager's key in bundleDirectory.
+func expectManagerAccess(n *network, bundleDirectory string, isExpected bool) {
+	n.t.Helper()
+	const request = `curl -s -o /dev/null -w '%%{http_code}' --noproxy '*' --cacert cluster/ca.crt --cert %[1]s/node.crt --key %[1]s/node.key \
+		--connect-to ::%[2]s https://%[3]s || true`
+	for id, address := range map[string]string{"manager-1": "192.0.2.11:7400", "nyc": "192.0.2.21:7402", "studio": "192.0.2.31:7402"} {
+		harness.WaitUntil(n.t, fmt.Sprintf("access to %s with %s is %v", id, bundleDirectory, isExpected), func() bool {
+			status := n.runScript(fmt.Sprintf(request, bundleDirectory, address, pki.FormatServerName(id)+nodeapi.CredentialsPath))
+			return (status == "200") == isExpected
+		})
+	}
+}
+
+func checkRotation(n *network) {
+	n.runScript("cp -r cluster previous")
+	expectManagerAccess(n, "previous/nodes/manager-3", true)
+	n.runSection("Replace the certificate authority")
+	expectManagerAccess(n, "previous/nodes/manager-3", false)
+}
+
+func checkManagerRevocation(n *network) {
+	expectManagerAccess(n, "cluster/nodes/manager-3", true)
+	n.runSection("Revoke a manager")
+	expectManagerAccess(n, "cluster/nodes/manager-3", false)
+	expectManagerAccess(n, "cluster/nodes/manager-2", true)
+}
+
 func checkRestore(n *network, managers []api.TopologyManager) {
 	expected := listStreams(n)
+	n.runScript("treecast token create contractor > contractor.token")
 	n.runSection("Back up the managers")
+	n.runScript(`treecast events --follow --timeout 5m > events.log 2>&1 &
+		treecast token revoke contractor
+		for number in 1 2 3 4 5 6 7 8; do treecast token create undone-$number; done`)
+	waitForEvent(n, "undone-8")
 	startManagerHosts(n, managers)
+	checkRestartWithoutManagers(n)
 	n.runSection("Restore into new managers")
+	expectManagerAccess(n, "cluster/nodes/manager-3", false)
+	if output := n.runScript("! treecast status --token-file contractor.token"); !strings.Contains(output, "revoked") {
+		n.t.Errorf("a token that was revoked after the backup fails with %q", output)
+	}
 	hasEqualSpec := func(a, b api.Stream) bool { return a.ID == b.ID && reflect.DeepEqual(a.StreamSpec, b.StreamSpec) }
 	if actual := listStreams(n); len(actual) != 2 || !slices.EqualFunc(actual, expected, hasEqualSpec) {
 		n.t.Errorf("restored streams are %+v, expected %+v", actual, expected)
 	}
 	// A new stream becomes active only if the running nodes follow the restored managers.
 	n.runScript("treecast stream create sport --source studio --receivers affiliate --rate-mbps 4 --wait")
+	waitForEvent(n, "sport")
+}
+
+// checkRestartWithoutManagers shows that the saved tables and new link handshakes work with the replaced keys.
+func checkRestartWithoutManagers(n *network) {
+	n.runScript("ssh root@nyc systemctl restart treecast@relay")
+	harness.WaitUntil(n.t, "the relay is ready", func() bool {
+		return n.runScript("curl -s --noproxy '*' http://192.0.2.21:7410/readyz || true") == "ok\n"
+	})
+}
+
+func waitForEvent(n *network, subject string) {
+	harness.WaitUntil(n.t, "events --follow prints "+subject, func() bool { return strings.Contains(n.runScript("cat events.log"), subject) })
 }
 
 func checkAlertMetricsExist(n *network, managers []api.TopologyManager) {
