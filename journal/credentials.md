@@ -30,4 +30,5 @@ certificate that does not verify leaves the old one in use.
 ## Not built
 
 - Automatic renewal. It needs the CA key online, on the managers.
-- Rotation of the CA, and revocation of a manager's certificate. Both need new bundles everywhere.
+
+Rotation of the CA and revocation of a manager came later, and needed the callback after all: see [revocation.md](revocation.md).
