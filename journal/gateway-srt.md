@@ -1,44 +1,82 @@
-# Gateway: SRT on gosrt v0.14.0
+# Gateway: SRT on gosrt
 
-v0.14.0 is the newest version that the module proxy offers. Reading its source gave this list.
-"Shown" means that a test fails when the guard is removed.
+## Problem
 
-| Behaviour of gosrt | Guard |
+On gosrt v0.14.0 the driver read three unexported fields, blocked the library through its logger, and
+guarded its parser with a socket filter. Real peers still failed. Against srt-live-transmit 1.5.1:
+
+- `tlpktdrop=0`, `nakreport=0` and `tsbpdmode=0` never connected, in any of the four roles.
+- A caller never connected over a 600 ms round trip, and no role survived a lost response.
+- With `mss=1300`, each 1,316-byte message arrived as two.
+- A closed output lost its last latency of messages.
+
+## What the upgrade to v0.19.0 gave
+
+| Behaviour of v0.14.0 | In v0.19.0 |
 | --- | --- |
-| The receive buffer has no bound. A peer whose timestamps jump ahead fills it | A monitor closes that connection at a limit that follows the rate and latency |
-| On Linux an oversized datagram is truncated and then parsed. It did not stop the listener | A socket filter drops it (shown) |
-| A handshake with a segment size below 44 is rejected without a `return`, and its payload size wraps to 4 GiB | The same filter |
-| It sets `SO_REUSEADDR`, so a second listener binds a port that is in use | The option is cleared before the bind (shown) |
-| A peer's shutdown discards the packets that wait for their latency: the last 120 ms of a programme | A logger hook holds the shutdown until they are read (shown) |
-| The dialer discards the same packets on an ICMP refusal, and keeps the default socket buffer | See below |
-| It delivers on a 10 ms tick | Ingest times come from the packets' delivery timestamps |
-| `Write` returns `io.EOF` both for a full queue and for a closed connection | Retry until the connection's context ends |
-| A caller never repeats its handshake | A short timeout, then a new dial |
-| It drops what exceeds its read queue of 1,024 packets | None. The loss is counted in `socket_drop_count` |
+| Truncates and parses an oversized datagram; a tiny MSS wraps to 4 GiB | Fixed. The socket filter is gone |
+| A caller keeps the default socket buffer | Fixed |
+| `Write` returns `io.EOF` for a full queue, and repeats bytes afterwards | Fixed. The retry loop is gone |
+| Wrong key on a retransmission, a plaintext downgrade, a listener's panic | Fixed, by its changelog |
+| A listener ignores a repeated conclusion | Fixed |
+| No bound on the receive buffer | One bound for each listener. Our monitor stays: it follows the stream's rate, and makes a peer whose clock has jumped connect again |
+| Requires optional flags; sends each request once; hides some rejections | Unchanged |
+| Discards waiting packets on a shutdown or an ICMP error | Unchanged |
+| Sends each packet as a whole message | Unchanged |
 
-## The caller's socket
+## Options for the rest
 
-The API gives no access to it. The first design (840d804) stayed within the API by dialling through a
-loopback UDP proxy. That made the caller input the slowest kind. On a busy two-core machine it also lost
-most of a 200 Mbit/s stream, and `perf` showed retransmission (`handleNAK`) at 3.8% of all samples: the
-proxy's inner hop still ended in gosrt's small buffer. The guess that a large outer buffer would be
-enough was wrong.
+Reflection cannot change a handshake, and the library accepts no socket of ours. A fork would be an
+SRT implementation to maintain, and libsrt needs cgo. A UDP proxy on loopback sees every datagram
+through the public API alone, so it replaces the reflection and the logger hook too.
 
-632701f removed the proxy and reads three unexported fields by reflection. An upgrade that renames one
-fails every caller test. Caller input in Gbit/s for each core, three alternating runs on 32 cores:
+An earlier proxy, for callers only (840d804), had lost to reflection (632701f): 0.30 to 0.33 against 0.43
+to 0.45 Gbit/s for each core, and heavy loss in gosrt's small socket buffer. The upgrade removes the
+loss. The cost remains. `BenchmarkEndpoints` at 200 Mbit/s, three alternating runs on 32 cores, in Gbit/s
+for each core of the whole gateway:
 
-| Stream | Proxy | Direct |
+| | `c0872c7` | With the proxy |
 | --- | --- | --- |
-| 200 Mbit/s | 0.30, 0.33, 0.30 | 0.43, 0.45, 0.45 |
-| 50 Mbit/s | 0.22, 0.25, 0.24 | 0.29, 0.28, 0.31 |
+| Listening input | 0.40, 0.44, 0.45 | 0.35, 0.32, 0.32 |
+| Listening output | 0.42, 0.45, 0.47 | 0.33, 0.31, 0.32 |
+| Calling input | 0.44, 0.47, 0.49 | 0.33, 0.34, 0.33 |
+| Calling output | 0.47, 0.57, 0.52 | 0.32, 0.33, 0.32 |
+| UDP input, as a control | 1.54, 1.75, 1.61 | 1.18, 1.21, 1.21 |
+
+The control shows that other changes between the two commits cost 0.2 core-seconds for each gigabit.
+That leaves 0.6 to 1.0 for the proxy and the upgrade together, which were not measured apart: at most
+0.02 cores for a 20 Mbit/s stream. An encoder that cannot connect is worse. The proxy does not batch yet.
+
+## A message in several packets
+
+An input joins the packets by their position flags. For an output, the first design marked them as
+SRT's specification says: first, middle, last. That works until SRT fails to recover one part.
+
+| Design | libsrt 1.5.1 after one unrecovered part |
+| --- | --- |
+| Flags as specified | Delivers nothing more (20 s observed), and stays connected |
+| The same, with drop requests by message and by sequence number after the latency | The same. The guess that SRT's own mechanism would clear the buffer was wrong |
+| Disconnect a stalled peer | Not built: one lost packet would end the decoder's connection |
+| Every part has the flag "first", and a missing end is replaced by one byte | Goes on, with one truncated message. Chosen |
+
+The second design is in "Connect SRT peers through a handshake-correcting proxy", and "Keep a libsrt
+receiver running after a lost message part" removes it. libsrt reads from a packet with the flag "first"
+to one with "last", so the chosen flags still join the parts, and a part without its predecessor is
+valid. Parts are multiples of 188 bytes, so that a decoder can use such a part. A missing end stalls the
+peer until gosrt gives the packet up, after the latency or 1 s, whichever is longer.
+
+## Stream ids
+
+A listener compared only the key `r`, so `#!::unit=1,name=cam1` required nothing. It now requires every
+key. An empty value, a repeated option and `?pkt_size=1316?streamid=a` also removed a restriction
+silently. Only the manager refuses those, and only in a new URL, so that stored streams stay on air.
+
+No pattern tells a stream key from a camera's name. So viewers see no stream id, and operators, who must
+configure the encoder, see only short names.
 
 ## What is left
 
-SRT still costs about four to five times as much as UDP. In a profile of the whole cluster, the Go
-scheduler took 17%, one `sendmsg` a packet 7%, one `recvmsg` a packet 4%, and SRT's cipher 3%. Each
-received packet crosses five goroutines. Batching would need a fork of the library.
-
-With other work keeping two cores at a load of 14, the 200 Mbit/s benchmark still lost 13 to 53% over SRT,
-mostly between the output and the test's own gosrt receiver. UDP and the native protocol lost nothing. The
-likely cause is the read queue, which a stall of 54 ms fills at that rate. This was not confirmed.
-On an idle machine nothing was lost.
+- SRT costs about four times as much CPU time as UDP: one system call for each packet on each hop.
+- gosrt drops what exceeds its read queue of 1,024 packets, which a stall of 54 ms fills at 200 Mbit/s.
+  The loss is counted in `socket_drop_count`.
+- gosrt has no rendezvous mode and refuses peers of SRT 1.3.0 to 1.4.0. Both refusals name the cause.

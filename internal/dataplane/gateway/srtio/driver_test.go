@@ -192,6 +192,19 @@ func TestListenerReopensAfterFailedAccept(t *testing.T) {
 	receiver.ExpectMessages("message")
 }
 
+func TestListenerReopensOnRecreatedInterface(t *testing.T) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
+		return
+	}
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
+	f := fixture{t, newFixture(t).driver, "192.0.2.1:9000"}
+	receiver := f.openInput("mode=listener&bindtodevice=lan0")
+	gatewaytest.RunIPCommands(t, "link delete lan0")
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
+	f.waitForConnections(f.openOutput(""), 1).WriteMessages("message")
+	receiver.ExpectMessages("message")
+}
+
 func TestWildcardListenerRepliesFromCalledAddress(t *testing.T) {
 	for _, hosts := range [][2]string{{"0.0.0.0", "127.0.0.9"}, {"", "127.0.0.9"}, {"", "[::1]"}} {
 		driver, port := newFixture(t).driver, gatewaytest.FindFreePort(t)

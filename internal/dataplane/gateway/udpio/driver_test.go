@@ -67,6 +67,9 @@ func TestSocketBufferIsReadBackAndKernelDropsAreCounted(t *testing.T) {
 		dropCount := int(receiver.PollStatus().SocketDropCount)
 		return dropCount > 0 && dropCount+len(receiver.Messages) == sentCount
 	})
+	if len(receiver.LossIndices) == 0 || !strings.HasPrefix(receiver.Messages[receiver.LossIndices[0]], "carries") {
+		t.Errorf("losses are at %v, expected one behind the last message of the burst", receiver.LossIndices)
+	}
 	if size := receiver.PollStatus().SocketBufferBytes; size != 16384 {
 		t.Errorf("SocketBufferBytes is %d, expected 16384", size)
 	}

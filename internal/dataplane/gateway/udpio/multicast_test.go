@@ -4,11 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
-	"os/exec"
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -43,52 +39,11 @@ func TestGroupsOnOnePortStaySeparate(t *testing.T) {
 	expectSeparateGroups(t, "udp://232.255.77.%d:%d?localaddr=127.0.0.1", "&sources=127.0.0.1")
 }
 
-// enterNetworkNamespace runs the test again in a new network namespace, and returns true only there.
-func enterNetworkNamespace(t *testing.T) bool {
-	t.Helper()
-	const namespaceVariable = "TREECAST_TEST_IN_NAMESPACE"
-	if os.Getenv(namespaceVariable) == "" {
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		command.Env = append(os.Environ(), namespaceVariable+"=1")
-		command.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-		}
-		if _, err := exec.LookPath("ip"); err != nil {
-			t.Skipf("iproute2 is not installed: %v", err)
-		}
-		if output, err := command.CombinedOutput(); errors.As(err, new(*exec.ExitError)) {
-			t.Fatalf("%s", output)
-		} else if err != nil {
-			t.Skipf("cannot create a network namespace: %v", err)
-		}
-		return false
-	}
-	return true
-}
-
-const createInterfaceCommands = `link set lo up
-	link add lan0 type veth peer name lan1
-	link set lan1 up
-	link set lan0 up
-	address add 192.0.2.1/24 dev lan0
-	address add fd00::1/64 dev lan0 nodad
-	route add 224.0.0.0/4 dev lan0
-	route replace multicast ff00::/8 dev lan0 table local metric 1`
-
-func runIPCommands(t *testing.T, commands string) {
-	t.Helper()
-	configure := exec.CommandContext(t.Context(), "ip", "-batch", "-")
-	configure.Stdin = strings.NewReader(commands)
-	if output, err := configure.CombinedOutput(); err != nil {
-		t.Fatalf("ip: %v: %s", err, output)
-	}
-}
-
 func TestEndpointsReopenOnRecreatedInterface(t *testing.T) {
-	if !enterNetworkNamespace(t) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
 		return
 	}
-	runIPCommands(t, createInterfaceCommands)
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
 	driver, senders := NewDriver(), map[*gatewaytest.Input]gatewaytest.Output{}
 	for _, url := range []string{
 		"udp://239.1.1.1:5000?interface=lan0", "udp://239.1.1.2:5000?localaddr=192.0.2.1", "udp://239.1.1.3:5000",
@@ -106,12 +61,12 @@ func TestEndpointsReopenOnRecreatedInterface(t *testing.T) {
 			return areAllMet
 		})
 	}
-	runIPCommands(t, "link delete lan0")
+	gatewaytest.RunIPCommands(t, "link delete lan0")
 	sendUntil("failed", func(receiver *gatewaytest.Input) bool {
 		status := senders[receiver].GetStatus()
 		return receiver.PollStatus().Error != "" && status.Error != "" && status.DropCount > 0
 	})
-	runIPCommands(t, createInterfaceCommands)
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
 	sendUntil("reopened", func(receiver *gatewaytest.Input) bool {
 		return receiver.PollStatus().Error == "" && slices.Contains(receiver.Messages, "reopened") && senders[receiver].GetStatus().DropCount > 0
 	})
@@ -119,10 +74,10 @@ func TestEndpointsReopenOnRecreatedInterface(t *testing.T) {
 
 // Linux does not route IPv6 multicast over loopback, so the test needs its own interface.
 func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
-	if !enterNetworkNamespace(t) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
 		return
 	}
-	runIPCommands(t, createInterfaceCommands)
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
 	expectSeparateGroups(t, "udp://[ff15::77:%d]:%d?interface=lan0", "")
 	expectSeparateGroups(t, "udp://[ff12::77:%d%%25lan0]:%d?localaddr=fd00::1", "")
 	expectSeparateGroups(t, "udp://[ff35::8000:%d]:%d?localaddr=fd00::1", "&sources=fd00::1")
