@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/logqueue"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
@@ -49,9 +50,9 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("create data directory: %w", err)
 	}
 	node.TuneRuntime()
-	logQueue := startLogQueue()
-	defer logQueue.close()
-	options.Logger = slog.New(&queuedHandler{Handler: options.Logger.Handler(), queue: logQueue})
+	logger, stopLogging := logqueue.Start(options.Logger)
+	defer stopLogging()
+	options.Logger = logger
 
 	routes, nodeOptions := http.NewServeMux(), buildNodeOptions(options)
 	if options.Config.Role == pki.RoleGateway {

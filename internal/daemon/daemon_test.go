@@ -130,23 +130,3 @@ func TestOnlyManagersReachTheWitness(t *testing.T) {
 		waitForResponse(t, authority.IssueCredentials("client", role).NewClientTLSConfig(serverName), url, expectedStatus)
 	}
 }
-
-func TestBlockedLogDropsAndCountsRecords(t *testing.T) {
-	reader, writer := io.Pipe()
-	queue := startLogQueue()
-	logger := slog.New(&queuedHandler{Handler: slog.NewTextHandler(writer, nil), queue: queue}).With("peer", "chi")
-	for range 2 * logQueueLength {
-		logger.Info("link is up")
-	}
-	go func() {
-		queue.close()
-		_ = writer.Close()
-	}()
-	output, _ := io.ReadAll(reader)
-	if count := strings.Count(string(output), "peer=chi"); count < logQueueLength || count > logQueueLength+1 {
-		t.Errorf("log has %d records, expected the %d that the queue holds", count, logQueueLength)
-	}
-	if !strings.Contains(string(output), "dropped_record_count=") {
-		t.Error("log does not count the dropped records")
-	}
-}

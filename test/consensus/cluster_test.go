@@ -153,13 +153,17 @@ func (c *proxiedCluster) startNodes(ids ...string) {
 	for _, id := range ids {
 		log, err := os.OpenFile(filepath.Join(c.t.ArtifactDir(), id+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		c.require(err)
-		process := harness.NewCommand(c.t, string(c.loadNode(id).Role), "--config", config.GetNodeFile(c.directory, id))
-		process.Stderr = log
-		c.disks[id] = &stallableDisk{}
-		c.require(c.disks[id].startProcess(process))
-		c.processes[id] = process
+		c.startNode(id, log)
 		c.require(log.Close())
 	}
+}
+
+func (c *proxiedCluster) startNode(id string, log *os.File) {
+	process := harness.NewCommand(c.t, string(c.loadNode(id).Role), "--config", config.GetNodeFile(c.directory, id))
+	process.Stderr = log
+	c.disks[id] = &stallableDisk{}
+	c.require(c.disks[id].startProcess(process))
+	c.processes[id] = process
 }
 
 func (c *proxiedCluster) killNodes(ids ...string) {

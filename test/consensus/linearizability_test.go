@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 var (
 	leaderChangeCount = flag.Int("leader-changes", 0,
 		"replace the leader this often and require that admission resumes within 2 s (default: once for each fault, untimed)")
+	faultFilter    = flag.String("fault", "", "apply only the faults whose name contains this text")
 	stableDuration = flag.Duration("stable-duration", 0, "run TestLeaderIsStableUnderLoad for this long")
 )
 
@@ -43,10 +45,12 @@ type faultRun struct {
 	resumeDelay time.Duration
 }
 
-var faults = []struct {
+type faultKind struct {
 	name  string
 	apply func(*faultRun)
-}{
+}
+
+var faults = []faultKind{
 	{"kill", (*faultRun).killLeader},
 	{"pause", (*faultRun).pauseLeader},
 	{"partition", (*faultRun).partitionLeader},
@@ -161,14 +165,18 @@ func (f *faultRun) loseResponseAfterSnapshot() {
 }
 
 func TestAdmissionIsLinearizableUnderManagerFaults(t *testing.T) {
+	selected := slices.DeleteFunc(slices.Clone(faults), func(fault faultKind) bool { return !strings.Contains(fault.name, *faultFilter) })
+	if len(selected) == 0 {
+		t.Fatalf("-fault is %q, which matches no fault", *faultFilter)
+	}
 	cluster := startProxiedCluster(t)
 	requests := startLoad(cluster)
 	resumeDelays := map[string][]time.Duration{}
-	faultCount := max(*leaderChangeCount, len(faults))
+	faultCount := max(*leaderChangeCount, len(selected))
 	for number := range faultCount {
 		run := faultRun{proxiedCluster: cluster, load: requests, leaderID: cluster.waitUntilHealthy().Leader}
 		run.followerIDs = slices.DeleteFunc(slices.Clone(managerIDs), func(id string) bool { return id == run.leaderID })
-		fault := faults[number%len(faults)]
+		fault := selected[number%len(selected)]
 		t.Logf("%s: %s, leader %s", time.Now().Format("15:04:05.000"), fault.name, run.leaderID)
 		fault.apply(&run)
 		cluster.network.healAll()

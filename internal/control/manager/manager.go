@@ -30,6 +30,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/httpserver"
+	"github.com/palomar-broadcast/treecast/internal/logqueue"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -56,6 +57,9 @@ type manager struct {
 
 // Run runs one manager. It returns nil when ctx ends, and an error when its disk or a listener fails.
 func Run(ctx context.Context, config Config) (err error) {
+	logger, stopLogging := logqueue.Start(config.Logger)
+	defer stopLogging()
+	config.Logger = logger
 	m := &manager{Config: config, store: store.New()}
 	if err := m.openReplica(ctx); err != nil {
 		return err

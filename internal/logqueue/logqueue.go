@@ -1,4 +1,5 @@
-package daemon
+// Package logqueue keeps a stalled disk or a full pipe behind a log from blocking the process that writes to it.
+package logqueue
 
 import (
 	"context"
@@ -8,9 +9,8 @@ import (
 
 const logQueueLength = 1024
 
-// logQueue writes log records on its own goroutine, so that a slow disk or a full
-// pipe never stalls the event loop. When it is full it drops records, and the next
-// record that it writes has their count.
+// logQueue writes log records on its own goroutine. When it is full it drops
+// records, and the next record that it writes has their count.
 type logQueue struct {
 	entries       chan logEntry
 	dropCount     atomic.Uint64
@@ -22,10 +22,12 @@ type logEntry struct {
 	record  slog.Record
 }
 
-func startLogQueue() *logQueue {
+// Start returns a logger that passes its records to target and never blocks.
+// stop waits until the queued records are written.
+func Start(target *slog.Logger) (queued *slog.Logger, stop func()) {
 	queue := &logQueue{entries: make(chan logEntry, logQueueLength), stop: make(chan struct{}), stopped: make(chan struct{})}
 	go queue.writeEntries()
-	return queue
+	return slog.New(&queuedHandler{Handler: target.Handler(), queue: queue}), queue.close
 }
 
 func (q *logQueue) writeEntries() {
@@ -43,7 +45,6 @@ func (q *logQueue) writeEntries() {
 	}
 }
 
-// close waits until the queued records are written.
 func (q *logQueue) close() {
 	close(q.stop)
 	<-q.stopped
