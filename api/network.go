@@ -28,7 +28,7 @@ type LinkList struct {
 
 // Link is a link's configuration, health, reservations and measured load.
 type Link struct {
-	// ID is "a:b".
+	// ID is the id in the topology, or its default, "a:b".
 	ID string `json:"id"`
 	TopologyLink
 	State      Health `json:"state"`
@@ -62,6 +62,8 @@ type NodeList struct {
 // Node is a relay's or a gateway's configuration, health and load.
 type Node struct {
 	TopologyNode
+	// Site is the id of a gateway's site.
+	Site    string   `json:"site,omitempty"`
 	Role    NodeRole `json:"role"`
 	State   Health   `json:"state"`
 	Drained bool     `json:"drained"`
@@ -77,9 +79,9 @@ type Node struct {
 	LastReportAt time.Time `json:"last_report_at,omitzero"`
 }
 
-// Drain is the progress, or the preview, of moving every stream off a relay or a link.
+// Drain is the progress, or the preview, of moving every stream off a relay, a link or a risk group.
 type Drain struct {
-	// Target is a relay id or an "a:b" link.
+	// Target is the id of a node, a link or a risk group.
 	Target  string `json:"target"`
 	Drained bool   `json:"drained"`
 	// SafeToPowerOff is true when the target is drained and no stream depends on it.
@@ -106,7 +108,7 @@ type TopologyDiff struct {
 
 // WhatIf predicts the effect of one failure on the admitted streams.
 type WhatIf struct {
-	// Failure is a relay id or an "a:b" link.
+	// Failure is the id of a node, a link or a risk group.
 	Failure string `json:"failure"`
 	// DetouredStreams would switch to reserved detours and keep every receiver.
 	DetouredStreams []string `json:"detoured_streams"`

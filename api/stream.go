@@ -60,6 +60,9 @@ type Plan struct {
 	Primary    map[string]string `json:"primary"`
 	Backup     map[string]string `json:"backup"`
 	DetourHops map[string]int    `json:"detour_hops"`
+	// PrimaryLinks and BackupLinks hold the id of the link from each parent.
+	PrimaryLinks map[string]string `json:"primary_links"`
+	BackupLinks  map[string]string `json:"backup_links"`
 }
 
 // LatencyParts holds the terms whose sum is the automatic playout latency.

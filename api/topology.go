@@ -19,21 +19,42 @@ type TopologyManager struct {
 	RaftAddress string `json:"raft_address,omitempty"`
 }
 
-// TopologyNode is a relay or a site.
+// TopologyNode is a relay, a site, or one of a site's gateways.
 type TopologyNode struct {
 	ID        string   `json:"id"`
 	Latitude  *float64 `json:"latitude,omitempty"`
 	Longitude *float64 `json:"longitude,omitempty"`
 	// Address is the node's host:port: UDP for overlay links, TCP for its control endpoint.
 	Address string `json:"address,omitempty"`
+	// RiskGroups names the groups, such as a building, with which the node fails. Those of a site apply to its gateways.
+	RiskGroups []string `json:"risk_groups,omitempty"`
+	// Labels are for sites only.
+	Labels map[string]string `json:"labels,omitempty"`
+	// Gateways lists a site's one or two gateways. Without it, the site is its own gateway.
+	Gateways []TopologyNode `json:"gateways,omitempty"`
 }
 
-// TopologyLink joins two nodes. Capacity is per direction and delay is one way.
+// TopologyLink is a circuit between two relays or gateways. Capacity is per direction and delay is one way.
 type TopologyLink struct {
+	// ID defaults to "a:b". Only one of the links between two nodes can have the default.
+	ID           string  `json:"id,omitempty"`
 	A            string  `json:"a"`
 	B            string  `json:"b"`
 	CapacityMbps float64 `json:"capacity_mbps"`
-	DelayMs      float64 `json:"delay_ms"`
+	// ReverseCapacityMbps is the capacity from B to A. The default is CapacityMbps.
+	ReverseCapacityMbps *float64 `json:"reverse_capacity_mbps,omitempty"`
+	DelayMs             float64  `json:"delay_ms"`
 	// MTU is the largest IP packet in bytes. Zero means 1500.
 	MTU int `json:"mtu,omitempty"`
+	// RiskGroups names the groups, such as a duct, with which the link fails.
+	RiskGroups []string `json:"risk_groups,omitempty"`
+	// AAddress and BAddress are the host:port of each end on this circuit. The defaults are the nodes' addresses.
+	AAddress string `json:"a_address,omitempty"`
+	BAddress string `json:"b_address,omitempty"`
+	// BurstBytes is the committed burst size of the carrier's policer. Zero means that none is declared.
+	BurstBytes int `json:"burst_bytes,omitempty"`
+	// OverheadBytes is what the carrier counts for each packet beyond the IP packet.
+	OverheadBytes int `json:"overhead_bytes,omitempty"`
+	// DSCP is the code point of the link's packets.
+	DSCP int `json:"dscp,omitempty"`
 }

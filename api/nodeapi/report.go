@@ -37,7 +37,9 @@ type StreamGeneration struct {
 // LinkState is one end's view of a link session.
 type LinkState struct {
 	Peer string `json:"peer"`
-	Up   bool   `json:"up"`
+	// LinkID is the Link.ID in the node's table.
+	LinkID string `json:"link_id,omitempty"`
+	Up     bool   `json:"up"`
 	// DownReason is "starting", "timeout", "peer-down", "peer-restart", "mtu", "loss",
 	// "send-error", "version", "certificate", "refused" or "address".
 	DownReason string `json:"down_reason,omitempty"`
@@ -49,9 +51,12 @@ type LinkState struct {
 	DownCount uint64 `json:"down_count,omitempty"`
 }
 
+// Key returns the link's key.
+func (s LinkState) Key() string { return FormatLinkKey(s.Peer, s.LinkID) }
+
 // Measurements holds a node's rates and counters.
 type Measurements struct {
-	// SentBps is the wire rate to each peer.
+	// SentBps is the wire rate on each link, by its key.
 	SentBps   map[string]int64              `json:"sent_bps,omitempty"`
 	Inputs    map[uint32]api.InputStatus    `json:"inputs,omitempty"`
 	Receivers map[uint32]api.ReceiverStatus `json:"receivers,omitempty"`

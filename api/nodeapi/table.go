@@ -4,20 +4,47 @@ package nodeapi
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
 
-// Link describes one neighbour of a node. A revoked neighbour has no Link.
+// Link describes one circuit to a neighbour. A revoked neighbour has no Link.
 type Link struct {
 	// ID distinguishes parallel links to one peer. Empty means the default id, "a:b".
-	ID          string        `json:"id,omitempty"`
-	Peer        string        `json:"peer"`
-	Address     string        `json:"address"`
+	ID   string `json:"id,omitempty"`
+	Peer string `json:"peer"`
+	// Address is the peer's address on this link.
+	Address string `json:"address"`
+	// LocalAddress is the node's own address on this link. Empty means the node's address.
+	LocalAddress string `json:"local_address,omitempty"`
+	// CapacityBps is the capacity toward the peer.
 	CapacityBps int64         `json:"capacity_bps"`
 	Delay       time.Duration `json:"delay_ns"`
 	MTU         int           `json:"mtu"`
+	// BurstBytes, OverheadBytes and DSCP are those of api.TopologyLink.
+	BurstBytes    int `json:"burst_bytes,omitempty"`
+	OverheadBytes int `json:"overhead_bytes,omitempty"`
+	DSCP          int `json:"dscp,omitempty"`
+}
+
+// Key returns the link's key.
+func (l Link) Key() string { return FormatLinkKey(l.Peer, l.ID) }
+
+// FormatLinkKey returns the key by which routes and reports name one of a node's links:
+// "peer/linkID", or only the peer's id if linkID is empty.
+func FormatLinkKey(peer, linkID string) string {
+	if linkID == "" {
+		return peer
+	}
+	return peer + "/" + linkID
+}
+
+// SplitLinkKey reverses FormatLinkKey.
+func SplitLinkKey(key string) (peer, linkID string) {
+	peer, linkID, _ = strings.Cut(key, "/")
+	return peer, linkID
 }
 
 // Stream is one node's slice of an admitted stream. It is immutable once built.
@@ -43,13 +70,17 @@ type Stream struct {
 
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.
 func (s *Stream) HasNeighbor(peer string) bool {
+	leadsToPeer := func(key string) bool {
+		keyPeer, _ := SplitLinkKey(key)
+		return keyPeer == peer
+	}
 	return slices.ContainsFunc(s.Routes, func(route Route) bool {
-		return route.PrimaryParent == peer || route.BackupParent == peer ||
-			slices.Contains(route.PrimaryChildren, peer) || slices.Contains(route.BackupChildren, peer)
+		return leadsToPeer(route.PrimaryParent) || leadsToPeer(route.BackupParent) ||
+			slices.ContainsFunc(route.PrimaryChildren, leadsToPeer) || slices.ContainsFunc(route.BackupChildren, leadsToPeer)
 	})
 }
 
-// Route is one node's slice of one plan generation.
+// Route is one node's slice of one plan generation. It names each parent and child by the key of the link to it.
 type Route struct {
 	Generation  uint32 `json:"generation"`
 	ReservedBps int64  `json:"reserved_bps"`

@@ -1,17 +1,19 @@
 // Package topology reads and validates topology files, and indexes a topology
-// as an immutable graph with dense node, link, arc and failure indices.
+// as an immutable graph with dense node, site, link, arc and failure indices.
 package topology
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// NodeIndex identifies a node of a Graph. Relays come first, then sites, each in file order.
+// NodeIndex identifies a node of a Graph. Relays come first, then gateways, each in file order.
 type NodeIndex int32
 
 // LinkIndex identifies a link of a Graph, in file order.
@@ -58,6 +60,11 @@ type Graph struct {
 	nodeIndices map[string]NodeIndex
 	arcs        []Arc
 	neighbors   [][]Neighbor
+	linkIDs     []string
+	linkIndices map[string]LinkIndex
+	// linkKeys is indexed by arc.
+	linkKeys []string
+	siteTable
 }
 
 // NewGraph validates and indexes a topology.
@@ -65,24 +72,32 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 	if err := Validate(topology); err != nil {
 		return nil, err
 	}
-	g := &Graph{topology: cloneTopology(topology), nodes: slices.Concat(topology.Relays, topology.Sites)}
+	g := &Graph{topology: cloneTopology(topology), nodes: ListNodes(topology)}
 	g.nodeIndices = make(map[string]NodeIndex, len(g.nodes))
 	for index, node := range g.nodes {
 		g.nodeIndices[node.ID] = NodeIndex(index)
 	}
 	g.neighbors = make([][]Neighbor, len(g.nodes))
+	g.linkIndices = make(map[string]LinkIndex, len(topology.Links))
 	for _, link := range topology.Links {
-		a, b := g.nodeIndices[link.A], g.nodeIndices[link.B]
-		g.addArc(a, b, link)
-		g.addArc(b, a, link)
+		g.addLink(link)
 	}
+	g.indexSites()
 	return g, nil
 }
 
-func (g *Graph) addArc(from, to NodeIndex, link api.TopologyLink) {
+func (g *Graph) addLink(link api.TopologyLink) {
+	g.linkIndices[FormatLinkID(link)] = LinkIndex(len(g.linkIDs))
+	g.linkIDs = append(g.linkIDs, FormatLinkID(link))
+	a, b := g.nodeIndices[link.A], g.nodeIndices[link.B]
+	g.addArc(a, b, link.CapacityMbps, link)
+	g.addArc(b, a, *cmp.Or(link.ReverseCapacityMbps, &link.CapacityMbps), link)
+}
+
+func (g *Graph) addArc(from, to NodeIndex, capacityMbps float64, link api.TopologyLink) {
 	arc := Arc{
 		From: from, To: to, MTU: link.MTU,
-		CapacityBps: ConvertMbpsToBps(link.CapacityMbps),
+		CapacityBps: ConvertMbpsToBps(capacityMbps),
 		Delay:       time.Duration(math.Round(link.DelayMs * float64(time.Millisecond))),
 	}
 	if arc.MTU == 0 {
@@ -90,15 +105,16 @@ func (g *Graph) addArc(from, to NodeIndex, link api.TopologyLink) {
 	}
 	g.neighbors[from] = append(g.neighbors[from], Neighbor{Node: to, Arc: ArcIndex(len(g.arcs))})
 	g.arcs = append(g.arcs, arc)
+	g.linkKeys = append(g.linkKeys, nodeapi.FormatLinkKey(g.NodeID(to), getExplicitID(link)))
 }
 
 // Topology returns a copy of the topology that the graph was built from.
 func (g *Graph) Topology() api.Topology { return cloneTopology(g.topology) }
 
-// NodeCount returns the number of relays and sites.
+// NodeCount returns the number of relays and gateways.
 func (g *Graph) NodeCount() int { return len(g.nodes) }
 
-// RelayCount returns the number of relays, which is also the index of the first site.
+// RelayCount returns the number of relays, which is also the index of the first gateway.
 func (g *Graph) RelayCount() int { return len(g.topology.Relays) }
 
 // LinkCount returns the number of backbone and access links.
@@ -107,7 +123,7 @@ func (g *Graph) LinkCount() int { return len(g.arcs) / 2 }
 // ArcCount returns the number of arcs.
 func (g *Graph) ArcCount() int { return len(g.arcs) }
 
-// IsRelay reports whether node is a relay rather than a site.
+// IsRelay reports whether node is a relay rather than a gateway.
 func (g *Graph) IsRelay(node NodeIndex) bool { return int(node) < g.RelayCount() }
 
 // IsBackbone reports whether arc joins two relays.
@@ -115,7 +131,7 @@ func (g *Graph) IsBackbone(arc ArcIndex) bool {
 	return g.IsRelay(g.arcs[arc].From) && g.IsRelay(g.arcs[arc].To)
 }
 
-// Node returns the topology's entry for node.
+// Node returns the entry of ListNodes for node.
 func (g *Graph) Node(node NodeIndex) api.TopologyNode { return g.nodes[node] }
 
 // NodeID returns the id of node.
@@ -124,10 +140,11 @@ func (g *Graph) NodeID(node NodeIndex) string { return g.nodes[node].ID }
 // Arc returns the ends and properties of arc.
 func (g *Graph) Arc(arc ArcIndex) Arc { return g.arcs[arc] }
 
-// LinkID returns "a:b", with the ends in file order.
-func (g *Graph) LinkID(link LinkIndex) string {
-	return formatLinkID(g.topology.Links[link])
-}
+// Link returns the topology's entry for link.
+func (g *Graph) Link(link LinkIndex) api.TopologyLink { return g.topology.Links[link] }
+
+// LinkID returns the id of link.
+func (g *Graph) LinkID(link LinkIndex) string { return g.linkIDs[link] }
 
 // Neighbors returns the adjacency list of node.
 func (g *Graph) Neighbors(node NodeIndex) []Neighbor { return g.neighbors[node] }
@@ -140,7 +157,7 @@ func (g *Graph) FindNode(id string) (NodeIndex, bool) {
 	return NoNode, false
 }
 
-// FindArc returns the arc between two nodes.
+// FindArc returns the arc of the first link between two nodes.
 func (g *Graph) FindArc(from, to NodeIndex) (ArcIndex, bool) {
 	// The adjacency list of to is the shorter one for an arc to a site.
 	for _, neighbor := range g.neighbors[to] {
@@ -151,24 +168,37 @@ func (g *Graph) FindArc(from, to NodeIndex) (ArcIndex, bool) {
 	return NoArc, false
 }
 
-// FindLink returns the link named "a:b", with the ends in either order.
+// FindLink returns the link with the given id. A default id may have its ends in either order.
 func (g *Graph) FindLink(id string) (LinkIndex, bool) {
-	idA, idB, _ := strings.Cut(id, ":")
-	a, foundA := g.FindNode(idA)
-	b, foundB := g.FindNode(idB)
-	if !foundA || !foundB {
+	link, found := g.linkIndices[id]
+	if a, b, isDefault := strings.Cut(id, ":"); isDefault && !found {
+		link, found = g.linkIndices[b+":"+a]
+	}
+	if !found {
 		return NoArc.Link(), false
 	}
-	arc, found := g.FindArc(a, b)
-	return arc.Link(), found
+	return link, true
 }
 
-func formatLinkID(link api.TopologyLink) string { return link.A + ":" + link.B }
+// FindLinkArc returns the arc of the link with the given id that leads from one node to another.
+func (g *Graph) FindLinkArc(id string, from, to NodeIndex) (ArcIndex, bool) {
+	if link, found := g.FindLink(id); found {
+		for _, arc := range link.Arcs() {
+			if g.arcs[arc].From == from && g.arcs[arc].To == to {
+				return arc, true
+			}
+		}
+	}
+	return NoArc, false
+}
 
 func cloneTopology(topology api.Topology) api.Topology {
 	topology.Managers = slices.Clone(topology.Managers)
 	topology.Relays = slices.Clone(topology.Relays)
 	topology.Sites = slices.Clone(topology.Sites)
+	for index, site := range topology.Sites {
+		topology.Sites[index].Gateways = slices.Clone(site.Gateways)
+	}
 	topology.Links = slices.Clone(topology.Links)
 	return topology
 }

@@ -38,7 +38,7 @@ func parseText(t *testing.T, text string) api.Topology {
 
 func TestParseGivesTheSameResultForEachFileVariant(t *testing.T) {
 	expected := parseText(t, cleanFile)
-	if link := expected.Links[1]; link != (api.TopologyLink{A: "bos-1", B: "nyc", CapacityMbps: 200, MTU: 1400}) {
+	if link := expected.Links[1]; !reflect.DeepEqual(link, api.TopologyLink{A: "bos-1", B: "nyc", CapacityMbps: 200, MTU: 1400}) {
 		t.Fatalf("second link is %+v", link)
 	}
 	compactJSON, _ := json.Marshal(expected)
@@ -102,6 +102,21 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"{id: bos-1}", "{id: bos-1, address: example.net}", `address is "example.net"`},
 		{"40.7", "140.7", "latitude is 140.7"},
 		{"links:", "  - {id: bos-2}\nlinks:\n  - {a: bos-1, b: bos-2, capacity_mbps: 1, delay_ms: 1}", "both sites"},
+		{"mtu: 1400", "reverse_capacity_mbps: 0", "link bos-1:nyc: reverse_capacity_mbps is 0, must be positive"},
+		{"mtu: 1400", "burst_bytes: 1499", "burst_bytes is 1499, must be from 1500"},
+		{"mtu: 1400", "overhead_bytes: -1", "overhead_bytes is -1"},
+		{"mtu: 1400", "dscp: 64", "dscp is 64"},
+		{"mtu: 1400", "b_address: 192.0.2.1", `b_address is "192.0.2.1"`},
+		{"mtu: 1400", "id: chi", `link chi: duplicate id "chi", already used in relays`},
+		{"mtu: 1400", "id: nyc:chi", `id is "nyc:chi"`},
+		{"mtu: 1400", "risk_groups: [nyc]", `risk_groups: duplicate id "nyc", already used in relays`},
+		{"mtu: 1400", "risk_groups: [duct 7]", `risk_groups: id is "duct 7"`},
+		{"latitude: 40.7", "labels: {region: east}", "node nyc: only a site may have labels"},
+		{"{id: bos-1}", "{id: bos-1, labels: {a=b: c}}", `label key "a=b"`},
+		{"{id: bos-1}", "{id: bos-1, gateways: []}", "gateways has 0 entries, must have 1 or 2"},
+		{"{id: bos-1}", "{id: bos-1, gateways: [{id: x}]}", `a is the site "bos-1", must be one of its gateways`},
+		{"{id: bos-1}", "{id: bos-1, gateways: [{id: bos-1}, {id: bos-1}]}", `gateways[1]: duplicate id "bos-1"`},
+		{"{id: bos-1}", "{id: bos-1, gateways: [{id: bos-1}, {id: x}]}", "net.yaml:5: sites[0]: site bos-1: links must have an entry between its gateways"},
 		{cleanFile, cleanFile[:30], "net.yaml:2: invalid YAML or JSON"},
 		{cleanFile, "", "net.yaml: file is empty"},
 		{cleanFile, "sites: []", "relays is missing"},

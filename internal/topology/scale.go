@@ -18,7 +18,7 @@ func ConvertBpsToMbps(bps int64) float64 { return float64(bps) / bpsPerMbps }
 func ScaleCapacities(topology api.Topology, factor float64) api.Topology {
 	scaled := cloneTopology(topology)
 	for index := range scaled.Links {
-		scaled.Links[index].CapacityMbps *= factor
+		scaleLink(&scaled.Links[index], factor)
 	}
 	return scaled
 }
@@ -32,8 +32,15 @@ func ScaleBackbone(topology api.Topology, factor float64) api.Topology {
 	scaled := cloneTopology(topology)
 	for index, link := range scaled.Links {
 		if isRelay[link.A] && isRelay[link.B] {
-			scaled.Links[index].CapacityMbps *= factor
+			scaleLink(&scaled.Links[index], factor)
 		}
 	}
 	return scaled
+}
+
+func scaleLink(link *api.TopologyLink, factor float64) {
+	link.CapacityMbps *= factor
+	if link.ReverseCapacityMbps != nil {
+		link.ReverseCapacityMbps = new(*link.ReverseCapacityMbps * factor)
+	}
 }

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/label"
 )
 
 // Limits of a topology.
@@ -21,16 +23,25 @@ const (
 	MaxNodeCount  = 20_000
 	MaxLinkCount  = 100_000
 
-	minCapacityMbps = 0.001
-	maxCapacityMbps = 100_000_000
-	maxDelayMs      = 10_000
+	MaxRiskGroupCount = 10_000
+	// maxMembershipCount limits the risk groups of one node or link.
+	maxMembershipCount = 64
+
+	minCapacityMbps  = 0.001
+	maxCapacityMbps  = 100_000_000
+	maxDelayMs       = 10_000
+	maxBurstBytes    = 1 << 30
+	maxOverheadBytes = 256
+	maxDSCP          = 63
 )
 
 const (
-	sectionManagers = "managers"
-	sectionRelays   = "relays"
-	sectionSites    = "sites"
-	sectionLinks    = "links"
+	sectionManagers   = "managers"
+	sectionRelays     = "relays"
+	sectionSites      = "sites"
+	sectionLinks      = "links"
+	sectionGateways   = "gateways"
+	sectionRiskGroups = "risk_groups"
 )
 
 // idPattern keeps an id safe as a directory name, a URL path segment and one half of "a:b".
@@ -50,21 +61,24 @@ func Validate(topology api.Topology) error {
 	if err := validateSize(topology); err != nil {
 		return err
 	}
-	v := validator{sections: map[string]string{}, links: map[[2]string]bool{}}
+	v := &validator{sections: map[string]string{}, gatewaySites: map[string]string{}, hasDefaultID: map[[2]string]bool{}}
 	if err := validateSection(sectionManagers, topology.Managers, v.validateManager); err != nil {
 		return err
 	}
-	if err := validateSection(sectionRelays, topology.Relays, v.validateNode); err != nil {
+	if err := validateSection(sectionRelays, topology.Relays, v.validateRelay); err != nil {
 		return err
 	}
-	if err := validateSection(sectionSites, topology.Sites, v.validateNode); err != nil {
+	if err := validateSection(sectionSites, topology.Sites, v.validateSite); err != nil {
 		return err
 	}
-	return validateSection(sectionLinks, topology.Links, v.validateLink)
+	if err := validateSection(sectionLinks, topology.Links, v.validateLink); err != nil {
+		return err
+	}
+	return validateSection(sectionSites, topology.Sites, v.validatePairLink)
 }
 
 func validateSize(topology api.Topology) error {
-	switch nodeCount := len(topology.Relays) + len(topology.Sites); {
+	switch nodeCount := len(ListNodes(topology)); {
 	case len(topology.Relays) == 0:
 		return errors.New("relays is missing or empty, must list at least one relay")
 	case len(topology.Links) == 0:
@@ -72,7 +86,7 @@ func validateSize(topology api.Topology) error {
 	case len(topology.Relays) > MaxRelayCount:
 		return fmt.Errorf("topology has %d relays, the limit is %d", len(topology.Relays), MaxRelayCount)
 	case nodeCount > MaxNodeCount:
-		return fmt.Errorf("topology has %d relays and sites, the limit is %d", nodeCount, MaxNodeCount)
+		return fmt.Errorf("topology has %d relays and gateways, the limit is %d", nodeCount, MaxNodeCount)
 	case len(topology.Links) > MaxLinkCount:
 		return fmt.Errorf("topology has %d links, the limit is %d", len(topology.Links), MaxLinkCount)
 	}
@@ -91,10 +105,14 @@ func validateSection[Entry any](section string, entries []Entry, validateEntry f
 // validator holds the ids and links seen so far.
 type validator struct {
 	sections map[string]string // by id
-	links    map[[2]string]bool
+	// gatewaySites maps the id of each gateway to that of its site.
+	gatewaySites map[string]string
+	// hasDefaultID has an entry for the sorted ends of each link.
+	hasDefaultID   map[[2]string]bool
+	riskGroupCount int
 }
 
-func (v validator) registerID(section, id string) error {
+func (v *validator) registerID(section, id string) error {
 	if !idPattern.MatchString(id) {
 		return fmt.Errorf("id is %q, must be 1 to 63 ASCII letters, digits, '.', '_' or '-' and start with a letter or digit", id)
 	}
@@ -105,7 +123,7 @@ func (v validator) registerID(section, id string) error {
 	return nil
 }
 
-func (v validator) validateManager(section string, manager api.TopologyManager) error {
+func (v *validator) validateManager(section string, manager api.TopologyManager) error {
 	if err := v.registerID(section, manager.ID); err != nil {
 		return err
 	}
@@ -115,7 +133,7 @@ func (v validator) validateManager(section string, manager api.TopologyManager) 
 	return validateAddress("raft_address", manager.RaftAddress)
 }
 
-func (v validator) validateNode(section string, node api.TopologyNode) error {
+func (v *validator) validateNode(section string, node api.TopologyNode) error {
 	if err := v.registerID(section, node.ID); err != nil {
 		return err
 	}
@@ -125,52 +143,58 @@ func (v validator) validateNode(section string, node api.TopologyNode) error {
 	if node.Longitude != nil && !isInRange(*node.Longitude, -180, 180) {
 		return fmt.Errorf("node %s: longitude is %v, must be from -180 to 180", node.ID, *node.Longitude)
 	}
-	return validateAddress("address", node.Address)
+	return cmp.Or(validateAddress("address", node.Address), v.registerRiskGroups(node.RiskGroups))
 }
 
-func (v validator) validateLink(_ string, link api.TopologyLink) error {
-	err := v.registerLinkEnds(link)
-	if err == nil {
-		err = validateLinkProperties(link)
-	}
-	if err != nil {
-		return fmt.Errorf("link %s: %w", formatLinkID(link), err)
+func (v *validator) validateRelay(section string, relay api.TopologyNode) error {
+	return cmp.Or(v.validateNode(section, relay), rejectSiteFields(relay))
+}
+
+func rejectSiteFields(node api.TopologyNode) error {
+	if len(node.Labels) > 0 || len(node.Gateways) > 0 {
+		return fmt.Errorf("node %s: only a site may have labels or gateways", node.ID)
 	}
 	return nil
 }
 
-func (v validator) registerLinkEnds(link api.TopologyLink) error {
-	ends := [2]string{min(link.A, link.B), max(link.A, link.B)}
-	switch {
-	case !v.isNode(link.A):
-		return fmt.Errorf("a is the unknown id %q, must be a relay or site", link.A)
-	case !v.isNode(link.B):
-		return fmt.Errorf("b is the unknown id %q, must be a relay or site", link.B)
-	case link.A == link.B:
-		return fmt.Errorf("a and b are both %q, must differ", link.A)
-	case v.sections[link.A] == sectionSites && v.sections[link.B] == sectionSites:
-		return errors.New("a and b are both sites, at least one must be a relay")
-	case v.links[ends]:
-		return errors.New("duplicate link, one entry covers both directions")
+func (v *validator) validateSite(section string, site api.TopologyNode) error {
+	switch err := cmp.Or(v.validateNode(section, site), label.Validate(site.Labels)); {
+	case err != nil:
+		return err
+	case site.Gateways == nil:
+		v.gatewaySites[site.ID] = site.ID
+	case len(site.Gateways) == 0 || len(site.Gateways) > 2:
+		return fmt.Errorf("site %s: gateways has %d entries, must have 1 or 2", site.ID, len(site.Gateways))
+	case site.Address != "":
+		return fmt.Errorf("site %s: address is %q, but with gateways each gateway has its own", site.ID, site.Address)
 	}
-	v.links[ends] = true
+	for index, gateway := range site.Gateways {
+		// One gateway may keep the site's id, so that a site can become a pair while it is on air.
+		if gateway.ID == site.ID && v.gatewaySites[gateway.ID] == "" {
+			delete(v.sections, site.ID)
+		}
+		if err := cmp.Or(v.validateNode(sectionGateways, gateway), rejectSiteFields(gateway)); err != nil {
+			return fmt.Errorf("site %s: gateways[%d]: %w", site.ID, index, err)
+		}
+		v.gatewaySites[gateway.ID] = site.ID
+	}
 	return nil
 }
 
-func (v validator) isNode(id string) bool {
-	return v.sections[id] == sectionRelays || v.sections[id] == sectionSites
-}
-
-func validateLinkProperties(link api.TopologyLink) error {
-	switch {
-	case link.CapacityMbps <= 0:
-		return fmt.Errorf("capacity_mbps is %v, must be positive", link.CapacityMbps)
-	case !isInRange(link.CapacityMbps, minCapacityMbps, maxCapacityMbps):
-		return fmt.Errorf("capacity_mbps is %v, must be from %v to %d", link.CapacityMbps, minCapacityMbps, maxCapacityMbps)
-	case !isInRange(link.DelayMs, 0, maxDelayMs):
-		return fmt.Errorf("delay_ms is %v, must be from 0 to %d", link.DelayMs, maxDelayMs)
-	case link.MTU != 0 && (link.MTU < MinMTU || link.MTU > MaxMTU):
-		return fmt.Errorf("mtu is %d, must be from %d to %d", link.MTU, MinMTU, MaxMTU)
+func (v *validator) registerRiskGroups(names []string) error {
+	if len(names) > maxMembershipCount {
+		return fmt.Errorf("risk_groups has %d entries, must have at most %d", len(names), maxMembershipCount)
+	}
+	for _, name := range names {
+		if v.sections[name] == sectionRiskGroups {
+			continue
+		}
+		if err := v.registerID(sectionRiskGroups, name); err != nil {
+			return fmt.Errorf("risk_groups: %w", err)
+		}
+		if v.riskGroupCount++; v.riskGroupCount > MaxRiskGroupCount {
+			return fmt.Errorf("risk_groups: %q exceeds the limit of %d groups in a topology", name, MaxRiskGroupCount)
+		}
 	}
 	return nil
 }

@@ -6,13 +6,11 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/suggest"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -22,8 +20,6 @@ const (
 	MaxStreamCount    = 20_000
 	MaxReceiverCount  = 2_000
 	MaxOutputsPerSite = 16
-	MaxLabelCount     = 32
-	MaxLabelLength    = 256
 	MinRateMbps       = 0.001
 	MaxRateMbps       = 100_000_000
 	MaxBurstMs        = 10_000
@@ -202,20 +198,8 @@ func validateOutputs(site string, urls api.URLList) error {
 }
 
 func validateLabels(labels map[string]string) error {
-	if len(labels) > MaxLabelCount {
-		return newInvalidProblem("labels has %d entries, must have at most %d", len(labels), MaxLabelCount)
-	}
-	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		if key == "" || strings.Contains(key, "=") || !isLabelText(key) {
-			return newInvalidProblem("label key %.80q must be 1 to %d bytes of UTF-8 without '=' or control characters", key, MaxLabelLength)
-		}
-		if !isLabelText(labels[key]) {
-			return newInvalidProblem("label %q is %.80q, must be at most %d bytes of UTF-8 without control characters", key, labels[key], MaxLabelLength)
-		}
+	if err := label.Validate(labels); err != nil {
+		return newInvalidProblem("%v", err)
 	}
 	return nil
-}
-
-func isLabelText(text string) bool {
-	return len(text) <= MaxLabelLength && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }

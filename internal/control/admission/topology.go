@@ -130,11 +130,23 @@ func diffLinks(from, to *topology.Graph) (added, changed []string) {
 			added = append(added, to.LinkID(link))
 			continue
 		}
-		if a, b := from.Arc(previous.Arcs()[0]), to.Arc(link.Arcs()[0]); a.CapacityBps != b.CapacityBps || a.Delay != b.Delay || a.MTU != b.MTU {
+		if arcs := link.Arcs(); !hasEqualArc(from, to, arcs[0]) || !hasEqualArc(from, to, arcs[1]) ||
+			!slices.Equal(from.Link(previous).RiskGroups, to.Link(link).RiskGroups) {
 			changed = append(changed, to.LinkID(link))
 		}
 	}
 	return added, changed
+}
+
+// hasEqualArc reports whether from has an arc of to with the same settings.
+func hasEqualArc(from, to *topology.Graph, arc topology.ArcIndex) bool {
+	previous, found := from.TranslateArc(to, arc)
+	if !found {
+		return false
+	}
+	before, after := from.BuildTableLink(previous), to.BuildTableLink(arc)
+	before.Address = after.Address // It is the address of a node, or the LocalAddress of the reverse arc.
+	return before == after
 }
 
 // summarizeDiff returns "" for an empty diff.

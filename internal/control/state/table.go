@@ -54,9 +54,8 @@ func (s *State) buildLinks(node topology.NodeIndex) []nodeapi.Link {
 		return links
 	}
 	for _, neighbor := range s.graph.Neighbors(node) {
-		peer, arc := s.graph.Node(neighbor.Node), s.graph.Arc(neighbor.Arc)
-		if !s.IsRevoked(peer.ID) {
-			links = append(links, nodeapi.Link{Peer: peer.ID, Address: peer.Address, CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU})
+		if !s.IsRevoked(s.graph.NodeID(neighbor.Node)) {
+			links = append(links, s.graph.BuildTableLink(neighbor.Arc))
 		}
 	}
 	return links

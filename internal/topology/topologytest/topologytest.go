@@ -29,13 +29,24 @@ links:
 `
 
 // BuildTopology returns the topology of a space-separated list of links, each
-// "a:b[,capacity_mbps[,delay_ms[,mtu]]]". The defaults are 100 Mbit/s and 1 ms.
+// "[id=]a:b[,capacity_mbps[,delay_ms[,mtu]]][@risk_group]...". The defaults are 100 Mbit/s and 1 ms.
 // An id that starts with an upper-case letter is a site, and any other a relay.
+// An entry "node@risk_group..." gives groups to a node of an earlier link.
 func BuildTopology(t testing.TB, links string) api.Topology {
 	t.Helper()
 	var network api.Topology
 	for text := range strings.FieldsSeq(links) {
 		link := api.TopologyLink{CapacityMbps: 100, DelayMs: 1}
+		if element, groups, found := strings.Cut(text, "@"); found {
+			text, link.RiskGroups = element, strings.Split(groups, "@")
+		}
+		if id, rest, found := strings.Cut(text, "="); found {
+			link.ID, text = id, rest
+		}
+		if !strings.Contains(text, ":") {
+			setRiskGroups(network, text, link.RiskGroups)
+			continue
+		}
 		fields := strings.FieldsFunc(text, func(character rune) bool { return character == ':' || character == ',' })
 		targets := []any{&link.A, &link.B, &link.CapacityMbps, &link.DelayMs, &link.MTU}
 		if _, err := fmt.Sscan(strings.Join(fields, " "), targets[:len(fields)]...); err != nil {
@@ -47,12 +58,20 @@ func BuildTopology(t testing.TB, links string) api.Topology {
 			if unicode.IsUpper(rune(node.ID[0])) {
 				nodes = &network.Sites
 			}
-			if !slices.Contains(*nodes, node) {
+			if !slices.ContainsFunc(*nodes, func(other api.TopologyNode) bool { return other.ID == node.ID }) {
 				*nodes = append(*nodes, node)
 			}
 		}
 	}
 	return network
+}
+
+func setRiskGroups(network api.Topology, nodeID string, groups []string) {
+	for _, nodes := range [][]api.TopologyNode{network.Relays, network.Sites} {
+		if index := slices.IndexFunc(nodes, func(node api.TopologyNode) bool { return node.ID == nodeID }); index >= 0 {
+			nodes[index].RiskGroups = groups
+		}
+	}
 }
 
 // BuildGraph returns the graph of BuildTopology(t, links).

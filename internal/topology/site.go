@@ -1,0 +1,99 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// SiteIndex identifies a site of a Graph, in file order.
+type SiteIndex int32
+
+// NoSite is the site of a relay.
+const NoSite SiteIndex = -1
+
+// siteTable relates sites and gateways.
+type siteTable struct {
+	siteIndices  map[string]SiteIndex
+	siteGateways [][]NodeIndex
+	nodeSites    []SiteIndex
+}
+
+// ListNodes returns the relays and then the gateways.
+func ListNodes(topology api.Topology) []api.TopologyNode {
+	return slices.Concat(topology.Relays, ListGateways(topology.Sites...))
+}
+
+// ListGateways returns the gateways of sites. Each inherits its site's position, labels and risk groups.
+func ListGateways(sites ...api.TopologyNode) []api.TopologyNode {
+	gateways := make([]api.TopologyNode, 0, len(sites))
+	for _, site := range sites {
+		if len(site.Gateways) == 0 {
+			gateways = append(gateways, site)
+		}
+		for _, gateway := range site.Gateways {
+			gateway.Latitude, gateway.Longitude = cmp.Or(gateway.Latitude, site.Latitude), cmp.Or(gateway.Longitude, site.Longitude)
+			gateway.Labels, gateway.RiskGroups = site.Labels, slices.Concat(site.RiskGroups, gateway.RiskGroups)
+			gateways = append(gateways, gateway)
+		}
+	}
+	return gateways
+}
+
+func (g *Graph) indexSites() {
+	g.siteIndices = make(map[string]SiteIndex, g.SiteCount())
+	g.siteGateways = make([][]NodeIndex, g.SiteCount())
+	g.nodeSites = slices.Repeat([]SiteIndex{NoSite}, g.NodeCount())
+	for index, site := range g.topology.Sites {
+		g.siteIndices[site.ID] = SiteIndex(index)
+		for _, gateway := range ListGateways(site) {
+			node := g.nodeIndices[gateway.ID]
+			g.siteGateways[index], g.nodeSites[node] = append(g.siteGateways[index], node), SiteIndex(index)
+		}
+	}
+}
+
+// SiteCount returns the number of sites.
+func (g *Graph) SiteCount() int { return len(g.topology.Sites) }
+
+// Site returns the topology's entry for site.
+func (g *Graph) Site(site SiteIndex) api.TopologyNode { return g.topology.Sites[site] }
+
+// FindSite returns the site with the given id.
+func (g *Graph) FindSite(id string) (SiteIndex, bool) {
+	if site, found := g.siteIndices[id]; found {
+		return site, true
+	}
+	return NoSite, false
+}
+
+// Gateways returns the one or two gateways of site.
+func (g *Graph) Gateways(site SiteIndex) []NodeIndex { return g.siteGateways[site] }
+
+// NodeSite returns the site of a gateway, or NoSite for a relay.
+func (g *Graph) NodeSite(node NodeIndex) SiteIndex { return g.nodeSites[node] }
+
+// FindPartner returns the other gateway of a pair.
+func (g *Graph) FindPartner(node NodeIndex) (NodeIndex, bool) {
+	if site := g.nodeSites[node]; site != NoSite {
+		for _, gateway := range g.siteGateways[site] {
+			if gateway != node {
+				return gateway, true
+			}
+		}
+	}
+	return NoNode, false
+}
+
+// IsPairArc reports whether arc joins the two gateways of a site.
+func (g *Graph) IsPairArc(arc ArcIndex) bool {
+	return !g.IsRelay(g.arcs[arc].From) && !g.IsRelay(g.arcs[arc].To)
+}
+
+// MayCarry reports whether arc may carry a stream from the gateway source. A gateway
+// forwards to its partner, and to a relay only what its own site sends.
+func (g *Graph) MayCarry(arc ArcIndex, source NodeIndex) bool {
+	tail := g.arcs[arc].From
+	return g.IsRelay(tail) || g.nodeSites[tail] == g.nodeSites[source] || g.IsPairArc(arc)
+}
