@@ -26,7 +26,6 @@ func TestStreamCrossesARelayAndIsReported(t *testing.T) {
 	receiver := startNode(t, authority.IssueCredentials("receiver", pki.RoleGateway), Options{NewGateway: output.attachEngine})
 
 	receiver.installTable([]*testNode{relay}, newStreamEntry("relay"))
-	<-receiver.Changes()
 	if report, _ := receiver.BuildReport(t.Context(), false); report.Installed.Index != 1 || len(report.Unconfirmed) != 1 || report.Links[0].DownReason != "starting" {
 		t.Fatalf("first report = %+v, expected index 1, an unconfirmed generation and a starting link", report)
 	}
@@ -36,6 +35,7 @@ func TestStreamCrossesARelayAndIsReported(t *testing.T) {
 		report, _ := receiver.BuildReport(t.Context(), false)
 		return len(report.Unconfirmed) == 0
 	})
+	<-receiver.Changes()
 
 	_, _ = relay.BuildReport(t.Context(), true)
 	input.publishLimit.Store(packetCount)
