@@ -58,12 +58,12 @@ func (c *Client) AddManager(ctx context.Context, manager api.TopologyManager) (a
 	return callJSON[api.Status](ctx, c, request{route: api.RouteAddManager, id: manager.ID, body: manager})
 }
 
-// RemoveManager removes a replica from the cluster and revokes its id.
+// RemoveManager removes a replica from the cluster and revokes its credentials, until AddManager adds it again.
 func (c *Client) RemoveManager(ctx context.Context, id string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, request{route: api.RouteRemoveManager, id: id})
 }
 
-// RevokeManager is RemoveManager that also accepts the id of a manager that is not a member.
+// RevokeManager revokes the id of a manager permanently, and removes it if it is a member.
 func (c *Client) RevokeManager(ctx context.Context, id string) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, request{route: api.RouteRevokeManager, id: id})
 }

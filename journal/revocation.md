@@ -63,6 +63,12 @@ Revoking first leaves a member that counts in the quorum and cannot vote, if the
 first loses the revocation when the leader removes itself or dies. So the request commits its intent, then removes,
 then revokes, and any later leader completes it.
 
+A wrong guess: the commit "Revoke managers and tokens on every node, and rotate the authority" made every removal permanent.
+`TestDeadManagerIsReplaced` failed, because operators remove a dead manager and add it again once it is repaired. `remove` now
+raises a counter, and `add` raises it again; odd means revoked, and copies merge by the maximum. Only `manager revoke` is permanent.
+That has a cost: a replica with an old disk would reject a readmitted leader, and so never receive the entry that readmits it.
+A replica without a leader therefore fetches the other members' lists.
+
 A revocation names the id and not the key. The managers may never have seen the key of a dead host, and a
 cut-off date would not do, because `renew` certifies the same key again.
 

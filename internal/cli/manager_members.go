@@ -35,22 +35,19 @@ addresses of a member. The manager gets a vote once it has stored the log.`,
 }
 
 func newManagerRemoveCommand() *cobra.Command {
-	return newManagerRevocationCommand("remove", "Remove a manager from the cluster and revoke its credentials", (*client.Client).RemoveManager)
+	return newManagerRevocationCommand("remove", "Remove a manager, and revoke its credentials until it is added again", (*client.Client).RemoveManager)
 }
 
 func newManagerRevokeCommand() *cobra.Command {
-	return newManagerRevocationCommand("revoke", "Revoke a manager's credentials, and remove it if it is a member", (*client.Client).RevokeManager)
+	return newManagerRevocationCommand("revoke", "Revoke a manager's id permanently, and remove it if it is a member", (*client.Client).RevokeManager)
 }
 
 func newManagerRevocationCommand(name, summary string, call func(*client.Client, context.Context, string) (api.Status, error)) *cobra.Command {
 	var flags apiFlags
 	cmd := &cobra.Command{
-		Use:   name + " ID",
-		Short: summary,
-		Long: summary + `.
-
-Every node rejects the id permanently, so a replacement needs a new one. The command
-refuses to leave fewer than two managers, or no responding majority.`,
+		Use:     name + " ID",
+		Short:   summary,
+		Long:    summary + ".\nThe command refuses to leave fewer than two managers, or no responding majority.",
 		Example: "  treecast manager " + name + " manager-2 --config cluster.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {

@@ -29,7 +29,9 @@ type version struct {
 	bundle
 	// revocations ends with the list that was added last. Each earlier list has entries that it lacks.
 	revocations []nodeapi.Revocations
-	replaced    chan struct{}
+	// revoked is the union of revocations.
+	revoked  nodeapi.Revocations
+	replaced chan struct{}
 }
 
 // bundle is the decoded content of a node's three PEM files.
@@ -101,7 +103,7 @@ func (c *Credentials) updateVersion(modify func(*version)) {
 	close(c.current.Swap(next).replaced)
 }
 
-// Changed returns a channel that the next call of Replace or AddRevocations closes.
+// Changed returns a channel that is closed when c next gets new files or revocations.
 func (c *Credentials) Changed() <-chan struct{} { return c.current.Load().replaced }
 
 // Expiry returns the time at which the node's certificate expires.

@@ -13,12 +13,18 @@ import (
 // revocationsPurpose starts the signed text of a list, so that no other signature of a manager is valid for one.
 const revocationsPurpose = "treecast-revocations/1 "
 
-// AddRevocations makes c reject what list names, for as long as the process runs. The
+// AddRevocations makes c reject what list names, even if a later list omits it. The
 // list must be authentic: the one in a manager's own state, or in a node's table.
 func (c *Credentials) AddRevocations(list nodeapi.Revocations) {
 	c.updateVersion(func(next *version) {
 		next.revocations = append(slices.DeleteFunc(slices.Clone(next.revocations), list.Includes), list)
+		next.revoked = next.revoked.Union(list)
 	})
+}
+
+// EnforceRevocations is AddRevocations for a list that may arrive out of order, such as another manager's. It changes no report.
+func (c *Credentials) EnforceRevocations(list nodeapi.Revocations) {
+	c.updateVersion(func(next *version) { next.revoked = next.revoked.Union(list) })
 }
 
 // BuildReport returns the node's status, and the lists with entries that the last list given to AddRevocations lacks.
@@ -28,13 +34,11 @@ func (c *Credentials) BuildReport() nodeapi.CredentialReport {
 }
 
 // IsRevoked reports whether the manager, relay or gateway id is revoked.
-func (c *Credentials) IsRevoked(id string) bool {
-	return slices.ContainsFunc(c.current.Load().revocations, func(list nodeapi.Revocations) bool { return list.HasNode(id) })
-}
+func (c *Credentials) IsRevoked(id string) bool { return c.current.Load().revoked.RejectsNode(id) }
 
 // IsTokenRevoked reports whether the API token with the given fingerprint is revoked.
 func (c *Credentials) IsTokenRevoked(fingerprint string) bool {
-	return slices.ContainsFunc(c.current.Load().revocations, func(list nodeapi.Revocations) bool { return list.HasToken(fingerprint) })
+	return c.current.Load().revoked.HasToken(fingerprint)
 }
 
 // SignRevocations returns list with the signature of this manager.
@@ -60,8 +64,9 @@ func (c *Credentials) VerifyRevocations(list nodeapi.Revocations) error {
 	return nil
 }
 
-// formatSignedText gives a nil slice and an empty one the same text.
+// formatSignedText gives nil and empty fields the same text.
 func formatSignedText(list nodeapi.Revocations) string {
-	encoded, _ := json.Marshal(nodeapi.Revocations{Nodes: list.Nodes, Tokens: list.Tokens}) // Strings always have an encoding.
+	list.Signature, list.Signer = nil, nil
+	encoded, _ := json.Marshal(list) // Strings and integers always have an encoding.
 	return revocationsPurpose + string(encoded)
 }

@@ -83,8 +83,9 @@ type ReviewCredentials struct {
 func (r ReviewCredentials) decide(in Input) (Decision, error) {
 	added, events := in.findLostRevocations(r.Signer, r.Reports)
 	for _, removal := range in.State.ListPendingRemovals() {
-		if !slices.Contains(r.MemberIDs, removal.ID) {
-			added.Nodes, events = append(added.Nodes, removal.ID), append(events, in.newRemovalEvent(removal))
+		if !slices.Contains(r.MemberIDs, removal.ID) && !in.Now.Before(removal.NotBefore) {
+			entry, event := in.describeRemoval(removal)
+			added, events = added.Union(entry), append(events, event)
 		}
 	}
 	if current := in.State.GetRevocations(); !added.IsEmpty() || (!current.IsEmpty() && r.Signer.VerifyRevocations(current) != nil) {

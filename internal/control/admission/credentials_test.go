@@ -127,9 +127,23 @@ func TestInterruptedRemovalEndsInRevocation(t *testing.T) {
 	c.mustSubmit(admission.BeginManagerRemoval{ID: "manager-2"})
 	c.expectEvents("still a member", admission.ReviewCredentials{MemberIDs: []string{"manager-1", "manager-2"}, Signer: signer})
 	c.expectEvents("removed", admission.ReviewCredentials{MemberIDs: []string{"manager-1"}, Signer: signer}, "manager-removed manager-2")
-	if !c.IsRevoked("manager-2") || c.HasPendingRemoval("manager-2") {
-		t.Errorf("revoked nodes are %v and pending removals are %v", c.GetRevocations().Nodes, c.ListPendingRemovals())
+	expectRejection := func(name string, expected bool) {
+		t.Helper()
+		if c.GetRevocations().RejectsNode("manager-2") != expected || c.HasPendingRemoval("manager-2") == expected {
+			t.Errorf("%s: membership changes are %v and pending removals are %v", name, c.GetRevocations().MembershipChanges, c.ListPendingRemovals())
+		}
 	}
+	expectRejection("removed", true)
+
+	// A node that still reports the removal does not undo the readmission.
+	reports := map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{c.GetRevocations()}}}
+	review := admission.ReviewCredentials{Signer: signer, Reports: reports}
+	c.mustSubmit(admission.ReadmitManager{ID: "manager-2", Signer: signer})
+	c.expectEvents("being added", review)
+	expectRejection("being added", false)
+	c.now = c.now.Add(time.Minute)
+	c.expectEvents("never added", review, "manager-removed manager-2")
+	expectRejection("never added", true)
 }
 
 func TestClusterKeepsAnAdminTokenThatDoesNotExpire(t *testing.T) {

@@ -1,6 +1,9 @@
 package admission
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -62,45 +65,6 @@ func (r RevokeNode) decide(in Input) (Decision, error) {
 	return in.commitRevocations(r.Signer, nodeapi.Revocations{Nodes: []string{r.ID}}, in.newEvent(api.EventNodeRevoked, r.ID, "credentials revoked"))
 }
 
-// BeginManagerRemoval precedes the removal of a member. If no RevokeManager follows that, ReviewCredentials revokes it.
-type BeginManagerRemoval struct {
-	ID string
-}
-
-func (r BeginManagerRemoval) decide(in Input) (Decision, error) {
-	if in.State.HasPendingRemoval(r.ID) {
-		return Decision{}, nil
-	}
-	change := &state.CredentialChange{BeginRemoval: &state.ManagerRemoval{ID: r.ID, Actor: in.Actor}}
-	return Decision{Command: &state.Command{Credentials: change}}, nil
-}
-
-// RevokeManager permanently rejects the credentials of a manager that is not a member.
-type RevokeManager struct {
-	ID     string
-	Signer RevocationSigner
-}
-
-func (RevokeManager) reachesEveryNode() {}
-
-func (r RevokeManager) decide(in Input) (Decision, error) {
-	if err := validateName("id", r.ID); err != nil {
-		return Decision{}, err
-	}
-	if _, found := in.State.Graph().FindNode(r.ID); found {
-		return Decision{}, newInvalidProblem("%s is a relay or a site, not a manager; use 'treecast node revoke'", r.ID)
-	}
-	if in.State.IsRevoked(r.ID) {
-		return Decision{}, nil
-	}
-	return in.commitRevocations(r.Signer, nodeapi.Revocations{Nodes: []string{r.ID}}, in.newRemovalEvent(state.ManagerRemoval{ID: r.ID, Actor: in.Actor}))
-}
-
-func (in Input) newRemovalEvent(removal state.ManagerRemoval) api.Event {
-	in.Actor = removal.Actor
-	return in.newEvent(api.EventManagerRemoved, removal.ID, "is not a member; credentials revoked")
-}
-
 // findLostRevocations returns what the nodes know to be revoked and the state does not, and an event for
 // each node and each existing token in that. It ignores lists that no manager has signed.
 func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]nodeapi.CredentialReport) (nodeapi.Revocations, []api.Event) {
@@ -117,6 +81,11 @@ func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]
 	var events []api.Event
 	for _, id := range lost.Nodes {
 		events = append(events, in.newEvent(api.EventNodeRevoked, id, message))
+	}
+	for _, id := range slices.Sorted(maps.Keys(lost.MembershipChanges)) {
+		if lost.RejectsNode(id) {
+			events = append(events, in.newEvent(api.EventManagerRemoved, id, message))
+		}
 	}
 	for _, fingerprint := range lost.Tokens {
 		if token, exists := in.State.FindTokenFunc(func(token state.Token) bool { return token.Fingerprint() == fingerprint }); exists {

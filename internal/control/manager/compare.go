@@ -8,13 +8,14 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 const comparisonInterval = time.Second
 
 // compareReplicas compares the state with those of the other managers, until ctx ends or a majority of them have another.
 func (m *manager) compareReplicas(ctx context.Context) error {
-	fetcher := newReportFetcher[consistency.Summary](m.Credentials, httpapi.SummaryPath, comparisonInterval)
+	fetcher := newReportFetcher[consistency.Summary](m.Credentials, pki.AnyManager, httpapi.SummaryPath, comparisonInterval)
 	defer fetcher.client.CloseIdleConnections()
 	var loggedWarnings []string
 	for {

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 const reviewInterval = time.Second
@@ -25,7 +26,7 @@ func (m *manager) followRevocations(ctx context.Context) {
 
 // reviewCredentials submits admission.ReviewCredentials at once and then periodically, until ctx ends.
 func (m *manager) reviewCredentials(ctx context.Context, session *leader.Session) {
-	fetcher := newReportFetcher[nodeapi.CredentialReport](m.Credentials, nodeapi.CredentialsPath, reviewInterval)
+	fetcher := newReportFetcher[nodeapi.CredentialReport](m.Credentials, pki.AnyManager, nodeapi.CredentialsPath, reviewInterval)
 	defer fetcher.client.CloseIdleConnections()
 	for ctx.Err() == nil {
 		review := admission.ReviewCredentials{Reports: session.CollectCredentialReports(), Signer: m.Credentials}
@@ -35,5 +36,22 @@ func (m *manager) reviewCredentials(ctx context.Context, session *leader.Session
 		review.MemberIDs = m.listMemberIDs()
 		session.SubmitPeriodicRequest(ctx, review)
 		_ = ctxtime.Sleep(ctx, reviewInterval) // The loop checks ctx.
+	}
+}
+
+// fetchPeerRevocations asks the other members for their revocations while this replica has no leader. Its
+// own state may be so old that it trusts a revoked manager, or rejects a leader that was removed and added again.
+func (m *manager) fetchPeerRevocations(ctx context.Context) {
+	fetcher := newReportFetcher[nodeapi.CredentialReport](m.Credentials, pki.AnyManager, nodeapi.CredentialsPath, reviewInterval)
+	defer fetcher.client.CloseIdleConnections()
+	for ctxtime.Sleep(ctx, reviewInterval) == nil {
+		if m.replica.IsCurrent() {
+			continue
+		}
+		for _, report := range fetcher.fetchReports(ctx, m.listOtherAddresses()) {
+			for _, list := range report.Revocations {
+				m.Credentials.EnforceRevocations(list)
+			}
+		}
 	}
 }

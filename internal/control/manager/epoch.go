@@ -42,7 +42,7 @@ func PrepareEpoch(
 	for node := range topology.NodeIndex(len(addresses)) {
 		addresses[node] = before.Graph().Node(node).Address
 	}
-	fetcher := newReportFetcher[nodeapi.CredentialReport](credentials, nodeapi.CredentialsPath, recoveryFetchTimeout)
+	fetcher := newReportFetcher[nodeapi.CredentialReport](credentials, pki.AnyNode, nodeapi.CredentialsPath, recoveryFetchTimeout)
 	defer fetcher.client.CloseIdleConnections()
 	request := admission.BeginEpoch{Epoch: epoch, Reports: fetcher.fetchReports(ctx, addresses), Signer: credentials, AdminSecret: rand.Text()}
 	if err := applyRequest(recovered, request); err != nil {
@@ -51,8 +51,8 @@ func PrepareEpoch(
 
 	after := recovered.Load()
 	for _, member := range members {
-		if after.IsRevoked(member.ID) {
-			return EpochSummary{}, fmt.Errorf("manager %s is revoked; remove it from managers in node.json", member.ID)
+		if after.GetRevocations().RejectsNode(member.ID) {
+			return EpochSummary{}, fmt.Errorf("manager %s was removed or revoked; remove it from managers in node.json", member.ID)
 		}
 	}
 	added := after.GetRevocations().Subtract(before.GetRevocations())

@@ -22,9 +22,9 @@ type reportFetcher[Report any] struct {
 	client      *http.Client
 }
 
-func newReportFetcher[Report any](credentials *pki.Credentials, path string, timeout time.Duration) reportFetcher[Report] {
-	// Any node of the cluster may answer. Its certificate tells whose report it is.
-	transport := credentials.NewTransport(pki.AnyNode, timeout, timeout)
+// newReportFetcher returns a fetcher for the nodes that have serverName. The certificate of each tells whose report it is.
+func newReportFetcher[Report any](credentials *pki.Credentials, serverName, path string, timeout time.Duration) reportFetcher[Report] {
+	transport := credentials.NewTransport(serverName, timeout, timeout)
 	return reportFetcher[Report]{path, credentials, &http.Client{Transport: transport, Timeout: timeout}}
 }
 

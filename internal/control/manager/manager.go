@@ -74,6 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() { m.watches.Run(lifetime) })
 	tasks.Go(func() { m.logEvents(lifetime) })
 	tasks.Go(func() { m.followRevocations(lifetime) })
+	tasks.Go(func() { m.fetchPeerRevocations(lifetime) })
 	tasks.Go(func() { stop(m.compareReplicas(lifetime)) })
 	tasks.Go(func() { stop(m.serveAPI(lifetime)) })
 	stop(m.runSessions(lifetime))

@@ -32,6 +32,7 @@ func TestRemovedManagerIsRevoked(t *testing.T) {
 			holder.waitForResponse("GET "+nodeapi.CredentialsPath, "needs a valid certificate")
 			f.waitForResponse("GET /v1/events", `"kind":"manager-removed","actor":"admin","subject":"`+removed.ID)
 			must.Get(f.Client.RemoveManager(t.Context(), removed.ID))
+			must.Get(f.Client.RevokeManager(t.Context(), removed.ID))
 			if _, err := f.Client.AddManager(t.Context(), removed); !api.IsProblem(err, api.ProblemInvalid) || !strings.Contains(err.Error(), "revoked") {
 				t.Errorf("adding %s again has error %v", removed.ID, err)
 			}
@@ -40,6 +41,31 @@ func TestRemovedManagerIsRevoked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplicaWithOldDiskLearnsOfReadmissionWithoutLeader(t *testing.T) {
+	f := startFixture(t, 5)
+	status := f.GetStatus()
+	followers := slices.DeleteFunc(status.Managers, func(member api.TopologyManager) bool { return member.ID == status.Leader })
+	readmitted, outdatedID := followers[0], followers[1].ID
+	holder := f
+	holder.httpClient, holder.managerID = f.NewNodeClient(readmitted.ID), outdatedID
+
+	must.Get(f.Client.RemoveManager(t.Context(), readmitted.ID))
+	// A later entry makes the replica store that the revocation is committed.
+	must.Get(f.Client.CreateToken(t.Context(), api.TokenSpec{Name: "later", Role: api.RoleViewer}))
+	holder.waitForResponse("GET /v1/tokens?stale=true", "later")
+	f.Stop(outdatedID)
+	must.Get(f.Client.AddManager(t.Context(), readmitted))
+	for _, member := range followers {
+		f.Stop(member.ID)
+	}
+	f.managerID = status.Leader
+	f.waitForResponse("GET /v1/status?stale=true", `"leader":""`)
+
+	// The replica accepts the certificate, although its own state still has only the removal.
+	f.StartManager(outdatedID)
+	holder.waitForResponse("GET "+nodeapi.CredentialsPath, `"membership_changes":{"`+readmitted.ID+`":1}`)
 }
 
 // The nodes of this cluster serve no nodeapi.CredentialsPath, so only their reports can return the revocations.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -30,20 +31,25 @@ type CertificateRecord struct {
 	ExpiryEvent api.EventKind `json:"expiry_event,omitempty"`
 }
 
-// ManagerRemoval records that a manager must be revoked once it is no longer a member. A
+// ManagerRemoval records that a manager must be revoked if it is not a member. A
 // change of membership is a log entry of its own, and its leader may be gone before the next one.
 type ManagerRemoval struct {
 	ID string `json:"id"`
 	// Actor is the name of the token that asked for the removal.
 	Actor string `json:"actor"`
+	// IsPermanent forbids adding the manager again.
+	IsPermanent bool `json:"permanent,omitempty"`
+	// NotBefore gives a manager that is being added again the time to become a member.
+	NotBefore time.Time `json:"not_before,omitzero"`
 }
 
 // credentialMetadata is the part of metadata that only a CredentialChange modifies.
 type credentialMetadata struct {
-	// RevokedTokens, Signature and Signer are the fields of nodeapi.Revocations that go with metadata.RevokedNodes.
-	RevokedTokens []string `json:"revoked_tokens,omitempty"`
-	Signature     []byte   `json:"signature,omitempty"`
-	Signer        []byte   `json:"signer,omitempty"`
+	// These are the fields of nodeapi.Revocations that go with metadata.RevokedNodes.
+	RevokedTokens     []string          `json:"revoked_tokens,omitempty"`
+	MembershipChanges map[string]uint64 `json:"membership_changes,omitempty"`
+	Signature         []byte            `json:"signature,omitempty"`
+	Signer            []byte            `json:"signer,omitempty"`
 
 	Certificates    map[string]*CertificateRecord `json:"certificates,omitempty"`
 	PendingRemovals []ManagerRemoval              `json:"pending_removals,omitempty"`
@@ -54,7 +60,7 @@ func (s *State) GetRevocations() nodeapi.Revocations {
 	stored := s.metadata.Credentials
 	return nodeapi.Revocations{
 		Nodes: slices.Sorted(slices.Values(s.metadata.RevokedNodes)), Tokens: stored.RevokedTokens,
-		Signature: stored.Signature, Signer: stored.Signer,
+		MembershipChanges: stored.MembershipChanges, Signature: stored.Signature, Signer: stored.Signer,
 	}
 }
 
@@ -93,8 +99,9 @@ func (s *State) applyCredentials(command *Command) error {
 	if change.CancelRemovals {
 		stored.PendingRemovals = nil
 	}
-	if change.BeginRemoval != nil {
-		stored.PendingRemovals = append(slices.Clip(stored.PendingRemovals), *change.BeginRemoval)
+	if removal := change.BeginRemoval; removal != nil {
+		stored.deletePendingRemovals(func(id string) bool { return id == removal.ID })
+		stored.PendingRemovals = append(stored.PendingRemovals, *removal)
 	}
 	if change.Revocations == nil {
 		return nil
@@ -107,12 +114,17 @@ func (s *State) applyRevocations(list nodeapi.Revocations) error {
 		return fmt.Errorf("%w: another credential was revoked", ErrConflict)
 	}
 	stored := &s.metadata.Credentials
-	stored.RevokedTokens, stored.Signature, stored.Signer = list.Tokens, list.Signature, list.Signer
-	stored.PendingRemovals = slices.DeleteFunc(slices.Clone(stored.PendingRemovals), func(removal ManagerRemoval) bool { return list.HasNode(removal.ID) })
+	stored.RevokedTokens, stored.MembershipChanges = list.Tokens, list.MembershipChanges
+	stored.Signature, stored.Signer = list.Signature, list.Signer
+	stored.deletePendingRemovals(list.RejectsNode)
 	s.metadata.Tokens = slices.DeleteFunc(slices.Clone(s.metadata.Tokens), func(token Token) bool { return list.HasToken(token.Fingerprint()) })
 	if len(list.Nodes) != len(s.metadata.RevokedNodes) {
 		s.metadata.RevokedNodes = list.Nodes
 		s.indexOutages()
 	}
 	return nil
+}
+
+func (m *credentialMetadata) deletePendingRemovals(matches func(id string) bool) {
+	m.PendingRemovals = slices.DeleteFunc(slices.Clone(m.PendingRemovals), func(removal ManagerRemoval) bool { return matches(removal.ID) })
 }

@@ -2,12 +2,14 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
 )
 
 type addManagerInput struct {
@@ -25,10 +27,18 @@ func (s *Server) addManager(ctx context.Context, input *addManagerInput) (api.St
 	if input.Body.ID != input.ID {
 		return api.Status{}, api.NewProblem(api.ProblemInvalid, "id is %.80q in the body and %.80q in the path", input.Body.ID, input.ID)
 	}
-	if s.config.Store.Load().IsRevoked(input.ID) {
-		return api.Status{}, api.NewProblem(api.ProblemInvalid, "the credentials of %s are revoked; add the manager under a new id", input.ID)
+	wasRevoked := s.config.Store.Load().GetRevocations().RejectsNode(input.ID)
+	if wasRevoked {
+		if err := submitRequest(ctx, admission.ReadmitManager{ID: input.ID, Signer: s.config.Credentials}); err != nil {
+			return api.Status{}, err
+		}
+		// AddMember connects at once, and the credentials follow the state with a short delay.
+		s.config.Credentials.EnforceRevocations(s.config.Store.Load().GetRevocations())
 	}
 	if err := s.config.Replica.AddMember(ctx, input.Body); err != nil {
+		if wasRevoked && errors.Is(err, replica.ErrInvalidMembership) && !slices.Contains(s.listMemberIDs(), input.ID) {
+			_ = submitRequest(ctx, admission.RevokeManager{ID: input.ID, Signer: s.config.Credentials}) // After a failure, the pending removal does this.
+		}
 		return api.Status{}, err
 	}
 	event := admission.RecordEvent{Kind: api.EventManagerAdded, Subject: input.ID, Message: "at " + input.Body.Address}
@@ -38,31 +48,36 @@ func (s *Server) addManager(ctx context.Context, input *addManagerInput) (api.St
 	return s.describeMembership(ctx)
 }
 
-// removeManager is revokeManager for an id that is or was a member, so that a misspelt one is an error.
+// removeManager accepts only an id that is or was a member, so that a misspelt one is an error.
 func (s *Server) removeManager(ctx context.Context, input *IDParameter) (api.Status, error) {
 	cluster, err := s.readView(ctx)
 	if err != nil {
 		return api.Status{}, err
 	}
-	if ids := s.listMemberIDs(); !slices.Contains(ids, input.ID) && !cluster.State.HasPendingRemoval(input.ID) && !cluster.State.IsRevoked(input.ID) {
+	wasMember := cluster.State.HasPendingRemoval(input.ID) || cluster.State.GetRevocations().RejectsNode(input.ID)
+	if ids := s.listMemberIDs(); !wasMember && !slices.Contains(ids, input.ID) {
 		return api.Status{}, api.NewProblem(api.ProblemNotFound, "%.80q is not a manager; the managers are %s", input.ID, strings.Join(ids, ", "))
 	}
-	return s.revokeManager(ctx, input)
+	return s.removeAndRevoke(ctx, admission.RevokeManager{ID: input.ID, Signer: s.config.Credentials})
 }
 
-// revokeManager removes a member before it revokes it, because a revoked member would count in the quorum and never vote.
 func (s *Server) revokeManager(ctx context.Context, input *IDParameter) (api.Status, error) {
-	if slices.Contains(s.listMemberIDs(), input.ID) {
-		if err := submitRequest(ctx, admission.BeginManagerRemoval{ID: input.ID}); err != nil {
+	return s.removeAndRevoke(ctx, admission.RevokeManager{ID: input.ID, IsPermanent: true, Signer: s.config.Credentials})
+}
+
+// removeAndRevoke removes a member first, because a revoked member would count in the quorum and never vote.
+func (s *Server) removeAndRevoke(ctx context.Context, request admission.RevokeManager) (api.Status, error) {
+	if slices.Contains(s.listMemberIDs(), request.ID) {
+		if err := submitRequest(ctx, admission.BeginManagerRemoval{ID: request.ID, IsPermanent: request.IsPermanent}); err != nil {
 			return api.Status{}, err
 		}
-		if err := s.config.Replica.RemoveMember(ctx, input.ID); err != nil {
+		if err := s.config.Replica.RemoveMember(ctx, request.ID); err != nil {
 			return api.Status{}, err
 		}
 	}
 	// A leader that has removed itself can commit nothing. The next one revokes it.
-	if input.ID != s.config.Credentials.ID {
-		if err := submitRequest(ctx, admission.RevokeManager{ID: input.ID, Signer: s.config.Credentials}); err != nil {
+	if request.ID != s.config.Credentials.ID {
+		if err := submitRequest(ctx, request); err != nil {
 			return api.Status{}, err
 		}
 	}
