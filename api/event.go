@@ -19,6 +19,8 @@ const (
 	EventLinkUp               EventKind = "link-up"
 	EventLinkDegraded         EventKind = "link-degraded"
 	EventLinkDegradeEnded     EventKind = "link-degrade-ended"
+	EventSheddingStarted      EventKind = "shedding-started"
+	EventSheddingEnded        EventKind = "shedding-ended"
 	EventFailover             EventKind = "failover"
 	EventReversion            EventKind = "reversion"
 	EventDrained              EventKind = "drained"

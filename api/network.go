@@ -72,6 +72,8 @@ type Node struct {
 	Version string `json:"version,omitempty"`
 	// StreamCount is the number of streams in the node's table.
 	StreamCount int `json:"stream_count"`
+	// ShedStreams lists the streams that the node has stopped carrying for lack of CPU time.
+	ShedStreams []string `json:"shed_streams,omitempty"`
 	// ReservedBps sums the primary and spare reservations of the node's outgoing arcs.
 	ReservedBps int64 `json:"reserved_bps"`
 	// MeasuredBps is the wire rate that the node sends on all its links.

@@ -46,6 +46,8 @@ type TopologyLink struct {
 	DelayMs             float64  `json:"delay_ms"`
 	// MTU is the largest IP packet in bytes. Zero means 1500.
 	MTU int `json:"mtu,omitempty"`
+	// StandbyFeeds, if false, keeps standby feeds off the link, as on a circuit that is billed by volume.
+	StandbyFeeds *bool `json:"standby_feeds,omitempty"`
 	// RiskGroups names the groups, such as a duct, with which the link fails.
 	RiskGroups []string `json:"risk_groups,omitempty"`
 	// AAddress and BAddress are the host:port of each end on this circuit. The defaults are the nodes' addresses.

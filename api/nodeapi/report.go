@@ -19,6 +19,8 @@ type Report struct {
 	Unconfirmed []StreamGeneration `json:"unconfirmed,omitempty"`
 	// DrainingStreams lists the deleted streams at Installed whose messages this gateway has not all sent.
 	DrainingStreams []uint32 `json:"draining_streams,omitempty"`
+	// ShedStreams lists the streams that the node has stopped carrying for lack of CPU time.
+	ShedStreams []uint32 `json:"shed_streams,omitempty"`
 	// Build is the program that the node runs.
 	Build api.Build `json:"build,omitzero"`
 	// DetouredStreams lists the streams for which this node uses its own detour.

@@ -58,6 +58,8 @@ type Stream struct {
 	Burst   time.Duration `json:"burst_ns"`
 	// MTU is the largest IP packet that the stream may put on a link.
 	MTU int `json:"mtu"`
+	// Priority orders shedding: an overloaded node stops carrying the lowest first, and the newest among equals.
+	Priority int `json:"priority,omitempty"`
 	// Routes has one element for each generation that includes this node, oldest first.
 	Routes []Route `json:"routes"`
 	// Input is set at the source and Output at each receiver, with or without URLs.
@@ -91,6 +93,9 @@ type Route struct {
 	DetourHops      int      `json:"detour_hops,omitempty"`
 	PrimaryChildren []string `json:"primary_children,omitempty"`
 	BackupChildren  []string `json:"backup_children,omitempty"`
+	// StandbyRank, if not zero, keeps the backup parent subscribed on idle capacity. Where
+	// a link lacks that, it serves the standby feeds with the highest ranks.
+	StandbyRank uint8 `json:"standby_rank,omitempty"`
 	// UncoveredChildren is the subset of BackupChildren that gets idle capacity only.
 	UncoveredChildren []string `json:"uncovered_children,omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
-// startDiamond returns a network whose one stream crosses the relay near, and has its detour through far.
+// startDiamond returns a network whose one stream crosses the relay near, and has its detour, without a standby feed, through far.
 func startDiamond(t *testing.T) *Network {
 	t.Helper()
 	network := startNetwork(t, api.Topology{
@@ -18,7 +18,7 @@ func startDiamond(t *testing.T) *Network {
 			{A: "source", B: "near", CapacityMbps: 100, DelayMs: 1},
 			{A: "near", B: "receiver", CapacityMbps: 100, DelayMs: 1},
 			{A: "near", B: "far", CapacityMbps: 100, DelayMs: 10},
-			{A: "source", B: "far", CapacityMbps: 100, DelayMs: 10},
+			{A: "source", B: "far", CapacityMbps: 100, DelayMs: 10, StandbyFeeds: new(false)},
 			{A: "far", B: "receiver", CapacityMbps: 100, DelayMs: 10},
 		},
 	}, 1)

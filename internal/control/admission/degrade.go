@@ -32,19 +32,19 @@ func (h *Health) listDegradedIDs(committed []string) (ids []string) {
 	return ids
 }
 
-// recordDegrades commits which links are degraded, so that each degrade has one event at its
-// start and one at its end, whichever manager leads. The nodes have already failed over.
+// recordDegrades commits which links are degraded and which nodes shed streams, so that each has one
+// event at its start and one at its end, whichever manager leads. The nodes have already failed over.
 type recordDegrades struct {
 	health *Health
 }
 
 func (r recordDegrades) decide(in Input) (Decision, error) {
 	graph, committed := r.health.graph, in.State.ListDegradedLinks()
-	degraded := r.health.listDegradedIDs(committed)
-	if slices.Equal(degraded, committed) {
+	degraded, shedding := r.health.listDegradedIDs(committed), r.health.listSheddingIDs()
+	if r.health.areDegradesRecorded(in.State) {
 		return Decision{}, nil
 	}
-	command := &state.Command{Degrades: &state.DegradeChange{Links: degraded}}
+	command := &state.Command{Degrades: &state.DegradeChange{Links: degraded, SheddingNodes: shedding}, Events: r.health.describeShedding(in, shedding)}
 	for _, id := range subtractIDs(degraded, committed) {
 		link, _ := graph.FindLink(id)
 		started := r.health.links[link].degrade
@@ -62,8 +62,13 @@ func (r recordDegrades) decide(in Input) (Decision, error) {
 	return Decision{Command: command}, nil
 }
 
+func (h *Health) areDegradesRecorded(current *state.State) bool {
+	committed := current.ListDegradedLinks()
+	return slices.Equal(h.listDegradedIDs(committed), committed) && slices.Equal(h.listSheddingIDs(), current.ListSheddingNodes())
+}
+
 func stepDegrades(applied *state.State, health *Health) []Request {
-	if committed := applied.ListDegradedLinks(); slices.Equal(health.listDegradedIDs(committed), committed) {
+	if health.areDegradesRecorded(applied) {
 		return nil
 	}
 	return []Request{recordDegrades{health: health}}

@@ -56,9 +56,10 @@ type StreamChange struct {
 	ReplanRefusal string `json:"replan_refusal,omitempty"`
 }
 
-// DegradeChange replaces the record of the links that are degraded.
+// DegradeChange replaces the record of the links that are degraded, and of the nodes that shed streams.
 type DegradeChange struct {
-	Links []string `json:"links,omitempty"`
+	Links         []string `json:"links,omitempty"`
+	SheddingNodes []string `json:"shedding_nodes,omitempty"`
 }
 
 // OutageChange replaces the record of what is down.

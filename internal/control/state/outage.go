@@ -96,9 +96,12 @@ func (s *State) reindexDrains() {
 // ListDegradedLinks returns the ids of the links that are recorded as degraded.
 func (s *State) ListDegradedLinks() []string { return s.metadata.DegradedLinks }
 
+// ListSheddingNodes returns the ids of the nodes that are recorded as shedding streams.
+func (s *State) ListSheddingNodes() []string { return s.metadata.SheddingNodes }
+
 func (s *State) applyOutage(command *Command) error {
 	if command.Degrades != nil {
-		s.metadata.DegradedLinks = command.Degrades.Links
+		s.metadata.DegradedLinks, s.metadata.SheddingNodes = command.Degrades.Links, command.Degrades.SheddingNodes
 	}
 	if command.Outage == nil {
 		return nil

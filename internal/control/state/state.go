@@ -53,6 +53,7 @@ type metadata struct {
 	ReleaseCount     uint64            `json:"release_count"`
 	Down             []string          `json:"down,omitempty"`
 	DegradedLinks    []string          `json:"degraded_links,omitempty"`
+	SheddingNodes    []string          `json:"shedding_nodes,omitempty"`
 	Drains           []Drain           `json:"drains,omitempty"`
 	RevokedNodes     []string          `json:"revoked_nodes,omitempty"`
 	Tokens           []Token           `json:"tokens,omitempty"`

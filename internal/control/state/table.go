@@ -98,6 +98,7 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 	route := nodeapi.Route{
 		Generation: generation.Number, ReservedBps: generation.ReservedBps(),
 		Hitless: generation.Plan.Hitless, DetourHops: int(node.DetourHops),
+		StandbyRank: s.getStandbyRank(stream, generation.Plan, node.Index),
 	}
 	if node.PrimaryParent != topology.NoNode {
 		route.PrimaryParent = s.graph.NodeID(node.PrimaryParent)

@@ -22,7 +22,10 @@ func (v TimingViolation) Exists() bool { return len(v.Warnings) > 0 }
 
 // timingCache holds the last results of CheckTiming for a stream's base generation and for its bypass.
 // The Reconciler asks for them in every step. They depend on this build's budgets, so they are not replicated.
-type timingCache struct{ base, bypass atomic.Pointer[checkedTiming] }
+type timingCache struct {
+	base, bypass atomic.Pointer[checkedTiming]
+	standby      standbyCache
+}
 
 type checkedTiming struct {
 	graph     *topology.Graph

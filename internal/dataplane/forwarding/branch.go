@@ -113,6 +113,10 @@ func (b *branch) reconfigure() {
 	b.stream.engine.branchRevision++
 	if class, rateBps := b.getEntitlement(); rateBps > 0 {
 		b.peer.scheduler.Configure(&b.flow, class, rateBps)
+		b.flow.Rank = 0
+		for _, arc := range b.listSubscribedArcs() {
+			b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
+		}
 		return
 	}
 	b.isClosed = true

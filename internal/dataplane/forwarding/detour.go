@@ -84,12 +84,13 @@ func (s *Stream) isDetourFilling(now monotime.Time, bounds streamlog.Range) bool
 	})
 }
 
-// addDetourDemand merges the node's own detour into the demand that it passes on.
+// addDetourDemand merges the node's own detour and standby feed into the demand that it passes on.
 func (r *route) addDetourDemand(demand wire.Demand) wire.Demand {
 	if priority, hasDetour := r.state.GetDetourPriority(); hasDetour {
 		demand.Hops[priority] = max(demand.Hops[priority], uint8(min(r.entry.DetourHops, math.MaxUint8)))
 	}
-	_, demand.Active = demand.GetPriority()
+	_, hasDetour := demand.GetPriority()
+	demand.Active, demand.StandbyRank = hasDetour || r.entry.StandbyRank > 0, r.entry.StandbyRank
 	return demand
 }
 

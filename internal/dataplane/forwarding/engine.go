@@ -7,6 +7,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"container/heap"
 	"io"
 	"maps"
@@ -61,6 +62,7 @@ type Engine struct {
 	pool      streamlog.Pool
 	counters  Counters
 	node      nodeMonitor
+	shedder   shedder
 
 	sessions     sessionTable
 	tableHandler TableHandler
@@ -159,14 +161,15 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		if peer.session == nil {
 			continue
 		}
+		if e.node.isBacklogged() {
+			e.shedder.socketDelay = cmp.Or(peer.session.DiscountBacklog(), e.shedder.socketDelay)
+		}
 		if stall > 0 {
 			peer.session.DiscountStall(now, stall)
 		}
-		if e.node.isBacklogged() {
-			peer.session.DiscountBacklog()
-		}
 		deadline = min(deadline, peer.session.UpdateHealth(now))
 	}
+	e.updateShedding(now)
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
 		stream.deadline = max(stream.update(now), now+1)

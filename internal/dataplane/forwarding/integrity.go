@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -13,25 +14,47 @@ import (
 // up to the link that alters payloads, where they count as its loss.
 const verificationTime = 30 * time.Second
 
+// needsVerification reports whether a node must authenticate a payload before it keeps it.
+func (s *Stream) needsVerification(now monotime.Time, from *upstream) bool {
+	if s.output != nil || now < from.peer.verificationEnd {
+		return true
+	}
+	// A standby copy that arrives first displaces the primary's, so it must be intact.
+	return !from.isReliedOn && !s.hasOnlyStandbyFeeds()
+}
+
 // checkPayload returns what the node keeps of a new packet: the plaintext at a
 // receiver, and the sealed payload at a relay. It reports false for a packet that must be repaired.
-func (s *Stream) checkPayload(now monotime.Time, peer *peer, packet *receivedPacket) ([]byte, bool) {
+func (s *Stream) checkPayload(now monotime.Time, from *upstream, packet *receivedPacket) ([]byte, bool) {
+	peer := from.peer
 	isKeyKnown := s.keys.FindKey(packet.sealed) != nil
 	if !isKeyKnown && !packet.HasKey && now >= peer.verificationEnd {
-		return nil, false // the datagram with the key was lost
+		s.reportUnreadable(now, from, packet) // the datagram with the key was lost
+		return nil, false
 	}
-	if isKeyKnown && s.output == nil && now >= peer.verificationEnd {
+	if isKeyKnown && !s.needsVerification(now, from) {
 		return packet.sealed, true
 	}
 	payload, isAuthentic := s.openPayload(packet.Sequence, packet.sealed)
 	if !isAuthentic {
 		peer.verificationEnd = now.Add(verificationTime)
 		peer.session.RejectPayload(now, packet.datagram)
+		s.reportUnreadable(now, from, packet)
 	}
 	if s.output == nil {
 		payload = packet.sealed
 	}
 	return payload, isAuthentic
+}
+
+// reportUnreadable makes the parent of a standby feed verify its copies and send its key
+// again. Any other parent learns of the packet when the node asks it for the hole.
+func (s *Stream) reportUnreadable(now monotime.Time, from *upstream, packet *receivedPacket) {
+	if s.repair.requests.Refill(now, requestBurst); !from.isReliedOn && s.repair.requests.Tokens > 0 {
+		s.repair.requests.Tokens--
+		request := wire.RepairRequest{From: packet.PacketID, Count: 1, WasUnreadable: true}
+		from.peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
+	}
 }
 
 // openPayload returns a plaintext that is valid until the next call.

@@ -55,9 +55,9 @@ func (e *Engine) updateNode(now monotime.Time) (stall time.Duration) {
 }
 
 // isRelayDegraded reports whether all the children of a relay should use their detours:
-// it cannot keep up with its socket, or its own stall has cost it some of its links.
+// it cannot keep up with its socket, it sheds streams, or its own stall has cost it some of its links.
 func (e *Engine) isRelayDegraded() bool {
-	return !e.config.IsGateway && (e.node.load == protection.Saturated ||
+	return !e.config.IsGateway && (e.node.load == protection.Saturated || e.shedder.isShedding ||
 		(e.node.state == protection.Rejoining && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() })))
 }
 

@@ -2,8 +2,10 @@ package forwarding
 
 import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
@@ -121,7 +123,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 		s.engine.counters.DuplicateCount++
 		return
 	}
-	payload, isAccepted := s.checkPayload(now, peer, packet)
+	payload, isAccepted := s.checkPayload(now, upstream, packet)
 	if !isAccepted {
 		s.repair.hasUnreadable = true
 		s.followUpstream(now, peer, s.getPacketID(sequence+1))
@@ -162,6 +164,9 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 		return 0, false
 	}
 	log, counters := &b.stream.log, &b.peer.counters
+	if b.flow.Class() == scheduler.Standby && b.cursor.HasBacklogSince(log, now.Add(-plan.MaxLateness)) {
+		b.cursor.SkipTo(log.Next() - 1) // a late standby feed shortens no gap
+	}
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
 		size = b.sendPacket(now, sequence, sealed)

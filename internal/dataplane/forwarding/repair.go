@@ -121,7 +121,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	}
 	for _, upstream := range s.upstreams {
 		// The preferred upstream may itself be cut off, so a retry goes to all of them.
-		if upstream == preferred || (current.attemptCount > 0 && upstream.isSubscribed) {
+		if upstream == preferred || (current.attemptCount > 0 && upstream.isReliedOn) {
 			// The packets that it has not passed yet are on their way.
 			s.sendRepairRequests(now, upstream.peer, streamlog.Range{From: current.bounds.From, To: min(current.bounds.To, max(upstream.next, upstream.start))})
 		}
@@ -164,7 +164,7 @@ func (s *Stream) findRepairUpstream(sequence uint64) *upstream {
 	var best *upstream
 	bestScore := -1
 	for _, upstream := range s.upstreams {
-		if !upstream.isSubscribed {
+		if !upstream.isReliedOn {
 			continue
 		}
 		score := 0
@@ -232,7 +232,7 @@ func (s *Stream) receiveExpired(now monotime.Time, peer *peer, expired wire.Expi
 	}
 	sender.floor = max(sender.floor, floor)
 	for _, upstream := range s.upstreams {
-		if upstream.isSubscribed {
+		if upstream.isReliedOn {
 			floor = min(floor, upstream.floor)
 		}
 	}

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -52,7 +53,9 @@ func (s *Stream) evictPackets(now monotime.Time) {
 	}
 	firstNeeded := s.log.Next()
 	for _, branch := range s.branches {
-		firstNeeded = min(firstNeeded, branch.cursor.FirstUnsent())
+		if branch.flow.Class() != scheduler.Standby {
+			firstNeeded = min(firstNeeded, branch.cursor.FirstUnsent())
+		}
 	}
 	for _, hole := range s.repair.holes {
 		if hole.dueAt != monotime.Never {

@@ -65,9 +65,11 @@ func (r *route) findChild(peer *peer, tree wire.Tree) *child {
 
 // getClass returns the scheduler class that a child's demand is entitled to.
 func (r *route) getClass(arc *child) scheduler.Class {
-	switch priority, _ := arc.demand.GetPriority(); {
+	switch priority, hasDetour := arc.demand.GetPriority(); {
 	case arc.tree == wire.PrimaryTree || r.entry.Hitless:
 		return scheduler.Primary
+	case !hasDetour:
+		return scheduler.Standby
 	case priority == wire.PriorityPrecaution:
 		return scheduler.Opportunistic
 	case priority == wire.PriorityRecovery || arc.isUncovered:
@@ -113,8 +115,11 @@ func (r *route) update(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
-		r.updateDetour(now, hasDependents)
+		r.updateDetour(now, hasDependents && !r.stream.IsShed())
 		backupDemand = r.addDetourDemand(passed)
+	}
+	if r.stream.IsShed() {
+		primaryDemand, backupDemand = wire.Demand{}, wire.Demand{}
 	}
 	if r.state != protection.Normal && r.primary.state.IsServed() {
 		deadline = now.Add(synchronizationInterval) // a packet schedules no update, so the reversion polls

@@ -30,6 +30,9 @@ const (
 	LinkCleared   EventKind = "link-cleared"
 	DetourStarted EventKind = "detour-started"
 	DetourStopped EventKind = "detour-stopped"
+	// StreamShed and StreamRestored tell that the node has stopped carrying a stream for lack of CPU time, or has resumed.
+	StreamShed     EventKind = "stream-shed"
+	StreamRestored EventKind = "stream-restored"
 	// GenerationConfirmed means that the first marker of a generation reached this receiver.
 	GenerationConfirmed EventKind = "generation-confirmed"
 )
@@ -41,7 +44,7 @@ type Event struct {
 	Peer   string
 	Stream uint32
 	Reason string
-	// Detail describes the Reason of LinkDiagnosed.
+	// Detail describes the Reason of LinkDiagnosed. For StreamShed and StreamRestored, it is the id of the stream.
 	Detail string
 }
 
@@ -112,7 +115,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 
 // BuildReport returns the engine's part of a report to the managers, for the table at position installed.
 func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
-	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams()}
+	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams(), ShedStreams: e.listShedStreams()}
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
 			Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount, DegradeReason: status.DegradeReason,
@@ -164,7 +167,7 @@ func (s *Stream) Status() StreamStatus {
 	treeMask := 0
 	for _, route := range s.routes {
 		for _, parent := range route.listSubscriptions() {
-			if parent.state.IsServed() {
+			if parent.state.IsServed() && !parent.isStandby() {
 				treeMask |= 1 << parent.tree
 			}
 		}

@@ -25,7 +25,8 @@ type Stream struct {
 	engine *Engine
 	number uint32
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
-	epoch wire.Epoch
+	epoch    wire.Epoch
+	carriage carriage
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
 	// positionedAt is when a parent or a child last showed the end of the log to be current.
@@ -158,7 +159,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 func (s *Stream) update(now monotime.Time) monotime.Time {
 	deadline := now.Add(maxUpdateInterval)
 	for _, upstream := range s.upstreams {
-		upstream.isSubscribed, upstream.needsSynchronization = false, false
+		upstream.isSubscribed, upstream.isReliedOn, upstream.needsSynchronization = false, false, false
 	}
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))
@@ -167,6 +168,10 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	case s.source != nil:
 		s.evictPackets(now)
 		return min(deadline, s.source.shaper.release(now, s.sealPacket), s.sendMarkers(now))
+	case s.IsShed():
+		s.repair.holes = nil
+		s.log.EvictExpired(now)
+		return deadline
 	case s.output != nil:
 		deadline = min(deadline, s.output.release(now))
 	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):

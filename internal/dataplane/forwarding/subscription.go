@@ -34,6 +34,14 @@ func (s *subscription) setParent(upstream *upstream, tree wire.Tree) {
 
 func (s *subscription) isTo(peer *peer) bool { return s.upstream != nil && s.upstream.peer == peer }
 
+func (s *subscription) isStandby() bool { return isStandbyDemand(s.demand) }
+
+// isStandbyDemand reports whether demand asks for a standby feed, and for no detour.
+func isStandbyDemand(demand wire.Demand) bool {
+	_, hasDetour := demand.GetPriority()
+	return demand.StandbyRank > 0 && !hasDetour
+}
+
 // observeParent passes to the state machine what the parent has done, or failed to do, since the first request.
 func (s *subscription) observeParent(now monotime.Time) {
 	if now.Sub(s.activatedAt) >= plan.MaxGap {
@@ -75,9 +83,12 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		return monotime.Never
 	}
 	parent.upstream.isSubscribed = parent.upstream.isSubscribed || parent.state.IsRequested()
+	parent.upstream.isReliedOn = parent.upstream.isReliedOn || (parent.state.IsRequested() && !isStandbyDemand(demand))
 	if demand != parent.demand {
 		if !parent.demand.Active {
 			parent.activatedAt = now
+		}
+		if !parent.demand.Active || parent.isStandby() {
 			stream.retryHoles(now)
 		}
 		stream.engine.subscribeSerial++

@@ -82,14 +82,14 @@ func (s *Stream) synchronizeUpstreams(now monotime.Time) monotime.Time {
 }
 
 func (s *Stream) requestConfirmation(now monotime.Time, upstream *upstream) {
-	if upstream.isSubscribed && now.Sub(upstream.confirmationRequestedAt) >= synchronizationInterval {
+	if upstream.isReliedOn && now.Sub(upstream.confirmationRequestedAt) >= synchronizationInterval {
 		upstream.confirmationRequestedAt = now
 		s.sendPosition(now, upstream, true)
 	}
 }
 
 func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfirmation bool) {
-	if s.hasPosition(now) {
+	if s.hasPosition(now) || s.findChildrenPosition() > s.log.Next() {
 		upstream.sentNext = max(s.findFirstNeeded(), s.findChildrenPosition())
 		position := wire.Position{Next: s.getPacketID(upstream.sentNext), NeedsConfirmation: needsConfirmation}
 		upstream.peer.control.enqueue(now, position.Append(s.engine.sendBuffer[:0]))
@@ -100,7 +100,7 @@ func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfir
 // That is no longer so at a relay that has had no feed for longer than a failover takes,
 // or whose feed waits in its socket.
 func (s *Stream) hasPosition(now monotime.Time) bool {
-	return s.epoch != 0 && (s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated))
+	return s.epoch != 0 && s.carriage == carried && (s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated))
 }
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {
@@ -141,16 +141,13 @@ func (s *Stream) confirmPositions(now monotime.Time) {
 	}
 }
 
-// findChildrenPosition returns the first packet that any child still needs, or zero. A starved
-// precautionary detour must not hold back the others, so it counts only if there are no others.
+// findChildrenPosition returns the first packet that any child still needs, or zero. A branch on idle
+// capacity may be starved and must not hold back the others, so it counts only if there are no better ones.
 func (s *Stream) findChildrenPosition() (next uint64) {
-	hasPosition, hasOwnRate := false, false
+	bestClass := scheduler.Standby + 1
 	for _, branch := range s.branches {
-		switch isRateServed := branch.flow.Class() != scheduler.Opportunistic; {
-		case !hasPosition, isRateServed && !hasOwnRate:
-			next, hasPosition, hasOwnRate = branch.childNext, true, isRateServed
-		case isRateServed == hasOwnRate:
-			next = min(next, branch.childNext)
+		if class := max(branch.flow.Class(), scheduler.Uncovered); class < bestClass || (class == bestClass && branch.childNext < next) {
+			bestClass, next = class, branch.childNext
 		}
 	}
 	return next

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
@@ -22,6 +23,8 @@ const (
 type upstream struct {
 	peer         *peer
 	isSubscribed bool
+	// isReliedOn is isSubscribed for more than a standby feed. Only such an upstream is asked for repairs.
+	isReliedOn bool
 	// epoch, next and receivedAt describe what the peer has delivered.
 	epoch      wire.Epoch
 	next       uint64
@@ -65,7 +68,7 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 // the repair of those that are missing. It returns nil if the frame must be ignored.
 func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID) *upstream {
 	upstream := s.findUpstream(peer)
-	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence {
+	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.carriage == shed {
 		return nil
 	}
 	if id.Epoch != s.epoch {
@@ -77,6 +80,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		}
 		s.startEpoch(now, id)
 	}
+	if s.carriage == restored {
+		s.carriage, s.repair.floor = carried, max(s.repair.floor, id.Sequence)
+	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
 	if next := s.log.Next(); id.Sequence > next {
 		isAfterOutage := s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
@@ -84,7 +90,8 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		dueAt := now.Add(peer.session.ReorderWindow())
 		// The receivers usually got what a relay missed in an outage by another
 		// path. Fetching it unasked would make this path lag for seconds.
-		if s.output == nil && id.Sequence-next > smallHoleSize && isAfterOutage {
+		// Neither does a relay repair a standby feed before a detour needs it.
+		if s.output == nil && ((id.Sequence-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
 			dueAt = monotime.Never
 		}
 		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)
@@ -93,6 +100,11 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	}
 	upstream.receivedAt, s.receivedAt, s.positionedAt = now, now, now
 	return upstream
+}
+
+func (s *Stream) hasOnlyStandbyFeeds() bool {
+	return slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }) &&
+		!slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isReliedOn })
 }
 
 // startEpoch restarts the log, the branches and the output at packet first.

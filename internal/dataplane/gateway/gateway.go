@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -47,6 +48,9 @@ type Gateway struct {
 	// drainingStreams holds the numbers of the deleted streams whose outputs are still open.
 	drainingStreams []uint32
 
+	// inputDelays is a buffer of measureInputDelay.
+	inputDelays []time.Duration
+
 	isHeld bool
 	// playedAt is the time of the latest Step in which the playout buffers ran.
 	playedAt monotime.Time
@@ -66,7 +70,9 @@ type stream struct {
 // New returns a gateway without streams.
 func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Gateway{engine: engine, options: options}
+	created := &Gateway{engine: engine, options: options}
+	engine.SetInputDelayMeter(created.measureInputDelay)
+	return created
 }
 
 // Apply installs an update that the engine has just applied. Inputs and outputs

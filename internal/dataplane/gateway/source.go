@@ -39,6 +39,7 @@ type source struct {
 	endSignalAt monotime.Time
 	offered     meter
 	held        holdQueue[inputRecord]
+	delay       inputDelay
 
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
@@ -120,6 +121,11 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 		s.releaseHeld()
 	}
 	pollAt := s.input.handle.Poll(now, s)
+	if pollAt > now {
+		s.delay.record(0)
+	} else {
+		s.delay.record(now.Sub(s.offered.lastMessageAt))
+	}
 	if s.held.Len() > 0 && !s.gateway.isHeld {
 		next, _ := s.held.Peek()
 		pollAt = min(pollAt, next.arrival)
@@ -144,6 +150,11 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
+		s.ReportLoss()
+		return false
+	}
+	if s.forwarder.IsShed() {
+		s.discardCount++
 		s.ReportLoss()
 		return false
 	}

@@ -88,9 +88,12 @@ func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
 }
 
 // DiscountBacklog discards the loss and the delay that have been observed, because the local socket may have caused them.
-func (s *Session) DiscountBacklog() {
+// It returns for how long the latest hello was queued, or zero if none has arrived since the previous call.
+func (s *Session) DiscountBacklog() (queueDelay time.Duration) {
+	queueDelay = s.degrade.queueDelays[1]
 	s.loss.score, s.loss.gapCount, s.loss.isSustained, s.mtu.missingSize = 0, 0, false, 0
 	clear(s.degrade.queueDelays[:])
+	return queueDelay
 }
 
 // UpdateHealth updates Health and returns when silence would next change it. Pass every

@@ -77,6 +77,12 @@ func (n *Node) handleEvent(event forwarding.Event) {
 	case forwarding.LinkRestored:
 		logger.Info("traffic from the peer is no longer degraded", "peer", event.Peer)
 		n.signalChange()
+	case forwarding.StreamShed:
+		logger.Warn("node lacks CPU time, and stops carrying a stream", "stream", event.Detail)
+		n.signalChange()
+	case forwarding.StreamRestored:
+		logger.Info("node carries a stream again", "stream", event.Detail)
+		n.signalChange()
 	case forwarding.LinkDiagnosed:
 		logger.Warn("link cannot come up", "peer", event.Peer, "reason", event.Reason, "detail", event.Detail)
 		n.signalChange()

@@ -20,6 +20,8 @@ const (
 	Uncovered
 	// Opportunistic flows have no rate of their own, and only share idle capacity.
 	Opportunistic
+	// Standby flows get what all others leave, in order of Flow.Rank.
+	Standby
 )
 
 const (
@@ -58,7 +60,9 @@ func prefetchFlows(flows []*Flow) {
 // Flow is one stream's, or the control traffic's, share of a link. Set Sender
 // and call Scheduler.Configure before the first Scheduler.Activate.
 type Flow struct {
-	Sender    Sender
+	Sender Sender
+	// Rank orders Standby flows. A link that cannot carry them all carries the highest in full.
+	Rank      uint8
 	class     Class
 	isActive  bool
 	guarantee Bucket

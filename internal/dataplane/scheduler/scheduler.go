@@ -4,6 +4,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -31,12 +32,14 @@ type Scheduler struct {
 	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
 	pacer, idlePacer Bucket
 	// active holds each class's flows that may have a backlog, in round-robin order.
-	active               [Opportunistic + 1][]*Flow
+	active               [Standby + 1][]*Flow
 	spare                []*Flow
 	borrowers            flowHeap
 	virtualTime          float64
 	ranAt                monotime.Time
 	servesOnlyGuarantees bool
+	// isStandbyContended is set if the previous Run left Standby flows unserved. Only then does their order matter.
+	isStandbyContended bool
 }
 
 // SetCapacity sets the link's wire rate.
@@ -99,6 +102,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 	}
 	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
 		s.shareIdleCapacity(now)
+		s.serveStandby(now)
 	}
 	return s.getDeadline()
 }
@@ -139,10 +143,10 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 	return canSendMore && s.pacer.Tokens > 0
 }
 
-// shareIdleCapacity is start-time fair queueing over the flows of all classes.
+// shareIdleCapacity is start-time fair queueing over the flows of all classes but Standby.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	s.borrowers = s.borrowers[:0]
-	for _, flows := range &s.active {
+	for _, flows := range s.active[:Standby] {
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
 			s.borrowers = append(s.borrowers, flow)
@@ -167,6 +171,21 @@ func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	}
 }
 
+func (s *Scheduler) serveStandby(now monotime.Time) {
+	flows := s.active[Standby]
+	if s.isStandbyContended {
+		slices.SortStableFunc(flows, func(a, b *Flow) int { return cmp.Compare(b.Rank, a.Rank) })
+	}
+	finishedCount := 0
+	for finishedCount < len(flows) && s.idlePacer.Tokens > 0 {
+		prefetchFlows(flows[finishedCount+1:])
+		if s.send(now, flows[finishedCount]); !flows[finishedCount].isActive {
+			finishedCount++
+		}
+	}
+	s.active[Standby], s.isStandbyContended = slices.Delete(flows, 0, finishedCount), finishedCount < len(flows)
+}
+
 func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
 	var size int
 	size, flow.isActive = flow.Sender.SendNext(now)
@@ -177,11 +196,11 @@ func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
 func (s *Scheduler) getDeadline() monotime.Time {
 	deadline := monotime.Never
 	for class, flows := range &s.active {
-		if len(flows) > 0 {
+		if len(flows) > 0 && !s.servesOnlyGuarantees {
 			deadline = min(deadline, s.idlePacer.GetReadyTime())
 		}
-		if Class(class) == Opportunistic {
-			break
+		if Class(class) >= Opportunistic {
+			continue
 		}
 		for _, flow := range flows {
 			deadline = min(deadline, flow.guarantee.GetReadyTime())

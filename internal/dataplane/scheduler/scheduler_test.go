@@ -40,7 +40,7 @@ func measureRates(specs []flowSpec, period time.Duration) []float64 {
 	scheduler.SetCapacity(capacityMbps * 1e6)
 	senders := make([]testSender, len(specs))
 	for index, spec := range specs {
-		senders[index].flow.Sender = &senders[index]
+		senders[index].flow.Sender, senders[index].flow.Rank = &senders[index], uint8(index)
 		scheduler.Configure(&senders[index].flow, spec.class, int64(spec.reservedMbps*1e6))
 	}
 	for now := monotime.Time(period); now <= monotime.Time(duration); now = now.Add(period) {
@@ -59,13 +59,14 @@ func measureRates(specs []flowSpec, period time.Duration) []float64 {
 
 func TestShares(t *testing.T) {
 	for name, specs := range map[string][]flowSpec{
-		"full link with overloads":               {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
-		"idle capacity in proportion":            {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
-		"overbooked backups throttle no primary": {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
-		"opportunistic flows take no guarantee":  {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Opportunistic, 500, 500, 8}},
-		"a signal fail outranks a degrade":       {{Primary, 50, 500, 50}, {Backup, 40, 40, 40}, {Degraded, 40, 40, 10}},
-		"a degrade outranks uncovered detours":   {{Primary, 50, 500, 50}, {Degraded, 40, 40, 40}, {Uncovered, 40, 40, 10}},
-		"control is first but capped":            {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
+		"full link with overloads":                          {{Primary, 2, 2, 2}, {Primary, 48, 48, 48}, {Primary, 25, 250, 25}, {Primary, 25, 2500, 25}},
+		"idle capacity in proportion":                       {{Primary, 10, 500, 24.5}, {Backup, 30, 500, 73.5}},
+		"overbooked backups throttle no primary":            {{Primary, 70, 70, 70}, {Backup, 30, 30, 15}, {Backup, 30, 30, 15}},
+		"opportunistic flows take no guarantee":             {{Primary, 50, 50, 50}, {Backup, 40, 40, 40}, {Opportunistic, 500, 500, 8}},
+		"a signal fail outranks a degrade":                  {{Primary, 50, 500, 50}, {Backup, 40, 40, 40}, {Degraded, 40, 40, 10}},
+		"a degrade outranks uncovered detours":              {{Primary, 50, 500, 50}, {Degraded, 40, 40, 40}, {Uncovered, 40, 40, 10}},
+		"standby feeds yield to all, the lowest rank first": {{Standby, 30, 30, 18}, {Standby, 30, 30, 30}, {Opportunistic, 1, 50, 50}},
+		"control is first but capped":                       {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
 	} {
 		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond, 20 * time.Millisecond} {
 			for index, actual := range measureRates(specs, period) {

@@ -3,7 +3,7 @@ package wire
 import "encoding/binary"
 
 const (
-	subscribeSize    = packetIDEnd + 14 + priorityCount
+	subscribeSize    = packetIDEnd + 15 + priorityCount
 	subscribeAckSize = frameHeaderSize + 16
 )
 
@@ -38,6 +38,8 @@ type Demand struct {
 	// Hops, on the backup tree, holds the remaining length of the longest detour of
 	// each priority, this arc included.
 	Hops [priorityCount]uint8
+	// StandbyRank, if not zero, asks for a standby feed. Higher ranks are served first.
+	StandbyRank uint8
 }
 
 // GetPriority returns the best priority among the detours, and false if there is none.
@@ -65,7 +67,7 @@ type Subscribe struct {
 func (s Subscribe) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(s.From.append(buffer, FrameSubscribe, subscribeSize), s.Generation)
 	buffer = binary.BigEndian.AppendUint64(buffer, s.Serial)
-	return append(append(buffer, byte(s.Tree), encodeBool(s.Demand.Active)), s.Demand.Hops[:]...)
+	return append(append(buffer, byte(s.Tree), encodeBool(s.Demand.Active), s.Demand.StandbyRank), s.Demand.Hops[:]...)
 }
 
 // ParseSubscribe decodes a Subscribe frame.
@@ -76,7 +78,7 @@ func ParseSubscribe(frame []byte) Subscribe {
 		Generation: binary.BigEndian.Uint32(fields),
 		Serial:     binary.BigEndian.Uint64(fields[4:]),
 		Tree:       Tree(fields[12]),
-		Demand:     Demand{Active: fields[13] != 0, Hops: [priorityCount]uint8(fields[14:])},
+		Demand:     Demand{Active: fields[13] != 0, StandbyRank: fields[14], Hops: [priorityCount]uint8(fields[15:])},
 	}
 }
 

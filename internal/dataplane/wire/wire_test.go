@@ -15,7 +15,7 @@ var (
 	sampleFrames = []appender{
 		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
-		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
+		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, StandbyRank: 7, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true},
 		Expired{Floor: sampleID},

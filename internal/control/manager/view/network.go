@@ -39,6 +39,7 @@ func (v View) ListNodes() []api.Node {
 			node.ReservedBps += arc.PrimaryBps + arc.SpareBps
 			node.MeasuredBps += arc.MeasuredBps
 		}
+		node.ShedStreams = v.health.ListShedStreams(v.State, index)
 		nodes[offset] = node
 	}
 	return nodes

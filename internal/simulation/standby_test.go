@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
+	t.Parallel()
+	const delayMs = 40
+	for name, test := range map[string]struct {
+		slowdown       Slowdown
+		minGap, maxGap time.Duration
+	}{
+		"idle backup": {maxGap: 35 * time.Millisecond},
+		// An overloaded relay drops the feed. The detour must then cost the detection time and its round trip, and not also the feed's backlog.
+		"overloaded backup": {Slowdown{StopTime: 16 * time.Millisecond, RunTime: Period}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond},
+	} {
+		network := startTwoPaths(t, api.StreamSpec{RateMbps: 8}, delayMs)
+		network.SetSlowdown("b1", test.slowdown)
+		network.Run(2 * time.Second)
+		network.TakeExtremes()
+		network.Kill("a1")
+		network.Run(time.Second)
+		if gap := network.TakeExtremes().Gap; gap < test.minGap || gap > test.maxGap {
+			t.Errorf("%s: the gap is %v, expected from %v to %v", name, gap, test.minGap, test.maxGap)
+		}
+		checkPromises(t, network)
+	}
+}
