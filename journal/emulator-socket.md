@@ -9,7 +9,8 @@ existed only for emulated nodes, and the published figures depended on them.
 ## Choice
 
 The node reads a `udpbatch.Conn`. `wan.Network.Listen` wraps one, and the launcher gives it the topology's links. The wrapper still leaves
-batches in their read buffers until they are due, because it owns the reader.
+batches in their read buffers until they are due, because it owns the reader. `small-peak.jsonl` at a period of 2 ms took 2.09, 2.15 and 2.24 cores,
+against 2.07, 2.14 and 2.14 just before the change, in alternating runs on a contended 32-core machine.
 
 | Setting | What it had gained | Decision |
 | --- | --- | --- |
@@ -18,4 +19,4 @@ batches in their read buffers until they are due, because it owns the reader.
 | A period of 2 ms below four relays, and 1 ms otherwise | 2 ms gave the throughput benchmark about 15% over 1 ms | Deleted. With a core for each node, the period is the shipped 500 µs |
 
 A host with fewer cores than nodes still passes a longer `--loop-period`, which real nodes also have, and still starts a large cluster with
-`SCHED_BATCH`. The launcher now adds the nice value that the nodes used to add themselves. The 32-core figures have not been measured again.
+`SCHED_BATCH`. The launcher now adds the nice value that the nodes used to add themselves. Palomar's figures have not been measured again.
