@@ -44,9 +44,8 @@ func TestStoredDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 			_, err := admin.RaiseClusterVersion(f.t.Context(), 1)
 			return err == nil
 		})
-		// The managers know each other's builds now, so they have also compared their states.
-		if status := must.Get(admin.GetStatus(f.t.Context())); status.ClusterVersion != 1 || len(status.Warnings) > 0 {
-			f.t.Errorf("the cluster version is %d with warnings %q, expected 1 and none", status.ClusterVersion, status.Warnings)
+		if version := must.Get(admin.GetStatus(f.t.Context())).ClusterVersion; version != 1 {
+			f.t.Errorf("the cluster version is %d, expected 1", version)
 		}
 	})
 

@@ -29,19 +29,11 @@ type snapshotHeader struct {
 
 // WriteSnapshot writes the whole state, passphrases included, as JSON Lines: a snapshotFormat, a snapshotHeader, and each Stream.
 func (s *State) WriteSnapshot(writer io.Writer) error {
-	return s.writeJSONLines(writer, snapshotFormat{Version: formatVersion}, s.buildSnapshotHeader())
-}
-
-func (s *State) buildSnapshotHeader() snapshotHeader {
 	header := snapshotHeader{Metadata: s.metadata, Events: s.ListEvents(0, MaxEventCount), StreamCount: len(s.streams)}
 	if s.HasTopology() {
 		header.Topology = new(s.graph.Topology())
 	}
-	return header
-}
-
-// writeJSONLines writes values and then the streams.
-func (s *State) writeJSONLines(writer io.Writer, values ...any) error {
+	values := []any{snapshotFormat{Version: formatVersion}, header}
 	for _, stream := range s.streams {
 		values = append(values, stream)
 	}

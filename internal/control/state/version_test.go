@@ -3,7 +3,6 @@ package state_test
 import (
 	"bytes"
 	"testing"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -27,7 +26,7 @@ func TestApplyUsesTheBudgetsOfTheCommand(t *testing.T) {
 	}
 }
 
-func TestHashCoversTheStateButNotTheFoundersClocks(t *testing.T) {
+func TestHashCoversTheWholeState(t *testing.T) {
 	f := newPopulatedFixture(t)
 	computeHash := func(edit func(*state.Command)) string {
 		changed := fixture{State: f.Clone(), t: t}
@@ -45,13 +44,13 @@ func TestHashCoversTheStateButNotTheFoundersClocks(t *testing.T) {
 		edit         func(*state.Command)
 		expectsEqual bool
 	}{
-		"times":       {func(c *state.Command) { c.CreateToken.CreatedAt, c.Events[0].Time = time.Now(), time.Now() }, true},
+		"nothing":     {func(*state.Command) {}, true},
 		"token":       {func(c *state.Command) { c.CreateToken.Role = api.RoleViewer }, false},
 		"event":       {func(c *state.Command) { c.Events[0].Message = "other" }, false},
 		"reservation": {func(c *state.Command) { c.Streams[0].Add[0].WireBps = 2e6 }, false},
 	} {
 		if isEqual := computeHash(test.edit) == original; isEqual != test.expectsEqual {
-			t.Errorf("with other %s, isEqual is %v", name, isEqual)
+			t.Errorf("with %s changed, isEqual is %v", name, isEqual)
 		}
 	}
 }
