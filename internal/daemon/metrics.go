@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 )
@@ -68,7 +69,7 @@ func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
 }
 
 func writeLinkMetrics(metrics chan<- prometheus.Metric, link forwarding.LinkStatus) {
-	samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"peer": link.Peer}}
+	samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"peer": nodeapi.FormatLinkKey(link.Peer, link.LinkID)}}
 	samples.writeFlag("node_link_up", "Whether the link is up.", link.Up)
 	samples.writeFlag("node_link_degraded", "Whether the traffic from the peer is degraded.", link.DegradeReason != "")
 	samples.writeCounter("node_link_degrades_total", "Degrades of the traffic from the peer.", float64(link.DegradeCount))

@@ -2,24 +2,31 @@ package plan
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// The binary format is a version byte, a flags byte, the source, and four fields
-// for each node. Each number is a big-endian int16, which holds topology.MaxNodeCount.
+// The binary format is a version byte, a flags byte, the source, and four fields for each node.
+// Each number is a varint. In version 1 it is a big-endian int16, and a parent is a node index.
 const (
-	binaryVersion    = 1
-	binaryHeaderSize = 4
-	binaryNodeSize   = 8
+	binaryVersion    = 2
+	binaryHeaderSize = 2
+	nodeFieldCount   = 4
 
 	flagHitless = 1 << 0
 	flagRelaxed = 1 << 1
 )
 
-// MarshalBinary implements encoding.BinaryMarshaler. It never fails.
+var errNodeParents = errors.New("plan of format version 1 needs ResolveParents")
+
+// MarshalBinary implements encoding.BinaryMarshaler.
 func (p *Plan) MarshalBinary() ([]byte, error) {
+	if p.hasNodeParents {
+		return nil, errNodeParents
+	}
 	var flags byte
 	if p.Hitless {
 		flags |= flagHitless
@@ -27,43 +34,78 @@ func (p *Plan) MarshalBinary() ([]byte, error) {
 	if p.Relaxed {
 		flags |= flagRelaxed
 	}
-	data := append(make([]byte, 0, binaryHeaderSize+binaryNodeSize*len(p.Nodes)), binaryVersion, flags)
-	data = binary.BigEndian.AppendUint16(data, uint16(p.Source))
+	data := append(make([]byte, 0, 2*nodeFieldCount*(len(p.Nodes)+1)), binaryVersion, flags)
+	data = binary.AppendVarint(data, int64(p.Source))
 	for _, node := range p.Nodes {
-		for _, field := range [...]int32{int32(node.Index), int32(node.PrimaryParent), int32(node.BackupParent), node.DetourHops} {
-			data = binary.BigEndian.AppendUint16(data, uint16(field))
+		for _, field := range [nodeFieldCount]int32{int32(node.Index), int32(node.PrimaryArc), int32(node.BackupArc), node.DetourHops} {
+			data = binary.AppendVarint(data, int64(field))
 		}
 	}
 	return data, nil
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler. The caller must Validate the result.
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. The caller must call ResolveParents, and Validate its result.
 func (p *Plan) UnmarshalBinary(data []byte) error {
 	switch {
-	case len(data) > 0 && data[0] != binaryVersion:
-		return fmt.Errorf("plan format version is %d, expected %d", data[0], binaryVersion)
-	case len(data)%binaryNodeSize != binaryHeaderSize:
-		return fmt.Errorf("plan of %d bytes is truncated", len(data))
-	case data[1]&^(flagHitless|flagRelaxed) != 0:
+	case len(data) > 0 && (data[0] < 1 || data[0] > binaryVersion):
+		return fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
+	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed) != 0:
 		return fmt.Errorf("plan has unknown flags %#x", data[1])
 	}
-	*p = Plan{
-		Source:  decodeIndex(data[2:]),
-		Nodes:   make([]Node, 0, len(data)/binaryNodeSize),
-		Hitless: data[1]&flagHitless != 0,
-		Relaxed: data[1]&flagRelaxed != 0,
+	fields := decodeFields(data)
+	if len(fields)%nodeFieldCount != 1 {
+		return fmt.Errorf("plan of %d bytes is truncated", len(data))
 	}
-	for data = data[binaryHeaderSize:]; len(data) > 0; data = data[binaryNodeSize:] {
+	*p = Plan{
+		Source: topology.NodeIndex(fields[0]), Nodes: make([]Node, 0, len(fields)/nodeFieldCount),
+		Hitless: data[1]&flagHitless != 0, Relaxed: data[1]&flagRelaxed != 0, hasNodeParents: data[0] == 1,
+	}
+	for node := range slices.Chunk(fields[1:], nodeFieldCount) {
 		p.Nodes = append(p.Nodes, Node{
-			Index:         decodeIndex(data),
-			PrimaryParent: decodeIndex(data[2:]),
-			BackupParent:  decodeIndex(data[4:]),
-			DetourHops:    int32(decodeIndex(data[6:])),
+			Index: topology.NodeIndex(node[0]), PrimaryArc: topology.ArcIndex(node[1]), BackupArc: topology.ArcIndex(node[2]), DetourHops: node[3],
 		})
 	}
 	return nil
 }
 
-func decodeIndex(data []byte) topology.NodeIndex {
-	return topology.NodeIndex(int16(binary.BigEndian.Uint16(data)))
+// decodeFields returns the numbers that follow the header, or nil if one is incomplete.
+func decodeFields(data []byte) []int32 {
+	fields := make([]int32, 0, len(data))
+	for offset := binaryHeaderSize; offset < len(data); {
+		var value int64
+		var size int
+		if data[0] != 1 {
+			value, size = binary.Varint(data[offset:])
+		} else if offset+2 <= len(data) {
+			value, size = int64(int16(binary.BigEndian.Uint16(data[offset:]))), 2
+		}
+		if size <= 0 {
+			return nil
+		}
+		fields, offset = append(fields, int32(value)), offset+size
+	}
+	return fields
+}
+
+// ResolveParents returns p, or a copy with arcs as parents if p was decoded from format
+// version 1. That version has no parallel links, so the two nodes determine the arc.
+func (p *Plan) ResolveParents(graph *topology.Graph) (*Plan, error) {
+	if !p.hasNodeParents {
+		return p, nil
+	}
+	resolved := new(*p)
+	resolved.Nodes, resolved.hasNodeParents = slices.Clone(p.Nodes), false
+	for offset := range resolved.Nodes {
+		node := &resolved.Nodes[offset]
+		if node.Index < 0 || int(node.Index) >= graph.NodeCount() {
+			return nil, fmt.Errorf("plan node index %d is out of range for %d nodes", node.Index, graph.NodeCount())
+		}
+		for _, arc := range [...]*topology.ArcIndex{&node.PrimaryArc, &node.BackupArc} {
+			parent := topology.NodeIndex(*arc)
+			if *arc, _ = graph.FindArc(parent, node.Index); *arc == topology.NoArc && parent != topology.NoNode {
+				return nil, fmt.Errorf("plan node %s: parent index %d has no link to the node", graph.NodeID(node.Index), parent)
+			}
+		}
+	}
+	return resolved, nil
 }

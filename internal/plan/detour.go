@@ -16,8 +16,8 @@ type Detour struct {
 	Arcs []topology.ArcIndex
 	// Delay is one way.
 	Delay time.Duration
-	// Failures holds what the detour protects against: the link from the primary
-	// parent, and then the parent itself if the detour bypasses that relay.
+	// Failures holds what the detour protects against: those of its ListTriggers
+	// that leave Arcs and the primary path to Origin intact. The link from the primary parent is first.
 	Failures []topology.FailureIndex
 }
 
@@ -47,72 +47,36 @@ func (t *trees) traceDetours() []Detour {
 }
 
 func (t *trees) traceDetour(node Node, detour *Detour) {
-	crossesParent := false
 	for arc, upstream := range t.walkPath(t.backup, node.Index) {
 		detour.Arcs = append(detour.Arcs, arc)
 		detour.Delay += t.graph.Arc(arc).Delay
 		detour.Origin = upstream
-		crossesParent = crossesParent || upstream == node.PrimaryParent
 		if len(detour.Arcs) == int(node.DetourHops) {
 			break
 		}
 	}
-	detour.Failures = append(detour.Failures, t.graph.LinkFailure(t.primary[node.Index].Link()))
-	if !crossesParent && !t.primarySubtrees.containsNode(node.PrimaryParent, detour.Origin) {
-		detour.Failures = append(detour.Failures, t.graph.RelayFailure(node.PrimaryParent))
+	needsElement := func(element topology.FailureIndex) bool { return t.needsElement(detour, element) }
+	for _, failure := range ListTriggers(t.graph, t.Source, node.PrimaryArc) {
+		if !slices.ContainsFunc(t.graph.Elements(failure), needsElement) {
+			detour.Failures = append(detour.Failures, failure)
+		}
 	}
 }
 
-// ListExposedFailures returns, in order of index, the single failures that would cut off a receiver.
-func (p *Plan) ListExposedFailures(graph *topology.Graph) []topology.FailureIndex {
-	return p.expandTrees(graph).listExposedFailures()
-}
-
-func (t *trees) listExposedFailures() []topology.FailureIndex {
-	var exposed []topology.FailureIndex
-	detours := t.detours
-	for _, node := range t.Nodes {
-		if node.PrimaryParent == topology.NoNode {
-			continue
-		}
-		var protected []topology.FailureIndex
-		if node.DetourHops > 0 {
-			protected, detours = detours[0].Failures, detours[1:]
-		} else {
-			exposed = append(exposed, t.graph.LinkFailure(t.primary[node.Index].Link()))
-		}
-		if parent := t.graph.RelayFailure(node.PrimaryParent); node.PrimaryParent != t.Source && !slices.Contains(protected, parent) {
-			exposed = append(exposed, parent)
+// needsElement reports whether a node or link is on detour, or on the primary path to its origin.
+func (t *trees) needsElement(detour *Detour, element topology.FailureIndex) bool {
+	if node, isNode := t.graph.FailedNode(element); isNode {
+		return t.primarySubtrees.containsNode(node, detour.Origin) ||
+			slices.ContainsFunc(detour.Arcs, func(arc topology.ArcIndex) bool { return t.graph.Arc(arc).From == node })
+	}
+	link, _ := t.graph.FailedLink(element)
+	for _, arc := range link.Arcs() {
+		head := t.graph.Arc(arc).To
+		if slices.Contains(detour.Arcs, arc) || (t.primary[head] == arc && t.primarySubtrees.containsNode(head, detour.Origin)) {
+			return true
 		}
 	}
-	slices.Sort(exposed)
-	exposed = slices.Compact(exposed)
-	if t.Hitless {
-		exposed = slices.DeleteFunc(exposed, t.reachesAllReceivers)
-	}
-	return exposed
-}
-
-// reachesAllReceivers reports whether every receiver gets the stream under failure when both trees are live.
-func (t *trees) reachesAllReceivers(failure topology.FailureIndex) bool {
-	reached := make([]bool, t.graph.NodeCount())
-	reached[t.Source] = true
-	carriesStream := func(arc topology.ArcIndex) bool {
-		return arc != topology.NoArc && reached[t.graph.Arc(arc).From] && t.graph.LinkFailure(arc.Link()) != failure
-	}
-	failedRelay, isRelayFailure := t.graph.FailedRelay(failure)
-	for changed := true; changed; {
-		changed = false
-		for _, node := range t.Nodes {
-			if reached[node.Index] || (isRelayFailure && node.Index == failedRelay) {
-				continue
-			}
-			if carriesStream(t.primary[node.Index]) || carriesStream(t.backup[node.Index]) {
-				reached[node.Index], changed = true, true
-			}
-		}
-	}
-	return !slices.ContainsFunc(t.Nodes, func(node Node) bool { return !t.graph.IsRelay(node.Index) && !reached[node.Index] })
+	return false
 }
 
 // ListDependentReceivers returns the receivers whose primary path, or a detour on that path, uses arc.

@@ -9,12 +9,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Node is one node's part of a Plan. An absent parent is topology.NoNode.
+// Node is one node's part of a Plan. A parent is the arc that leads from it, or topology.NoArc.
 type Node struct {
-	Index         topology.NodeIndex
-	PrimaryParent topology.NodeIndex
-	// BackupParent equals PrimaryParent where both trees must cross the same link.
-	BackupParent topology.NodeIndex
+	Index      topology.NodeIndex
+	PrimaryArc topology.ArcIndex
+	// BackupArc equals PrimaryArc where both trees must cross the same link.
+	BackupArc topology.ArcIndex
 	// DetourHops is the number of backup arcs that the node activates when it
 	// loses its primary parent. It is 0 off the primary tree and where no detour exists.
 	DetourHops int32
@@ -32,6 +32,9 @@ type Plan struct {
 	// Relaxed waives I1: each detour is disjoint only from what it bypasses,
 	// and the backup parents need not form a tree.
 	Relaxed bool
+
+	// hasNodeParents is set while the arcs of Nodes hold the node indices of format version 1. See ResolveParents.
+	hasNodeParents bool
 }
 
 // FindNode returns the plan's entry for a node.
@@ -40,12 +43,12 @@ func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
 		return cmp.Compare(node.Index, index)
 	})
 	if !found {
-		return Node{Index: index, PrimaryParent: topology.NoNode, BackupParent: topology.NoNode}, false
+		return Node{Index: index, PrimaryArc: topology.NoArc, BackupArc: topology.NoArc}, false
 	}
 	return p.Nodes[offset], true
 }
 
-// ListReceivers returns the plan's sites other than the source, in order of index.
+// ListReceivers returns the plan's gateways other than the source, in order of index.
 func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
 	receivers := make([]topology.NodeIndex, 0, len(p.Nodes))
 	for _, node := range p.Nodes {

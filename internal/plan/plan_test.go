@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,8 +194,9 @@ func FuzzUnmarshalBinary(f *testing.F) {
 		ComputeReservations(graph, Generation{Plan: &p, ReservedBps: 1})
 		p.ComputeTiming(graph, 1)
 		p.ListExposedFailures(graph)
-		if encoded, _ := p.MarshalBinary(); !slices.Equal(encoded, data) {
-			t.Errorf("encoding is %x, expected %x", encoded, data)
+		var decoded Plan
+		if encoded, _ := p.MarshalBinary(); decoded.UnmarshalBinary(encoded) != nil || !decoded.Equal(&p) {
+			t.Errorf("encoding %x decodes to %+v, expected %+v", encoded, decoded, p)
 		}
 	})
 }

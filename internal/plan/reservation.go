@@ -175,14 +175,9 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 		return uses
 	}
 	for _, detour := range t.detours {
-		// A node cannot tell a dead link from a dead parent, so the parent's failure
-		// also activates a detour that protects the link alone.
-		primaryArc := t.primary[detour.Node]
-		parent := t.graph.Arc(primaryArc).From
-		for _, arc := range detour.Arcs {
-			uses = append(uses, packArcUse(arc, t.graph.LinkFailure(primaryArc.Link()), generation))
-			if parent != t.Source {
-				uses = append(uses, packArcUse(arc, t.graph.RelayFailure(parent), generation))
+		for _, failure := range ListTriggers(t.graph, t.Source, t.primary[detour.Node]) {
+			for _, arc := range detour.Arcs {
+				uses = append(uses, packArcUse(arc, failure, generation))
 			}
 		}
 	}
@@ -192,34 +187,30 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 // ReservesArc reports whether ComputeReservations gives p a rate on arc under failure, which
 // may be topology.NoFailure. It follows only the detours that failure activates.
 func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure topology.FailureIndex) bool {
-	ends := graph.Arc(arc)
-	head, _ := p.FindNode(ends.To)
+	head, _ := p.FindNode(graph.Arc(arc).To)
 	switch {
-	case head.PrimaryParent == ends.From:
+	case head.PrimaryArc == arc:
 		return true
-	case head.BackupParent != ends.From:
+	case head.BackupArc != arc:
 		return false
 	case p.Hitless:
 		return true
 	}
-	activatesArc := func(failed topology.ArcIndex) bool {
-		node, _ := p.FindNode(graph.Arc(failed).To)
-		return node.PrimaryParent == graph.Arc(failed).From && p.hasDetourInto(node, head.Index)
+	for node := range p.IterateDetouredNodes(graph, failure) {
+		if p.hasDetourInto(graph, node, head.Index) {
+			return true
+		}
 	}
-	if relay, isRelay := graph.FailedRelay(failure); isRelay {
-		return slices.ContainsFunc(graph.Neighbors(relay), func(neighbor topology.Neighbor) bool { return activatesArc(neighbor.Arc) })
-	}
-	link, isLink := graph.FailedLink(failure)
-	return isLink && (activatesArc(link.Arcs()[0]) || activatesArc(link.Arcs()[1]))
+	return false
 }
 
 // hasDetourInto reports whether the detour of node includes the backup arc into head.
-func (p *Plan) hasDetourInto(node Node, head topology.NodeIndex) bool {
+func (p *Plan) hasDetourInto(graph *topology.Graph, node Node, head topology.NodeIndex) bool {
 	for range node.DetourHops {
 		if node.Index == head {
 			return true
 		}
-		node, _ = p.FindNode(node.BackupParent)
+		node, _ = p.FindNode(graph.Arc(node.BackupArc).From)
 	}
 	return false
 }

@@ -11,7 +11,7 @@ func (p *Plan) MarshalText() ([]byte, error) {
 	return base64.StdEncoding.AppendEncode(nil, data), err
 }
 
-// UnmarshalText reverses MarshalText. The caller must Validate the result.
+// UnmarshalText reverses MarshalText. See UnmarshalBinary.
 func (p *Plan) UnmarshalText(text []byte) error {
 	data, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err != nil {

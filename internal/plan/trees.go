@@ -26,7 +26,7 @@ func (p *Plan) expandTrees(graph *topology.Graph) *trees {
 	return t
 }
 
-// expandParents omits the detours. It requires node indices within the graph. A parent without a link becomes topology.NoArc.
+// expandParents omits the detours. It requires node and arc indices within the graph.
 func (p *Plan) expandParents(graph *topology.Graph) *trees {
 	arcs := make(tree, 2*graph.NodeCount())
 	for index := range arcs {
@@ -34,8 +34,7 @@ func (p *Plan) expandParents(graph *topology.Graph) *trees {
 	}
 	t := &trees{Plan: p, graph: graph, primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
 	for _, node := range p.Nodes {
-		t.primary[node.Index], _ = graph.FindArc(node.PrimaryParent, node.Index)
-		t.backup[node.Index], _ = graph.FindArc(node.BackupParent, node.Index)
+		t.primary[node.Index], t.backup[node.Index] = node.PrimaryArc, node.BackupArc
 	}
 	t.primarySubtrees = t.numberSubtrees(t.primary)
 	return t
@@ -58,12 +57,14 @@ func (t *trees) walkPath(parents tree, node topology.NodeIndex) iter.Seq2[topolo
 	}
 }
 
-// walkPathFailures yields the links and relays between node and the source.
+// walkPathFailures yields the failures that cut the path from the source to node. It may repeat one.
 func (t *trees) walkPathFailures(parents tree, node topology.NodeIndex) iter.Seq[topology.FailureIndex] {
 	return func(yield func(topology.FailureIndex) bool) {
-		for arc, upstream := range t.walkPath(parents, node) {
-			if !yield(t.graph.LinkFailure(arc.Link())) || upstream == t.Source || !yield(t.graph.RelayFailure(upstream)) {
-				return
+		for arc := range t.walkPath(parents, node) {
+			for _, failure := range t.graph.UpstreamFailures(arc) {
+				if !yield(failure) {
+					return
+				}
 			}
 		}
 	}

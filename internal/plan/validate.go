@@ -49,32 +49,36 @@ func (p *Plan) expandValidTrees(graph *topology.Graph) (t *trees, exposed []topo
 }
 
 func (p *Plan) validateIndices(graph *topology.Graph) error {
-	nodeCount := topology.NodeIndex(graph.NodeCount())
+	if p.hasNodeParents {
+		return errNodeParents
+	}
 	previous := topology.NoNode
 	for _, node := range p.Nodes {
-		if node.Index <= previous {
-			return fmt.Errorf("plan node index %d follows %d, must ascend from 0", node.Index, previous)
+		if node.Index <= previous || int(node.Index) >= graph.NodeCount() {
+			return fmt.Errorf("plan node index %d follows %d, must ascend from 0 and be below %d", node.Index, previous, graph.NodeCount())
 		}
-		if max(node.Index, node.PrimaryParent, node.BackupParent) >= nodeCount || min(node.PrimaryParent, node.BackupParent) < topology.NoNode {
-			return fmt.Errorf("plan node %+v is out of range for %d nodes", node, nodeCount)
+		for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
+			if arc != topology.NoArc && (arc < 0 || int(arc) >= graph.ArcCount() || graph.Arc(arc).To != node.Index) {
+				return fmt.Errorf("plan node %s: arc index %d does not lead to the node", graph.NodeID(node.Index), arc)
+			}
 		}
 		previous = node.Index
 	}
 	source, found := p.FindNode(p.Source)
-	if !found || graph.IsRelay(p.Source) || source.PrimaryParent != topology.NoNode || source.BackupParent != topology.NoNode {
+	if !found || graph.IsRelay(p.Source) || source.PrimaryArc != topology.NoArc || source.BackupArc != topology.NoArc {
 		return fmt.Errorf("plan source index %d must be a site of the plan without parents", p.Source)
 	}
 	return nil
 }
 
 func (t *trees) validateNode(node Node, backupSubtrees subtrees) error {
-	if err := t.validateParent(node.PrimaryParent, t.primary[node.Index]); err != nil {
+	if err := t.validateParent(node.PrimaryArc); err != nil {
 		return fmt.Errorf("primary %w", err)
 	}
-	if err := t.validateParent(node.BackupParent, t.backup[node.Index]); err != nil {
+	if err := t.validateParent(node.BackupArc); err != nil {
 		return fmt.Errorf("backup %w", err)
 	}
-	isOnPrimary, isOnBackup := node.PrimaryParent != topology.NoNode, node.BackupParent != topology.NoNode
+	isOnPrimary, isOnBackup := node.PrimaryArc != topology.NoArc, node.BackupArc != topology.NoArc
 	isReceiver := !t.graph.IsRelay(node.Index) && node.Index != t.Source
 	switch {
 	case isReceiver && (!isOnPrimary || !isOnBackup):
@@ -91,17 +95,14 @@ func (t *trees) validateNode(node Node, backupSubtrees subtrees) error {
 	return nil
 }
 
-func (t *trees) validateParent(parent topology.NodeIndex, arc topology.ArcIndex) error {
-	switch {
-	case parent == topology.NoNode:
+func (t *trees) validateParent(arc topology.ArcIndex) error {
+	if arc == topology.NoArc {
 		return nil
-	case arc == topology.NoArc:
-		return fmt.Errorf("parent %s has no link to the node", t.graph.NodeID(parent))
-	case parent == t.Source:
-		return nil
-	case !t.graph.IsRelay(parent):
+	}
+	switch parent := t.graph.Arc(arc).From; {
+	case !t.graph.MayCarry(arc, t.Source):
 		return fmt.Errorf("parent %s is a site other than the source", t.graph.NodeID(parent))
-	case t.primary[parent] == topology.NoArc && t.backup[parent] == topology.NoArc:
+	case parent != t.Source && t.primary[parent] == topology.NoArc && t.backup[parent] == topology.NoArc:
 		return fmt.Errorf("parent %s is on neither tree", t.graph.NodeID(parent))
 	}
 	return nil
@@ -123,16 +124,9 @@ func (t *trees) validateDetour(detour Detour) error {
 }
 
 func (t *trees) validateDisjointness(exposed []topology.FailureIndex) error {
-	// Sites have positive indices, so the zero value matches no receiver.
-	lastReceiver := make([]topology.NodeIndex, t.graph.FailureCount())
-	for _, receiver := range t.ListReceivers(t.graph) {
-		for failure := range t.walkPathFailures(t.primary, receiver) {
-			lastReceiver[failure] = receiver
-		}
-		for failure := range t.walkPathFailures(t.backup, receiver) {
-			if lastReceiver[failure] == receiver && !slices.Contains(exposed, failure) {
-				return fmt.Errorf("receiver %s: primary and backup paths share %s (I1)", t.graph.NodeID(receiver), t.graph.FailureID(failure))
-			}
+	for receiver, failure := range t.iterateSharedFailures() {
+		if !slices.Contains(exposed, failure) {
+			return fmt.Errorf("receiver %s: primary and backup paths share %s (I1)", t.graph.NodeID(receiver), t.graph.FailureID(failure))
 		}
 	}
 	return nil

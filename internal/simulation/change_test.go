@@ -184,7 +184,7 @@ func TestOverlappingChangesUnderRandomFaults(t *testing.T) {
 			t.Parallel()
 			network, random := startRandomNetwork(t, seed)
 			for range 3 {
-				target := network.graph.FailureID(topology.FailureIndex(random.IntN(network.graph.FailureCount())))
+				target := network.graph.FailureID(topology.FailureIndex(random.IntN(network.graph.TransitFailureCount())))
 				submitRequest(t, network, admission.Drain{Target: target})
 				for range 1 + random.IntN(3) {
 					startUpdates(network, random)

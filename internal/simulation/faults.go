@@ -60,7 +60,7 @@ func (n *Network) SetLinkConditions(aID, bID string, conditions wan.Conditions) 
 func (n *Network) failNode(nodeID string) *node {
 	node := n.getNode(nodeID)
 	if n.graph.IsRelay(node.index) {
-		n.failureEnds[n.graph.RelayFailure(node.index)] = monotime.Never
+		n.failureEnds[n.graph.NodeFailure(node.index)] = monotime.Never
 		return node
 	}
 	for _, neighbor := range n.graph.Neighbors(node.index) {
@@ -86,7 +86,7 @@ func (n *Network) getAdjacentRelayFailureEnd(failure topology.FailureIndex) (end
 	}
 	for _, arc := range link.Arcs() {
 		if from := n.graph.Arc(arc).From; n.graph.IsRelay(from) {
-			end = max(end, n.failureEnds[n.graph.RelayFailure(from)])
+			end = max(end, n.failureEnds[n.graph.NodeFailure(from)])
 		}
 	}
 	return end

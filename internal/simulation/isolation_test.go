@@ -101,7 +101,7 @@ func TestTwoFailuresHurtOnlyTheStreamsThatTheyHit(t *testing.T) {
 		network, random := startRandomNetwork(t, seed)
 		waitUntilActive(t, network)
 		var failureIDs []string
-		for _, failure := range random.Perm(network.graph.FailureCount())[:2] {
+		for _, failure := range random.Perm(network.graph.TransitFailureCount())[:2] {
 			failureIDs = append(failureIDs, network.graph.FailureID(topology.FailureIndex(failure)))
 		}
 		var hitIDs []string

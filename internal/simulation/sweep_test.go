@@ -34,7 +34,7 @@ func setFailed(network *Network, failureID string, isFailed bool) {
 // sweepFailures fails and restores every stride-th relay and link in turn.
 func sweepFailures(t *testing.T, network *Network, first, stride int) {
 	t.Helper()
-	for failure := first; failure < network.graph.FailureCount(); failure += stride {
+	for failure := first; failure < network.graph.TransitFailureCount(); failure += stride {
 		id := network.graph.FailureID(topology.FailureIndex(failure))
 		setFailed(network, id, true)
 		network.Run(400 * time.Millisecond)

@@ -31,8 +31,7 @@ func (s *wideSchedule) drawPrimaryArc(isPreferred func(topology.Arc) bool) (pare
 	var arcs []topology.Arc
 	for _, stream := range s.network.State().ListStreams() {
 		for _, node := range stream.Newest().Plan.Nodes {
-			if node.PrimaryParent != topology.NoNode {
-				index, _ := graph.FindArc(node.PrimaryParent, node.Index)
+			if index := node.PrimaryArc; index != topology.NoArc {
 				arcs = append(arcs, graph.Arc(index))
 			}
 		}

@@ -65,6 +65,7 @@ type Graph struct {
 	// linkKeys is indexed by arc.
 	linkKeys []string
 	siteTable
+	failureTable
 }
 
 // NewGraph validates and indexes a topology.
@@ -83,6 +84,7 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 		g.addLink(link)
 	}
 	g.indexSites()
+	g.indexFailures()
 	return g, nil
 }
 

@@ -23,13 +23,13 @@ func TestGraphIndexesBothDirectionsOfALink(t *testing.T) {
 }
 
 func TestFailureIDsRoundTrip(t *testing.T) {
-	graph := topologytest.BuildGraph(t, "S:a S:b a:b")
+	graph := topologytest.BuildGraph(t, "S:a@duct S:b@duct a:b second=a:b a@hall S@hall")
 	for failure := range topology.FailureIndex(graph.FailureCount()) {
 		if actual, found := graph.FindFailure(graph.FailureID(failure)); !found || actual != failure {
 			t.Errorf("failure %d has id %q, which resolves to %d", failure, graph.FailureID(failure), actual)
 		}
 	}
-	for _, id := range []string{"", "S", "c", "a:c", "a:a", "a:b:S"} {
+	for _, id := range []string{"", "c", "a:c", "a:a", "a:b:S"} {
 		if _, found := graph.FindFailure(id); found {
 			t.Errorf("%q resolves to a failure", id)
 		}

@@ -97,3 +97,22 @@ func (g *Graph) MayCarry(arc ArcIndex, source NodeIndex) bool {
 	tail := g.arcs[arc].From
 	return g.IsRelay(tail) || g.nodeSites[tail] == g.nodeSites[source] || g.IsPairArc(arc)
 }
+
+// MarkReachable returns, by node index, whether a path of usable arcs that MayCarry a stream leads from source to the node.
+func (g *Graph) MarkReachable(source NodeIndex, isUsable func(ArcIndex) bool) []bool {
+	isReachable := make([]bool, g.NodeCount())
+	isReachable[source] = true
+	for queue := append(make([]NodeIndex, 0, g.RelayCount()+1), source); len(queue) > 0; queue = queue[1:] {
+		isRelay := g.IsRelay(queue[0])
+		for _, neighbor := range g.neighbors[queue[0]] {
+			if isReachable[neighbor.Node] || (!isRelay && !g.MayCarry(neighbor.Arc, source)) || !isUsable(neighbor.Arc) {
+				continue
+			}
+			isReachable[neighbor.Node] = true
+			if g.IsRelay(neighbor.Node) || len(g.siteGateways[g.nodeSites[neighbor.Node]]) > 1 {
+				queue = append(queue, neighbor.Node)
+			}
+		}
+	}
+	return isReachable
+}

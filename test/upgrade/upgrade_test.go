@@ -73,6 +73,7 @@ func (f fixture) expectRecordedState() *client.Client {
 	streams := must.Get(admin.ListStreams(ctx, client.StreamFilter{}))
 	expectEqual(f, "streams", streams, readExpected[api.StreamList](f, "stream.json")[0].Streams, func(stream api.Stream) any {
 		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount = nil, nil, 0
+		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks = nil, nil // The released build lacks them.
 		return stream
 	})
 	expectEqual(f, "links", must.Get(admin.ListLinks(ctx)), readExpected[api.LinkList](f, "link.json")[0].Links, func(link api.Link) any {

@@ -140,11 +140,13 @@ func addsExposure(graph *topology.Graph, before, after *plan.Plan) bool {
 }
 
 // listDecommissioned returns what no plan may use even as a last resort:
-// revoked relays, and the targets of drains with AllowExposed.
+// revoked relays, and the relays and links of drains with AllowExposed.
 func listDecommissioned(current *state.State) []topology.FailureIndex {
-	return slices.DeleteFunc(slices.Clone(current.Excluded().Failures()), func(failure topology.FailureIndex) bool {
-		id := current.Graph().FailureID(failure)
-		drain, _ := current.FindDrain(id)
-		return !drain.AllowExposed && !current.IsRevoked(id)
+	graph := current.Graph()
+	return slices.DeleteFunc(slices.Clone(current.Excluded().Failures()), func(element topology.FailureIndex) bool {
+		return !current.IsRevoked(graph.FailureID(element)) && !slices.ContainsFunc(current.ListDrains(), func(drain state.Drain) bool {
+			target, _ := graph.FindFailure(drain.Target)
+			return drain.AllowExposed && graph.ContainsElement(target, element)
+		})
 	})
 }

@@ -53,7 +53,7 @@ func (c *cluster) submitAllowingRefusal(request admission.Request) {
 
 // disturbNetwork starts or ends a failure or a drain, renumbers the topology, or replaces the leader.
 func (c *cluster) disturbNetwork(random *rand.Rand) {
-	target := c.Graph().FailureID(topology.FailureIndex(random.IntN(c.Graph().FailureCount())))
+	target := c.Graph().FailureID(topology.FailureIndex(random.IntN(c.Graph().TransitFailureCount())))
 	switch action := random.IntN(4); {
 	case action == 0 && len(c.down) < 2:
 		c.down = append(c.down, target)

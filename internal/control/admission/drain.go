@@ -9,11 +9,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Drain marks a relay or an "a:b" link as drained. The Reconciler then moves its streams.
+// Drain marks a relay, a link or a risk group as drained. The Reconciler then moves its streams.
 type Drain state.Drain
 
 func (r Drain) decide(in Input) (Decision, error) {
-	failure, err := findFailure(in.State, r.Target)
+	failure, err := findDrainTarget(in.State, r.Target)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -25,13 +25,13 @@ func (r Drain) decide(in Input) (Decision, error) {
 		in.newEvent(api.EventDrained, drain.Target, "drain started with allow_exposed %v", drain.AllowExposed)), nil
 }
 
-// Undrain returns a relay or an "a:b" link to service.
+// Undrain returns a relay, a link or a risk group to service.
 type Undrain struct {
 	Target string
 }
 
 func (r Undrain) decide(in Input) (Decision, error) {
-	failure, err := findFailure(in.State, r.Target)
+	failure, err := findDrainTarget(in.State, r.Target)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -42,21 +42,26 @@ func (r Undrain) decide(in Input) (Decision, error) {
 	return commitWithEvent(state.Command{Undrain: target}, in.newEvent(api.EventUndrained, target, "returned to service")), nil
 }
 
+func findDrainTarget(current *state.State, id string) (topology.FailureIndex, error) {
+	failure, err := findFailure(current, id)
+	if err == nil && current.Graph().IsGatewayFailure(failure) {
+		return topology.NoFailure, newInvalidProblem("%s is a site, must be a relay, a link or a risk group", id)
+	}
+	return failure, err
+}
+
 func findFailure(current *state.State, id string) (topology.FailureIndex, error) {
 	if current.HasTopology() {
 		if failure, found := current.Graph().FindFailure(id); found {
 			return failure, nil
 		}
-		if _, isSite := current.Graph().FindNode(id); isSite {
-			return topology.NoFailure, newInvalidProblem("%s is a site, must be a relay or a link", id)
-		}
 	}
-	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no relay or link %.140q", id)
+	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no node, link or risk group %.140q", id)
 }
 
 // DescribeDrain returns the progress of the drain of target. It does not plan.
 func DescribeDrain(current *state.State, target string) (api.Drain, error) {
-	failure, err := findFailure(current, target)
+	failure, err := findDrainTarget(current, target)
 	if err != nil {
 		return api.Drain{}, err
 	}
@@ -73,7 +78,7 @@ func DescribeDrain(current *state.State, target string) (api.Drain, error) {
 			if drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed) {
 				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 			}
-		case mustMove && stream.ReplanRefusal != "" && isDrained:
+		case containsEndpoint(graph, failure, stream), mustMove && stream.ReplanRefusal != "" && isDrained:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case mustMove || stream.Newest().Number > stream.ConfirmedGeneration:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)

@@ -88,18 +88,17 @@ func (h *Health) GetMeasurements(node topology.NodeIndex) nodeapi.Measurements {
 
 func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record *nodeRecord) {
 	for _, reported := range record.report.Links {
-		peer, _ := h.graph.FindNode(reported.Peer)
-		arc, found := h.graph.FindArc(peer, node)
+		arc, found := h.graph.FindKeyArc(node, reported.Key())
 		if !found {
 			continue
 		}
-		since, isStarting := record.startingSince[reported.Peer]
+		since, isStarting := record.startingSince[reported.Key()]
 		switch link := &h.links[arc.Link()]; {
 		case isStarting && now.Sub(since) < linkStartTimeout:
 			link.isStarting = true
 		case reported.Up && link.state != api.HealthDown:
 			if link.state = api.HealthUp; reported.DegradeReason != "" {
-				link.degrade = degrade{arc: arc, reason: reported.DegradeReason}
+				link.degrade = degrade{arc: arc.Reverse(), reason: reported.DegradeReason}
 			}
 		case !reported.Up && (link.state != api.HealthDown || link.downReason == "peer-down" || (reported.DownDetail != "" && link.downReason != "revoked")):
 			// The end that detected the fault knows its cause.

@@ -52,7 +52,7 @@ type nodeRecord struct {
 	receivedAt time.Time
 	// getMeasurements is nil until the node has sent measurements.
 	getMeasurements func() nodeapi.Measurements
-	// startingSince holds, for each peer whose link has never been up, when that was first reported.
+	// startingSince holds, for the key of each link that has never been up, when that was first reported.
 	startingSince map[string]time.Time
 }
 
@@ -89,9 +89,9 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 	}
 	for _, link := range report.Links {
 		if !link.Up && link.DownReason == linkStarting {
-			record.startingSince[link.Peer] = now
-			if since, found := previous.startingSince[link.Peer]; found {
-				record.startingSince[link.Peer] = since
+			record.startingSince[link.Key()] = now
+			if since, found := previous.startingSince[link.Key()]; found {
+				record.startingSince[link.Key()] = since
 			}
 		}
 	}

@@ -66,7 +66,7 @@ func (c *cluster) sumActiveGbps() (gbps float64) {
 func TestAmpleCapacityLeavesOnlyUnavoidableExposure(t *testing.T) {
 	c, _ := startPeak(t, workload.SmallTopology, workload.SmallPeak, 5)
 	avoidableCountOnDetours := 0
-	for failure := range topology.FailureIndex(c.Graph().FailureCount()) {
+	for failure := range topology.FailureIndex(c.Graph().TransitFailureCount()) {
 		c.down = []string{c.Graph().FailureID(failure)}
 		c.runFor(time.Second)
 		_, avoidableCount := c.countExposures()

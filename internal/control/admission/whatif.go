@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// PredictFailure returns what would happen if the relay or "a:b" link with the given id failed now.
+// PredictFailure returns what would happen if the node, link or risk group with the given id failed now.
 func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	failure, err := findFailure(current, id)
 	if err != nil {
@@ -17,7 +18,7 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	graph := current.Graph()
 	prediction := api.WhatIf{Failure: graph.FailureID(failure), DetouredStreams: []string{}, InterruptedStreams: []string{}, Arcs: []api.WhatIfArc{}}
 	for _, stream := range current.ListStreams() {
-		if slices.Contains(current.ListExposedFailures(stream), failure) {
+		if slices.Contains(current.ListExposedFailures(stream), failure) || containsEndpoint(graph, failure, stream) {
 			prediction.InterruptedStreams = append(prediction.InterruptedStreams, stream.ID)
 		} else if isOnPrimaryTree(graph, stream, failure) {
 			prediction.DetouredStreams = append(prediction.DetouredStreams, stream.ID)
@@ -35,17 +36,19 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	return prediction, nil
 }
 
+// containsEndpoint reports whether failure contains a gateway that sends or receives stream.
+func containsEndpoint(graph *topology.Graph, failure topology.FailureIndex, stream *state.Stream) bool {
+	return slices.ContainsFunc(graph.Elements(failure), func(element topology.FailureIndex) bool {
+		return graph.IsGatewayFailure(element) && coverage.UsesFailure(graph, stream.Base().Plan, element)
+	})
+}
+
 // isOnPrimaryTree reports whether failure would start a detour in some generation of stream.
 func isOnPrimaryTree(graph *topology.Graph, stream *state.Stream, failure topology.FailureIndex) bool {
-	return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
-		if relay, isRelay := graph.FailedRelay(failure); isRelay {
-			node, _ := generation.Plan.FindNode(relay)
-			return node.PrimaryParent != topology.NoNode
+	for _, generation := range stream.Generations {
+		for range generation.Plan.IterateDetouredNodes(graph, failure) {
+			return true
 		}
-		link, _ := graph.FailedLink(failure)
-		arc := graph.Arc(link.Arcs()[0])
-		from, _ := generation.Plan.FindNode(arc.From)
-		to, _ := generation.Plan.FindNode(arc.To)
-		return to.PrimaryParent == arc.From || from.PrimaryParent == arc.To
-	})
+	}
+	return false
 }

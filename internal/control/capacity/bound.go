@@ -105,7 +105,7 @@ func computeCapacityShare(graph *topology.Graph, arc topology.ArcIndex) float64 
 	var totalBps int64
 	for _, neighbor := range graph.Neighbors(graph.Arc(arc).To) {
 		if graph.IsRelay(neighbor.Node) {
-			totalBps += graph.Arc(neighbor.Arc).CapacityBps
+			totalBps += graph.Arc(neighbor.Arc.Reverse()).CapacityBps
 		}
 	}
 	return float64(graph.Arc(arc).CapacityBps) / float64(totalBps)

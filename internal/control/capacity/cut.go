@@ -27,28 +27,48 @@ type cutEvaluator struct {
 	sentFlows, receivedFlows []bitset.BitSet
 	// peakMbps is the peak rate of all flows, which bounds the demand on any cut.
 	peakMbps float64
-	// severedFlows caches findSeveredFlows.
-	severedFlows map[topology.FailureIndex]*bitset.BitSet
+	// effects caches getEffect.
+	effects map[topology.FailureIndex]*failureEffect
+	// lostBps is a buffer of listCuts, by failure. It holds zeros between calls.
+	lostBps []int64
+}
+
+// failureEffect is what remains of the network under one failure.
+type failureEffect struct {
+	// homes holds, by site, the relays to which it has a live link.
+	homes [][]topology.NodeIndex
+	// severedFlows holds the flows whose source cannot reach every live relay. They
+	// may be exposed to the failure, so leaving them out keeps the bound valid.
+	severedFlows *bitset.BitSet
 }
 
 func newCutEvaluator(demand *demandLog) *cutEvaluator {
 	e := &cutEvaluator{
 		demandLog:     demand,
-		sentFlows:     make([]bitset.BitSet, demand.graph.NodeCount()),
-		receivedFlows: make([]bitset.BitSet, demand.graph.NodeCount()),
-		severedFlows:  map[topology.FailureIndex]*bitset.BitSet{},
+		sentFlows:     make([]bitset.BitSet, demand.graph.SiteCount()),
+		receivedFlows: make([]bitset.BitSet, demand.graph.SiteCount()),
+		effects:       map[topology.FailureIndex]*failureEffect{},
+		lostBps:       make([]int64, demand.graph.FailureCount()),
 	}
 	for index, f := range demand.flows {
-		source, _ := e.graph.FindNode(f.sourceID)
+		source, _ := findSite(e.graph, f.sourceID)
 		e.sentFlows[source].Set(uint(index))
 		for _, id := range f.receiverIDs {
-			if receiver, found := e.graph.FindNode(id); found {
+			if receiver, found := findSite(e.graph, id); found {
 				e.receivedFlows[receiver].Set(uint(index))
 			}
 		}
 	}
 	e.peakMbps, _ = demand.findPeak(func(uint) bool { return true })
 	return e
+}
+
+// findSite returns the site with the given id, or that of the gateway with it.
+func findSite(graph *topology.Graph, id string) (topology.SiteIndex, bool) {
+	if node, found := graph.FindNode(id); found {
+		return graph.NodeSite(node), !graph.IsRelay(node)
+	}
+	return graph.FindSite(id)
 }
 
 // findWorstFailure returns the set's cut with the highest utilization, if that exceeds minUtilization.
@@ -78,26 +98,23 @@ func (e *cutEvaluator) findWorstFailure(isMember []bool, minUtilization float64)
 	return worst, worst.isMember != nil
 }
 
-// listCuts returns the set's cuts under the failure of each entry's link and of each entry's tail.
+// listCuts returns the set's cuts under each failure that is upstream of an entry.
 func (e *cutEvaluator) listCuts(isMember []bool, entries []topology.ArcIndex) []cut {
 	var totalBps int64
-	relayBps := make([]int64, len(isMember))
 	for _, entry := range entries {
-		arc := e.graph.Arc(entry)
-		totalBps += arc.CapacityBps
-		relayBps[arc.From] += arc.CapacityBps
-	}
-	cuts := make([]cut, 0, 2*len(entries))
-	addCut := func(failure topology.FailureIndex, lostBps int64) {
-		if lostBps > 0 && lostBps < totalBps {
-			cuts = append(cuts, cut{isMember: isMember, failure: failure, capacityMbps: topology.ConvertBpsToMbps(totalBps - lostBps)})
+		totalBps += e.graph.Arc(entry).CapacityBps
+		for _, failure := range e.graph.UpstreamFailures(entry) {
+			e.lostBps[failure] += e.graph.Arc(entry).CapacityBps
 		}
 	}
+	cuts := make([]cut, 0, 2*len(entries))
 	for _, entry := range entries {
-		arc := e.graph.Arc(entry)
-		addCut(e.graph.RelayFailure(arc.From), relayBps[arc.From])
-		addCut(e.graph.LinkFailure(entry.Link()), arc.CapacityBps)
-		relayBps[arc.From] = 0 // list each relay once
+		for _, failure := range slices.Backward(e.graph.UpstreamFailures(entry)) {
+			if lostBps := e.lostBps[failure]; lostBps > 0 && lostBps < totalBps {
+				cuts = append(cuts, cut{isMember: isMember, failure: failure, capacityMbps: topology.ConvertBpsToMbps(totalBps - lostBps)})
+			}
+			e.lostBps[failure] = 0 // list each failure once
+		}
 	}
 	return cuts
 }
@@ -108,20 +125,19 @@ func (c cut) computeUtilization(payloadMbps float64) float64 {
 
 // findEnteringFlows returns the flows that must enter c.
 func (e *cutEvaluator) findEnteringFlows(c cut) *bitset.BitSet {
-	entering, exempt := bitset.New(uint(len(e.flows))), e.findSeveredFlows(c.failure).Clone()
-	for site := topology.NodeIndex(e.graph.RelayCount()); int(site) < e.graph.NodeCount(); site++ {
-		hasHomeInside, hasHomeOutside := false, false
-		for _, home := range e.graph.Neighbors(site) {
-			if c.isMember[home.Node] {
-				hasHomeInside = true
-			} else if e.graph.RelayFailure(home.Node) != c.failure {
-				hasHomeOutside = true
+	effect := e.getEffect(c.failure)
+	entering, exempt := bitset.New(uint(len(e.flows))), effect.severedFlows.Clone()
+	for site, homes := range effect.homes {
+		insideCount := 0
+		for _, home := range homes {
+			if c.isMember[home] {
+				insideCount++
 			}
 		}
-		if hasHomeInside {
+		if insideCount > 0 {
 			exempt.InPlaceUnion(&e.sentFlows[site])
 		}
-		if hasHomeInside && !hasHomeOutside {
+		if insideCount > 0 && insideCount == len(homes) {
 			entering.InPlaceUnion(&e.receivedFlows[site])
 		}
 	}
@@ -129,41 +145,52 @@ func (e *cutEvaluator) findEnteringFlows(c cut) *bitset.BitSet {
 	return entering
 }
 
-// findSeveredFlows returns the flows whose source cannot reach every live relay under
-// failure. They may be exposed to it, so leaving them out keeps the bound valid.
-func (e *cutEvaluator) findSeveredFlows(failure topology.FailureIndex) *bitset.BitSet {
-	if severed, found := e.severedFlows[failure]; found {
-		return severed
+func (e *cutEvaluator) getEffect(failure topology.FailureIndex) *failureEffect {
+	if effect, found := e.effects[failure]; found {
+		return effect
 	}
+	effect := &failureEffect{homes: make([][]topology.NodeIndex, e.graph.SiteCount()), severedFlows: bitset.New(uint(len(e.flows)))}
 	components, componentCount := labelComponents(e.graph, failure)
-	severed := bitset.New(uint(len(e.flows)))
+	homes := make([]topology.NodeIndex, 0, e.graph.LinkCount()) // one backing array for all sites
 	var reached []int
-	for site := topology.NodeIndex(e.graph.RelayCount()); int(site) < e.graph.NodeCount(); site++ {
-		reached = reached[:0]
-		for _, home := range e.graph.Neighbors(site) {
-			if component := components[home.Node]; component != 0 && !slices.Contains(reached, component) {
-				reached = append(reached, component)
+	for site := range topology.SiteIndex(e.graph.SiteCount()) {
+		homes = appendLiveHomes(homes[len(homes):], e.graph, site, failure)
+		effect.homes[site], reached = homes, reached[:0]
+		for _, home := range homes {
+			if !slices.Contains(reached, components[home]) {
+				reached = append(reached, components[home])
 			}
 		}
 		if len(reached) < componentCount {
-			severed.InPlaceUnion(&e.sentFlows[site])
+			effect.severedFlows.InPlaceUnion(&e.sentFlows[site])
 		}
 	}
-	e.severedFlows[failure] = severed
-	return severed
+	e.effects[failure] = effect
+	return effect
+}
+
+func appendLiveHomes(homes []topology.NodeIndex, graph *topology.Graph, site topology.SiteIndex, failure topology.FailureIndex) []topology.NodeIndex {
+	for _, gateway := range graph.Gateways(site) {
+		for _, home := range graph.Neighbors(gateway) {
+			if graph.IsRelay(home.Node) && !graph.DisablesArc(failure, home.Arc) {
+				homes = append(homes, home.Node)
+			}
+		}
+	}
+	return homes
 }
 
 // labelComponents numbers the backbone's connected components under failure from 1. A failed relay gets 0.
 func labelComponents(graph *topology.Graph, failure topology.FailureIndex) (components []int, componentCount int) {
 	components = make([]int, graph.RelayCount())
 	isUnlabeled := func(node topology.NodeIndex) bool {
-		return graph.IsRelay(node) && components[node] == 0 && graph.RelayFailure(node) != failure
+		return graph.IsRelay(node) && components[node] == 0 && !graph.ContainsNode(failure, node)
 	}
 	var labelFrom func(relay topology.NodeIndex)
 	labelFrom = func(relay topology.NodeIndex) {
 		components[relay] = componentCount
 		for _, neighbor := range graph.Neighbors(relay) {
-			if isUnlabeled(neighbor.Node) && graph.LinkFailure(neighbor.Arc.Link()) != failure {
+			if isUnlabeled(neighbor.Node) && !graph.DisablesArc(failure, neighbor.Arc) {
 				labelFrom(neighbor.Node)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 // Upgrade is a link that blocked requests or came close to its capacity.
 type Upgrade struct {
 	Link string `json:"link"`
-	// CapacityMbps includes the backbone scale.
+	// CapacityMbps is that of the fuller direction, and includes the backbone scale.
 	CapacityMbps float64 `json:"capacity_mbps"`
 	// PeakUtilization is the highest reserved share of either direction.
 	PeakUtilization float64 `json:"peak_utilization"`
@@ -55,6 +55,7 @@ func (p *peakLoads) recordLedger(l *ledger.Ledger) {
 		}
 		if link, utilization := &p.links[arc.Link()], float64(loadBps)/float64(max(capacityBps, 1)); utilization > link.PeakUtilization {
 			link.PeakUtilization, link.Failure = utilization, p.graph.FailureID(l.FindWorstFailure(arc))
+			link.CapacityMbps = topology.ConvertBpsToMbps(p.graph.Arc(arc).CapacityBps)
 		}
 	}
 	p.backboneUtilization = max(p.backboneUtilization, float64(backboneLoadBps)/float64(max(backboneCapacityBps, 1)))

@@ -47,8 +47,8 @@ func markFedNodes(graph *topology.Graph, p *plan.Plan, outage *coverage.Outage) 
 	isFed, detours := map[topology.NodeIndex]bool{p.Source: true}, p.ListDetours(graph)
 	for range p.Nodes {
 		for _, node := range p.Nodes {
-			if arc, found := graph.FindArc(node.PrimaryParent, node.Index); found && !outage.BlocksArc(arc) {
-				isFed[node.Index] = isFed[node.PrimaryParent]
+			if arc := node.PrimaryArc; arc != topology.NoArc && !outage.BlocksArc(arc) {
+				isFed[node.Index] = isFed[graph.Arc(arc).From]
 			} else if offset := slices.IndexFunc(detours, func(detour plan.Detour) bool { return detour.Node == node.Index }); offset >= 0 {
 				isFed[node.Index] = isFed[detours[offset].Origin] && !slices.ContainsFunc(detours[offset].Arcs, outage.BlocksArc)
 			}
@@ -63,9 +63,9 @@ func TestExposedFailuresMatchTheOracleForEveryPairOfFailures(t *testing.T) {
 	for _, generations := range streams[:10] {
 		p := generations[0].Plan
 		receivers := p.ListReceivers(graph)
-		for first := topology.NoFailure; int(first) < graph.FailureCount(); first++ {
+		for first := topology.NoFailure; int(first) < graph.TransitFailureCount(); first++ {
 			var expected []topology.FailureIndex
-			for second := range topology.FailureIndex(graph.FailureCount()) {
+			for second := range topology.FailureIndex(graph.TransitFailureCount()) {
 				isFed := markFedNodes(graph, p, coverage.NewOutage(graph, graph.FailureID(first), graph.FailureID(second)))
 				if slices.ContainsFunc(receivers, func(receiver topology.NodeIndex) bool { return !isFed[receiver] }) {
 					expected = append(expected, second)
@@ -104,10 +104,10 @@ func TestCoveredDetoursFitUnderEverySecondFailure(t *testing.T) {
 		reservations = append(reservations, plan.ComputeReservations(graph, generations...))
 	}
 	needsUncovering := false
-	for first := range topology.FailureIndex(graph.FailureCount()) {
+	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
 		outage := coverage.NewOutage(graph, graph.FailureID(first))
 		uncovered := outage.AssignUncoveredArcs(reserved, streams, make([][]topology.ArcIndex, len(streams)))
-		for second := range topology.FailureIndex(graph.FailureCount()) {
+		for second := range topology.FailureIndex(graph.TransitFailureCount()) {
 			if hasOverbookedArc(reserved, reservations, uncovered, first, second) {
 				t.Fatalf("covered detours overbook an arc when %s and %s fail", graph.FailureID(first), graph.FailureID(second))
 			}
@@ -142,10 +142,10 @@ func checkUncoveredArcs(t *testing.T, graph *topology.Graph, first topology.Fail
 func TestPlanningLedgerNeverAdmitsMoreThanTheRealOne(t *testing.T) {
 	reserved, _ := fillSmallNetwork(t)
 	graph := reserved.Graph()
-	for first := range topology.FailureIndex(graph.FailureCount()) {
+	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
 		planning := coverage.NewOutage(graph, graph.FailureID(first)).BuildPlanningLedger(reserved, 30e6)
 		for arc := range topology.ArcIndex(graph.ArcCount()) {
-			for failure := range topology.FailureIndex(graph.FailureCount()) {
+			for failure := range topology.FailureIndex(graph.TransitFailureCount()) {
 				if planning.PrimaryBps(arc)+planning.SpareBps(arc, failure) < reserved.PrimaryBps(arc)+reserved.SpareBps(arc, failure) {
 					t.Fatalf("with %s down, link %s has less load under %s than I3 counts", graph.FailureID(first), graph.LinkID(arc.Link()), graph.FailureID(failure))
 				}

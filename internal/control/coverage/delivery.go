@@ -27,9 +27,9 @@ func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.No
 			continue
 		}
 		// Only a failure on the path in use can cut the receiver off.
-		for _, failure := range current.listPathFailures() {
+		for _, failure := range current.listPathFailures(plans[0].Source) {
 			next.nextFailure = failure
-			if !isExposed[failure] && !next.traceAnyFeed(plans, receiver) {
+			if !isExposed[failure] && !o.graph.ContainsNode(failure, receiver) && !next.traceAnyFeed(plans, receiver) {
 				isExposed[failure] = true
 				exposed = append(exposed, failure)
 			}
@@ -68,8 +68,8 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 	for index != p.Source {
 		node, _ := p.FindNode(index)
 		if backupHops == 0 {
-			if t.crossArc(node.PrimaryParent, index, nil) {
-				index = node.PrimaryParent
+			if t.crossArc(p, node.PrimaryArc, nil) {
+				index = t.outage.graph.Arc(node.PrimaryArc).From
 				continue
 			}
 			if node.DetourHops == 0 || slices.Contains(detouredNodes, index) {
@@ -77,22 +77,17 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 			}
 			detouredNodes, backupHops = append(detouredNodes, index), int(node.DetourHops)
 		}
-		if !t.crossArc(node.BackupParent, index, t.uncoveredArcs) {
+		if !t.crossArc(p, node.BackupArc, t.uncoveredArcs) {
 			return false
 		}
-		index, backupHops = node.BackupParent, backupHops-1
+		index, backupHops = t.outage.graph.Arc(node.BackupArc).From, backupHops-1
 	}
 	return true
 }
 
-// crossArc appends the arc from parent to child to the path, if it is usable.
-func (t *tracer) crossArc(parent, child topology.NodeIndex, excludedArcs []topology.ArcIndex) bool {
-	graph := t.outage.graph
-	arc, found := graph.FindArc(parent, child)
-	if !found || t.outage.BlocksArc(arc) || graph.LinkFailure(arc.Link()) == t.nextFailure {
-		return false
-	}
-	if graph.IsRelay(parent) && graph.RelayFailure(parent) == t.nextFailure {
+// crossArc appends arc to the path, if it exists and is usable.
+func (t *tracer) crossArc(p *plan.Plan, arc topology.ArcIndex, excludedArcs []topology.ArcIndex) bool {
+	if arc == topology.NoArc || t.outage.BlocksArc(arc) || slices.Contains(plan.ListTriggers(t.outage.graph, p.Source, arc), t.nextFailure) {
 		return false
 	}
 	if _, isExcluded := slices.BinarySearch(excludedArcs, arc); isExcluded {
@@ -102,14 +97,10 @@ func (t *tracer) crossArc(parent, child topology.NodeIndex, excludedArcs []topol
 	return true
 }
 
-func (t *tracer) listPathFailures() []topology.FailureIndex {
-	graph := t.outage.graph
+func (t *tracer) listPathFailures(source topology.NodeIndex) []topology.FailureIndex {
 	failures := make([]topology.FailureIndex, 0, 2*len(t.path))
 	for _, arc := range t.path {
-		failures = append(failures, graph.LinkFailure(arc.Link()))
-		if parent := graph.Arc(arc).From; graph.IsRelay(parent) {
-			failures = append(failures, graph.RelayFailure(parent))
-		}
+		failures = append(failures, plan.ListTriggers(t.outage.graph, source, arc)...)
 	}
 	return failures
 }

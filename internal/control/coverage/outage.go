@@ -12,32 +12,66 @@ import (
 
 // Outage is an immutable set of nodes and links that are out of service.
 type Outage struct {
-	graph     *topology.Graph
-	ids       []string
-	failures  []topology.FailureIndex
-	downNodes []bool
-	downLinks []bool
+	graph    *topology.Graph
+	ids      []string
+	failures []topology.FailureIndex
+	// causes holds failures without a common element, whose union is the outage.
+	causes []topology.FailureIndex
+	// isDown is indexed by element.
+	isDown []bool
 }
 
-// NewOutage returns the outage of the given node ids and "a:b" links. It ignores ids that graph lacks.
+// NewOutage returns the outage of the nodes, links and risk groups with the given ids. It ignores ids that graph lacks.
 func NewOutage(graph *topology.Graph, ids ...string) *Outage {
-	o := &Outage{graph: graph, downNodes: make([]bool, graph.NodeCount()), downLinks: make([]bool, graph.LinkCount())}
+	o := &Outage{graph: graph, isDown: make([]bool, graph.FailureCount())}
+	var elements []topology.FailureIndex
 	for _, id := range ids {
-		if node, isNode := graph.FindNode(id); isNode {
-			o.downNodes[node] = true
-			o.ids = append(o.ids, id)
-		} else if link, isLink := graph.FindLink(id); isLink {
-			o.downLinks[link] = true
-			o.ids = append(o.ids, graph.LinkID(link))
-		}
 		if failure, found := graph.FindFailure(id); found {
-			o.failures = append(o.failures, failure)
+			o.ids, elements = append(o.ids, graph.FailureID(failure)), append(elements, graph.Elements(failure)...)
 		}
 	}
 	slices.Sort(o.ids)
-	slices.Sort(o.failures)
-	o.ids, o.failures = slices.Compact(o.ids), slices.Compact(o.failures)
+	slices.Sort(elements)
+	o.ids, elements = slices.Compact(o.ids), slices.Compact(elements)
+	for _, element := range elements {
+		o.isDown[element] = true
+	}
+	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsGatewayFailure)
+	o.causes = o.mergeRiskGroups(elements)
 	return o
+}
+
+// mergeRiskGroups replaces the elements of each risk group that is down by that group, largest group first.
+// Nodes report a cut duct link by link, but the ledger holds the exact load of its detours under the group.
+func (o *Outage) mergeRiskGroups(elements []topology.FailureIndex) []topology.FailureIndex {
+	var candidates, causes []topology.FailureIndex
+	for group := range o.graph.RiskGroupCount() {
+		if failure := o.graph.RiskGroupFailure(group); o.containsFailure(failure) {
+			candidates = append(candidates, failure)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b topology.FailureIndex) int { return len(o.graph.Elements(b)) - len(o.graph.Elements(a)) })
+	isMerged := map[topology.FailureIndex]bool{}
+	for _, failure := range append(candidates, elements...) {
+		if !slices.ContainsFunc(o.graph.Elements(failure), func(element topology.FailureIndex) bool { return isMerged[element] }) {
+			causes = append(causes, failure)
+			for _, element := range o.graph.Elements(failure) {
+				isMerged[element] = true
+			}
+		}
+	}
+	return causes
+}
+
+// containsFailure reports whether every element of failure is down. A link counts as down with an end that failure contains.
+func (o *Outage) containsFailure(failure topology.FailureIndex) bool {
+	return !slices.ContainsFunc(o.graph.Elements(failure), func(element topology.FailureIndex) bool {
+		if link, isLink := o.graph.FailedLink(element); isLink && !o.isDown[element] {
+			ends := o.graph.Arc(link.Arcs()[0])
+			return !o.graph.ContainsNode(failure, ends.From) && !o.graph.ContainsNode(failure, ends.To)
+		}
+		return !o.isDown[element]
+	})
 }
 
 // Union returns the outage of everything in o or other.
@@ -45,25 +79,29 @@ func (o *Outage) Union(other *Outage) *Outage {
 	return NewOutage(o.graph, slices.Concat(o.ids, other.ids)...)
 }
 
-// IDs returns the sorted ids of the nodes and links. Callers must not modify it.
+// IDs returns the sorted ids that the outage was built from. Callers must not modify it.
 func (o *Outage) IDs() []string { return o.ids }
 
-// Failures returns the relays and links, without sites, in order of index. Callers must not modify it.
+// Failures returns the relays and links, also those of a risk group, in order of index. Callers must not modify it.
 func (o *Outage) Failures() []topology.FailureIndex { return o.failures }
 
 // IsEmpty reports whether everything is in service.
 func (o *Outage) IsEmpty() bool { return len(o.ids) == 0 }
 
 // ContainsNode reports whether node is out of service.
-func (o *Outage) ContainsNode(node topology.NodeIndex) bool { return o.downNodes[node] }
+func (o *Outage) ContainsNode(node topology.NodeIndex) bool {
+	return o.isDown[o.graph.NodeFailure(node)]
+}
 
 // ContainsLink reports whether link itself is out of service, whatever the state of its ends.
-func (o *Outage) ContainsLink(link topology.LinkIndex) bool { return o.downLinks[link] }
+func (o *Outage) ContainsLink(link topology.LinkIndex) bool {
+	return o.isDown[o.graph.LinkFailure(link)]
+}
 
 // BlocksArc reports whether the link of arc, or one of its ends, is out of service.
 func (o *Outage) BlocksArc(arc topology.ArcIndex) bool {
 	ends := o.graph.Arc(arc)
-	return o.downLinks[arc.Link()] || o.downNodes[ends.From] || o.downNodes[ends.To]
+	return o.ContainsLink(arc.Link()) || o.ContainsNode(ends.From) || o.ContainsNode(ends.To)
 }
 
 // Intersects reports whether either tree of p uses one of the outage's relays or links.
@@ -76,23 +114,24 @@ func (o *Outage) Intersects(p *plan.Plan) bool {
 func (o *Outage) MarkReachable(source topology.NodeIndex) []bool {
 	return o.graph.MarkReachable(source, func(arc topology.ArcIndex) bool {
 		head := o.graph.Arc(arc).To
-		return !o.downLinks[arc.Link()] && (!o.graph.IsRelay(head) || !o.downNodes[head])
+		return !o.ContainsLink(arc.Link()) && (!o.graph.IsRelay(head) || !o.ContainsNode(head))
 	})
 }
 
-// UsesFailure reports whether the relay or link of failure is on either tree of p.
+// UsesFailure reports whether a node or link of failure is on either tree of p.
 func UsesFailure(graph *topology.Graph, p *plan.Plan, failure topology.FailureIndex) bool {
-	if relay, isRelay := graph.FailedRelay(failure); isRelay {
-		_, found := p.FindNode(relay)
-		return found
-	}
-	link, _ := graph.FailedLink(failure)
-	return UsesArc(graph, p, link.Arcs()[0]) || UsesArc(graph, p, link.Arcs()[1])
+	return slices.ContainsFunc(graph.Elements(failure), func(element topology.FailureIndex) bool {
+		if node, isNode := graph.FailedNode(element); isNode {
+			_, found := p.FindNode(node)
+			return found
+		}
+		link, _ := graph.FailedLink(element)
+		return UsesArc(graph, p, link.Arcs()[0]) || UsesArc(graph, p, link.Arcs()[1])
+	})
 }
 
 // UsesArc reports whether arc is on either tree of p.
 func UsesArc(graph *topology.Graph, p *plan.Plan, arc topology.ArcIndex) bool {
-	ends := graph.Arc(arc)
-	node, _ := p.FindNode(ends.To)
-	return node.PrimaryParent == ends.From || node.BackupParent == ends.From
+	node, _ := p.FindNode(graph.Arc(arc).To)
+	return node.PrimaryArc == arc || node.BackupArc == arc
 }

@@ -14,7 +14,7 @@ func (o *Outage) ListDetourLoad(reserved *ledger.Ledger) plan.Reservations {
 	var load plan.Reservations
 	for arc := range topology.ArcIndex(o.graph.ArcCount()) {
 		reservation := plan.ArcReservation{Arc: arc}
-		for _, failure := range o.failures {
+		for _, failure := range o.causes {
 			reservation.PrimaryBps += reserved.SpareBps(arc, failure)
 		}
 		if reservation.PrimaryBps > 0 {
@@ -32,7 +32,8 @@ func (o *Outage) DegradeLedger(reserved *ledger.Ledger) *ledger.Ledger {
 	for offset, reservation := range load {
 		activatedSpare[offset].Arc = reservation.Arc
 		for _, spare := range reserved.ListSpare(reservation.Arc) {
-			if slices.Contains(o.failures, spare.Failure) {
+			if o.containsFailure(spare.Failure) {
+				spare.Bps = min(spare.Bps, reservation.PrimaryBps)
 				activatedSpare[offset].Spare = append(activatedSpare[offset].Spare, spare)
 			}
 		}
@@ -69,7 +70,7 @@ func (o *Outage) DegradeReservations(reservations plan.Reservations) plan.Reserv
 	degraded := make(plan.Reservations, len(reservations))
 	for offset, reservation := range reservations {
 		var activatedBps int64
-		for _, failure := range o.failures {
+		for _, failure := range o.causes {
 			activatedBps = max(activatedBps, reservation.SpareBps(failure))
 		}
 		degraded[offset] = plan.ArcReservation{Arc: reservation.Arc, PrimaryBps: reservation.PrimaryBps + activatedBps}

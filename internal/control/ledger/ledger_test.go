@@ -68,7 +68,7 @@ func TestClonesMatchDenseSumsThroughRandomChanges(t *testing.T) {
 	}
 	graph := topologytest.BuildGraph(t, strings.Join(ringLinks, " "))
 	drawReservations := func() plan.Reservations {
-		return reserveSpare(topology.FailureIndex(random.IntN(graph.FailureCount())), 1+random.Int64N(9))
+		return reserveSpare(topology.FailureIndex(random.IntN(graph.TransitFailureCount())), 1+random.Int64N(9))
 	}
 	versions := []version{{ledger: New(graph)}}
 	for range 2000 {
@@ -93,7 +93,7 @@ func TestClonesMatchDenseSumsThroughRandomChanges(t *testing.T) {
 		}
 	}
 	for _, v := range versions {
-		expectedBps := make([]int64, graph.FailureCount())
+		expectedBps := make([]int64, graph.TransitFailureCount())
 		for _, reservations := range v.held {
 			expectedBps[reservations[0].Spare[0].Failure] += reservations[0].Spare[0].Bps
 		}

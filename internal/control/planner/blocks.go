@@ -30,7 +30,7 @@ func (n *network) findBlocks() {
 	n.lowNumber = resetSlice(n.lowNumber, count, 0)
 	n.searchParent = resetSlice(n.searchParent, count, noVertex)
 	n.preorder = n.preorder[:0]
-	n.visitDepthFirst(n.source)
+	n.visitDepthFirst(n.source, noEdge)
 
 	for _, relay := range n.preorder[1:] {
 		if parent := n.searchParent[relay]; n.lowNumber[relay] >= n.visitNumber[parent] {
@@ -42,21 +42,22 @@ func (n *network) findBlocks() {
 	}
 }
 
-func (n *network) visitDepthFirst(v vertex) {
+// visitDepthFirst visits v over the edge entry. A parallel edge counts as a second path.
+func (n *network) visitDepthFirst(v vertex, entry edgeIndex) {
 	low := int32(len(n.preorder))
 	n.visitNumber[v] = low
 	n.preorder = append(n.preorder, v)
 	for _, e := range n.outgoing[v] {
 		if child := n.edges[e].to; !n.isReachable(child) {
 			n.searchParent[child] = v
-			n.visitDepthFirst(child)
+			n.visitDepthFirst(child, e)
 			n.edges[e].isBridge = n.lowNumber[child] > n.visitNumber[v]
 			low = min(low, n.lowNumber[child])
 		}
 	}
 	for _, e := range n.incoming[v] {
-		if neighbor := n.edges[e].from; neighbor != n.searchParent[v] {
-			low = min(low, n.visitNumber[neighbor])
+		if e != entry {
+			low = min(low, n.visitNumber[n.edges[e].from])
 		}
 	}
 	n.lowNumber[v] = low

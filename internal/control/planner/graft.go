@@ -14,7 +14,7 @@ func (ed *editor) editPlan(s, scratch *solution, previous *plan.Plan) {
 	scratch.reset(ed.network)
 	for v := range ed.vertexCount() {
 		node, _ := previous.FindNode(ed.nodes[v])
-		primary, backup := ed.findEdge(node.PrimaryParent, v), ed.findEdge(node.BackupParent, v)
+		primary, backup := ed.findArcEdge(node.PrimaryArc, v), ed.findArcEdge(node.BackupArc, v)
 		if ed.isRelay(v) || (primary != noEdge && backup != noEdge) {
 			s.primary.parents[v], s.backup.parents[v] = primary, backup
 		}

@@ -14,13 +14,13 @@ func (p *pricer) computeLookahead(search *pathSearch) {
 	for tail := range p.source {
 		// The failure of the tail dominates the spare prices, so all its edges share them.
 		clear(p.tailPrices)
-		failure := p.graph.RelayFailure(p.nodes[tail])
+		failures := p.graph.Elements(p.graph.NodeFailure(p.nodes[tail]))
 		getPrice := func(e edgeIndex) float64 {
 			if p.edges[e].from == tail {
 				return infinity
 			}
 			if p.tailPrices[e] == 0 {
-				p.tailPrices[e] = float32(p.priceSpareAbove(e, failure, p.ledger.SpareBps(p.edges[e].arc, failure)))
+				p.tailPrices[e] = float32(p.computeSparePrice(e, failures))
 			}
 			return float64(p.tailPrices[e])
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -42,6 +43,8 @@ type network struct {
 	// incoming and outgoing are indexed by vertex. outgoing omits the edges to receivers.
 	incoming, outgoing [][]edgeIndex
 	isAvoided          []bool // by topology.FailureIndex
+	// triggers holds the plan.ListTriggers of each edge.
+	triggers [][]topology.FailureIndex
 	blockTree
 }
 
@@ -54,10 +57,12 @@ func (n *network) resetNetwork(graph *topology.Graph, request Request) {
 	n.nodes = append(append(n.nodes, request.Source), request.Receivers...)
 	n.isAvoided = resetSlice(n.isAvoided, graph.FailureCount(), false)
 	for _, failure := range request.Avoid {
-		n.isAvoided[failure] = true
+		for _, element := range graph.Elements(failure) {
+			n.isAvoided[element] = true
+		}
 	}
 
-	n.edges = n.edges[:0]
+	n.edges, n.triggers = n.edges[:0], n.triggers[:0]
 	n.incoming = resetLists(n.incoming, len(n.nodes))
 	n.outgoing = resetLists(n.outgoing, len(n.nodes))
 	for relay := range n.source {
@@ -89,6 +94,7 @@ func (n *network) addIncomingEdges(to vertex, mtu int) {
 		}
 		n.incoming[to] = append(n.incoming[to], index)
 		n.edges = append(n.edges, edge{from: from, to: to, arc: arcIndex, delayMs: convertToMs(arc.Delay)})
+		n.triggers = append(n.triggers, plan.ListTriggers(n.graph, n.nodes[n.source], arcIndex))
 	}
 }
 
@@ -97,13 +103,23 @@ func (n *network) vertexCount() vertex { return vertex(len(n.nodes)) }
 func (n *network) isRelay(v vertex) bool { return v < n.source }
 
 func (n *network) isAvoidedRelay(v vertex) bool {
-	return n.isRelay(v) && n.isAvoided[n.graph.RelayFailure(n.nodes[v])]
+	return n.isRelay(v) && n.isAvoided[n.graph.NodeFailure(n.nodes[v])]
 }
 
-// findEdge returns the edge from a node to a vertex, or noEdge.
+// findEdge returns the first edge from a node to a vertex, or noEdge.
 func (n *network) findEdge(from topology.NodeIndex, to vertex) edgeIndex {
 	for _, e := range n.incoming[to] {
 		if n.nodes[n.edges[e].from] == from {
+			return e
+		}
+	}
+	return noEdge
+}
+
+// findArcEdge returns the edge of an arc that leads to a vertex, or noEdge.
+func (n *network) findArcEdge(arc topology.ArcIndex, to vertex) edgeIndex {
+	for _, e := range n.incoming[to] {
+		if n.edges[e].arc == arc {
 			return e
 		}
 	}

@@ -49,7 +49,7 @@ type Request struct {
 	Held plan.Reservations
 	// PrefersHeldArcs avoids primary arcs outside those of Held, for a plan that runs beside the held ones.
 	PrefersHeldArcs bool
-	// Avoid lists relays and links that are treated as absent from the graph.
+	// Avoid lists relays, links and risk groups that are treated as absent from the graph.
 	Avoid []topology.FailureIndex
 	// IsOptional saves the restarts that precede a refusal for capacity.
 	IsOptional bool

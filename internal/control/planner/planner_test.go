@@ -122,7 +122,7 @@ func TestHeldCapacityIsReusedOnAFullNetwork(t *testing.T) {
 	}
 	request.Held = held
 	requirePlan(t, l, request, Options{})
-	for failure := topology.NoFailure; int(failure) < graph.FailureCount(); failure++ {
+	for failure := topology.NoFailure; int(failure) < graph.TransitFailureCount(); failure++ {
 		if NewResidual(l, failure, nil).HasSaturatedCut(request) {
 			t.Errorf("a request that fits has a saturated cut under %q", graph.FailureID(failure))
 		}

@@ -119,7 +119,7 @@ func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
 	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache))>>32]
 	if cached.backup != backup || cached.protected != protected {
-		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, protected))}
+		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, p.triggers[protected]))}
 	}
 	return float64(cached.price)
 }
@@ -133,26 +133,22 @@ func (p *pricer) refreshPrice(recent *cachedPrice, backup, protected edgeIndex) 
 	return price
 }
 
-func (p *pricer) computeSparePrice(backup, protected edgeIndex) float64 {
-	arc := p.edges[backup].arc
-	failure := p.graph.LinkFailure(p.edges[protected].arc.Link())
-	spareBps := p.ledger.SpareBps(arc, failure)
-	if parent := p.edges[protected].from; p.isRelay(parent) {
-		failure = p.graph.RelayFailure(p.nodes[parent])
-		spareBps = max(spareBps, p.ledger.SpareBps(arc, failure))
-	}
-	return p.priceSpareAbove(backup, failure, spareBps)
-}
-
-// priceSpareAbove prices an edge that carries spareBps under failure. It charges for the part
-// of the rate that raises the edge's highest spare, and for how close spareBps comes to that.
-func (p *pricer) priceSpareAbove(backup edgeIndex, failure topology.FailureIndex, spareBps int64) float64 {
+// computeSparePrice prices an edge of a detour that each of failures activates. It charges for the part of the
+// rate that raises the edge's highest spare, and for how close the spare under those failures comes to that.
+func (p *pricer) computeSparePrice(backup edgeIndex, failures []topology.FailureIndex) float64 {
 	edge, load := &p.edges[backup], &p.loads[backup]
+	var spareBps, heldBps int64
+	for _, failure := range failures {
+		spareBps = max(spareBps, p.ledger.SpareBps(edge.arc, failure))
+	}
 	slackBps := float64(p.ledger.MaxSpareBps(edge.arc) - spareBps)
 	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
 	if len(p.held) > 0 {
 		held, _ := p.held.FindArc(edge.arc)
-		price = p.discountHeld(price, held.PrimaryBps+held.SpareBps(failure))
+		for _, failure := range failures {
+			heldBps = max(heldBps, held.SpareBps(failure))
+		}
+		price = p.discountHeld(price, held.PrimaryBps+heldBps)
 	}
 	return price + delayPricePerMs*edge.delayMs + minPrice + p.computePenalty(load.freeBps+slackBps)
 }

@@ -125,7 +125,7 @@ func TestReplanningAroundAFailureCoversASecondOne(t *testing.T) {
 		request.Held = computeReservations(graph, request.Previous, request.PayloadBps)
 		l.Add(request.Held)
 
-		failure := topology.FailureIndex(random.IntN(graph.FailureCount()))
+		failure := topology.FailureIndex(random.IntN(graph.TransitFailureCount()))
 		request.Avoid, request.AllowExposed = []topology.FailureIndex{failure}, true
 		p := requirePlan(t, l, request, Options{})
 		for _, reservation := range computeReservations(graph, p, request.PayloadBps) {
@@ -216,7 +216,7 @@ func verifyReservedArcs(t *testing.T, graph *topology.Graph, p *plan.Plan) {
 	reservations := plan.ComputeReservations(graph, plan.Generation{Plan: p, ReservedBps: 1})
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
 		reservation, _ := reservations.FindArc(arc)
-		for failure := topology.NoFailure; int(failure) < graph.FailureCount(); failure++ {
+		for failure := topology.NoFailure; int(failure) < graph.TransitFailureCount(); failure++ {
 			if expected := reservation.PrimaryBps+reservation.SpareBps(failure) > 0; p.ReservesArc(graph, arc, failure) != expected {
 				t.Fatalf("ReservesArc(arc %d, failure %d) = %v, but the reservation is %+v", arc, failure, !expected, reservation)
 			}

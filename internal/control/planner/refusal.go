@@ -68,7 +68,7 @@ func (n *network) checkConnectivity(allowExposed bool) *Refusal {
 func (n *network) appendUnavoidableFailures(failures []topology.FailureIndex, v vertex) []topology.FailureIndex {
 	for ; v != n.source; v = n.dominator[v] {
 		if dominator := n.dominator[v]; dominator != n.source {
-			failures = append(failures, n.graph.RelayFailure(n.nodes[dominator]))
+			failures = append(failures, n.graph.NodeFailure(n.nodes[dominator]))
 		}
 		if bridge := n.findBridge(v); bridge != noEdge {
 			failures = append(failures, n.graph.LinkFailure(n.edges[bridge].arc.Link()))

@@ -172,16 +172,16 @@ func (s *solution) keepCheaper(other *solution) bool {
 
 // listPlanNodes converts an evaluated solution to the nodes of a plan.
 func (s *solution) listPlanNodes(n *network) []plan.Node {
-	findParent := func(e edgeIndex) topology.NodeIndex {
+	getArc := func(e edgeIndex) topology.ArcIndex {
 		if e == noEdge {
-			return topology.NoNode
+			return topology.NoArc
 		}
-		return n.nodes[n.edges[e].from]
+		return n.edges[e].arc
 	}
 	nodes := make([]plan.Node, 0, len(s.backup.relays)+len(n.nodes)-int(n.source))
 	for v := range n.vertexCount() {
-		node := plan.Node{Index: n.nodes[v], PrimaryParent: findParent(s.primary.parents[v]), BackupParent: findParent(s.backup.parents[v])}
-		isOnPrimary, isOnBackup := node.PrimaryParent != topology.NoNode, node.BackupParent != topology.NoNode
+		node := plan.Node{Index: n.nodes[v], PrimaryArc: getArc(s.primary.parents[v]), BackupArc: getArc(s.backup.parents[v])}
+		isOnPrimary, isOnBackup := node.PrimaryArc != topology.NoArc, node.BackupArc != topology.NoArc
 		if isOnPrimary && isOnBackup {
 			node.DetourHops = s.detourHops[v]
 		}

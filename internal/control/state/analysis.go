@@ -10,8 +10,10 @@ import (
 
 // analysis is what Apply derives from a new generation and the graph alone.
 type analysis struct {
-	graph     *topology.Graph
-	err       error
+	graph *topology.Graph
+	err   error
+	// plan is the result of Plan.ResolveParents.
+	plan      *plan.Plan
 	isExposed bool
 	// reservations are those of a stream that has no other generation.
 	reservations plan.Reservations
@@ -40,8 +42,12 @@ func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
 	if !slices.Contains([]GenerationKind{Requested, Moved, Bypass}, g.Kind) {
 		return &analysis{graph: graph, err: fmt.Errorf("generation kind is %q, must be %q, %q or %q", g.Kind, Requested, Moved, Bypass)}
 	}
-	reservations, exposed, err := plan.Generation{Plan: g.Plan, ReservedBps: g.ReservedBps()}.Analyze(graph)
-	return &analysis{graph: graph, err: err, isExposed: len(exposed) > 0, reservations: reservations}
+	resolved, err := g.Plan.ResolveParents(graph)
+	if err != nil {
+		return &analysis{graph: graph, err: err}
+	}
+	reservations, exposed, err := plan.Generation{Plan: resolved, ReservedBps: g.ReservedBps()}.Analyze(graph)
+	return &analysis{graph: graph, err: err, plan: resolved, isExposed: len(exposed) > 0, reservations: reservations}
 }
 
 // getChangedReservations returns the reservations of stream, which is the result of change.

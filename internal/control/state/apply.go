@@ -192,7 +192,7 @@ func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
 		}
 		stream.LastGeneration++
 		generation.Number, generation.CommittedAt = stream.LastGeneration, s.metadata.Applied
-		generation.IsExposed, generation.analysis = analysis.isExposed, nil
+		generation.Plan, generation.IsExposed, generation.analysis = analysis.plan, analysis.isExposed, nil
 		stream.Generations = append(stream.Generations, generation)
 	}
 	return nil

@@ -143,6 +143,7 @@ func TestTopologyChangeKeepsPlansAndDrains(t *testing.T) {
 	network.Links = slices.Insert(network.Links, 0, api.TopologyLink{A: "c", B: "a", CapacityMbps: 10})
 	f.mustApply(state.Command{Topology: &network})
 
+	document.Plan.PrimaryLinks["a"] = "a:source"
 	after := f.DescribeStream(f.FindStream("match"))
 	if !reflect.DeepEqual(after.Plan, document.Plan) || !reflect.DeepEqual(f.BuildTable("east").Streams, table) {
 		t.Errorf("plan is %+v, expected %+v", after.Plan, document.Plan)

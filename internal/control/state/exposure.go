@@ -18,7 +18,7 @@ type exposure struct {
 	failures []topology.FailureIndex
 }
 
-// ListExposedFailures returns the relays and links whose failure would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
+// ListExposedFailures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 	failures := s.listUncoveredFailures(stream)
 	if late := s.CheckTiming(stream, stream.Newest()).LateFailures; len(late) > 0 {

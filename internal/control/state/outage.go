@@ -8,9 +8,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Drain is an operator's request to move every stream off a relay or a link.
+// Drain is an operator's request to move every stream off a relay, a link or a risk group.
 type Drain struct {
-	// Target is a relay id, or a link's "a:b" with the ends in the topology's order.
+	// Target is a topology.Graph.FailureID.
 	Target string `json:"target"`
 	// AllowExposed releases the target's reservations even where that leaves a stream exposed.
 	AllowExposed bool `json:"allow_exposed,omitempty"`
@@ -33,6 +33,14 @@ func (s *State) IsDrained(target string) bool {
 	return found
 }
 
+// IsElementDrained reports whether a node or link is drained, by itself or with a risk group.
+func (s *State) IsElementDrained(element topology.FailureIndex) bool {
+	return slices.ContainsFunc(s.metadata.Drains, func(drain Drain) bool {
+		failure, _ := s.graph.FindFailure(drain.Target)
+		return s.graph.ContainsElement(failure, element)
+	})
+}
+
 // IsRevoked reports whether the credentials of nodeID are revoked. That outlasts the node's removal.
 func (s *State) IsRevoked(nodeID string) bool {
 	return slices.Contains(s.metadata.RevokedNodes, nodeID)
@@ -53,8 +61,8 @@ func (s *State) applyExclusions(command *Command) error {
 	}
 	s.removeDrain(command.Undrain)
 	if drain := command.Drain; drain != nil {
-		if _, found := s.graph.FindFailure(drain.Target); !found {
-			return fmt.Errorf("drain target %q is neither a relay nor a link", drain.Target)
+		if failure, found := s.graph.FindFailure(drain.Target); !found || s.graph.IsGatewayFailure(failure) {
+			return fmt.Errorf("drain target %q is neither a relay nor a link nor a risk group", drain.Target)
 		}
 		s.removeDrain(drain.Target)
 		s.metadata.Drains = append(s.metadata.Drains, *drain)

@@ -158,12 +158,12 @@ func (s *storedStream) decodeLine(graph *topology.Graph) error {
 	if err := stream.checkRequiredFields(); err != nil {
 		return err
 	}
-	for _, generation := range stream.Generations {
+	for offset, generation := range stream.Generations {
 		analysis := generation.getAnalysis(graph)
 		if analysis.err != nil {
 			return analysis.err
 		}
-		s.reservations = analysis.reservations
+		stream.Generations[offset].Plan, s.reservations = analysis.plan, analysis.reservations
 	}
 	if len(stream.Generations) > 1 {
 		s.reservations = stream.ComputeReservations(graph)

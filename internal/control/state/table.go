@@ -100,22 +100,22 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 		Hitless: generation.Plan.Hitless, DetourHops: int(node.DetourHops),
 		StandbyRank: s.getStandbyRank(stream, generation.Plan, node.Index),
 	}
-	if node.PrimaryParent != topology.NoNode {
-		route.PrimaryParent = s.graph.NodeID(node.PrimaryParent)
+	if node.PrimaryArc != topology.NoArc {
+		route.PrimaryParent = s.graph.LinkKey(node.PrimaryArc.Reverse())
 	}
 	// Where both trees cross a bridge, the backup arc adds nothing to the primary arc.
-	if node.BackupParent != topology.NoNode && node.BackupParent != node.PrimaryParent {
-		route.BackupParent = s.graph.NodeID(node.BackupParent)
+	if node.BackupArc != topology.NoArc && node.BackupArc != node.PrimaryArc {
+		route.BackupParent = s.graph.LinkKey(node.BackupArc.Reverse())
 	}
 	for _, neighbor := range s.graph.Neighbors(node.Index) {
 		child, _ := generation.Plan.FindNode(neighbor.Node)
-		childID := s.graph.NodeID(neighbor.Node)
-		if child.PrimaryParent == node.Index {
-			route.PrimaryChildren = append(route.PrimaryChildren, childID)
-		} else if child.BackupParent == node.Index {
-			route.BackupChildren = append(route.BackupChildren, childID)
+		linkKey := s.graph.LinkKey(neighbor.Arc)
+		if child.PrimaryArc == neighbor.Arc {
+			route.PrimaryChildren = append(route.PrimaryChildren, linkKey)
+		} else if child.BackupArc == neighbor.Arc {
+			route.BackupChildren = append(route.BackupChildren, linkKey)
 			if slices.Contains(stream.UncoveredArcs, neighbor.Arc) {
-				route.UncoveredChildren = append(route.UncoveredChildren, childID)
+				route.UncoveredChildren = append(route.UncoveredChildren, linkKey)
 			}
 		}
 	}
@@ -136,9 +136,8 @@ func (s *State) buildOutput(stream *Stream, receiver topology.NodeIndex) *nodeap
 
 func (s *State) computePathDelay(p *plan.Plan, receiver topology.NodeIndex) time.Duration {
 	var delay time.Duration
-	for node, _ := p.FindNode(receiver); node.Index != p.Source; node, _ = p.FindNode(node.PrimaryParent) {
-		arc, _ := s.graph.FindArc(node.PrimaryParent, node.Index)
-		delay += s.graph.Arc(arc).Delay
+	for node, _ := p.FindNode(receiver); node.Index != p.Source; node, _ = p.FindNode(s.graph.Arc(node.PrimaryArc).From) {
+		delay += s.graph.Arc(node.PrimaryArc).Delay
 	}
 	return delay
 }

@@ -32,7 +32,11 @@ func (s *State) applyTopology(command *Command) error {
 		}
 	}
 	s.metadata.ControlShare = command.ControlShare
-	s.ledger = reindexLedger(s.ledger, s.newLedger(graph))
+	if s.HasTopology() && graph.HasEqualRiskGroups(s.graph) {
+		s.ledger = reindexLedger(s.ledger, s.newLedger(graph))
+	} else {
+		s.analyzeStreams(graph)
+	}
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))}
 	}
@@ -50,7 +54,7 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	for offset, generation := range s.Generations {
 		reindexed, err := generation.Plan.Reindex(from, to)
 		if err != nil {
-			return nil, fmt.Errorf("%w; drain a relay or link before removing it", err)
+			return nil, fmt.Errorf("%w; drain a relay or link before removing or renaming it", err)
 		}
 		if err := checkPlanMTU(to, reindexed, s.MTU); err != nil {
 			return nil, err
@@ -59,12 +63,24 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	}
 	stream.UncoveredArcs = nil
 	for _, previous := range s.UncoveredArcs {
-		if arc, found := reindexArc(from, to, previous); found {
+		if arc, found := to.TranslateArc(from, previous); found {
 			stream.UncoveredArcs = append(stream.UncoveredArcs, arc)
 		}
 	}
 	slices.Sort(stream.UncoveredArcs)
 	return stream, nil
+}
+
+// analyzeStreams derives the ledger and the exposure of the reindexed streams from their plans, for other risk groups.
+func (s *State) analyzeStreams(graph *topology.Graph) {
+	editor := ledger.NewEditor(s.newLedger(graph))
+	for _, stream := range s.streams {
+		for offset, generation := range stream.Generations {
+			stream.Generations[offset].IsExposed = len(generation.Plan.ListExposedFailures(graph)) > 0
+		}
+		editor.Add(stream.ComputeReservations(graph))
+	}
+	s.ledger = editor.Result
 }
 
 func (s *State) newLedger(graph *topology.Graph) *ledger.Ledger {
@@ -74,9 +90,6 @@ func (s *State) newLedger(graph *topology.Graph) *ledger.Ledger {
 // reindexLedger adds the reservations of previous to the empty ledger reindexed, which is far cheaper than summing
 // the plans again. It requires a graph that has the relays and links of every plan, and so of every reservation.
 func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
-	if previous == nil {
-		return reindexed
-	}
 	from, to := previous.Graph(), reindexed.Graph()
 	failures := make([]topology.FailureIndex, from.FailureCount())
 	for failure := range topology.FailureIndex(len(failures)) {
@@ -87,7 +100,7 @@ func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
 			continue
 		}
 		reservation := plan.ArcReservation{PrimaryBps: previous.PrimaryBps(arc)}
-		reservation.Arc, _ = reindexArc(from, to, arc)
+		reservation.Arc, _ = to.TranslateArc(from, arc)
 		for _, spare := range previous.ListSpare(arc) {
 			reservation.Spare = append(reservation.Spare, plan.SpareReservation{Failure: failures[spare.Failure], Bps: spare.Bps})
 		}
@@ -97,19 +110,10 @@ func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
 	return reindexed
 }
 
-func reindexArc(from, to *topology.Graph, arc topology.ArcIndex) (topology.ArcIndex, bool) {
-	parent, _ := to.FindNode(from.NodeID(from.Arc(arc).From))
-	child, found := to.FindNode(from.NodeID(from.Arc(arc).To))
-	if !found {
-		return topology.NoArc, false
-	}
-	return to.FindArc(parent, child)
-}
-
 func checkPlanMTU(graph *topology.Graph, p *plan.Plan, streamMTU int) error {
 	for _, node := range p.Nodes {
-		for _, parent := range [...]topology.NodeIndex{node.PrimaryParent, node.BackupParent} {
-			if arc, found := graph.FindArc(parent, node.Index); found && graph.Arc(arc).MTU < streamMTU {
+		for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
+			if arc != topology.NoArc && graph.Arc(arc).MTU < streamMTU {
 				return fmt.Errorf("link %s: mtu is %d, but the stream sends packets of %d bytes; drain the link first",
 					graph.LinkID(arc.Link()), graph.Arc(arc).MTU, streamMTU)
 			}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
@@ -25,7 +26,8 @@ func (r *route) updateDetour(now monotime.Time, hasDependents bool) {
 	if (previous == protection.Normal) == (r.state == protection.Normal) {
 		return
 	}
-	event := Event{Time: now, Kind: DetourStopped, Peer: r.entry.PrimaryParent, Stream: r.stream.number}
+	event := Event{Time: now, Kind: DetourStopped, Stream: r.stream.number}
+	event.Peer, event.LinkID = nodeapi.SplitLinkKey(r.entry.PrimaryParent)
 	if previous == protection.Normal {
 		event.Kind = DetourStarted
 		r.stream.engine.counters.DetourCount++

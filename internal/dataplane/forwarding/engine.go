@@ -42,7 +42,7 @@ type Config struct {
 	ForEachPeer func(peerCount int, transmit func(PeerIndex))
 }
 
-// PeerIndex identifies a neighbour for the life of an Engine. Indices are dense from zero.
+// PeerIndex identifies a link to a neighbour for the life of an Engine. Indices are dense from zero.
 type PeerIndex int
 
 // Transmitter takes the datagrams of one Step, grouped by peer.
@@ -54,15 +54,15 @@ type Transmitter interface {
 
 // Engine is the forwarding state of one node.
 type Engine struct {
-	config    Config
-	peers     []*peer
-	peersByID map[string]*peer
-	streams   map[uint32]*Stream
-	timers    streamHeap
-	pool      streamlog.Pool
-	counters  Counters
-	node      nodeMonitor
-	shedder   shedder
+	config     Config
+	peers      []*peer
+	peersByKey map[string]*peer
+	streams    map[uint32]*Stream
+	timers     streamHeap
+	pool       streamlog.Pool
+	counters   Counters
+	node       nodeMonitor
+	shedder    shedder
 
 	sessions     sessionTable
 	tableHandler TableHandler
@@ -86,10 +86,10 @@ func New(config Config) *Engine {
 		config.ForEachPeer = visitPeersInOrder
 	}
 	engine := &Engine{
-		config:    config,
-		peersByID: map[string]*peer{},
-		streams:   map[uint32]*Stream{},
-		pool:      streamlog.Pool{Allocator: config.Allocator},
+		config:     config,
+		peersByKey: map[string]*peer{},
+		streams:    map[uint32]*Stream{},
+		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
@@ -139,9 +139,9 @@ func (e *Engine) removeStream(now monotime.Time, number uint32) {
 	}
 }
 
-// FindPeer returns the index of a neighbour that a table has named.
-func (e *Engine) FindPeer(id string) (PeerIndex, bool) {
-	if peer := e.peersByID[id]; peer != nil {
+// FindPeer returns the index of a link that a table has named.
+func (e *Engine) FindPeer(linkKey string) (PeerIndex, bool) {
+	if peer := e.peersByKey[linkKey]; peer != nil {
 		return peer.index, true
 	}
 	return 0, false

@@ -12,12 +12,13 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// peer is a neighbour: its link session and the scheduler of the arc to it.
+// peer is the far end of one link: its session and the scheduler of the arc to it. Parallel links have one each.
 type peer struct {
 	engine *Engine
 	index  PeerIndex
-	id     string
-	// session is nil while the table has no link to the neighbour.
+	// id is the neighbour's, and linkID the nodeapi.Link.ID.
+	id, linkID string
+	// session is nil while the table lacks the link.
 	session               *link.Session
 	diagnosis             link.Diagnosis
 	hasFailedSegmentation bool
@@ -39,18 +40,14 @@ type peer struct {
 	degradeReason link.Reason
 }
 
-func (e *Engine) getOrAddPeer(id string) *peer {
-	if e.peersByID[id] == nil {
-		e.peersByID[id] = e.addPeer(id)
+func (e *Engine) getOrAddPeer(linkKey string) *peer {
+	if e.peersByKey[linkKey] == nil {
+		added := &peer{engine: e, index: PeerIndex(len(e.peers))}
+		added.id, added.linkID = nodeapi.SplitLinkKey(linkKey)
+		added.control.peer, added.control.flow.Sender = added, &added.control
+		e.peers, e.peersByKey[linkKey] = append(e.peers, added), added
 	}
-	return e.peersByID[id]
-}
-
-func (e *Engine) addPeer(id string) *peer {
-	added := &peer{engine: e, index: PeerIndex(len(e.peers)), id: id}
-	added.control.peer, added.control.flow.Sender = added, &added.control
-	e.peers = append(e.peers, added)
-	return added
+	return e.peersByKey[linkKey]
 }
 
 func (p *peer) configure(entry nodeapi.Link) {
@@ -85,7 +82,7 @@ func (p *peer) transmit(now monotime.Time) {
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
-	event := Event{Time: now, Peer: p.id, Reason: string(p.session.Reason())}
+	event := Event{Time: now, Peer: p.id, LinkID: p.linkID, Reason: string(p.session.Reason())}
 	switch health := p.session.Health(); {
 	case health == link.Down:
 		event.Kind, p.degradeReason = LinkDown, ""

@@ -70,12 +70,9 @@ func findPeerByLink(peers []*peer, name link.Name) *peer {
 	return nil
 }
 
-// openLink gives a link its session. Routes name a node, and so use the first of parallel links.
+// openLink gives a link its session.
 func (e *Engine) openLink(name link.Name, entry nodeapi.Link) *peer {
-	peer := e.getOrAddPeer(entry.Peer)
-	if peer.session != nil {
-		peer = e.addPeer(entry.Peer)
-	}
+	peer := e.getOrAddPeer(entry.Key())
 	peer.session = e.sessions.endpoint.OpenSession(name, link.Config{Delay: entry.Delay, Allocate: peer.allocate, OnHealthChange: peer.handleHealthChange})
 	e.sessions.listed[peer.session.Index()] = peer
 	return peer
@@ -129,9 +126,9 @@ func (e *Engine) stepSessions(now monotime.Time) {
 func (p *peer) reportFaults(now monotime.Time) {
 	previousReason, hadFailedSegmentation := p.diagnosis.Reason, p.hasFailedSegmentation
 	if p.diagnosis = p.session.Diagnose(now); p.diagnosis.Reason != previousReason && p.diagnosis.Reason != "" {
-		p.engine.emitEvent(Event{Time: now, Kind: LinkDiagnosed, Peer: p.id, Reason: string(p.diagnosis.Reason), Detail: p.diagnosis.FormatDetail()})
+		p.engine.emitEvent(Event{Time: now, Kind: LinkDiagnosed, Peer: p.id, LinkID: p.linkID, Reason: string(p.diagnosis.Reason), Detail: p.diagnosis.FormatDetail()})
 	}
 	if p.hasFailedSegmentation = p.session.HasFailedSegmentation(now); p.hasFailedSegmentation && !hadFailedSegmentation {
-		p.engine.emitEvent(Event{Time: now, Kind: SegmentationFailed, Peer: p.id})
+		p.engine.emitEvent(Event{Time: now, Kind: SegmentationFailed, Peer: p.id, LinkID: p.linkID})
 	}
 }

@@ -39,9 +39,11 @@ const (
 
 // Event is a change of a link or a stream. For a detour, Peer is the primary parent.
 type Event struct {
-	Time   monotime.Time
-	Kind   EventKind
-	Peer   string
+	Time monotime.Time
+	Kind EventKind
+	Peer string
+	// LinkID is the nodeapi.Link.ID of the link to Peer.
+	LinkID string
 	Stream uint32
 	Reason string
 	// Detail describes the Reason of LinkDiagnosed. For StreamShed and StreamRestored, it is the id of the stream.
@@ -82,7 +84,8 @@ type LinkCounters struct {
 
 // LinkStatus is the local view of one link.
 type LinkStatus struct {
-	Peer          string
+	// LinkID is the nodeapi.Link.ID.
+	Peer, LinkID  string
 	Up, Suspected bool
 	// DownReason is a link.Reason while the link is down.
 	DownReason string
@@ -102,7 +105,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 			continue
 		}
 		status := LinkStatus{
-			Peer: peer.id, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected, DegradeReason: string(peer.degradeReason),
+			Peer: peer.id, LinkID: peer.linkID, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected, DegradeReason: string(peer.degradeReason),
 			RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
 		}
 		if !status.Up {
@@ -118,7 +121,8 @@ func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams(), ShedStreams: e.listShedStreams()}
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
-			Peer: status.Peer, Up: status.Up, DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount, DegradeReason: status.DegradeReason,
+			Peer: status.Peer, LinkID: status.LinkID, Up: status.Up,
+			DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount, DegradeReason: status.DegradeReason,
 		})
 	}
 	return report

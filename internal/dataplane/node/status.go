@@ -64,18 +64,18 @@ func (n *Node) signalChange() {
 }
 
 func (n *Node) handleEvent(event forwarding.Event) {
-	switch logger := n.options.Logger; event.Kind {
+	switch logger, peer := n.options.Logger, nodeapi.FormatLinkKey(event.Peer, event.LinkID); event.Kind {
 	case forwarding.LinkUp:
-		logger.Info("link is up", "peer", event.Peer)
+		logger.Info("link is up", "peer", peer)
 		n.signalChange()
 	case forwarding.LinkDown:
-		logger.Warn("link is down", "peer", event.Peer, "reason", event.Reason)
+		logger.Warn("link is down", "peer", peer, "reason", event.Reason)
 		n.signalChange()
 	case forwarding.LinkDegraded:
-		logger.Warn("traffic from the peer is degraded", "peer", event.Peer, "reason", event.Reason)
+		logger.Warn("traffic from the peer is degraded", "peer", peer, "reason", event.Reason)
 		n.signalChange()
 	case forwarding.LinkRestored:
-		logger.Info("traffic from the peer is no longer degraded", "peer", event.Peer)
+		logger.Info("traffic from the peer is no longer degraded", "peer", peer)
 		n.signalChange()
 	case forwarding.StreamShed:
 		logger.Warn("node lacks CPU time, and stops carrying a stream", "stream", event.Detail)
@@ -84,10 +84,10 @@ func (n *Node) handleEvent(event forwarding.Event) {
 		logger.Info("node carries a stream again", "stream", event.Detail)
 		n.signalChange()
 	case forwarding.LinkDiagnosed:
-		logger.Warn("link cannot come up", "peer", event.Peer, "reason", event.Reason, "detail", event.Detail)
+		logger.Warn("link cannot come up", "peer", peer, "reason", event.Reason, "detail", event.Detail)
 		n.signalChange()
 	case forwarding.SegmentationFailed:
-		logger.Warn("datagrams with segmentation offload do not reach the peer, so the link sends without it, at a higher CPU cost", "peer", event.Peer)
+		logger.Warn("datagrams with segmentation offload do not reach the peer, so the link sends without it, at a higher CPU cost", "peer", peer)
 	case forwarding.DetourStopped, forwarding.GenerationConfirmed:
 		n.signalChange()
 	case forwarding.LinkSuspected, forwarding.LinkCleared, forwarding.DetourStarted:
@@ -127,9 +127,10 @@ type rateMeter struct {
 func (m *rateMeter) measure(now monotime.Time, links []forwarding.LinkStatus) map[string]int64 {
 	sentBps, sentBytes := make(map[string]int64, len(links)), make(map[string]uint64, len(links))
 	for _, status := range links {
-		sentBytes[status.Peer] = status.SentBytes
-		if previous, ok := m.sentBytes[status.Peer]; ok && now > m.measuredAt {
-			sentBps[status.Peer] = int64(float64(status.SentBytes-previous) * 8 / now.Sub(m.measuredAt).Seconds())
+		key := nodeapi.FormatLinkKey(status.Peer, status.LinkID)
+		sentBytes[key] = status.SentBytes
+		if previous, ok := m.sentBytes[key]; ok && now > m.measuredAt {
+			sentBps[key] = int64(float64(status.SentBytes-previous) * 8 / now.Sub(m.measuredAt).Seconds())
 		}
 	}
 	m.measuredAt, m.sentBytes = now, sentBytes

@@ -14,7 +14,7 @@ func (v View) ListLinks() []api.Link {
 		link := api.Link{ID: graph.LinkID(index), TopologyLink: configured}
 		link.State, link.DownReason = v.health.GetLinkHealth(index)
 		link.DownDetail, link.DegradeReason = v.health.GetLinkDownDetail(index), v.health.GetDegradeReason(index)
-		link.Drained = v.State.IsDrained(link.ID)
+		link.Drained = v.State.IsElementDrained(graph.LinkFailure(index))
 		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
 		links[offset] = link
 	}
@@ -30,8 +30,10 @@ func (v View) ListNodes() []api.Node {
 		node := api.Node{TopologyNode: graph.Node(index), Role: api.NodeGateway, State: v.health.GetNodeHealth(index), StreamCount: streamCount}
 		if graph.IsRelay(index) {
 			node.Role = api.NodeRelay
+		} else {
+			node.Site = graph.Site(graph.NodeSite(index)).ID
 		}
-		node.Drained, node.Revoked = v.State.IsDrained(node.ID), v.State.IsRevoked(node.ID)
+		node.Drained, node.Revoked = v.State.IsElementDrained(graph.NodeFailure(index)), v.State.IsRevoked(node.ID)
 		report, receivedAt := v.health.GetReport(index)
 		node.Version, node.LastReportAt = report.Build.Version, receivedAt
 		for _, neighbor := range graph.Neighbors(index) {
@@ -54,6 +56,6 @@ func (v View) describeArc(index topology.ArcIndex) api.Arc {
 		PrimaryBps:  ledger.PrimaryBps(index),
 		SpareBps:    ledger.MaxSpareBps(index),
 		FreeBps:     ledger.ReservableBps(index) - ledger.LoadBps(index),
-		MeasuredBps: v.getMeasurements(arc.From).SentBps[graph.NodeID(arc.To)],
+		MeasuredBps: v.getMeasurements(arc.From).SentBps[graph.LinkKey(index)],
 	}
 }
