@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -38,7 +39,9 @@ func (a *Agent) watchTable(ctx context.Context) {
 			a.options.Logger.Warn("watch failed", "manager", a.getManagerURL(), "error", err)
 		}
 		a.managerIndex.Add(1)
-		if cancelReport := a.cancelReport.Load(); cancelReport != nil && (errors.Is(err, errWatchTimeout) || os.IsTimeout(err)) {
+		// A replica that is silent, or that has ended the watch for lack of a leader, also holds up the report.
+		isReportBlocked := errors.Is(err, errWatchTimeout) || os.IsTimeout(err) || errors.Is(err, io.EOF)
+		if cancelReport := a.cancelReport.Load(); cancelReport != nil && isReportBlocked {
 			(*cancelReport)()
 		}
 		if failureCount%managerCount == 0 {

@@ -36,7 +36,10 @@ const (
 	maxWakeupDelay = 200 * time.Millisecond
 )
 
-var errRevoked = errors.New("the node was revoked")
+var (
+	errRevoked  = errors.New("the node was revoked")
+	errNoLeader = errors.New("this replica has lost contact with the leader")
+)
 
 // Hub serves the watches of one replica. It is safe for concurrent use.
 type Hub struct {
@@ -135,19 +138,19 @@ func (h *Hub) waitForPosition(ctx context.Context, position nodeapi.Position) (*
 	return current, nil
 }
 
-// waitUntilDue returns when the table has changed or a heartbeat is due. Without a leader there are no heartbeats.
+// waitUntilDue returns when the table has changed or a heartbeat is due. A replica without a leader
+// ends the watch in place of a heartbeat, because another leader's answers may be waiting for the node.
 func (h *Hub) waitUntilDue(ctx context.Context, wakeups <-chan struct{}) error {
-	for {
-		select {
-		case <-wakeups:
-			return nil
-		case <-time.After(heartbeatPeriod):
-			if h.isCurrent() {
-				return nil
-			}
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	select {
+	case <-wakeups:
+		return nil
+	case <-time.After(heartbeatPeriod):
+		if !h.isCurrent() {
+			return errNoLeader
 		}
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

@@ -43,6 +43,7 @@ func startWatch(t *testing.T) *watchFixture {
 	go f.hub.Run(t.Context())
 	synctest.Wait()
 	go func() {
+		defer close(f.updates)
 		_ = f.hub.ServeWatch(t.Context(), f.spec.Source, nodeapi.WatchRequest{PublicKey: nodeKey}, func(update *nodeapi.WatchUpdate) error {
 			select {
 			case f.updates <- update:
@@ -84,20 +85,15 @@ func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
 	})
 }
 
-func TestHeartbeatsStopWithoutLeader(t *testing.T) {
+func TestWatchEndsInPlaceOfAHeartbeatWithoutLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startWatch(t)
 		<-f.updates
-		for _, isIsolated := range []bool{false, true, false} {
+		for _, isIsolated := range []bool{false, false, true} {
 			f.isIsolated.Store(isIsolated)
-			hasHeartbeat := false
-			select {
-			case <-f.updates:
-				hasHeartbeat = true
-			case <-time.After(nodeapi.HeartbeatInterval):
-			}
-			if hasHeartbeat == isIsolated {
-				t.Errorf("hasHeartbeat is %v while isIsolated is %v", hasHeartbeat, isIsolated)
+			start := time.Now()
+			if _, hasHeartbeat := <-f.updates; hasHeartbeat == isIsolated || time.Since(start) > nodeapi.HeartbeatInterval {
+				t.Errorf("hasHeartbeat is %v after %v while isIsolated is %v", hasHeartbeat, time.Since(start), isIsolated)
 			}
 		}
 	})

@@ -1,0 +1,34 @@
+# Replicas with different builds
+
+## Problem
+
+Reading `Apply` showed four ways in which two builds could reach different states from one log, none of them visible.
+
+| Dependence | Now |
+| --- | --- |
+| The reserved rate came from the build's overhead factor | It is in each generation |
+| The capacity check used the build's control share | It is in each topology command |
+| The check of listeners used the build's URL parser | Only the leader makes it, on its staged state. Entries commit in the order of staging, so that is enough |
+| JSON decoding dropped unknown fields, and an invalid command was skipped | Both stop the replica |
+
+Entries of `c0872c7` have neither budget. I could have filled them in while decoding. Leaving the fields zero, with
+the old formula as their meaning, needs no migration, and a snapshot and a replay give the same bytes.
+
+## Comparing states
+
+| Option | Result |
+| --- | --- |
+| Each entry carries the leader's hash of the preceding state | Exact, but a leader that has diverged writes an entry that stops every correct replica at each restart. It also needs an incremental hash. |
+| The leader polls the followers | It cannot tell who is wrong. |
+| Every manager polls the others, and stops if a majority agrees on another hash | Chosen. The same poll tells each manager the others' builds, which raising the cluster version needs. |
+
+The hash is that of the snapshot plus the ledger's sums, so a new field is covered without further code. It is computed
+off the apply path, and reused for 50 times as long as it took. Replicas are compared only when they happen to be at
+one position, so a sustained burst postpones the check.
+
+I expected the founding managers to differ in the times of the first entry, and left times out of the hash. That was
+wrong: only the first founder writes it. I found out because a test that bootstrapped the third manager with another
+topology saw no divergence.
+
+Version 1 enables nothing. `c0872c7` cannot share a link or a Raft connection with this release, so there is no mixed
+cluster to protect, and gating the draining of deletions on it would have kept a data loss in upgraded clusters.
