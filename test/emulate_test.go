@@ -64,6 +64,28 @@ func TestEmulateOnTwoHostsPlaysEveryKindOfRequest(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWithBurstsSlowRelaysAndLostDisks(t *testing.T) {
+	const events = createNewsEvent + `
+{"at_s":0,"op":"create","id":"sport","source":"west","receivers":["east","studio"],"rate_mbps":2}
+{"at_s":0,"op":"overload","id":"news","factor":0.5}
+{"at_s":0.5,"op":"burst","id":"news","interval_s":2}
+{"at_s":0.6,"op":"update","id":"news","rate_mbps":1}
+{"at_s":1,"op":"slow","target":"busiest-relay","stop_ms":60,"run_ms":10}
+{"at_s":4,"op":"resume","target":"last"}
+{"at_s":4.5,"op":"update","id":"sport","remove_receivers":["studio"]}
+{"at_s":4.5,"op":"update","id":"news","rate_mbps":4}
+{"at_s":6,"op":"create","id":"late","source":"studio","receivers":["east"],"rate_mbps":1}
+{"at_s":6,"op":"kill","target":"managers","after":"late"}
+{"at_s":7.5,"op":"restart","target":"east","disk":"empty"}
+{"at_s":9.5,"op":"overload","id":"sport","factor":5}
+`
+	topology := strings.ReplaceAll(harness.MeshTopology, "capacity_mbps: 100", "capacity_mbps: 8.5")
+	report := harness.Emulate(t, topology, events)
+	if verdict := report.DescribeVerdict(); report.AdmittedCount != 3 || !strings.Contains(verdict, "Held: P2, P3, P4.") {
+		t.Errorf("%d streams were admitted and the verdict is %q, expected 3 and that P2 to P4 held", report.AdmittedCount, verdict)
+	}
+}
+
 // startEmulation starts "treecast emulate" and returns when the stream of createNewsEvent is admitted.
 func startEmulation(t *testing.T, laterEvents string) (launcher *harness.Process, directory string) {
 	t.Helper()

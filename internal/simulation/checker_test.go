@@ -3,10 +3,13 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
@@ -30,6 +33,17 @@ func TestEachCheckCanFail(t *testing.T) {
 		"starved":                func(n *Network) { n.Kill("north"); n.SetLoad("s2", 2); n.Run(6 * time.Second) },
 		"gap":                    func(n *Network) { n.SetPaused("out", true); n.Run(time.Second); n.SetPaused("out", false) },
 		"unreserved":             func(n *Network) { n.Kill(getPrimaryRelay(n)); n.endFailures(0) },
+		"input closed":           func(n *Network) { n.Kill("in") },
+		"table rejected": func(n *Network) {
+			n.getNode("north").disk[0].SealedDigest = nil
+			n.Restart("north", true)
+		},
+		"misdelivered": func(n *Network) { n.getStream("s0").input = n.getStream("s1").input },
+		"not removed":  func(n *Network) { n.getStream("s0").receivers["out"].removedAt = n.now },
+		"policed": func(n *Network) {
+			n.options.DisablePolicer, n.getStream("s0").acknowledgedBps = false, 40e6
+			n.Restart("in", true)
+		},
 		"overbooked": func(n *Network) {
 			editTable(n, "in", func(table *nodeapi.Update) { table.Streams[0].Routes[0].ReservedBps *= 10 })
 		},
@@ -44,6 +58,30 @@ func TestEachCheckCanFail(t *testing.T) {
 		network.Run(time.Second)
 		if network.Finish(); !slices.Contains(network.listViolationKinds(), expected) {
 			t.Errorf("violations are %v, expected %q among them", network.listViolationKinds(), expected)
+		}
+	}
+}
+
+func TestEachCheckOfAUDPOutputCanFail(t *testing.T) {
+	t.Parallel()
+	for expected, inject := range map[string]func(*Network, *stream){
+		"silent gap": func(_ *Network, s *stream) { s.sentCount++ },
+		"misdelivered": func(n *Network, s *stream) {
+			submitRequest(t, n, admission.DeleteStream{ID: s.id})
+			n.getNode("out").outputOwners["out:5000"] = s.number + 1
+		},
+		"stalled": func(n *Network, s *stream) {
+			submitRequest(t, n, admission.DeleteStream{ID: s.id})
+			n.getNode("out").install(&nodeapi.Update{RemovedStreams: []uint32{s.number}})
+		},
+	} {
+		network := startFullDiamond(t)
+		submitRequest(t, network, admission.UpdateStream{ID: "s0", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"out": {"udp://127.0.0.1:5000"}}}})
+		network.Run(300 * time.Millisecond)
+		inject(network, network.getStream("s0"))
+		network.Run(100 * time.Millisecond)
+		if violations := strings.Join(network.Finish(), "\n"); !strings.Contains(violations, expected+": s0@out:5000") {
+			t.Errorf("violations are %q, expected %q at the UDP output", violations, expected)
 		}
 	}
 }

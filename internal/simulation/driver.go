@@ -70,7 +70,7 @@ type queuedMessage struct {
 // Poll implements gateway.Input.
 func (i *input) Poll(_ monotime.Time, ingress gateway.Ingress) monotime.Time {
 	for index := range i.queue {
-		if message := &i.queue[index]; !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isExempt {
+		if message := &i.queue[index]; !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isSourceExempt() {
 			i.node.network.recordViolation("policed", "%s dropped a message of %s, whose sender is within its rate", i.node.id, message.stream.id)
 		}
 	}
@@ -86,13 +86,13 @@ func (i *input) Close() { delete(i.node.inputs, i.key) }
 
 // output passes the messages that the gateway writes for stream to the receiver that checks them.
 type output struct {
-	node   *node
-	id     string
-	stream *stream
-	isUDP  bool
-	// UDP cannot announce a gap, so the gateway must count one discontinuity for each of gapCount.
+	node       *node
+	id         string
+	stream     *stream
+	isUDP      bool
 	hasWritten bool
-	gapCount   uint64
+	// UDP cannot announce a gap, so the gateway must count one discontinuity for each of gapCount.
+	gapCount uint64
 }
 
 // Write implements gateway.Output.
@@ -102,15 +102,24 @@ func (o *output) Write(_ monotime.Time, message []byte) {
 		receiver.recordViolation("misdelivered", "has stream number %d, and got a message of number %d", o.stream.number, number)
 		return
 	}
-	if o.isUDP && binary.BigEndian.Uint64(message[indexOffset:]) > receiver.nextIndex {
-		receiver.isSkipAnnounced = true
-		if o.hasWritten {
-			o.gapCount++
-			o.node.outputsWithGaps = append(o.node.outputsWithGaps, o)
-		}
+	if o.isUDP {
+		o.checkAddressOwner(receiver)
 	}
-	o.hasWritten = true
+	if !o.hasWritten {
+		o.hasWritten, receiver.isSkipAnnounced = true, true // An output that has just opened may start anywhere.
+	} else if o.isUDP && binary.BigEndian.Uint64(message[indexOffset:]) > receiver.nextIndex {
+		o.gapCount++
+		o.node.outputsWithGaps, receiver.isSkipAnnounced = append(o.node.outputsWithGaps, o), true
+	}
 	receiver.checkMessage(message)
+}
+
+// checkAddressOwner checks that a deleted stream has drained before a newer one writes to its address.
+func (o *output) checkAddressOwner(receiver *receiver) {
+	if owner := o.node.outputOwners[o.id]; owner > o.stream.number && o.stream.committed == nil {
+		receiver.recordViolation("misdelivered", "got a message of a deleted stream after one of stream number %d", owner)
+	}
+	o.node.outputOwners[o.id] = o.stream.number
 }
 
 // Notify implements gateway.Output.

@@ -26,10 +26,16 @@ func (n *Network) Kill(nodeID string) {
 func (n *Network) Restart(nodeID string, keepsDisk bool) {
 	node := n.failNode(nodeID)
 	if !keepsDisk {
-		node.installed = nil
+		node.disk = nil
 	}
 	node.start()
 }
+
+// CopyDisk keeps a copy of what a node has saved, for RestoreDisk.
+func (n *Network) CopyDisk(nodeID string) { n.getNode(nodeID).diskCopy = n.getNode(nodeID).disk }
+
+// RestoreDisk rolls a node's disk back to its last CopyDisk. Call it right before Restart.
+func (n *Network) RestoreDisk(nodeID string) { n.getNode(nodeID).disk = n.getNode(nodeID).diskCopy }
 
 // SetPaused freezes or resumes a node.
 func (n *Network) SetPaused(nodeID string, isPaused bool) { n.failNode(nodeID).isPaused = isPaused }

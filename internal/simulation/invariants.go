@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -27,7 +26,7 @@ func (n *node) checkQueues() {
 type branchInputs struct {
 	engine       *forwarding.Engine
 	revision     uint64
-	installed    *state.State
+	installCount int
 	failureCount int
 }
 
@@ -35,7 +34,7 @@ type branchInputs struct {
 // as primary capacity or for a failure that is in progress.
 func (n *node) checkBranches() {
 	network := n.network
-	inputs := branchInputs{n.engine, n.engine.BranchRevision(), n.installed, network.activeFailureCount}
+	inputs := branchInputs{n.engine, n.engine.BranchRevision(), n.installCount, network.activeFailureCount}
 	if inputs == n.checkedInputs {
 		return
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable/sealedtabletest"
 )
 
 const (
@@ -39,18 +41,26 @@ func (n *Network) KillManager() { n.manager = nil }
 func (n *Network) State() *state.State { return n.state }
 
 // Submit decides and commits an operator's request. It advances virtual time
-// only if the request has to wait for other streams to move.
+// only if the request has to wait for other streams to move or drain.
 func (n *Network) Submit(request admission.Request) error {
 	for {
 		decision, err := n.execute(request)
 		if err != nil || decision.Retry == nil {
 			return err
 		}
-		if !n.RunUntil(settleTimeout, func() bool { return n.state.IsSettled(decision.Await) }) {
-			return fmt.Errorf("streams %v have not settled after %v", decision.Await, settleTimeout)
+		if timeout := max(settleTimeout, decision.ComputeAwaitTimeout(n.state)); !n.RunUntil(timeout, func() bool { return n.state.IsSettled(decision.Await) }) {
+			return fmt.Errorf("streams %v have not settled after %v", decision.Await, timeout)
 		}
 		request = decision.Retry
 	}
+}
+
+func (n *Network) registerNodeKey(nodeID string) error {
+	publicKey, err := sealedtable.ComputePublicKey(sealedtabletest.Credentials{ID: nodeID})
+	if err != nil {
+		return err
+	}
+	return n.Submit(admission.RegisterNodeKey{NodeID: nodeID, PublicKey: publicKey})
 }
 
 // AreStreamsActive reports whether no stream has a change in progress.
@@ -86,10 +96,8 @@ func (n *Network) stepManager() {
 	committed := n.state.Clone()
 	for _, node := range n.nodes {
 		if node.canReachManager() && n.random.Float64() < syncProbability {
-			if node.installed == nil || node.installed.Position() != committed.Position() {
-				node.install(committed)
-			}
-			n.manager.monitor.RecordReport(n.readWallClock(), node.id, node.engine.BuildReport(committed.Position()))
+			node.agent.receiveWatchUpdate(committed)
+			n.manager.monitor.RecordReport(n.readWallClock(), node.id, node.agent.buildReport())
 		}
 	}
 	for _, request := range n.manager.reconciler.Step(n.readWallClock(), committed) {

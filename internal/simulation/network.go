@@ -1,5 +1,5 @@
 // Package simulation runs a whole Treecast network in virtual time, on the
-// production forwarding engine, gateway, admission code and state machine, and checks
+// production forwarding engine, gateway, table replica, admission code and state machine, and checks
 // the invariants at every step. A run is determined by its seed and its calls.
 package simulation
 
@@ -78,7 +78,12 @@ func New(description api.Topology, options Options) (*Network, error) {
 	}
 	for index := range topology.NodeIndex(n.graph.NodeCount()) {
 		n.nodes = append(n.nodes, &node{network: n, index: index, id: n.graph.NodeID(index)})
-		n.nodes[index].start()
+		if err := n.registerNodeKey(n.graph.NodeID(index)); err != nil {
+			return nil, err
+		}
+	}
+	for _, node := range n.nodes {
+		node.start()
 	}
 	if !n.RunUntil(2*time.Second, n.AreLinksUp) {
 		return nil, fmt.Errorf("links are not up after %v", n.Elapsed())
@@ -126,7 +131,7 @@ func (n *Network) FillLinks(linkIDs ...string) error {
 // CountInstalledNodes returns the number of nodes whose tables have reached position.
 func (n *Network) CountInstalledNodes(position nodeapi.Position) (count int) {
 	for _, node := range n.nodes {
-		if node.installed != nil && node.installed.Position().Compare(position) >= 0 {
+		if node.agent.installed.Compare(position) >= 0 {
 			count++
 		}
 	}

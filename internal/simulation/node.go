@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -36,10 +35,12 @@ type node struct {
 	isPaused, isIsolated bool
 	clockOffset          time.Duration
 	clockDrift           float64
-	// installed is the state of the node's table. It survives a restart that keeps the disk.
-	installed *state.State
-	// reservations holds, by stream number, the reservations in installed.
+	agent                *agent
+	// disk holds the saved tables, and diskCopy those from the last CopyDisk.
+	disk, diskCopy []nodeapi.SealedTable
+	// reservations holds, by stream number, what the installed generations reserve. It changes with installCount.
 	reservations map[uint32]plan.Reservations
+	installCount int
 	// outgoingArcs maps a forwarding.PeerIndex to the arc to that peer.
 	outgoingArcs  []topology.ArcIndex
 	claimedBps    []int64
@@ -49,6 +50,9 @@ type node struct {
 	senders         []*stream
 	inputs          map[inputKey]*input
 	outputsWithGaps []*output
+	// outputOwners holds the number of the stream that last wrote to each UDP output.
+	outputOwners map[string]uint32
+	isExempt     bool
 
 	slowdown           Slowdown
 	slowedAt           monotime.Time
@@ -80,18 +84,15 @@ func (n *node) start() {
 	if !n.network.graph.IsRelay(n.index) {
 		n.startGateway()
 	}
-	saved := n.installed
-	n.isPaused, n.hasUnreadDatagrams, n.installed, n.outgoingArcs = false, false, nil, nil
+	n.isPaused, n.hasUnreadDatagrams, n.outgoingArcs = false, false, nil
 	n.reservations = map[uint32]plan.Reservations{}
-	if n.canReachManager() {
-		n.install(n.network.state.Clone())
-	} else if saved != nil {
-		n.install(saved)
+	if n.startAgent(); n.canReachManager() {
+		n.agent.receiveWatchUpdate(n.network.state.Clone())
 	}
 }
 
 func (n *node) startGateway() {
-	n.inputs = map[inputKey]*input{}
+	n.inputs, n.outputOwners = map[inputKey]*input{}, map[string]uint32{}
 	n.gateway = gateway.New(n.engine, gateway.Options{
 		Drivers:        map[string]gateway.Driver{endpoint.SchemeUDP: driver{n}, endpoint.SchemeNative: driver{n}},
 		DisablePolicer: n.network.options.DisablePolicer,
@@ -118,16 +119,9 @@ func (n *node) readClock() monotime.Time {
 	return n.network.now.Add(n.clockOffset + time.Duration(float64(n.network.Elapsed())*n.clockDrift))
 }
 
-// install brings the node's table to an immutable state, as a watch would.
-func (n *node) install(next *state.State) {
-	var update nodeapi.Update
-	if n.installed == nil {
-		update = next.BuildTable(n.id)
-	} else {
-		update = next.BuildDelta(n.installed, n.id)
-	}
-	n.installed = next
-	n.engine.Apply(n.readClock(), &update)
+func (n *node) install(update *nodeapi.Update) {
+	n.installCount++
+	n.engine.Apply(n.readClock(), update)
 	if update.Snapshot {
 		neighbors := n.network.graph.Neighbors(n.index)
 		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
@@ -137,18 +131,17 @@ func (n *node) install(next *state.State) {
 		}
 	}
 	for _, entry := range update.Streams {
-		stream := n.network.streams[entry.Number]
-		n.reservations[entry.Number] = stream.getReservations(next.FindStream(entry.ID))
+		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry.Routes)
 	}
 	if n.gateway != nil {
-		n.gateway.Apply(n.readClock(), &update)
+		n.gateway.Apply(n.readClock(), update)
 	}
 }
 
 // step is one iteration of the event loop. A stopped node leaves its datagrams and messages queued.
 func (n *node) step() {
 	for _, sender := range n.senders {
-		sender.sendMessages(n)
+		sender.step()
 	}
 	if n.isStopped() {
 		return
@@ -162,6 +155,7 @@ func (n *node) step() {
 		n.engine.SetUnreadDatagrams(hasUnreadDatagrams)
 	}
 	now := n.readClock()
+	n.agent.step(now)
 	if n.gateway != nil {
 		n.gateway.Step(now)
 		n.checkDiscontinuityCounts(now)

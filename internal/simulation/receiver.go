@@ -40,10 +40,14 @@ func (n *Network) MarkSwitchover() { n.switchovers = append(n.switchovers, n.now
 // receiver checks what one output gets of one stream.
 type receiver struct {
 	stream *stream
+	site   *node
 	// id is the result of formatOutputID.
 	id string
 	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
 	playoutLatency time.Duration
+	// isListed is true while the committed stream has the output, and removedAt is when its removal was acknowledged.
+	isListed  bool
+	removedAt monotime.Time
 	// While isRequired, the receiver must get the messages from index requiredFrom on.
 	isRequired      bool
 	requiredFrom    uint64
@@ -55,8 +59,10 @@ type receiver struct {
 }
 
 func (r *receiver) isMessageRequired(index uint64) bool {
-	return r.isRequired && !r.stream.isExempt && r.stream.committed != nil && index >= r.requiredFrom
+	return r.isRequired && !r.stream.isSourceExempt() && !r.site.isExempt && index >= r.requiredFrom
 }
+
+func (r *receiver) requireNextMessage() { r.requiredFrom, r.deliveredAt = r.stream.sentCount, 0 }
 
 func (r *receiver) isComplete() bool {
 	return r.nextIndex == r.stream.sentCount || !r.isMessageRequired(r.stream.sentCount-1)
@@ -75,6 +81,8 @@ func (r *receiver) checkMessage(message []byte) {
 	switch {
 	case !bytes.Equal(message[fillerOffset:], r.stream.payload[fillerOffset:]):
 		r.recordViolation("corrupt", "got wrong bytes in message %d", index)
+	case sentAt > r.removedAt:
+		r.recordViolation("not removed", "got message %d, which was sent %v after the removal", index, sentAt.Sub(r.removedAt))
 	case index < r.nextIndex:
 		r.recordViolation("duplicate or reordered", "got message %d after %d", index, r.nextIndex-1)
 	case index > r.nextIndex && !r.isSkipAnnounced && r.nextIndex > 0:

@@ -44,8 +44,7 @@ func injectRelayFault(t *testing.T, network *Network, random *rand.Rand) {
 	}
 	network.Kill(id)
 	network.Run(duration)
-	// A relay with neither a saved table nor a manager cannot rejoin.
-	network.Restart(id, random.IntN(2) == 0 || network.manager == nil || network.getNode(id).isIsolated)
+	network.Restart(id, random.IntN(2) == 0)
 }
 
 func injectLinkFault(t *testing.T, network *Network, random *rand.Rand) {

@@ -24,6 +24,8 @@ type sender struct {
 	// input is where the sender sends at the source gateway.
 	input   inputKey
 	rateBps int64
+	// acknowledgedBps is the rate that the sender may use whatever its gateway has installed.
+	acknowledgedBps int64
 	// maxSpacing is the time between two evenly paced messages at the lowest rate so far.
 	maxSpacing time.Duration
 	loadFactor float64
@@ -78,25 +80,31 @@ func (s *stream) takeTokens(now monotime.Time) bool {
 
 // sendMessages sends the messages of one Period. The sender follows the rate
 // that its gateway polices, and waits while nothing listens at its input.
-func (s *stream) sendMessages(source *node) {
-	input := source.inputs[s.input]
-	if input == nil || !s.isSending {
+func (s *stream) sendMessages() {
+	input := s.source.inputs[s.input]
+	if input == nil {
+		if !s.isSourceExempt() {
+			s.network.recordViolation("input closed", "%s has no input for stream %s", s.source.id, s.id)
+		}
 		return
 	}
-	s.rateBps = input.stream.RateBps
+	isOwnInput := input.stream.Number == s.number
+	s.rateBps = max(input.stream.RateBps, s.acknowledgedBps)
 	s.maxSpacing = max(s.maxSpacing, s.getSpacing())
 	s.pendingCount += s.loadFactor * s.countMessages(Period)
 	if s.network.now < s.nextBurstAt {
 		return
 	}
 	s.nextBurstAt = s.network.now.Add(s.burstInterval)
-	for now := source.readClock(); s.pendingCount >= 1; s.pendingCount-- {
+	for now := s.source.readClock(); s.pendingCount >= 1; s.pendingCount-- {
 		if s.network.options.DisablePolicer || s.takeTokens(now) {
 			binary.BigEndian.PutUint32(s.payload[:], s.number)
 			binary.BigEndian.PutUint64(s.payload[indexOffset:], s.sentCount)
 			binary.BigEndian.PutUint64(s.payload[sentAtOffset:], uint64(s.network.now))
 			input.queue = append(input.queue, queuedMessage{stream: s, arrivedAt: now, payload: s.payload})
-			s.sentCount++
+			if isOwnInput { // A stream need not announce the loss of a message that never reached its input.
+				s.sentCount++
+			}
 		}
 	}
 }

@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -20,15 +23,19 @@ type stream struct {
 	network *Network
 	id      string
 	number  uint32
+	source  *node
 	// committed is nil once the stream is deleted, and spec then keeps its last value.
 	committed *state.Stream
 	spec      *api.StreamSpec
 	// receivers holds every output that the stream has ever had, by the result of formatOutputID.
 	receivers map[string]*receiver
 	isExempt  bool
+	// activateAt is when an acknowledged change counts as active, if no manager has said so before.
+	activateAt monotime.Time
 
-	reservedValue *state.Stream
-	reservations  plan.Reservations
+	// generations holds every generation so far by its number, and reservations caches getReservations.
+	generations  map[uint32]state.Generation
+	reservations map[string]plan.Reservations
 }
 
 // Exempt waives P2 and P3 for a stream that overloads, or that several failures
@@ -40,16 +47,34 @@ func (n *Network) Reinstate(streamID string) {
 	stream := n.getStream(streamID)
 	stream.isExempt = false
 	for _, receiver := range stream.receivers {
-		receiver.requiredFrom, receiver.deliveredAt = stream.sentCount, 0
+		receiver.requireNextMessage()
 	}
 }
+
+// ExemptSite is Exempt for the streams that start at a site, and for the site's own receivers.
+func (n *Network) ExemptSite(siteID string) { n.getNode(siteID).isExempt = true }
+
+// ReinstateSite ends the exemption of a site, from the next messages on.
+func (n *Network) ReinstateSite(siteID string) {
+	site := n.getNode(siteID)
+	site.isExempt = false
+	for _, stream := range n.streams {
+		for _, receiver := range stream.receivers {
+			if stream.source == site || receiver.site == site {
+				receiver.requireNextMessage()
+			}
+		}
+	}
+}
+
+func (s *stream) isSourceExempt() bool { return s.isExempt || s.source.isExempt }
 
 // Finish stops the senders, checks that every receiver gets the rest, and returns Violations.
 func (n *Network) Finish() []string {
 	var receivers []*receiver
-	for _, committed := range n.state.ListStreams() {
-		stream := n.streams[committed.Number]
-		if stream.loadFactor, stream.pendingCount = 0, 0; stream.sentCount == 0 && !stream.isExempt {
+	for _, number := range slices.Sorted(maps.Keys(n.streams)) {
+		stream := n.streams[number]
+		if stream.loadFactor, stream.pendingCount = 0, 0; stream.sentCount == 0 && !stream.isExempt && stream.committed != nil {
 			n.recordViolation("never started", "stream %s", stream.id)
 		}
 		for _, id := range slices.Sorted(maps.Keys(stream.receivers)) {
@@ -82,9 +107,7 @@ func (n *Network) trackStreams() {
 			tracked = n.addStream(committed)
 		}
 		if tracked.committed != committed {
-			tracked.committed, tracked.spec = committed, &committed.Spec
-			tracked.trackSender()
-			tracked.trackReceivers()
+			tracked.trackChange(committed)
 			if n.OnStreamChange != nil {
 				n.OnStreamChange(committed)
 			}
@@ -93,50 +116,86 @@ func (n *Network) trackStreams() {
 }
 
 func (n *Network) addStream(committed *state.Stream) *stream {
-	added := &stream{network: n, id: committed.ID, number: committed.Number, receivers: map[string]*receiver{}, sender: sender{loadFactor: 1}}
+	added := &stream{
+		sender: sender{loadFactor: 1}, network: n, id: committed.ID, number: committed.Number, source: n.getNode(committed.Spec.Source),
+		receivers: map[string]*receiver{}, generations: map[uint32]state.Generation{}, activateAt: monotime.Never,
+	}
 	for index := range added.payload {
 		added.payload[index] = byte(n.random.Uint32())
 	}
-	source := n.getNode(committed.Spec.Source)
-	n.streams[committed.Number], source.senders = added, append(source.senders, added)
+	n.streams[committed.Number], added.source.senders = added, append(added.source.senders, added)
 	return added
 }
 
-func (s *stream) trackSender() {
-	if s.committed.IsActive {
-		s.isSending, s.input = true, newInputKey(s.number, must.Get(endpoint.ParseInput(s.spec.Input)))
+func (s *stream) trackChange(committed *state.Stream) {
+	s.committed, s.spec, s.reservations = committed, &committed.Spec, map[string]plan.Reservations{}
+	for _, generation := range committed.Generations {
+		s.generations[generation.Number] = generation
+	}
+	// A sender slows down, or leaves its input, before the change. It uses the new settings only after it.
+	s.acknowledgedBps = min(s.acknowledgedBps, committed.Newest().RateBps)
+	if input := newInputKey(s.number, must.Get(endpoint.ParseInput(s.spec.Input))); input != s.input {
+		s.input, s.isSending = input, false
+	}
+	s.trackOutputs()
+	if committed.IsActive {
+		s.activateChange()
 	}
 }
 
-func (s *stream) trackReceivers() {
-	current := make(map[*receiver]bool, len(s.spec.Receivers))
+func (s *stream) trackOutputs() {
+	for _, receiver := range s.receivers {
+		receiver.isListed = false
+	}
 	for _, siteID := range s.spec.Receivers {
-		current[s.getOrAddReceiver(siteID)] = true
+		s.trackOutput(siteID, endpoint.NewNative(endpoint.Output))
 		for _, url := range s.spec.Outputs[siteID] {
-			receiver := s.getOrAddReceiver(formatOutputID(siteID, must.Get(endpoint.ParseOutput(url))))
-			current[receiver], receiver.playoutLatency = true, state.ConvertMsToDuration(s.committed.LatencyMs())
+			s.trackOutput(siteID, must.Get(endpoint.ParseOutput(url))).playoutLatency = state.ConvertMsToDuration(s.committed.LatencyMs())
 		}
 	}
 	for _, receiver := range s.receivers {
-		if !current[receiver] {
-			receiver.isRequired = false
-		} else if s.committed.IsActive && !receiver.isRequired {
-			receiver.isRequired, receiver.requiredFrom, receiver.deliveredAt = true, s.sentCount, 0
+		receiver.isRequired = receiver.isRequired && receiver.isListed
+	}
+}
+
+func (s *stream) trackOutput(siteID string, address endpoint.Endpoint) *receiver {
+	id := formatOutputID(siteID, address)
+	if s.receivers[id] == nil {
+		s.receivers[id] = &receiver{stream: s, site: s.network.getNode(siteID), id: id}
+	}
+	s.receivers[id].isListed, s.receivers[id].removedAt = true, monotime.Never
+	return s.receivers[id]
+}
+
+// activateChange starts the sender, and requires its further messages at every output.
+func (s *stream) activateChange() {
+	s.isSending, s.activateAt = true, monotime.Never
+	for _, receiver := range s.receivers {
+		if receiver.isListed && !receiver.isRequired {
+			receiver.isRequired = true
+			receiver.requireNextMessage()
 		}
 	}
 }
 
-func (s *stream) getOrAddReceiver(id string) *receiver {
-	if s.receivers[id] == nil {
-		s.receivers[id] = &receiver{stream: s, id: id}
+func (s *stream) step() {
+	if s.network.now >= s.activateAt && s.committed != nil {
+		s.activateChange()
 	}
-	return s.receivers[id]
+	if s.isSending {
+		s.sendMessages()
+	}
 }
 
-// getReservations caches the reservations of the value that nodes installed last.
-func (s *stream) getReservations(value *state.Stream) plan.Reservations {
-	if s.reservedValue != value {
-		s.reservedValue, s.reservations = value, value.ComputeReservations(s.network.graph)
+// getReservations returns what the generations of routes reserve.
+func (s *stream) getReservations(routes []nodeapi.Route) plan.Reservations {
+	var key string
+	var generations []state.Generation
+	for _, route := range routes {
+		key, generations = fmt.Sprint(key, " ", route.Generation), append(generations, s.generations[route.Generation])
 	}
-	return s.reservations
+	if _, isCached := s.reservations[key]; !isCached {
+		s.reservations[key] = plan.ComputeReservations(s.network.graph, state.ListReservedPlans(generations)...)
+	}
+	return s.reservations[key]
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
@@ -52,6 +53,7 @@ func TestEveryFailureOfTheSmallNetwork(t *testing.T) {
 }
 
 // TestMainJob leaves the busiest relay dead for long enough that every stream is re-protected.
+// It then restarts it once more, on an empty disk and without a manager.
 func TestMainJob(t *testing.T) {
 	network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale)
 	busiestID, mostBranches := "", 0
@@ -70,6 +72,17 @@ func TestMainJob(t *testing.T) {
 	network.Restart(busiestID, false)
 	network.WaitForRecovery()
 	t.Logf("on reversion: %+v", network.TakeExtremes())
+
+	network.KillManager()
+	busiest := network.getNode(busiestID)
+	streamCount := busiest.agent.replica.CountStreams()
+	network.Restart(busiestID, false)
+	network.RunUntil(recoveryTimeout, network.AreLinksUp)
+	linksUpAt := network.Elapsed()
+	if !network.RunUntil(catchUpTime, func() bool { return busiest.agent.replica.IsCurrent() && busiest.agent.installed != nodeapi.Position{} }) {
+		t.Errorf("without a manager, %s has %d of %d streams %v after its links came up", busiestID, busiest.agent.replica.CountStreams(), streamCount, catchUpTime)
+	}
+	t.Logf("%s got %d streams from its neighbours in %v", busiestID, streamCount, network.Elapsed()-linksUpAt)
 	checkPromises(t, network)
 }
 

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -23,6 +22,8 @@ var wideFaults = []wideFault{
 	{"lossy-link", (*wideSchedule).injectLoss},
 	{"restarts", (*wideSchedule).injectRestarts},
 	{"stall-then-kill", (*wideSchedule).injectStallThenKill},
+	{"quorum-loss", (*wideSchedule).injectQuorumLoss},
+	{"stale-table", (*wideSchedule).injectStaleTable},
 }
 
 // drawPrimaryArc returns the ends of an arc of some stream's primary tree. It prefers the arcs for which isPreferred holds.
@@ -36,10 +37,7 @@ func (s *wideSchedule) drawPrimaryArc(isPreferred func(topology.Arc) bool) (pare
 			}
 		}
 	}
-	if slices.ContainsFunc(arcs, isPreferred) {
-		arcs = slices.DeleteFunc(arcs, func(arc topology.Arc) bool { return !isPreferred(arc) })
-	}
-	arc := drawElement(s.random, arcs...)
+	arc := drawPreferredElement(s.random, arcs, isPreferred)
 	return graph.NodeID(arc.From), graph.NodeID(arc.To)
 }
 
@@ -111,9 +109,11 @@ func (s *wideSchedule) injectRestarts() {
 		s.network.Restart(relayID, true)
 	}
 	s.network.Run(ReversionTime + s.drawMilliseconds(500, 1500))
-	relays := s.network.graph.Topology().Relays
-	offset := 1 + s.random.IntN(len(relays)-1)
-	s.runRelayOutage(relays[(int(s.network.getNode(relayID).index)+offset)%len(relays)].ID)
+	s.runRelayOutage(s.drawOtherRelay(relayID))
+}
+
+func (s *wideSchedule) drawOtherRelay(nodeID string) string {
+	return drawPreferredElement(s.random, s.network.nodes[:s.network.graph.RelayCount()], func(relay *node) bool { return relay.id != nodeID }).id
 }
 
 // injectStallThenKill stalls a node for less than the detection time, and kills its parent soon afterwards.

@@ -19,6 +19,9 @@ var (
 	wideFeatures      = flag.String("features", "", "comma-separated features of every wide schedule, in place of those that its seed draws: "+strings.Join(listFeatures(), ", "))
 )
 
+// At minRateMbps, messages are just under the 50 ms apart that a plan allows for.
+const minRateMbps, maxRateMbps = 0.22, 4
+
 // These features describe a schedule's network and traffic. The names in wideFaults are the others.
 const (
 	featureBursts      = "bursts"
@@ -75,6 +78,14 @@ func runWideSchedule(t *testing.T, seed uint64) *Network {
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
+}
+
+// drawPreferredElement draws among the elements for which isPreferred holds, or among all if there are none.
+func drawPreferredElement[T any](random *rand.Rand, elements []T, isPreferred func(T) bool) T {
+	if slices.ContainsFunc(elements, isPreferred) {
+		elements = slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return !isPreferred(element) })
+	}
+	return drawElement(random, elements...)
 }
 
 func (s *wideSchedule) drawMilliseconds(minMs, maxMs int) time.Duration {
@@ -185,7 +196,7 @@ func (s *wideSchedule) varyTraffic() {
 }
 
 func (s *wideSchedule) startBursts(stream *state.Stream) {
-	burst := state.ConvertMsToDuration(*stream.Spec.BurstMs)
+	burst := stream.Burst()
 	// An interval of 40 ms is one burst for each video frame.
 	interval := drawElement(s.random, 0, 0, 40*time.Millisecond, burst)
 	s.network.SetBurstInterval(stream.ID, interval)
@@ -196,10 +207,13 @@ func (s *wideSchedule) startBursts(stream *state.Stream) {
 	s.logStep("%s has a burst interval of %v, and empties its token bucket: %v", stream.ID, interval, isBurstSent)
 }
 
+func (s *wideSchedule) drawRate(stream *state.Stream) float64 {
+	return min(max(stream.Spec.RateMbps*drawElement(s.random, 0.05, 0.5, 1, 1.5, 6), minRateMbps), maxRateMbps)
+}
+
+// changeRate does not wait for the answer, so a fault can fall into the installation.
 func (s *wideSchedule) changeRate(stream *state.Stream) {
-	// At minRateMbps, messages are just under the 50 ms apart that a plan allows for.
-	const minRateMbps, maxRateMbps = 0.22, 4
-	rateMbps := min(max(stream.Spec.RateMbps*drawElement(s.random, 0.05, 0.5, 1, 1.5, 6), minRateMbps), maxRateMbps)
+	rateMbps := s.drawRate(stream)
 	err := s.network.Submit(admission.UpdateStream{ID: stream.ID, Patch: api.StreamPatch{RateMbps: &rateMbps}})
 	s.logStep("%s changes from %.2f to %.2f Mbit/s, refused: %v", stream.ID, stream.Spec.RateMbps, rateMbps, err != nil)
 }

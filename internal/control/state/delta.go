@@ -1,28 +1,6 @@
 package state
 
-import (
-	"iter"
-
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
-)
-
-// BuildDelta returns the update that turns a node's table in previous, an
-// earlier state of the same log, into its table in s.
-func (s *State) BuildDelta(previous *State, nodeID string) nodeapi.Update {
-	node := s.findServedNode(nodeID)
-	if s.hasOtherLinks(previous) {
-		return s.BuildTable(nodeID)
-	}
-	update := nodeapi.Update{Position: s.metadata.Applied}
-	for before, after := range diffStreams(previous.streams, s.streams) {
-		if s.isInTable(after, node) {
-			update.Streams = append(update.Streams, s.buildTableEntry(after, node))
-		} else if s.isInTable(before, node) {
-			update.RemovedStreams = append(update.RemovedStreams, before.Number)
-		}
-	}
-	return update
-}
+import "iter"
 
 // CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
 func (s *State) CloneTables() *State { return &State{metadata: s.metadata, streams: s.streams} }

@@ -75,6 +75,22 @@ func (w *watcher) applyUpdate(update nodeapi.Update) {
 	}
 }
 
+// buildDelta returns the update that turns a node's table in previous into its table in current.
+func buildDelta(current, previous *state.State, nodeID string) (update nodeapi.Update) {
+	if !current.CanDiffTables(previous) {
+		return current.BuildTable(nodeID)
+	}
+	table := current.ViewTable(nodeID)
+	for _, diff := range current.ListStreamDiffs(previous) {
+		if table.HasEntry(diff.After) {
+			update.Streams = append(update.Streams, table.BuildEntry(diff.After))
+		} else if table.HasEntry(diff.Before) {
+			update.RemovedStreams = append(update.RemovedStreams, diff.Before.Number)
+		}
+	}
+	return update
+}
+
 func applyRandomCommand(t *rapid.T, f fixture) {
 	id := rapid.SampledFrom([]string{"p", "q", "r"}).Draw(t, "id")
 	receivers := rapid.SampledFrom([][]string{{"east"}, {"west"}, {"east", "west"}}).Draw(t, "receivers")
@@ -106,7 +122,7 @@ func TestDeltasReproduceTheTable(t *testing.T) {
 				applyRandomCommand(check, f)
 			}
 			if affected, affectsAll := f.ListAffectedNodes(node.sent); affectsAll || slices.Contains(affected, nodeID) {
-				node.applyUpdate(f.BuildDelta(node.sent, nodeID))
+				node.applyUpdate(buildDelta(f.State, node.sent, nodeID))
 			}
 			node.sent = f.Clone()
 			expected := watcher{sent: node.sent}
