@@ -20,6 +20,8 @@ type InputStatus struct {
 	Error string        `json:"error,omitempty"`
 	// Warning describes a condition that loses messages or may do so, such as a sender above its rate.
 	Warning string `json:"warning,omitempty"`
+	// IsStandby is set if the stream has two inputs and does not use this one now.
+	IsStandby bool `json:"standby,omitempty"`
 	// Sender is the remote address of the current sender.
 	Sender string `json:"sender,omitempty"`
 	// OfferedBps is the sender's payload rate, before the policer.
@@ -59,6 +61,8 @@ type OutputStatus struct {
 	URL string `json:"url"`
 	// Error tells why the output cannot be opened, or why its peer does not get messages.
 	Error string `json:"error,omitempty"`
+	// IsStandby is set for an output of the site while the site's other gateway sends it.
+	IsStandby bool `json:"standby,omitempty"`
 	// ConnectionCount is the number of connected SRT or native peers.
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// DropCount counts the messages that a slow or unreachable peer did not get.

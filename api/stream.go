@@ -10,6 +10,17 @@ const (
 	ModeBestEffort Mode = "best-effort"
 )
 
+// SourceMode selects how a stream combines its input and its backup input.
+type SourceMode string
+
+// Source modes.
+const (
+	// SourceModeSwitch carries one of two independent encoders at a time.
+	SourceModeSwitch SourceMode = "switch"
+	// SourceModeMerge carries each packet of two identical RTP flows once (SMPTE ST 2022-7).
+	SourceModeMerge SourceMode = "merge"
+)
+
 // Protection selects how a stream's backup tree is reserved.
 type Protection string
 

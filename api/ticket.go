@@ -26,6 +26,15 @@ type Ticket struct {
 	Secret  string `json:"secret"`
 	// ExpiresAt limits new connections only.
 	ExpiresAt time.Time `json:"expires_at"`
+	// Partner is set for a receiver at a site with two gateways. Site is then the id of the first gateway.
+	Partner *PartnerTicket `json:"partner,omitempty"`
+}
+
+// PartnerTicket lets the holder of a Ticket also connect to the site's second gateway.
+type PartnerTicket struct {
+	Gateway string `json:"gateway"`
+	Address string `json:"address"`
+	Secret  string `json:"secret"`
 }
 
 // DiscontinuityReason tells a receiver on the native protocol why messages are or may be missing.
@@ -39,6 +48,8 @@ const (
 	DiscontinuityInputLoss DiscontinuityReason = "input-loss"
 	// DiscontinuitySourceRestart follows a restart of the source gateway.
 	DiscontinuitySourceRestart DiscontinuityReason = "source-restart"
+	// DiscontinuitySourceSwitch precedes the first message from a stream's other input.
+	DiscontinuitySourceSwitch DiscontinuityReason = "source-switch"
 	// DiscontinuitySenderAbort follows the last message of a sender that left without finishing.
 	DiscontinuitySenderAbort DiscontinuityReason = "sender-abort"
 	// DiscontinuityJoin precedes the first message of a receiver that starts in mid-stream.

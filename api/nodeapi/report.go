@@ -62,4 +62,8 @@ type Measurements struct {
 	SentBps   map[string]int64              `json:"sent_bps,omitempty"`
 	Inputs    map[uint32]api.InputStatus    `json:"inputs,omitempty"`
 	Receivers map[uint32]api.ReceiverStatus `json:"receivers,omitempty"`
+	// BackupInputs is Inputs for each Stream.BackupInput.
+	BackupInputs map[uint32]api.InputStatus `json:"backup_inputs,omitempty"`
+	// LeasedStreams lists the streams whose lease this gateway holds.
+	LeasedStreams []uint32 `json:"leased_streams,omitempty"`
 }

@@ -65,6 +65,14 @@ type Stream struct {
 	// Input is set at the source and Output at each receiver, with or without URLs.
 	Input  *Input  `json:"input,omitempty"`
 	Output *Output `json:"output,omitempty"`
+	// BackupInput is set at the backup source, which may be the same gateway as the source.
+	// Selection is set at both, if the stream has a backup input.
+	BackupInput *Input           `json:"backup_input,omitempty"`
+	Selection   *SourceSelection `json:"selection,omitempty"`
+	// Partner is set if another gateway has the stream's other input, and if Output has SiteURLs.
+	Partner *Partner `json:"partner,omitempty"`
+	// ContributionRoutes carry the backup input of a merged stream from its gateway to the source.
+	ContributionRoutes []Route `json:"contribution_routes,omitempty"`
 	// IsDeleted is true while a deleted stream delivers what its source has already accepted.
 	// The source accepts no more input, and ID may belong to a newer stream.
 	IsDeleted bool `json:"deleted,omitempty"`
@@ -76,7 +84,7 @@ func (s *Stream) HasNeighbor(peer string) bool {
 		keyPeer, _ := SplitLinkKey(key)
 		return keyPeer == peer
 	}
-	return slices.ContainsFunc(s.Routes, func(route Route) bool {
+	return slices.ContainsFunc(append(slices.Clip(s.Routes), s.ContributionRoutes...), func(route Route) bool {
 		return leadsToPeer(route.PrimaryParent) || leadsToPeer(route.BackupParent) ||
 			slices.ContainsFunc(route.PrimaryChildren, leadsToPeer) || slices.ContainsFunc(route.BackupChildren, leadsToPeer)
 	})
@@ -111,6 +119,8 @@ type Input struct {
 type Output struct {
 	Mode api.Mode `json:"mode"`
 	URLs []string `json:"urls,omitempty"`
+	// SiteURLs are the outputs of a site with two gateways. Only the holder of the lease sends to them.
+	SiteURLs []string `json:"site_urls,omitempty"`
 	// Latency is the playout latency from ingest to release. Zero releases at once.
 	Latency time.Duration `json:"latency_ns,omitempty"`
 	// PathDelay is the planned one-way delay from the source on the primary tree.

@@ -54,6 +54,8 @@ type Update struct {
 	Links []Link `json:"links,omitzero"`
 	// Revocations is set in a snapshot. Any change of it causes one.
 	Revocations Revocations `json:"revocations,omitzero"`
+	// IsDrained, in a snapshot, tells a gateway to hand its leases over to its partners.
+	IsDrained bool `json:"drained,omitempty"`
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`
