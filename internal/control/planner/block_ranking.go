@@ -76,7 +76,7 @@ func (b *blockBuilder) estimateBackupWeight(e edgeIndex) float64 {
 	if to := b.edges[e].to; !b.isUnranked(to) || b.draft.parents[to] == e {
 		return infinity
 	}
-	return (b.primaryPrice[e] + b.delayWeight*b.edges[e].delayMs) / 2
+	return (b.primaryPrice[e]+b.delayWeight*b.edges[e].delayMs)/2 + b.weighSharedRisk(e, b.draft.parents[b.edges[e].to])
 }
 
 func (b *blockBuilder) updateEntryEdges(ranked vertex) {
@@ -84,10 +84,14 @@ func (b *blockBuilder) updateEntryEdges(ranked vertex) {
 	for _, e := range b.outgoing[ranked] {
 		to := b.edges[e].to
 		b.ranking.reattachWeights[to] = 0
-		if entry := &b.ranking.entryEdges[to]; b.isUnranked(to) && (*entry == noEdge || b.primaryPrice[e] < b.primaryPrice[*entry]) {
+		if entry := &b.ranking.entryEdges[to]; b.isUnranked(to) && (*entry == noEdge || b.weighEntry(e) < b.weighEntry(*entry)) {
 			*entry = e
 		}
 	}
+}
+
+func (b *blockBuilder) weighEntry(e edgeIndex) float64 {
+	return b.primaryPrice[e] + b.weighSharedRisk(e, b.draft.parents[b.edges[e].to])
 }
 
 // collectChoices finds the unranked relays in use that a ranked relay or the root reaches over unused relays.

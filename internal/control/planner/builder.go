@@ -126,6 +126,9 @@ func (b *builder) computeAccessPrice(primary, backup edgeIndex) float64 {
 	if b.edges[primary].needsHitless && !b.isHitless {
 		price += timingPenalty
 	}
+	if b.sharesRisk(primary, backup) {
+		price += riskWeight
+	}
 	return price
 }
 

@@ -42,6 +42,9 @@ func (n *network) keepsStream(s *solution, v, bypassed vertex) bool {
 // the score. It reports whether the detour is clear of the failures that it protects against.
 func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool {
 	protected := s.primary.parents[v]
+	if ev.hasRisks {
+		ev.loadDetourRisks(s, v)
+	}
 	if ev.edges[protected].isBridge {
 		s.backup.parents[v], s.detourHops[v] = protected, 0
 		return true
@@ -67,7 +70,10 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 			use.price, use.payer = price, v
 		}
 		current, delayMs = ev.edges[e].from, delayMs+ev.edges[e].delayMs
-		if ev.keepsStream(s, current, bypassed) {
+		if ev.hasRisks {
+			ev.crossRisks(s, v, e)
+		}
+		if ev.isOrigin(s, current, bypassed) {
 			s.detourHops[v] = hopCount
 			ev.search.workCount += int(hopCount)
 			ev.chargeDetourDelay(s, v, current, delayMs)
@@ -111,9 +117,9 @@ func (ev *evaluator) completeDetour(s *solution, v vertex, order relayOrder) boo
 		if fixed := s.backup.parents[edge.to]; edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
 			return infinity
 		}
-		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs
+		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs + ev.weighSharedRisk(e, protected)
 	}
-	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.keepsStream(s, u, bypassed) })
+	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.isOrigin(s, u, bypassed) })
 	if origin != noVertex {
 		ev.search.storePath(origin, s.backup.parents)
 	}

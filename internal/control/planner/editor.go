@@ -18,13 +18,16 @@ type editor struct {
 	primaryConflicts, backupConflicts relaySets
 	// excluded holds the relays that the path under construction must avoid.
 	excluded relaySet
-	queue    []vertex
+	// excludedRisks holds the risk groups that it should avoid.
+	excludedRisks riskSet
+	queue         []vertex
 }
 
 func (ed *editor) startEditing(s *solution) {
 	ed.current = s
 	ed.trial.reset(ed.network)
 	ed.excluded = resetSlice(ed.excluded, s.primary.paths.wordCount, 0)
+	ed.excludedRisks = ed.resetRiskSet(ed.excludedRisks)
 }
 
 // runLocalSearch runs up to maxPassCount passes of local search on s, costliest
@@ -122,7 +125,9 @@ func (ed *editor) finishTrial() {
 
 // connectPrimary makes e a primary edge of the trial.
 func (ed *editor) connectPrimary(e edgeIndex) bool {
-	return ed.connectEdge(e, &ed.current.primary, ed.trial.primary.parents, ed.computeTreeWeight)
+	return ed.connectEdge(e, &ed.current.primary, ed.trial.primary.parents, func(upstream edgeIndex) float64 {
+		return ed.computeTreeWeight(upstream) + ed.weighSharedRisk(upstream, ed.trial.backup.parents[ed.edges[upstream].to])
+	})
 }
 
 // connectBackup makes e a backup edge of the trial.
@@ -131,8 +136,9 @@ func (ed *editor) connectBackup(e edgeIndex) bool {
 	return ed.connectEdge(e, &ed.current.backup, ed.trial.backup.parents, func(upstream edgeIndex) float64 {
 		price := ed.primaryPrice[upstream]
 		if protected != noEdge {
-			price = ed.getSparePrice(upstream, protected)
+			price = ed.getSparePrice(upstream, protected) + ed.weighSharedRisk(upstream, protected)
 		}
+		price += ed.weighSharedRisk(upstream, ed.trial.primary.parents[ed.edges[upstream].to])
 		return price + ed.delayWeight*ed.edges[upstream].delayMs
 	})
 }

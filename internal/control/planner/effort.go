@@ -34,6 +34,7 @@ const (
 // findBestSolution leaves a valid solution in s.best.
 func (s *solver) findBestSolution() {
 	s.best.reset(s.network)
+	s.weighUnprotectableEdges()
 	s.delayWeight = defaultDelayWeight * s.typicalPrice
 	if s.method == MethodGreedy {
 		s.delayWeight = 0
@@ -53,7 +54,7 @@ func (s *solver) findBestSolution() {
 }
 
 func (s *solver) needsRepair() bool {
-	if !s.best.isValid() || s.best.price >= timingPenalty {
+	if !s.best.isValid() || s.best.price >= timingPenalty || s.best.isExposed {
 		return true
 	}
 	return !s.best.isFeasible() && !s.request.IsOptional && !s.isProvenInfeasible()

@@ -19,9 +19,12 @@ type evaluator struct {
 	// maxSwitchoverMs is what I2 leaves for the terms that depend on the trees.
 	maxSwitchoverMs float64
 	packetSpacingMs float64
+
+	detourRisks, backupRisks riskSet // buffers
 }
 
 func (ev *evaluator) resetLimits(request Request) {
+	ev.detourRisks, ev.backupRisks = ev.resetRiskSet(ev.detourRisks), ev.resetRiskSet(ev.backupRisks)
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
 	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
 	ev.maxPathDelayMs = resetSlice(ev.maxPathDelayMs, len(ev.nodes), convertToMs(request.MaxDelay))
@@ -52,6 +55,9 @@ func (ev *evaluator) evaluateSolution(s *solution, order relayOrder, costLimit f
 	s.primary.pruneNonMembers()
 	ev.chargePrimaryTree(s)
 	if ev.chargeDetours(s, order, costLimit) && ev.traceBackupTree(s) {
+		if ev.hasRisks {
+			ev.chargeExposures(s)
+		}
 		s.cost = s.computeCost()
 	}
 }

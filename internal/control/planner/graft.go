@@ -61,17 +61,23 @@ func (n *network) iterateAccessPairs(receiver vertex) iter.Seq[accessPair] {
 func (ed *editor) connectReceiver(pair accessPair, first side, weightNoise noise) float64 {
 	ed.search.workCount += len(pair)
 	ed.loadAvoidablePath(ed.excluded, ed.current.getTree(first.getOpposite()), pair[first.getOpposite()])
+	opposite := ed.current.getTree(first.getOpposite())
+	ed.excludePathRisks(opposite, opposite.parents, pair[first.getOpposite()])
 	total := 0.0
 	for _, pathSide := range [...]side{first, first.getOpposite()} {
 		t, other, parents := ed.current.getTree(pathSide), ed.current.getTree(pathSide.getOpposite()), ed.trial.getTree(pathSide).parents
 		computeWeight := func(e edgeIndex) float64 {
+			risk := 0.0
+			if ed.hasRisks {
+				risk = ed.weighPathRisk(e, t, other)
+			}
 			switch edge := &ed.edges[e]; {
 			case other.parents[edge.to] == e && !edge.isBridge:
 				return infinity
 			case pathSide == primarySide:
-				return ed.computeTreeWeight(e) * weightNoise.getFactor(e)
+				return ed.computeTreeWeight(e)*weightNoise.getFactor(e) + risk
 			default:
-				return (ed.getSparePrice(e, pair[primarySide]) + ed.delayWeight*edge.delayMs) * weightNoise.getFactor(e)
+				return (ed.getSparePrice(e, pair[primarySide])+ed.delayWeight*edge.delayMs)*weightNoise.getFactor(e) + risk
 			}
 		}
 		e := pair[pathSide]
@@ -86,6 +92,7 @@ func (ed *editor) connectReceiver(pair accessPair, first side, weightNoise noise
 		total += computeWeight(e)
 		ed.excluded.addAll(t.paths.getSet(ed.edges[e].from))
 		ed.removeDominators(ed.excluded, ed.edges[pair[pathSide]].to)
+		ed.excludePathRisks(t, parents, pair[pathSide])
 	}
 	return total
 }

@@ -46,6 +46,7 @@ type network struct {
 	// triggers holds the plan.ListTriggers of each edge.
 	triggers [][]topology.FailureIndex
 	blockTree
+	riskTable
 }
 
 func (n *network) resetNetwork(graph *topology.Graph, request Request) {
@@ -73,6 +74,7 @@ func (n *network) resetNetwork(graph *topology.Graph, request Request) {
 		n.addIncomingEdges(receiver, request.MTU)
 		n.findReceiverDominator(receiver)
 	}
+	n.resetRisks()
 }
 
 func (n *network) addIncomingEdges(to vertex, mtu int) {

@@ -3,7 +3,7 @@
 //
 // A request passes through these types:
 //
-//	network       the usable part of the graph, and its biconnected blocks
+//	network       the usable part of the graph, its biconnected blocks and its risk groups
 //	pricer        the price of each edge as primary or spare capacity
 //	builder       candidate solutions that meet I1 by construction
 //	evaluator     a solution's validity, detours and cost

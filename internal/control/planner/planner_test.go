@@ -29,6 +29,11 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{name: "single-homed source", links: "S:a a:b R:a R:b", reason: ReasonExposed, message: "crosses relay a"},
 		{name: "articulation relay", links: ladderEnds + "a:x b:x x:c x:d", reason: ReasonExposed, message: "crosses relay x"},
 		{name: "small MTU", links: ladderEnds + "a:c b:d,100,1,1300", mtu: 1500, reason: ReasonExposed, message: "crosses relay c"},
+		{name: "rails in one duct", links: ladderEnds + "a:c@duct b:d@duct", reason: ReasonExposed, message: "crosses risk group duct"},
+		{
+			name: "each two of three paths in a duct", links: "S:a S:b S:c R:a@x@y R:b@y@z R:c@z@x",
+			reason: ReasonExposed, message: "the best share risk group",
+		},
 		{name: "thin rail", links: ladderEnds + "a:c b:d,9", reason: ReasonCapacity, message: "link b:d lacks 0.58 Mbit/s from b to d"},
 		{name: "long backup", links: ladderEnds + "a:c b:d,100,400", reason: ReasonGap, message: "even with hitless protection"},
 		{

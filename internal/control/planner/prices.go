@@ -51,6 +51,8 @@ type pricer struct {
 	primaryPrice []float64
 	// lookahead is the weighted estimate of the price of protecting each edge.
 	lookahead []float64
+	// primaryRiskWeights is the result of weighUnprotectableEdges.
+	primaryRiskWeights []float64
 	// tailPrices is the cache of computeLookahead.
 	tailPrices []float32
 
@@ -78,6 +80,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	p.reservedBps = float64(plan.ComputeReservedBps(request.PayloadBps))
 	p.primaryPrice = resetSlice(p.primaryPrice, len(p.edges), 0)
 	p.lookahead = resetSlice(p.lookahead, len(p.edges), 0)
+	p.primaryRiskWeights = resetSlice(p.primaryRiskWeights, len(p.edges), 0)
 	p.sparePriceCache = resetSlice(p.sparePriceCache, sparePriceCacheEntriesPerEdge*len(p.edges), cachedPrice{})
 	p.recentPrices = resetSlice(p.recentPrices, len(p.nodes), [recentPriceCount]cachedPrice{})
 	p.priceLoads()
@@ -108,7 +111,7 @@ func (p *pricer) computePenalty(freeBps float64) float64 {
 
 // computeTreeWeight returns the weight of e in searches for primary paths.
 func (p *pricer) computeTreeWeight(e edgeIndex) float64 {
-	return p.primaryPrice[e] + p.lookahead[e] + p.delayWeight*p.edges[e].delayMs
+	return p.primaryPrice[e] + p.lookahead[e] + p.primaryRiskWeights[e] + p.delayWeight*p.edges[e].delayMs
 }
 
 // getSparePrice returns the price of backup as part of the detour around the primary edge protected.

@@ -135,7 +135,7 @@ func TestReplanningAroundAFailureCoversASecondOne(t *testing.T) {
 		}
 		remaining := graph.Topology()
 		avoided := listOracleFailures(remaining)[1+failure]
-		remaining.Links = slices.DeleteFunc(remaining.Links, func(link api.TopologyLink) bool { return avoided.breaksArc(oracleArc{link.A, link.B}) })
+		remaining.Links = slices.DeleteFunc(remaining.Links, func(link api.TopologyLink) bool { return avoided.breaksArc(listOracleArcs(link)[0]) })
 		verifyProtection(t, remaining, graph, request, p)
 	})
 }
@@ -198,7 +198,7 @@ func verifyLedger(t *testing.T, l *ledger.Ledger, streams []Request) {
 		t.Fatal(err)
 	}
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
-		ends := oracleArc{graph.NodeID(graph.Arc(arc).From), graph.NodeID(graph.Arc(arc).To)}
+		ends := oracleArc{graph.LinkID(arc.Link()), graph.NodeID(graph.Arc(arc).From), graph.NodeID(graph.Arc(arc).To)}
 		if l.LoadBps(arc) != peakBps[ends] {
 			t.Errorf("arc %v has load %d, the oracle has %d", ends, l.LoadBps(arc), peakBps[ends])
 		}

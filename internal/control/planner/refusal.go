@@ -27,7 +27,7 @@ type Refusal struct {
 	Message string
 	// Receivers lists the receivers that cause the refusal, except for ReasonGap.
 	Receivers []topology.NodeIndex
-	// Failures lists, for ReasonExposed, the relays and links that no plan can avoid.
+	// Failures lists, for ReasonExposed, the relays, links and risk groups that no plan avoids.
 	Failures []topology.FailureIndex
 	// Plan is, for ReasonCapacity, the plan that came closest to fitting.
 	Plan *plan.Plan
@@ -44,9 +44,10 @@ func (n *network) checkConnectivity(allowExposed bool) *Refusal {
 		switch dominator := n.dominator[receiver]; {
 		case dominator == noVertex:
 			unreachable.Receivers = append(unreachable.Receivers, n.nodes[receiver])
-		case dominator != n.source && !allowExposed:
-			exposed.Receivers = append(exposed.Receivers, n.nodes[receiver])
-			exposed.Failures = n.appendUnavoidableFailures(exposed.Failures, receiver)
+		case !allowExposed:
+			if failures := n.appendUnavoidableGroups(n.appendUnavoidableFailures(nil, receiver), receiver); len(failures) > 0 {
+				exposed.Receivers, exposed.Failures = append(exposed.Receivers, n.nodes[receiver]), append(exposed.Failures, failures...)
+			}
 		}
 	}
 	sourceID := n.graph.NodeID(n.nodes[n.source])
@@ -55,8 +56,12 @@ func (n *network) checkConnectivity(allowExposed bool) *Refusal {
 		unreachable.Message = fmt.Sprintf("no usable path leads from source %s to receiver %s", sourceID, n.graph.NodeID(unreachable.Receivers[0]))
 		return new(unreachable)
 	case len(exposed.Receivers) > 0:
-		exposed.Message = fmt.Sprintf("every path from source %s to receiver %s crosses relay %s; add a link or set allow_exposed",
-			sourceID, n.graph.NodeID(exposed.Receivers[0]), n.graph.FailureID(exposed.Failures[0]))
+		kind := "relay"
+		if _, isGroup := n.graph.FailedRiskGroup(exposed.Failures[0]); isGroup {
+			kind = "risk group"
+		}
+		exposed.Message = fmt.Sprintf("every path from source %s to receiver %s crosses %s %s; add a link or set allow_exposed",
+			sourceID, n.graph.NodeID(exposed.Receivers[0]), kind, n.graph.FailureID(exposed.Failures[0]))
 		slices.Sort(exposed.Failures)
 		exposed.Failures = slices.Compact(exposed.Failures)
 		return new(exposed)

@@ -19,6 +19,8 @@ type tree struct {
 	paths    relaySets
 	// depths holds the number of relays on each member's path.
 	depths []int32
+	// risks holds the risk groups that cut each member's path.
+	risks riskSets
 }
 
 func (t *tree) reset(n *network) {
@@ -26,12 +28,14 @@ func (t *tree) reset(n *network) {
 	t.isMember = resetSlice(t.isMember, int(n.source)+1, false)
 	t.depths = resetSlice(t.depths, int(n.source)+1, 0)
 	t.paths.reset(n.source+1, n.source)
+	t.risks.reset(int(n.source)+1, n.graph)
 }
 
 // clearMembers leaves only the source on the tree.
 func (t *tree) clearMembers(n *network) {
 	t.relays = t.relays[:0]
 	clear(t.paths.words)
+	clear(t.risks.words)
 	clear(t.isMember)
 	t.isMember[n.source] = true
 }
@@ -54,6 +58,9 @@ func (t *tree) traceNewPath(n *network, relay vertex) bool {
 		path := t.paths.getSet(relay)
 		path.addAll(t.paths.getSet(parent))
 		path.add(relay)
+		if n.hasRisks {
+			n.loadPathRisks(t.risks.getSet(relay), t, e)
+		}
 		t.isMember[relay], t.depths[relay] = true, t.depths[parent]+1
 		t.relays = append(t.relays, relay)
 	}
@@ -96,6 +103,9 @@ type solution struct {
 	// vertexCost is the price of a vertex's primary edge and its whole detour, with the
 	// penalties for their delays. The searches use it to select what to change.
 	vertexCost []float64
+	// lostRisks holds the risk groups under which a vertex is alive but has no stream.
+	// For a receiver, chargeExposures leaves the groups that it has charged for.
+	lostRisks riskSets
 	// backupUses is indexed by the head of the backup edge.
 	backupUses []backupUse
 	score
@@ -143,6 +153,8 @@ type score struct {
 	exceedsGap bool
 	// needsHitless is set if a primary edge of a shared solution needs hitless protection.
 	needsHitless bool
+	// isExposed is set if a receiver is not protected against a risk group that leaves it a path.
+	isExposed bool
 }
 
 func (s *score) isValid() bool { return s.cost < infinity }
@@ -156,6 +168,7 @@ func (s *solution) reset(n *network) {
 	s.detourHops = resetSlice(s.detourHops, len(n.nodes), 0)
 	s.pathDelayMs = resetSlice(s.pathDelayMs, len(n.nodes), 0)
 	s.vertexCost = resetSlice(s.vertexCost, len(n.nodes), 0)
+	s.lostRisks.reset(len(n.nodes), n.graph)
 	s.backupUses = resetSlice(s.backupUses, len(n.nodes), backupUse{})
 	s.score = score{cost: infinity}
 }

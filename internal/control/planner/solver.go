@@ -64,7 +64,7 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 	switch {
 	case s.best.isFeasible() || s.isHitless:
 		return s.exportResult()
-	case s.best.exceedsGap || s.best.needsHitless:
+	case s.best.exceedsGap || s.best.needsHitless || s.best.isExposed:
 		return s.retryAsHitless()
 	case options.RelaxDisjointness:
 		s.isRelaxed = true
@@ -98,6 +98,9 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 	p := s.exportPlan()
 	if s.best.exceedsGap {
 		return nil, newGapRefusal(p.ComputeTiming(s.graph, s.request.PayloadBps))
+	}
+	if s.best.isExposed && !s.request.AllowExposed {
+		return nil, s.newExposureRefusal(&s.best)
 	}
 	if !s.best.isFeasible() {
 		if shortfalls := s.listShortfalls(p); len(shortfalls) > 0 {
