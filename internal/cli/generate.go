@@ -20,6 +20,7 @@ func newGenerateTopologyCommand() *cobra.Command {
 		Use:   "topology",
 		Short: "Write a topology whose capacities are sized to a peak load",
 		Example: `  treecast generate topology --seed 7 > mesh.yaml
+  treecast generate topology --ducts 40 --parallel-circuits 20 > ducts.yaml
   treecast generate topology --shape ocean --relays 24 --sites 40 --streams 100 > ocean.yaml
   treecast generate topology --relays 300 --sites 1000 --streams 4000 --json > growth.json`,
 		Args: cobra.NoArgs,
@@ -38,6 +39,8 @@ func newGenerateTopologyCommand() *cobra.Command {
 	flags.StringVar((*string)(&options.Shape), "shape", string(generate.ShapeMesh), "mesh, ring (with thin chords) or ocean (several continents)")
 	flags.IntVar(&options.RelayCount, "relays", 60, "number of relays")
 	flags.IntVar(&options.LinkCount, "links", 0, "number of backbone links (default 3 for each relay; 4 for each 3 in a ring)")
+	flags.IntVar(&options.DuctCount, "ducts", 0, "number of risk groups, each of 2 to 4 links that leave one relay in similar directions")
+	flags.IntVar(&options.ParallelCircuitCount, "parallel-circuits", 0, "number of backbone links that get a second circuit")
 	flags.IntVar(&options.SiteCount, "sites", 140, "number of sites")
 	flags.IntSliceVar(&options.HomeCounts, "homes", []int{2}, "access links of a site, from 1 to 3; each site draws one element of the list")
 	addTrafficFlags(cmd, &options.Seed, &options.Traffic, "number of concurrent streams that the capacities are sized to")

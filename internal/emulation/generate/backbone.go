@@ -32,6 +32,8 @@ type backbone struct {
 	// neighbors is the adjacency list of the links that are not chords.
 	neighbors [][]int
 	chords    map[relayPair]bool
+	// ducts holds the names of the ducts that each link is in: at most one at each end.
+	ducts map[relayPair][]string
 }
 
 func buildBackbone(options TopologyOptions, random *rand.Rand) (*backbone, error) {

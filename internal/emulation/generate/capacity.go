@@ -114,7 +114,7 @@ func sizeBackbone(network *backbone, demand trafficDemand, random *rand.Rand) ma
 }
 
 // raiseCutShares divides the ingress of members equally over the links of their cut that
-// survive the worst failure of an outside relay, and raises sharesMbps to that share.
+// survive the worst failure of an outside relay or a duct, and raises sharesMbps to that share.
 func raiseCutShares(sharesMbps map[relayPair]float64, network *backbone, demand trafficDemand, members []int) {
 	isMember := make([]bool, len(network.positions))
 	for _, relay := range members {
@@ -129,6 +129,13 @@ func raiseCutShares(sharesMbps map[relayPair]float64, network *backbone, demand 
 				linkCounts[neighbor]++
 				failedLinkCount = max(failedLinkCount, linkCounts[neighbor])
 			}
+		}
+	}
+	ductLinkCounts := map[string]int{}
+	for _, link := range cut {
+		for _, duct := range network.ducts[link] {
+			ductLinkCounts[duct]++
+			failedLinkCount = max(failedLinkCount, ductLinkCounts[duct])
 		}
 	}
 	shareMbps := demand.computeIngressMbps(isMember, members) / float64(max(1, len(cut)-failedLinkCount))

@@ -70,6 +70,31 @@ func TestLinkCountIsExact(t *testing.T) {
 	}
 }
 
+func TestDuctsAndParallelCircuits(t *testing.T) {
+	options := newOptions(generate.ShapeMesh, 60, 1)
+	options.DuctCount, options.ParallelCircuitCount = 40, 20
+	graph := must.Get(topology.NewGraph(must.Get(generate.BuildTopology(options))))
+	if backboneCount := graph.LinkCount() - 2*options.SiteCount; graph.RiskGroupCount() != 40 || backboneCount != 200 {
+		t.Errorf("topology has %d ducts and %d backbone links, expected 40 and 200", graph.RiskGroupCount(), backboneCount)
+	}
+	for group := range graph.RiskGroupCount() {
+		duct, arcCounts := graph.RiskGroupFailure(group), make([]int, graph.RelayCount())
+		for _, arc := range graph.DownstreamArcs(duct) {
+			arcCounts[graph.Arc(arc).From]++
+		}
+		if size := len(graph.Elements(duct)); size < 2 || size > 4 || slices.Max(arcCounts) != size {
+			t.Errorf("%s has %d links, of which %d leave one relay", graph.FailureID(duct), size, slices.Max(arcCounts))
+		}
+		if slices.Contains(graph.MarkReachable(graph.Gateways(0)[0], func(arc topology.ArcIndex) bool { return !graph.DisablesArc(duct, arc) }), false) {
+			t.Errorf("%s partitions the network", graph.FailureID(duct))
+		}
+	}
+	options.DuctCount = 1000
+	if _, err := generate.BuildTopology(options); !strings.Contains(fmt.Sprint(err), "duct count is 1000, must be from 0 to") {
+		t.Errorf("error is %v, expected the limit of the duct count", err)
+	}
+}
+
 func TestSeedDeterminesResult(t *testing.T) {
 	for _, shape := range shapes {
 		buildTopology := func(seed uint64) any { return must.Get(generate.BuildTopology(newOptions(shape, 20, seed))) }

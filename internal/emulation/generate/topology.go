@@ -29,6 +29,7 @@ const (
 const (
 	topologyRandomStream = iota + 1
 	workloadRandomStream
+	circuitRandomStream
 )
 
 const minRingSize = 3
@@ -41,6 +42,10 @@ type TopologyOptions struct {
 	// LinkCount is the number of backbone links. Zero selects a default for the shape.
 	LinkCount int
 	SiteCount int
+	// DuctCount is the number of risk groups, each of links that leave one relay in similar directions.
+	DuctCount int
+	// ParallelCircuitCount is the number of backbone links that get a second circuit.
+	ParallelCircuitCount int
 	// HomeCounts holds the numbers of access links that a site may have. Each site draws one element.
 	HomeCounts []int
 	// Traffic is the peak load that the capacities are sized to.
@@ -61,9 +66,15 @@ func BuildTopology(options TopologyOptions) (api.Topology, error) {
 	if err != nil {
 		return api.Topology{}, err
 	}
+	circuitRandom := rand.New(rand.NewPCG(options.Seed, circuitRandomStream))
+	if err := network.addDucts(options.DuctCount, circuitRandom); err != nil {
+		return api.Topology{}, err
+	}
 	sites := buildSites(network, options, random)
 	demand := sampleDemand(sampler, sites, options.RelayCount)
-	return assembleTopology(network, sites, sizeBackbone(network, demand, random), demand.sizeAccessLinks()), nil
+	result := assembleTopology(network, sites, sizeBackbone(network, demand, random), demand.sizeAccessLinks())
+	err = addParallelCircuits(&result, len(network.links), options.ParallelCircuitCount, circuitRandom)
+	return result, err
 }
 
 func (o TopologyOptions) validate() error {
@@ -123,7 +134,7 @@ func assembleTopology(network *backbone, sites []site, backboneMbps map[relayPai
 	}
 	for _, link := range network.links {
 		result.Links = append(result.Links, api.TopologyLink{
-			A: result.Relays[link.low].ID, B: result.Relays[link.high].ID,
+			A: result.Relays[link.low].ID, B: result.Relays[link.high].ID, RiskGroups: network.ducts[link],
 			CapacityMbps: backboneMbps[link], DelayMs: computeDelayMs(network.positions[link.low], network.positions[link.high]),
 		})
 	}
