@@ -23,5 +23,8 @@ func Now() Time { return Time(time.Since(origin)) }
 // Add returns t+duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
 
+// Truncate rounds t down to a multiple of duration.
+func (t Time) Truncate(duration time.Duration) Time { return t - t%Time(duration) }
+
 // Sub returns t-earlier.
 func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier) }

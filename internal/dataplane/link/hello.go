@@ -8,15 +8,23 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
+// Each hello advertises an interval: the longest time for which its sender will now be silent. Like
+// the transmit interval of RFC 5880, it tells the peer when to suspect the link.
 const (
-	// HelloInterval is the longest time that a healthy end stays silent.
+	// activeHelloInterval is for an end that sends stream packets, because its silence is a gap at the receivers.
+	activeHelloInterval = 3 * time.Millisecond
+	// HelloInterval is for an end that is neither active nor idle. It is also the longest time between two calls of Poll.
 	HelloInterval = 8 * time.Millisecond
-	// busyHelloInterval spaces the hellos of a link that carries other traffic.
-	// They feed the peer's MTU and round-trip monitors.
-	busyHelloInterval = 24 * time.Millisecond
-	minProbeInterval  = 16 * time.Millisecond
-	// helloAlignment rounds deadlines down, so that one wake-up serves all of a node's links.
-	helloAlignment = monotime.Time(HelloInterval / 2)
+	// idleHelloInterval is for a healthy link without streams in either direction. It also spaces the
+	// hellos of a link that is never silent, which feed the peer's MTU and round-trip monitors.
+	idleHelloInterval = 3 * HelloInterval
+
+	// An end is active for activeTime after a stream packet. It is not idle for lossyTime after
+	// a lost datagram, because a few lost hellos in a row would take the link down.
+	activeTime = time.Second
+	lossyTime  = time.Minute
+
+	minProbeInterval = 16 * time.Millisecond
 )
 
 // helloTimers is the sending side of liveness.
@@ -28,6 +36,12 @@ type helloTimers struct {
 	isOverloaded, isPeerOverloaded   bool
 	isLate                           bool
 	probeInterval                    time.Duration
+	packetSentAt                     monotime.Time
+	// interval and isIdle are what the latest hello has advertised.
+	interval           time.Duration
+	isIdle, isPeerIdle bool
+	// activeInterval is activeHelloInterval, or more on a thin link.
+	activeInterval time.Duration
 	// probe is a full-size plaintext: a Hello, then zeros.
 	probe []byte
 }
@@ -46,15 +60,40 @@ func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOve
 // WasPeerOverloadedAfter reports whether a hello that arrived after start reported an overload.
 func (s *Session) WasPeerOverloadedAfter(start monotime.Time) bool { return s.peerOverloadedAt > start }
 
+// computeActiveInterval returns the shortest interval at which hellos take at most half of a link's control share.
+func computeActiveInterval(capacityBps int64) time.Duration {
+	const helloBits = 8 * (wire.TransportOverhead + wire.HelloSize)
+	interval := 2 * helloBits * time.Second / time.Duration(plan.ComputeControlBps(capacityBps))
+	return min(max(interval.Truncate(time.Millisecond)+time.Millisecond, activeHelloInterval), HelloInterval)
+}
+
+// selectInterval makes a hello due if what it advertises has changed.
+func (s *Session) selectInterval(now monotime.Time) {
+	isActive := s.packetSentAt > 0 && now.Sub(s.packetSentAt) < activeTime
+	isLossy := s.loss.lostAt > 0 && now.Sub(s.loss.lostAt) < lossyTime
+	interval, isIdle := HelloInterval, s.health == Up && !isActive && !isLossy && !s.isOverloaded
+	switch {
+	case isActive:
+		interval = s.activeInterval
+	case isIdle && s.isPeerIdle:
+		interval = idleHelloInterval
+	}
+	if interval != s.interval || isIdle != s.isIdle {
+		s.interval, s.isIdle, s.helloSentAt = interval, isIdle, 0
+	}
+}
+
+// getHelloDeadline rounds down, so that one wake-up serves several of a node's links.
 func (s *Session) getHelloDeadline() monotime.Time {
-	deadline := min(s.sentAt.Add(HelloInterval), s.helloSentAt.Add(busyHelloInterval))
-	return deadline - deadline%helloAlignment
+	alignment := (s.interval / 2).Truncate(time.Millisecond)
+	return min(s.sentAt.Add(s.interval).Truncate(alignment), s.helloSentAt.Add(idleHelloInterval).Truncate(idleHelloInterval))
 }
 
 func (s *Session) pollHello(now monotime.Time) monotime.Time {
 	if s.keys.current == nil {
 		return now.Add(HelloInterval)
 	}
+	s.selectInterval(now)
 	if now >= s.getHelloDeadline() {
 		s.sendHello(now, false)
 	}
@@ -72,6 +111,8 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		RequestProbe: s.mtu.missingSize > 0,
 		IsOverloaded: s.isOverloaded,
 		IsLate:       s.isLate,
+		IsIdle:       s.isIdle,
+		IntervalMs:   uint8(s.interval.Milliseconds()),
 		LargestSent:  uint16(s.largestSent),
 		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
@@ -100,9 +141,13 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	if hello.IsOverloaded {
 		s.peerOverloadedAt = now
 	}
+	s.isPeerIdle, s.suspicion.interval = hello.IsIdle, time.Duration(hello.IntervalMs)*time.Millisecond
 	s.roundTrip.observe(now, hello)
 	if s.health != Down {
-		s.mtu.compare(now, int(hello.LargestSent))
+		wasMissing := s.mtu.missingSize > 0
+		if s.mtu.compare(now, int(hello.LargestSent)); s.mtu.missingSize > 0 && !wasMissing {
+			s.helloSentAt = 0 // The probe must be back within the suspicion time and a round trip.
+		}
 	}
 	if s.degrade.observeHello(now, hello.Timestamp); hello.IsLate {
 		s.degrade.signal(now, ReasonPeerLate)

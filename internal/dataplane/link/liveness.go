@@ -84,6 +84,7 @@ func (s *Session) DiscountStall(now monotime.Time, stall time.Duration) {
 	s.receivedAt = min(now, s.receivedAt.Add(stall))
 	s.mtu.missingSince = min(now, s.mtu.missingSince.Add(stall))
 	s.suspicion.recordStall(now, stall)
+	s.suspicion.discardSilence()
 	clear(s.degrade.queueDelays[:])
 }
 
@@ -108,7 +109,7 @@ func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	if s.health == Down {
 		return monotime.Never
 	}
-	s.suspicion.observeSilence(now, now.Sub(s.receivedAt))
+	s.suspicion.observeArrival(now, s.receivedAt)
 	suspicionTime := s.suspicion.getTimeout(now)
 	suspicionReason := s.detectFailure(now, suspicionTime, s.loss.isElevated())
 	if suspicionReason == "" && s.reason == ReasonTimeout {
@@ -167,7 +168,8 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 
 func (s *Session) enterDownState(now monotime.Time, reason Reason) {
 	s.setState(wire.StateDown)
-	s.probeCount, s.suspicion.silence, s.mtu = 0, 0, mtuMonitor{}
+	s.probeCount, s.mtu = 0, mtuMonitor{}
+	s.suspicion.discardSilence()
 	if s.health != Down {
 		s.setHealth(now, Down, reason)
 	}

@@ -76,6 +76,7 @@ func (s *Session) SetPath(mtu int, capacityBps int64) {
 		s.rekeyAt = 0 // Only a handshake tells the peer.
 	}
 	s.linkMTU, s.capacityBps = mtu, capacityBps
+	s.activeInterval = computeActiveInterval(capacityBps)
 	s.resizeProbe()
 	// Probes take at most a quarter of a very thin link.
 	s.probeInterval = max(minProbeInterval, 4*time.Duration(mtu*8)*time.Second/time.Duration(max(capacityBps, 1)))
@@ -172,6 +173,7 @@ func (s *Session) Send(now monotime.Time, frames []byte) int {
 
 // SendPacket is Send for a stream packet, whose payload the source has sealed.
 func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, payload []byte) int {
+	s.packetSentAt = now
 	plaintext, datagramType := header.Append(s.headerBuffer[:0])
 	return s.recordSend(now, s.seal(datagramType, plaintext, payload, s.segmentation.hasPassed))
 }

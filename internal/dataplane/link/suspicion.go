@@ -9,12 +9,12 @@ import (
 
 // See journal/failure-detection.md for the measurements behind these constants.
 const (
-	// The base of the timeout is jitterFactor times the longest silence of the last
-	// several seconds, within these limits.
-	minSuspicionTime     = 12 * time.Millisecond
-	maxBaseSuspicionTime = 24 * time.Millisecond
-	jitterFactor         = 2
-	// Above that, the timeout is stallFactor times a silence or a local stall of the last
+	// The timeout is detectMultiplier times the peer's advertised interval, plus a margin. Jitter is the
+	// time by which a silence has exceeded that interval.
+	detectMultiplier = 2
+	// The margin is the highest jitter of the last several seconds, up to maxJitterMargin.
+	maxJitterMargin = 12 * time.Millisecond
+	// It is at least stallFactor times the jitter or a local stall of the last
 	// second. On an overloaded host these recur, and detours would add to the load.
 	stallFactor = 2
 	// Each false suspicion adds suspicionStep, so a noisy link converges on one in 2 s.
@@ -38,19 +38,27 @@ func (r decayRate) getEnd(now monotime.Time, duration time.Duration) monotime.Ti
 
 // suspicionTimer adapts the silence after which a link is suspected.
 type suspicionTimer struct {
-	// silence is the latest argument of observeSilence.
-	silence                           time.Duration
+	// interval is what the peer has advertised.
+	interval time.Duration
+	// receivedAt is the latest argument of observeArrival, and expectedAt is when the next datagram was then due.
+	receivedAt, expectedAt            monotime.Time
 	jitterEnd, stallEnd, suspicionEnd monotime.Time
 }
 
-// observeSilence takes the current silence. Only one that has ended affects the timeout.
-func (t *suspicionTimer) observeSilence(now monotime.Time, silence time.Duration) {
-	if silence < t.silence {
-		t.jitterEnd = max(t.jitterEnd, jitterDecay.getEnd(now, min(t.silence, maxBaseSuspicionTime)))
-		t.recordStall(now, t.silence)
+// observeArrival takes the time of the peer's latest sign of life. Only a silence that has ended affects the timeout.
+func (t *suspicionTimer) observeArrival(now, receivedAt monotime.Time) {
+	if receivedAt == t.receivedAt {
+		return
 	}
-	t.silence = silence
+	if jitter := receivedAt.Sub(t.expectedAt); jitter > 0 && t.receivedAt != 0 {
+		t.jitterEnd = max(t.jitterEnd, jitterDecay.getEnd(now, min(jitter, maxJitterMargin)))
+		t.recordStall(now, jitter)
+	}
+	t.receivedAt, t.expectedAt = receivedAt, receivedAt.Add(t.interval)
 }
+
+// discardSilence keeps the current silence from counting as jitter.
+func (t *suspicionTimer) discardSilence() { t.receivedAt = 0 }
 
 func (t *suspicionTimer) recordStall(now monotime.Time, stall time.Duration) {
 	t.stallEnd = max(t.stallEnd, stallDecay.getEnd(now, min(stall, plan.DetectionTime/stallFactor)))
@@ -61,7 +69,7 @@ func (t *suspicionTimer) recordFalseSuspicion(now monotime.Time) {
 }
 
 func (t *suspicionTimer) getTimeout(now monotime.Time) time.Duration {
-	base := min(max(jitterFactor*jitterDecay.getDuration(now, t.jitterEnd), minSuspicionTime), maxBaseSuspicionTime)
-	timeout := max(base, stallFactor*stallDecay.getDuration(now, t.stallEnd)) + suspicionDecay.getDuration(now, t.suspicionEnd)
+	margin := max(jitterDecay.getDuration(now, t.jitterEnd), stallFactor*stallDecay.getDuration(now, t.stallEnd))
+	timeout := detectMultiplier*t.interval + margin + suspicionDecay.getDuration(now, t.suspicionEnd)
 	return min(timeout, plan.DetectionTime)
 }

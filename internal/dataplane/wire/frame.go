@@ -29,7 +29,7 @@ type Epoch uint32
 
 // minFrameSizes includes the frame header. It is zero for a type that this version does not know.
 var minFrameSizes = [1 << 8]uint8{
-	FrameHello:         helloSize,
+	FrameHello:         HelloSize,
 	FrameMarker:        MarkerSize,
 	FrameSubscribe:     subscribeSize,
 	FrameSubscribeAck:  subscribeAckSize,

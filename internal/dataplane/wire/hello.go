@@ -2,7 +2,8 @@ package wire
 
 import "encoding/binary"
 
-const helloSize = frameHeaderSize + 14
+// HelloSize is the size of an encoded Hello.
+const HelloSize = frameHeaderSize + 16
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
 type SessionState uint8
@@ -23,6 +24,10 @@ type Hello struct {
 	IsOverloaded bool
 	// IsLate signals a degrade: the sender has fallen behind its guarantees on this link.
 	IsLate bool
+	// IsIdle allows the peer its longest hello interval.
+	IsIdle bool
+	// IntervalMs is the longest time for which the sender will be silent until its next Hello.
+	IntervalMs uint8
 	// LargestSent is the size of the largest datagram since the sender's previous Hello.
 	LargestSent uint16
 	// Timestamp is the sender's clock in microseconds, modulo 2^32.
@@ -33,11 +38,12 @@ type Hello struct {
 
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
-	buffer = appendFrameHeader(buffer, FrameHello, helloSize)
+	buffer = appendFrameHeader(buffer, FrameHello, HelloSize)
 	buffer = append(buffer, byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.IsLate))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
-	return binary.BigEndian.AppendUint32(buffer, h.Echo)
+	buffer = binary.BigEndian.AppendUint32(buffer, h.Echo)
+	return append(buffer, encodeBool(h.IsIdle), h.IntervalMs)
 }
 
 // ParseHello decodes a Hello frame.
@@ -51,5 +57,7 @@ func ParseHello(frame []byte) Hello {
 		LargestSent:  binary.BigEndian.Uint16(fields[4:]),
 		Timestamp:    binary.BigEndian.Uint32(fields[6:]),
 		Echo:         binary.BigEndian.Uint32(fields[10:]),
+		IsIdle:       fields[14] != 0,
+		IntervalMs:   fields[15],
 	}
 }
