@@ -46,7 +46,7 @@ func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 		},
 	}
 	flags.addTo(cmd)
-	cmd.Flags().DurationVar(&period, "loop-period", node.DefaultPeriod, "time between two batches; a longer one saves CPU and adds latency")
+	cmd.Flags().DurationVar(&period, "loop-period", node.DefaultPeriod, "time between two batches of a busy node; a longer one saves CPU and adds latency")
 	cmd.Flags().BoolVar(&isEmulated, "emulated", false, "run under the launcher of an emulated cluster")
 	cmd.Flags().Lookup("emulated").Hidden = true
 	return cmd

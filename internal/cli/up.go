@@ -69,7 +69,7 @@ func runUp(cmd *cobra.Command, options cluster.Options) error {
 
 // addLauncherFlags adds the flags of every command that starts an emulated cluster.
 func addLauncherFlags(cmd *cobra.Command, options *cluster.Options) {
-	cmd.Flags().DurationVar(&options.LoopPeriod, "loop-period", 0, "time between two batches of a relay or gateway (default 500µs to 4ms, by the size of the network and the host)")
+	cmd.Flags().DurationVar(&options.LoopPeriod, "loop-period", 0, "time between two batches of a busy relay or gateway (default as on a real node)")
 	// gateway.Options says what this gains and why it is off. See journal/gateway-framing.md.
 	cmd.Flags().BoolVar(&options.DisablePolicer, "disable-policer", false, "let senders exceed their rate, to test that relays isolate streams by themselves")
 	cmd.PreRunE = func(*cobra.Command, []string) error {

@@ -10,20 +10,24 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/drivers"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/native"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // prepareGateway mounts the native protocol on routes, and returns the constructor
 // of a gateway with the standard drivers.
-func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options) func(*forwarding.Engine) node.Gateway {
+func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options) func(*forwarding.Engine, *poller.Poller) node.Gateway {
 	allDrivers, nativeDriver := drivers.New(options.Credentials, options.Logger)
 	maps.Copy(allDrivers, options.Gateway.Drivers)
 	routes.Handle(native.Path, nativeDriver)
 	go closeRevokedConnections(ctx, nativeDriver, options.Credentials)
 	gatewayOptions := options.Gateway
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
-	return func(engine *forwarding.Engine) node.Gateway { return gateway.New(engine, gatewayOptions) }
+	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
+		gatewayOptions.Poller = events
+		return gateway.New(engine, gatewayOptions)
+	}
 }
 
 // closeRevokedConnections ends the native connections of each token that is revoked, until ctx ends.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
@@ -58,7 +59,7 @@ func buildRISTChain(addresses chainAddresses, passphrase string) chain {
 func measurePeer(ctx context.Context, buildChain func(chainAddresses, string) chain, rateBps float64, duration time.Duration) (Efficiency, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client := probe.NewOutsideClient(probe.NewClock(probe.ReadHostClock()))
+	client := probe.NewOutsideClient(probe.NewClock(monotime.ReadHostClock()))
 	go client.Run(ctx)
 	addresses, err := openChainEnds(client)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
@@ -42,7 +43,7 @@ func newEndpoints() *endpoints {
 	return &endpoints{clock: clock, probes: probe.NewSet(clock), latencies: newLatencyHistogram()}
 }
 
-func (e *endpoints) newGateway(engine *forwarding.Engine) node.Gateway {
+func (e *endpoints) newGateway(engine *forwarding.Engine, _ *poller.Poller) node.Gateway {
 	return gateway.New(engine, gateway.Options{Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, DisablePolicer: true})
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
-	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
@@ -120,7 +120,7 @@ func startWorker(command *exec.Cmd, self identity) (*worker, error) {
 }
 
 func collectSamples(workers map[string]*worker, assignments map[string]*assignment, duration time.Duration) (map[string]sample, error) {
-	clockOrigin := probe.ReadHostClock()
+	clockOrigin := monotime.ReadHostClock()
 	for id, assigned := range assignments {
 		assigned.ClockOrigin, assigned.Duration = clockOrigin, duration
 		for index, link := range assigned.Links {

@@ -85,7 +85,7 @@ func serveAssignment(ctx context.Context, running *node.Node, endpoints *endpoin
 	if err := running.Apply(ctx, &nodeapi.Update{Snapshot: true, Links: assigned.Links, Streams: assigned.Streams}); err != nil {
 		return err
 	}
-	sleepUntil := func(offset time.Duration) { time.Sleep(assigned.ClockOrigin + offset - probe.ReadHostClock()) }
+	sleepUntil := func(offset time.Duration) { time.Sleep(assigned.ClockOrigin + offset - monotime.ReadHostClock()) }
 	sleepUntil(senderDelay)
 	endpoints.probes.SetRates(assigned.Rates)
 

@@ -156,7 +156,7 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
-	stall, deadline := e.updateNode(now), now.Add(link.HelloInterval)
+	stall, deadline := e.updateNode(now), now.Add(link.HelloInterval).Truncate(link.HelloInterval)
 	for _, peer := range e.peers {
 		if peer.session == nil {
 			continue

@@ -53,13 +53,7 @@ func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time 
 }
 
 func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt monotime.Time) {
-	var err error
-	if driver := owner.gateway.options.Drivers[b.address.Scheme]; driver != nil {
-		b.handle, err = b.openWith(driver, now, &owner.info, b.address)
-	} else {
-		err = fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
-	}
-	switch {
+	switch err := b.openHandle(now, owner); {
 	case err == nil:
 		if b.openErr != nil {
 			owner.logger.Info("endpoint is open", "url", b.address.String())
@@ -75,6 +69,23 @@ func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt mono
 		b.openErr = fmt.Errorf("open %s: %w", b.address, err)
 		return now.Add(openRetryInterval)
 	}
+}
+
+func (b *binding[T]) openHandle(now monotime.Time, owner *stream) (err error) {
+	options := &owner.gateway.options
+	driver := options.Drivers[b.address.Scheme]
+	if driver == nil {
+		return fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
+	}
+	if b.handle, err = b.openWith(driver, now, &owner.info, b.address); err != nil {
+		return err
+	}
+	if input, isAsync := any(b.handle).(AsyncInput); isAsync && options.Poller != nil {
+		if err = input.SetPoller(options.Poller); err != nil {
+			input.Close()
+		}
+	}
+	return err
 }
 
 func (b *binding[T]) close() {

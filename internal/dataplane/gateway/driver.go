@@ -62,6 +62,21 @@ type Input interface {
 	Close()
 }
 
+// Poller makes the event loop call Gateway.Step when an input has messages.
+type Poller interface {
+	// AddSocket causes a Step whenever the socket is readable, until it is closed.
+	AddSocket(descriptor int) error
+	// Wake causes one Step. It does not block, and is safe for concurrent use.
+	Wake()
+}
+
+// AsyncInput is an Input whose messages come at times that Poll cannot predict.
+type AsyncInput interface {
+	Input
+	// SetPoller is called once, before the first Poll. After an error the gateway closes the input.
+	SetPoller(poller Poller) error
+}
+
 // Ingress is where an Input hands its messages to the policer.
 type Ingress interface {
 	// Offer copies a message of 1 to api.MaxMessageSize bytes into the stream.

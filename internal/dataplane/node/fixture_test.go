@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -112,7 +113,7 @@ type countingGateway struct {
 	isClosed                     bool
 }
 
-func (g *countingGateway) attachEngine(engine *forwarding.Engine) Gateway {
+func (g *countingGateway) attachEngine(engine *forwarding.Engine, _ *poller.Poller) Gateway {
 	g.engine = engine
 	return g
 }

@@ -18,25 +18,40 @@ const (
 	maxReadMessageCount = 1024
 )
 
-const maxIterationPeriods = 2
-
 // Run runs the event loop until ctx ends, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
-	n.iteratedAt = monotime.Now()
-	for ctx.Err() == nil {
-		if isOnTime := n.runIteration(); !isOnTime {
-			continue // to catch up without waiting for a tick
+	var err error
+	for err == nil && ctx.Err() == nil {
+		deadline, hasBacklog := n.runIteration()
+		if !hasBacklog {
+			deadline, err = n.waitForWork(deadline)
 		}
-		if err := n.ticker.wait(); err != nil {
-			return errors.Join(err, n.close())
-		}
+		n.counters.MaxLateness = max(n.counters.MaxLateness, monotime.Now().Sub(deadline))
 	}
-	return n.close()
+	return errors.Join(err, n.close())
 }
 
-// runIteration reads, updates, schedules and writes. It reports whether it has read
-// every waiting datagram, done all of the gateway's work, and ended within maxIterationPeriods.
-func (n *Node) runIteration() bool {
+// waitForWork sleeps until the moderator allows an iteration, and then until
+// there is an event or deadline has come. It returns the latest time at which it should have returned.
+func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
+	nextAt := n.moderator.nextAt
+	if nextAt > monotime.Now() {
+		if err := n.poller.Sleep(nextAt); err != nil {
+			return nextAt, err
+		}
+		n.moderator.recordWakeLatency(monotime.Now().Sub(nextAt))
+	}
+	calledAt := monotime.Now()
+	err := n.poller.Wait(deadline)
+	if now := monotime.Now(); calledAt < deadline && deadline <= now {
+		n.moderator.recordWakeLatency(now.Sub(deadline))
+	}
+	return max(nextAt, deadline), err
+}
+
+// runIteration reads, updates, schedules and writes. It returns when the next iteration is due
+// without a further event. hasBacklog reports that it has left datagrams or messages waiting.
+func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
 	n.engine.SetUnreadDatagrams(!isDrained)
@@ -44,25 +59,30 @@ func (n *Node) runIteration() bool {
 	for range len(n.commands) {
 		(<-n.commands)(now)
 	}
-	isGatewayDone := n.gateway == nil || n.stepGateway(now)
+	gatewayDeadline := n.stepGateway(now)
 	n.transmitter.selectMode(now)
-	n.engine.Step(now, n.transmitter)
+	engineDeadline := n.engine.Step(now, n.transmitter)
 	n.socket.VisitSendErrors(func(destination netip.AddrPort, err error) { n.engine.RecordSendError(now, destination, err) })
+	n.recordIteration(startedAt, monotime.Now().Sub(startedAt))
 
-	duration := monotime.Now().Sub(startedAt)
-	n.recordIteration(startedAt, duration)
-	return isDrained && isGatewayDone && duration < maxIterationPeriods*n.options.Period
+	if !isDrained || gatewayDeadline <= now {
+		return now, true
+	}
+	return max(now, min(gatewayDeadline, engineDeadline, n.socket.GetDeadline())), false
 }
 
-// stepGateway reports whether the gateway has done all the work that is due. One step
-// gives each stream a bounded share, so a stream that needs more gets only idle time.
-func (n *Node) stepGateway(now monotime.Time) bool {
+// stepGateway returns when the gateway has work again. One step gives each stream
+// a bounded share, so a stream that needs more gets only idle time.
+func (n *Node) stepGateway(now monotime.Time) monotime.Time {
+	if n.gateway == nil {
+		return monotime.Never
+	}
 	deadline := n.gateway.Step(now)
 	if draining := n.gateway.ListDrainingStreams(); !slices.Equal(draining, n.drainingStreams) {
 		n.drainingStreams = slices.Clone(draining)
 		n.signalChange()
 	}
-	return deadline > now
+	return deadline
 }
 
 // readSocket reports whether it has read every waiting datagram. It reads the clock before

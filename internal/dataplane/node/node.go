@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -45,11 +46,11 @@ type Options struct {
 	// Address is the host:port of the overlay socket.
 	Address  string
 	Identity link.Identity
-	// Period is the time between two iterations of the event loop. A longer one
+	// Period is the time between two iterations of a busy event loop. A longer one
 	// makes larger batches, which saves CPU and adds latency. Zero means DefaultPeriod.
 	Period time.Duration
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
-	NewGateway func(*forwarding.Engine) Gateway
+	NewGateway func(*forwarding.Engine, *poller.Poller) Gateway
 	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn.
 	Listen udpbatch.ListenFunc
 	// OnEvent, if set, gets each event of the engine.
@@ -64,7 +65,7 @@ type Gateway interface {
 	// SetHeld stops or resumes the flow of messages between the streams and the inputs and outputs.
 	SetHeld(now monotime.Time, isHeld bool)
 	// Step moves the messages that are ready and returns when it has work again.
-	// The event loop calls it at every tick regardless.
+	// The event loop calls it in every iteration regardless.
 	Step(now monotime.Time) monotime.Time
 	// ListDrainingStreams returns nodeapi.Report.DrainingStreams, which is valid until the next Apply or Step.
 	ListDrainingStreams() []uint32
@@ -88,13 +89,12 @@ type Node struct {
 	transmitter *transmitter
 	datagrams   [][]byte // a buffer for the arguments of Engine.Receive
 	slabs       *slabAllocator
-	ticker      *ticker
+	poller      *poller.Poller
+	moderator   moderator
 	counters    LoopCounters
 	rates       rateMeter
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
-	// iteratedAt is the start of the previous iteration.
-	iteratedAt monotime.Time
 }
 
 // New opens the overlay socket. The caller must call Run, which releases it.
@@ -117,13 +117,16 @@ func New(options Options) (*Node, error) {
 	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
 		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
 	}
-	ticker, err := newTicker(options.Period)
+	events, err := poller.New()
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	if err := events.AddSocket(socket.Descriptor()); err != nil {
+		return nil, errors.Join(err, events.Close(), socket.Close())
+	}
 	node := &Node{
 		options: options, socket: socket, transmitter: startTransmitter(socket),
-		ticker: ticker, slabs: newSlabAllocator(),
+		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
@@ -134,7 +137,7 @@ func New(options Options) (*Node, error) {
 		IsGateway: options.NewGateway != nil, Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
 	})
 	if options.NewGateway != nil {
-		node.gateway = options.NewGateway(node.engine)
+		node.gateway = options.NewGateway(node.engine, events)
 	} else {
 		node.slabs.populateFirstSpares()
 	}
@@ -150,6 +153,7 @@ func (n *Node) Execute(ctx context.Context, command func(now monotime.Time)) err
 	done := make(chan struct{})
 	select {
 	case n.commands <- func(now monotime.Time) { command(now); close(done) }:
+		n.poller.Wake()
 	case <-n.stopped:
 		return ErrStopped
 	case <-ctx.Done():
@@ -169,5 +173,5 @@ func (n *Node) close() error {
 		n.gateway.Close()
 	}
 	n.transmitter.close()
-	return errors.Join(n.slabs.close(), n.ticker.close(), n.socket.Close())
+	return errors.Join(n.slabs.close(), n.poller.Close(), n.socket.Close())
 }

@@ -23,8 +23,7 @@ type LoopCounters struct {
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
-	n.counters.MaxLateness = max(n.counters.MaxLateness, startedAt.Sub(n.iteratedAt)-n.options.Period)
-	n.iteratedAt = startedAt
+	n.moderator.recordIteration(startedAt, duration)
 }
 
 // Status is a consistent view of a node's counters and links.

@@ -11,6 +11,10 @@ type Conn interface {
 	// Read returns the oldest waiting messages, which are valid until the next Read. isDrained
 	// reports that every datagram that had arrived at now has been returned. It may be false without a message.
 	Read(now monotime.Time) (messages []Message, isDrained bool)
+	// Descriptor and GetDeadline tell when to call Read: when the descriptor is readable, and at
+	// the deadline. That is monotime.Never unless the Conn holds datagrams outside the kernel.
+	Descriptor() int
+	GetDeadline() monotime.Time
 	// NewSender returns a send buffer. Different Senders may be used concurrently.
 	NewSender() Sender
 	// VisitSendErrors calls visit for each destination to which the host has refused a datagram since the previous call.
@@ -61,6 +65,8 @@ type socketConn struct {
 }
 
 func (c *socketConn) Read(monotime.Time) ([]Message, bool) { return c.reader.readBatch(c.Socket) }
+
+func (*socketConn) GetDeadline() monotime.Time { return monotime.Never }
 
 func (c *socketConn) NewSender() Sender { return &socketSender{writer: NewWriter(), socket: c.Socket} }
 

@@ -2,7 +2,7 @@
 // segmentation offload (GSO) and receive offload (GRO). It needs Linux 5.0 or later.
 //
 // No call blocks, and reading and writing do not allocate. The sockets are polled
-// by their owner, not by the Go runtime, so an arriving datagram wakes no thread.
+// by their owner, not by the Go runtime, so the owner decides when a datagram wakes it.
 // No type is safe for concurrent use, except that several Writers may use one Socket at once.
 package udpbatch
 
@@ -119,6 +119,9 @@ func (s *Socket) SetReceiveBufferSize(size int) error {
 	s.receiveBufferSize = doubledSize / 2 // socket(7): the kernel doubles the size for its bookkeeping
 	return errors.Join(err, sizeErr)
 }
+
+// Descriptor returns the socket's file descriptor, for a poller.
+func (s *Socket) Descriptor() int { return s.descriptor }
 
 // LocalAddress returns the address that the socket is bound to.
 func (s *Socket) LocalAddress() netip.AddrPort { return s.localAddress }

@@ -9,21 +9,16 @@ import (
 	"net/rpc"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
 	clockReadingCount = 16
 
-	// Nodes that share cores need a longer loop period than a real node, because
-	// wake-ups are most of their CPU time. Only gateways get the longest: a path has many relays.
-	sharedLoopPeriod           = 2 * time.Millisecond
-	oversubscribedLoopPeriod   = 4 * time.Millisecond
-	oversubscribedNodesPerCore = 4
 	// A host with minBatchNodeCount nodes is taken to be dedicated to the cluster.
 	minBatchNodeCount = 48
 )
@@ -43,7 +38,7 @@ func (c *Cluster) connectHosts(options Options) {
 
 // initializeHosts starts the cluster's clock, assigns the nodes, and gives each host its options.
 func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
-	origin := probe.ReadHostClock()
+	origin := monotime.ReadHostClock()
 	c.Clock = probe.NewClock(origin)
 	coreCounts, clockOffsets := make([]int, len(c.hosts)), make([]time.Duration, len(c.hosts))
 	for index, connection := range c.hosts {
@@ -58,14 +53,12 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		nodeCounts[index]++
 	}
 	for index, connection := range c.hosts {
-		period := selectLoopPeriod(nodeCounts[index], coreCounts[index])
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
-			ClockOrigin:       origin + clockOffsets[index],
-			RelayLoopPeriod:   cmp.Or(options.LoopPeriod, min(period, sharedLoopPeriod)),
-			GatewayLoopPeriod: cmp.Or(options.LoopPeriod, period),
-			IsBatchScheduled:  nodeCounts[index] >= minBatchNodeCount,
-			DisablePolicer:    options.DisablePolicer,
-			AllowProbes:       options.AllowProbes,
+			ClockOrigin:      origin + clockOffsets[index],
+			LoopPeriod:       options.LoopPeriod,
+			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
+			DisablePolicer:   options.DisablePolicer,
+			AllowProbes:      options.AllowProbes,
 		})
 		if err != nil {
 			return fmt.Errorf("host %d: %w", index, err)
@@ -79,7 +72,7 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, clockOffset time.Duration, err error) {
 	shortestRoundTrip := time.Duration(math.MaxInt64)
 	for range clockReadingCount {
-		sentAt := probe.ReadHostClock()
+		sentAt := monotime.ReadHostClock()
 		description, err := host.Describe.Call(ctx, connection, procedure.None{})
 		if err != nil {
 			return 0, 0, err
@@ -87,20 +80,9 @@ func examineHost(ctx context.Context, connection *rpc.Client) (coreCount int, cl
 		if description.ProtocolVersion != host.ProtocolVersion {
 			return 0, 0, fmt.Errorf("its protocol version is %d, this binary supports version %d", description.ProtocolVersion, host.ProtocolVersion)
 		}
-		if roundTrip := probe.ReadHostClock() - sentAt; roundTrip < shortestRoundTrip {
+		if roundTrip := monotime.ReadHostClock() - sentAt; roundTrip < shortestRoundTrip {
 			shortestRoundTrip, coreCount, clockOffset = roundTrip, description.CoreCount, description.ClockReading-sentAt-roundTrip/2
 		}
 	}
 	return coreCount, clockOffset, nil
-}
-
-// selectLoopPeriod returns the default of a real node if each node has a core.
-func selectLoopPeriod(nodeCount, coreCount int) time.Duration {
-	switch {
-	case nodeCount > oversubscribedNodesPerCore*coreCount:
-		return oversubscribedLoopPeriod
-	case nodeCount > coreCount:
-		return sharedLoopPeriod
-	}
-	return node.DefaultPeriod
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
@@ -50,7 +51,7 @@ func measureProcessors() (history.HostSample, error) {
 	idleSeconds := total.Idle + total.Iowait
 	return history.HostSample{
 		CoreCount:   len(statistics.CPU),
-		BusySeconds: float64(len(statistics.CPU))*probe.ReadHostClock().Seconds() - idleSeconds,
+		BusySeconds: float64(len(statistics.CPU))*monotime.ReadHostClock().Seconds() - idleSeconds,
 		IdleSeconds: idleSeconds,
 	}, err
 }

@@ -54,7 +54,7 @@ const (
 type Description struct {
 	ProtocolVersion int
 	CoreCount       int
-	// ClockReading is probe.ReadHostClock during the call.
+	// ClockReading is monotime.ReadHostClock during the call.
 	ClockReading time.Duration
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -73,7 +74,7 @@ func Serve(connection net.Conn, options Options) error {
 }
 
 func (s *service) Describe(_ procedure.None, description *Description) error {
-	*description = Description{ProtocolVersion: ProtocolVersion, CoreCount: runtime.GOMAXPROCS(0), ClockReading: probe.ReadHostClock()}
+	*description = Description{ProtocolVersion: ProtocolVersion, CoreCount: runtime.GOMAXPROCS(0), ClockReading: monotime.ReadHostClock()}
 	return nil
 }
 

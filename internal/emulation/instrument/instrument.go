@@ -72,9 +72,7 @@ func Run(ctx context.Context, options daemon.Options) error {
 }
 
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
-	if options.Period = s.options.GatewayLoopPeriod; options.Config.Role == pki.RoleRelay {
-		options.Period = s.options.RelayLoopPeriod
-	}
+	options.Period = s.options.LoopPeriod
 	options.Listen = s.network.Listen
 	options.OnEvent = s.recordEvent
 	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}

@@ -30,8 +30,9 @@ type StartOptions struct {
 	// ClockOrigin is the argument of probe.NewClock on the node's host.
 	ClockOrigin time.Duration
 	// IsBatchScheduled makes the launcher start the nodes with SCHED_BATCH.
-	IsBatchScheduled                   bool
-	RelayLoopPeriod, GatewayLoopPeriod time.Duration
+	IsBatchScheduled bool
+	// LoopPeriod sets node.Options.Period.
+	LoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 	// AllowProbes makes the launcher start the managers with admission.Options.AllowProbes.

@@ -3,8 +3,6 @@ package probe
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -12,23 +10,9 @@ import (
 // since the cluster started. Only measurements use it; nodes do not.
 type Clock struct{ origin monotime.Time }
 
-// ReadHostClock returns CLOCK_MONOTONIC, which all processes of a host share.
-func ReadHostClock() time.Duration {
-	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading) // It fails only for an unknown clock.
-	return time.Duration(reading.Nano())
-}
-
-// NewClock returns the clock whose time is zero when ReadHostClock is hostOrigin.
+// NewClock returns the clock whose time is zero when monotime.ReadHostClock is hostOrigin.
 func NewClock(hostOrigin time.Duration) Clock {
-	// A delay between the two readings makes the estimate too late, so the earliest is the best.
-	const readingCount = 8
-	origin := monotime.Never
-	for range readingCount {
-		elapsed := ReadHostClock() - hostOrigin
-		origin = min(origin, monotime.Now().Add(-elapsed))
-	}
-	return Clock{origin: origin}
+	return Clock{origin: monotime.Time(hostOrigin - monotime.Time(0).ConvertToHostClock())}
 }
 
 // Now returns the cluster's current time.

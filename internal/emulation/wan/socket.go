@@ -74,6 +74,17 @@ func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 	return s.due, isDrained
 }
 
+// GetDeadline implements udpbatch.Conn.
+func (s *socket) GetDeadline() monotime.Time {
+	deadline := monotime.Never
+	for _, from := range s.sources {
+		if deadline = min(deadline, from.link.GetDeadline()); len(from.retained) > 0 {
+			deadline = min(deadline, from.retained[0].offerAt)
+		}
+	}
+	return deadline
+}
+
 // configureSources keeps the source of a removed link, which may have datagrams in flight.
 func (s *socket) configureSources(links []nodeapi.Link) {
 	s.sourcesByAddress = map[netip.AddrPort]*source{}

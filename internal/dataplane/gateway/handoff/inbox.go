@@ -74,6 +74,7 @@ type Inbox struct {
 	sender        *Sender
 	isClosed      bool
 	rejectedCount uint64
+	poller        gateway.Poller // nil until SetPoller
 }
 
 // NewInbox returns an Inbox without a sender.
@@ -85,6 +86,21 @@ func NewInbox(policy Policy) *Inbox {
 
 // SetWindow sets how many bytes a sender may queue before Push blocks.
 func (i *Inbox) SetWindow(size int) { i.window.Store(uint64(size)) }
+
+// SetPoller implements gateway.AsyncInput.
+func (i *Inbox) SetPoller(poller gateway.Poller) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.poller = poller
+	return nil
+}
+
+// pushPending queues a record for the event loop. It needs i.mutex.
+func (i *Inbox) pushPending(record inboxRecord, message []byte) {
+	if i.pending.Push(record, message); i.poller != nil && i.pending.Len() == 1 {
+		i.poller.Wake()
+	}
+}
 
 // Claim makes the peer at address the sender. It displaces a sender that has
 // timed out, and fails if the current one keeps sending.

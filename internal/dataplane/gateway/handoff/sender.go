@@ -64,9 +64,9 @@ func (s *Sender) attemptPush(arrival monotime.Time, message []byte) bool {
 	s.totalCost += native.ComputeMessageCost(message)
 	if s.hasLoss {
 		s.hasLoss = false
-		s.inbox.pending.Push(inboxRecord{kind: kindLoss, sender: s}, nil)
+		s.inbox.pushPending(inboxRecord{kind: kindLoss, sender: s}, nil)
 	}
-	s.inbox.pending.Push(inboxRecord{kind: kindMessage, arrival: arrival, sender: s}, message)
+	s.inbox.pushPending(inboxRecord{kind: kindMessage, arrival: arrival, sender: s}, message)
 	return true
 }
 
@@ -91,7 +91,7 @@ func (s *Sender) Finish() error {
 	s.inbox.mutex.Lock()
 	if s.inbox.sender == s {
 		s.isFinishing = true
-		s.inbox.pending.Push(inboxRecord{kind: kindFinish, sender: s}, nil)
+		s.inbox.pushPending(inboxRecord{kind: kindFinish, sender: s}, nil)
 	}
 	s.inbox.mutex.Unlock()
 	return s.waitFor(s.finished)
@@ -126,7 +126,7 @@ func (s *Sender) hasTimedOut(now monotime.Time) bool {
 // releaseInbox reports an abort only under Backpressure, because a live protocol has no way to finish.
 func (s *Sender) releaseInbox(cause error) {
 	if s.totalCost > 0 && !s.isFinishing && s.inbox.policy == Backpressure {
-		s.inbox.pending.Push(inboxRecord{kind: kindAbort, sender: s}, nil)
+		s.inbox.pushPending(inboxRecord{kind: kindAbort, sender: s}, nil)
 	}
 	s.inbox.sender = nil
 	s.cancel(cause)

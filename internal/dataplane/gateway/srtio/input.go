@@ -22,7 +22,7 @@ const (
 	maxLatency        = 10 * time.Second
 )
 
-// input implements gateway.Input.
+// input implements gateway.AsyncInput.
 type input struct {
 	service service
 	inbox   *handoff.Inbox
@@ -78,6 +78,8 @@ func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) e
 	i.lostCount.Add(messages.reset() + connected.countUnread(new(connected.socket.GetStatistics())))
 	return cause
 }
+
+func (i *input) SetPoller(poller gateway.Poller) error { return i.inbox.SetPoller(poller) }
 
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	i.shareStreamInfo()

@@ -15,7 +15,7 @@ import (
 // maxPollDatagramCount bounds the time that a flood on one input takes from the event loop.
 const maxPollDatagramCount = 1024
 
-// input implements gateway.Input.
+// input implements gateway.AsyncInput.
 type input struct {
 	reader              *udpbatch.Reader
 	socket              *udpbatch.Socket
@@ -23,6 +23,7 @@ type input struct {
 	address             endpoint.Endpoint
 	requestedBufferSize int
 	selector            senderSelector
+	poller              gateway.Poller // nil until SetPoller
 
 	local netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
@@ -48,8 +49,15 @@ func (i *input) openSocket() error {
 	if i.socket != nil {
 		i.earlierDropCount += i.socket.Counters().OverflowCount
 	}
-	i.socket = socket
-	return nil
+	if i.socket = socket; i.poller == nil {
+		return nil
+	}
+	return i.poller.AddSocket(socket.Descriptor())
+}
+
+func (i *input) SetPoller(poller gateway.Poller) error {
+	i.poller = poller
+	return poller.AddSocket(i.socket.Descriptor())
 }
 
 // reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket that still receives.

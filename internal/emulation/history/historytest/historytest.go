@@ -95,7 +95,7 @@ func (p *pathIngress) Offer(sentAt monotime.Time, message []byte) bool {
 
 func runProbes(t testing.TB, path Path) *probe.Set {
 	t.Helper()
-	clock := probe.NewClock(probe.ReadHostClock())
+	clock := probe.NewClock(monotime.ReadHostClock())
 	set, ingress := probe.NewSet(clock), &pathIngress{path: path, origin: monotime.Time(-clock.ConvertTime(0))}
 	set.SetRates(probe.Rates{streamKey: {StreamBps: RateMbps * 1e6, Factor: 1}})
 	address, addressErr := endpoint.ParseOutput(probe.FormatOutputURL(streamKey, subscriptionKey))

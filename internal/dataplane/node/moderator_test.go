@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+func TestModeratorBatchesByLoad(t *testing.T) {
+	const microsecond = time.Microsecond
+	for _, test := range []struct {
+		name                                     string
+		isGateway                                bool
+		eventSpacing, iterationTime, wakeLatency time.Duration
+		expectedSpacing                          time.Duration
+	}{
+		{"light load", false, 300 * microsecond, 20 * microsecond, 30 * microsecond, 300 * microsecond},
+		{"heavy load", false, microsecond, 200 * microsecond, 30 * microsecond, DefaultPeriod},
+		{"light load on a contended host", false, 2500 * microsecond, 20 * microsecond, time.Millisecond, 2500 * microsecond},
+		{"relay on a contended host", false, microsecond, 20 * microsecond, time.Millisecond, maxRelayInterval},
+		{"gateway on a contended host", true, microsecond, 20 * microsecond, time.Millisecond, maxGatewayInterval},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			limiter, now := newModerator(DefaultPeriod, test.isGateway), monotime.Now()
+			for index := range 20 * smoothingCount {
+				limiter.recordWakeLatency(test.wakeLatency)
+				limiter.recordIteration(now, test.iterationTime)
+				spacing := max(test.eventSpacing, limiter.nextAt.Sub(now))
+				if now = now.Add(spacing); index > 10*smoothingCount && spacing != test.expectedSpacing {
+					t.Fatalf("iteration %d follows after %v, expected %v", index, spacing, test.expectedSpacing)
+				}
+			}
+		})
+	}
+}

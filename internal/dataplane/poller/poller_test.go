@@ -1,0 +1,86 @@
+package poller
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	shortTimeout = 20 * time.Millisecond
+	longTimeout  = 30 * time.Second
+)
+
+// newTestPoller returns a poller with one socket, and a function that makes the socket readable.
+func newTestPoller(t *testing.T) (*Poller, func()) {
+	t.Helper()
+	poller, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _, _ = poller.Close(), unix.Close(pair[0]), unix.Close(pair[1]) })
+	if err := poller.AddSocket(pair[0]); err != nil {
+		t.Fatal(err)
+	}
+	return poller, func() { _, _ = unix.Write(pair[1], []byte{1}) }
+}
+
+func reachesDeadline(t *testing.T, block func(monotime.Time) error, timeout time.Duration) bool {
+	t.Helper()
+	deadline := monotime.Now().Add(timeout)
+	if err := block(deadline); err != nil {
+		t.Fatal(err)
+	}
+	return monotime.Now() >= deadline
+}
+
+func TestEventEndsWaitButNotSleep(t *testing.T) {
+	for _, kind := range []string{"datagram", "wake"} {
+		start := func(t *testing.T) *Poller {
+			t.Helper()
+			poller, raiseEvent := newTestPoller(t)
+			if kind == "wake" {
+				raiseEvent = poller.Wake
+			}
+			if !reachesDeadline(t, poller.Wait, shortTimeout) {
+				t.Error("Wait returned before its deadline without an event")
+			}
+			time.AfterFunc(shortTimeout/4, raiseEvent)
+			return poller
+		}
+		t.Run(kind+" during Wait", func(t *testing.T) {
+			if reachesDeadline(t, start(t).Wait, longTimeout) {
+				t.Error("Wait missed the event")
+			}
+		})
+		t.Run(kind+" during Sleep", func(t *testing.T) {
+			poller := start(t)
+			if !reachesDeadline(t, poller.Sleep, shortTimeout) {
+				t.Error("Sleep returned before its deadline")
+			}
+			if reachesDeadline(t, poller.Wait, longTimeout) {
+				t.Error("the next Wait missed the event")
+			}
+		})
+	}
+}
+
+func TestNoWakeIsLost(t *testing.T) {
+	poller, _ := newTestPoller(t)
+	for range 2000 {
+		go poller.Wake()
+		if reachesDeadline(t, poller.Wait, longTimeout) {
+			t.Fatal("Wait missed a Wake")
+		}
+	}
+	if !reachesDeadline(t, poller.Wait, shortTimeout) {
+		t.Error("one Wake ended two calls of Wait")
+	}
+}

@@ -1,0 +1,31 @@
+package poller
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// None of these calls blocks. They are raw, because an ordinary one wakes the runtime's monitor thread.
+
+func controlEpoll(instance, operation, descriptor int, events uint32) error {
+	return unix.EpollCtl(instance, operation, descriptor, &unix.EpollEvent{Events: events})
+}
+
+func hasReadyDescriptor(instance int) bool {
+	var event unix.EpollEvent
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+	return errno == 0 && count > 0
+}
+
+// setTimer also clears the timer's previous expiration.
+func setTimer(descriptor int, deadline monotime.Time) error {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline.ConvertToHostClock()))}
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
+}
