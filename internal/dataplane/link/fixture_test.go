@@ -28,7 +28,7 @@ type flight struct {
 	datagram []byte
 }
 
-// testLink joins two sessions in virtual time. Both send one data frame a millisecond.
+// testLink joins two sessions in virtual time. An end without isSilent sends one stream packet a millisecond.
 type testLink struct {
 	t        testing.TB
 	now      monotime.Time
@@ -41,6 +41,7 @@ type testLink struct {
 	filter func(datagram []byte) []byte
 	// onArrival, if set, runs before end index receives a datagram.
 	onArrival    func(index int, datagram []byte)
+	isSilent     [2]bool
 	frameCounts  [2]int
 	downReasons  [2][]Reason
 	receiveError error
@@ -143,7 +144,7 @@ func (l *testLink) run(duration time.Duration) {
 			l.deliverDatagrams(index)
 			session.UpdateHealth(l.now)
 			session.endpoint.SendReplies(func(path Path, size int) []byte { return l.allocate(index, path, size) })
-			if session.Poll(l.now); session.Health() != Down {
+			if session.Poll(l.now); session.Health() != Down && !l.isSilent[index] {
 				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
 			}
 		}

@@ -98,7 +98,7 @@ func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
 	suspicionCount := 0
 	for range 50 {
 		l.filter = dropRandomly(1)
-		if l.run(maxBaseSuspicionTime + 2*suspicionStep); l.ends[1].Health() == Suspected {
+		if l.run(32 * time.Millisecond); l.ends[1].Health() == Suspected {
 			suspicionCount++
 		}
 		l.filter = nil
@@ -107,7 +107,7 @@ func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
 	if suspicionCount != 1 || len(l.downReasons[1]) > 0 {
 		t.Fatalf("%d suspicions and down reasons %v, expected 1 and none", suspicionCount, l.downReasons[1])
 	}
-	for _, test := range []struct{ quietTime, timeout time.Duration }{{2 * time.Second, maxBaseSuspicionTime}, {30 * time.Second, minSuspicionTime}} {
+	for _, test := range []struct{ quietTime, timeout time.Duration }{{2 * time.Second, 18 * time.Millisecond}, {30 * time.Second, 6 * time.Millisecond}} {
 		l.filter = nil
 		l.run(test.quietTime)
 		l.filter = dropRandomly(1)
@@ -123,7 +123,7 @@ func TestFalseSuspicionsLengthenTheTimeout(t *testing.T) {
 	l, suspicionCount := newTestLink(t), 0
 	for range silenceCount {
 		l.filter = dropRandomly(1)
-		if l.run(maxBaseSuspicionTime + suspicionStep); l.ends[1].Health() == Suspected {
+		if l.run(28 * time.Millisecond); l.ends[1].Health() == Suspected {
 			suspicionCount++
 		}
 		l.filter = nil
