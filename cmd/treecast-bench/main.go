@@ -23,7 +23,7 @@ const workerCommandName = "worker"
 
 func main() {
 	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast's data plane", SilenceUsage: true}
-	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newSoakCommand(), &cobra.Command{
+	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newIdleCommand(), newSoakCommand(), &cobra.Command{
 		Use: workerCommandName, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
@@ -110,6 +110,15 @@ func newRelayCommand() *cobra.Command {
 
 func newLatencyCommand() *cobra.Command {
 	return newScenarioCommand("latency", "Measure the latency that a relay adds on a saturated link", relayload.NewSaturatedScenario)
+}
+
+func newIdleCommand() *cobra.Command {
+	var linkCount uint8
+	cmd := newScenarioCommand("idle", "Measure the CPU time of a relay without streams", func(uint64) relayload.Scenario {
+		return relayload.NewIdleScenario(int(linkCount))
+	})
+	cmd.Flags().Uint8Var(&linkCount, "links", 11, "number of links; the default is the mean of Palomar's relays")
+	return cmd
 }
 
 func newScenarioCommand(name, summary string, newScenario func(seed uint64) relayload.Scenario) *cobra.Command {

@@ -36,6 +36,7 @@ var streamRatesBps = []int64{2e6, 2e6, 3e6, 3e6, 4e6, 5e6, 6e6, 8e6, 12e6, 25e6}
 type Scenario struct {
 	streams         []stream
 	sinkCapacityBps int64
+	idleLinkCount   int
 }
 
 type stream struct {
@@ -43,6 +44,11 @@ type stream struct {
 	sinks    []string
 	rateBps  int64
 	isGreedy bool
+}
+
+// NewIdleScenario returns linkCount links without a stream.
+func NewIdleScenario(linkCount int) Scenario {
+	return Scenario{sinkCapacityBps: ampleCapacityBps, idleLinkCount: linkCount}
 }
 
 // NewBusyScenario returns streamCount streams of uneven rates and fan-outs whose
@@ -97,13 +103,16 @@ func (s Scenario) estimateMemoryBytes() int {
 func (s Scenario) buildAssignments() map[string]*assignment {
 	relay := &assignment{}
 	assignments := map[string]*assignment{relayID: relay}
-	addEndpoint := func(id string, capacityBps int64, entry nodeapi.Stream) *assignment {
+	addEndpoint := func(id string, capacityBps int64, entries ...nodeapi.Stream) *assignment {
 		if assignments[id] == nil {
 			assignments[id] = &assignment{Links: []nodeapi.Link{{Peer: relayID, CapacityBps: capacityBps, MTU: linkMTU}}, Rates: probe.Rates{}}
 			relay.Links = append(relay.Links, nodeapi.Link{Peer: id, CapacityBps: capacityBps, MTU: linkMTU})
 		}
-		assignments[id].Streams = append(assignments[id].Streams, entry)
+		assignments[id].Streams = append(assignments[id].Streams, entries...)
 		return assignments[id]
+	}
+	for index := range s.idleLinkCount {
+		addEndpoint(fmt.Sprint("idle-", index), s.sinkCapacityBps)
 	}
 	for index, current := range s.streams {
 		number := uint32(index + 1)

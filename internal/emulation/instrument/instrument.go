@@ -22,7 +22,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 // service implements the methods of protocol.go.
