@@ -25,8 +25,12 @@ func TestStreamCrossesARelayAndIsReported(t *testing.T) {
 	relay := startNode(t, authority.IssueCredentials("relay", pki.RoleRelay), Options{})
 	receiver := startNode(t, authority.IssueCredentials("receiver", pki.RoleGateway), Options{NewGateway: output.attachEngine})
 
-	receiver.installTable([]*testNode{relay}, newStreamEntry("relay"))
-	if report, _ := receiver.BuildReport(t.Context(), false); report.Installed.Index != 1 || len(report.Unconfirmed) != 1 || report.Links[0].DownReason != "starting" {
+	var firstReport *nodeapi.Report
+	_ = relay.Execute(t.Context(), func(monotime.Time) { // The blocked relay cannot refuse the handshake.
+		receiver.installTable([]*testNode{relay}, newStreamEntry("relay"))
+		firstReport, _ = receiver.BuildReport(t.Context(), false)
+	})
+	if report := firstReport; report.Installed.Index != 1 || len(report.Unconfirmed) != 1 || report.Links[0].DownReason != "starting" {
 		t.Fatalf("first report = %+v, expected index 1, an unconfirmed generation and a starting link", report)
 	}
 	relay.installTable([]*testNode{source, receiver}, newStreamEntry("source", "receiver"))
