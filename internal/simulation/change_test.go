@@ -202,6 +202,15 @@ func TestOverlappingChangesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// The rates of the random schedules are too low to fill the smallest playout buffer.
+func TestAMuchLowerRateLosesNothingInThePlayoutBuffer(t *testing.T) {
+	t.Parallel()
+	network := startTwoPaths(t, api.StreamSpec{RateMbps: 80, Outputs: map[string]api.URLList{"out": {"udp://127.0.0.1:5000"}}}, 5)
+	submitRequest(t, network, admission.UpdateStream{ID: "video", Patch: api.StreamPatch{RateMbps: new(2.0)}})
+	network.Run(2 * time.Second)
+	checkPromises(t, network)
+}
+
 func TestSecondFailureAfterReprotection(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+5**changeSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -105,9 +105,10 @@ func (o *output) Write(_ monotime.Time, message []byte) {
 	if o.isUDP {
 		o.checkAddressOwner(receiver)
 	}
-	if !o.hasWritten {
-		o.hasWritten, receiver.isSkipAnnounced = true, true // An output that has just opened may start anywhere.
-	} else if o.isUDP && binary.BigEndian.Uint64(message[indexOffset:]) > receiver.nextIndex {
+	if index := binary.BigEndian.Uint64(message[indexOffset:]); !o.hasWritten {
+		o.hasWritten = true
+		receiver.startOutput(index)
+	} else if o.isUDP && index > receiver.nextIndex {
 		o.gapCount++
 		o.node.outputsWithGaps, receiver.isSkipAnnounced = append(o.node.outputsWithGaps, o), true
 	}

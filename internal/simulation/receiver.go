@@ -45,6 +45,8 @@ type receiver struct {
 	id string
 	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
 	playoutLatency time.Duration
+	// playoutOffset is how far the stream was behind when the playout buffer set its clock.
+	playoutOffset time.Duration
 	// isListed is true while the committed stream has the output, and removedAt is when its removal was acknowledged.
 	isListed  bool
 	removedAt monotime.Time
@@ -74,6 +76,17 @@ func (r *receiver) isLossAllowed(sentAt monotime.Time) bool {
 	return r.stream.spec.Mode == api.ModeBestEffort && slices.ContainsFunc(r.stream.network.switchovers, func(at monotime.Time) bool {
 		return at.Sub(r.sentAt) <= margin && sentAt.Sub(at) <= margin
 	})
+}
+
+// startOutput precedes the first message, with index, of an output that has just opened. It may start anywhere.
+func (r *receiver) startOutput(index uint64) {
+	r.isSkipAnnounced = true
+	if r.site.isExempt {
+		r.nextIndex = min(r.nextIndex, index) // A gateway that has restarted does not know what it delivered before.
+	}
+	if r.playoutLatency > 0 {
+		r.playoutOffset = r.stream.network.now.Sub(r.stream.receivers[r.site.id].sentAt)
+	}
 }
 
 func (r *receiver) checkMessage(message []byte) {
@@ -112,7 +125,7 @@ func (r *receiver) checkTiming() {
 	if gap > plan.MaxGap {
 		r.recordViolation("gap", "waited %v for message %d", gap, r.nextIndex-1)
 	}
-	if latency > max(r.playoutLatency, r.stream.getBurst())+maxLatencyBeyondBurst {
+	if latency > max(r.playoutLatency+r.playoutOffset, r.stream.getBurst())+maxLatencyBeyondBurst {
 		r.recordViolation("starved", "got message %d after %v", r.nextIndex-1, latency)
 	}
 }

@@ -120,15 +120,20 @@ func TestSchedulesThatFoundDefects(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	var traces [2]string
-	for index := range traces {
-		network := runSchedule(t, 7)
-		traces[index] = fmt.Sprint(network.Elapsed(), network.TakeExtremes())
-		for _, node := range network.nodes {
-			traces[index] += fmt.Sprintln(node.engine.ListLinks(), node.engine.Counters())
+	for name, run := range map[string]func() *Network{
+		"fault schedule": func() *Network { return runSchedule(t, 7) },
+		"wide schedule":  func() *Network { return runWideSchedule(t, 7, "bursts,rate-changes,stale-table") },
+	} {
+		var traces [2]string
+		for index := range traces {
+			network := run()
+			traces[index] = fmt.Sprint(network.Elapsed(), network.TakeExtremes())
+			for _, node := range network.nodes {
+				traces[index] += fmt.Sprintln(node.engine.ListLinks(), node.engine.Counters())
+			}
 		}
-	}
-	if traces[0] != traces[1] {
-		t.Fatalf("two runs of one seed differ:\n%s\n%s", traces[0], traces[1])
+		if traces[0] != traces[1] {
+			t.Errorf("two runs of one %s differ:\n%s\n%s", name, traces[0], traces[1])
+		}
 	}
 }

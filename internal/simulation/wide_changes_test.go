@@ -33,15 +33,17 @@ func (s *wideSchedule) createStream(id string, spec api.StreamSpec) {
 func (s *wideSchedule) requestChanges(nodeID string) {
 	for range 1 + s.random.IntN(3) {
 		streams := s.network.State().ListStreams()
-		stream := drawPreferredElement(s.random, streams, func(stream *state.Stream) bool {
-			return stream.Spec.Source == nodeID || slices.Contains(stream.Spec.Receivers, nodeID)
-		})
+		stream := drawPreferredElement(s.random, streams, func(stream *state.Stream) bool { return hasEndpoint(stream, nodeID) })
 		changes := []func(*state.Stream){s.moveInput, s.replaceOutput, s.changeReceivers, s.requestRate}
 		if len(streams) > 1 {
 			changes = append(changes, s.recreateStream)
 		}
 		drawElement(s.random, changes...)(stream)
 	}
+}
+
+func hasEndpoint(stream *state.Stream, nodeID string) bool {
+	return stream.Spec.Source == nodeID || slices.Contains(stream.Spec.Receivers, nodeID)
 }
 
 // moveInput gives the input port of stream to a new stream.
@@ -123,10 +125,28 @@ func (s *wideSchedule) injectStaleTable() {
 		s.t.Fatalf("the links of %s are not up after %v", nodeID, recoveryTimeout)
 	}
 	network.Run(catchUpTime)
+	if absence == "paused" {
+		s.drainBacklogs(nodeID)
+	}
 	network.ReinstateSite(nodeID)
 	network.Run(s.drawMilliseconds(100, 500))
 	s.runRelayOutage(s.drawOtherRelay(nodeID))
 	network.StartManager()
+}
+
+// drainBacklogs pauses the senders of the streams that start or end at a gateway that was paused.
+// That gateway keeps seconds of backlog, which the headroom of a full link would need a minute for.
+func (s *wideSchedule) drainBacklogs(nodeID string) {
+	streams := slices.DeleteFunc(slices.Clone(s.network.State().ListStreams()), func(stream *state.Stream) bool { return !hasEndpoint(stream, nodeID) })
+	for _, stream := range streams {
+		s.network.SetLoad(stream.ID, 0)
+	}
+	if len(streams) > 0 {
+		s.network.Run(drainTimeout)
+	}
+	for _, stream := range streams {
+		s.network.SetLoad(stream.ID, 1)
+	}
 }
 
 func (s *wideSchedule) returnNode(nodeID string) {

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	wideScheduleCount = flag.Uint64("wide-schedules", 0, "number of wide schedules")
+	wideScheduleCount = flag.Uint64("wide-schedules", 60, "number of wide schedules")
 	wideFeatures      = flag.String("features", "", "comma-separated features of every wide schedule, in place of those that its seed draws: "+strings.Join(listFeatures(), ", "))
 )
 
@@ -51,14 +51,27 @@ func TestWideSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*wideScheduleCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runWideSchedule(t, seed)
+			runWideSchedule(t, seed, *wideFeatures)
 		})
 	}
 }
 
-func runWideSchedule(t *testing.T, seed uint64) *Network {
+// Each of these schedules once broke a promise or an invariant.
+func TestRegressionSchedulesWithChanges(t *testing.T) {
+	t.Parallel()
+	for features, seeds := range map[string][]uint64{
+		"quorum-loss,stale-table": {1999, 2858},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWideSchedule(t, seed, features) })
+		}
+	}
+}
+
+// runWideSchedule runs the schedule of seed. If features is not empty, it replaces those that the seed draws.
+func runWideSchedule(t *testing.T, seed uint64, features string) *Network {
 	s := &wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 2)), lastPort: 10_000}
-	s.drawFeatures()
+	s.drawFeatures(features)
 	s.startNetwork(seed)
 	faults := slices.DeleteFunc(slices.Clone(wideFaults), func(fault wideFault) bool { return !s.hasFeature(fault.name) })
 	for range 2 {
@@ -99,10 +112,10 @@ func (s *wideSchedule) logStep(format string, arguments ...any) {
 
 func (s *wideSchedule) hasFeature(name string) bool { return slices.Contains(s.features, name) }
 
-func (s *wideSchedule) drawFeatures() {
+func (s *wideSchedule) drawFeatures(override string) {
 	s.features = slices.DeleteFunc(listFeatures(), func(string) bool { return s.random.IntN(2) == 0 })
-	if *wideFeatures != "" {
-		s.features = strings.Split(*wideFeatures, ",")
+	if override != "" {
+		s.features = strings.Split(override, ",")
 	}
 	for _, name := range s.features {
 		if !slices.Contains(listFeatures(), name) {

@@ -79,18 +79,28 @@ func (i *Installation) Check(now time.Time, applied *state.State, monitor *Monit
 	return true, nil
 }
 
-// isComplete reports whether the node of d has installed it, or is down and gets it from any neighbour when it returns.
+// isComplete reports whether the node of d gets it from its neighbours whenever it returns. A live node must
+// also have installed it. That alone is not enough, because the node may restart before it has saved the change.
 func (i *Installation) isComplete(d delivery, monitor *Monitor, health *Health) bool {
 	isDown := func(node topology.NodeIndex) bool {
 		index, found := health.graph.FindNode(i.graph.NodeID(node))
 		return !found || health.isKnownDown(index)
 	}
-	if monitor.getReport(i.graph.NodeID(d.node)).Installed.Compare(d.position) >= 0 {
-		return true
+	isInstalled := monitor.getReport(i.graph.NodeID(d.node)).Installed.Compare(d.position) >= 0
+	switch {
+	case isInstalled && d.plan != nil:
+		return true // Its neighbours in the plan have deliveries of their own.
+	case !isInstalled && !isDown(d.node):
+		return false
 	}
-	return isDown(d.node) && !slices.ContainsFunc(d.listHolders(i.graph), func(holder topology.Neighbor) bool {
-		return monitor.getReport(i.graph.NodeID(holder.Node)).NeighborCopies.Compare(d.position) < 0 && !isDown(holder.Node)
-	})
+	var hasCopy, lacksCopy bool
+	for _, holder := range d.listHolders(i.graph) {
+		if !isDown(holder.Node) {
+			holdsCopy := monitor.getReport(i.graph.NodeID(holder.Node)).NeighborCopies.Compare(d.position) >= 0
+			hasCopy, lacksCopy = hasCopy || holdsCopy, lacksCopy || !holdsCopy
+		}
+	}
+	return !lacksCopy || (isInstalled && hasCopy)
 }
 
 func (i *Installation) listLateNodes(health *Health) []string {

@@ -134,6 +134,17 @@ func TestAnswerWaitsUntilTheNeighborsOfADeadNodeHaveItsChange(t *testing.T) {
 	}
 }
 
+func TestAnswerWaitsUntilANeighborCanRestoreAnInstalledChange(t *testing.T) {
+	request := admission.UpdateStream{ID: "s", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east": {"udp://192.0.2.1:5000"}}}}
+	for expectedDelay, withoutCopyIDs := range map[time.Duration][]string{stepInterval: {"e1"}, admission.InstallationTimeout: {"e1", "e2"}} {
+		c := newTwoReceiverCluster(t)
+		c.withholdChanges(nil, withoutCopyIDs)
+		if delay, err := c.awaitAnswer(request); err != nil || delay != expectedDelay {
+			t.Errorf("without a copy at %v, the answer after %v is %v, expected success after %v", withoutCopyIDs, delay, err, expectedDelay)
+		}
+	}
+}
+
 func TestSilentRegionThatIsLinkedToReportingNodesIsLive(t *testing.T) {
 	c := newTwoReceiverCluster(t)
 	c.dropReports("e1", "e2", "east", "north", "spur")

@@ -61,7 +61,8 @@ func (l *manualLog) Propose(ctx context.Context, entry []byte) (any, nodeapi.Pos
 
 func (l *manualLog) sendReports() {
 	for _, id := range []string{"r1", "r2", "a", "b"} {
-		l.session.RecordReport(id, admission.EncodedReport{Report: nodeapi.Report{Installed: l.store.Load().Position()}})
+		position := l.store.Load().Position()
+		l.session.RecordReport(id, admission.EncodedReport{Report: nodeapi.Report{Installed: position, NeighborCopies: position}})
 	}
 }
 
