@@ -57,10 +57,11 @@ func TestWideSchedules(t *testing.T) {
 }
 
 // Each of these schedules once broke a promise or an invariant.
-func TestRegressionSchedulesWithChanges(t *testing.T) {
+func TestWideSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	for features, seeds := range map[string][]uint64{
-		"quorum-loss,stale-table": {1999, 2858},
+		"quorum-loss,stale-table":                                {1341, 1999, 2858},
+		"quorum-loss,stale-table,bursts,full-links,rate-changes": {8, 261},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runWideSchedule(t, seed, features) })

@@ -52,6 +52,7 @@ type repairState struct {
 	// floor is the sequence below which every upstream has reported the packets expired.
 	floor    uint64
 	requests scheduler.Bucket
+	catchUp  catchUp
 }
 
 func (r *repairState) setRate(reservedBps int64) {
@@ -153,7 +154,7 @@ func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds stream
 		default:
 			return
 		}
-		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable}
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(run)}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }
@@ -215,6 +216,7 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 		return
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
+	s.trackCatchUp(branch, request)
 	s.fetchRange(now, peer, needed)
 	if request.WasUnreadable {
 		branch.sentKeys = sentKeys{}

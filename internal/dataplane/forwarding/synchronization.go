@@ -98,9 +98,13 @@ func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfir
 
 // hasPosition reports whether the end of the log tells what the receivers need next.
 // That is no longer so at a relay that has had no feed for longer than a failover takes,
-// or whose feed waits in its socket.
+// or whose feed waits in its socket. A gateway that has been without any link also joins at
+// the newest packet, and requests the earlier ones as a catchUp.
 func (s *Stream) hasPosition(now monotime.Time) bool {
-	return s.epoch != 0 && s.carriage == carried && (s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated))
+	if s.epoch == 0 || s.carriage != carried || s.positionedAt == 0 {
+		return false
+	}
+	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated)
 }
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {

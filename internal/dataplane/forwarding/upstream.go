@@ -94,6 +94,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		if s.output == nil && ((id.Sequence-next > smallHoleSize && isAfterOutage) || s.hasOnlyStandbyFeeds()) {
 			dueAt = monotime.Never
 		}
+		if s.output != nil && s.positionedAt == 0 { // the gateway has been without any link
+			s.repair.catchUp = catchUp{end: id.Sequence, purpose: wire.RepairCatchUp}
+		}
 		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)
 		s.addHole(streamlog.Range{From: next, To: firstNeeded}, monotime.Never)
 		s.addHole(streamlog.Range{From: firstNeeded, To: id.Sequence}, dueAt)
@@ -127,7 +130,7 @@ func (s *Stream) clearEpoch() {
 	s.previousEpoch, s.epoch, s.receivedAt = s.epoch, 0, 0
 	s.log.Reset(0)
 	s.keys = streamkey.Ring{}
-	s.repair.holes, s.repair.floor = nil, 0
+	s.repair.holes, s.repair.floor, s.repair.catchUp = nil, 0, catchUp{}
 	for _, upstream := range s.upstreams {
 		upstream.next, upstream.start, upstream.floor, upstream.synchronization = 0, 0, 0, synchronization{}
 	}

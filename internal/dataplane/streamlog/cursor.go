@@ -1,11 +1,6 @@
 package streamlog
 
-import (
-	"slices"
-	"sort"
-
-	"github.com/palomar-broadcast/treecast/internal/monotime"
-)
+import "github.com/palomar-broadcast/treecast/internal/monotime"
 
 // maxResendRun bounds the resends between two new packets. A long repair for one
 // receiver must not stall the others behind the same child.
@@ -17,34 +12,36 @@ type Cursor struct {
 	// start is the lowest sequence that the child has asked for.
 	start uint64
 	next  uint64
-	// resends holds sorted, disjoint ranges below next.
-	resends   []Range
-	resendRun int
+	// resends holds the sequences below next that go before new packets, and
+	// deferred those below deferredEnd, which go after them.
+	resends     rangeSet
+	resendRun   int
+	deferred    rangeSet
+	deferredEnd uint64
 }
 
 // MoveTo moves the cursor to sequence and drops its resends.
 func (c *Cursor) MoveTo(sequence uint64) {
 	c.start, c.next, c.resends = sequence, sequence, c.resends[:0]
+	c.deferred, c.deferredEnd = nil, 0
 }
 
 // SkipTo drops the packets before sequence from the backlog and from the resends.
 func (c *Cursor) SkipTo(sequence uint64) {
 	c.next = max(c.next, sequence)
-	c.resends = slices.DeleteFunc(c.resends, func(resend Range) bool { return resend.To <= sequence })
-	if len(c.resends) > 0 {
-		c.resends[0].From = max(c.resends[0].From, sequence)
-	}
+	c.resends.removeBefore(sequence)
+	c.deferred.removeBefore(sequence)
 }
+
+// DeferBefore makes later resends of the packets before sequence wait until no new packet does.
+func (c *Cursor) DeferBefore(sequence uint64) { c.deferredEnd = max(c.deferredEnd, sequence) }
 
 // Next returns the first sequence that the cursor has not passed.
 func (c *Cursor) Next() uint64 { return c.next }
 
 // FirstUnsent returns the lowest sequence that the cursor has yet to read.
 func (c *Cursor) FirstUnsent() uint64 {
-	if len(c.resends) > 0 {
-		return c.resends[0].From
-	}
-	return c.next
+	return c.deferred.getMinimum(c.resends.getMinimum(c.next))
 }
 
 // ExcludeBefore stops the cursor from following the holes before sequence, until Repair names them.
@@ -65,16 +62,12 @@ func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 
 // Resend queues sequence, once, if the cursor has passed it.
 func (c *Cursor) Resend(sequence uint64) {
-	if sequence >= c.next || sequence < c.start {
-		return
-	}
-	index := sort.Search(len(c.resends), func(i int) bool { return c.resends[i].To > sequence })
 	switch {
-	case index < len(c.resends) && c.resends[index].From <= sequence:
-	case index > 0 && c.resends[index-1].To == sequence:
-		c.resends[index-1].To++
+	case sequence >= c.next || sequence < c.start:
+	case sequence < c.deferredEnd:
+		c.deferred.add(sequence)
 	default:
-		c.resends = slices.Insert(c.resends, index, Range{sequence, sequence + 1})
+		c.resends.add(sequence)
 	}
 }
 
@@ -84,17 +77,12 @@ func (c *Cursor) ReadResend(log *Log) (sequence uint64, packet []byte) {
 	if c.resendRun >= maxResendRun && c.next < log.next {
 		return 0, nil
 	}
-	for len(c.resends) > 0 {
-		sequence = c.resends[0].From
-		if c.resends[0].From++; c.resends[0].IsEmpty() {
-			c.resends = slices.Delete(c.resends, 0, 1)
-		}
-		if packet = log.Get(sequence); packet != nil {
-			c.resendRun++
-			return sequence, packet
-		}
+	if sequence, packet = c.resends.takePacket(log); packet != nil {
+		c.resendRun++
+	} else if c.next >= log.next {
+		sequence, packet = c.deferred.takePacket(log)
 	}
-	return 0, nil
+	return sequence, packet
 }
 
 // ReadNext advances past the next packet of log and returns it, or nil at the end.
@@ -116,4 +104,6 @@ func (c *Cursor) HasBacklogSince(log *Log, start monotime.Time) bool {
 }
 
 // HasBacklog reports whether a read might return a packet.
-func (c *Cursor) HasBacklog(log *Log) bool { return c.next < log.next || len(c.resends) > 0 }
+func (c *Cursor) HasBacklog(log *Log) bool {
+	return c.next < log.next || len(c.resends)+len(c.deferred) > 0
+}

@@ -1,0 +1,47 @@
+package streamlog
+
+import (
+	"slices"
+	"sort"
+)
+
+// rangeSet is a set of sequences, as sorted and disjoint ranges.
+type rangeSet []Range
+
+func (s *rangeSet) add(sequence uint64) {
+	ranges := *s
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > sequence })
+	switch {
+	case index < len(ranges) && ranges[index].From <= sequence:
+	case index > 0 && ranges[index-1].To == sequence:
+		ranges[index-1].To++
+	default:
+		*s = slices.Insert(ranges, index, Range{sequence, sequence + 1})
+	}
+}
+
+func (s *rangeSet) removeBefore(sequence uint64) {
+	if *s = slices.DeleteFunc(*s, func(r Range) bool { return r.To <= sequence }); len(*s) > 0 {
+		(*s)[0].From = max((*s)[0].From, sequence)
+	}
+}
+
+// getMinimum returns the lowest of the set's sequences and limit.
+func (s *rangeSet) getMinimum(limit uint64) uint64 {
+	if len(*s) == 0 {
+		return limit
+	}
+	return min((*s)[0].From, limit)
+}
+
+// takePacket removes sequences from the lowest on until log has the packet of one, and returns that packet or nil.
+func (s *rangeSet) takePacket(log *Log) (sequence uint64, packet []byte) {
+	for packet == nil && len(*s) > 0 {
+		first := &(*s)[0]
+		sequence, packet = first.From, log.Get(first.From)
+		if first.From++; first.IsEmpty() {
+			*s = slices.Delete(*s, 0, 1)
+		}
+	}
+	return sequence, packet
+}
