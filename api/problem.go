@@ -65,11 +65,11 @@ type Problem struct {
 type Refusal struct {
 	// Reason is "capacity", "exposed", "delay", "gap" or "unreachable".
 	Reason string `json:"reason"`
-	// Link is the "a:b" link that lacks capacity, in the direction From to To.
+	// Link is the id of the link that lacks capacity, in the direction From to To.
 	Link string `json:"link,omitempty"`
 	From string `json:"from,omitempty"`
 	To   string `json:"to,omitempty"`
-	// Failure is the relay or "a:b" link whose failure cannot be covered.
+	// Failure is the node, link or risk group whose failure cannot be covered.
 	Failure      string `json:"failure,omitempty"`
 	ShortfallBps int64  `json:"shortfall_bps,omitempty"`
 	// BlockingStreams hold the capacity of Link under Failure, highest rate first.

@@ -93,7 +93,7 @@ type Stream struct {
 	ID string `json:"id"`
 	StreamSpec
 	State StreamState `json:"state"`
-	// ExposedFailures lists the relays and "a:b" links whose failure would now cut off a receiver.
+	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver.
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`
 	Plan            Plan     `json:"plan,omitzero"`

@@ -31,7 +31,7 @@ type DrainOptions struct {
 	AllowExposed bool
 }
 
-// StartDrain starts moving every stream off target, which is a relay id or an "a:b" link.
+// StartDrain starts moving every stream off target, which is a relay, a link or a risk group.
 func (c *Client) StartDrain(ctx context.Context, target string, options DrainOptions) (api.Drain, error) {
 	call := newDrainRequest(target, api.RouteDrainNode, api.RouteDrainLink)
 	if options.AllowExposed {
@@ -50,6 +50,7 @@ func (c *Client) GetDrain(ctx context.Context, target string) (api.Drain, error)
 	return callJSON[api.Drain](ctx, c, newDrainRequest(target, api.RouteGetNodeDrain, api.RouteGetLinkDrain))
 }
 
+// newDrainRequest may select either route, because the managers accept any target on both.
 func newDrainRequest(target string, nodeRoute, linkRoute api.Route) request {
 	if strings.Contains(target, ":") {
 		return request{route: linkRoute, id: target}
@@ -67,7 +68,7 @@ func (c *Client) ApplyTopology(ctx context.Context, topology api.Topology) (api.
 	return callJSON[api.TopologyDiff](ctx, c, request{route: api.RouteApplyTopology, body: topology})
 }
 
-// GetWhatIf predicts the effect of the failure of a relay or an "a:b" link.
+// GetWhatIf predicts the effect of the failure of a node, a link or a risk group.
 func (c *Client) GetWhatIf(ctx context.Context, failure string) (api.WhatIf, error) {
 	return callJSON[api.WhatIf](ctx, c, request{route: api.RouteGetWhatIf, id: failure})
 }

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -78,24 +80,44 @@ func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain
 	return drain, err
 }
 
-// WaitUntilUp polls until the "a:b" link target, or a link of the node target, is up or ctx ends.
+// WaitUntilUp polls until target is up or ctx ends: a link, one link of a node, or every member of a risk group.
 func (c *Client) WaitUntilUp(ctx context.Context, target string) error {
 	return pollUntil(ctx, func() error {
-		links, err := c.ListLinks(ctx)
-		if err != nil {
+		links, linksErr := c.ListLinks(ctx)
+		nodes, nodesErr := c.ListNodes(ctx)
+		if err := cmp.Or(linksErr, nodesErr); err != nil {
 			return err
 		}
-		links = slices.DeleteFunc(links, func(link api.Link) bool {
-			return !slices.Contains([]string{link.A, link.B, link.ID, link.B + ":" + link.A}, target)
-		})
-		if len(links) == 0 {
-			return api.NewProblem(api.ProblemNotFound, "the topology has no link that is or ends at %q", target)
+		members := listMembers(nodes, links, target)
+		if len(members) == 0 {
+			return api.NewProblem(api.ProblemNotFound, "the topology has no node, link or risk group %q", target)
 		}
-		if !slices.ContainsFunc(links, func(link api.Link) bool { return link.State == api.HealthUp }) {
-			return newPendingError("%s is not up", target)
+		for _, id := range members {
+			isUp := func(link api.Link) bool {
+				return link.State == api.HealthUp && (link.ID == id || link.A == id || link.B == id)
+			}
+			if !slices.ContainsFunc(links, isUp) {
+				return newPendingError("%s is not up", id)
+			}
 		}
 		return nil
 	})
+}
+
+// listMembers returns the ids of the nodes and links that target names.
+func listMembers(nodes []api.Node, links []api.Link, target string) (ids []string) {
+	for _, node := range nodes {
+		if node.ID == target || slices.Contains(node.RiskGroups, target) {
+			ids = append(ids, node.ID)
+		}
+	}
+	a, b, _ := strings.Cut(target, ":")
+	for _, link := range links {
+		if link.ID == target || link.ID == b+":"+a || slices.Contains(link.RiskGroups, target) {
+			ids = append(ids, link.ID)
+		}
+	}
+	return ids
 }
 
 // WaitUntilHealthy polls until every manager is ready, every node and link is up and every

@@ -70,6 +70,7 @@ func TestNetworkCommands(t *testing.T) {
 	exported := runCommandCases(t, []commandCase{
 		{"stream create news --source studio --receivers east --rate-mbps 8 --wait", 0, "active"},
 		{"link list", 0, "r1:r2 r2 up 3 100.00"},
+		{"link drain r1", 2, "must be a link"},
 		{"link drain r1:r3 --wait", 0, "r1:r3 is safe to power off"},
 		{"link undrain r3:r1 --wait", 0, "r1:r3 is in service"},
 		{"node drain r3 --dry-run", 1, "r3 would be unsafe"},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,10 +24,28 @@ func (k drainTargetKind) validateArguments(cmd *cobra.Command, arguments []strin
 	if err := cobra.ExactArgs(1)(cmd, arguments); err != nil {
 		return err
 	}
-	if strings.Contains(arguments[0], ":") != strings.Contains(k.exampleID, ":") {
-		return fmt.Errorf("%s is %q, must be a %s such as %s", k.placeholder, arguments[0], k.noun, k.exampleID)
+	if strings.Contains(arguments[0], ":") && !k.isLink() {
+		return k.newTargetError(arguments[0])
 	}
 	return nil
+}
+
+func (k drainTargetKind) isLink() bool { return k.parentCommand == "link" }
+
+func (k drainTargetKind) newTargetError(target string) error {
+	return fmt.Errorf("%s is %q, must be a %s such as %s", k.placeholder, target, k.noun, k.exampleID)
+}
+
+// checkTarget keeps an incomplete link id, such as "nyc" for "nyc:chi", from draining a whole node.
+func (k drainTargetKind) checkTarget(ctx context.Context, apiClient *client.Client, target string) error {
+	if !k.isLink() || strings.Contains(target, ":") {
+		return nil
+	}
+	nodes, err := apiClient.ListNodes(ctx)
+	if slices.ContainsFunc(nodes, func(node api.Node) bool { return node.ID == target }) {
+		return wrapUsageError(k.newTargetError(target))
+	}
+	return err
 }
 
 func newDrainCommand(kind drainTargetKind) *cobra.Command {
@@ -43,7 +62,7 @@ With --wait or --dry-run, the exit status is 0 only if the result is safe to pow
 		Args:              kind.validateArguments,
 		ValidArgsFunction: flags.completeArgument(kind.listIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			return runDrain(cmd, &flags, arguments[0], options)
+			return runDrain(cmd, &flags, kind, arguments[0], options)
 		},
 	}
 	flags.addChangeFlags(cmd, "no stream is moving")
@@ -51,10 +70,13 @@ With --wait or --dry-run, the exit status is 0 only if the result is safe to pow
 	return cmd
 }
 
-func runDrain(cmd *cobra.Command, flags *apiFlags, target string, options client.DrainOptions) error {
+func runDrain(cmd *cobra.Command, flags *apiFlags, kind drainTargetKind, target string, options client.DrainOptions) error {
 	var isSafe bool
 	writeText := func(output io.Writer, drain api.Drain) error { return writeDrain(output, drain, flags.getResultVerb()) }
 	err := runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
+		if err := kind.checkTarget(ctx, apiClient, target); err != nil {
+			return api.Drain{}, err
+		}
 		drain, err := apiClient.StartDrain(ctx, target, options)
 		if err == nil && flags.isWaiting() {
 			drain, err = apiClient.WaitUntilDrained(ctx, target)
@@ -100,6 +122,9 @@ func newUndrainCommand(kind drainTargetKind) *cobra.Command {
 		ValidArgsFunction: flags.completeArgument(kind.listIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
+				if err := kind.checkTarget(ctx, apiClient, arguments[0]); err != nil {
+					return api.Drain{}, err
+				}
 				if flags.isWaiting() {
 					return endDrainAndWait(ctx, apiClient, arguments[0])
 				}

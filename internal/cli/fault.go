@@ -20,16 +20,17 @@ func newFaultCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fault OP TARGET --dir DIRECTORY",
 		Short: "Apply one fault to a cluster that 'up' runs",
-		Long: `Apply one fault, and print the node or link that it hit.
+		Long: `Apply one fault, and print the node, link or risk group that it hit.
 
   kill, pause, slow, resume, restart   TARGET is a node id, busiest-relay, leader, follower, managers or last
-  cut, heal                            TARGET is a:b, busiest-link or last
+  cut, heal                            TARGET is a link, a risk group, busiest-link or last
 
 A slow node stops and runs in turn until it is resumed. A cut drops every packet, unless
 a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU.`,
 		Example: `  treecast fault kill busiest-relay --dir /tmp/cluster
   treecast fault restart last --disk empty --dir /tmp/cluster
   treecast fault slow chi --stop-ms 40 --run-ms 40 --dir /tmp/cluster
+  treecast fault cut duct-7 --dir /tmp/cluster
   treecast fault cut chi:nyc --loss-percent 2 --jitter-ms 5 --dir /tmp/cluster`,
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: []string{"kill", "pause", "slow", "resume", "restart", "cut", "heal"},

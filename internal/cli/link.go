@@ -12,7 +12,7 @@ import (
 )
 
 func newLinkCommand() *cobra.Command {
-	kind := drainTargetKind{parentCommand: "link", noun: "link", placeholder: "A:B", exampleID: "nyc:chi", listIDs: listLinkIDs}
+	kind := drainTargetKind{parentCommand: "link", noun: "link or risk group", placeholder: "LINK", exampleID: "nyc:chi", listIDs: listLinkIDs}
 	return newParentCommand("link", "List and drain links", newLinkListCommand(), newDrainCommand(kind), newUndrainCommand(kind))
 }
 

@@ -113,7 +113,6 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 		{"stream update s", 2, "at least one of the flags"},
 		{"stream update s --label a", 2, `--label is "a"`},
 		{"stream update s --output srt://a:1?passphrase=secret", 2, "--output number 1 must be SITE=URL"},
-		{"link drain nyc", 2, "must be a link"},
 		{"node drain nyc:chi", 2, "must be a relay"},
 		{"generate topology --relays 1", 2, "relay count is 1"},
 		{"doctor --topology t.yaml", 2, "need --config"},

@@ -35,7 +35,7 @@ func writeStream(output io.Writer, stream api.Stream) error {
 	addOutputRows(table, stream)
 	table.startSection("RECEIVER", "PRIMARY PATH", "BACKUP PATH")
 	for _, site := range stream.Receivers {
-		table.addRow(site, formatPath(stream.Plan.Primary, site), formatPath(stream.Plan.Backup, site))
+		table.addRow(site, formatPath(stream.Plan.Primary, stream.Plan.PrimaryLinks, site), formatPath(stream.Plan.Backup, stream.Plan.BackupLinks, site))
 	}
 	return table.flush()
 }
@@ -121,13 +121,16 @@ func formatLabels(labels map[string]string) string {
 }
 
 // formatPath returns the nodes from the root of a tree to node, or "" if node has no parent.
-func formatPath(parents map[string]string, node string) string {
+// It shows each link that has an id of its own.
+func formatPath(parents, links map[string]string, node string) string {
 	if parents[node] == "" {
 		return ""
 	}
 	var path []string
 	for ; node != "" && len(path) <= len(parents); node = parents[node] {
-		path = append(path, node)
+		if path = append(path, node); links[node] != "" && !strings.Contains(links[node], ":") {
+			path = append(path, "("+links[node]+")")
+		}
 	}
 	slices.Reverse(path)
 	return strings.Join(path, " > ")

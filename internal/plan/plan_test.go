@@ -181,6 +181,53 @@ func TestUnmarshalBinary(t *testing.T) {
 	}
 }
 
+func TestPlanOfFormatOneGetsArcsAsParents(t *testing.T) {
+	graph := topologytest.BuildGraph(t, "S:a S:b a:b R:a R:b")
+	const none = 0xff
+	data := []byte{
+		1, 0, 0, 2,
+		0, 0, 0, 2, 0, 1, 0, 2,
+		0, 1, none, none, 0, 2, 0, 0,
+		0, 2, none, none, none, none, 0, 0,
+		0, 3, 0, 0, 0, 1, 0, 2,
+	}
+	expected := buildPlan(t, graph, api.Plan{
+		Primary:    map[string]string{"a": "S", "R": "a"},
+		Backup:     map[string]string{"b": "S", "a": "b", "R": "b"},
+		DetourHops: map[string]int{"a": 2, "R": 2},
+	})
+	var decoded Plan
+	if err := decoded.UnmarshalBinary(data); err != nil || decoded.Validate(graph) == nil {
+		t.Fatalf("error is %v, expected a plan that is invalid until its parents are resolved", err)
+	}
+	if actual, err := decoded.ResolveParents(graph); err != nil || !actual.Equal(expected) {
+		t.Errorf("resolved %+v, %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestExposureToARiskGroup(t *testing.T) {
+	for _, test := range []struct {
+		name, members string
+		isExposed     bool
+	}{
+		{"two links of the primary path", "S:a a:c", false},
+		{"both rails", "a:c b:d", true},
+		{"a primary link and its detour, but not the backup path", "a:c c:d", true},
+		{"the same, and the link on which the receiver notices", "a:c c:d R:c", false},
+	} {
+		network := topologytest.BuildTopology(t, ladderLinks)
+		for index, link := range network.Links {
+			if strings.Contains(test.members, topology.FormatLinkID(link)) {
+				network.Links[index].RiskGroups = []string{"duct"}
+			}
+		}
+		graph := topologytest.NewGraph(t, network)
+		if exposed := buildPlan(t, graph, newLadderDocument()).ListExposedFailures(graph); (len(exposed) > 0) != test.isExposed {
+			t.Errorf("%s: exposed failures are %q", test.name, topologytest.FormatFailures(graph, exposed))
+		}
+	}
+}
+
 func FuzzUnmarshalBinary(f *testing.F) {
 	graph := topologytest.BuildGraph(f, ladderLinks)
 	seed, _ := buildPlan(f, graph, newLadderDocument()).MarshalBinary()

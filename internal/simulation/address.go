@@ -8,25 +8,26 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// All nodes have one documentation address (RFC 5737), and consecutive ports from firstPort.
+// All links have one documentation address (RFC 5737). Each of their ends has a port, from firstPort.
 const firstPort = 20_000
 
 var hostAddress = netip.MustParseAddr("192.0.2.1")
 
-func getAddress(index topology.NodeIndex) netip.AddrPort {
-	return netip.AddrPortFrom(hostAddress, uint16(firstPort+index))
+// getAddress returns the address at the head of arc.
+func getAddress(arc topology.ArcIndex) netip.AddrPort {
+	return netip.AddrPortFrom(hostAddress, uint16(firstPort+arc))
 }
 
-func findNodeByAddress(address netip.AddrPort) topology.NodeIndex {
-	return topology.NodeIndex(address.Port() - firstPort)
+func findArcByAddress(address netip.AddrPort) topology.ArcIndex {
+	return topology.ArcIndex(address.Port() - firstPort)
 }
 
-// assignAddresses returns a copy of description in which each relay and site has its getAddress.
+// assignAddresses returns a copy of description in which each end of a link has its getAddress.
 func assignAddresses(description api.Topology) api.Topology {
-	nodes, relayCount := slices.Concat(description.Relays, description.Sites), len(description.Relays)
-	for index := range nodes {
-		nodes[index].Address = getAddress(topology.NodeIndex(index)).String()
+	description.Links = slices.Clone(description.Links)
+	for index := range description.Links {
+		link, arcs := &description.Links[index], topology.LinkIndex(index).Arcs()
+		link.AAddress, link.BAddress = getAddress(arcs[1]).String(), getAddress(arcs[0]).String()
 	}
-	description.Relays, description.Sites = nodes[:relayCount:relayCount], nodes[relayCount:]
 	return description
 }

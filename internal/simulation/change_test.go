@@ -221,7 +221,7 @@ func TestSecondFailureAfterReprotection(t *testing.T) {
 				network.Run(10 * time.Second)
 				link := drawPrimaryLink(network, random)
 				t.Logf("%v: link %s is cut, 10 s after relay %s was killed", network.Elapsed(), link, relay)
-				setFailed(network, link, true)
+				network.SetFailed(link, true)
 				return exemptExposedStreams(network, link) > 0
 			})
 			network.Run(4 * time.Second)

@@ -61,6 +61,30 @@ func (n *Network) SetLinkConditions(aID, bID string, conditions wan.Conditions) 
 	n.SetConditions(bID, aID, conditions)
 }
 
+// SetFailed kills the nodes and cuts the links of a node, link or risk group at one instant, or restarts and heals them.
+func (n *Network) SetFailed(failureID string, isFailed bool) {
+	failure, ok := n.graph.FindFailure(failureID)
+	if !ok {
+		panic(fmt.Sprintf("simulation: topology has no node, link or risk group %q", failureID))
+	}
+	if !n.graph.IsGatewayFailure(failure) {
+		n.failureEnds[failure] = monotime.Never
+	}
+	for _, element := range n.graph.Elements(failure) {
+		node, _ := n.graph.FailedNode(element)
+		switch link, isLink := n.graph.FailedLink(element); {
+		case isLink:
+			for _, arc := range link.Arcs() {
+				n.arcs[arc].SetConditions(wan.Conditions{Cut: isFailed})
+			}
+		case isFailed:
+			n.Kill(n.graph.NodeID(node))
+		default:
+			n.Restart(n.graph.NodeID(node), true)
+		}
+	}
+}
+
 // failNode entitles the detours around a node to their spare capacity. To its
 // neighbours, a failed gateway looks like the failure of its access links.
 func (n *Network) failNode(nodeID string) *node {

@@ -79,17 +79,25 @@ func (n *Network) countActiveFailures() (count int) {
 	return count
 }
 
-// countIndependentFailures counts a relay and any of its own links as one failure.
+// countIndependentFailures counts a relay and any of its own links as one failure, and also a risk group and its elements.
 func (n *Network) countIndependentFailures() (count int) {
 	for failure := range topology.FailureIndex(len(n.failureEnds)) {
-		if n.isFailureActive(failure) && n.now > n.getAdjacentRelayFailureEnd(failure) {
+		if n.isFailureActive(failure) && n.now > n.getAdjacentRelayFailureEnd(failure) && !n.isInActiveGroup(failure) {
 			count++
 		}
 	}
 	return count
 }
 
+func (n *Network) isInActiveGroup(element topology.FailureIndex) bool {
+	for group := range n.graph.RiskGroupCount() {
+		if failure := n.graph.RiskGroupFailure(group); n.isFailureActive(failure) && n.graph.ContainsElement(failure, element) {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *Network) describeArc(index topology.ArcIndex) string {
-	arc := n.graph.Arc(index)
-	return n.graph.NodeID(arc.From) + "->" + n.graph.NodeID(arc.To)
+	return n.graph.NodeID(n.graph.Arc(index).From) + "->" + n.graph.LinkKey(index)
 }

@@ -57,10 +57,10 @@ func TestOverloadHurtsNoCompliantStream(t *testing.T) {
 		}
 		network.Run(time.Second)
 		checkLatency("before")
-		setFailed(network, failureID, true)
+		network.SetFailed(failureID, true)
 		network.Run(3 * time.Second)
 		checkLatency("during")
-		setFailed(network, failureID, false)
+		network.SetFailed(failureID, false)
 		network.SetLoad("s0", 1)
 		network.SetLoad("s1", 1)
 		network.WaitForRecovery()
@@ -116,7 +116,7 @@ func TestTwoFailuresHurtOnlyTheStreamsThatTheyHit(t *testing.T) {
 		}
 		for _, isFailed := range []bool{true, false} {
 			for _, id := range failureIDs {
-				setFailed(network, id, isFailed)
+				network.SetFailed(id, isFailed)
 			}
 			network.Run(4 * time.Second)
 		}

@@ -74,7 +74,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 	n.graph = n.state.Graph()
 	n.failureEnds = make([]monotime.Time, n.graph.FailureCount())
 	for index := range topology.ArcIndex(n.graph.ArcCount()) {
-		n.arcs = append(n.arcs, wan.NewLink(n.getArcProperties(index), n.random.Uint64()))
+		n.arcs = append(n.arcs, wan.NewLink(n.graph.BuildTableLink(index), n.random.Uint64()))
 	}
 	for index := range topology.NodeIndex(n.graph.NodeCount()) {
 		n.nodes = append(n.nodes, &node{network: n, index: index, id: n.graph.NodeID(index)})
@@ -91,12 +91,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 	return n, nil
 }
 
-func (n *Network) getArcProperties(index topology.ArcIndex) nodeapi.Link {
-	arc := n.graph.Arc(index)
-	return nodeapi.Link{CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU}
-}
-
-// FillLinks lowers the capacity of each "a:b" link to what is reserved in its busier direction, so that it has
+// FillLinks lowers the capacity of each link to what is reserved in its busier direction, so that it has
 // no idle capacity. It skips a link without reservations. It returns once every node has the new capacities.
 func (n *Network) FillLinks(linkIDs ...string) error {
 	const roundingMarginBps = 100
@@ -112,6 +107,7 @@ func (n *Network) FillLinks(linkIDs ...string) error {
 				capacityBps = loadBps + plan.ComputeControlBps(capacityBps)
 			}
 			description.Links[link].CapacityMbps = float64(capacityBps+roundingMarginBps) / 1e6
+			description.Links[link].ReverseCapacityMbps = nil
 		}
 	}
 	if err := n.Submit(admission.ApplyTopology{Topology: description}); err != nil {
@@ -123,7 +119,7 @@ func (n *Network) FillLinks(linkIDs ...string) error {
 		return fmt.Errorf("the nodes have not installed the capacities after %v", settleTimeout)
 	}
 	for index, arc := range n.arcs {
-		arc.Configure(n.getArcProperties(topology.ArcIndex(index)))
+		arc.Configure(n.graph.BuildTableLink(topology.ArcIndex(index)))
 	}
 	return nil
 }

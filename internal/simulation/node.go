@@ -126,7 +126,7 @@ func (n *node) install(update *nodeapi.Update) {
 		neighbors := n.network.graph.Neighbors(n.index)
 		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
 		for _, neighbor := range neighbors {
-			peer, _ := n.engine.FindPeer(n.network.graph.NodeID(neighbor.Node))
+			peer, _ := n.engine.FindPeer(n.network.graph.LinkKey(neighbor.Arc))
 			n.outgoingArcs[peer] = neighbor.Arc
 		}
 	}
@@ -171,7 +171,7 @@ func (n *node) readDatagram(neighbor topology.Neighbor) bool {
 	datagram, ok := n.network.arcs[neighbor.Arc.Reverse()].Dequeue(n.network.now)
 	if ok && n.engine != nil {
 		n.readCount++
-		n.engine.Receive(n.readClock(), link.Path{Remote: getAddress(neighbor.Node)}, datagram)
+		n.engine.Receive(n.readClock(), link.Path{Remote: getAddress(neighbor.Arc)}, datagram)
 	}
 	return ok
 }
@@ -180,7 +180,7 @@ func (n *node) readDatagram(neighbor topology.Neighbor) bool {
 func (n *node) Allocate(_ forwarding.PeerIndex, path link.Path, size int) []byte {
 	n.flushDatagram()
 	n.datagram = n.buffer[:size]
-	n.datagramArc, _ = n.network.graph.FindArc(n.index, findNodeByAddress(path.Remote))
+	n.datagramArc = findArcByAddress(path.Remote)
 	return n.datagram
 }
 

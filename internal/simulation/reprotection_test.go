@@ -56,7 +56,7 @@ func TestSecondFailureOnAFullBackbone(t *testing.T) {
 					network.Exempt(stream.ID)
 				}
 			}
-			setFailed(network, linkID, true)
+			network.SetFailed(linkID, true)
 			network.Run(8 * time.Second)
 			checkPromises(t, network)
 		})

@@ -3,13 +3,11 @@ package simulation
 import (
 	"flag"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -20,27 +18,15 @@ var (
 	palomarRateScale = flag.Float64("palomar-rate-scale", 0.04, "factor for the rates and capacities of the Palomar network")
 )
 
-// setFailed kills or restarts a relay, or cuts or heals an "a:b" link.
-func setFailed(network *Network, failureID string, isFailed bool) {
-	switch a, b, isLink := strings.Cut(failureID, ":"); {
-	case isLink:
-		network.SetLinkConditions(a, b, wan.Conditions{Cut: isFailed})
-	case isFailed:
-		network.Kill(failureID)
-	default:
-		network.Restart(failureID, true)
-	}
-}
-
 // sweepFailures fails and restores every stride-th relay and link in turn.
 func sweepFailures(t *testing.T, network *Network, first, stride int) {
 	t.Helper()
 	for failure := first; failure < network.graph.TransitFailureCount(); failure += stride {
 		id := network.graph.FailureID(topology.FailureIndex(failure))
-		setFailed(network, id, true)
+		network.SetFailed(id, true)
 		network.Run(400 * time.Millisecond)
 		failoverGap := network.TakeExtremes().Gap
-		setFailed(network, id, false)
+		network.SetFailed(id, false)
 		network.WaitForRecovery()
 		t.Logf("failure %s: gap %v, on reversion %v", id, failoverGap, network.TakeExtremes().Gap)
 	}

@@ -107,7 +107,7 @@ func (g *Graph) addArc(from, to NodeIndex, capacityMbps float64, link api.Topolo
 	}
 	g.neighbors[from] = append(g.neighbors[from], Neighbor{Node: to, Arc: ArcIndex(len(g.arcs))})
 	g.arcs = append(g.arcs, arc)
-	g.linkKeys = append(g.linkKeys, nodeapi.FormatLinkKey(g.NodeID(to), getExplicitID(link)))
+	g.linkKeys = append(g.linkKeys, nodeapi.FormatLinkKey(g.NodeID(to), GetExplicitID(link)))
 }
 
 // Topology returns a copy of the topology that the graph was built from.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -50,5 +51,32 @@ func TestScalingCopiesTheTopology(t *testing.T) {
 	actual := []float64{backbone[0].CapacityMbps, backbone[1].CapacityMbps, all[0].CapacityMbps, all[1].CapacityMbps, network.Links[1].CapacityMbps}
 	if expected := []float64{100, 200, 300, 300, 100}; !slices.Equal(actual, expected) {
 		t.Errorf("capacities are %v, expected %v", actual, expected)
+	}
+}
+
+func TestGatewayCarriesTransitOnlyForItsPartner(t *testing.T) {
+	graph := topologytest.NewGraph(t, parseText(t, `
+relays: [{id: a}, {id: b}]
+sites: [{id: far}, {id: hq, risk_groups: [tower], gateways: [{id: hq-a}, {id: hq-b, address: "192.0.2.2:7400"}]}]
+links:
+  - {a: far, b: a, capacity_mbps: 10, delay_ms: 1}
+  - {a: hq-a, b: a, capacity_mbps: 10, delay_ms: 1}
+  - {a: hq-a, b: hq-b, capacity_mbps: 10, delay_ms: 0}
+  - {id: dsl, a: b, b: hq-b, capacity_mbps: 10, reverse_capacity_mbps: 2, delay_ms: 0, a_address: "192.0.2.1:7400", dscp: 46}`))
+	for source, expected := range map[string][]bool{"far": {true, false, true, true, true}, "hq-a": {true, true, true, true, true}} {
+		if actual := graph.MarkReachable(topologytest.FindNode(t, graph, source), func(topology.ArcIndex) bool { return true }); !slices.Equal(actual, expected) {
+			t.Errorf("reachability of a, b, far, hq-a, hq-b from %s is %v, expected %v", source, actual, expected)
+		}
+	}
+	if tower, _ := graph.FindFailure("tower"); topologytest.FormatFailures(graph, graph.Elements(tower)) != "hq-a hq-b" {
+		t.Errorf("the site's risk group has the elements %v, expected both gateways", graph.Elements(tower))
+	}
+	for direction, expected := range []nodeapi.Link{
+		{ID: "dsl", Peer: "hq-b", Address: "192.0.2.2:7400", LocalAddress: "192.0.2.1:7400", CapacityBps: 10e6, MTU: 1500, DSCP: 46},
+		{ID: "dsl", Peer: "b", Address: "192.0.2.1:7400", CapacityBps: 2e6, MTU: 1500, DSCP: 46},
+	} {
+		if actual := graph.BuildTableLink(topology.LinkIndex(3).Arcs()[direction]); actual != expected {
+			t.Errorf("table link is %+v, expected %+v", actual, expected)
+		}
 	}
 }

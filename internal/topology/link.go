@@ -10,8 +10,8 @@ import (
 // FormatLinkID returns the id of link: its own, or "a:b".
 func FormatLinkID(link api.TopologyLink) string { return cmp.Or(link.ID, link.A+":"+link.B) }
 
-// getExplicitID returns "" for a link with the default id, also if the file spells that out.
-func getExplicitID(link api.TopologyLink) string {
+// GetExplicitID returns "" for a link with the default id, also if the file spells that out.
+func GetExplicitID(link api.TopologyLink) string {
 	if link.ID == link.A+":"+link.B || link.ID == link.B+":"+link.A {
 		return ""
 	}
@@ -39,7 +39,7 @@ func (g *Graph) BuildTableLink(index ArcIndex) nodeapi.Link {
 		localAddress, peerAddress = peerAddress, localAddress
 	}
 	return nodeapi.Link{
-		ID: getExplicitID(link), Peer: peer.ID, Address: cmp.Or(peerAddress, peer.Address), LocalAddress: localAddress,
+		ID: GetExplicitID(link), Peer: peer.ID, Address: cmp.Or(peerAddress, peer.Address), LocalAddress: localAddress,
 		CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU,
 		BurstBytes: link.BurstBytes, OverheadBytes: link.OverheadBytes, DSCP: link.DSCP,
 	}

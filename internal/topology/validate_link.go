@@ -32,7 +32,7 @@ func (v *validator) validateLinkEnd(field, id string) error {
 }
 
 func (v *validator) registerLink(link api.TopologyLink) error {
-	ends, id := sortEnds(link.A, link.B), getExplicitID(link)
+	ends, id := sortEnds(link.A, link.B), GetExplicitID(link)
 	switch siteA, siteB := v.gatewaySites[link.A], v.gatewaySites[link.B]; {
 	case link.A == link.B:
 		return fmt.Errorf("a and b are both %q, must differ", link.A)

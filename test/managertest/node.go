@@ -136,7 +136,7 @@ func (n *simulatedNode) BuildReport(_ context.Context, hasMeasurements bool) (*n
 	defer n.mutex.Unlock()
 	report := &nodeapi.Report{Installed: n.position, Unconfirmed: slices.Clone(n.unconfirmed)}
 	for _, link := range n.links {
-		state := nodeapi.LinkState{Peer: link.Peer}
+		state := nodeapi.LinkState{Peer: link.Peer, LinkID: link.ID}
 		if _, state.Up = n.cluster.stopFuncs.Load(link.Peer); !state.Up {
 			state.DownReason = "timeout"
 		}

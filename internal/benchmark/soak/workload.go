@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -43,7 +44,7 @@ func buildFaults(network api.Topology, options Options) []workload.Event {
 		}{
 			{workload.OpKill, workload.OpRestart, network.Relays[0].ID},
 			{workload.OpPause, workload.OpResume, relay.ID},
-			{workload.OpCut, workload.OpHeal, link.A + ":" + link.B},
+			{workload.OpCut, workload.OpHeal, topology.FormatLinkID(link)},
 		}
 		fault := faults[int(end/faultInterval)%len(faults)]
 		events = append(events,

@@ -166,7 +166,8 @@ func (c *cluster) runStep() {
 	for node := range topology.NodeIndex(graph.NodeCount()) {
 		report := nodeapi.Report{Installed: c.Position(), NeighborCopies: c.Position()}
 		for _, neighbor := range graph.Neighbors(node) {
-			report.Links = append(report.Links, nodeapi.LinkState{Peer: graph.NodeID(neighbor.Node), Up: !outage.BlocksArc(neighbor.Arc)})
+			link := graph.BuildTableLink(neighbor.Arc)
+			report.Links = append(report.Links, nodeapi.LinkState{Peer: link.Peer, LinkID: link.ID, Up: !outage.BlocksArc(neighbor.Arc)})
 		}
 		if !outage.ContainsNode(node) && (c.editReport == nil || c.editReport(graph.NodeID(node), &report)) {
 			c.monitor.RecordReport(c.now, graph.NodeID(node), report)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -82,5 +83,14 @@ func TestReplayStopsAtAnInvalidRequest(t *testing.T) {
 		if !api.IsProblem(err, api.ProblemInvalid) || !strings.HasPrefix(fmt.Sprint(err), "line 2: ") {
 			t.Errorf("error for %+v is %v", invalid, err)
 		}
+	}
+}
+
+func TestLowerBoundCoversARiskGroup(t *testing.T) {
+	network := topologytest.BuildTopology(t, "S:a S:b a:b c:d R:c R:d a:c@duct b:d@duct north=a:c,10 south=b:d,10")
+	create := admission.CreateStream{ID: "match", Spec: api.StreamSpec{Source: "S", Receivers: []string{"R"}, RateMbps: 5}}
+	bound := must.Get(Replay(t.Context(), network, []Request{{Change: create}}, Options{BackboneScale: 1})).LowerBound
+	if expected := 5 * plan.OverheadFactor / 20; bound.Failure != "duct" || math.Abs(bound.BackboneScale-expected) > 1e-9 {
+		t.Errorf("bound is %+v, expected scale %v under the duct", bound, expected)
 	}
 }

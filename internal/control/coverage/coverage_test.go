@@ -4,13 +4,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 // fillSmallNetwork admits random streams until the small topology is full.
@@ -151,5 +154,16 @@ func TestPlanningLedgerNeverAdmitsMoreThanTheRealOne(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestLinksOfACutDuctLoadTheirDetoursOnce(t *testing.T) {
+	graph := topologytest.BuildGraph(t, "S:a@duct R:a@duct a:b S:b,100,9 R:b,100,9")
+	reserved := ledger.New(graph)
+	request := planner.Request{Source: graph.Gateways(0)[0], Receivers: graph.Gateways(1), PayloadBps: 1e6, MaxDelay: 2 * time.Millisecond}
+	reserved.Add(plan.ComputeReservations(graph, plan.Generation{Plan: must.Get(planner.FindPlan(reserved, request, planner.Options{})), ReservedBps: 7}))
+	load := coverage.NewOutage(graph, "S:a", "R:a").ListDetourLoad(reserved)
+	if len(load) == 0 || slices.ContainsFunc(load, func(reservation plan.ArcReservation) bool { return reservation.PrimaryBps != 7 }) {
+		t.Errorf("detour load is %+v, expected 7 bit/s on each arc", load)
 	}
 }

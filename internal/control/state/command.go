@@ -64,7 +64,7 @@ type DegradeChange struct {
 
 // OutageChange replaces the record of what is down.
 type OutageChange struct {
-	// Down holds node ids and "a:b" links.
+	// Down holds the ids of nodes and links.
 	Down []string `json:"down,omitempty"`
 	// UncoveredArcs maps a stream's number to its Stream.UncoveredArcs. Absent streams have none.
 	UncoveredArcs map[uint32][]topology.ArcIndex `json:"uncovered_arcs,omitempty"`

@@ -90,6 +90,12 @@ func (t *sessionTable) findListedPeer(datagram []byte, previous *peer) *peer {
 	return t.listed[index]
 }
 
+// FindLinkKey returns the key of the link whose session an incoming datagram is addressed to, or "".
+func (e *Engine) FindLinkKey(datagram []byte) string {
+	name, _ := e.sessions.endpoint.FindName(datagram)
+	return nodeapi.FormatLinkKey(name.PeerID, name.LinkID)
+}
+
 func (e *Engine) countReceiveError(err error) {
 	switch {
 	case errors.Is(err, link.ErrUnknownSession):

@@ -162,3 +162,12 @@ func (e *Endpoint) SendReplies(allocate func(path Path, size int) []byte) {
 	}
 	e.replies = nil
 }
+
+// FindName returns the name of the session that an incoming datagram is addressed to. A handshake request has none.
+func (e *Endpoint) FindName(datagram []byte) (Name, bool) {
+	header, err := wire.ParseHeader(datagram)
+	if session := e.sessionsByIndex[header.SessionIndex]; err == nil && session != nil && header.Type != wire.HandshakeRequest {
+		return session.name, true
+	}
+	return Name{}, false
+}

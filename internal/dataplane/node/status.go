@@ -51,6 +51,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	return status, err
 }
 
+// FindLinkKey is Engine.FindLinkKey. Only the event loop may call it, for example in the Read of its socket.
+func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey(datagram) }
+
 // Changes returns a channel that gets a value after a field of the report, other
 // than its measurements, may have changed without an Apply. It serves one receiver.
 func (n *Node) Changes() <-chan struct{} { return n.changes }

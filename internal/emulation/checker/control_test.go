@@ -30,17 +30,52 @@ func TestReservationsAreRecomputedFromPlans(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := historytest.RecordHistory(t, historytest.DeliverAll)
-			h.Snapshots[0].Streams = append(h.Snapshots[0].Streams, api.Stream{
-				ID: "other", StreamSpec: api.StreamSpec{RateMbps: 1, Protection: test.protection}, ReservedBps: test.reservedBps,
-				Plan: api.Plan{
-					Primary:    map[string]string{test.primary: "studio", "east": test.primary},
-					Backup:     map[string]string{test.backup: "studio", "east": test.backup},
-					DetourHops: map[string]int{"east": 2},
-				},
-			})
+			addOtherStream(h, test.primary, test.backup, test.reservedBps, test.protection)
 			requireViolations(t, CheckPromises(h), test.expected)
 		})
 	}
+}
+
+func TestReservationsAreCheckedForEachCircuitAndRiskGroup(t *testing.T) {
+	// "news" has its primary through r1 and "other" through r3. Both have their backup through r2, which only one fits.
+	joinPrimaries := func(h *history.History) {
+		h.Topology.Relays[0].RiskGroups, h.Topology.Relays[2].RiskGroups = []string{"hall"}, []string{"hall"}
+	}
+	useParallelLinks := func(h *history.History, reverseMbps float64) {
+		joinPrimaries(h)
+		h.Topology.Links = append(h.Topology.Links,
+			api.TopologyLink{ID: "in", A: "studio", B: "r2", CapacityMbps: 10},
+			api.TopologyLink{ID: "out", A: "east", B: "r2", CapacityMbps: 10, ReverseCapacityMbps: &reverseMbps})
+		h.Snapshots[0].Streams[1].Plan.BackupLinks = map[string]string{"r2": "in", "east": "out"}
+	}
+	for _, test := range []struct {
+		name     string
+		modify   func(*history.History)
+		expected string
+	}{
+		{"one group starts both detours", joinPrimaries, "P1 overbooked"},
+		{"each detour has its own circuits", func(h *history.History) { useParallelLinks(h, 10) }, ""},
+		{"a circuit is thin in reverse", func(h *history.History) { useParallelLinks(h, 9) }, "P1 overbooked"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := historytest.RecordHistory(t, historytest.DeliverAll)
+			addOtherStream(h, "r3", "r2", 9_000_000, api.ProtectionShared)
+			test.modify(h)
+			requireViolations(t, CheckPromises(h), test.expected)
+		})
+	}
+}
+
+// addOtherStream lists a stream from studio to east through the given relays.
+func addOtherStream(h *history.History, primary, backup string, reservedBps int64, protection api.Protection) {
+	h.Snapshots[0].Streams = append(h.Snapshots[0].Streams, api.Stream{
+		ID: "other", StreamSpec: api.StreamSpec{RateMbps: 1, Protection: protection}, ReservedBps: reservedBps,
+		Plan: api.Plan{
+			Primary:    map[string]string{primary: "studio", "east": primary},
+			Backup:     map[string]string{backup: "studio", "east": backup},
+			DetourHops: map[string]int{"east": 2},
+		},
+	})
 }
 
 func TestResponsesMustMatchListingsAndQuorum(t *testing.T) {

@@ -3,7 +3,6 @@ package checker
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -62,14 +61,14 @@ func (c *checker) groupListings() map[string][]listing {
 func (c *checker) listGatewayOutages(site string) intervalSet {
 	var outages intervalSet
 	for _, failure := range c.timeline.Failures {
-		if failure.ID == site {
+		if slices.Contains(failure.NodeIDs, site) {
 			outages = append(outages, failure.Extent().Extend(transitTime, transitTime))
 		}
 	}
 	return outages
 }
 
-// listPlanFailures returns the failures of relays and links that any plan of stream uses.
+// listPlanFailures returns the failures of relays, links and risk groups that any plan of stream uses.
 func (c *checker) listPlanFailures(stream *history.Stream, listings []listing) []history.Failure {
 	plans := slices.Clone(stream.Plans)
 	for _, entry := range listings {
@@ -78,14 +77,9 @@ func (c *checker) listPlanFailures(stream *history.Stream, listings []listing) [
 	return slices.DeleteFunc(slices.Clone(c.timeline.Failures), func(failure history.Failure) bool {
 		return failure.Component == history.ComponentGateway ||
 			!slices.ContainsFunc(plans, func(trees api.Plan) bool {
-				return usesComponent(trees.Primary, failure.ID) || usesComponent(trees.Backup, failure.ID)
+				return failure.IsOnTree(trees.Primary, trees.PrimaryLinks) || failure.IsOnTree(trees.Backup, trees.BackupLinks)
 			})
 	})
-}
-
-func usesComponent(parents map[string]string, id string) bool {
-	a, b, isLink := strings.Cut(id, ":")
-	return (isLink && (parents[a] == b || parents[b] == a)) || parents[id] != ""
 }
 
 // listUncoveredTimes returns the times in which a stream's failures exceed what

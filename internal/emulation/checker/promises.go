@@ -92,7 +92,7 @@ func (r *receiverChecker) trackDeliveryExercise() {
 func listPrimaryFailureTimes(failures []history.Failure, listings []listing) []time.Duration {
 	var times []time.Duration
 	for _, failure := range failures {
-		if listed := findListing(listings, failure.Start); listed != nil && usesComponent(listed.Plan.Primary, failure.ID) {
+		if listed := findListing(listings, failure.Start); listed != nil && failure.IsOnTree(listed.Plan.Primary, listed.Plan.PrimaryLinks) {
 			times = append(times, failure.Start)
 		}
 	}

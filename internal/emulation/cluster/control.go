@@ -30,7 +30,7 @@ type FaultRequest struct {
 
 // FaultResponse is the result of a FaultRequest. Exactly one field is set.
 type FaultResponse struct {
-	// Target is the node id or the "a:b" link that the fault was applied to. Commas separate several.
+	// Target is the node, link or risk group that the fault was applied to. Commas separate several.
 	Target string
 	// Rejection tells why the request is invalid.
 	Rejection string

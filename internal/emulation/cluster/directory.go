@@ -76,7 +76,10 @@ func CheckSavedTopology(directory string, network api.Topology) error {
 
 // normalizeTopology returns a copy of network that lists its managers and has no address.
 func normalizeTopology(network api.Topology) api.Topology {
-	normalized := api.Topology{Relays: slices.Clone(network.Relays), Sites: slices.Clone(network.Sites), Links: network.Links}
+	normalized := api.Topology{Relays: slices.Clone(network.Relays), Sites: slices.Clone(network.Sites), Links: slices.Clone(network.Links)}
+	for index := range normalized.Links {
+		normalized.Links[index].AAddress, normalized.Links[index].BAddress = "", ""
+	}
 	for _, id := range workload.ListManagerIDs(network) {
 		normalized.Managers = append(normalized.Managers, api.TopologyManager{ID: id})
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -50,7 +49,7 @@ func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault,
 		return nil, err
 	}
 	if fault.StartsFailure() {
-		fault.StreamCount = countCarriedStreams(fault.Target, c.faults.snapshot.Streams)
+		fault.StreamCount = countCarriedStreams(workload.FindScope(c.faults.network, fault.Target), c.faults.snapshot.Streams)
 	}
 	if err := waitForTrigger(); err != nil {
 		return nil, err
@@ -90,15 +89,15 @@ func (c *Cluster) applyNodeFaults(ctx context.Context, fault history.Fault, node
 	return applied, errors.Join(errs...)
 }
 
+// applyLinkFault also takes a risk group. Its nodes keep running, but lose all their links.
 func (c *Cluster) applyLinkFault(ctx context.Context, fault *history.Fault) error {
-	a, b, _ := strings.Cut(fault.Target, ":")
-	arcs := []host.ArcConditions{{From: a, To: b}, {From: b, To: a}}
-	if fault.OneWay {
-		arcs = arcs[:1]
-	}
 	fault.At, c.faults.lastLink = c.Clock.Now(), fault.Target
 	var group errgroup.Group
-	for _, arc := range arcs {
+	for index, cut := range workload.FindScope(c.faults.network, fault.Target).Arcs {
+		if fault.OneWay && index%2 == 1 {
+			continue
+		}
+		arc := host.ArcConditions{From: cut.ReverseKey(), To: cut.To}
 		if fault.Op == workload.OpCut {
 			arc.Conditions = convertImpairment(fault.Impairment)
 		}

@@ -1,12 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -25,8 +25,10 @@ func (c *Cluster) setLinks(ctx context.Context, network api.Topology) error {
 			node.Address = resolved.String()
 		}
 		for _, neighbor := range graph.Neighbors(sender) {
-			id, arc := graph.NodeID(neighbor.Node), graph.Arc(neighbor.Arc)
-			links[id] = append(links[id], nodeapi.Link{Peer: node.ID, Address: node.Address, CapacityBps: arc.CapacityBps, Delay: arc.Delay, MTU: arc.MTU})
+			link := graph.BuildTableLink(neighbor.Arc)
+			receiverID := link.Peer
+			link.Peer, link.Address = node.ID, cmp.Or(link.LocalAddress, node.Address)
+			links[receiverID] = append(links[receiverID], link)
 		}
 	}
 	for index, connection := range c.hosts {

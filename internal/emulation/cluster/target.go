@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -40,7 +39,7 @@ func (c *Cluster) TakeSnapshot(ctx context.Context, source *client.Client) (hist
 	return history.Snapshot{Interval: history.Interval{Start: startedAt, End: c.Clock.Now()}, Streams: streams}, err
 }
 
-// resolveTarget returns the node id or the "a:b" link that target stands for.
+// resolveTarget returns the node, link or risk group that target stands for.
 func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target string) (string, error) {
 	if target == workload.TargetBusiestRelay || target == workload.TargetBusiestLink {
 		if !c.waitForSnapshot(ctx) && len(c.faults.snapshot.Streams) == 0 {
@@ -76,9 +75,8 @@ func (c *Cluster) checkTarget(op workload.Op, target string) error {
 	if _, isNode := c.hostIndices[target]; op.IsNodeFault() && !isNode {
 		return fmt.Errorf("%w: the cluster has no node %q", ErrUnknownTarget, target)
 	}
-	isTarget := func(link api.TopologyLink) bool { return target == link.A+":"+link.B || target == link.B+":"+link.A }
-	if op.IsLinkFault() && !slices.ContainsFunc(c.faults.network.Links, isTarget) {
-		return fmt.Errorf("%w: the cluster has no link %q", ErrUnknownTarget, target)
+	if op.IsLinkFault() && !workload.IsCutTarget(c.faults.network, target) {
+		return fmt.Errorf("%w: the cluster has no link %q, and no such risk group", ErrUnknownTarget, target)
 	}
 	return nil
 }
@@ -184,37 +182,31 @@ func (c *Cluster) findFollower(ctx context.Context) (string, error) {
 	return "", errors.New("no follower is running")
 }
 
-// countCarriedStreams returns how many primary trees contain a node or an "a:b" link.
-func countCarriedStreams(target string, streams []api.Stream) (streamCount int) {
+// countCarriedStreams returns how many primary trees cross scope.
+func countCarriedStreams(scope workload.Scope, streams []api.Stream) (streamCount int) {
 	for _, stream := range streams {
-		for child, parent := range stream.Plan.Primary {
-			if slices.Contains([]string{parent, child, parent + ":" + child, child + ":" + parent}, target) {
-				streamCount++
-				break
-			}
+		if scope.IsOnTree(stream.Plan.Primary, stream.Plan.PrimaryLinks) {
+			streamCount++
 		}
 	}
 	return streamCount
 }
 
-// sumPrimaryRates returns the payload Mbit/s on each "from:to" arc of the streams' primary trees.
-func sumPrimaryRates(streams []api.Stream) map[string]float64 {
-	rates := map[string]float64{}
-	for _, stream := range streams {
-		for child, parent := range stream.Plan.Primary {
-			rates[parent+":"+child] += stream.RateMbps
+// sumPrimaryRates returns the payload Mbit/s of the streams whose primary trees have arc.
+func sumPrimaryRates(arc workload.Arc, streams []api.Stream) (rateMbps float64) {
+	for index := range streams {
+		if trees := &streams[index].Plan; arc.IsOnTree(trees.Primary, trees.PrimaryLinks) {
+			rateMbps += streams[index].RateMbps
 		}
 	}
-	return rates
+	return rateMbps
 }
 
 // findBusiestRelay returns the relay that sends the highest rate, or the first of several.
 func findBusiestRelay(network api.Topology, streams []api.Stream) string {
 	rates := map[string]float64{}
-	arcRates := sumPrimaryRates(streams)
-	for _, arc := range slices.Sorted(maps.Keys(arcRates)) {
-		from, _, _ := strings.Cut(arc, ":")
-		rates[from] += arcRates[arc]
+	for _, arc := range workload.ListArcs(network.Links...) {
+		rates[arc.From] += sumPrimaryRates(arc, streams)
 	}
 	var busiest string
 	for _, relay := range network.Relays {
@@ -225,15 +217,12 @@ func findBusiestRelay(network api.Topology, streams []api.Stream) string {
 	return busiest
 }
 
-// findBusiestArc returns the link with the highest rate in one direction, as "from:to".
+// findBusiestArc returns the name of the arc with the highest rate, or of the first of several.
 func findBusiestArc(network api.Topology, streams []api.Stream) string {
-	rates := sumPrimaryRates(streams)
-	var busiest string
-	for _, link := range network.Links {
-		for _, arc := range []string{link.A + ":" + link.B, link.B + ":" + link.A} {
-			if busiest == "" || rates[arc] > rates[busiest] {
-				busiest = arc
-			}
+	busiest, highestMbps := "", -1.0
+	for _, arc := range workload.ListArcs(network.Links...) {
+		if rateMbps := sumPrimaryRates(arc, streams); rateMbps > highestMbps {
+			busiest, highestMbps = arc.Name(), rateMbps
 		}
 	}
 	return busiest

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -22,18 +21,20 @@ type Component string
 
 // Components.
 const (
-	ComponentManager Component = "manager"
-	ComponentRelay   Component = "relay"
-	ComponentGateway Component = "gateway"
-	ComponentLink    Component = "link"
+	ComponentManager   Component = "manager"
+	ComponentRelay     Component = "relay"
+	ComponentGateway   Component = "gateway"
+	ComponentLink      Component = "link"
+	ComponentRiskGroup Component = "risk-group"
 )
 
 // Failure is the time from one fault until the next operation on the same target.
 type Failure struct {
 	Cause     Fault
 	Component Component
-	// ID is the node's id, or the link's "a:b" in the order of the topology.
+	// ID is the id of the node, link or risk group, as the API shows it.
 	ID string
+	workload.Scope
 	Interval
 	// RecoveredAt is when the last detour may have ended, or Never.
 	RecoveredAt time.Duration
@@ -42,17 +43,14 @@ type Failure struct {
 // Extent returns the interval from the fault until RecoveredAt.
 func (f Failure) Extent() Interval { return Interval{Start: f.Start, End: f.RecoveredAt} }
 
-// AffectsLink reports whether the failure is that of the link between two nodes, or of one of them.
-func (f Failure) AffectsLink(node, peer string) bool {
-	if a, b, isLink := strings.Cut(f.ID, ":"); isLink {
-		return (a == node && b == peer) || (a == peer && b == node)
-	}
-	return f.ID == node || f.ID == peer
+// AffectsLink reports whether the failure includes the link that node names by linkKey, or one of its ends.
+func (f Failure) AffectsLink(node, linkKey string) bool {
+	return slices.ContainsFunc(f.Arcs, func(arc workload.Arc) bool { return arc.From == node && arc.Key() == linkKey })
 }
 
 // Timeline tells what was out of service when.
 type Timeline struct {
-	// Failures holds those of relays, gateways and links, in order of their start.
+	// Failures holds those of relays, gateways, links and risk groups, in order of their start.
 	Failures []Failure
 	// ManagerFailures holds the times in which a manager did not run. A slow manager still runs.
 	ManagerFailures []Failure
@@ -90,7 +88,8 @@ func (h *History) listFailures() []Failure {
 	openIndices := map[string]int{}
 	for _, fault := range h.Faults {
 		failure := Failure{Cause: fault, Interval: Interval{Start: fault.At, End: Never}}
-		failure.Component, failure.ID = h.classifyTarget(fault.Target)
+		failure.Scope = workload.FindScope(h.Topology, fault.Target)
+		failure.Component, failure.ID = h.classifyTarget(fault.Target, failure.Scope)
 		openIndex, wasFailed := openIndices[failure.ID]
 		if wasFailed {
 			failures[openIndex].End = fault.At
@@ -107,19 +106,18 @@ func (h *History) listFailures() []Failure {
 	return failures
 }
 
-func (h *History) classifyTarget(target string) (component Component, id string) {
-	a, b, isLink := strings.Cut(target, ":")
+func (h *History) classifyTarget(target string, scope workload.Scope) (component Component, id string) {
 	switch {
-	case isLink && slices.ContainsFunc(h.Topology.Links, func(link api.TopologyLink) bool { return link.A == b && link.B == a }):
-		return ComponentLink, b + ":" + a
-	case isLink:
-		return ComponentLink, target
+	case scope.IsLink:
+		return ComponentLink, scope.Arcs[0].LinkID
 	case slices.ContainsFunc(h.Topology.Managers, func(manager api.TopologyManager) bool { return manager.ID == target }):
 		return ComponentManager, target
-	case slices.ContainsFunc(h.Topology.Sites, func(site api.TopologyNode) bool { return site.ID == target }):
+	case slices.ContainsFunc(h.Topology.Relays, func(relay api.TopologyNode) bool { return relay.ID == target }):
+		return ComponentRelay, target
+	case slices.Contains(scope.NodeIDs, target):
 		return ComponentGateway, target
 	}
-	return ComponentRelay, target
+	return ComponentRiskGroup, target
 }
 
 func listQuorumLosses(failures []Failure, managerCount int) []Interval {

@@ -126,7 +126,7 @@ type Subscription struct {
 	RemovedAt time.Duration
 }
 
-// Fault is one fault operation that was applied. Its target is a node id or an "a:b" link.
+// Fault is one fault operation that was applied. Its target is a node, a link or a risk group.
 type Fault struct {
 	At time.Duration
 	Op workload.Op

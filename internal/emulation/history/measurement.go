@@ -27,7 +27,7 @@ type NodeSample struct {
 	StartedAt, At time.Duration
 	CPUTime       time.Duration
 	ResidentBytes int
-	// SentBytes is the wire traffic to each peer.
+	// SentBytes is the wire traffic on each link, by its key.
 	SentBytes        map[string]uint64
 	SentPayloadBytes uint64
 	// LinkDropCount counts the overflows of the emulated queues that lead to the node.
@@ -61,7 +61,7 @@ const (
 	LinkDown      LinkState = "down"
 )
 
-// LinkEvent is a change of a link that Node decided by itself, not by following Peer.
+// LinkEvent is a change of a link that Node decided by itself, not by following its peer. Peer is the key of the link.
 type LinkEvent struct {
 	At         time.Duration
 	Node, Peer string

@@ -77,7 +77,7 @@ type NodeFault struct {
 // IncomingLinks is the request of SetLinks: by node id, the links that lead to that node.
 type IncomingLinks map[string][]nodeapi.Link
 
-// ArcConditions is the request of SetConditions. The node To runs on the host.
+// ArcConditions is the request of SetConditions. The node To runs on the host, and From is its key of the link.
 type ArcConditions struct {
 	From, To   string
 	Conditions wan.Conditions

@@ -78,6 +78,7 @@ func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	options.Gateway.DisablePolicer = s.options.DisablePolicer
 	options.OnStart = func(started *node.Node) {
 		s.node = started
+		s.network.SetClassifier(started.FindLinkKey)
 		close(s.started)
 	}
 	return options

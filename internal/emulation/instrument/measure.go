@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -26,7 +27,8 @@ var linkStatesByEvent = map[forwarding.EventKind]history.LinkState{
 func (s *service) recordEvent(event forwarding.Event) {
 	state, isLinkEvent := linkStatesByEvent[event.Kind]
 	if isLinkEvent && event.Reason != string(link.ReasonPeerDown) && len(s.linkEvents) < maxLinkEventCount {
-		s.linkEvents = append(s.linkEvents, history.LinkEvent{At: s.clock.ConvertTime(event.Time), Node: s.id, Peer: event.Peer, State: state, Reason: event.Reason})
+		peer := nodeapi.FormatLinkKey(event.Peer, event.LinkID)
+		s.linkEvents = append(s.linkEvents, history.LinkEvent{At: s.clock.ConvertTime(event.Time), Node: s.id, Peer: peer, State: state, Reason: event.Reason})
 	}
 }
 
@@ -47,7 +49,7 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 		LinkDropCount: s.network.Counters().QueueDropCount, SocketOverflowCount: status.Socket.OverflowCount, MaxLateness: status.Loop.MaxLateness,
 	}
 	for _, linkStatus := range status.Links {
-		measurement.Sample.SentBytes[linkStatus.Peer] = linkStatus.SentBytes
+		measurement.Sample.SentBytes[nodeapi.FormatLinkKey(linkStatus.Peer, linkStatus.LinkID)] = linkStatus.SentBytes
 		measurement.Sample.SentPayloadBytes += linkStatus.SentPayloadBytes
 	}
 	return measureProcess(&measurement.Sample)

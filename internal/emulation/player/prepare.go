@@ -51,10 +51,10 @@ func checkRateScale(network api.Topology, scale float64) error {
 	}
 	// A link must keep at least as much for streams as its hellos take.
 	const minCapacityBps = 2 * plan.MinControlBps
-	for _, link := range network.Links {
-		if capacityBps := link.CapacityMbps * bpsPerMbps; capacityBps*scale < minCapacityBps {
-			return fmt.Errorf("--rate-scale is %v, which leaves link %s:%s %.0f bit/s: no room for its control share of %d bit/s beside streams; it needs a scale of at least %v",
-				scale, link.A, link.B, capacityBps*scale, plan.MinControlBps, minCapacityBps/capacityBps)
+	for _, arc := range workload.ListArcs(network.Links...) {
+		if capacityBps := arc.CapacityMbps * bpsPerMbps; capacityBps*scale < minCapacityBps {
+			return fmt.Errorf("--rate-scale is %v, which leaves link %s %.0f bit/s: no room for its control share of %d bit/s beside streams; it needs a scale of at least %v",
+				scale, arc.LinkID, capacityBps*scale, plan.MinControlBps, minCapacityBps/capacityBps)
 		}
 	}
 	return nil

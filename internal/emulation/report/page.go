@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 const (
@@ -106,10 +107,9 @@ func (b builder) listArcLoads() []arcLoad {
 		}
 	}
 	var loads []arcLoad
-	for _, link := range b.Topology.Links {
-		for _, ends := range [2][2]string{{link.A, link.B}, {link.B, link.A}} {
-			loads = append(loads, arcLoad{ends[0], ends[1], peaksMbps[ends], link.CapacityMbps, 100 * peaksMbps[ends] / link.CapacityMbps})
-		}
+	for _, arc := range workload.ListArcs(b.Topology.Links...) {
+		peakMbps := peaksMbps[[2]string{arc.From, arc.Key()}]
+		loads = append(loads, arcLoad{arc.From, arc.Key(), peakMbps, arc.CapacityMbps, 100 * peakMbps / arc.CapacityMbps})
 	}
 	slices.SortStableFunc(loads, func(x, y arcLoad) int { return cmp.Compare(y.Percent, x.Percent) })
 	return loads

@@ -8,15 +8,22 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// Network is the emulated links that lead to one node, by the id of the sending
-// peer. Its methods are safe for concurrent use.
+// Network is the emulated links that lead to one node, by that node's
+// nodeapi.Link.Key. Its methods are safe for concurrent use.
 type Network struct {
 	seed  uint64
 	mutex sync.Mutex
 	links map[string]*Link
 	// changedLinks passes the argument of SetLinks to the socket's goroutine.
 	changedLinks atomic.Pointer[[]nodeapi.Link]
+	classifier   atomic.Pointer[Classifier]
 }
+
+// Classifier returns the key of the link that a datagram belongs to, or "". The socket calls it in Read.
+type Classifier func(datagram []byte) string
+
+// SetClassifier lets the socket tell apart parallel links, which in an emulation have the same addresses.
+func (n *Network) SetClassifier(classifier Classifier) { n.classifier.Store(&classifier) }
 
 // NewNetwork returns a network whose links draw their faults from seed.
 func NewNetwork(seed uint64) *Network {
@@ -26,17 +33,17 @@ func NewNetwork(seed uint64) *Network {
 // SetLinks replaces the links of the socket from its next Read on. The caller must not modify them afterwards.
 func (n *Network) SetLinks(links []nodeapi.Link) { n.changedLinks.Store(&links) }
 
-// configureLink applies properties to the link from properties.Peer and returns
+// configureLink applies properties to the link with their key and returns
 // that link. Only the goroutine that enqueues on the link may call it.
 func (n *Network) configureLink(properties nodeapi.Link) *Link {
-	link := n.getOrAddLink(properties.Peer)
+	link := n.getOrAddLink(properties.Key())
 	link.Configure(properties)
 	return link
 }
 
-// SetConditions replaces the faults of the link from peer, also before it is configured.
-func (n *Network) SetConditions(peer string, conditions Conditions) {
-	n.getOrAddLink(peer).SetConditions(conditions)
+// SetConditions replaces the faults of a link, also before it is configured.
+func (n *Network) SetConditions(key string, conditions Conditions) {
+	n.getOrAddLink(key).SetConditions(conditions)
 }
 
 // Counters returns the sum of the counters of all links.
@@ -53,11 +60,11 @@ func (n *Network) Counters() Counters {
 	return total
 }
 
-func (n *Network) getOrAddLink(peer string) *Link {
+func (n *Network) getOrAddLink(key string) *Link {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.links[peer] == nil {
-		n.links[peer] = NewLink(nodeapi.Link{Peer: peer}, n.seed+uint64(crc32.ChecksumIEEE([]byte(peer))))
+	if n.links[key] == nil {
+		n.links[key] = NewLink(nodeapi.Link{}, n.seed+uint64(crc32.ChecksumIEEE([]byte(key))))
 	}
-	return n.links[peer]
+	return n.links[key]
 }

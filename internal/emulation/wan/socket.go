@@ -18,7 +18,7 @@ type socket struct {
 	network *Network
 
 	sources          []*source
-	sourcesByAddress map[netip.AddrPort]*source
+	sourcesByAddress map[netip.AddrPort][]*source
 	// due is the result of the latest Read, and offered holds the retained messages that it aliases.
 	due, offered  []udpbatch.Message
 	isDequeueOnly bool
@@ -26,6 +26,7 @@ type socket struct {
 
 // source is the far end of a link.
 type source struct {
+	key     string
 	link    *Link
 	address netip.AddrPort
 	// retained messages stay in their read buffers until they can be due, which saves the link a copy.
@@ -87,26 +88,27 @@ func (s *socket) GetDeadline() monotime.Time {
 
 // configureSources keeps the source of a removed link, which may have datagrams in flight.
 func (s *socket) configureSources(links []nodeapi.Link) {
-	s.sourcesByAddress = map[netip.AddrPort]*source{}
+	s.sourcesByAddress = map[netip.AddrPort][]*source{}
 	for _, properties := range links {
 		link := s.network.configureLink(properties)
 		index := slices.IndexFunc(s.sources, func(other *source) bool { return other.link == link })
 		if index < 0 {
-			index, s.sources = len(s.sources), append(s.sources, &source{link: link})
+			index, s.sources = len(s.sources), append(s.sources, &source{key: properties.Key(), link: link})
 		}
 		if address, err := netip.ParseAddrPort(properties.Address); err == nil {
-			s.sources[index].address, s.sourcesByAddress[address] = address, s.sources[index]
+			s.sources[index].address, s.sourcesByAddress[address] = address, append(s.sourcesByAddress[address], s.sources[index])
 		}
 	}
 }
 
 // acceptMessage takes the message at index of the latest read.
 func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, index int) {
-	from := s.sourcesByAddress[message.Source]
-	if from == nil {
-		s.due = append(s.due, *message)
+	candidates := s.sourcesByAddress[message.Source]
+	if len(candidates) != 1 {
+		s.classifyDatagrams(now, candidates, message)
 		return
 	}
+	from := candidates[0]
 	datagramCount := len(message.Data) / max(message.SegmentSize, 1)
 	offerAt := message.ArrivedAt.Add(from.link.GetTransitTime(len(message.Data) + (datagramCount+1)*wire.UDPOverhead))
 	if (len(from.retained) > 0 || (now < offerAt && datagramCount > 1)) && s.reader.Retain(index) {
@@ -115,6 +117,25 @@ func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, ind
 	}
 	s.offerRetainedMessages(now, from, monotime.Never) // so that the order is kept
 	s.offerMessage(now, from, message)
+}
+
+// classifyDatagrams passes each datagram of message through its own link among candidates.
+// One without a link, such as a handshake request, arrives unchanged.
+func (s *socket) classifyDatagrams(now monotime.Time, candidates []*source, message *udpbatch.Message) {
+	classifier := s.network.classifier.Load()
+	if len(candidates) == 0 || classifier == nil {
+		s.due = append(s.due, *message)
+		return
+	}
+	for datagram := range message.Datagrams() {
+		key, single := (*classifier)(datagram), *message
+		single.Data, single.SegmentSize = datagram, len(datagram)
+		if index := slices.IndexFunc(candidates, func(from *source) bool { return from.key == key }); index >= 0 {
+			s.offerMessage(now, candidates[index], &single)
+		} else {
+			s.due = append(s.due, single)
+		}
+	}
 }
 
 func (s *socket) offerRetainedMessages(now monotime.Time, from *source, maxOfferAt monotime.Time) {

@@ -3,10 +3,11 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
-// Symbolic targets of a fault. Any other target is a node id or an "a:b" link.
+// Symbolic targets of a fault. FindScope resolves the others, except for the ids of managers.
 const (
 	TargetBusiestRelay = "busiest-relay"
 	TargetBusiestLink  = "busiest-link"
@@ -39,7 +40,7 @@ type Fault struct {
 	// A slow node alternates between stopping for StopMs and running for RunMs.
 	StopMs float64 `json:"stop_ms,omitempty"`
 	RunMs  float64 `json:"run_ms,omitempty"`
-	// OneWay limits a cut of "a:b" to the packets from a to b.
+	// OneWay limits a cut to the packets from a to b.
 	OneWay bool `json:"one_way,omitempty"`
 	Impairment
 }
@@ -59,6 +60,7 @@ type Impairment struct {
 // Validate checks that the target and the options suit op.
 func (f Fault) Validate(op Op) error {
 	namesLink := f.Target == TargetBusiestLink || strings.Contains(f.Target, ":")
+	namesNode := slices.Contains([]string{TargetBusiestRelay, TargetLeader, TargetFollower, TargetManagers}, f.Target)
 	switch {
 	case !op.IsFault():
 		return fmt.Errorf("op is %q, must be kill, pause, slow, resume, restart, cut or heal", op)
@@ -66,10 +68,14 @@ func (f Fault) Validate(op Op) error {
 		return errors.New("target is missing")
 	case op.IsNodeFault() && namesLink:
 		return fmt.Errorf("target of %s is %q, must be a node id, busiest-relay, leader, follower, managers or last", op, f.Target)
-	case op.IsLinkFault() && !namesLink && f.Target != TargetLast:
-		return fmt.Errorf("target of %s is %q, must be a:b, busiest-link or last", op, f.Target)
+	case op.IsLinkFault() && namesNode:
+		return newCutTargetError(op, f.Target)
 	}
 	return f.validateOptions(op)
+}
+
+func newCutTargetError(op Op, target string) error {
+	return fmt.Errorf("target of %s is %q, must be a link, a risk group, busiest-link or last", op, target)
 }
 
 func (f Fault) validateOptions(op Op) error {

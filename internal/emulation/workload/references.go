@@ -40,11 +40,14 @@ func CheckReferences(name string, events []Event, network api.Topology) error {
 
 // knownIDs holds the ids that the next event may name.
 type knownIDs struct {
+	network api.Topology
+	// targets lacks the links and risk groups.
 	sites, targets, streams map[string]bool
 }
 
 func newKnownIDs(network api.Topology) knownIDs {
 	known := knownIDs{
+		network: network,
 		sites:   map[string]bool{},
 		streams: map[string]bool{},
 		targets: map[string]bool{TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true, TargetManagers: true},
@@ -58,9 +61,6 @@ func newKnownIDs(network api.Topology) knownIDs {
 	for _, site := range network.Sites {
 		known.sites[site.ID], known.targets[site.ID] = true, true
 	}
-	for _, link := range network.Links {
-		known.targets[link.A+":"+link.B], known.targets[link.B+":"+link.A] = true, true
-	}
 	return known
 }
 
@@ -68,7 +68,11 @@ func (k knownIDs) checkFault(event Event) error {
 	switch target := event.Fault.Target; {
 	case event.After != "" && !k.streams[event.After]:
 		return fmt.Errorf("after is %q, but no earlier event creates that stream", event.After)
-	case k.targets[target]:
+	case event.Op.IsLinkFault() && k.targets[target] && target != TargetBusiestLink && target != TargetLast:
+		return newCutTargetError(event.Op, target)
+	case event.Op.IsNodeFault() && IsCutTarget(k.network, target):
+		return fmt.Errorf("target of %s is %q, must be a node; cut takes a link or a risk group", event.Op, target)
+	case k.targets[target] || IsCutTarget(k.network, target):
 		k.targets[TargetLast] = true
 		return nil
 	case target == TargetLast:

@@ -77,6 +77,7 @@ func TestErrorsNameLineFieldAndValue(t *testing.T) {
 		{`{"at_s":2,"op":"kill","target":"chi","disk":"empty"}`, "only restart"},
 		{`{"at_s":2,"op":"restart","target":"chi","disk":"old"}`, `disk is "old"`},
 		{`{"at_s":2,"op":"cut","target":"chi"}`, `target of cut is "chi"`},
+		{`{"at_s":2,"op":"cut","target":"leader"}`, `target of cut is "leader"`},
 		{`{"at_s":2,"op":"cut","target":"chi:nyc","loss_percent":101}`, "loss_percent is 101"},
 		{`{"at_s":2,"op":"cut","target":"chi:nyc","loss_percent":0}`, "loss_percent is 0"},
 		{`{"at_s":2,"op":"heal","target":"chi:nyc","mtu":1000}`, "only cut"},
