@@ -35,14 +35,10 @@ func (c *Client) CreateTicket(ctx context.Context, id string, spec api.TicketReq
 	return callJSON[api.Ticket](ctx, c, request{route: api.RouteCreateTicket, id: id, body: spec})
 }
 
-// connectGateway retries while the gateway is down or has not installed the stream.
-func (c *Client) connectGateway(ctx context.Context, id string, spec api.TicketRequest) (*gatewayConnection, error) {
-	ticket, err := c.CreateTicket(ctx, id, spec)
-	if err != nil {
-		return nil, err
-	}
+// connectWithTicket retries while the gateway is down or has not installed the stream. It sets each of optionHeaders.
+func (c *Client) connectWithTicket(ctx context.Context, ticket api.Ticket, optionHeaders ...string) (*gatewayConnection, error) {
 	for deadline := time.Now().Add(c.retryTimeout); ; {
-		connection, canRetry, err := c.upgradeConnection(ctx, ticket)
+		connection, canRetry, err := c.upgradeConnection(ctx, ticket, optionHeaders)
 		if err == nil {
 			return connection, nil
 		}
@@ -55,13 +51,15 @@ func (c *Client) connectGateway(ctx context.Context, id string, spec api.TicketR
 	}
 }
 
-func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (connection *gatewayConnection, canRetry bool, err error) {
+func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket, optionHeaders []string) (connection *gatewayConnection, canRetry bool, err error) {
 	upgrade, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+ticket.Address+native.Path, nil)
 	if err != nil {
 		return nil, false, err
 	}
 	upgrade.Header = http.Header{"Authorization": {"Bearer " + ticket.Secret}, "Connection": {"Upgrade"}, "Upgrade": {native.Protocol}}
-	upgrade.Header.Set(native.CreditHeader, "1")
+	for _, header := range optionHeaders {
+		upgrade.Header.Set(header, "1")
+	}
 	transport := &http.Transport{
 		DialContext:           c.transport.DialContext,
 		TLSClientConfig:       pki.NewReloadingTLSConfig(c.caFile, c.transport.TLSClientConfig.RootCAs, pki.FormatServerName(ticket.Site)),
@@ -85,6 +83,10 @@ func (c *Client) upgradeConnection(ctx context.Context, ticket api.Ticket) (conn
 	refusal, _ := io.ReadAll(io.LimitReader(response.Body, maxRefusalSize))
 	return nil, response.StatusCode == http.StatusNotFound, fmt.Errorf("%s (status %d)", bytes.TrimSpace(refusal), response.StatusCode)
 }
+
+func (g *gatewayConnection) hasFrame() bool { return g.reader.HasFrame() }
+
+func (g *gatewayConnection) disconnect() { g.close() }
 
 // readFrame turns a FrameError into an error.
 func (g *gatewayConnection) readFrame() (native.FrameType, []byte, error) {

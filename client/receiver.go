@@ -19,25 +19,44 @@ func (e *DiscontinuityError) Error() string { return fmt.Sprintf("discontinuity 
 
 // Receiver reads the messages of a stream from a receiving gateway. Only Close is safe for concurrent use.
 type Receiver struct {
-	connection *gatewayConnection
-	connect    func() (*gatewayConnection, error)
+	connection frameSource
+	connect    func() (frameSource, error)
+	ctx        context.Context
 	cancel     context.CancelFunc
+}
+
+// frameSource is a receiver's connection to the one or two gateways of its site.
+type frameSource interface {
+	readFrame() (native.FrameType, []byte, error)
+	hasFrame() bool
+	disconnect()
 }
 
 // OpenReceiver attaches to a stream at site, which may be empty if the stream has
 // one receiver. The Receiver gets every message that is sent after OpenReceiver
-// returns, and closes when ctx ends.
+// returns, and closes when ctx ends. At a site with two gateways it reads from both,
+// so it misses nothing when one of them fails.
 func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	connect := func() (*gatewayConnection, error) {
-		return c.connectGateway(ctx, id, api.TicketRequest{Direction: api.DirectionReceive, Site: site})
+	createTicket := func(ctx context.Context) (api.Ticket, error) {
+		return c.CreateTicket(ctx, id, api.TicketRequest{Direction: api.DirectionReceive, Site: site})
+	}
+	connect := func() (frameSource, error) {
+		switch ticket, err := createTicket(ctx); {
+		case err != nil:
+			return nil, err
+		case ticket.Partner != nil:
+			return c.connectPair(ctx, ticket, createTicket)
+		default:
+			return c.connectWithTicket(ctx, ticket)
+		}
 	}
 	connection, err := connect()
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	return &Receiver{connection: connection, connect: connect, cancel: cancel}, nil
+	return &Receiver{connection: connection, connect: connect, ctx: ctx, cancel: cancel}, nil
 }
 
 // Receive waits for the next message, which is valid until the next call. It
@@ -60,16 +79,16 @@ func (r *Receiver) Receive() ([]byte, error) {
 
 // IsReady reports whether Receive can return without waiting. A caller that
 // buffers its output flushes when it is false.
-func (r *Receiver) IsReady() bool { return r.connection.reader.HasFrame() }
+func (r *Receiver) IsReady() bool { return r.connection.hasFrame() }
 
 // Close ends the connection.
 func (r *Receiver) Close() { r.cancel() }
 
 func (r *Receiver) reconnect(cause error) error {
-	if r.connection.ctx.Err() != nil {
+	if r.ctx.Err() != nil {
 		return cause
 	}
-	r.connection.close()
+	r.connection.disconnect()
 	connection, err := r.connect()
 	if err != nil {
 		return fmt.Errorf("%w; reconnect: %w", cause, err)

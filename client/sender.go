@@ -32,7 +32,11 @@ func (c *Client) OpenSender(ctx context.Context, id string) (*Sender, error) {
 	if _, err := c.WaitUntilActive(ctx, id); err != nil {
 		return nil, err
 	}
-	connection, err := c.connectGateway(ctx, id, api.TicketRequest{Direction: api.DirectionSend})
+	ticket, err := c.CreateTicket(ctx, id, api.TicketRequest{Direction: api.DirectionSend})
+	if err != nil {
+		return nil, err
+	}
+	connection, err := c.connectWithTicket(ctx, ticket, native.CreditHeader)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"path/filepath"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -24,6 +25,8 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options)
 	go closeRevokedConnections(ctx, nativeDriver, options.Credentials)
 	gatewayOptions := options.Gateway
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
+	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
+	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
 	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
 		gatewayOptions.Poller = events
 		return gateway.New(engine, gatewayOptions)

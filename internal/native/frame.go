@@ -9,6 +9,9 @@
 // A sender that sets CreditHeader sends only what the gateway has room for. The gateway
 // can then always read, and so it sees at once when the sender leaves. With TCP's flow
 // control alone, the end of the connection would wait behind megabytes of messages.
+//
+// A receiver at a site with two gateways connects to both and sets PositionHeader. It
+// passes on each position once, so the failure of either gateway costs it nothing.
 package native
 
 import (
@@ -19,6 +22,7 @@ import (
 	"io"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -28,6 +32,8 @@ const (
 	Protocol = "treecast/1"
 	// CreditHeader with any value asks the gateway for FrameCredit. The gateway agrees by repeating it.
 	CreditHeader = "Treecast-Credit"
+	// PositionHeader with any value asks the gateway for FramePosition.
+	PositionHeader = "Treecast-Position"
 
 	creditSize = 8
 	// messageOverhead is the memory that a gateway needs to queue a message, beyond its bytes.
@@ -54,6 +60,9 @@ const (
 	// FrameCredit carries a big-endian limit of 64 bits to a sender. The sender may send
 	// a message while the total cost of its earlier messages is below the latest limit.
 	FrameCredit
+	// FramePosition carries the streampos.Position of the next frame to a receiver.
+	// A discontinuity without one concerns only this gateway or connection.
+	FramePosition
 )
 
 // ComputeMessageCost returns the credit that a message uses.
@@ -126,11 +135,14 @@ func (r *Reader) peekBytes(size int) ([]byte, error) {
 
 // ValidateFrame returns an error unless a frame of this type may have size bytes.
 func ValidateFrame(frameType FrameType, size int) error {
-	if frameType < FrameMessage || frameType > FrameCredit {
+	if frameType < FrameMessage || frameType > FramePosition {
 		return fmt.Errorf("unknown frame type %d", frameType)
 	}
 	if frameType == FrameCredit && size != creditSize {
 		return fmt.Errorf("credit frame has %d bytes, must have %d", size, creditSize)
+	}
+	if frameType == FramePosition && size != streampos.Size {
+		return fmt.Errorf("position frame has %d bytes, must have %d", size, streampos.Size)
 	}
 	if size > api.MaxMessageSize || size == 0 && frameType == FrameMessage {
 		return fmt.Errorf("message has %d bytes, must have 1 to %d", size, api.MaxMessageSize)

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // branch sends a stream to one peer. It is a cursor into the log, so it queues no
@@ -59,9 +60,13 @@ func (s *Stream) findBranch(peer *peer) *branch {
 }
 
 // openBranch starts sending at packet from, or at the newest packet if from is of another epoch.
+// A peer that has just missed the start of a new term gets all of it.
 func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	if s.epoch == 0 && from.Epoch != 0 {
 		s.startEpoch(now, from) // the subscription to the parent then starts there too
+	}
+	if s.epoch.Supersedes(from.Epoch) && s.log.Base() == 0 && now.Sub(s.epochStartedAt) <= plan.MaxGap {
+		from = s.getPacketID(0)
 	}
 	opened := &branch{stream: s, peer: peer}
 	opened.flow.Sender = opened

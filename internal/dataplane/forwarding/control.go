@@ -16,7 +16,8 @@ type controlQueue struct {
 	peer         *peer
 	flow         scheduler.Flow
 	datagramSize int
-	// subscriptions go ahead of repairs, so that loss cannot delay a failover.
+	rateBps      int64
+	// subscriptions, and the Routed frames among them, go ahead of repairs, so that loss cannot delay a failover.
 	subscriptions, repairs []byte
 }
 
@@ -26,7 +27,7 @@ func (q *controlQueue) enqueue(now monotime.Time, frame []byte) {
 		return
 	}
 	queue := &q.repairs
-	if frameType := wire.FrameType(frame[0]); frameType == wire.FrameSubscribe || frameType == wire.FrameSubscribeAck {
+	if frameType := wire.FrameType(frame[0]); frameType == wire.FrameSubscribe || frameType == wire.FrameSubscribeAck || frameType == wire.FrameRouted {
 		queue = &q.subscriptions
 	}
 	if len(*queue) >= maxControlQueueBytes {

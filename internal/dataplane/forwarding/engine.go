@@ -66,6 +66,7 @@ type Engine struct {
 
 	sessions     sessionTable
 	tableHandler TableHandler
+	handleRouted func(now monotime.Time, path, body []byte)
 
 	transmitter     Transmitter     // set during Step
 	transmit        func(PeerIndex) // allocated once
@@ -113,21 +114,28 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 		absent := maps.Clone(e.streams)
 		for index := range update.Streams {
 			delete(absent, update.Streams[index].Number)
+			delete(absent, update.Streams[index].Number|contributionBit)
 		}
 		removed = slices.Sorted(maps.Keys(absent))
 	}
 	for _, number := range removed {
 		e.removeStream(now, number)
+		e.removeStream(now, number|contributionBit)
 	}
 	for _, entry := range update.Streams {
-		// A cluster that was restored from a backup can give a number to another stream.
-		if stream := e.streams[entry.Number]; stream == nil || stream.entry.ID != entry.ID {
-			e.removeStream(now, entry.Number)
-			e.streams[entry.Number] = newStream(e, entry.Number)
-			heap.Push(&e.timers, e.streams[entry.Number])
-		}
-		e.streams[entry.Number].configure(now, entry)
+		e.installStream(now, entry)
+		e.installContribution(now, entry)
 	}
+}
+
+func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
+	// A cluster that was restored from a backup can give a number to another stream.
+	if stream := e.streams[entry.Number]; stream == nil || stream.entry.ID != entry.ID {
+		e.removeStream(now, entry.Number)
+		e.streams[entry.Number] = newStream(e, entry.Number)
+		heap.Push(&e.timers, e.streams[entry.Number])
+	}
+	e.streams[entry.Number].configure(now, entry)
 }
 
 func (e *Engine) removeStream(now monotime.Time, number uint32) {
@@ -138,6 +146,9 @@ func (e *Engine) removeStream(now monotime.Time, number uint32) {
 		e.streamCache[number%streamCacheSize] = nil
 	}
 }
+
+// GetNodeID returns the id of the node that the engine runs in.
+func (e *Engine) GetNodeID() string { return e.config.NodeID }
 
 // FindPeer returns the index of a link that a table has named.
 func (e *Engine) FindPeer(linkKey string) (PeerIndex, bool) {

@@ -23,8 +23,8 @@ func (s *Stream) needsVerification(now monotime.Time, from *upstream) bool {
 	return !from.isReliedOn && !s.hasOnlyStandbyFeeds()
 }
 
-// checkPayload returns what the node keeps of a new packet: the plaintext at a
-// receiver, and the sealed payload at a relay. It reports false for a packet that must be repaired.
+// checkPayload returns the plaintext of a new packet if it had to authenticate it, as a
+// receiver always has. It reports false for a packet that must be repaired.
 func (s *Stream) checkPayload(now monotime.Time, from *upstream, packet *receivedPacket) ([]byte, bool) {
 	peer := from.peer
 	isKeyKnown := s.keys.FindKey(packet.sealed) != nil
@@ -33,16 +33,13 @@ func (s *Stream) checkPayload(now monotime.Time, from *upstream, packet *receive
 		return nil, false
 	}
 	if isKeyKnown && !s.needsVerification(now, from) {
-		return packet.sealed, true
+		return nil, true
 	}
 	payload, isAuthentic := s.openPayload(packet.Sequence, packet.sealed)
 	if !isAuthentic {
 		peer.verificationEnd = now.Add(verificationTime)
 		peer.session.RejectPayload(now, packet.datagram)
 		s.reportUnreadable(now, from, packet)
-	}
-	if s.output == nil {
-		payload = packet.sealed
 	}
 	return payload, isAuthentic
 }

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -16,6 +17,8 @@ const (
 	ReasonJoined DiscontinuityReason = "joined"
 	// ReasonNewEpoch means that the source gateway restarted.
 	ReasonNewEpoch DiscontinuityReason = "new-epoch"
+	// ReasonNewTerm means that the stream's other source gateway has taken over.
+	ReasonNewTerm DiscontinuityReason = "new-term"
 	// ReasonLost means that packets could not be repaired in time.
 	ReasonLost DiscontinuityReason = "lost"
 )
@@ -28,7 +31,7 @@ type Discontinuity struct {
 }
 
 // Sink takes a stream's packets at a receiving gateway, in order and once each.
-// Its methods must not call the engine.
+// Its methods must not call the engine, except for Stream.GetOutputID.
 type Sink interface {
 	// Prefetch announces a call of Deliver, so that the sink can prefetch what that will touch.
 	Prefetch()
@@ -54,7 +57,18 @@ func (s *Stream) SetSink(sink Sink) {
 	}
 }
 
-// output releases packets in order. The log holds only those that wait behind a hole.
+// GetOutputID returns the packet that the Sink is getting, or gets next.
+func (s *Stream) GetOutputID() wire.PacketID { return s.getPacketID(s.output.next) }
+
+// ResumeOutput makes a receiver that has had no packet yet start at next, without a discontinuity.
+func (s *Stream) ResumeOutput(now monotime.Time, next wire.PacketID) {
+	if s.output != nil && s.epoch == 0 {
+		s.resetEpoch(now, next)
+		s.output.next = next.Sequence
+	}
+}
+
+// output releases packets in order. Unless the stream has children, the log holds only those that wait behind a hole.
 type output struct {
 	stream *Stream
 	sink   Sink
@@ -64,11 +78,14 @@ type output struct {
 	advancedAt monotime.Time
 }
 
-func (o *output) start(now monotime.Time, sequence uint64, isRestart bool) {
+func (o *output) start(now monotime.Time, sequence uint64, previous wire.Epoch) {
 	o.next = sequence
-	if isRestart {
+	switch {
+	case o.stream.epoch.Supersedes(previous):
+		o.sink.Skip(now, Discontinuity{Reason: ReasonNewTerm})
+	case previous != 0:
 		o.sink.Skip(now, Discontinuity{Reason: ReasonNewEpoch})
-	} else if sequence > 0 {
+	case sequence > 0:
 		o.sink.Skip(now, Discontinuity{Reason: ReasonJoined})
 	}
 }
@@ -82,8 +99,28 @@ func (o *output) deliverNext(now monotime.Time, payload []byte) {
 
 func (o *output) deliver(now monotime.Time, payload []byte) {
 	o.sink.Deliver(now, payload)
-	o.next++
-	o.stream.log.DiscardBefore(o.next)
+	o.advanceTo(o.next + 1)
+}
+
+func (o *output) skipTo(now monotime.Time, end uint64) {
+	lostCount := end - o.next
+	o.advanceTo(end)
+	o.sink.Skip(now, Discontinuity{Reason: ReasonLost, LostCount: lostCount})
+}
+
+func (o *output) advanceTo(next uint64) {
+	if o.next = next; !o.stream.isTransit {
+		o.stream.log.DiscardBefore(next)
+	}
+}
+
+// deliverStored opens a packet for the second time. That fails only if its key has been replaced while it waited.
+func (o *output) deliverStored(now monotime.Time, sealed []byte) {
+	if payload, isAuthentic := o.stream.openPayload(o.next, sealed); isAuthentic {
+		o.deliver(now, payload)
+	} else {
+		o.skipTo(now, o.next+1)
+	}
 }
 
 // release delivers stored packets and skips the holes that have timed out. It
@@ -91,8 +128,8 @@ func (o *output) deliver(now monotime.Time, payload []byte) {
 func (o *output) release(now monotime.Time) monotime.Time {
 	log := &o.stream.log
 	for o.next < log.Next() {
-		if payload := log.Get(o.next); payload != nil {
-			o.deliver(now, payload)
+		if sealed := log.Get(o.next); sealed != nil {
+			o.deliverStored(now, sealed)
 			continue
 		}
 		end := max(o.next, log.Base())
@@ -103,9 +140,7 @@ func (o *output) release(now monotime.Time) monotime.Time {
 			o.stream.scheduleUpdate(o.getTimeout(end))
 			return o.getTimeout(end)
 		}
-		o.sink.Skip(now, Discontinuity{Reason: ReasonLost, LostCount: end - o.next})
-		o.next = end
-		log.DiscardBefore(end)
+		o.skipTo(now, end)
 	}
 	return monotime.Never
 }

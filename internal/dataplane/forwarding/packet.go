@@ -98,6 +98,8 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		if stream := e.streams[confirmation.Next.Stream]; stream != nil {
 			stream.receiveSynchronized(now, peer, confirmation)
 		}
+	case wire.FrameRouted:
+		e.receiveRouted(now, peer, wire.ParseRouted(frame))
 	case wire.FrameTable:
 		peer.tables.receive(now, wire.ParseTable(frame))
 	case wire.FrameHello:
@@ -108,7 +110,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 }
 
 // receivePacket takes a packet from a parent. A relay forwards it without
-// waiting for order; a receiving gateway releases it in order.
+// waiting for order; a receiving gateway releases it in order. A gateway of a pair does both.
 func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPacket) {
 	sequence, upstream := packet.Sequence, s.followUpstream(now, peer, packet.PacketID)
 	if upstream == nil {
@@ -134,11 +136,14 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	}
 	switch {
 	case s.output == nil:
-		s.storePacket(now, sequence, payload)
+		s.storePacket(now, sequence, packet.sealed)
 	case sequence == s.output.next:
+		if s.isTransit {
+			s.storePacket(now, sequence, packet.sealed)
+		}
 		s.output.deliverNext(now, payload)
 	default:
-		s.log.Insert(now, sequence, payload)
+		s.storePacket(now, sequence, packet.sealed)
 		s.output.release(now)
 	}
 }
@@ -147,7 +152,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 func (s *Stream) storePacket(now monotime.Time, sequence uint64, sealed []byte) {
 	s.log.Insert(now, sequence, sealed)
 	s.cache.recordPacket(now, len(sealed)-wire.SealOverhead+wire.PacketOverhead)
-	if sequence%evictionInterval == 0 && sequence+1 == s.log.Next() {
+	if sequence%evictionInterval == 0 && (s.output == nil || s.isTransit) && sequence+1 == s.log.Next() {
 		s.evictPackets(now)
 	}
 	for _, branch := range s.branches {

@@ -54,6 +54,7 @@ func (p *peer) configure(entry nodeapi.Link) {
 	p.session.SetPath(entry.MTU, entry.CapacityBps)
 	p.scheduler.SetCapacity(entry.CapacityBps)
 	p.scheduler.Configure(&p.control.flow, scheduler.Control, plan.ComputeControlBps(entry.CapacityBps))
+	p.control.rateBps = plan.ComputeControlBps(entry.CapacityBps)
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
 	p.tables.configure(p, entry)
 }

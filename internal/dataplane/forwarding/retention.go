@@ -45,13 +45,16 @@ func (c *relayCache) extend(now monotime.Time, extraTime time.Duration) {
 
 func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retentionTime }
 
-// evictPackets bounds the log of a source or a relay.
+// evictPackets bounds the log of a node that has children.
 func (s *Stream) evictPackets(now monotime.Time) {
 	s.log.EvictExpired(now)
 	if s.source != nil {
 		return
 	}
 	firstNeeded := s.log.Next()
+	if s.output != nil {
+		firstNeeded = s.output.next
+	}
 	for _, branch := range s.branches {
 		if branch.flow.Class() != scheduler.Standby {
 			firstNeeded = min(firstNeeded, branch.cursor.FirstUnsent())

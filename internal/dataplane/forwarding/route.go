@@ -113,12 +113,13 @@ func (r *route) update(now monotime.Time) monotime.Time {
 	}
 	primaryDemand, backupDemand := wire.Demand{Active: true}, wire.Demand{Active: true}
 	deadline := monotime.Never
+	needsFeed := !r.stream.IsShed() && !r.stream.IsPublishing()
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
-		r.updateDetour(now, hasDependents && !r.stream.IsShed())
+		r.updateDetour(now, hasDependents && needsFeed)
 		backupDemand = r.addDetourDemand(passed)
 	}
-	if r.stream.IsShed() {
+	if !needsFeed {
 		primaryDemand, backupDemand = wire.Demand{}, wire.Demand{}
 	}
 	if r.state != protection.Normal && r.primary.state.IsServed() {

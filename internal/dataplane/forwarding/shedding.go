@@ -111,7 +111,7 @@ func (e *Engine) listStreamsByRank() (streams []*Stream, carriedLoad float64) {
 func (s *Stream) estimateLoad() float64 {
 	copyCount := len(s.branches)
 	if s.output != nil {
-		copyCount = max(1, len(s.entry.Output.URLs))
+		copyCount += max(1, len(s.entry.Output.URLs)+len(s.entry.Output.SiteURLs))
 	}
 	if copyCount == 0 {
 		return 0
@@ -158,7 +158,7 @@ func (e *Engine) restoreStreams(now monotime.Time, addedShare float64) {
 
 func (e *Engine) listShedStreams() (numbers []uint32) {
 	for _, stream := range e.timers {
-		if stream.IsShed() {
+		if stream.IsShed() && !stream.isContribution() {
 			numbers = append(numbers, stream.number)
 		}
 	}

@@ -36,21 +36,38 @@ type source struct {
 	keyExpiresAt   monotime.Time
 }
 
-func (s *Stream) startSource(now monotime.Time) {
-	var encoded [4]byte
-	var epoch wire.Epoch
-	for ; epoch == 0; epoch = wire.Epoch(binary.BigEndian.Uint32(encoded[:])) {
-		s.engine.readRandom(encoded[:])
-	}
+// StartPublishing makes the node the origin of a new epoch. A stream with one source gateway does
+// that by itself. With two, the holder of their lease calls it with the lease's term.
+func (s *Stream) StartPublishing(now monotime.Time, term uint32) {
+	s.StopPublishing(now)
 	s.source = &source{shaper: newShaper(&s.engine.pool)}
-	s.startEpoch(now, wire.PacketID{Epoch: epoch})
+	s.source.shaper.configure(s.entry.RateBps, s.computeReservedBps(), s.entry.Burst)
+	s.startEpoch(now, wire.PacketID{Epoch: wire.NewEpoch(term, s.engine.DrawRandom())})
+	s.scheduleUpdate(now)
 }
 
-func (s *Stream) stopSource() {
+// StopPublishing drops what the shaper holds. The node then gets the stream from its parents, like a relay.
+func (s *Stream) StopPublishing(now monotime.Time) {
 	if s.source != nil {
 		s.source.shaper.queue.Reset(0)
-		s.source = nil
+		s.positionedAt, s.source = s.source.publishedAt, nil
+		s.scheduleUpdate(now)
 	}
+}
+
+// IsPublishing reports whether the node is the stream's origin.
+func (s *Stream) IsPublishing() bool { return s.source != nil }
+
+// GetEpoch returns the epoch that the node follows, or zero.
+func (s *Stream) GetEpoch() wire.Epoch { return s.epoch }
+
+// GetShaperDelay returns how long the oldest packet in the shaper has waited.
+func (s *Stream) GetShaperDelay(now monotime.Time) time.Duration {
+	if s.source == nil || s.source.shaper.countPackets() == 0 {
+		return 0
+	}
+	queue := &s.source.shaper.queue
+	return now.Sub(queue.SeenAt(queue.Base()))
 }
 
 // Publish passes a packet to the stream's shaper, from which it goes to the children.
@@ -81,6 +98,13 @@ func (s *Stream) replaceKey(now monotime.Time) {
 	s.engine.readRandom(key.Secret[:])
 	s.keys.Add(key)
 	s.source.keyNumber, s.source.keyExpiresAt = key.Number, now.Add(max(minKeyLifetime, retentionsPerKey*s.getRetention()))
+}
+
+// DrawRandom returns a number from Config.Random.
+func (e *Engine) DrawRandom() uint32 {
+	var encoded [4]byte
+	e.readRandom(encoded[:])
+	return binary.BigEndian.Uint32(encoded[:])
 }
 
 func (e *Engine) readRandom(buffer []byte) {

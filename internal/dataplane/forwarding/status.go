@@ -134,7 +134,7 @@ func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 	var unconfirmed []nodeapi.StreamGeneration
 	for _, stream := range e.timers {
 		for _, route := range stream.routes {
-			if stream.output != nil && !route.isConfirmed {
+			if stream.output != nil && !route.isConfirmed && !stream.isContribution() {
 				unconfirmed = append(unconfirmed, nodeapi.StreamGeneration{Stream: stream.number, Generation: route.entry.Generation})
 			}
 		}
@@ -148,7 +148,7 @@ func (e *Engine) listUnconfirmed() []nodeapi.StreamGeneration {
 func (e *Engine) ListDetouredStreams() []uint32 {
 	var numbers []uint32
 	for _, stream := range e.timers {
-		if slices.ContainsFunc(stream.routes, (*route).isDetoured) {
+		if !stream.isContribution() && slices.ContainsFunc(stream.routes, (*route).isDetoured) {
 			numbers = append(numbers, stream.number)
 		}
 	}
@@ -199,7 +199,7 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
 		for _, branch := range stream.branches {
 			class, rateBps := branch.getEntitlement()
-			visit(BranchStatus{Stream: stream.number, Peer: branch.peer.index, Class: class, RateBps: rateBps})
+			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.index, Class: class, RateBps: rateBps})
 		}
 	}
 }

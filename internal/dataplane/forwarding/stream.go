@@ -36,6 +36,8 @@ type Stream struct {
 	cache        relayCache
 	source       *source // set at the source gateway
 	output       *output // set at a receiving gateway
+	// isTransit is set if the table gives the node children.
+	isTransit bool
 	// branches and upstreams have one element for each peer, however many routes use it.
 	branches []*branch
 	// These are the first storage of output, branches and upstreams, because each
@@ -44,11 +46,12 @@ type Stream struct {
 	firstBranches [4]*branch
 	firstUpstream upstream
 
-	entry         nodeapi.Stream
-	previousEpoch wire.Epoch
-	routes        []*route
-	upstreams     []*upstream
-	repair        repairState
+	entry          nodeapi.Stream
+	previousEpoch  wire.Epoch
+	epochStartedAt monotime.Time
+	routes         []*route
+	upstreams      []*upstream
+	repair         repairState
 
 	repairCount uint64
 	deadline    monotime.Time
@@ -63,23 +66,20 @@ func newStream(engine *Engine, number uint32) *Stream {
 
 func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	s.entry = entry
-	reservedBps := plan.ComputeReservedBps(entry.RateBps)
-	for _, route := range entry.Routes {
-		reservedBps = max(reservedBps, route.ReservedBps)
-	}
-	maxAge := s.getRetention()
+	s.isTransit = slices.ContainsFunc(entry.Routes, func(r nodeapi.Route) bool { return len(r.PrimaryChildren)+len(r.BackupChildren) > 0 })
+	reservedBps, maxAge := s.computeReservedBps(), s.getRetention()
 	s.log.SetLimits(now, streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
 	s.repair.setRate(reservedBps)
 	s.cache.nanosecondsPerByte = 8 * float64(time.Second) / float64(reservedBps)
 	s.setRoutes(now, entry.Routes)
 
-	if entry.Input == nil {
-		s.stopSource()
-	} else {
-		if s.source == nil {
-			s.startSource(now)
-		}
+	switch {
+	case entry.Input == nil && entry.BackupInput == nil:
+		s.StopPublishing(now)
+	case s.source != nil:
 		s.source.shaper.configure(entry.RateBps, reservedBps, entry.Burst)
+	case entry.Partner == nil: // otherwise their lease decides
+		s.StartPublishing(now, 0)
 	}
 	if entry.Output == nil {
 		s.output = nil
@@ -88,6 +88,14 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 		s.output, s.outputStorage = &s.outputStorage, output{stream: s, sink: discardSink{}}
 	}
 	s.scheduleUpdate(now)
+}
+
+func (s *Stream) computeReservedBps() int64 {
+	reservedBps := plan.ComputeReservedBps(s.entry.RateBps)
+	for _, route := range s.entry.Routes {
+		reservedBps = max(reservedBps, route.ReservedBps)
+	}
+	return reservedBps
 }
 
 // setRoutes replaces the generations. A route that stays keeps its subscriptions.
@@ -118,7 +126,7 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 
 func (s *Stream) close(now monotime.Time) {
 	s.setRoutes(now, nil)
-	s.stopSource()
+	s.StopPublishing(now)
 	s.output = nil
 	s.clearEpoch()
 }
@@ -173,7 +181,9 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 		s.log.EvictExpired(now)
 		return deadline
 	case s.output != nil:
-		deadline = min(deadline, s.output.release(now))
+		if deadline = min(deadline, s.output.release(now)); s.isTransit {
+			s.evictPackets(now)
+		}
 	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):
 		// A relay that is out of the stream must not later ask for all that it missed.
 		s.clearEpoch()

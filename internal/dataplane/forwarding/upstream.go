@@ -68,17 +68,11 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 // the repair of those that are missing. It returns nil if the frame must be ignored.
 func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID) *upstream {
 	upstream := s.findUpstream(peer)
-	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.carriage == shed {
+	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.carriage == shed || s.source != nil {
 		return nil
 	}
-	if id.Epoch != s.epoch {
-		// Epochs are random, so only their order on one upstream, or the silence
-		// of the current one, shows which is newer.
-		isSuccessor := upstream.epoch == s.epoch && id.Epoch != s.previousEpoch
-		if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
-			return nil
-		}
-		s.startEpoch(now, id)
+	if id.Epoch != s.epoch && !s.followEpoch(now, upstream, id) {
+		return nil
 	}
 	if s.carriage == restored {
 		s.carriage, s.repair.floor = carried, max(s.repair.floor, id.Sequence)
@@ -110,18 +104,36 @@ func (s *Stream) hasOnlyStandbyFeeds() bool {
 		!slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isReliedOn })
 }
 
+// followEpoch changes to the epoch of id if that is the newer one, and reports whether it did. Where the
+// terms do not tell, only the order of two epochs on one upstream, or the silence of the current one, shows that.
+func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.PacketID) bool {
+	isNewTerm := id.Epoch.Supersedes(s.epoch)
+	isSuccessor := id.Epoch != s.previousEpoch && (isNewTerm || upstream.epoch == s.epoch)
+	if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
+		return false
+	}
+	if isNewTerm && s.hasPosition(now) {
+		id.Sequence = 0 // the new term continues the old one, so the receivers need all of it
+	}
+	s.startEpoch(now, id)
+	return true
+}
+
 // startEpoch restarts the log, the branches and the output at packet first.
 func (s *Stream) startEpoch(now monotime.Time, first wire.PacketID) {
-	isRestart := s.epoch != 0
+	previous := s.epoch
+	if s.resetEpoch(now, first); s.output != nil {
+		s.output.start(now, first.Sequence, previous)
+	}
+}
+
+func (s *Stream) resetEpoch(now monotime.Time, first wire.PacketID) {
 	s.clearEpoch()
-	s.epoch, s.positionedAt = first.Epoch, now
+	s.epoch, s.positionedAt, s.epochStartedAt = first.Epoch, now, now
 	s.log.Reset(first.Sequence)
 	for _, branch := range s.branches {
 		branch.cursor.MoveTo(first.Sequence)
 		branch.sentKeys, branch.childNext = sentKeys{}, 0
-	}
-	if s.output != nil {
-		s.output.start(now, first.Sequence, isRestart)
 	}
 }
 

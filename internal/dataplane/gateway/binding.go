@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -28,6 +29,8 @@ type binding[T interface{ Close() }] struct {
 	retryAt monotime.Time
 	// dropCount counts the messages for an output that never reached its handle.
 	dropCount uint64
+	// backlog is set while an output waits for its peer.
+	backlog *outputBacklog
 }
 
 func newInputBinding(url string) *binding[Input] {
@@ -38,6 +41,21 @@ func newInputBinding(url string) *binding[Input] {
 func newOutputBinding(url string) *binding[Output] {
 	address, err := endpoint.ParseOutput(url)
 	return &binding[Output]{url: url, address: address, openWith: Driver.OpenOutput, openErr: err}
+}
+
+func hasOutput(outputs []*binding[Output], url string) bool {
+	return slices.ContainsFunc(outputs, func(output *binding[Output]) bool { return output.url == url })
+}
+
+// closeRemovedOutputs returns the outputs that are native or among urls, and closes the others.
+func closeRemovedOutputs(outputs []*binding[Output], urls []string) []*binding[Output] {
+	return slices.DeleteFunc(outputs, func(output *binding[Output]) bool {
+		isRemoved := output.address.Scheme != endpoint.SchemeNative && !slices.Contains(urls, output.url)
+		if isRemoved {
+			output.close()
+		}
+		return isRemoved
+	})
 }
 
 // ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.

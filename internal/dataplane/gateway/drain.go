@@ -52,7 +52,7 @@ func (r *receiver) stopDrain() {
 
 // closeIfDrained closes the outputs once they have had the last message. It returns when to check again.
 func (r *receiver) closeIfDrained(now monotime.Time) monotime.Time {
-	if !r.drain.isActive || r.playout.Len() > 0 || r.held.Len() > 0 {
+	if !r.drain.isActive || r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0) {
 		return monotime.Never
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.lastMessageAt).Add(r.stream.info.peakBurst + drainTimeout)

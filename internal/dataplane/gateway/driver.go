@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // ErrPending is a Driver's result while it prepares an endpoint in the
@@ -30,6 +31,9 @@ type StreamInfo struct {
 	Burst   time.Duration
 	// Mode is set for outputs only.
 	Mode api.Mode
+	// Position, if set, points to the position of the message or event that an output ahead of the
+	// playout buffer is getting. An event that only this gateway has is not a record.
+	Position *streampos.Position
 
 	// peakRateBps and peakBurst are the highest values that the stream has had at this gateway.
 	peakRateBps int64
@@ -130,4 +134,6 @@ const (
 	EventOverflow
 	// EventInputLoss replaces messages that the source gateway or its input dropped.
 	EventInputLoss
+	// EventSourceSwitch precedes the first message from the stream's other input.
+	EventSourceSwitch
 )

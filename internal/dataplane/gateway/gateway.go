@@ -1,7 +1,7 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
 //
-//	source:   Input -> policer -> hold queue -> framing.Packer -> engine
-//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> Output
+//	source:   Input -> policer -> hold queue -> selector (with two inputs) -> framing.Packer -> engine
+//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> Output
 //
 // Each queue is bounded, and each drop is counted and is a discontinuity at the
 // receivers that miss the message (I9). A change of settings drops nothing that
@@ -33,6 +33,9 @@ type Options struct {
 	// then displaces the stream's own packets. Turn it on only to test that relays
 	// isolate streams by themselves (I8). See journal/gateway-framing.md.
 	DisablePolicer bool
+	// Checkpoint is what the previous process passed to SaveCheckpoint, which Close calls if it is set.
+	Checkpoint     Checkpoint
+	SaveCheckpoint func(Checkpoint)
 	// Logger is called from the event loop. Nil discards the log.
 	Logger *slog.Logger
 }
@@ -42,8 +45,10 @@ type Gateway struct {
 	engine  *forwarding.Engine
 	options Options
 	// streams is ordered by number.
-	streams []*stream
-	sources []*source
+	streams   []*stream
+	sources   []*source
+	selectors []*selector
+	partners  []*partner
 	// activeReceivers holds the receivers that the next Step must serve. Most of a
 	// site's receivers have no work in a given Step, and visiting one misses the cache.
 	activeReceivers []*receiver
@@ -53,20 +58,23 @@ type Gateway struct {
 	// inputDelays is a buffer of measureInputDelay.
 	inputDelays []time.Duration
 
-	isHeld bool
+	isHeld, isDrained bool
+	// unheldAt is the latest time at which the gateway was not held.
+	unheldAt monotime.Time
 	// playedAt is the time of the latest Step in which the playout buffers ran.
 	playedAt monotime.Time
 }
 
-// stream is the gateway's state for one stream. It has a source, a receiver, or neither.
+// stream is the gateway's state for one stream. It has one or both inputs, a receiver, or neither.
 type stream struct {
-	info      StreamInfo
-	gateway   *Gateway
-	logger    *slog.Logger
-	forwarder *forwarding.Stream
-	source    *source
-	receiver  *receiver
-	isDeleted bool
+	info           StreamInfo
+	gateway        *Gateway
+	logger         *slog.Logger
+	forwarder      *forwarding.Stream
+	source, backup *source
+	selector       *selector
+	receiver       *receiver
+	isDeleted      bool
 }
 
 // New returns a gateway without streams.
@@ -74,6 +82,7 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	created := &Gateway{engine: engine, options: options}
 	engine.SetInputDelayMeter(created.measureInputDelay)
+	engine.SetRoutedHandler(created.receiveHeartbeat)
 	return created
 }
 
@@ -92,6 +101,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		g.findOrAddStream(entry).configure(now, entry)
 	}
 	g.collectSources()
+	g.collectPartners()
 	// Endpoints open only now, because the update may move an address between streams.
 	if len(update.Streams) > 0 {
 		g.Step(now)
@@ -99,12 +109,21 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 }
 
 func (g *Gateway) collectSources() {
-	g.sources = g.sources[:0]
+	g.sources, g.selectors = g.sources[:0], g.selectors[:0]
 	for _, s := range g.streams {
-		if s.source != nil {
-			g.sources = append(g.sources, s.source)
+		if g.sources = s.appendInputs(g.sources); s.selector != nil {
+			g.selectors = append(g.selectors, s.selector)
 		}
 	}
+}
+
+func (s *stream) appendInputs(inputs []*source) []*source {
+	for _, input := range [...]*source{s.source, s.backup} {
+		if input != nil {
+			inputs = append(inputs, input)
+		}
+	}
+	return inputs
 }
 
 func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
@@ -125,26 +144,37 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	if g.canPlay(now) {
 		g.playedAt = now
 	}
+	g.updatePartners(now)
 	for index, source := range g.sources {
 		prefetchSources(g.sources[index+1:])
 		deadline = min(deadline, source.step(now))
+	}
+	for _, selector := range g.selectors {
+		deadline = min(deadline, selector.step(now))
 	}
 	g.activeReceivers = slices.DeleteFunc(g.activeReceivers, func(r *receiver) bool {
 		deadline = min(deadline, r.step(now))
 		r.isActive = !r.onlyFlushes
 		return !r.isActive
 	})
-	return deadline
+	return min(deadline, g.sendHeartbeats(now))
 }
 
-// Measure sets the Inputs and Receivers of measurements. Call it about once a
+// Measure sets the gateway's part of measurements. Call it about once a
 // second: rates are averages over the last few calls.
 func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements) {
 	measurements.Inputs = map[uint32]api.InputStatus{}
+	measurements.BackupInputs, measurements.LeasedStreams = map[uint32]api.InputStatus{}, nil
 	measurements.Receivers = map[uint32]api.ReceiverStatus{}
 	for _, s := range g.streams {
 		if s.source != nil {
 			measurements.Inputs[s.info.Number] = s.source.measure(now)
+		}
+		if s.backup != nil {
+			measurements.BackupInputs[s.info.Number] = s.backup.measure(now)
+		}
+		if shared := s.findLease(); shared != nil && shared.IsHolder() {
+			measurements.LeasedStreams = append(measurements.LeasedStreams, s.info.Number)
 		}
 		if s.receiver != nil {
 			measurements.Receivers[s.info.Number] = s.receiver.measure(now)
@@ -154,6 +184,9 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 
 // Close closes every input and output. The drivers stay open.
 func (g *Gateway) Close() {
+	if save := g.options.SaveCheckpoint; save != nil {
+		save(g.takeCheckpoint())
+	}
 	for _, s := range g.streams {
 		s.close()
 	}
@@ -167,8 +200,8 @@ func (g *Gateway) Close() {
 }
 
 func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
-	if s.source != nil {
-		s.source.readBacklog(now) // what has already arrived is policed under the old settings
+	for _, input := range s.appendInputs(nil) {
+		input.readBacklog(now) // what has already arrived is policed under the old settings
 	}
 	s.info = StreamInfo{
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
@@ -184,21 +217,35 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 		}
 		s.source.configure(now, entry.Input)
 	}
+	s.configureBackup(now, entry)
+	s.configureSelector(now, entry)
 	if entry.Output != nil {
-		s.info.Mode = entry.Output.Mode
 		if s.receiver == nil {
 			s.receiver = newReceiver(s)
 		}
-		s.receiver.configure(now, entry.Output)
+		s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
+		s.receiver.configure(now, entry.Output, entry.Partner)
+	}
+}
+
+func (s *stream) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
+	if entry.BackupInput != nil {
+		if s.backup == nil {
+			s.backup = newSource(s, entry.MTU)
+		}
+		s.backup.configure(now, entry.BackupInput)
+	} else if s.backup != nil {
+		s.backup.input.close()
+		s.backup = nil
 	}
 }
 
 // remove stops the stream at once. It has no status afterwards, so only the log can count what it discards.
 func (s *stream) remove(now monotime.Time) {
 	var discardCount int
-	if s.source != nil {
-		s.source.readBacklog(now)
-		discardCount = s.source.held.discard(0)
+	for _, input := range s.appendInputs(nil) {
+		input.readBacklog(now)
+		discardCount += input.held.discard(0)
 	}
 	if s.receiver != nil {
 		discardCount = s.receiver.playout.Len()
@@ -210,11 +257,11 @@ func (s *stream) remove(now monotime.Time) {
 }
 
 func (s *stream) close() {
-	if s.source != nil {
-		s.source.input.close()
+	for _, source := range s.appendInputs(nil) {
+		source.input.close()
 	}
 	if s.receiver != nil {
 		s.receiver.close()
 	}
-	s.source, s.receiver = nil, nil
+	s.source, s.backup, s.selector, s.receiver = nil, nil, nil, nil
 }

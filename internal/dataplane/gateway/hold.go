@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -30,7 +31,9 @@ const (
 // after the Apply that makes the table current.
 func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 	wasHeld := g.isHeld
-	g.isHeld = isHeld
+	if g.isHeld = isHeld; !isHeld {
+		g.unheldAt = now
+	}
 	if wasHeld && !isHeld {
 		for _, s := range g.streams {
 			if s.receiver != nil {
@@ -95,6 +98,12 @@ func (s *source) releaseHeld() {
 	}
 }
 
+// heldRecord describes a packet that a receiver holds, or a discontinuity if it has no payload.
+type heldRecord struct {
+	position      streampos.Position
+	discontinuity forwarding.Discontinuity
+}
+
 func (r *receiver) releaseHeld(now monotime.Time) {
 	// This step opens the outputs that were added during the hold, so that they miss nothing.
 	r.onlyFlushes = false
@@ -104,13 +113,14 @@ func (r *receiver) releaseHeld(now monotime.Time) {
 		// The dropped records may have included a restart of the source.
 		r.held.hasGap = false
 		r.playout.ResetClock()
-		r.Skip(now, forwarding.Discontinuity{Reason: forwarding.ReasonLost})
+		oldest, _ := r.held.Peek()
+		r.skipTo(now, oldest.position, forwarding.Discontinuity{Reason: forwarding.ReasonLost})
 	}
 	for r.held.Len() > 0 {
-		if discontinuity, payload := r.held.Pop(); len(payload) > 0 {
-			r.Deliver(now, payload)
+		if record, payload := r.held.Pop(); len(payload) > 0 {
+			r.unpack(now, record.position, payload)
 		} else {
-			r.Skip(now, discontinuity)
+			r.skipTo(now, record.position, record.discontinuity)
 		}
 	}
 }

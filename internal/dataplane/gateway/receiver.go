@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // endpointPrefetchSize is how much of an Input or Output a message is expected to touch.
@@ -20,7 +21,13 @@ const endpointPrefetchSize = 2 * prefetch.LineSize
 // implements forwarding.Sink and framing.Handler.
 type receiver struct {
 	// The fields before stream are those that each packet touches.
-	gateway *Gateway
+	gateway   *Gateway
+	forwarder *forwarding.Stream
+	// position is the start of the next packet, or the record that the outputs are getting.
+	position streampos.Position
+	change   sourceChange
+	// site is set if the stream has outputs of a site with two gateways.
+	site *siteOutputs
 	// isActive is set while the receiver is among the gateway's activeReceivers.
 	isActive bool
 	// onlyFlushes is set while a step has no playout to release and no output to open.
@@ -47,14 +54,13 @@ type receiver struct {
 	// These are the totals at the latest measurement.
 	outputDropCount, loggedDiscontinuityCount uint64
 
-	// An empty record of held stands for its discontinuity, and any other for a packet.
-	held    holdQueue[forwarding.Discontinuity]
+	held    holdQueue[heldRecord]
 	playout playout.Buffer
 	batch   [][]byte
 }
 
 func newReceiver(owner *stream) *receiver {
-	r := &receiver{stream: owner, gateway: owner.gateway}
+	r := &receiver{stream: owner, gateway: owner.gateway, forwarder: owner.forwarder}
 	if owner.gateway.options.Drivers[endpoint.SchemeNative] != nil {
 		r.directOutputs = []*binding[Output]{{address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput}}
 	}
@@ -62,12 +68,14 @@ func newReceiver(owner *stream) *receiver {
 	return r
 }
 
-func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output) {
+func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
 	r.setOutputs(entry.URLs)
 	info := &r.stream.info
 	r.playout.Configure(playout.Config{
 		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
 	})
+	r.restoreCheckpoint(now)
+	r.configureSite(now, entry.SiteURLs, partner)
 	if r.stream.isDeleted {
 		r.startDrain(now)
 	} else {
@@ -78,17 +86,9 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output) {
 }
 
 func (r *receiver) setOutputs(urls []string) {
-	closeIfRemoved := func(output *binding[Output]) bool {
-		isRemoved := output.address.Scheme != endpoint.SchemeNative && !slices.Contains(urls, output.url)
-		if isRemoved {
-			output.close()
-		}
-		return isRemoved
-	}
-	r.timedOutputs = slices.DeleteFunc(r.timedOutputs, closeIfRemoved)
-	r.directOutputs = slices.DeleteFunc(r.directOutputs, closeIfRemoved)
+	r.timedOutputs, r.directOutputs = closeRemovedOutputs(r.timedOutputs, urls), closeRemovedOutputs(r.directOutputs, urls)
 	for _, url := range urls {
-		if !slices.ContainsFunc(r.listOutputs(), func(output *binding[Output]) bool { return output.url == url }) {
+		if !hasOutput(r.timedOutputs, url) && !hasOutput(r.directOutputs, url) {
 			r.addOutput(newOutputBinding(url))
 		}
 	}
@@ -113,6 +113,9 @@ func (r *receiver) addOutput(output *binding[Output]) {
 }
 
 func (r *receiver) listOutputs() []*binding[Output] {
+	if r.site != nil {
+		return slices.Concat(r.site.outputs, r.timedOutputs, r.directOutputs)
+	}
 	return slices.Concat(r.timedOutputs, r.directOutputs)
 }
 
@@ -129,26 +132,47 @@ func (r *receiver) Prefetch() {
 	}
 }
 
+func (r *receiver) getEnginePosition() streampos.Position {
+	id := r.forwarder.GetOutputID()
+	return streampos.New(uint32(id.Epoch), id.Sequence)
+}
+
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
 	if r.gateway.isHeld {
-		r.held.add(&r.stream.info, forwarding.Discontinuity{}, payload)
-		return
+		r.held.add(&r.stream.info, heldRecord{position: r.getEnginePosition()}, payload)
+	} else {
+		r.unpack(now, r.getEnginePosition(), payload)
 	}
+}
+
+func (r *receiver) unpack(now monotime.Time, position streampos.Position, payload []byte) {
 	r.activate()
+	r.position = position
 	if r.unpackErr = r.unpacker.Unpack(now, payload, r); r.unpackErr != nil {
 		r.notifyOutputs(now, EventLoss)
 	}
+	r.position = streampos.New(position.Epoch, position.GetSequence()+1)
 }
 
 // Skip implements forwarding.Sink.
 func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuity) {
 	if r.gateway.isHeld {
-		r.held.add(&r.stream.info, discontinuity, nil)
-		return
+		r.held.add(&r.stream.info, heldRecord{position: r.getEnginePosition(), discontinuity: discontinuity}, nil)
+	} else {
+		r.skipTo(now, r.getEnginePosition(), discontinuity)
 	}
+}
+
+func (r *receiver) skipTo(now monotime.Time, position streampos.Position, discontinuity forwarding.Discontinuity) {
 	r.activate()
+	if r.position = position; r.site != nil && (discontinuity.Reason == forwarding.ReasonJoined || discontinuity.Reason == forwarding.ReasonLost) {
+		r.site.recordGap(position)
+	}
 	switch discontinuity.Reason {
+	case forwarding.ReasonNewTerm:
+		r.unpacker.Reset()
+		r.change.isPending = true
 	case forwarding.ReasonNewEpoch:
 		r.playout.ResetClock()
 		r.notifyOutputs(now, EventSourceRestart)
@@ -161,29 +185,46 @@ func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuit
 
 // HandleMessage implements framing.Handler.
 func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
+	if r.completeSourceChange(now, false); !r.filterReplay(now, message) {
+		return
+	}
+	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
 	r.maxGap = max(r.maxGap, r.delivered.record(now, len(message)))
 	r.drain.hasEndSignal = false
-	if len(r.timedOutputs) > 0 {
-		r.playoutDrops.record(!r.playout.Push(now, ingest, message))
+	if r.site != nil {
+		r.site.recordArrival(r.position)
+	}
+	if r.hasPlayout() {
+		r.playoutDrops.record(!r.playout.Push(now, ingest, r.position, message))
 	}
 	for _, output := range r.openOutputs {
 		output.Write(now, message)
 	}
+	r.position = r.position.SelectRecord(0)
 }
+
+func (r *receiver) hasPlayout() bool { return len(r.timedOutputs) > 0 || r.site != nil }
 
 // HandleSignal implements framing.Handler. It ignores a signal that it does not know.
 func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
+	r.completeSourceChange(now, signal == framing.SignalReplayStarted)
+	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
 	switch signal {
+	case framing.SignalSourceSwitched:
+		r.notifySourceSwitch(now)
 	case framing.SignalSenderFinished:
 		r.delivered.isActive = false
 		r.notifyOutputs(now, EventEnd)
 	case framing.SignalSenderAborted:
 		r.notifyOutputs(now, EventSenderAbort)
 	case framing.SignalInputLoss:
-		r.notifyOutputs(now, EventInputLoss)
+		if r.change.replayEnd == 0 { // the first new message shows whether a replay lacks any
+			r.notifyOutputs(now, EventInputLoss)
+		}
 	case framing.SignalStreamEnded:
 		r.drain.hasEndSignal = true
 	}
+	r.position = r.position.SelectRecord(0)
 }
 
 func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
@@ -207,6 +248,9 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 	if r.gateway.canPlay(now) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
 	}
+	if r.site != nil {
+		deadline = min(deadline, r.site.step(now, r.batch, r.playout.ListReleasedPositions()))
+	}
 	for _, output := range r.timedOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, r.batch))
 	}
@@ -214,13 +258,16 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 		deadline = min(deadline, r.writeBatch(now, output, nil))
 	}
 	deadline = min(deadline, r.closeIfDrained(now))
-	r.onlyFlushes = deadline == monotime.Never && len(r.timedOutputs) == 0
+	r.onlyFlushes = deadline == monotime.Never && !r.hasPlayout()
 	r.collectOpenOutputs()
 	return deadline
 }
 
 func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], batch [][]byte) (retryAt monotime.Time) {
 	retryAt = output.ensureOpen(now, r.stream)
+	if output.backlog != nil {
+		batch, retryAt = r.serveBacklog(now, output, batch), min(retryAt, now.Add(pendingRetryInterval))
+	}
 	if !output.isOpen {
 		output.dropCount += uint64(len(batch))
 		return retryAt

@@ -40,6 +40,12 @@ type source struct {
 	offered     meter
 	held        holdQueue[inputRecord]
 	delay       inputDelay
+	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
+	clockOffset framing.Timestamp
+	// signal and the count of the messages that cannot be merged are for a stream with two inputs.
+	signal        signalMonitor
+	mismatchCount uint64
+	mismatchedAt  monotime.Time
 
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
@@ -147,6 +153,9 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
+	if s.stream.selector != nil {
+		s.signal.record(arrival)
+	}
 	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
@@ -191,7 +200,15 @@ func (s *source) EndTransmission(isComplete bool) {
 }
 
 func (s *source) packRecord(record inputRecord, message []byte) {
-	if ingest := framing.NewTimestamp(record.arrival); record.signal == 0 {
+	if selector := s.stream.selector; selector != nil {
+		selector.acceptRecord(s, record, message)
+	} else {
+		s.appendRecord(record, message)
+	}
+}
+
+func (s *source) appendRecord(record inputRecord, message []byte) {
+	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
 		s.packer.Append(s.now, ingest, message)
 	} else {
 		s.packer.AppendSignal(s.now, ingest, record.signal)

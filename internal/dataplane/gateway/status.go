@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -24,6 +25,10 @@ func (s *source) measure(now monotime.Time) api.InputStatus {
 		s.input.handle.FillStatus(&status)
 	} else if s.input.openErr != nil {
 		status.State, status.Error = api.EndpointFailed, s.input.openErr.Error()
+	}
+	status.IsStandby = s.stream.selector != nil && s.stream.selector.isStandby(s)
+	if status.RejectedCount += s.mismatchCount; s.mismatchedAt != 0 && now.Sub(s.mismatchedAt) < dropWarningTime {
+		status.Warning = "source_mode is merge, but the two inputs are not RTP with the same SSRC"
 	}
 	s.reportExcess(now, &status)
 	return status
@@ -59,11 +64,12 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 	}
 	failure := r.unpackErr
 	var outputDropCount uint64
-	for index, output := range r.listOutputs() {
+	for _, output := range r.listOutputs() {
 		failure = cmp.Or(failure, output.openErr)
 		outputStatus := measureOutput(output)
 		outputDropCount += outputStatus.DropCount
-		if index < len(r.timedOutputs) {
+		outputStatus.IsStandby = r.site != nil && !r.site.isSending && slices.Contains(r.site.outputs, output)
+		if !slices.Contains(r.directOutputs, output) {
 			outputStatus.DropCount += r.playout.Counters().DropCount
 		}
 		// Every receiver has a native output. It is listed only when it has been used.

@@ -20,12 +20,10 @@ const (
 	FrameSegmentAck
 	FramePosition
 	FrameSynchronized
+	FrameRouted
 )
 
 const frameHeaderSize = 3
-
-// Epoch distinguishes the starts of a stream's source. Zero means none.
-type Epoch uint32
 
 // minFrameSizes includes the frame header. It is zero for a type that this version does not know.
 var minFrameSizes = [1 << 8]uint8{
@@ -37,6 +35,7 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameExpired:       packetIDEnd,
 	FramePosition:      positionSize,
 	FrameSynchronized:  packetIDEnd,
+	FrameRouted:        routedHeaderSize,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

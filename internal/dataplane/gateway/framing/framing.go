@@ -53,6 +53,10 @@ const (
 	SignalInputLoss
 	// SignalStreamEnded follows the last message of a deleted stream.
 	SignalStreamEnded
+	// SignalSourceSwitched precedes the first message from the source gateway's other input.
+	SignalSourceSwitched
+	// SignalReplayStarted opens an epoch that continues the previous one's RTP flow and clock, and repeats its end.
+	SignalReplayStarted
 )
 
 // Timestamp is the source gateway's monotonic clock in microseconds. It wraps every 71 minutes.

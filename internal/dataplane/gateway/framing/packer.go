@@ -98,6 +98,17 @@ func (p *Packer) Flush(now monotime.Time) monotime.Time {
 	return monotime.Never
 }
 
+// GetHoldTime returns for how long the open packet has waited.
+func (p *Packer) GetHoldTime(now monotime.Time) time.Duration {
+	if len(p.packet) == 0 {
+		return 0
+	}
+	return now.Sub(p.openedAt)
+}
+
+// Reset discards the open packet.
+func (p *Packer) Reset() { p.packet = p.packet[:0] }
+
 // getFreeSize returns the size of the largest record that the open packet can take.
 func (p *Packer) getFreeSize() int { return cap(p.packet) - len(p.packet) - recordHeaderSize }
 

@@ -22,7 +22,19 @@ type Handler interface {
 // Unpacker turns consecutive packets back into messages. The zero value is ready to use.
 type Unpacker struct {
 	// fragments holds the start of a split message, and is empty between messages.
-	fragments []byte
+	fragments    []byte
+	recordNumber int
+}
+
+// GetRecordNumber tells a Handler which record of the packet it has, counted from 1.
+func (u *Unpacker) GetRecordNumber() int { return u.recordNumber }
+
+// GetFragments returns the start of an incomplete message, which is valid until the next Unpack.
+func (u *Unpacker) GetFragments() []byte { return u.fragments }
+
+// SetFragments continues from another Unpacker's GetFragments.
+func (u *Unpacker) SetFragments(fragments []byte) {
+	u.fragments = append(u.fragments[:0], fragments...)
 }
 
 // Reset discards an incomplete message. Call it when the next packet does not
@@ -38,7 +50,9 @@ func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) err
 		return fmt.Errorf("the source gateway sends message format version %d, this gateway supports version %d", packet[0], version)
 	}
 	base := Timestamp(binary.BigEndian.Uint32(packet[1:]))
+	u.recordNumber = 0
 	for rest := packet[packetHeaderSize:]; len(rest) > 0; {
+		u.recordNumber++
 		if len(rest) < recordHeaderSize {
 			return errTruncated
 		}

@@ -18,10 +18,10 @@ import (
 func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []gateway.Event) {
 	t.Helper()
 	for batch := must.Get(subscriber.TakeBatch(t.Context())); batch.Len() > 0; {
-		if event, message := batch.Pop(); len(message) > 0 {
+		if record, message := batch.Pop(); len(message) > 0 {
 			messages = append(messages, string(message))
 		} else {
-			events = append(events, event)
+			events = append(events, record.Event)
 		}
 	}
 	return messages, events

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -26,7 +27,13 @@ const (
 )
 
 // Batch holds what a Subscriber has not yet handled. An empty message stands for its event.
-type Batch = messagequeue.Queue[gateway.Event]
+type Batch = messagequeue.Queue[Record]
+
+// Record describes one element of a Batch. Position is that of gateway.StreamInfo.
+type Record struct {
+	Event    gateway.Event
+	Position streampos.Position
+}
 
 // Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
 // own bounded queue, so a slow one affects no other.
@@ -93,6 +100,10 @@ func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
 
 func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
 	o.needsFlush = true
+	record := Record{Event: event}
+	if o.stream.Position != nil {
+		record.Position = *o.stream.Position
+	}
 	maxSize := max(o.stream.ComputeQueueLimit(maxLag), minQueueSize)
 	if len(message) == 0 {
 		maxSize *= 2 // a slow subscriber still learns that the sender has finished
@@ -101,18 +112,18 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 	defer o.mutex.Unlock()
 	for _, subscriber := range o.subscribers {
 		if !subscriber.hasStarted && now.Sub(o.lastWriteAt) < idleTimeout {
-			subscriber.pending.Push(gateway.EventJoin, nil)
+			subscriber.pending.Push(Record{Event: gateway.EventJoin}, nil)
 		}
 		subscriber.hasStarted = true
 		if subscriber.pending.Size() < maxSize {
-			subscriber.pending.Push(event, message)
+			subscriber.pending.Push(record, message)
 			subscriber.hasOverflowed = false
 			continue
 		}
 		o.dropCount++
 		if !subscriber.hasOverflowed {
 			subscriber.hasOverflowed = true
-			subscriber.pending.Push(gateway.EventOverflow, nil)
+			subscriber.pending.Push(Record{Event: gateway.EventOverflow}, nil)
 		}
 	}
 }

@@ -2,6 +2,8 @@
 // without an allocation for each message.
 package messagequeue
 
+import "iter"
+
 const (
 	// chunkSize exceeds the largest message.
 	chunkSize = 64 << 10
@@ -68,6 +70,19 @@ func (q *Queue[T]) Pop() (T, []byte) {
 		q.removeChunk()
 	}
 	return metadata, message
+}
+
+// All yields the messages from the oldest. The queue must not change meanwhile.
+func (q *Queue[T]) All() iter.Seq2[T, []byte] {
+	return func(yield func(T, []byte) bool) {
+		for current := q.head; current != nil; current = current.next {
+			for _, stored := range current.entries[current.headIndex:] {
+				if !yield(stored.metadata, current.data[stored.start:stored.end:stored.end]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (q *Queue[T]) appendChunk() {

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/native"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -30,6 +31,7 @@ var errClientClosed = errors.New("the client closed the connection")
 var discontinuityReasons = map[gateway.Event]api.DiscontinuityReason{
 	gateway.EventLoss:          api.DiscontinuityLoss,
 	gateway.EventSourceRestart: api.DiscontinuitySourceRestart,
+	gateway.EventSourceSwitch:  api.DiscontinuitySourceSwitch,
 	gateway.EventSenderAbort:   api.DiscontinuitySenderAbort,
 	gateway.EventInputLoss:     api.DiscontinuityInputLoss,
 	gateway.EventJoin:          api.DiscontinuityJoin,
@@ -45,6 +47,9 @@ type connection struct {
 	// writerMutex serializes sendFrame, which two goroutines of a sender's connection call.
 	writerMutex sync.Mutex
 	writer      *native.Writer
+	// sendsPositions is set for a receiver that has asked for native.FramePosition.
+	sendsPositions bool
+	positionBuffer [streampos.Size]byte
 }
 
 // serveConnection completes the upgrade, calls serve, and tells the client its error.
@@ -144,13 +149,18 @@ func (c *connection) writeMessages(subscriber *handoff.Subscriber) error {
 	return c.ctx.Err()
 }
 
-func (c *connection) writeRecord(event gateway.Event, message []byte) error {
+func (c *connection) writeRecord(record handoff.Record, message []byte) error {
+	if c.sendsPositions && record.Position.IsRecord() {
+		if err := c.writer.WriteFrame(native.FramePosition, record.Position.Append(c.positionBuffer[:0])); err != nil {
+			return err
+		}
+	}
 	switch {
 	case len(message) > 0:
 		return c.writer.WriteFrame(native.FrameMessage, message)
-	case event == gateway.EventEnd:
+	case record.Event == gateway.EventEnd:
 		return c.writer.WriteFrame(native.FrameEnd, nil)
 	default:
-		return c.writer.WriteFrame(native.FrameDiscontinuity, []byte(discontinuityReasons[event]))
+		return c.writer.WriteFrame(native.FrameDiscontinuity, []byte(discontinuityReasons[record.Event]))
 	}
 }

@@ -70,5 +70,8 @@ func (o *output) serveClient(response http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer subscriber.Release()
-	return serveConnection(response, request, func(client *connection) error { return client.writeMessages(subscriber) })
+	return serveConnection(response, request, func(client *connection) error {
+		client.sendsPositions = request.Header.Get(native.PositionHeader) != ""
+		return client.writeMessages(subscriber)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -46,7 +47,8 @@ type Counters struct {
 }
 
 type timing struct {
-	clock *sourceClock
+	clock    *sourceClock
+	position streampos.Position
 	// ingestedAt is on the source's clock.
 	ingestedAt, arrivedAt monotime.Time
 	// minSpacing is the message's duration at the pacer's peak rate. It is fixed on arrival, so a later change of rate does not affect it.
@@ -62,8 +64,9 @@ type Buffer struct {
 	clock        *sourceClock
 	pacer        pacer
 	// released is the timing of the latest message that left the buffer.
-	released timing
-	counters Counters
+	released          timing
+	counters          Counters
+	releasedPositions []streampos.Position
 }
 
 // Configure sets or changes the stream's parameters. The size limit never falls, because
@@ -87,7 +90,7 @@ func (b *Buffer) Counters() Counters { return b.counters }
 func (b *Buffer) Len() int { return b.queue.Len() }
 
 // Push stores a copy of a message that arrives now. It returns false if the buffer is full.
-func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byte) bool {
+func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, position streampos.Position, message []byte) bool {
 	if b.queue.Size() >= b.capacity {
 		b.counters.DropCount++
 		return false
@@ -95,7 +98,10 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byt
 	if b.clock == nil {
 		b.clock = &sourceClock{}
 	}
-	entry := timing{clock: b.clock, ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message))}
+	entry := timing{
+		clock: b.clock, position: position,
+		ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message)),
+	}
 	if b.config.Latency > 0 && b.computePlayoutTime(entry) < now {
 		b.counters.LateCount++
 	}
@@ -106,6 +112,7 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, message []byt
 // Release appends the messages that are due to batch. They are valid until the
 // next Push. It also returns when the next message is due, or monotime.Never.
 func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.Time) {
+	b.releasedPositions = b.releasedPositions[:0]
 	for b.queue.Len() > 0 {
 		entry, message := b.queue.Peek()
 		var spacing time.Duration
@@ -120,9 +127,22 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 		b.queue.Pop()
 		b.pacer.recordRelease(now, pacedAt)
 		b.released, entry.clock.isLocked = entry, true
-		batch = append(batch, message)
+		batch, b.releasedPositions = append(batch, message), append(b.releasedPositions, entry.position)
 	}
 	return batch, monotime.Never
+}
+
+// ListReleasedPositions returns the positions of the messages that the latest Release appended.
+func (b *Buffer) ListReleasedPositions() []streampos.Position { return b.releasedPositions }
+
+// DiscardWhile drops the oldest messages for as long as isObsolete holds.
+func (b *Buffer) DiscardWhile(isObsolete func(position streampos.Position, arrival monotime.Time) bool) {
+	for b.queue.Len() > 0 {
+		if entry, _ := b.queue.Peek(); !isObsolete(entry.position, entry.arrivedAt) {
+			return
+		}
+		b.queue.Pop()
+	}
 }
 
 // computePlayoutTime limits the wait to twice the latency, whatever the timestamp says.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s scenario) run(buffer *Buffer) (latencies []time.Duration) {
 			sourceTime += s.getClockError(ingest)
 		}
 		releaseUntil(arrival)
-		buffer.Push(now, framing.NewTimestamp(monotime.Time(sourceTime)), message)
+		buffer.Push(now, framing.NewTimestamp(monotime.Time(sourceTime)), streampos.Position{}, message)
 	}
 	releaseUntil(monotime.Never)
 	return latencies
@@ -127,9 +128,9 @@ func TestBacklogIsReleasedAtCatchUpSpeed(t *testing.T) {
 func TestStoredMessagesKeepTheirTimesAcrossSourceRestart(t *testing.T) {
 	var buffer Buffer
 	buffer.Configure(Config{Latency: latency, RateBps: 8e6})
-	buffer.Push(startTime, 5_000_000, []byte("old"))
+	buffer.Push(startTime, 5_000_000, streampos.Position{}, []byte("old"))
 	buffer.ResetClock()
-	buffer.Push(startTime.Add(100*time.Millisecond), 900_000_000, []byte("new"))
+	buffer.Push(startTime.Add(100*time.Millisecond), 900_000_000, streampos.Position{}, []byte("new"))
 	for _, expected := range []monotime.Time{startTime.Add(latency), startTime.Add(100*time.Millisecond + latency)} {
 		_, dueAt := buffer.Release(expected-1, nil)
 		if batch, _ := buffer.Release(expected, nil); dueAt != expected || len(batch) != 1 {
@@ -142,7 +143,7 @@ func TestBufferIsBounded(t *testing.T) {
 	var buffer Buffer
 	buffer.Configure(Config{Latency: latency, RateBps: 1e5})
 	for range 100 {
-		buffer.Push(startTime, 0, make([]byte, 60000))
+		buffer.Push(startTime, 0, streampos.Position{}, make([]byte, 60000))
 	}
 	if size := buffer.queue.Size(); size > 5e6 || buffer.Counters().DropCount != uint64(100-buffer.queue.Len()) {
 		t.Errorf("the buffer holds %d bytes, counters are %+v", size, buffer.Counters())

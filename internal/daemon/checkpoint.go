@@ -1,0 +1,79 @@
+package daemon
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+const (
+	checkpointFileName = "playout.gob"
+	// checkpointTimeout bounds how long a stalled disk delays a gateway's start or exit.
+	checkpointTimeout = time.Second
+)
+
+// checkpointFile carries a gateway's playout buffers from one process to the next.
+type checkpointFile struct {
+	path   string
+	logger *slog.Logger
+}
+
+// storedCheckpoint dates a checkpoint by the wall clock, which two processes share.
+type storedCheckpoint struct {
+	TakenAt time.Time
+	Streams []gateway.StreamCheckpoint
+}
+
+// save does not sync the file, because a checkpoint is obsolete before a host can reboot.
+func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
+	if len(checkpoint.Streams) == 0 {
+		return
+	}
+	stored := storedCheckpoint{TakenAt: time.Now().Add(checkpoint.TakenAt.Sub(monotime.Now())), Streams: checkpoint.Streams}
+	f.runWithTimeout("cannot save the playout buffers", func() error {
+		file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		}
+		return errors.Join(gob.NewEncoder(file).Encode(stored), file.Close())
+	})
+}
+
+// load also deletes the file, so that no message is played out twice.
+func (f checkpointFile) load() gateway.Checkpoint {
+	var stored storedCheckpoint
+	isLoaded := f.runWithTimeout("cannot load the playout buffers", func() error {
+		file, err := os.Open(f.path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.Remove(f.path), gob.NewDecoder(file).Decode(&stored), file.Close())
+	})
+	if !isLoaded {
+		return gateway.Checkpoint{}
+	}
+	return gateway.Checkpoint{TakenAt: monotime.Now().Add(time.Until(stored.TakenAt)), Streams: stored.Streams}
+}
+
+// runWithTimeout reports whether access has succeeded. It logs any failure but a missing file.
+func (f checkpointFile) runWithTimeout(failureMessage string, access func() error) bool {
+	result := make(chan error, 1)
+	go func() { result <- access() }()
+	var err error
+	select {
+	case err = <-result:
+	case <-time.After(checkpointTimeout):
+		err = fmt.Errorf("the disk has not answered in %v", checkpointTimeout)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.logger.Warn(failureMessage, "path", f.path, "error", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// contribution is either end of the flow that carries a merged stream's backup input to the
+// source gateway. There it implements forwarding.Sink and framing.Handler.
+type contribution struct {
+	merge *mergePoint
+	// packer is set at the backup source.
+	packer    *framing.Packer
+	forwarder *forwarding.Stream
+
+	unpacker framing.Unpacker
+	signal   signalMonitor
+	// received holds messages and their arrivals until the next step, because a Sink must not publish.
+	received holdQueue[monotime.Time]
+}
+
+func (c *contribution) configure(merge *mergePoint, mtu int) {
+	owner := merge.selector.stream
+	if forwarder := owner.gateway.engine.FindContribution(owner.info.Number); c.merge == nil || forwarder != c.forwarder {
+		*c = contribution{merge: merge, forwarder: forwarder}
+	}
+	switch {
+	case c.forwarder == nil:
+	case owner.source != nil:
+		c.forwarder.SetSink(c)
+	case c.packer == nil:
+		c.packer = framing.NewPacker(c.forwarder, mtu, owner.info.RateBps)
+	default:
+		c.packer.SetRate(owner.info.RateBps)
+	}
+}
+
+func (c *contribution) send(now monotime.Time, message []byte) {
+	if c.packer != nil {
+		c.packer.Append(now, framing.NewTimestamp(now), message)
+	}
+}
+
+func (c *contribution) step(now monotime.Time) monotime.Time {
+	for c.received.Len() > 0 {
+		if arrival, message := c.received.Pop(); !c.merge.selector.stream.isDeleted && !c.merge.acceptPacket(now, arrival, message) {
+			c.merge.selector.local.mismatchedAt = now
+		}
+	}
+	if c.packer == nil {
+		return monotime.Never
+	}
+	return c.packer.Flush(now)
+}
+
+// Prefetch implements forwarding.Sink.
+func (*contribution) Prefetch() {}
+
+// Deliver implements forwarding.Sink.
+func (c *contribution) Deliver(now monotime.Time, payload []byte) {
+	if c.unpacker.Unpack(now, payload, c) != nil {
+		c.unpacker.Reset()
+	}
+}
+
+// Skip implements forwarding.Sink. The merger finds the missing packets by their sequence numbers.
+func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacker.Reset() }
+
+// HandleMessage implements framing.Handler.
+func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
+	c.signal.record(now)
+	c.received.add(&c.merge.selector.stream.info, now, message)
+}
+
+// HandleSignal implements framing.Handler.
+func (*contribution) HandleSignal(monotime.Time, framing.Signal) {}

@@ -1,0 +1,37 @@
+package playout
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// SavedMessage is a message that one process leaves to the next.
+type SavedMessage struct {
+	// DueIn is its playout time, relative to when it was saved.
+	DueIn    time.Duration
+	Position streampos.Position
+	Data     []byte
+}
+
+// TakeMessages empties the buffer. The result is valid until the next Push.
+func (b *Buffer) TakeMessages(now monotime.Time) []SavedMessage {
+	saved := make([]SavedMessage, 0, b.queue.Len())
+	for b.queue.Len() > 0 {
+		entry, message := b.queue.Pop()
+		saved = append(saved, SavedMessage{DueIn: b.computePlayoutTime(entry).Sub(now), Position: entry.position, Data: message})
+	}
+	return saved
+}
+
+// RestoreMessages stores what TakeMessages returned at savedAt. Those that are overdue leave as a paced backlog.
+func (b *Buffer) RestoreMessages(now, savedAt monotime.Time, messages []SavedMessage) {
+	localClock := &sourceClock{}
+	for _, saved := range messages {
+		b.queue.Push(timing{
+			clock: localClock, position: saved.Position,
+			ingestedAt: savedAt.Add(saved.DueIn - b.config.Latency), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(saved.Data)),
+		}, saved.Data)
+	}
+}

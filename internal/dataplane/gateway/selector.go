@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// waitToRestoreTime is how long the source of a merged stream stays the standby after it has lost the lease.
+const waitToRestoreTime = 3 * time.Second
+
+// selector combines the two inputs of a stream that has a backup input.
+//
+// If they are at two gateways, each has a selector, and the holder of their lease originates the
+// stream. Its epoch carries the lease's term, and every node follows the highest term, so all
+// receivers get the same input. The other gateway forwards the stream like a relay.
+type selector struct {
+	stream *stream
+	entry  nodeapi.SourceSelection
+	// local is the input whose packer publishes the stream, and selected the one that a switched stream uses.
+	local, selected *source
+	// lease is nil if both inputs are at this gateway, and merge is nil for a switched stream.
+	lease *streamLease
+	merge *mergePoint
+	// publishedTerm is the latest term in which this gateway originated the stream, until stoppedAt.
+	publishedTerm uint32
+	stoppedAt     monotime.Time
+	// followedRevision is the latest manual selection that has taken effect.
+	followedRevision uint64
+}
+
+func (s *stream) configureSelector(now monotime.Time, entry *nodeapi.Stream) {
+	local := cmp.Or(s.source, s.backup)
+	if s.selector != nil && s.backup == nil {
+		s.selector.selectInput(s.selector.local)
+	}
+	if entry.Selection == nil || local == nil {
+		s.selector = nil
+		return
+	}
+	if s.selector == nil || s.selector.local != local {
+		s.selector = &selector{stream: s, local: local, selected: local}
+	}
+	s.selector.configure(now, entry)
+}
+
+func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
+	s.entry = *entry.Selection
+	switch isFirst := s.stream.source != nil; {
+	case entry.Partner == nil:
+		s.lease = nil
+	case s.lease == nil || s.lease.partner.id != entry.Partner.ID:
+		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
+		if s.publishedTerm = 0; isFirst && s.stream.forwarder.IsPublishing() {
+			s.publishedTerm = s.stream.forwarder.GetEpoch().GetTerm() | 1
+		}
+		s.lease = s.stream.openLease(now, entry.Partner, isFirst, s.publishedTerm)
+	default:
+		s.lease.entry = entry.Partner
+	}
+	if s.entry.Mode != api.SourceModeMerge {
+		s.merge = nil
+		return
+	}
+	if s.merge == nil {
+		s.merge = &mergePoint{selector: s}
+	}
+	s.merge.configure(now, entry.MTU)
+}
+
+// acceptRecord takes a message or a signal of one of this gateway's inputs.
+func (s *selector) acceptRecord(from *source, record inputRecord, message []byte) {
+	s.local.now = from.now
+	switch {
+	case s.merge != nil && record.signal == 0:
+		s.merge.acceptInput(from, record.arrival, message)
+	case s.merge != nil && record.signal != framing.SignalStreamEnded:
+		// The other input may make up for what has happened to this one.
+	case from == s.selected && s.stream.forwarder.IsPublishing():
+		s.local.appendRecord(record, message)
+	}
+}
+
+// step follows the steps of the inputs.
+func (s *selector) step(now monotime.Time) monotime.Time {
+	switch {
+	case s.lease != nil:
+		s.updateLease(now)
+	case s.merge == nil && s.stream.source != nil && s.stream.backup != nil:
+		for _, input := range [...]*source{s.stream.source, s.stream.backup} {
+			if s.rankInput(now, input) > s.rankInput(now, s.selected) {
+				s.selectInput(input)
+			}
+		}
+	}
+	if s.merge != nil {
+		return min(s.merge.step(now), s.local.packer.Flush(now))
+	}
+	if s.isInUse(s.selected) && s.rankInput(now, s.selected) == rankPreferred {
+		s.followedRevision = s.entry.Revision
+	}
+	return s.local.packer.Flush(now)
+}
+
+func (s *selector) selectInput(input *source) {
+	if s.selected != input {
+		s.selected = input
+		s.local.appendRecord(inputRecord{arrival: s.local.now, signal: framing.SignalSourceSwitched}, nil)
+		s.stream.logger.Info("stream changed its input", "is_backup", input == s.stream.backup)
+	}
+}
+
+// isInUse reports whether this gateway now publishes the messages of input.
+func (s *selector) isInUse(input *source) bool {
+	return s.stream.forwarder.IsPublishing() && (s.merge != nil || input == s.selected)
+}
+
+// isStandby reports whether the receivers get nothing from input.
+func (s *selector) isStandby(input *source) bool {
+	return !s.isInUse(input) && (s.merge == nil || input != s.stream.backup)
+}
+
+func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
+	isInUse, isBackup := s.isInUse(input), input == s.stream.backup
+	hasSignal := input.signal.hasSignal(now, isInUse)
+	isPreferred := s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == isBackup
+	if s.merge != nil {
+		hasSignal = hasSignal || (isInUse && s.merge.contribution.signal.hasSignal(now, true))
+		isPreferred = !isBackup && (isInUse || now.Sub(s.stoppedAt) >= waitToRestoreTime)
+	}
+	switch {
+	case !hasSignal:
+		return rankUnready
+	case isPreferred:
+		return rankPreferred
+	}
+	return rankReady
+}
+
+// updateLease starts and stops publishing. A holder need not know that it is the only one, because no node takes a lower term.
+func (s *selector) updateLease(now monotime.Time) {
+	forwarder := s.stream.forwarder
+	if s.merge != nil {
+		s.merge.followPartner()
+	} else {
+		if s.lease.GetPartnerClaim().Progress.Offset == s.entry.Revision {
+			s.followedRevision = s.entry.Revision
+		}
+		s.lease.claim.Progress.Offset, s.lease.claim.ClockOffset = s.followedRevision, 0
+	}
+	switch {
+	case !s.stream.isDeleted:
+		s.lease.update(now, s.rankInput(now, s.local))
+	case forwarder.IsPublishing():
+		s.lease.Update(now, math.MaxUint8) // a new epoch would cut off the end of the stream
+	default:
+		s.lease.Update(now, 0)
+	}
+	switch term := s.lease.GetTerm(); {
+	case s.lease.IsHolder() && term != s.publishedTerm:
+		s.publishedTerm = term
+		s.local.packer.Reset()
+		forwarder.StartPublishing(now, term)
+		if s.merge != nil {
+			s.merge.start(now)
+		}
+		s.stream.logger.Info("gateway now originates the stream", "partner", s.lease.partner.id, "term", term)
+	case !s.lease.IsHolder() && forwarder.IsPublishing():
+		s.stoppedAt = now
+		forwarder.StopPublishing(now)
+		if s.merge != nil {
+			s.merge.stop(now)
+		}
+	}
+}

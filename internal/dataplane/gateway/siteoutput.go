@@ -1,0 +1,184 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// maxStandbyTime is how long after its playout time the standby keeps a message that the holder has not confirmed.
+const maxStandbyTime = 3 * time.Second
+
+// siteOutputs sends a stream to the outputs of a site with two gateways, while this one holds the lease.
+//
+// Both gateways play the stream out into a queue. The holder sends from its queue, and then
+// claims the position that it has reached. The standby discards up to that position, so its queue
+// starts with the first message that the holder may not have sent.
+type siteOutputs struct {
+	receiver *receiver
+	lease    *streamLease
+	outputs  []*binding[Output]
+	// queue adds no latency. It paces the backlog after a takeover.
+	queue    playout.Buffer
+	batch    [][]byte
+	timeline streampos.Timeline
+	// sentThrough is how far either gateway has sent, and missedThrough how far this one may lack messages.
+	sentThrough, missedThrough streampos.Position
+	// hasGap is set from a discontinuity at this gateway to the next message.
+	hasGap    bool
+	isSending bool
+}
+
+func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeapi.Partner) {
+	hasSite := len(urls) > 0 && entry != nil
+	if r.site != nil && (!hasSite || entry.ID != r.site.lease.partner.id) {
+		r.site.setOutputs(nil)
+		r.site = nil
+	}
+	if !hasSite {
+		return
+	}
+	if r.site == nil {
+		r.site = &siteOutputs{receiver: r, lease: r.stream.openLease(now, entry, r.gateway.engine.GetNodeID() < entry.ID, 0)}
+		if r.playout.Len() == 0 {
+			r.site.recordGap(r.position)
+		}
+	}
+	r.site.lease.entry = entry
+	r.site.setOutputs(urls)
+	r.site.queue.Configure(playout.Config{RateBps: r.stream.info.RateBps, Burst: r.stream.info.Burst, OutputCount: len(urls)})
+}
+
+func (s *siteOutputs) setOutputs(urls []string) {
+	s.outputs = closeRemovedOutputs(s.outputs, urls)
+	for _, url := range urls {
+		if !hasOutput(s.outputs, url) {
+			s.outputs = append(s.outputs, newOutputBinding(url))
+		}
+	}
+}
+
+// recordGap notes that this gateway may lack messages before position.
+func (s *siteOutputs) recordGap(position streampos.Position) {
+	s.timeline.Add(position)
+	s.missedThrough, s.hasGap = position, position.Epoch != 0
+}
+
+// recordArrival notes a message that enters the playout buffer.
+func (s *siteOutputs) recordArrival(position streampos.Position) {
+	s.timeline.Add(position)
+	if s.hasGap { // it includes a message whose first fragments were in it
+		s.missedThrough, s.hasGap = streampos.Position{Epoch: position.Epoch, Offset: position.Offset - 1}, false
+	}
+}
+
+// step takes the messages that the playout buffer has just released, and sends what this gateway must.
+func (s *siteOutputs) step(now monotime.Time, messages [][]byte, positions []streampos.Position) monotime.Time {
+	r := s.receiver
+	for index, message := range messages {
+		r.playoutDrops.record(!s.queue.Push(now, framing.NewTimestamp(now), positions[index], message))
+	}
+	s.followPartner()
+	isExclusive := s.lease.update(now, s.getRank()) && r.gateway.canPlay(now)
+	if isExclusive && !s.isSending {
+		s.startSending(now)
+	} else if s.isSending && !s.lease.IsHolder() {
+		s.stopSending()
+	}
+	s.discardSent(now)
+
+	deadline := monotime.Never
+	if s.batch = s.batch[:0]; isExclusive {
+		s.batch, deadline = s.queue.Release(now, s.batch)
+		s.recordProgress()
+	}
+	for _, output := range s.outputs {
+		// An SRT peer connects to one gateway only, so the standby opens just the connectionless outputs.
+		if s.isSending || output.address.Scheme != endpoint.SchemeSRT {
+			deadline = min(deadline, r.writeBatch(now, output, s.batch))
+		}
+	}
+	s.lease.claim.Progress = s.sentThrough
+	return deadline
+}
+
+// followPartner adopts the partner's progress if that is later. The standby assumes so for an epoch that it has not seen.
+func (s *siteOutputs) followPartner() {
+	claimed := s.lease.GetPartnerClaim().Progress
+	if s.timeline.Covers(claimed, s.sentThrough) || (!s.isSending && !s.timeline.Covers(s.sentThrough, claimed)) {
+		s.sentThrough = claimed
+	}
+}
+
+func (s *siteOutputs) recordProgress() {
+	if positions := s.queue.ListReleasedPositions(); len(positions) > 0 {
+		s.sentThrough = positions[len(positions)-1]
+	}
+	// This lets a partner that joined an idle stream see that it lacks nothing.
+	if r := s.receiver; r.playout.Len()+s.queue.Len() == 0 && s.timeline.Covers(r.position, s.sentThrough) {
+		s.sentThrough = r.position
+	}
+}
+
+func (s *siteOutputs) discardSent(now monotime.Time) {
+	s.queue.DiscardWhile(func(position streampos.Position, arrival monotime.Time) bool {
+		if s.timeline.Covers(s.sentThrough, position) {
+			return true
+		}
+		isExpired := !s.isSending && now.Sub(arrival) > maxStandbyTime
+		if isExpired && !s.timeline.Covers(s.missedThrough, position) {
+			s.missedThrough = position
+		}
+		return isExpired
+	})
+}
+
+// isComplete reports whether this gateway has, or will get, every message that is yet to be sent.
+func (s *siteOutputs) isComplete() bool {
+	hasJoined := s.receiver.position.Epoch != 0 || s.sentThrough.Offset == 0
+	return hasJoined && s.timeline.Covers(s.sentThrough, s.missedThrough)
+}
+
+func (s *siteOutputs) getRank() lease.Rank {
+	switch {
+	case !s.isSending && !s.isComplete():
+		return rankUnready
+	case slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool {
+		return output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT
+	}):
+		return rankImpaired
+	}
+	return rankReady
+}
+
+func (s *siteOutputs) startSending(now monotime.Time) {
+	s.isSending = true
+	if s.sentThrough.Offset == 0 {
+		return
+	}
+	isExact := !s.lease.WasTakenOver() && s.isComplete()
+	if !isExact {
+		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
+	}
+	for _, output := range s.outputs {
+		awaitPeer(now, output)
+	}
+	s.receiver.stream.logger.Info("gateway now sends the site's outputs", "partner", s.lease.partner.id, "is_exact", isExact)
+}
+
+func (s *siteOutputs) stopSending() {
+	s.isSending = false
+	for _, output := range s.outputs {
+		if output.backlog = nil; output.address.Scheme == endpoint.SchemeSRT {
+			output.close()
+			output.openErr, output.retryAt = nil, 0
+		}
+	}
+}

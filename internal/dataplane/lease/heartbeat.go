@@ -1,0 +1,84 @@
+package lease
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// A heartbeat is the size of its header (1) and of each claim (1), the header, and the claims.
+// A later version may append fields to either.
+const (
+	headerSize = 2 + 8 + 8 + 4 + 1
+	claimSize  = 4 + 4 + 1 + 4 + streampos.Size
+
+	flagHearsDirectly = 1 << 0
+	flagNeedsClaims   = 1 << 1
+)
+
+// Heartbeat is the message between two partners.
+type Heartbeat struct {
+	Header
+	Claims []Claim
+}
+
+// Header is the part of a Heartbeat that is about the gateway.
+type Header struct {
+	// Serial numbers the sender's heartbeats, and Echo is the latest Serial that it has received.
+	Serial, Echo uint64
+	// Timestamp is the sender's clock in microseconds.
+	Timestamp uint32
+	// HearsDirectly is set while the sender gets heartbeats over the pair's link.
+	HearsDirectly bool
+	// NeedsClaims asks for a Claim for every stream.
+	NeedsClaims bool
+}
+
+// Claim is a gateway's state of one stream's lease.
+type Claim struct {
+	Stream, Term uint32
+	Rank         Rank
+	// ClockOffset and Progress are what the partner needs to continue the holder's work. This package does not interpret them.
+	ClockOffset uint32
+	Progress    streampos.Position
+}
+
+// Append appends the encoded heartbeat to buffer.
+func (h *Heartbeat) Append(buffer []byte) []byte {
+	var flags byte
+	if h.HearsDirectly {
+		flags |= flagHearsDirectly
+	}
+	if h.NeedsClaims {
+		flags |= flagNeedsClaims
+	}
+	order := binary.BigEndian
+	buffer = order.AppendUint64(order.AppendUint64(append(buffer, headerSize, claimSize), h.Serial), h.Echo)
+	buffer = append(order.AppendUint32(buffer, h.Timestamp), flags)
+	for _, claim := range h.Claims {
+		buffer = append(order.AppendUint32(order.AppendUint32(buffer, claim.Stream), claim.Term), byte(claim.Rank))
+		buffer = claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset))
+	}
+	return buffer
+}
+
+// Parse replaces h with the heartbeat in data, and reuses the memory of its Claims. It reports whether data is valid.
+func (h *Heartbeat) Parse(data []byte) bool {
+	if len(data) < headerSize || data[0] < headerSize || data[1] < claimSize || len(data) < int(data[0]) || (len(data)-int(data[0]))%int(data[1]) != 0 {
+		return false
+	}
+	order, flags := binary.BigEndian, data[22]
+	h.Header = Header{
+		Serial: order.Uint64(data[2:]), Echo: order.Uint64(data[10:]), Timestamp: order.Uint32(data[18:]),
+		HearsDirectly: flags&flagHearsDirectly != 0, NeedsClaims: flags&flagNeedsClaims != 0,
+	}
+	h.Claims = h.Claims[:0]
+	for fields := range slices.Chunk(data[data[0]:], int(data[1])) {
+		h.Claims = append(h.Claims, Claim{
+			Stream: order.Uint32(fields), Term: order.Uint32(fields[4:]), Rank: Rank(fields[8]),
+			ClockOffset: order.Uint32(fields[9:]), Progress: streampos.Parse(fields[13:]),
+		})
+	}
+	return true
+}
