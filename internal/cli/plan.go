@@ -103,6 +103,16 @@ func writeCapacityReport(output io.Writer, report capacity.Report) error {
 			bound.BackboneScale, bound.BackboneScaleWithRefusals))
 		summary.addRow("Tightest cut:", fmt.Sprintf("if %s fails, the links into %s", bound.Failure, strings.Join(bound.Relays, ", ")))
 	}
+	if delays := report.Delays; delays != nil {
+		addDelayRow := func(name string, valuesMs capacity.Distribution) {
+			summary.addRow(name, fmt.Sprintf("%.1f ms in the median stream, at most %.1f", valuesMs.Median, valuesMs.Max))
+		}
+		addDelayRow("Longest path:", delays.PathMs)
+		addDelayRow("Added by a detour:", delays.AddedByDetourMs)
+		addDelayRow("Expected gap:", delays.ExpectedGapMs)
+		addDelayRow("Guaranteed gap:", delays.PredictedGapMs)
+		summary.addRow("Standby feeds:", fmt.Sprintf("%.0f%% more traffic", 100*delays.StandbyTrafficFraction))
+	}
 	if err := summary.flush(); err != nil {
 		return err
 	}

@@ -120,7 +120,7 @@ func newStreamCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar((*string)(&flags.spec.Mode), "mode", "", "delivery `mode`: reliable (default) or best-effort")
 	cmd.Flags().BoolVar(&flags.spec.AllowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
 	cmd.Flags().Float64Var(&flags.burstMs, "burst-ms", 0, "depth of the sender's token bucket (default 1000)")
-	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default its shortest path plus 100)")
+	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default: near its shortest path)")
 	cmd.Flags().Float64Var(&flags.latencyMs, "latency-ms", 0, "playout latency; 0 releases at once (default enough to hide a failover)")
 	flags.addTo(cmd)
 	return cmd

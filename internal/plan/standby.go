@@ -6,13 +6,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-const (
-	// MaxPullTime is the longest round trip that a node should need to start its
-	// detour. The rest of a longer detour flows at all times, as a standby feed.
-	MaxPullTime = 12 * time.Millisecond
-	// pullHopTime is what each hop adds to that round trip, for the two nodes' event loops.
-	pullHopTime = 2 * time.Millisecond
-)
+// MaxPullTime is the longest round trip that a node should need to start its
+// detour. The rest of a longer detour flows at all times, as a standby feed.
+const MaxPullTime = 12 * time.Millisecond
 
 // SplitAtFeed divides a detour into the part that its node pulls after a failure, and the
 // standby feed that flows before it. It returns the round trip of the first part and the
@@ -23,7 +19,7 @@ func (d *Detour) SplitAtFeed(graph *topology.Graph) (pullTime time.Duration, fee
 		firstAllowed--
 	}
 	for offset, arc := range d.Arcs {
-		extended := pullTime + 2*graph.Arc(arc).Delay + pullHopTime
+		extended := pullTime + 2*(graph.Arc(arc).Delay+HopTime)
 		if extended > MaxPullTime && offset >= firstAllowed {
 			return pullTime, d.Arcs[offset:]
 		}

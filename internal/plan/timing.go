@@ -15,6 +15,13 @@ const (
 	nominalPacketBits = 1400 * 8
 	// maxPacketSpacing applies to slow streams, whose packets leave partly filled.
 	maxPacketSpacing = 50 * time.Millisecond
+
+	// TypicalSuspicionTime is how soon a node starts its detour on a quiet host, and
+	// MaxSuspicionTime how soon it does on any host that does not stall.
+	TypicalSuspicionTime = 8 * time.Millisecond
+	MaxSuspicionTime     = 24 * time.Millisecond
+	// HopTime is what a node's event loop adds to the delay of a datagram.
+	HopTime = time.Millisecond
 )
 
 // Timing holds the delays of a plan. All are one way.
@@ -29,6 +36,10 @@ type Timing struct {
 	MaxDelayIncrease time.Duration
 	// PredictedGap is the longest delivery gap expected from a single failure (I2).
 	PredictedGap time.Duration
+	// ExpectedGap is the longest gap from a kill, pause or cut while the standby feeds flow and the hosts are quiet.
+	ExpectedGap time.Duration
+	// MaxLatency is the longest that a packet takes to a receiver through a kill, pause or cut, without standby feeds.
+	MaxLatency time.Duration
 	// LateFailures holds the failures that start a detour whose predicted gap exceeds MaxGap. It may repeat one.
 	LateFailures []topology.FailureIndex
 }
@@ -60,7 +71,52 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 	if !p.Hitless {
 		timing.PredictedGap = max(timing.PredictedGap, DetectionTime+ComputeGapOverhead(payloadBps))
 	}
+	timing.ExpectedGap = t.computeExpectedSwitchover() + ComputePacketSpacing(payloadBps)
+	timing.MaxLatency = t.computeMaxLatency()
 	return timing
+}
+
+// computeTransitTime is the delay from the source to node on one of the trees, with the nodes' own.
+func (t *trees) computeTransitTime(tree []topology.ArcIndex, node topology.NodeIndex) (delay time.Duration) {
+	for arc := range t.walkPath(tree, node) {
+		delay += t.graph.Arc(arc).Delay + HopTime
+	}
+	return delay
+}
+
+// computeAddedTime returns how much later the stream reaches a detour's node on it. It can be negative.
+func (t *trees) computeAddedTime(detour *Detour) time.Duration {
+	return t.computeTransitTime(t.primary, detour.Origin) + detour.getTransitTime() - t.computeTransitTime(t.primary, detour.Node)
+}
+
+func (d *Detour) getTransitTime() time.Duration { return d.Delay + time.Duration(len(d.Arcs))*HopTime }
+
+func (t *trees) computeExpectedSwitchover() (longest time.Duration) {
+	for _, detour := range t.detours {
+		longest = max(longest, t.computeAddedTime(&detour).Abs())
+		if pullTime, _ := detour.SplitAtFeed(t.graph); pullTime > 0 && !t.Hitless {
+			longest = max(longest, TypicalSuspicionTime+pullTime)
+		}
+	}
+	return longest
+}
+
+func (t *trees) computeMaxLatency() (longest time.Duration) {
+	failoverTimes := make([]time.Duration, t.graph.NodeCount())
+	for _, detour := range t.detours {
+		failoverTimes[detour.Node] = max(t.computeAddedTime(&detour), MaxSuspicionTime+2*detour.getTransitTime())
+	}
+	for _, receiver := range t.ListReceivers(t.graph) {
+		primaryTime := t.computeTransitTime(t.primary, receiver)
+		if t.Hitless {
+			longest = max(longest, primaryTime, t.computeTransitTime(t.backup, receiver))
+			continue
+		}
+		for arc := range t.walkPath(t.primary, receiver) {
+			longest = max(longest, primaryTime+failoverTimes[t.graph.Arc(arc).To])
+		}
+	}
+	return longest
 }
 
 // ComputeGapOverhead returns the part of the predicted gap that is independent

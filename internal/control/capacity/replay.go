@@ -45,6 +45,8 @@ type Report struct {
 	LowerBound *LowerBound      `json:"lower_bound"`
 	Upgrades   []Upgrade        `json:"upgrades"`
 	Refusals   []RefusedRequest `json:"refusals"`
+	// Delays is nil if no stream is alive at the end.
+	Delays *Delays `json:"delays"`
 	// Streams holds the streams that are alive at the end.
 	Streams []api.Stream `json:"streams"`
 }
@@ -177,6 +179,7 @@ func dependsOnlyOnCapacity(refusal api.Refusal) bool {
 }
 
 func (r *replayer) finishReport() Report {
+	r.report.Delays = summarizeDelays(r.driver.State())
 	final := r.driver.State()
 	for _, stream := range final.ListStreams() {
 		r.report.Streams = append(r.report.Streams, final.DescribeStream(stream))

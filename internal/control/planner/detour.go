@@ -1,29 +1,5 @@
 package planner
 
-import (
-	"math"
-
-	"github.com/palomar-broadcast/treecast/internal/plan"
-)
-
-// A detour's recovery time is the part of the delivery gap that follows detection:
-// its round trip, the processing at each hop, and the packet spacing. See journal/short-detours.md.
-const (
-	preferredRecoveryMs = 56
-	hopProcessingMs     = 2.0
-	// pathHopMs is what each hop adds to the delay of a path on a busy host.
-	pathHopMs = 3.0
-	// suspicionMs is a low estimate of the detection time, which a change of delay overlaps.
-	suspicionMs = 20
-	// maxCountedSpacingMs keeps a very slow stream from paying for a gap that no detour can shorten.
-	maxCountedSpacingMs = 14.0
-
-	// excessPricePerMs is charged, in units of the typical price, for each ms above preferredRecoveryMs.
-	excessPricePerMs = 0.1
-	// maxExcessPricePerMs is charged in addition for the slowest detour.
-	maxExcessPricePerMs = 7
-)
-
 // findBypassed returns the root of the primary subtree that the detour of v must
 // leave: v's parent, or v itself if no path avoids that parent.
 func (n *network) findBypassed(s *solution, v vertex) vertex {
@@ -42,6 +18,7 @@ func (n *network) keepsStream(s *solution, v, bypassed vertex) bool {
 // the score. It reports whether the detour is clear of the failures that it protects against.
 func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool {
 	protected := s.primary.parents[v]
+	s.failoverMs[v] = s.failoverMs[ev.edges[protected].from]
 	if ev.hasRisks {
 		ev.loadDetourRisks(s, v)
 	}
@@ -81,32 +58,6 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 		}
 	}
 	return false // the backup parents form a cycle
-}
-
-// chargeDetourDelay scores the detour from origin to v, which takes delayMs.
-func (ev *evaluator) chargeDetourDelay(s *solution, v, origin vertex, delayMs float64) {
-	increaseMs := s.pathDelayMs[origin] + delayMs - s.pathDelayMs[v]
-	addedHopCount := s.primary.depths[origin] + s.detourHops[v] - s.primary.depths[ev.edges[s.primary.parents[v]].from] - 1
-	switchoverMs, changeMs := math.Abs(increaseMs), increaseMs+pathHopMs*float64(addedHopCount)
-	// A slower path leaves a gap at the failover, and a faster one at the reversion.
-	recoveryMs := max(changeMs-suspicionMs, -changeMs)
-	if !ev.isHitless {
-		recoveryMs = max(recoveryMs, 2*delayMs+hopProcessingMs*float64(s.detourHops[v]))
-		switchoverMs = max(switchoverMs, convertToMs(plan.DetectionTime)+2*delayMs)
-	}
-	if excessMs := recoveryMs + ev.packetSpacingMs - preferredRecoveryMs; excessMs > 0 {
-		// The longest gap is what counts. The other detours have a weight so that the local search sees progress.
-		s.detourPenalty += ev.typicalPrice * (excessPricePerMs*excessMs + maxExcessPricePerMs*max(0, excessMs-s.maxExcessMs))
-		s.maxExcessMs = max(s.maxExcessMs, excessMs)
-		s.vertexCost[v] += ev.typicalPrice * maxExcessPricePerMs * excessMs
-		for range s.detourHops[v] {
-			s.backupUses[v].isSlow = true
-			v = ev.edges[s.backup.parents[v]].from
-		}
-	}
-	if s.chargeExcess(switchoverMs, ev.maxSwitchoverMs) {
-		s.exceedsGap = true
-	}
 }
 
 // completeDetour gives v its cheapest detour. Backup parents that exist stay fixed.

@@ -155,7 +155,7 @@ func (s *solver) repairBest() {
 	const minRepairCount = 2
 	for number := range maxRepairCount {
 		s.delayWeight = 0
-		if s.best.exceedsDelay || s.best.exceedsGap {
+		if s.best.exceedsDelay || s.best.exceedsGap || s.best.exceedsLatency {
 			s.delayWeight = delayWeights[number/2%len(delayWeights)]
 		}
 		s.addImprovedCandidate(number, s.computeWorkLimit(repairWorkLimit/2))

@@ -15,7 +15,10 @@ type evaluator struct {
 	// isRelaxed waives I1.
 	isRelaxed bool
 
-	maxPathDelayMs []float64 // by receiver
+	// These are indexed by receiver.
+	shortestDelayMs, maxPathDelayMs []float64
+	// maxLatencyMs is Request.MaxLatency.
+	maxLatencyMs float64
 	// maxSwitchoverMs is what I2 leaves for the terms that depend on the trees.
 	maxSwitchoverMs float64
 	packetSpacingMs float64
@@ -28,17 +31,14 @@ func (ev *evaluator) resetLimits(request Request) {
 	ev.maxSwitchoverMs = convertToMs(plan.MaxGap - plan.ComputeGapOverhead(request.PayloadBps))
 	ev.packetSpacingMs = min(convertToMs(plan.ComputePacketSpacing(request.PayloadBps)), maxCountedSpacingMs)
 	ev.maxPathDelayMs = resetSlice(ev.maxPathDelayMs, len(ev.nodes), convertToMs(request.MaxDelay))
+	ev.maxLatencyMs = convertToMs(request.MaxLatency)
+	ev.search.searchFromSource(func(e edgeIndex) float64 { return ev.edges[e].delayMs })
+	ev.shortestDelayMs = append(ev.shortestDelayMs[:0], ev.search.distance...)
 	if request.MaxDelay == 0 {
-		for v, delayMs := range ev.computeShortestDelays() {
+		for v, delayMs := range ev.shortestDelayMs {
 			ev.maxPathDelayMs[v] = delayMs + convertToMs(DefaultDelayAllowance)
 		}
 	}
-}
-
-// computeShortestDelays returns each vertex's lowest delay from the source. The next search overwrites it.
-func (ev *evaluator) computeShortestDelays() []float64 {
-	ev.search.searchFromSource(func(e edgeIndex) float64 { return ev.edges[e].delayMs })
-	return ev.search.distance
 }
 
 // evaluateSolution prunes s to what its receivers need, adds the missing detours
@@ -57,6 +57,9 @@ func (ev *evaluator) evaluateSolution(s *solution, order relayOrder, costLimit f
 	if ev.chargeDetours(s, order, costLimit) && ev.traceBackupTree(s) {
 		if ev.hasRisks {
 			ev.chargeExposures(s)
+		}
+		if ev.maxLatencyMs > 0 {
+			ev.chargeLatency(s)
 		}
 		s.cost = s.computeCost()
 	}
@@ -86,6 +89,7 @@ func (ev *evaluator) chargePrimaryTree(s *solution) {
 		}
 		chargeEdge(e)
 		receiver := ev.edges[e].to
+		ev.chargeDelayExcess(s, receiver, stretchWeight*(s.pathDelayMs[receiver]-ev.shortestDelayMs[receiver]-preferredStretchMs))
 		if s.chargeExcess(s.pathDelayMs[receiver], ev.maxPathDelayMs[receiver]) {
 			s.exceedsDelay = true
 			s.vertexCost[receiver] += timingPenalty

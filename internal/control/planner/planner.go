@@ -26,7 +26,7 @@ import (
 )
 
 // DefaultDelayAllowance is how much longer than its shortest path a receiver's
-// primary path may be when Request.MaxDelay is zero.
+// primary path may be when Request.MaxDelay is zero, if any plan achieves that.
 const DefaultDelayAllowance = 100 * time.Millisecond
 
 // Request describes the stream to plan.
@@ -42,6 +42,8 @@ type Request struct {
 	AllowExposed bool
 	// MaxDelay limits each receiver's primary path. Zero selects DefaultDelayAllowance.
 	MaxDelay time.Duration
+	// MaxLatency, if positive, limits plan.Timing.MaxLatency. The plan is hitless if no shared one meets it.
+	MaxLatency time.Duration
 
 	// Previous is the stream's current plan. A small edit of it is preferred to new trees.
 	Previous *plan.Plan

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -19,13 +20,14 @@ const (
 	ReasonExposed     Reason = "exposed"     // a receiver has no two disjoint paths (I1)
 	ReasonDelay       Reason = "delay"       // a primary path exceeds the delay limit
 	ReasonGap         Reason = "gap"         // the predicted gap is too long (I2)
+	ReasonLatency     Reason = "latency"     // no plan that was found meets Request.MaxLatency
 )
 
 // Refusal explains why a valid request has no plan.
 type Refusal struct {
 	Reason  Reason
 	Message string
-	// Receivers lists the receivers that cause the refusal, except for ReasonGap.
+	// Receivers lists the receivers that cause the refusal, except for ReasonGap and ReasonLatency.
 	Receivers []topology.NodeIndex
 	// Failures lists, for ReasonExposed, the relays, links and risk groups that no plan avoids.
 	Failures []topology.FailureIndex
@@ -33,6 +35,8 @@ type Refusal struct {
 	Plan *plan.Plan
 	// Shortfalls lists where Plan does not fit, largest first.
 	Shortfalls []ledger.Shortfall
+	// MinLatency is, for ReasonLatency, the plan.Timing.MaxLatency of the fastest plan that was found.
+	MinLatency time.Duration
 }
 
 func (r *Refusal) Error() string { return r.Message }
@@ -106,6 +110,12 @@ func newGapRefusal(timing plan.Timing) *Refusal {
 	return &Refusal{Reason: ReasonGap, Message: fmt.Sprintf(
 		"the delays of the primary and backup paths differ so much that the predicted gap is %.0f ms even with hitless protection; the limit is %.0f ms",
 		convertToMs(timing.PredictedGap), convertToMs(plan.MaxGap))}
+}
+
+func newLatencyRefusal(timing plan.Timing, limit time.Duration) *Refusal {
+	return &Refusal{Reason: ReasonLatency, MinLatency: timing.MaxLatency, Message: fmt.Sprintf(
+		"even with hitless protection, the fastest plan found takes %.1f ms through a failure, and the limit leaves %.1f ms for that",
+		convertToMs(timing.MaxLatency), convertToMs(limit))}
 }
 
 func newCapacityRefusal(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {

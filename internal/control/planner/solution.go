@@ -100,6 +100,8 @@ type solution struct {
 	// These are indexed by vertex, and valid on the primary tree.
 	detourHops  []int32
 	pathDelayMs []float64
+	// failoverMs is the most that a failover on a vertex's primary path adds to its latency.
+	failoverMs []float64
 	// vertexCost is the price of a vertex's primary edge and its whole detour, with the
 	// penalties for their delays. The searches use it to select what to change.
 	vertexCost []float64
@@ -143,7 +145,7 @@ type score struct {
 	cost float64
 	// price is the sum of the edge prices and the penalties.
 	price float64
-	// detourPenalty is charged for the detours that recover more slowly than preferredRecoveryMs.
+	// detourPenalty is charged for the paths and detours that exceed their preferred delays.
 	detourPenalty float64
 	// maxExcessMs is the most by which one of them does.
 	maxExcessMs float64
@@ -151,6 +153,8 @@ type score struct {
 	exceedsDelay bool
 	// exceedsGap is set if the solution violates I2.
 	exceedsGap bool
+	// exceedsLatency is set if the solution violates Request.MaxLatency.
+	exceedsLatency bool
 	// needsHitless is set if a primary edge of a shared solution needs hitless protection.
 	needsHitless bool
 	// isExposed is set if a receiver is not protected against a risk group that leaves it a path.
@@ -167,6 +171,7 @@ func (s *solution) reset(n *network) {
 	s.backup.reset(n)
 	s.detourHops = resetSlice(s.detourHops, len(n.nodes), 0)
 	s.pathDelayMs = resetSlice(s.pathDelayMs, len(n.nodes), 0)
+	s.failoverMs = resetSlice(s.failoverMs, len(n.nodes), 0)
 	s.vertexCost = resetSlice(s.vertexCost, len(n.nodes), 0)
 	s.lostRisks.reset(len(n.nodes), n.graph)
 	s.backupUses = resetSlice(s.backupUses, len(n.nodes), backupUse{})

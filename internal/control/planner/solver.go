@@ -49,10 +49,7 @@ func (s *solver) prepareRequest(l *ledger.Ledger, request Request, method Method
 	s.search.reset()
 	s.resetPrices(l, request, method)
 	s.resetLimits(request)
-	if request.MaxDelay == 0 {
-		return nil
-	}
-	return s.checkPathDelays(s.computeShortestDelays(), "shortest path")
+	return s.checkPathDelays(s.shortestDelayMs, "shortest path")
 }
 
 func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, error) {
@@ -60,11 +57,16 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 		return nil, refusal
 	}
 	s.isHitless, s.isRelaxed = request.Hitless || options.Method == MethodGreedy, false
-	s.findBestSolution()
+	if s.findBestSolution(); s.best.exceedsDelay && request.MaxDelay == 0 {
+		// On a long ring, the primary tree must go most of the way round to leave a backup tree.
+		// The user has set no limit, so that is no reason to refuse.
+		s.maxPathDelayMs = resetSlice(s.maxPathDelayMs, len(s.nodes), infinity)
+		s.findBestSolution()
+	}
 	switch {
 	case s.best.isFeasible() || s.isHitless:
 		return s.exportResult()
-	case s.best.exceedsGap || s.best.needsHitless || s.best.isExposed:
+	case s.best.exceedsGap || s.best.exceedsLatency || s.best.needsHitless || s.best.isExposed:
 		return s.retryAsHitless()
 	case options.RelaxDisjointness:
 		s.isRelaxed = true
@@ -76,7 +78,8 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 // retryAsHitless plans a stream that shared protection cannot cover.
 func (s *solver) retryAsHitless() (*plan.Plan, error) {
 	shared := s.exportPlan()
-	isSharedAcceptable := s.request.AllowExposed && !s.best.exceedsGap && !s.best.exceedsDelay && len(s.listShortfalls(shared)) == 0
+	isSharedAcceptable := s.request.AllowExposed && !s.best.exceedsGap && !s.best.exceedsDelay && !s.best.exceedsLatency &&
+		len(s.listShortfalls(shared)) == 0
 	s.isHitless = true
 	s.findBestSolution()
 	if !s.best.isFeasible() && isSharedAcceptable {
@@ -98,6 +101,9 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 	p := s.exportPlan()
 	if s.best.exceedsGap {
 		return nil, newGapRefusal(p.ComputeTiming(s.graph, s.request.PayloadBps))
+	}
+	if s.best.exceedsLatency {
+		return nil, newLatencyRefusal(p.ComputeTiming(s.graph, s.request.PayloadBps), s.request.MaxLatency)
 	}
 	if s.best.isExposed && !s.request.AllowExposed {
 		return nil, s.newExposureRefusal(&s.best)
