@@ -59,6 +59,11 @@ func appendControlMessage[T any](control []byte, level, messageType int32, value
 	return control
 }
 
+// NewSegmentControlMessage returns the control message with which the kernel splits a send into datagrams of segmentSize bytes.
+func NewSegmentControlMessage(segmentSize int) []byte {
+	return appendControlMessage(make([]byte, 0, controlSize), unix.SOL_UDP, unix.UDP_SEGMENT, uint16(segmentSize))
+}
+
 // socketAddress is a struct sockaddr_in or a struct sockaddr_in6.
 type socketAddress [unix.SizeofSockaddrInet6]byte
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+	"golang.org/x/net/ipv4"
 )
 
 // handshakeRetryInterval is that of libsrt.
@@ -54,20 +55,19 @@ func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
 			onError(errno)
 		}
 	}
-	s.sendToPeer = func(datagram []byte) {
-		_, err := public.Write(datagram)
+	s.toPeer = func(data, control []byte) error {
+		_, _, err := public.WriteMsgUDP(data, control, nil)
 		handleError(err)
+		return err
 	}
 	go s.forwardToPeer(func() {})
 	go func() {
-		for buffer := make([]byte, readBufferSize); ; {
-			size, err := public.Read(buffer)
+		for reader := newBatchReader(public); ; s.toLibrary.flush() {
+			err := reader.readBatch(func(datagram []byte, _ *ipv4.Message) { s.forwardToLibrary(datagram) })
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
-			if handleError(err); isValidSize(size) {
-				s.forwardToLibrary(buffer[:size])
-			}
+			handleError(err)
 		}
 	}()
 }
@@ -81,7 +81,7 @@ func (s *session) repeatRequests(ctx context.Context) {
 		case <-ticks:
 		}
 		if state := s.getHandshake(); state.sentDatagram != nil && !state.isConcluded() {
-			s.sendToPeer(state.sentDatagram)
+			s.toPeer.sendDatagram(state.sentDatagram)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/net/ipv4"
 )
 
 // A caller that has not been accepted loses its session after pendingTimeout, or when maxPendingCount later ones wait.
@@ -101,19 +102,25 @@ func (l *Listener) CloseWithCause(cause error) {
 }
 
 func (l *Listener) routeDatagrams() error {
-	for {
-		datagram, peer, err := l.public.readDatagram()
-		if err != nil {
+	var sessions []*session
+	route := func(datagram []byte, message *ipv4.Message) {
+		if request := l.findRequest(datagram, getAddrPort(message.Addr), message.OOB[:message.NN]); request != nil {
+			request.receive(datagram)
+			sessions = append(sessions, request.session)
+		}
+	}
+	for reader := newBatchReader(l.public.UDPConn); ; sessions = sessions[:0] {
+		if err := reader.readBatch(route); err != nil {
 			return fmt.Errorf("receive: %w", err)
 		}
-		if request := l.findRequest(datagram, peer); request != nil {
-			request.receive(datagram)
+		for _, relay := range sessions {
+			relay.toLibrary.flush()
 		}
 	}
 }
 
 // findRequest starts a session for the first handshake of a caller. It returns nil for a datagram to be ignored.
-func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort) *Request {
+func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort, control []byte) *Request {
 	key := routeKey{peer: peer, libraryID: binary.BigEndian.Uint32(datagram[destinationOffset:])}
 	isHandshake := key.libraryID == 0 && isControl(datagram, packet.CTRLTYPE_HANDSHAKE)
 	if isHandshake {
@@ -126,13 +133,13 @@ func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort) *Request {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.routes[key] == nil && isHandshake && l.closeCause == nil {
-		l.addRequest(key)
+		l.addRequest(key, control)
 	}
 	return l.routes[key]
 }
 
 // addRequest and removeRequest need l.mutex.
-func (l *Listener) addRequest(key routeKey) {
+func (l *Listener) addRequest(key routeKey, control []byte) {
 	if len(l.pending) >= maxPendingCount {
 		l.removeRequest(l.pending[0])
 	}
@@ -141,7 +148,7 @@ func (l *Listener) addRequest(key routeKey) {
 		go l.onRejection(Rejection{Peer: key.peer.Addr().Unmap(), Cause: err})
 		return
 	}
-	relay.sendToPeer = l.public.newReplyFunc(key.peer)
+	relay.toPeer = l.public.newReplyFunc(key.peer, control)
 	relay.library.Store(new(getAddrPort(l.library.Addr())))
 	request := &Request{listener: l, session: relay, source: key.peer, concluded: make(chan struct{})}
 	request.expiry = time.AfterFunc(pendingTimeout, request.close)

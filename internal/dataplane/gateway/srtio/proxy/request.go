@@ -58,7 +58,7 @@ func (r *Request) Connect() (*Conn, error) {
 func (r *Request) receive(datagram []byte) {
 	if isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
 		if state := r.session.getHandshake(); state.sent.HandshakeType.IsRejection() && state.sentDatagram != nil {
-			r.session.sendToPeer(state.sentDatagram)
+			r.session.toPeer.sendDatagram(state.sentDatagram)
 			return
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/net/ipv4"
 )
 
 const (
@@ -29,8 +30,10 @@ var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 
 // session relays the datagrams of one connection between its peer and gosrt.
 type session struct {
-	peer       netip.AddrPort
-	sendToPeer func(datagram []byte)
+	peer   netip.AddrPort
+	toPeer sendFunc
+	// toLibrary belongs to the goroutine that reads the public socket.
+	toLibrary batchWriter
 	// loopback is the socket that gosrt takes for the peer.
 	loopback *net.UDPConn
 	// library is the address of gosrt's socket. A caller's session learns it from the first datagram.
@@ -51,10 +54,17 @@ func newSession(peer netip.AddrPort) (*session, error) {
 		return nil, fmt.Errorf("open loopback socket: %w", err)
 	}
 	_ = loopback.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
-	return &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback}, nil
+	s := &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback}
+	s.toLibrary.send = func(data, control []byte) (err error) {
+		if library := s.library.Load(); library != nil {
+			_, _, err = loopback.WriteMsgUDPAddrPort(data, control, *library)
+		}
+		return err
+	}
+	return s, nil
 }
 
-// forwardToLibrary takes one datagram of the peer.
+// forwardToLibrary queues one datagram of the peer in toLibrary.
 func (s *session) forwardToLibrary(datagram []byte) {
 	s.receivedCount.Add(1)
 	switch {
@@ -66,23 +76,16 @@ func (s *session) forwardToLibrary(datagram []byte) {
 	case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
 		s.updateHandshake(func(state *handshake) { state.handleReceived(datagram) })
 	}
-	if library := s.library.Load(); library != nil {
-		_, _ = s.loopback.WriteToUDPAddrPort(datagram, *library) // SRT repairs or counts a lost datagram.
-	}
+	s.toLibrary.queueDatagram(datagram)
 }
 
 // forwardToPeer relays gosrt's datagrams until the session is closed. It calls onHandshake before it sends a handshake.
 func (s *session) forwardToPeer(onHandshake func()) {
-	buffer := make([]byte, readBufferSize)
-	for {
-		size, source, err := s.loopback.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
+	reader, writer := newBatchReader(s.loopback), batchWriter{send: s.toPeer}
+	forward := func(datagram []byte, message *ipv4.Message) {
+		if !s.isFromLibrary(getAddrPort(message.Addr)) {
 			return
 		}
-		if !isValidSize(size) || !s.isFromLibrary(source) {
-			continue
-		}
-		datagram := buffer[:size]
 		switch {
 		case isData(datagram):
 			s.fragments.markPacket(datagram)
@@ -92,7 +95,10 @@ func (s *session) forwardToPeer(onHandshake func()) {
 			s.updateHandshake(func(state *handshake) { state.handleSent(datagram) })
 			onHandshake()
 		}
-		s.sendToPeer(datagram)
+		writer.queueDatagram(datagram)
+	}
+	for !errors.Is(reader.readBatch(forward), net.ErrClosed) {
+		writer.flush()
 	}
 }
 
@@ -130,7 +136,7 @@ func (s *session) sendShutdown() {
 	header.DestinationSocketId = s.getHandshake().received.SRTSocketId
 	var encoded bytes.Buffer
 	if control.MarshalCIF(&packet.CIFShutdown{}) == nil && control.Marshal(&encoded) == nil {
-		s.sendToPeer(encoded.Bytes())
+		s.toPeer.sendDatagram(encoded.Bytes())
 	}
 }
 

@@ -14,12 +14,7 @@ import (
 
 // listeningSocket replies from the local address that each peer has called. On a
 // host with several addresses, a wildcard socket would otherwise follow the routing table.
-type listeningSocket struct {
-	*net.UDPConn
-	buffer []byte
-	// control holds the destination address of the latest datagram.
-	control []byte
-}
+type listeningSocket struct{ *net.UDPConn }
 
 func newListeningSocket(connection *net.UDPConn) (*listeningSocket, error) {
 	err := connection.SetReadBuffer(SocketBufferSize)
@@ -31,27 +26,14 @@ func newListeningSocket(connection *net.UDPConn) (*listeningSocket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("set socket options: %w", err)
 	}
-	return &listeningSocket{UDPConn: connection, buffer: make([]byte, readBufferSize), control: ipv6.NewControlMessage(ipv6.FlagDst)}, nil
+	return &listeningSocket{UDPConn: connection}, nil
 }
 
-// readDatagram returns the next datagram of a valid size, which is valid until the next call.
-func (s *listeningSocket) readDatagram() ([]byte, netip.AddrPort, error) {
-	for {
-		size, controlSize, _, peer, err := s.ReadMsgUDPAddrPort(s.buffer, s.control[:cap(s.control)])
-		if err != nil {
-			return nil, peer, err
-		}
-		if s.control = s.control[:controlSize]; isValidSize(size) {
-			return s.buffer[:size], peer, nil
-		}
-	}
-}
-
-// newReplyFunc returns a function that sends to peer, the source of the latest datagram.
-func (s *listeningSocket) newReplyFunc(peer netip.AddrPort) func([]byte) {
+// newReplyFunc returns a function that sends to peer. receivedControl holds the control messages of a datagram from peer.
+func (s *listeningSocket) newReplyFunc(peer netip.AddrPort, receivedControl []byte) sendFunc {
 	var received4 ipv4.ControlMessage
 	var received6 ipv6.ControlMessage
-	_, _ = received4.Parse(s.control), received6.Parse(s.control) // Without a destination, the kernel selects the source.
+	_, _ = received4.Parse(receivedControl), received6.Parse(receivedControl) // Without a destination, the kernel selects the source.
 	local := received4.Dst
 	if local == nil {
 		local = received6.Dst
@@ -60,8 +42,9 @@ func (s *listeningSocket) newReplyFunc(peer netip.AddrPort) func([]byte) {
 	if local.To4() != nil {
 		control = (&ipv4.ControlMessage{Src: local}).Marshal()
 	}
-	return func(datagram []byte) {
-		_, _, _ = s.WriteMsgUDPAddrPort(datagram, control, peer) // SRT repairs or counts a lost datagram.
+	return func(data, additionalControl []byte) error {
+		_, _, err := s.WriteMsgUDPAddrPort(data, append(additionalControl, control...), peer)
+		return err
 	}
 }
 
