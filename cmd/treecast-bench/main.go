@@ -127,7 +127,7 @@ func newScenarioCommand(name, summary string, newScenario func(seed uint64) rela
 		options.Duration = duration
 		return relayload.Run(ctx, newScenario(seed), options)
 	})
-	cmd.Flags().DurationVar(&options.Period, "loop-period", node.DefaultPeriod, "loop period of the relay")
+	cmd.Flags().DurationVar(&options.Period, "loop-period", node.DefaultRelayPeriod, "loop period of the relay")
 	return cmd
 }
 

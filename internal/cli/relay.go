@@ -13,14 +13,14 @@ import (
 )
 
 func newRelayCommand() *cobra.Command {
-	return newDataPlaneCommand(pki.RoleRelay, "Run a relay, which forwards, repairs and fails over")
+	return newDataPlaneCommand(pki.RoleRelay, node.DefaultRelayPeriod, "Run a relay, which forwards, repairs and fails over")
 }
 
 func newGatewayCommand() *cobra.Command {
-	return newDataPlaneCommand(pki.RoleGateway, "Run a site's gateway, with its inputs and outputs")
+	return newDataPlaneCommand(pki.RoleGateway, node.DefaultGatewayPeriod, "Run a site's gateway, with its inputs and outputs")
 }
 
-func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
+func newDataPlaneCommand(role pki.Role, defaultPeriod time.Duration, summary string) *cobra.Command {
 	var flags nodeFlags
 	var period time.Duration
 	var isEmulated bool
@@ -46,7 +46,7 @@ func newDataPlaneCommand(role pki.Role, summary string) *cobra.Command {
 		},
 	}
 	flags.addTo(cmd)
-	cmd.Flags().DurationVar(&period, "loop-period", node.DefaultPeriod, "time between two batches of a busy node; a longer one saves CPU and adds latency")
+	cmd.Flags().DurationVar(&period, "loop-period", defaultPeriod, "time between two batches of a busy node; a longer one saves CPU and adds latency")
 	cmd.Flags().BoolVar(&isEmulated, "emulated", false, "run under the launcher of an emulated cluster")
 	cmd.Flags().Lookup("emulated").Hidden = true
 	return cmd

@@ -10,8 +10,7 @@ import (
 const (
 	// The batch interval is loadFactor times the duration of an iteration, up to Options.Period.
 	loadFactor = 16
-	// It is at least contentionFactor times the time for which the loop waits for a core, up to a
-	// limit for each role. A gateway's is higher, because a path has only two of them.
+	// It is at least contentionFactor times the time for which the loop waits for a core, up to a limit for each role.
 	contentionFactor   = 8
 	maxRelayInterval   = 2 * time.Millisecond
 	maxGatewayInterval = MaxPeriod

@@ -16,13 +16,13 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 		expectedSpacing                          time.Duration
 	}{
 		{"light load", false, 300 * microsecond, 20 * microsecond, 30 * microsecond, 300 * microsecond},
-		{"heavy load", false, microsecond, 200 * microsecond, 30 * microsecond, DefaultPeriod},
+		{"heavy load", false, microsecond, 200 * microsecond, 30 * microsecond, DefaultRelayPeriod},
 		{"light load on a contended host", false, 2500 * microsecond, 20 * microsecond, time.Millisecond, 2500 * microsecond},
 		{"relay on a contended host", false, microsecond, 20 * microsecond, time.Millisecond, maxRelayInterval},
 		{"gateway on a contended host", true, microsecond, 20 * microsecond, time.Millisecond, maxGatewayInterval},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			limiter, now := newModerator(DefaultPeriod, test.isGateway), monotime.Now()
+			limiter, now := newModerator(DefaultRelayPeriod, test.isGateway), monotime.Now()
 			for index := range 20 * smoothingCount {
 				limiter.recordWakeLatency(test.wakeLatency)
 				limiter.recordIteration(now, test.iterationTime)

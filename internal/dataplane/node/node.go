@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// DefaultPeriod keeps the latency that a relay adds to about 1 ms.
-	DefaultPeriod = 500 * time.Microsecond
+	// DefaultRelayPeriod keeps the latency that a busy relay adds to about 1 ms.
+	DefaultRelayPeriod = 500 * time.Microsecond
+	// DefaultGatewayPeriod is longer, because a path has many relays and only two gateways.
+	DefaultGatewayPeriod = 2 * time.Millisecond
 	// MinPeriod is the lowest Options.Period.
 	MinPeriod = 50 * time.Microsecond
 	// MaxPeriod is the highest Options.Period. A longer one would delay hellos.
@@ -47,7 +49,7 @@ type Options struct {
 	Address  string
 	Identity link.Identity
 	// Period is the time between two iterations of a busy event loop. A longer one
-	// makes larger batches, which saves CPU and adds latency. Zero means DefaultPeriod.
+	// makes larger batches, which saves CPU and adds latency. Zero means the role's default.
 	Period time.Duration
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
 	NewGateway func(*forwarding.Engine, *poller.Poller) Gateway
@@ -99,7 +101,10 @@ type Node struct {
 
 // New opens the overlay socket. The caller must call Run, which releases it.
 func New(options Options) (*Node, error) {
-	options.Period = cmp.Or(options.Period, DefaultPeriod)
+	if options.NewGateway != nil {
+		options.Period = cmp.Or(options.Period, DefaultGatewayPeriod)
+	}
+	options.Period = cmp.Or(options.Period, DefaultRelayPeriod)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.Listen == nil {
 		options.Listen = udpbatch.ListenConn

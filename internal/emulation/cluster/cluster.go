@@ -32,7 +32,7 @@ type Options struct {
 	Directory string
 	// Topology is the network of a new cluster. Its addresses are replaced.
 	Topology api.Topology
-	// LoopPeriod is the event loop period of relays and gateways. Zero means node.DefaultPeriod.
+	// LoopPeriod is the event loop period of relays and gateways. Zero means each role's default.
 	LoopPeriod time.Duration
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
