@@ -148,6 +148,9 @@ func (s *Stream) confirmPositions(now monotime.Time) {
 // findChildrenPosition returns the first packet that any child still needs, or zero. A branch on idle
 // capacity may be starved and must not hold back the others, so it counts only if there are no better ones.
 func (s *Stream) findChildrenPosition() (next uint64) {
+	if s.output != nil {
+		return 0 // a gateway needs every packet itself, however far ahead its partner is
+	}
 	bestClass := scheduler.Standby + 1
 	for _, branch := range s.branches {
 		if class := max(branch.flow.Class(), scheduler.Uncovered); class < bestClass || (class == bestClass && branch.childNext < next) {

@@ -89,6 +89,9 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 // Apply installs an update that the engine has just applied. Inputs and outputs
 // whose URLs stay the same are not disturbed.
 func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
+	if update.Snapshot {
+		g.isDrained = update.IsDrained
+	}
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
 		isRemoved := g.engine.FindStream(s.info.Number) != s.forwarder
 		if isRemoved {
@@ -173,7 +176,7 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 		if s.backup != nil {
 			measurements.BackupInputs[s.info.Number] = s.backup.measure(now)
 		}
-		if shared := s.findLease(); shared != nil && shared.IsHolder() {
+		if shared := s.findLease(); shared != nil && (shared.IsHolder() || !shared.IsAcknowledged()) {
 			measurements.LeasedStreams = append(measurements.LeasedStreams, s.info.Number)
 		}
 		if s.receiver != nil {

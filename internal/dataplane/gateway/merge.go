@@ -24,8 +24,9 @@ type mergePoint struct {
 	merger       *rtp.Merger
 	contribution contribution
 
-	// safe is the latest packet that needs no replay. history holds the later ones with their arrivals.
+	// safe is the latest packet that needs no replay, as of safeAt. history holds the later ones with their arrivals.
 	safe    rtp.ID
+	safeAt  monotime.Time
 	history holdQueue[monotime.Time]
 	// marks holds when the packets after safe were published.
 	marks []publicationMark
@@ -98,7 +99,6 @@ func (m *mergePoint) start(now monotime.Time) {
 // stop runs when the partner has the lease. Its replay may need what only this gateway has received.
 func (m *mergePoint) stop(now monotime.Time) {
 	m.merger = nil
-	m.followPartner()
 	m.trimHistory(now)
 	for _, packet := range m.history.All() {
 		m.contribution.send(now, packet)
@@ -124,7 +124,7 @@ func (m *mergePoint) step(now monotime.Time) monotime.Time {
 }
 
 // followPartner takes the partner's claim, unless this gateway originates the stream.
-func (m *mergePoint) followPartner() {
+func (m *mergePoint) followPartner(now monotime.Time) {
 	shared := m.selector.lease
 	claim := shared.GetPartnerClaim()
 	if m.merger != nil || claim.ClockOffset == 0 {
@@ -132,8 +132,9 @@ func (m *mergePoint) followPartner() {
 	}
 	m.selector.local.clockOffset, m.hasStreamClock = framing.Timestamp(claim.ClockOffset+shared.partner.monitor.GetClockOffset()), true
 	id := rtp.ID{SSRC: claim.Progress.Epoch, Sequence: uint16(claim.Progress.Offset), IsValid: claim.Progress.Offset&validSequenceBit != 0}
-	if id.IsValid {
-		m.safe = id
+	// A claim from before a handover can be behind. Sequence numbers wrap, so only a recent packet shows that.
+	if isBehind := m.safe.IsAfter(id) && now.Sub(m.safeAt) < plan.MaxGap; id.IsValid && !isBehind {
+		m.safe, m.safeAt = id, now
 	}
 }
 
@@ -155,7 +156,7 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 	}
 	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.stream.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*partnerDelay
 	for len(m.marks) > 0 && now.Sub(m.marks[0].publishedAt) >= margin {
-		m.safe, m.marks = m.marks[0].last, m.marks[1:]
+		m.safe, m.safeAt, m.marks = m.marks[0].last, now, m.marks[1:]
 	}
 }
 

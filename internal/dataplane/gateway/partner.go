@@ -202,5 +202,9 @@ func (l *streamLease) update(now monotime.Time, rank lease.Rank) (isExclusive bo
 	case g.isDrained:
 		rank = min(rank, rankReady) - 1
 	}
-	return l.Update(now, rank)
+	previousTerm := l.GetTerm()
+	if isExclusive = l.Update(now, rank); l.GetTerm() != previousTerm {
+		l.partner.sendAt = now
+	}
+	return isExclusive
 }

@@ -147,7 +147,7 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 func (s *selector) updateLease(now monotime.Time) {
 	forwarder := s.stream.forwarder
 	if s.merge != nil {
-		s.merge.followPartner()
+		s.merge.followPartner(now)
 	} else {
 		if s.lease.GetPartnerClaim().Progress.Offset == s.entry.Revision {
 			s.followedRevision = s.entry.Revision

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/internal/native"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+func TestPairPassesOnEachRecordOnce(t *testing.T) {
+	// A word is a record as "epoch.sequence", or the reason of a discontinuity. Each leg fails after its last.
+	for name, test := range map[string]struct{ first, second, expected string }{
+		"a gateway dies":               {"1.1 1.2", "1.1 1.2 1.3", "1.1 1.2 1.3"},
+		"each lacks another record":    {"1.1 loss 1.3 1.4 1.5", "1.1 1.2 1.3 loss 1.5", "1.1 1.2 1.3 1.4 1.5"},
+		"both lack a record":           {"1.1 loss 1.4", "1.1 loss 1.3 1.4", "1.1 loss 1.3 1.4"},
+		"the survivor joined in time":  {"join 1.2 1.3", "1.1 1.2", "1.1 1.2 1.3"},
+		"the survivor joined too late": {"join 1.4", "1.1 1.2", "1.1 1.2 join 1.4"},
+		"a new epoch":                  {"1.8 1.9 2.0", "1.8 1.9 2.0 2.1", "1.8 1.9 2.0 2.1"},
+		"a switch at both":             {"1.9 source-switch 2.0", "1.9 source-switch 2.0 2.1", "1.9 source-switch 2.0 2.1"},
+	} {
+		pair := &pairConnection{ctx: t.Context()}
+		for index, words := range []string{test.first, test.second} {
+			events := make(chan legEvent, legQueueLength)
+			for _, word := range strings.Fields(words) {
+				event := legEvent{frameType: native.FrameDiscontinuity, payload: []byte(word)}
+				var epoch, sequence uint32
+				if _, err := fmt.Sscanf(word, "%d.%d", &epoch, &sequence); err == nil {
+					event.frameType, event.position = native.FrameMessage, streampos.New(epoch, uint64(sequence)).SelectRecord(1)
+				}
+				events <- event
+			}
+			events <- legEvent{err: errors.New("closed")}
+			pair.legs[index].events = events
+		}
+		var got []string
+		for _, payload, err := pair.readFrame(); err == nil; _, payload, err = pair.readFrame() {
+			got = append(got, string(payload))
+		}
+		if strings.Join(got, " ") != test.expected {
+			t.Errorf("%s: got %v, expected %s", name, got, test.expected)
+		}
+	}
+}
