@@ -57,3 +57,8 @@ more without the deleted streams, and the request waits for as long as that plan
 A deposed leader used to leave its watches silent, and nodes left after 1.5 s. Nothing waited for them then. With I10,
 the first acknowledged change after a partition of the leader came after 2.86 s, above the test's limit of 2 s. A replica
 without a leader now ends its watches.
+In one run on two cores, that time was then 1.42 s.
+
+On 32 cores, the 99th percentile to an answer at Palomar's 50 creates a second rose from 23 and 29 ms to 79 and 91 ms.
+Growth size fell from 480 to 95 requests a second in the first build with both I10 and sealed tables. It lacked CPU time:
+692 s in the managers and 491 s in the agents, of which 207 s copied a node's whole table for each update.

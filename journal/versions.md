@@ -32,3 +32,11 @@ topology saw no divergence.
 
 Version 1 enables nothing. `c0872c7` cannot share a link or a Raft connection with this release, so there is no mixed
 cluster to protect, and gating the draining of deletions on it would have kept a data loss in upgraded clusters.
+
+## A fault that the fixtures found
+
+The test of stored data updates a stream, restores an earlier backup and updates it again at once. It passed at first, and
+later timed out with the stream still installing. Both updates had made a generation with the same number. By my reading of the
+engine, a parent installed the restored table and dropped that generation's subscriptions, while its child went straight to the
+new table and kept its own. A new epoch now skips generation numbers. That is a field of its command and not part of `SkipTo`,
+because the logs of clusters that `c0872c7` restored retire generations by their old numbers.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -11,6 +12,10 @@ import (
 // eventsPerEpoch separates the sequence numbers of two epochs. It lasts six years at 50 events
 // a second, and keeps the numbers of the highest epoch exact in JavaScript.
 const eventsPerEpoch = 10_000_000_000
+
+// generationsPerEpoch keeps a stream from reusing the number of a generation that a restore has undone. A node
+// that still held that generation would take the new one for it, and would not subscribe to its parent again.
+const generationsPerEpoch = 100_000
 
 // BeginEpoch amends a state that was recovered from a backup or from one disk, before any manager
 // serves it. That state may lack changes whose effects must not be undone: it gets the revocations
@@ -34,6 +39,7 @@ func (r BeginEpoch) decide(in Input) (Decision, error) {
 	command := decision.Command
 	command.Events = append(command.Events, revocationEvents...)
 	command.SkipEventsTo, command.Credentials.CancelRemovals = r.Epoch*eventsPerEpoch, true
+	command.SkipGenerationsTo = uint32(min(r.Epoch, math.MaxUint32/generationsPerEpoch-1) * generationsPerEpoch)
 	if !in.keepsPermanentAdmin(lost) {
 		spec := api.TokenSpec{Name: fmt.Sprintf("admin-epoch-%d", r.Epoch), Role: api.RoleAdmin}
 		command.CreateToken = in.newToken(spec, state.HashSecret(r.AdminSecret))

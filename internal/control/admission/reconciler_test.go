@@ -223,3 +223,21 @@ func TestNewLeaderWithoutReportsKeepsTheRecordedOutage(t *testing.T) {
 	c.runFor(10 * time.Second)
 	expectIDs(t, "down", c.Outage().IDs(), "t1", "w1:t2")
 }
+
+func TestRestoreReusesNoGenerationNumber(t *testing.T) {
+	c := newTransitCluster(t)
+	backup, lastNumber := c.Clone(), uint32(0)
+	for epoch := range uint64(3) {
+		if c.State = backup.Clone(); epoch > 0 {
+			c.mustSubmit(admission.BeginEpoch{Epoch: epoch, Signer: newSigner(t)})
+		}
+		c.mustSubmit(newRateUpdate(4))
+		number := c.FindStream("s").Newest().Number
+		if number <= lastNumber {
+			t.Errorf("epoch %d has generation %d, but nodes may still hold generation %d", epoch, number, lastNumber)
+		}
+		c.runStep()
+		c.expectGenerations("s", api.StreamActive, number)
+		lastNumber = number
+	}
+}

@@ -44,6 +44,7 @@ func (s *State) applyCommand(command *Command) error {
 			return err
 		}
 	}
+	s.skipGenerationsTo(command.SkipGenerationsTo)
 	s.events.lastSequence = max(s.events.lastSequence, command.SkipEventsTo)
 	for _, event := range command.Events {
 		s.events.appendEvent(event)
@@ -70,6 +71,17 @@ func (s *State) SkipTo(position nodeapi.Position) {
 		s.metadata.LastStreamNumber = uint32(min(uint64(s.metadata.LastStreamNumber)+skippedCount, math.MaxUint32))
 	}
 	s.metadata.Applied = position
+}
+
+func (s *State) skipGenerationsTo(number uint32) {
+	if number == 0 {
+		return
+	}
+	s.streams = slices.Clone(s.streams)
+	for offset, previous := range s.streams {
+		s.streams[offset] = new(*previous)
+		s.streams[offset].LastGeneration = max(previous.LastGeneration, number)
+	}
 }
 
 func (s *State) applyStreams(command *Command) error {

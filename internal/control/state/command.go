@@ -33,6 +33,8 @@ type Command struct {
 	Streams  []StreamChange `json:"streams,omitempty"`
 	Outage   *OutageChange  `json:"outage,omitempty"`
 	Degrades *DegradeChange `json:"degrades,omitempty"`
+	// SkipGenerationsTo makes the number of each stream's next generation exceed it.
+	SkipGenerationsTo uint32 `json:"skip_generations_to,omitempty"`
 	// SkipEventsTo makes the sequence number of the next event exceed it.
 	SkipEventsTo uint64 `json:"skip_events_to,omitempty"`
 	// Events get their sequence numbers on apply.
