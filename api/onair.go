@@ -29,6 +29,8 @@ type InputStatus struct {
 	// ExcessBps is how far the sender is above the stream's rate. It is zero during a burst that the policer allows.
 	ExcessBps        int64  `json:"excess_bps"`
 	PolicerDropCount uint64 `json:"policer_drop_count"`
+	// MaxBurstMs is the sender's longest burst: the lowest burst_ms that would have dropped nothing more.
+	MaxBurstMs float64 `json:"max_burst_ms,omitempty"`
 	// SocketDropCount counts messages lost ahead of the policer: in the kernel's socket buffer, or by SRT.
 	SocketDropCount uint64 `json:"socket_drop_count"`
 	// DiscardCount counts the messages that a paused or isolated gateway held and could not deliver: it had no more room, or the input had changed.
@@ -50,6 +52,8 @@ type ReceiverStatus struct {
 	DiscontinuityCount uint64 `json:"discontinuity_count"`
 	// MaxGapMs is the longest time between two messages, ahead of the playout buffer.
 	MaxGapMs float64 `json:"max_gap_ms"`
+	// LowestCleanLatencyMs is the lowest latency_ms with which no message would have been late. It needs a UDP or SRT output.
+	LowestCleanLatencyMs float64 `json:"lowest_clean_latency_ms,omitempty"`
 	// LateCount counts the messages that arrived after their playout time.
 	LateCount uint64         `json:"late_count,omitempty"`
 	Outputs   []OutputStatus `json:"outputs,omitempty"`

@@ -63,7 +63,7 @@ type Problem struct {
 
 // Refusal explains what blocks a request.
 type Refusal struct {
-	// Reason is "capacity", "exposed", "delay", "gap" or "unreachable".
+	// Reason is "capacity", "exposed", "delay", "gap", "latency" or "unreachable".
 	Reason string `json:"reason"`
 	// Link is the id of the link that lacks capacity, in the direction From to To.
 	Link string `json:"link,omitempty"`
@@ -78,6 +78,8 @@ type Refusal struct {
 	Receivers []string `json:"receivers,omitempty"`
 	// MaxRateMbps is the highest rate that was found to fit, or zero.
 	MaxRateMbps float64 `json:"max_rate_mbps"`
+	// MinLatencyMs is the lowest max_latency_ms that was found to fit.
+	MinLatencyMs float64 `json:"min_latency_ms,omitempty"`
 }
 
 // NewProblem returns a Problem with the status and title of problemType and a formatted detail.

@@ -53,6 +53,8 @@ type StreamSpec struct {
 	BurstMs      *float64           `json:"burst_ms,omitempty"`
 	MaxDelayMs   *float64           `json:"max_delay_ms,omitempty"`
 	LatencyMs    *float64           `json:"latency_ms,omitempty"`
+	// MaxLatencyMs bounds the time from input to output, through any one kill, pause or cut.
+	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
 }
 
 // StreamPatch is the body of a request to change a stream. Absent fields keep their values.
@@ -64,6 +66,13 @@ type StreamPatch struct {
 	Outputs         map[string]URLList `json:"outputs,omitempty"`
 	Protection      *Protection        `json:"protection,omitempty"`
 	Labels          map[string]*string `json:"labels,omitempty"`
+	AllowExposed    *bool              `json:"allow_exposed,omitempty"`
+	BurstMs         *float64           `json:"burst_ms,omitempty"`
+	LatencyMs       *float64           `json:"latency_ms,omitempty"`
+	// AutomaticLatency removes LatencyMs.
+	AutomaticLatency bool `json:"automatic_latency,omitempty"`
+	// MaxLatencyMs removes the limit if it is zero.
+	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
 }
 
 // Plan is one generation of a stream's trees. Each map is keyed by node id.
@@ -88,6 +97,9 @@ type LatencyParts struct {
 	SlackMs float64 `json:"slack_ms"`
 }
 
+// Sum returns the automatic playout latency.
+func (p LatencyParts) Sum() float64 { return p.PathMs + p.FailoverMs + p.BurstMs + p.SlackMs }
+
 // Stream is an admitted stream: its specification with defaults, and its plan.
 type Stream struct {
 	ID string `json:"id"`
@@ -103,6 +115,8 @@ type Stream struct {
 	BaseGeneration uint32 `json:"base_generation"`
 	// LatencyParts explains the automatic playout latency.
 	LatencyParts LatencyParts `json:"latency_parts,omitzero"`
+	// CoveredBurstMs is, under MaxLatencyMs, the longest burst that is never late. A longer one within BurstMs is late but not dropped.
+	CoveredBurstMs *float64 `json:"covered_burst_ms,omitempty"`
 	// Warnings describes conditions that need an operator, such as a sender above its rate.
 	Warnings []string `json:"warnings,omitempty"`
 	// InputStatus and ReceiverStatus are the gateways' latest measurements.

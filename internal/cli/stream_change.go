@@ -22,6 +22,9 @@ type streamFlags struct {
 	input       string
 	outputs     []string
 	labels      []string
+
+	allowExposed                     bool
+	burstMs, latencyMs, maxLatencyMs float64
 }
 
 // addTo must be called after the command's own request flags are added, so that --file excludes them too.
@@ -33,6 +36,10 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags.StringVar(&f.input, "input", "", "udp:// or srt:// `URL` at the source gateway; without one, use 'treecast send'")
 	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving gateway sends; repeatable")
 	flags.StringArrayVar(&f.labels, "label", nil, "`KEY=VALUE`; repeatable")
+	flags.BoolVar(&f.allowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
+	flags.Float64Var(&f.burstMs, "burst-ms", 0, "depth of the sender's token bucket (1000 for a new stream)")
+	flags.Float64Var(&f.latencyMs, "latency-ms", 0, "playout latency; 0 releases at once (for a new stream, enough to hide a failover)")
+	flags.Float64Var(&f.maxLatencyMs, "max-latency-ms", 0, "guaranteed limit from input to output, also through a failure; in an update, 0 removes it")
 
 	var requestFlagNames []string
 	flags.VisitAll(func(flag *pflag.Flag) { requestFlagNames = append(requestFlagNames, flag.Name) })
@@ -93,8 +100,8 @@ func getIfSet[Value any](cmd *cobra.Command, name string, value Value) *Value {
 
 type streamCreateFlags struct {
 	streamFlags
-	spec                           api.StreamSpec
-	burstMs, maxDelayMs, latencyMs float64
+	spec       api.StreamSpec
+	maxDelayMs float64
 }
 
 func newStreamCreateCommand() *cobra.Command {
@@ -118,10 +125,7 @@ func newStreamCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&flags.spec.Source, "source", "", "`site` that sends")
 	cmd.Flags().StringSliceVar(&flags.spec.Receivers, "receivers", nil, "comma-separated `sites` that receive")
 	cmd.Flags().StringVar((*string)(&flags.spec.Mode), "mode", "", "delivery `mode`: reliable (default) or best-effort")
-	cmd.Flags().BoolVar(&flags.spec.AllowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
-	cmd.Flags().Float64Var(&flags.burstMs, "burst-ms", 0, "depth of the sender's token bucket (default 1000)")
 	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default: near its shortest path)")
-	cmd.Flags().Float64Var(&flags.latencyMs, "latency-ms", 0, "playout latency; 0 releases at once (default enough to hide a failover)")
 	flags.addTo(cmd)
 	return cmd
 }
@@ -139,6 +143,7 @@ func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
 	spec.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
 	spec.MaxDelayMs = getIfSet(cmd, "max-delay-ms", f.maxDelayMs)
 	spec.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
+	spec.MaxLatencyMs, spec.AllowExposed = getIfSet(cmd, "max-latency-ms", f.maxLatencyMs), f.allowExposed
 	if spec.Labels, err = f.parseLabels(); err != nil {
 		return err
 	}
@@ -177,6 +182,7 @@ func newStreamUpdateCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&flags.patch.RemoveReceivers, "remove-receivers", nil, "comma-separated `sites` to remove")
 	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed")
 	cmd.Flags().StringArrayVar(&flags.removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
+	cmd.Flags().BoolVar(&flags.patch.AutomaticLatency, "automatic-latency", false, "undo --latency-ms")
 	cmd.MarkFlagsOneRequired(flags.addTo(cmd)...)
 	return cmd
 }
@@ -196,6 +202,10 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	patch.RateMbps = getIfSet(cmd, "rate-mbps", f.rateMbps)
 	patch.Input = getIfSet(cmd, "input", f.input)
 	patch.Protection = getIfSet(cmd, "protection", api.Protection(f.protection))
+	patch.AllowExposed = getIfSet(cmd, "allow-exposed", f.allowExposed)
+	patch.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
+	patch.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
+	patch.MaxLatencyMs = getIfSet(cmd, "max-latency-ms", f.maxLatencyMs)
 	labels, err := f.parseLabels()
 	if err != nil {
 		return err

@@ -54,6 +54,12 @@ func addStreamFields(table textTable, stream api.Stream) {
 		latency = fmt.Sprintf("%.0f ms (%s)", *stream.LatencyMs, latency)
 	}
 	table.addRow("Latency:", latency)
+	if stream.MaxLatencyMs != nil && stream.CoveredBurstMs != nil {
+		table.addRow("Guarantee:", fmt.Sprintf("%.0f ms through a failure, for bursts of up to %.0f ms", *stream.MaxLatencyMs, *stream.CoveredBurstMs))
+	}
+	if measured := formatMeasuredLatency(stream); measured != "" {
+		table.addRow("Measured:", measured)
+	}
 	table.addRow("Labels:", formatLabels(stream.Labels))
 }
 
@@ -134,4 +140,18 @@ func formatPath(parents, links map[string]string, node string) string {
 	}
 	slices.Reverse(path)
 	return strings.Join(path, " > ")
+}
+
+func formatMeasuredLatency(stream api.Stream) string {
+	if stream.InputStatus == nil || stream.InputStatus.MaxBurstMs == 0 {
+		return ""
+	}
+	text, cleanMs := fmt.Sprintf("longest burst %.0f ms", stream.InputStatus.MaxBurstMs), 0.0
+	for _, receiver := range stream.ReceiverStatus {
+		cleanMs = max(cleanMs, receiver.LowestCleanLatencyMs)
+	}
+	if cleanMs > 0 {
+		text += fmt.Sprintf("; a latency of %.0f ms would have been clean", cleanMs)
+	}
+	return text
 }

@@ -125,6 +125,13 @@ func ComputeGapOverhead(payloadBps int64) time.Duration {
 	return ComputePacketSpacing(payloadBps) + gapMargin
 }
 
+// ComputeLatencyOverhead returns the part of a guaranteed latency that is independent of
+// the trees: the time to fill a packet, and the shortest burst that the guarantee covers.
+func ComputeLatencyOverhead(payloadBps int64) time.Duration {
+	const minCoveredBurst = 20 * time.Millisecond
+	return ComputePacketSpacing(payloadBps) + minCoveredBurst
+}
+
 // ComputePacketSpacing returns the time between two packets of an evenly paced stream.
 func ComputePacketSpacing(payloadBps int64) time.Duration {
 	return min(nominalPacketBits*time.Second/time.Duration(max(payloadBps, 1)), maxPacketSpacing)

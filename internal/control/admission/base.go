@@ -34,6 +34,7 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 		Receivers:  make([]topology.NodeIndex, len(stream.Spec.Receivers)),
 		PayloadBps: topology.ConvertMbpsToBps(stream.Spec.RateMbps), MTU: stream.MTU, Seed: seed.Sum64(),
 		Hitless: stream.Spec.Protection == api.ProtectionHitless, AllowExposed: stream.Spec.AllowExposed,
+		MaxLatency: stream.GetLatencyBudget(),
 	}
 	request.Source, _ = graph.FindNode(stream.Spec.Source)
 	for offset, id := range stream.Spec.Receivers {

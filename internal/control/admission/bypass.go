@@ -19,7 +19,8 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
 	request.PrefersHeldArcs = true
-	request.MaxDelay = MaxDelayMs * time.Millisecond // max_delay_ms does not bound the detours that a bypass replaces
+	// Neither limit is a reason to leave the stream without protection against a second failure.
+	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)
 	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
 	if len(request.Receivers) == 0 {

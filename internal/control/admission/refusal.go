@@ -69,6 +69,10 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	if len(refusal.Failures) > 0 {
 		document.Failure = graph.FailureID(refusal.Failures[0])
 	}
+	if refusal.Reason == planner.ReasonLatency {
+		document.MinLatencyMs = in.findLowestLatency(refused.request, refusal)
+		problem.Detail += fmt.Sprintf("; the lowest max_latency_ms that fits is %v", document.MinLatencyMs)
+	}
 	if refusal.Reason != planner.ReasonCapacity {
 		return problem
 	}

@@ -80,7 +80,7 @@ func validateSpec(current *state.State, spec api.StreamSpec) error {
 		validateChoice("protection", spec.Protection, api.ProtectionShared, api.ProtectionHitless),
 		validateRange("burst_ms", spec.BurstMs, 0, MaxBurstMs),
 		validateRange("max_delay_ms", spec.MaxDelayMs, minDelayMs, MaxDelayMs),
-		validateRange("latency_ms", spec.LatencyMs, 0, MaxLatencyMs),
+		validateLatency(spec),
 		validateURLs(spec),
 		validateLabels(spec.Labels),
 	)

@@ -2,19 +2,10 @@ package admission
 
 import (
 	"cmp"
-	"math"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
-)
-
-const (
-	// latencySlackMs lets later plans be longer than the first without a change of the automatic latency.
-	latencySlackMs = 100
-	// maxWireFactor bounds the wire bytes for each payload byte of a burst.
-	maxWireFactor = 1.1
 )
 
 // CreateStream admits a stream. Its Decision has no Command if the same stream exists.
@@ -50,7 +41,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	if refused != nil {
 		return in.defragmentOrRefuse(r, refused)
 	}
-	stream.LatencyParts = computeLatencyParts(graph, generations[0], *spec.BurstMs)
+	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
 	return commitWithEvent(
 		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Add: generations}}},
 		in.newEvent(api.EventStreamCreated, r.ID, "%v Mbit/s from %s to %s", spec.RateMbps, spec.Source, formatIDs(spec.Receivers)),
@@ -81,17 +72,6 @@ func computeStreamMTU(graph *topology.Graph) int {
 		mtu = min(mtu, graph.Arc(arc).MTU)
 	}
 	return mtu
-}
-
-// computeLatencyParts rounds each part of the automatic latency up to a whole millisecond.
-func computeLatencyParts(graph *topology.Graph, generation state.Generation, burstMs float64) api.LatencyParts {
-	timing := generation.Plan.ComputeTiming(graph, generation.RateBps)
-	return api.LatencyParts{
-		PathMs:     math.Ceil(float64(timing.MaxPathDelay) / float64(time.Millisecond)),
-		FailoverMs: math.Ceil(float64(timing.PredictedGap) / float64(time.Millisecond)),
-		BurstMs:    math.Ceil(burstMs * maxWireFactor * float64(generation.RateBps) / float64(generation.ReservedBps())),
-		SlackMs:    latencySlackMs,
-	}
 }
 
 // FindStream returns the stream with the given id, or a not-found problem.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
@@ -34,7 +35,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
-	changes := slices.Concat(planChanges, describeOtherChanges(previous.Spec, stream.Spec))
+	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec))
 	if len(changes) == 0 {
 		return Decision{}, nil
 	}
@@ -45,7 +46,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		stream.InputRevision++
 	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Definition: &stream.Definition}
-	if len(planChanges) > 0 {
+	if len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget() {
 		if !canAddGenerations(stream) {
 			return r.awaitEarlierChanges(in)
 		}
@@ -53,6 +54,14 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		if change.Add, refused = in.planRequested(stream); refused != nil {
 			return in.defragmentOrRefuse(r, refused)
 		}
+		if exposed := change.Add[0].Plan.ListExposedFailures(in.State.Graph()); previous.Spec.AllowExposed && !stream.Spec.AllowExposed && len(exposed) > 0 {
+			return Decision{}, in.explainRefusal(&refusedPlan{streamID: r.ID}, &planner.Refusal{
+				Reason: planner.ReasonExposed, Failures: exposed, Message: "allow_exposed must stay set, because no plan covers the failure of " + in.State.Graph().FailureID(exposed[0]),
+			})
+		}
+	}
+	if *stream.Spec.BurstMs != *previous.Spec.BurstMs || !arePointeesEqual(stream.Spec.MaxLatencyMs, previous.Spec.MaxLatencyMs) {
+		stream.LatencyParts = computeLatencyParts(in.State.Graph(), append(slices.Clip(change.Add), previous.Base())[0], stream.Spec)
 	}
 	return commitWithEvent(
 		state.Command{Streams: []state.StreamChange{change}},
@@ -79,6 +88,9 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 	if ambiguous := subtractIDs(r.Patch.AddReceivers, subtractIDs(r.Patch.AddReceivers, r.Patch.RemoveReceivers)); len(ambiguous) > 0 {
 		return spec, newInvalidProblem("receiver %.80q is in both add_receivers and remove_receivers", ambiguous[0])
 	}
+	if r.Patch.AutomaticLatency && r.Patch.LatencyMs != nil {
+		return spec, newInvalidProblem("latency_ms and automatic_latency exclude each other")
+	}
 	patched := normalizeSpec(applyPatch(spec, r.Patch))
 	if err := cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
 		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
@@ -93,6 +105,14 @@ func applyPatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
 	spec.RateMbps = *cmp.Or(patch.RateMbps, &spec.RateMbps)
 	spec.Input = *cmp.Or(patch.Input, &spec.Input)
 	spec.Protection = *cmp.Or(patch.Protection, &spec.Protection)
+	spec.AllowExposed = *cmp.Or(patch.AllowExposed, &spec.AllowExposed)
+	spec.BurstMs = cmp.Or(patch.BurstMs, spec.BurstMs)
+	if spec.LatencyMs = cmp.Or(patch.LatencyMs, spec.LatencyMs); patch.AutomaticLatency {
+		spec.LatencyMs = nil
+	}
+	if spec.MaxLatencyMs = cmp.Or(patch.MaxLatencyMs, spec.MaxLatencyMs); spec.MaxLatencyMs != nil && *spec.MaxLatencyMs == 0 {
+		spec.MaxLatencyMs = nil
+	}
 
 	outputs, labels := map[string]api.URLList{}, map[string]string{}
 	maps.Copy(outputs, spec.Outputs)
@@ -126,6 +146,9 @@ func describePlanChanges(before, after api.StreamSpec) []string {
 	}
 	if before.Protection != after.Protection {
 		changes = append(changes, fmt.Sprintf("changed the protection to %s", after.Protection))
+	}
+	if before.AllowExposed != after.AllowExposed {
+		changes = append(changes, fmt.Sprintf("changed allow_exposed to %v", after.AllowExposed))
 	}
 	return changes
 }

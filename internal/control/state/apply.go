@@ -183,12 +183,13 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 	if len(change.Add) > 0 {
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
-	hasNewURLs := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal)
+	hasNewEndpoints := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal) ||
+		(previous.Number != 0 && (s.LatencyMs() != previous.LatencyMs() || s.Burst() != previous.Burst()))
 	s.IsDeleted = s.IsDeleted || change.MarkDeleted
-	if hasNewURLs || change.MarkDeleted {
+	if hasNewEndpoints || change.MarkDeleted {
 		s.IsActive, s.EndpointsChangedAt = false, position
 	}
-	if hasNewURLs || change.MarkDeleted || change.changesReservations() {
+	if hasNewEndpoints || change.MarkDeleted || change.changesReservations() {
 		s.TableRevision++
 	}
 }

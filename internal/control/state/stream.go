@@ -67,27 +67,8 @@ type Definition struct {
 	InputRevision uint64 `json:"input_revision,omitempty"`
 }
 
-// LatencyMs returns the requested playout latency, or else the automatic one.
-func (d *Definition) LatencyMs() float64 {
-	if d.Spec.LatencyMs != nil {
-		return *d.Spec.LatencyMs
-	}
-	parts := d.LatencyParts
-	return parts.PathMs + parts.FailoverMs + parts.BurstMs + parts.SlackMs
-}
-
 // Burst returns the depth of the source's token bucket.
 func (d *Definition) Burst() time.Duration { return ConvertMsToDuration(*d.Spec.BurstMs) }
-
-// ComputeLatencyExcess returns by how much the path delay and the predicted gap
-// of generation exceed what the automatic latency allows, or zero.
-func (d *Definition) ComputeLatencyExcess(graph *topology.Graph, generation Generation) time.Duration {
-	if d.Spec.LatencyMs != nil {
-		return 0
-	}
-	timing := generation.Plan.ComputeTiming(graph, generation.RateBps)
-	return max(0, timing.MaxPathDelay+timing.PredictedGap-ConvertMsToDuration(d.LatencyMs()-d.LatencyParts.BurstMs))
-}
 
 // ConvertMsToDuration converts a value of the API's millisecond fields.
 func ConvertMsToDuration(milliseconds float64) time.Duration {

@@ -55,6 +55,10 @@ func (s *State) CheckTiming(stream *Stream, generation Generation) TimingViolati
 		violation.Warnings = append(violation.Warnings, fmt.Sprintf(
 			"with the current delay_ms of its links, the plan's longest path takes %v, above max_delay_ms %v", timing.MaxPathDelay.Round(resolution), *limitMs))
 	}
+	if budget := stream.GetLatencyBudget(); budget > 0 && generation.Kind != Bypass && timing.MaxLatency > budget {
+		violation.Warnings = append(violation.Warnings, fmt.Sprintf(
+			"with the current delay_ms of its links, the plan needs %v more than max_latency_ms allows", (timing.MaxLatency-budget).Round(resolution)))
+	}
 	cache.Store(&checkedTiming{s.graph, generation.Plan, generation.RateBps, violation})
 	return violation
 }

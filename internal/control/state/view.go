@@ -13,6 +13,9 @@ import (
 func (s *State) DescribeStream(stream *Stream) api.Stream {
 	document := s.SummarizeStream(stream)
 	document.Plan = stream.Newest().Plan.ToAPI(s.graph)
+	if stream.Spec.MaxLatencyMs != nil {
+		document.CoveredBurstMs = new(stream.computeCoveredBurstMs(s.graph))
+	}
 	if excess := stream.ComputeLatencyExcess(s.graph, stream.Newest()); excess > 0 {
 		document.Warnings = append(document.Warnings, fmt.Sprintf(
 			"latency_ms is %v, which is %v too short to hide the worst failover of the current plan",

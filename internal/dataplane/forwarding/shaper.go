@@ -20,7 +20,7 @@ type shaper struct {
 	// queue holds payloads that are not sealed yet.
 	queue  streamlog.Log
 	bucket scheduler.Bucket
-	// maxDelay is the stream's burst. A compliant sender's packets never wait that long. Those
+	// maxDelay is the stream's longest burst_ms. A compliant sender's packets never wait that long. Those
 	// of a sender whose framing exceeds the reservation then leave, and use idle capacity.
 	maxDelay time.Duration
 }
@@ -32,7 +32,7 @@ func newShaper(pool *streamlog.Pool) shaper {
 }
 
 func (s *shaper) configure(payloadBps, reservedBps int64, burst time.Duration) {
-	s.bucket.Rate, s.maxDelay = float64(max(reservedBps, payloadBps+minHeaderBps))/8, burst
+	s.bucket.Rate, s.maxDelay = float64(max(reservedBps, payloadBps+minHeaderBps))/8, max(s.maxDelay, burst)
 }
 
 func (s *shaper) countPackets() uint64 { return s.queue.Next() - s.queue.Base() }

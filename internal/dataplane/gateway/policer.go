@@ -13,9 +13,12 @@ type policer struct {
 	burst              time.Duration
 	// fullAt is when the bucket is full again.
 	fullAt monotime.Time
+	// maxDepth is the most that admit has ever taken from the bucket.
+	maxDepth time.Duration
 }
 
 func (p *policer) configure(rateBps int64, burst time.Duration) {
+	p.fullAt = p.fullAt.Add(min(0, burst-p.burst)) // what the previous burst allowed is no debt under a lower one
 	p.nanosecondsPerByte, p.burst = 8e9/float64(rateBps), burst
 }
 
@@ -34,6 +37,7 @@ func (p *policer) admit(arrival monotime.Time, size int) bool {
 		return false
 	}
 	p.charge(arrival, size)
+	p.maxDepth = max(p.maxDepth, p.fullAt.Sub(arrival))
 	return true
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 
 func (s *source) measure(now monotime.Time) api.InputStatus {
 	status := api.InputStatus{State: s.offered.getState(now), OfferedBps: s.offered.sampleRate(now), PolicerDropCount: s.dropCount, DiscardCount: s.discardCount}
+	status.MaxBurstMs = math.Ceil(s.policer.maxDepth.Seconds() * 1000)
 	if s.input.isOpen {
 		s.input.handle.FillStatus(&status)
 	} else if s.input.openErr != nil {
@@ -61,6 +63,7 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 		State: r.delivered.getState(now), RateBps: r.delivered.sampleRate(now),
 		Path: forwarded.Path, RepairCount: forwarded.RepairCount,
 		MaxGapMs: float64(r.maxGap.Microseconds()) / 1000, LateCount: r.playout.Counters().LateCount,
+		LowestCleanLatencyMs: math.Ceil(r.playout.Counters().MaxTransitTime.Seconds() * 1000),
 	}
 	failure := r.unpackErr
 	var outputDropCount uint64

@@ -44,6 +44,8 @@ type Counters struct {
 	LateCount uint64
 	// DropCount counts the messages that found the buffer full.
 	DropCount uint64
+	// MaxTransitTime is the longest that a message has taken from its ingest to its arrival.
+	MaxTransitTime time.Duration
 }
 
 type timing struct {
@@ -57,7 +59,10 @@ type timing struct {
 
 // Buffer holds messages until their playout time. Call Configure before any other method.
 type Buffer struct {
-	config       Config
+	config Config
+	// latency follows config.Latency gradually, so that a change neither stalls nor floods the decoder.
+	latency      time.Duration
+	pushedAt     monotime.Time
 	capacity     int
 	maxBatchSize int
 	queue        messagequeue.Queue[timing]
@@ -72,7 +77,9 @@ type Buffer struct {
 // Configure sets or changes the stream's parameters. The size limit never falls, because
 // messages that were accepted under earlier parameters may be stored or still on their way.
 func (b *Buffer) Configure(config Config) {
-	b.config = config
+	if b.config = config; b.pushedAt == 0 {
+		b.latency = config.Latency
+	}
 	maxBufferingTime := config.Latency + config.Burst + maxPacingDelay
 	b.capacity = max(b.capacity, minCapacity+capacityFactor*int(float64(config.RateBps)/8*maxBufferingTime.Seconds()))
 	nominalCount := int(float64(config.RateBps) / 8 * turnDuration.Seconds() / nominalMessageSize)
@@ -98,15 +105,25 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, position stre
 	if b.clock == nil {
 		b.clock = &sourceClock{}
 	}
+	b.slewLatency(now)
 	entry := timing{
 		clock: b.clock, position: position,
 		ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message)),
 	}
+	b.counters.MaxTransitTime = max(b.counters.MaxTransitTime, now.Sub(entry.ingestedAt)-b.clock.offset)
 	if b.config.Latency > 0 && b.computePlayoutTime(entry) < now {
 		b.counters.LateCount++
 	}
 	b.queue.Push(entry, message)
 	return true
+}
+
+func (b *Buffer) slewLatency(now monotime.Time) {
+	elapsed := now.Sub(b.pushedAt)
+	if b.pushedAt = now; b.queue.Len() == 0 && elapsed > windowDuration {
+		b.latency = b.config.Latency // the decoder has stalled anyway
+	}
+	b.latency = min(max(b.config.Latency, b.latency-elapsed/fastSlewDivisor), b.latency+elapsed/fastSlewDivisor)
 }
 
 // Release appends the messages that are due to batch. They are valid until the
@@ -147,5 +164,5 @@ func (b *Buffer) DiscardWhile(isObsolete func(position streampos.Position, arriv
 
 // computePlayoutTime limits the wait to twice the latency, whatever the timestamp says.
 func (b *Buffer) computePlayoutTime(entry timing) monotime.Time {
-	return min(entry.ingestedAt.Add(entry.clock.offset+b.config.Latency), entry.arrivedAt.Add(2*b.config.Latency))
+	return min(entry.ingestedAt.Add(entry.clock.offset+b.latency), entry.arrivedAt.Add(2*b.latency))
 }

@@ -31,7 +31,7 @@ func (b *Buffer) RestoreMessages(now, savedAt monotime.Time, messages []SavedMes
 	for _, saved := range messages {
 		b.queue.Push(timing{
 			clock: localClock, position: saved.Position,
-			ingestedAt: savedAt.Add(saved.DueIn - b.config.Latency), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(saved.Data)),
+			ingestedAt: savedAt.Add(saved.DueIn - b.latency), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(saved.Data)),
 		}, saved.Data)
 	}
 }

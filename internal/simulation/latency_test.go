@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+func startSmallNetwork(t *testing.T) *Network {
+	return startNetworkWithOptions(t, must.Get(topology.Parse("small", workload.SmallTopology)), Options{Seed: 1})
+}
+
+func newInterview(maxLatencyMs *float64) admission.CreateStream {
+	return admission.CreateStream{ID: "interview", Spec: api.StreamSpec{
+		Source: "nyc-1", Receivers: []string{"lax-1"}, RateMbps: 4, MaxLatencyMs: maxLatencyMs,
+		Input: "udp://127.0.0.1:5000", Outputs: map[string]api.URLList{"lax-1": {"udp://127.0.0.1:6000"}},
+	}}
+}
+
+func measureInterview(network *Network) (api.InputStatus, api.ReceiverStatus) {
+	var measurements [2]nodeapi.Measurements
+	for index, site := range []string{"nyc-1", "lax-1"} {
+		node := network.getNode(site)
+		node.gateway.Measure(node.readClock(), &measurements[index])
+	}
+	number := network.getStream("interview").number
+	return measurements[0].Inputs[number], measurements[1].Receivers[number]
+}
+
+func TestMaxLatencyHoldsThroughEachRelaysDeathWithoutStandbyFeeds(t *testing.T) {
+	t.Parallel()
+	description := must.Get(topology.Parse("small", workload.SmallTopology))
+	for index := range description.Links {
+		description.Links[index].StandbyFeeds = new(false)
+	}
+	network := startNetworkWithOptions(t, description, Options{Seed: 1})
+	submitRequest(t, network, newInterview(new(150.0)))
+	waitUntilActive(t, network)
+	document := network.State().DescribeStream(network.State().FindStream("interview"))
+	if *document.LatencyMs > 150 || document.Protection != api.ProtectionShared || *document.CoveredBurstMs < 20 {
+		t.Fatalf("latency_ms is %v, protection %s and covered_burst_ms %v", *document.LatencyMs, document.Protection, *document.CoveredBurstMs)
+	}
+	network.SetBurstInterval("interview", 20*time.Millisecond)
+	for _, relay := range description.Relays {
+		network.Run(200 * time.Millisecond)
+		network.SetFailed(relay.ID, true)
+		network.Run(400 * time.Millisecond)
+		network.SetFailed(relay.ID, false)
+		network.WaitForRecovery()
+	}
+	if _, receiver := measureInterview(network); receiver.LateCount > 0 || receiver.LowestCleanLatencyMs < 50 || receiver.LowestCleanLatencyMs > 150 {
+		t.Errorf("after the failures, the receiver has %+v", receiver)
+	}
+	network.SendBurst("interview", 500*time.Millisecond)
+	network.Run(time.Second)
+	if input, receiver := measureInterview(network); receiver.LateCount == 0 || receiver.LowestCleanLatencyMs < 400 || input.MaxBurstMs < 500 {
+		t.Errorf("after a burst of 500 ms, the input has %+v and the receiver %+v", input, receiver)
+	}
+	checkPromises(t, network)
+}
+
+func TestALatencyRefusalNamesAValueThatFits(t *testing.T) {
+	t.Parallel()
+	network := startSmallNetwork(t)
+	problem, isProblem := errors.AsType[*api.Problem](network.Submit(newInterview(new(10.0))))
+	if !isProblem || problem.Refusal == nil || problem.Refusal.Reason != "latency" {
+		t.Fatalf("the answer is %+v, expected a refusal for latency", problem)
+	}
+	lowestMs := problem.Refusal.MinLatencyMs
+	if network.Submit(newInterview(new(lowestMs-1))) == nil {
+		t.Errorf("%v ms was admitted, below min_latency_ms", lowestMs-1)
+	}
+	submitRequest(t, network, newInterview(&lowestMs))
+}
+
+func TestLatencyAndBurstChangeGraduallyWithoutLoss(t *testing.T) {
+	t.Parallel()
+	network := startSmallNetwork(t)
+	submitRequest(t, network, newInterview(nil))
+	waitUntilActive(t, network)
+	network.SendBurst("interview", 900*time.Millisecond)
+	network.Run(2 * time.Second)
+	var output *receiver
+	for _, candidate := range network.getStream("interview").receivers {
+		if candidate.playoutLatency > 0 {
+			output = candidate
+		}
+	}
+	checkLatency := func(expected time.Duration) {
+		t.Helper()
+		if actual := output.deliveredAt.Sub(output.sentAt); (actual - expected).Abs() > 30*time.Millisecond {
+			t.Errorf("at %v the latency is %v, expected %v", network.Elapsed(), actual, expected)
+		}
+	}
+	initial := output.playoutLatency
+	for _, target := range []time.Duration{initial - 200*time.Millisecond, initial} {
+		submitRequest(t, network, admission.UpdateStream{ID: "interview", Patch: api.StreamPatch{LatencyMs: new(float64(target.Milliseconds())), BurstMs: new(600.0)}})
+		network.Run(5 * time.Second)
+		checkLatency(initial - 100*time.Millisecond)
+		network.Run(6 * time.Second)
+		checkLatency(target)
+	}
+	checkPromises(t, network)
+}
