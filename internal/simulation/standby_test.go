@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 )
 
 func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
@@ -21,6 +24,11 @@ func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 		network := startTwoPaths(t, api.StreamSpec{RateMbps: 8}, delayMs)
 		network.SetSlowdown("b1", test.slowdown)
 		network.Run(2 * time.Second)
+		var classes []scheduler.Class
+		network.getNode("b1").engine.VisitBranches(func(branch forwarding.BranchStatus) { classes = append(classes, branch.Class) })
+		if test.slowdown == (Slowdown{}) && !slices.Equal(classes, []scheduler.Class{scheduler.Standby}) {
+			t.Errorf("b1 sends in classes %v, expected one standby feed", classes)
+		}
 		network.TakeExtremes()
 		network.Kill("a1")
 		network.Run(time.Second)

@@ -100,7 +100,7 @@ func (b *branch) listSubscribedArcs() iter.Seq2[*route, *child] {
 // getEntitlement returns the best class and the highest rate among the peer's
 // subscriptions. A subscription without a guarantee never raises a guaranteed rate.
 func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
-	class = scheduler.Opportunistic
+	class = scheduler.Standby
 	var guaranteedBps, otherBps int64
 	for route, arc := range b.listSubscribedArcs() {
 		arcClass := route.getClass(arc)
