@@ -9,7 +9,7 @@ import (
 // See journal/event-loop.md for the measurements behind these constants.
 const (
 	// The batch interval is loadFactor times the duration of an iteration, up to Options.Period.
-	loadFactor = 16
+	loadFactor = 40
 	// It is at least contentionFactor times the time for which the loop waits for a core, up to a limit for each role.
 	contentionFactor   = 8
 	maxRelayInterval   = 2 * time.Millisecond

@@ -17,7 +17,7 @@ const (
 	// A reader that has found minPausingCount datagrams lets the next ones accumulate for
 	// batchPause. A slower stream keeps its spacing, from which SRT estimates the path's capacity.
 	minPausingCount = 3
-	batchPause      = time.Millisecond
+	batchPause      = 2 * time.Millisecond
 )
 
 // batchReader reads a socket with recvmmsg. Unlike a udpbatch.Reader it blocks, reports
