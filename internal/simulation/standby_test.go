@@ -16,13 +16,16 @@ func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 	for name, test := range map[string]struct {
 		slowdown       Slowdown
 		minGap, maxGap time.Duration
+		isShortOfCPU   bool
 	}{
 		"idle backup": {maxGap: 35 * time.Millisecond},
 		// An overloaded relay drops the feed. The detour must then cost the detection time and its round trip, and not also the feed's backlog.
-		"overloaded backup": {Slowdown{StopTime: 16 * time.Millisecond, RunTime: Period}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond},
+		"overloaded backup":                {Slowdown{StopTime: 16 * time.Millisecond, RunTime: Period}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond, false},
+		"backup that is short of CPU time": {isShortOfCPU: true, minGap: 2 * delayMs * time.Millisecond, maxGap: 240 * time.Millisecond},
 	} {
 		network := startTwoPaths(t, api.StreamSpec{RateMbps: 8}, delayMs)
 		network.SetSlowdown("b1", test.slowdown)
+		network.getNode("b1").engine.SetShortOfCPU(test.isShortOfCPU)
 		network.Run(2 * time.Second)
 		var classes []scheduler.Class
 		network.getNode("b1").engine.VisitBranches(func(branch forwarding.BranchStatus) { classes = append(classes, branch.Class) })

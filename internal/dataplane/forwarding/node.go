@@ -37,6 +37,16 @@ func (e *Engine) SetUnreadDatagrams(hasUnreadDatagrams bool) {
 	e.node.hasUnreadDatagrams = hasUnreadDatagrams
 }
 
+// SetShortOfCPU tells the engine whether the node's host is running out of CPU time. The node
+// then neither sends nor receives standby feeds, which may keep it from becoming overloaded.
+func (e *Engine) SetShortOfCPU(isShortOfCPU bool) {
+	for _, peer := range e.peers {
+		if peer.session != nil {
+			peer.session.SetShortOfCPU(isShortOfCPU)
+		}
+	}
+}
+
 // updateNode runs at the start of each Step. It returns for how long the node did not run when it should have.
 func (e *Engine) updateNode(now monotime.Time) (stall time.Duration) {
 	if e.steppedAt == 0 {

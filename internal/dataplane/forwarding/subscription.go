@@ -144,6 +144,7 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 	arc.serial, arc.demand = request.Serial, request.Demand
 	if branch := s.findBranch(peer); branch != nil {
 		branch.reconfigure()
+		branch.activate(now) // a standby feed that was not sent has a backlog
 	} else if request.Demand.Active {
 		s.openBranch(now, peer, request.From)
 	}

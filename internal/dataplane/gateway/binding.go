@@ -25,8 +25,9 @@ type binding[T interface{ Close() }] struct {
 	address  endpoint.Endpoint
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
 
-	openErr error
-	retryAt monotime.Time
+	redactedURL string
+	openErr     error
+	retryAt     monotime.Time
 	// dropCount counts the messages for an output that never reached its handle.
 	dropCount uint64
 	// backlog is set while an output waits for its peer.
@@ -56,6 +57,14 @@ func closeRemovedOutputs(outputs []*binding[Output], urls []string) []*binding[O
 		}
 		return isRemoved
 	})
+}
+
+// getRedactedURL caches its result, because redaction is too slow for each measurement on the event loop.
+func (b *binding[T]) getRedactedURL() string {
+	if b.redactedURL == "" {
+		b.redactedURL = b.address.String()
+	}
+	return b.redactedURL
 }
 
 // ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.

@@ -34,6 +34,7 @@ type helloTimers struct {
 	largestSent                      int
 	isProbeRequested                 bool
 	isOverloaded, isPeerOverloaded   bool
+	isShortOfCPU, isPeerShortOfCPU   bool
 	isLate                           bool
 	probeInterval                    time.Duration
 	packetSentAt                     monotime.Time
@@ -53,6 +54,12 @@ func (s *Session) SetLoad(isOverloaded, isLate bool) {
 		s.isOverloaded, s.isLate, s.helloSentAt = isOverloaded, isLate, 0
 	}
 }
+
+// SetShortOfCPU sets whether the local node is close to an overload. The next hello tells the peer.
+func (s *Session) SetShortOfCPU(isShortOfCPU bool) { s.isShortOfCPU = isShortOfCPU }
+
+// HasEndShortOfCPU reports whether either node is close to an overload.
+func (s *Session) HasEndShortOfCPU() bool { return s.isShortOfCPU || s.isPeerShortOfCPU }
 
 // HasOverloadedEnd reports whether either node lacks CPU time.
 func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOverloaded }
@@ -111,6 +118,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		RequestProbe: s.mtu.missingSize > 0,
 		IsOverloaded: s.isOverloaded,
 		IsLate:       s.isLate,
+		IsShortOfCPU: s.isShortOfCPU,
 		IsIdle:       s.isIdle,
 		IntervalMs:   uint8(s.interval.Milliseconds()),
 		LargestSent:  uint16(s.largestSent),
@@ -137,7 +145,7 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	}
 	s.helloCounter = counter
 	hello := wire.ParseHello(frame)
-	s.isProbeRequested, s.isPeerOverloaded = hello.RequestProbe, hello.IsOverloaded
+	s.isProbeRequested, s.isPeerOverloaded, s.isPeerShortOfCPU = hello.RequestProbe, hello.IsOverloaded, hello.IsShortOfCPU
 	if hello.IsOverloaded {
 		s.peerOverloadedAt = now
 	}

@@ -24,6 +24,7 @@ func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) 
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
 	n.moderator.recordIteration(startedAt, duration)
+	n.engine.SetShortOfCPU(startedAt < n.moderator.shortageEnd)
 }
 
 // Status is a consistent view of a node's counters and links.

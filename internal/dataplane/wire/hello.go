@@ -3,7 +3,7 @@ package wire
 import "encoding/binary"
 
 // HelloSize is the size of an encoded Hello.
-const HelloSize = frameHeaderSize + 16
+const HelloSize = frameHeaderSize + 17
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
 type SessionState uint8
@@ -24,6 +24,8 @@ type Hello struct {
 	IsOverloaded bool
 	// IsLate signals a degrade: the sender has fallen behind its guarantees on this link.
 	IsLate bool
+	// IsShortOfCPU asks the peer to send no standby feed.
+	IsShortOfCPU bool
 	// IsIdle allows the peer its longest hello interval.
 	IsIdle bool
 	// IntervalMs is the longest time for which the sender will be silent until its next Hello.
@@ -43,7 +45,7 @@ func (h Hello) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Echo)
-	return append(buffer, encodeBool(h.IsIdle), h.IntervalMs)
+	return append(buffer, encodeBool(h.IsIdle), h.IntervalMs, encodeBool(h.IsShortOfCPU))
 }
 
 // ParseHello decodes a Hello frame.
@@ -59,5 +61,6 @@ func ParseHello(frame []byte) Hello {
 		Echo:         binary.BigEndian.Uint32(fields[10:]),
 		IsIdle:       fields[14] != 0,
 		IntervalMs:   fields[15],
+		IsShortOfCPU: fields[16] != 0,
 	}
 }

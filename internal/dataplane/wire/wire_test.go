@@ -13,7 +13,7 @@ type appender interface{ Append([]byte) []byte }
 var (
 	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
 	sampleFrames = []appender{
-		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
+		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsShortOfCPU: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
 		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, StandbyRank: 7, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
