@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -126,6 +127,23 @@ func (i *Input) ExpectMessages(expected ...string) {
 		i.t.Fatalf("the input got %.12q, expected %.12q", i.Messages, expected)
 	}
 	i.Messages = nil
+}
+
+// ExpectWakeUp requires that send wakes an event loop that waits for the input.
+func (i *Input) ExpectWakeUp(send func()) {
+	i.t.Helper()
+	events, err := poller.New()
+	if err != nil {
+		i.t.Fatal(err)
+	}
+	defer events.Close()
+	if input, isAsync := i.Input.(gateway.AsyncInput); !isAsync || input.SetPoller(events) != nil {
+		i.t.Fatalf("%T accepts no poller", i.Input)
+	}
+	send()
+	if deadline := monotime.Now().Add(Timeout); events.Wait(deadline) != nil || monotime.Now() >= deadline {
+		i.t.Fatalf("the input has not woken the event loop after %v", Timeout)
+	}
 }
 
 // Output is an open gateway.Output.

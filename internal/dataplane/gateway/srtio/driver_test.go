@@ -274,3 +274,11 @@ func TestCallerReportsAndSurvivesAbsentListener(t *testing.T) {
 		receiver.Close()
 	}
 }
+
+func TestMessageWakesTheEventLoop(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	receiver.ExpectWakeUp(func() { f.dialAndSend("", "first") })
+	receiver.ExpectMessages("first")
+}

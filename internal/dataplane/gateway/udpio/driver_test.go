@@ -32,7 +32,7 @@ func TestDatagramsKeepBytesAndBoundaries(t *testing.T) {
 				messages = append(messages, gatewaytest.BuildMessages("m", 10, size)...)
 			}
 			messages = append(messages, strings.Repeat("x", api.MaxMessageSize))
-			gatewaytest.OpenOutput(t, driver, url).WriteMessages(messages...)
+			receiver.ExpectWakeUp(func() { gatewaytest.OpenOutput(t, driver, url).WriteMessages(messages...) })
 			receiver.ExpectMessages(messages...)
 		})
 	}
