@@ -15,7 +15,7 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 		eventSpacing, iterationTime, wakeLatency time.Duration
 		expectedSpacing                          time.Duration
 	}{
-		{"light load", false, 300 * microsecond, 20 * microsecond, 30 * microsecond, 300 * microsecond},
+		{"light load", false, 300 * microsecond, 10 * microsecond, 30 * microsecond, 300 * microsecond},
 		{"heavy load", false, microsecond, 200 * microsecond, 30 * microsecond, DefaultRelayPeriod},
 		{"light load on a contended host", false, 2500 * microsecond, 20 * microsecond, time.Millisecond, 2500 * microsecond},
 		{"relay on a contended host", false, microsecond, 20 * microsecond, time.Millisecond, maxRelayInterval},
