@@ -190,8 +190,8 @@ func TestDeposedLeaderDoesNotTakeSilentNodesForDead(t *testing.T) {
 		log.withholdsReports = true
 		time.Sleep(admission.ReportTimeout)
 		create := log.startCall(t.Context(), newCreate("news", 1))
-		log.finishProposal(nil)
 		log.leadershipError = errDeposed
+		log.finishProposal(nil)
 		time.Sleep(admission.InstallationTimeout + installationPollInterval)
 		create.expectResult(t, api.ProblemUnknownOutcome)
 	})
