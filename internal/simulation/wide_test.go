@@ -60,7 +60,8 @@ func TestWideSchedules(t *testing.T) {
 func TestWideSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	for features, seeds := range map[string][]uint64{
-		"quorum-loss,stale-table":                                {1341, 1999, 2858},
+		"":                        {1110, 7237, 9988},
+		"quorum-loss,stale-table": {1341, 1999, 2858},
 		"quorum-loss,stale-table,bursts,full-links,rate-changes": {8, 261},
 	} {
 		for _, seed := range seeds {

@@ -78,7 +78,7 @@ func (e *Engine) updateShedding(now monotime.Time) {
 		delay = 0
 	}
 	switch elapsed := now.Sub(s.queueSince); {
-	case now < s.effectiveAt || (delay == 0) != (s.queueDelay == 0):
+	case (delay > 0 && now < s.effectiveAt) || (delay == 0) != (s.queueDelay == 0):
 		s.queueDelay, s.queueSince = delay, now
 	case delay == 0 && s.isShedding && elapsed >= restoreInterval && e.node.load == protection.OnTime:
 		e.restoreStreams(now, s.restoreShare)

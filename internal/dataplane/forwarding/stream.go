@@ -185,8 +185,10 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 			s.evictPackets(now)
 		}
 	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):
-		// A relay that is out of the stream must not later ask for all that it missed.
+		// A relay that is out of the stream must not later ask for all that it missed. If it had
+		// shed the stream, the first child then gets a replay as from any other relay.
 		s.clearEpoch()
+		s.carriage = carried
 	default:
 		s.evictPackets(now)
 	}
