@@ -86,6 +86,9 @@ type Drain struct {
 	// Target is the id of a node, a link or a risk group.
 	Target  string `json:"target"`
 	Drained bool   `json:"drained"`
+	// StartAt and EndAt are the window of a booked drain. Drained is false until shortly before StartAt.
+	StartAt time.Time `json:"start_at,omitzero" required:"false"`
+	EndAt   time.Time `json:"end_at,omitzero" required:"false"`
 	// SafeToPowerOff is true when the target is drained and no stream depends on it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
 	// MovingStreams still use the target and have, or would get, a plan that avoids it.

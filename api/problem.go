@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // ProblemContentType is the media type of a Problem.
@@ -23,6 +24,7 @@ const (
 	ProblemConflict         ProblemType = "urn:treecast:problem:id-conflict"
 	ProblemAddressInUse     ProblemType = "urn:treecast:problem:address-in-use"
 	ProblemStaleVersion     ProblemType = "urn:treecast:problem:stale-version"
+	ProblemPrecondition     ProblemType = "urn:treecast:problem:precondition-failed"
 	ProblemTooLarge         ProblemType = "urn:treecast:problem:request-too-large"
 	ProblemInvalid          ProblemType = "urn:treecast:problem:invalid-request"
 	ProblemRateLimited      ProblemType = "urn:treecast:problem:rate-limited"
@@ -42,6 +44,7 @@ var problemTemplates = map[ProblemType]Problem{
 	ProblemConflict:         {Status: http.StatusConflict, Title: "The id has another specification"},
 	ProblemAddressInUse:     {Status: http.StatusConflict, Title: "The address is in use"},
 	ProblemStaleVersion:     {Status: http.StatusConflict, Title: "The change is based on a stale version"},
+	ProblemPrecondition:     {Status: http.StatusPreconditionFailed, Title: "If-Match does not match"},
 	ProblemTooLarge:         {Status: http.StatusRequestEntityTooLarge, Title: "Request too large"},
 	ProblemInvalid:          {Status: http.StatusUnprocessableEntity, Title: "Invalid request"},
 	ProblemRateLimited:      {Status: http.StatusTooManyRequests, Title: "Request rate limit exceeded"},
@@ -80,6 +83,12 @@ type Refusal struct {
 	MaxRateMbps float64 `json:"max_rate_mbps"`
 	// MinLatencyMs is the lowest max_latency_ms that was found to fit.
 	MinLatencyMs float64 `json:"min_latency_ms,omitempty"`
+	// ConflictAt is when the capacity is lacking, if bookings are involved.
+	ConflictAt time.Time `json:"conflict_at,omitzero" required:"false"`
+	// MarginOnly means that the request conflicts only with the margins that surround each booking.
+	MarginOnly bool `json:"margin_only,omitempty"`
+	// NearestStartAt is the nearest start_at that was found to fit, with the same duration.
+	NearestStartAt time.Time `json:"nearest_start_at,omitzero" required:"false"`
 }
 
 // NewProblem returns a Problem with the status and title of problemType and a formatted detail.

@@ -1,6 +1,8 @@
 // Package api defines the documents of Treecast's HTTP API.
 package api
 
+import "time"
+
 // Mode selects what a receiver does about a packet that is late.
 type Mode string
 
@@ -40,6 +42,7 @@ const (
 )
 
 // StreamSpec is the body of a request to create a stream.
+// In a request, an element "KEY=VALUE" of a list of receivers selects every site with that label.
 type StreamSpec struct {
 	Source       string             `json:"source"`
 	Receivers    []string           `json:"receivers"`
@@ -55,6 +58,17 @@ type StreamSpec struct {
 	LatencyMs    *float64           `json:"latency_ms,omitempty"`
 	// MaxLatencyMs bounds the time from input to output, through any one kill, pause or cut.
 	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
+
+	// StartAt and EndAt make the stream a booking, which holds capacity only between them. Each is optional.
+	StartAt time.Time `json:"start_at,omitzero" required:"false"`
+	EndAt   time.Time `json:"end_at,omitzero" required:"false"`
+	// Priority orders pre-emption, re-protection and shedding. The higher value wins.
+	Priority int `json:"priority,omitempty"`
+	// Preemptible lets a request with QueryPreempt and a higher Priority displace the stream.
+	Preemptible bool `json:"preemptible,omitempty"`
+	// OutputTemplate is the output of each receiver that Outputs omits. In it, {site} stands for the
+	// site's id and {label.KEY} for one of its labels. Admission expands it, so no response has it.
+	OutputTemplate string `json:"output_template,omitempty"`
 }
 
 // StreamPatch is the body of a request to change a stream. Absent fields keep their values.
@@ -73,6 +87,18 @@ type StreamPatch struct {
 	AutomaticLatency bool `json:"automatic_latency,omitempty"`
 	// MaxLatencyMs removes the limit if it is zero.
 	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
+
+	StartAt time.Time `json:"start_at,omitzero" required:"false"`
+	EndAt   time.Time `json:"end_at,omitzero" required:"false"`
+	// OpenEnded removes EndAt.
+	OpenEnded   bool  `json:"open_ended,omitempty"`
+	Priority    *int  `json:"priority,omitempty"`
+	Preemptible *bool `json:"preemptible,omitempty"`
+	// OutputTemplate is StreamSpec.OutputTemplate for AddReceivers, or for every receiver if that is empty.
+	OutputTemplate string `json:"output_template,omitempty"`
+	// SuspendReceivers stops the delivery to receivers, which keep their reservations and outputs until ResumeReceivers.
+	SuspendReceivers []string `json:"suspend_receivers,omitempty"`
+	ResumeReceivers  []string `json:"resume_receivers,omitempty"`
 }
 
 // Plan is one generation of a stream's trees. Each map is keyed by node id.
@@ -105,6 +131,14 @@ type Stream struct {
 	ID string `json:"id"`
 	StreamSpec
 	State StreamState `json:"state"`
+	// ETag is the value for If-Match. Only an update changes it.
+	ETag               string   `json:"etag"`
+	SuspendedReceivers []string `json:"suspended_receivers,omitempty"`
+	// PreemptedBy is the stream that has displaced this one, or that will at PreemptAt.
+	PreemptedBy string    `json:"preempted_by,omitempty"`
+	PreemptAt   time.Time `json:"preempt_at,omitzero" required:"false"`
+	// PreemptedStreams lists the streams that this one displaces. Only the answer to a request with QueryPreempt has it.
+	PreemptedStreams []string `json:"preempted_streams,omitempty"`
 	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver.
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`

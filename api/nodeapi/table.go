@@ -76,6 +76,11 @@ type Stream struct {
 	// IsDeleted is true while a deleted stream delivers what its source has already accepted.
 	// The source accepts no more input, and ID may belong to a newer stream.
 	IsDeleted bool `json:"deleted,omitempty"`
+	// StartAt and EndAt, unless zero, are when the node starts and ends the stream by itself, in the managers' time.
+	StartAt time.Time `json:"start_at,omitzero"`
+	EndAt   time.Time `json:"end_at,omitzero"`
+	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
+	IsScheduled bool `json:"-"`
 }
 
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.
@@ -125,4 +130,6 @@ type Output struct {
 	Latency time.Duration `json:"latency_ns,omitempty"`
 	// PathDelay is the planned one-way delay from the source on the primary tree.
 	PathDelay time.Duration `json:"path_delay_ns,omitempty"`
+	// IsSuspended keeps the outputs open, but gives them no message.
+	IsSuspended bool `json:"suspended,omitempty"`
 }

@@ -44,6 +44,8 @@ type WatchUpdate struct {
 	// Tables has the node's own table, followed by that of each neighbour with a registered
 	// key. It is empty in a heartbeat, whose Position equals Previous.
 	Tables []SealedTable `cbor:"3,keyasint,omitempty"`
+	// UnixNano is the manager's time when it sent the update.
+	UnixNano int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Update is a snapshot of a node's table or a delta to it, as the node installs it.

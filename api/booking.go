@@ -1,0 +1,30 @@
+package api
+
+// Further stream states.
+const (
+	// StreamScheduled is the state of a booking before its start_at.
+	StreamScheduled StreamState = "scheduled"
+	// StreamPreempted is the state of a stream that one of higher priority has displaced, until capacity is free again.
+	StreamPreempted StreamState = "preempted"
+)
+
+// Event kinds of bookings and pre-emption.
+const (
+	EventStreamStarted   EventKind = "stream-started"
+	EventStreamEnding    EventKind = "stream-ending"
+	EventStreamEnded     EventKind = "stream-ended"
+	EventStreamPreempted EventKind = "stream-preempted"
+	EventStreamRestored  EventKind = "stream-restored"
+	EventDrainBooked     EventKind = "drain-booked"
+)
+
+// Query parameters of bookings and pre-emption. Times are in RFC 3339 format.
+const (
+	// QueryPreempt, when "true", lets a create or an update displace preemptible streams of lower priority.
+	QueryPreempt = "preempt"
+	// QueryAt selects the time whose reservations a link list shows.
+	QueryAt = "at"
+	// QueryStartAt and QueryEndAt limit a drain to a maintenance window.
+	QueryStartAt = "start_at"
+	QueryEndAt   = "end_at"
+)
