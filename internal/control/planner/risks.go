@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -152,4 +153,18 @@ func (ed *editor) weighPathRisk(e edgeIndex, t, other *tree) float64 {
 		return riskWeight
 	}
 	return ed.weighSharedRisk(e, other.parents[edge.to])
+}
+
+// isShortUnderRiskGroup reports whether closest lacks capacity on arc because of the detours of some group.
+func (p *pricer) isShortUnderRiskGroup(closest *plan.Plan, arc topology.ArcIndex) bool {
+	isShort := func(failure topology.FailureIndex) bool {
+		freeBps := p.ledger.ReservableBps(arc) - p.ledger.PrimaryBps(arc) - p.ledger.SpareBps(arc, failure)
+		return float64(freeBps) < p.reservedBps && closest.ReservesArc(p.graph, arc, failure)
+	}
+	for group := range p.graph.RiskGroupCount() {
+		if isShort(p.graph.RiskGroupFailure(group)) {
+			return !isShort(topology.NoFailure)
+		}
+	}
+	return false
 }

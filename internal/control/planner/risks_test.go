@@ -175,6 +175,15 @@ func TestPlansAvoidSharedRisks(t *testing.T) {
 	}
 }
 
+func TestPlanIsHitlessWhereTheDetoursOfADuctDoNotFit(t *testing.T) {
+	// Each home of R has two wide links in one duct, and one thin link that the stream does not fit.
+	graph := topologytest.BuildGraph(t, "S:a S:b a:b R:c R:d a:c@north b:c@north a:d@south b:d@south c:d,5")
+	request := newRequest(t, graph, "S", "R")
+	if p := requirePlan(t, ledger.New(graph), request, Options{}); !p.Hitless || verifyProtection(t, graph.Topology(), graph, request, p) > 0 {
+		t.Errorf("plan is %+v, expected a hitless one without exposure", p)
+	}
+}
+
 func TestParallelCircuitsProtectEachOther(t *testing.T) {
 	for links, expected := range map[string]string{
 		"S:a s2=S:a a:b ab2=a:b R:b r2=R:b":           "a b",

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"math/rand/v2"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
@@ -72,7 +73,23 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 		s.isRelaxed = true
 		s.findBestSolution()
 	}
-	return s.exportResult()
+	return s.retryBlockedByRiskGroup(s.exportResult())
+}
+
+// retryBlockedByRiskGroup replaces a refusal by a hitless plan if the detours of a risk group lack capacity. A relay whose
+// wide links share a duct can detour only over its thin ones, whereas the receivers of a hitless plan use their other home.
+func (s *solver) retryBlockedByRiskGroup(shared *plan.Plan, err error) (*plan.Plan, error) {
+	refusal, isRefusal := errors.AsType[*Refusal](err)
+	if !isRefusal || refusal.Reason != ReasonCapacity || s.request.IsOptional {
+		return shared, err
+	}
+	if s.isShortUnderRiskGroup(refusal.Plan, refusal.Shortfalls[0].Arc) {
+		s.isHitless, s.isRelaxed = true, false
+		if s.findBestSolution(); s.best.isFeasible() {
+			return s.exportResult()
+		}
+	}
+	return nil, err
 }
 
 // retryAsHitless plans a stream that shared protection cannot cover.
