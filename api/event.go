@@ -36,6 +36,14 @@ const (
 	// EventClusterRestored is the first event of an epoch that a restore has started.
 	EventClusterRestored EventKind = "cluster-restored"
 
+	EventLinkDerated       EventKind = "link-derated"
+	EventLinkDeratingEnded EventKind = "link-derating-ended"
+	// EventLinkOverbooked means that streams that cannot move exceed the capacity of a derated link.
+	EventLinkOverbooked         EventKind = "link-overbooked"
+	EventLinkOverbookingEnded   EventKind = "link-overbooking-ended"
+	EventLinkDelayMismatch      EventKind = "link-delay-mismatch"
+	EventLinkDelayMismatchEnded EventKind = "link-delay-mismatch-ended"
+
 	EventCertificateExpiring EventKind = "certificate-expiring"
 	EventCertificateExpired  EventKind = "certificate-expired"
 	EventCertificateRenewed  EventKind = "certificate-renewed"

@@ -40,6 +40,10 @@ type Link struct {
 	Drained       bool   `json:"drained"`
 	AToB          Arc    `json:"a_to_b"`
 	BToA          Arc    `json:"b_to_a"`
+	// MeasuredDelayMs is half of the shortest recent round trip. It is zero until the link has been up for several seconds.
+	MeasuredDelayMs float64 `json:"measured_delay_ms,omitempty"`
+	// Warnings describes a measured delay that is far from DelayMs, and a derating that the reservations exceed.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Arc is one direction of a link. Every rate is in bit/s on the wire.
@@ -52,6 +56,13 @@ type Arc struct {
 	// FreeBps is the capacity that remains after the control share and all reservations.
 	FreeBps     int64 `json:"free_bps"`
 	MeasuredBps int64 `json:"measured_bps"`
+	// UsableBps is what the control share and the reservations may take: the lowest of CapacityBps,
+	// DeratedBps and BurstLimitBps, less the share of overhead_bytes.
+	UsableBps int64 `json:"usable_bps"`
+	// DeratedBps is set while the direction is derated. FreeBps is then negative until enough streams have left.
+	DeratedBps int64 `json:"derated_bps,omitempty"`
+	// BurstLimitBps is the highest rate that a node can pace within burst_bytes, if that is declared.
+	BurstLimitBps int64 `json:"burst_limit_bps,omitempty"`
 }
 
 // NodeList is the response that lists relays and gateways.

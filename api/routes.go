@@ -34,6 +34,11 @@ var (
 	RouteDrainLink    = Route{"PUT", "/v1/links/{id}/drain", RoleOperator}    // Drain
 	RouteUndrainLink  = Route{"DELETE", "/v1/links/{id}/drain", RoleOperator} // Drain
 
+	RouteTestLink        = Route{"POST", "/v1/links/{id}/test", RoleOperator}       // LinkTest
+	RouteGetLinkDerating = Route{"GET", "/v1/links/{id}/derating", RoleViewer}      // Derating
+	RouteDerateLink      = Route{"PUT", "/v1/links/{id}/derating", RoleOperator}    // DeratingSpec -> Derating
+	RouteEndLinkDerating = Route{"DELETE", "/v1/links/{id}/derating", RoleOperator} // Derating
+
 	RouteListNodes    = Route{"GET", "/v1/nodes", RoleViewer}                 // NodeList
 	RouteGetNodeDrain = Route{"GET", "/v1/nodes/{id}/drain", RoleViewer}      // Drain
 	RouteDrainNode    = Route{"PUT", "/v1/nodes/{id}/drain", RoleOperator}    // Drain

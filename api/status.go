@@ -28,7 +28,8 @@ type Status struct {
 	// ClusterVersion selects the behaviour in use. Builds lists the programs that the processes run.
 	ClusterVersion uint32       `json:"cluster_version"`
 	Builds         []BuildCount `json:"builds"`
-	// Warnings names the managers whose states differ, and the certificates that have expired or will within CertificateWarningPeriod.
+	// Warnings names the managers whose states differ, and the certificates that have expired or will within
+	// CertificateWarningPeriod. It includes the warnings of each link.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

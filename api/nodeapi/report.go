@@ -1,6 +1,10 @@
 package nodeapi
 
-import "github.com/palomar-broadcast/treecast/api"
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
 
 // ReportPath is the manager endpoint that takes a POSTed Report. Any replica
 // accepts it and forwards it to the leader, which keeps it as soft state.
@@ -51,6 +55,10 @@ type LinkState struct {
 	DegradeReason string `json:"degrade_reason,omitempty"`
 	// DownCount counts transitions from up to down since the process started.
 	DownCount uint64 `json:"down_count,omitempty"`
+	// Delay is half of the shortest round trip in a recent period of several seconds, or zero.
+	Delay time.Duration `json:"delay_ns,omitempty"`
+	// Test is set from the end of a test until a ReportResponse omits its request.
+	Test *LinkTestResult `json:"test,omitempty"`
 }
 
 // Key returns the link's key.

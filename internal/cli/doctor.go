@@ -19,7 +19,7 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check that this host can run a node",
 		Long: `Check the kernel and the socket buffer limits of this host. With --config, also check the
 node's certificate, key, data directory, ports, and its connection to each manager. With
---topology too, check the MTU of the route to each neighbour.
+--topology too, check the node's address and the route's MTU on each link.
 
 Run it as the node's user. The exit status is 1 if a check fails, and 0 if there are only warnings.`,
 		Example: `  treecast doctor

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,8 @@ import (
 
 func newLinkCommand() *cobra.Command {
 	kind := drainTargetKind{parentCommand: "link", noun: "link or risk group", placeholder: "LINK", exampleID: "nyc:chi", listIDs: listLinkIDs}
-	return newParentCommand("link", "List and drain links", newLinkListCommand(), newDrainCommand(kind), newUndrainCommand(kind))
+	return newParentCommand("link", "List, test, derate and drain links",
+		newLinkListCommand(), newLinkTestCommand(), newLinkDerateCommand(), newDrainCommand(kind), newUndrainCommand(kind))
 }
 
 func newLinkListCommand() *cobra.Command {
@@ -44,8 +46,11 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 		if link.Drained {
 			state += ", drained"
 		}
+		if link.AToB.DeratedBps+link.BToA.DeratedBps > 0 {
+			state += ", derated"
+		}
 		addArc := func(to string, arc api.Arc) {
-			reservedPercent := 100 * (arc.CapacityBps - arc.FreeBps) / max(1, arc.CapacityBps)
+			reservedPercent := 100 * (arc.UsableBps - arc.FreeBps) / max(1, arc.UsableBps)
 			table.addRow(link.ID, to, state, link.DelayMs, formatMbps(arc.CapacityBps), formatMbps(arc.PrimaryBps),
 				formatMbps(arc.SpareBps), formatMbps(arc.FreeBps), fmt.Sprintf("%d%%", reservedPercent), formatMbps(arc.MeasuredBps))
 		}
@@ -59,6 +64,28 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 		if link.DownDetail != "" {
 			fmt.Fprintf(output, "%s is down: %s\n", link.ID, link.DownDetail)
 		}
+		writeUsableCapacity(output, link, link.B, link.AToB)
+		writeUsableCapacity(output, link, link.A, link.BToA)
+		for _, warning := range link.Warnings {
+			fmt.Fprintf(output, "Warning: %s: %s\n", link.ID, warning)
+		}
 	}
 	return nil
+}
+
+// writeUsableCapacity explains why less than the capacity of the direction to node to can be reserved, if so.
+func writeUsableCapacity(output io.Writer, link api.Link, to string, arc api.Arc) {
+	var causes []string
+	if arc.DeratedBps > 0 {
+		causes = append(causes, "it is derated to "+formatMbps(arc.DeratedBps))
+	}
+	if arc.BurstLimitBps > 0 && arc.BurstLimitBps < arc.CapacityBps {
+		causes = append(causes, fmt.Sprintf("burst_bytes %d limits it to %s", link.BurstBytes, formatMbps(arc.BurstLimitBps)))
+	}
+	if link.OverheadBytes > 0 {
+		causes = append(causes, fmt.Sprintf("overhead_bytes is %d", link.OverheadBytes))
+	}
+	if len(causes) > 0 {
+		fmt.Fprintf(output, "%s has %s usable Mbit/s to %s: %s\n", link.ID, formatMbps(arc.UsableBps), to, strings.Join(causes, ", and "))
+	}
 }

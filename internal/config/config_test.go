@@ -74,11 +74,14 @@ func TestWriteBundlesKeepsExistingAuthority(t *testing.T) {
 
 func TestInvalidDeploymentWritesNothing(t *testing.T) {
 	for expectedError, modify := range map[string]func(*api.Topology){
-		"managers is empty":             func(n *api.Topology) { n.Managers = nil },
-		`relay nyc: address is ""`:      func(n *api.Topology) { n.Relays[0].Address = "" },
-		`address is "0.0.0.0:1"`:        func(n *api.Topology) { n.Relays[0].Address = "0.0.0.0:1" },
-		"also used by manager-1":        func(n *api.Topology) { n.Relays[0].Address = "manager.example:7401" },
-		`raft_address is "m:65536"`:     func(n *api.Topology) { n.Managers[0].Address = "m:65535" },
+		"managers is empty":         func(n *api.Topology) { n.Managers = nil },
+		`relay nyc: address is ""`:  func(n *api.Topology) { n.Relays[0].Address = "" },
+		`address is "0.0.0.0:1"`:    func(n *api.Topology) { n.Relays[0].Address = "0.0.0.0:1" },
+		"also used by manager-1":    func(n *api.Topology) { n.Relays[0].Address = "manager.example:7401" },
+		`raft_address is "m:65536"`: func(n *api.Topology) { n.Managers[0].Address = "m:65535" },
+		"the port of node nyc, which is 7402": func(n *api.Topology) {
+			n.Links = []api.TopologyLink{{A: "nyc", B: "bos-1", AAddress: "198.51.100.1:7500"}}
+		},
 		`id is "../x"`:                  func(n *api.Topology) { n.Sites[0].ID = "../x" },
 		`id "nyc" is used by two nodes`: func(n *api.Topology) { n.Managers[0].ID = "nyc" },
 	} {
@@ -116,6 +119,18 @@ func TestSyncBundlesAddsNodesAndKeepsKeys(t *testing.T) {
 	cluster := must.Get(config.LoadCluster(filepath.Join(directory, config.ClusterFileName)))
 	if cluster.API["manager-2"] != "https://192.0.2.9:7400" || cluster.CAFile != filepath.Join(directory, config.CAFileName) {
 		t.Errorf("cluster.json is %+v", cluster)
+	}
+}
+
+func TestANodeWithACircuitAddressListensOnAllAddresses(t *testing.T) {
+	network, directory := newTopology(), createCluster(t)
+	network.Links = []api.TopologyLink{{A: "nyc", B: "bos-1", AAddress: "198.51.100.1:7402"}}
+	for range 2 {
+		must.Get(config.SyncBundles(directory, network, 7410))
+		relay, gateway := must.Get(config.LoadNode(config.GetNodeFile(directory, "nyc"))), must.Get(config.LoadNode(config.GetNodeFile(directory, "bos-1")))
+		if relay.ListenAddress != ":7402" || relay.MetricsAddress != "192.0.2.1:7410" || gateway.ListenAddress != network.Sites[0].Address {
+			t.Errorf("the relay listens on %s with metrics on %s, and the gateway on %s", relay.ListenAddress, relay.MetricsAddress, gateway.ListenAddress)
+		}
 	}
 }
 

@@ -13,7 +13,10 @@ import (
 
 // ValidateDeployment checks that topology has the managers and the addresses that bundles need.
 func ValidateDeployment(topology api.Topology) error {
-	_, err := listNodes(&topology)
+	nodes, err := listNodes(&topology)
+	if err == nil {
+		_, err = findWildcardAddresses(nodes, topology.Links)
+	}
 	return err
 }
 

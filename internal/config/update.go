@@ -36,6 +36,10 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 	if err != nil {
 		return nil, err
 	}
+	wildcards, err := findWildcardAddresses(nodes, topology.Links)
+	if err != nil {
+		return nil, err
+	}
 	var writer *bundleWriter
 	if isMissing(filepath.Join(directory, CAFileName)) && isMissing(filepath.Join(directory, CAKeyFileName)) {
 		writer, err = createAuthority(directory, topology)
@@ -47,14 +51,15 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 	}
 	summaries := make([]BundleSummary, len(nodes))
 	for index, node := range nodes {
-		if summaries[index], err = writer.syncBundle(node, metricsPort); err != nil {
+		if summaries[index], err = writer.syncBundle(node, wildcards[node.ID], metricsPort); err != nil {
 			return nil, err
 		}
 	}
 	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
 }
 
-func (w *bundleWriter) syncBundle(node Node, metricsPort uint16) (BundleSummary, error) {
+// syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty.
+func (w *bundleWriter) syncBundle(node Node, wildcardAddress string, metricsPort uint16) (BundleSummary, error) {
 	isNew := isMissing(GetBundleDirectory(w.directory, node.ID))
 	if isNew {
 		if err := w.writeBundle(node); err != nil {
@@ -67,7 +72,11 @@ func (w *bundleWriter) syncBundle(node Node, metricsPort uint16) (BundleSummary,
 		return BundleSummary{}, err
 	}
 	stored.Managers = node.Managers
-	if host, _, err := net.SplitHostPort(stored.ListenAddress); err == nil && metricsPort != 0 && stored.Role != pki.RoleManager {
+	hostAddress := stored.ListenAddress
+	if wildcardAddress != "" && (stored.ListenAddress == node.ListenAddress || stored.ListenAddress == wildcardAddress) {
+		stored.ListenAddress, hostAddress = wildcardAddress, node.ListenAddress // The metrics stay off the circuits.
+	}
+	if host, _, err := net.SplitHostPort(hostAddress); err == nil && metricsPort != 0 && stored.Role != pki.RoleManager {
 		stored.MetricsAddress = net.JoinHostPort(host, strconv.Itoa(int(metricsPort)))
 	}
 	if err := replaceJSON(nodeFile, stored); err != nil {

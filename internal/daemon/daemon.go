@@ -116,6 +116,6 @@ func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
 		Client: agent.NewClient(options.Credentials), Credentials: options.Credentials,
 
 		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},
-		TableEvents: dataPlane.OpenTableChannel(),
+		TableEvents: dataPlane.OpenTableChannel(), SetLinkTests: dataPlane.SetLinkTests,
 	})
 }

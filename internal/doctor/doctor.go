@@ -69,7 +69,7 @@ func RunChecks(ctx context.Context, options Options) []Finding {
 	findings = append(findings, checkPorts(ctx, node, credentials)...)
 	findings = append(findings, checkManagers(ctx, node, credentials)...)
 	if options.Graph != nil && node.Role != pki.RoleManager {
-		findings = append(findings, checkNeighborRoutes(options.Graph, node.ID)...)
+		findings = append(findings, checkLinks(options.Graph, node)...)
 	}
 	return findings
 }

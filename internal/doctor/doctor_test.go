@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -146,4 +147,26 @@ func TestBoundUDPPortFails(t *testing.T) {
 	}
 	defer socket.Close()
 	checkFindings(t, []Finding{checkBind("udp", socket.LocalAddr().String())}, Finding{"udp port", Failed, "address already in use"})
+}
+
+func TestAddressMismatchIsNamed(t *testing.T) {
+	for _, test := range []struct {
+		listenAddress, linkAddress string
+		expected                   Result
+		expectedDetail             string
+	}{
+		{"127.0.0.1:7402", "", Passed, "127.0.0.1:7402"},
+		{":7402", "127.0.0.1:7402", Passed, "127.0.0.1:7402"},
+		{"127.0.0.1:7500", "", Warning, "only behind NAT"},
+		{"127.0.0.1:7402", "127.0.0.2:7402", Failed, "listen_address is 127.0.0.1:7402"},
+		{":7402", "127.0.0.1:7500", Failed, "listen_address is :7402"},
+		{":7402", "198.51.100.77:7402", Failed, "not an address of this host"},
+		{":7402", "127.0.0.2:7402", Warning, "has the source 127.0.0.1"},
+	} {
+		graph := must.Get(topology.NewGraph(api.Topology{
+			Relays: []api.TopologyNode{{ID: "nyc", Address: "127.0.0.1:7402"}}, Sites: []api.TopologyNode{{ID: "bos", Address: "127.0.0.1:7403"}},
+			Links: []api.TopologyLink{{A: "nyc", B: "bos", CapacityMbps: 100, AAddress: test.linkAddress}},
+		}))
+		checkFindings(t, checkLinks(graph, &config.Node{ID: "nyc", ListenAddress: test.listenAddress}), Finding{"address on nyc:bos", test.expected, test.expectedDetail})
+	}
 }

@@ -1,18 +1,14 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/pki"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const connectTimeout = 2 * time.Second
@@ -72,55 +68,4 @@ func checkManagers(ctx context.Context, node *config.Node, credentials *pki.Cred
 		findings = append(findings, finding)
 	}
 	return findings
-}
-
-// checkNeighborRoutes compares the MTU of each link of node id with that of the route to its neighbour.
-func checkNeighborRoutes(graph *topology.Graph, id string) []Finding {
-	node, found := graph.FindNode(id)
-	if !found {
-		return []Finding{newFinding("topology", Failed, "the topology has no node %s", id)}
-	}
-	var findings []Finding
-	for _, neighbor := range graph.Neighbors(node) {
-		arc := graph.Arc(neighbor.Arc)
-		peer := graph.Node(arc.To)
-		check := "MTU to " + peer.ID
-		switch routeMTU, err := getRouteMTU(peer.Address); {
-		case err != nil:
-			findings = append(findings, newFinding(check, Failed, "address %q: %v", peer.Address, err))
-		case routeMTU < arc.MTU:
-			findings = append(findings, newFinding(check, Failed, "the route has MTU %d, but link %s has mtu %d",
-				routeMTU, graph.LinkID(neighbor.Arc.Link()), arc.MTU))
-		default:
-			findings = append(findings, newFinding(check, Passed, "the route has MTU %d", routeMTU))
-		}
-	}
-	return findings
-}
-
-// getRouteMTU returns the kernel's path MTU to address. It sends no packet.
-func getRouteMTU(address string) (int, error) {
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		return 0, err
-	}
-	remote, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return 0, err
-	}
-	connection, err := net.DialUDP("udp", nil, remote)
-	if err != nil {
-		return 0, err
-	}
-	defer connection.Close()
-	rawConnection, err := connection.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	level, option := unix.SOL_IP, unix.IP_MTU
-	if remote.IP.To4() == nil {
-		level, option = unix.SOL_IPV6, unix.IPV6_MTU
-	}
-	var mtu int
-	controlErr := rawConnection.Control(func(descriptor uintptr) { mtu, err = unix.GetsockoptInt(int(descriptor), level, option) })
-	return mtu, cmp.Or(controlErr, err)
 }

@@ -44,11 +44,13 @@ func ComputeReservedBps(payloadBps int64) int64 {
 type ControlShare struct {
 	PerMille int64 `json:"per_mille"`
 	MinBps   int64 `json:"min_bps"`
+	// Pacing applies only to the links that have burst_bytes or overhead_bytes.
+	Pacing PacingBudget `json:"pacing,omitzero"`
 }
 
 // GetControlShare returns the control share that this build needs.
 func GetControlShare() ControlShare {
-	return ControlShare{PerMille: controlPerMille, MinBps: MinControlBps}
+	return ControlShare{PerMille: controlPerMille, MinBps: MinControlBps, Pacing: GetPacingBudget()}
 }
 
 // ComputeBps returns the share of an arc with the given capacity.

@@ -6,9 +6,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// checkLedger checks I3 after a commit.
+// checkLedger checks I3 after a commit. Streams may exceed a derating, but never the topology.
 func (n *Network) checkLedger() {
-	for _, shortfall := range n.state.Ledger().ListShortfalls() {
+	for _, shortfall := range n.state.Ledger().Derate(nil).ListShortfalls() {
 		n.recordViolation("overbooked", "%s", shortfall.Describe(n.state.Graph()))
 	}
 }
@@ -51,7 +51,7 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
-		if limitBps := network.state.Ledger().ReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
+		if limitBps := max(network.state.Ledger().ReservableBps(arc), network.state.Ledger().LoadBps(arc)); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
 		}
 	}

@@ -81,8 +81,8 @@ func validateLinkProperties(link api.TopologyLink) error {
 		return fmt.Errorf("mtu is %d, must be from %d to %d", link.MTU, MinMTU, MaxMTU)
 	case link.OverheadBytes < 0 || link.OverheadBytes > maxOverheadBytes:
 		return fmt.Errorf("overhead_bytes is %d, must be from 0 to %d", link.OverheadBytes, maxOverheadBytes)
-	case link.BurstBytes != 0 && (link.BurstBytes < packetBytes || link.BurstBytes > maxBurstBytes):
-		return fmt.Errorf("burst_bytes is %d, must be from %d, which is one packet, to %d", link.BurstBytes, packetBytes, maxBurstBytes)
+	case link.BurstBytes != 0 && (link.BurstBytes < 2*packetBytes || link.BurstBytes > maxBurstBytes):
+		return fmt.Errorf("burst_bytes is %d, must be from %d, which is two packets, to %d", link.BurstBytes, 2*packetBytes, maxBurstBytes)
 	case link.DSCP < 0 || link.DSCP > maxDSCP:
 		return fmt.Errorf("dscp is %d, must be from 0 to %d", link.DSCP, maxDSCP)
 	}

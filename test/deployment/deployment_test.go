@@ -44,7 +44,7 @@ func TestDeploymentPage(t *testing.T) {
 	n.runSection("Create a stream")
 	n.runScript(`treecast stream create return --source affiliate --receivers studio --rate-mbps 2 --protection hitless --label a=b
 		treecast token create prometheus > viewer.token`)
-	video := startVideoFlow(t, "192.0.2.31:5000", "192.0.2.100:6000")
+	video := startVideoFlow(t, "192.0.2.31:5000", "192.0.2.100:6000", "-b:v 2M")
 	video.waitForDelivery()
 
 	relay := listStreams(n)[0].Plan.Primary["affiliate"]

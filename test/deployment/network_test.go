@@ -27,7 +27,7 @@ var debFile = flag.String("deb", "", "absolute path of a package to install on e
 // runIsolated runs the current test again in new network, mount and PID namespaces, so that it
 // reaches no other network and leaves no process behind. It skips the test if that is impossible.
 func runIsolated(t *testing.T) {
-	for _, tool := range []string{"ffmpeg", "curl", "ip", "nsenter", "runuser", "start-stop-daemon"} {
+	for _, tool := range []string{"ffmpeg", "curl", "ip", "tc", "nsenter", "runuser", "start-stop-daemon"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip(err)
 		}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -26,7 +27,8 @@ type videoFlow struct {
 	received []byte
 }
 
-func startVideoFlow(t *testing.T, inputAddress, outputAddress string) *videoFlow {
+// startVideoFlow passes encoderOptions, which are separated by spaces, to ffmpeg.
+func startVideoFlow(t *testing.T, inputAddress, outputAddress, encoderOptions string) *videoFlow {
 	flow := &videoFlow{t: t, sentFile: filepath.Join(t.TempDir(), "sent.ts")}
 	socket := must.Get(net.ListenUDP("udp", must.Get(net.ResolveUDPAddr("udp", outputAddress))))
 	t.Cleanup(func() { socket.Close() })
@@ -35,9 +37,8 @@ func startVideoFlow(t *testing.T, inputAddress, outputAddress string) *videoFlow
 	}
 	go flow.recordDatagrams(socket)
 
-	flow.encoder = exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc2=size=640x360:rate=25",
-		"-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency", "-b:v", "2M", "-threads", "1",
-		"-map", "0", "-f", "tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)
+	arguments := strings.Fields("-v error -re -f lavfi -i testsrc2=size=640x360:rate=25 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 " + encoderOptions)
+	flow.encoder = exec.CommandContext(t.Context(), "ffmpeg", append(arguments, "-map", "0", "-f", "tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)...)
 	flow.encoder.Stderr = os.Stderr
 	flow.stdin = must.Get(flow.encoder.StdinPipe())
 	if err := flow.encoder.Start(); err != nil {

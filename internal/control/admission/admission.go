@@ -49,6 +49,8 @@ type Input struct {
 	clearedPlan *plan.Plan
 	// awaitedDeletions holds the numbers of the deleted streams that the request has already waited for.
 	awaitedDeletions []uint32
+	// mustFitDeratings refuses a plan that stays on an overbooked arc.
+	mustFitDeratings bool
 }
 
 // Request is a change that an operator or the Reconciler asks for.

@@ -132,7 +132,7 @@ func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureInd
 }
 
 func (in Input) findGeneration(kind state.GenerationKind, request planner.Request) (state.Generation, error) {
-	found, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
+	found, err := in.findPlan(request)
 	return state.NewGeneration(kind, found, request.PayloadBps), err
 }
 

@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -14,8 +16,19 @@ import (
 
 // planBypass plans a generation to run beside base, which avoids everything that
 // is down or drained and covers a further failure wherever the topology allows.
-// It leaves out the receivers that have no path.
+// It leaves out the receivers that have no path. It stays on an overbooked arc only if it must.
 func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.Generation, error) {
+	bypass, err := in.planBypassOn(in.State.Ledger(), stream, base)
+	if (err != nil || bypass.IsPartial) && usesOverbookedArc(in.State, stream) {
+		if in.mustFitDeratings {
+			return bypass, cmp.Or(err, errors.New("a derated link lacks capacity for some of its detours"))
+		}
+		return in.planBypassOn(in.State.Ledger().KeepLoad(stream.ComputeReservations(in.State.Graph())), stream, base)
+	}
+	return bypass, err
+}
+
+func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base state.Generation) (state.Generation, error) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
 	request.PrefersHeldArcs = true
@@ -27,7 +40,6 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 		return state.Generation{}, errors.New("no receiver has another path from the source")
 	}
 
-	reserved := in.State.Ledger()
 	if outage := in.State.Outage(); len(outage.Failures()) > 0 {
 		reserved = reserved.Clone()
 		reserved.Remove(request.Held)

@@ -98,7 +98,8 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 		}
 		requested := plan.ComputeReservations(graph, state.ListReservedPlans(generations)...)
 		d.arrangement = arrangement{actual: in.State.Ledger(), overbooked: replaceReservations(in.State.Ledger(), refused.request.Held, requested)}
-		if d.clearShortfalls() {
+		needsDeratedArc := slices.ContainsFunc(replaceReservations(d.actual, refused.request.Held, nil).CheckReplacement(requested, refused.request.Held), d.isDeratingExcess)
+		if !needsDeratedArc && d.clearShortfalls() {
 			return closest, d.moves
 		}
 		if d.trialCount == d.trialLimit {
@@ -108,9 +109,14 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 	return nil, nil
 }
 
+// isDeratingExcess reports whether the arc of shortfall is overbooked without the request. The Reconciler moves its streams.
+func (d *defragmenter) isDeratingExcess(shortfall ledger.Shortfall) bool {
+	return d.State.Ledger().IsOverbooked(shortfall.Arc)
+}
+
 func (d *defragmenter) clearShortfalls() bool {
 	for {
-		shortfalls := d.overbooked.ListShortfalls()
+		shortfalls := slices.DeleteFunc(d.overbooked.ListShortfalls(), d.isDeratingExcess)
 		if len(shortfalls) == 0 {
 			return true
 		}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type linkHealth struct {
 	downReason string
 	downDetail string
 	degrade    degrade
+	// delay is the lower of the delays that the ends have measured, or zero.
+	delay time.Duration
 	// isStarting is true for a link that has never been up, and does not count as down yet.
 	isStarting bool
 }
@@ -97,6 +100,7 @@ func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record 
 		case isStarting && now.Sub(since) < linkStartTimeout:
 			link.isStarting = true
 		case reported.Up && link.state != api.HealthDown:
+			link.delay = cmp.Or(min(link.delay, reported.Delay), link.delay, reported.Delay)
 			if link.state = api.HealthUp; reported.DegradeReason != "" {
 				link.degrade = degrade{arc: arc.Reverse(), reason: reported.DegradeReason}
 			}

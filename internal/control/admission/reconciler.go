@@ -53,7 +53,7 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 	if health == nil {
 		return nil
 	}
-	requests := slices.Concat(r.stepOutage(now, applied, health), stepDegrades(applied, health), r.stepChanges(now, applied, health))
+	requests := slices.Concat(r.stepOutage(now, applied, health), stepDegrades(applied, health), stepLinkAlarms(applied, health), r.stepChanges(now, applied, health))
 	if !r.outageDiffersSince.IsZero() && now.Sub(r.outageDiffersSince) < 2*outageDelay {
 		// Plans would be made for an outage that is about to be replaced.
 		return requests

@@ -81,6 +81,9 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	arc := graph.Arc(shortfall.Arc)
 	document.Link, document.From, document.To = graph.LinkID(shortfall.Arc.Link()), graph.NodeID(arc.From), graph.NodeID(arc.To)
 	document.Failure, document.ShortfallBps = graph.FailureID(shortfall.Failure), shortfall.Bps
+	if derating, found := in.State.FindDerating(shortfall.Arc); found {
+		problem.Detail += fmt.Sprintf("; the link is derated to %v Mbit/s", topology.ConvertBpsToMbps(derating.CapacityBps))
+	}
 	for _, holder := range listHolders(in.State, shortfall, refused.streamID) {
 		document.BlockingStreams = append(document.BlockingStreams, holder.ID)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // ReplanStream is the Reconciler's request to give one stream a better
-// generation: off a drained relay or link, around a failure, within its limits
+// generation: off a drained or derated relay or link, around a failure, within its limits
 // on delay, or with less exposure. It runs the planner, and changes nothing if there is no better one.
 type ReplanStream struct {
 	ID string
@@ -102,6 +102,9 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 			return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 		}
 		return []state.Generation{moved}, nil
+	}
+	if moved, refused := in.planDeratingMove(stream); moved != nil || refused != nil {
+		return moved, refused
 	}
 	if in.State.CheckTiming(stream, base).Exists() {
 		moved, refused := in.planBase(stream)

@@ -38,7 +38,7 @@ type replanTimer struct {
 
 func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
 	setPace(s.pacer, now, len(applied.ListStreams()), replanDuration)
-	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied))
+	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied), applied.ListDeratings())
 	hasNewConditions := conditions != s.conditions
 	previous := s.timers
 	s.conditions, s.timers = conditions, make(map[uint32]*replanTimer, len(previous))
@@ -70,7 +70,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 }
 
 func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *replanTimer {
-	if applied.Excluded().Intersects(stream.Newest().Plan) {
+	if applied.Excluded().Intersects(stream.Newest().Plan) || usesOverbookedArc(applied, stream) {
 		return &replanTimer{dueAt: now}
 	}
 	return &replanTimer{dueAt: now.Add(reprotectionDelay)}
@@ -81,7 +81,8 @@ func (t *replanTimer) isDue(now time.Time, applied *state.State, stream *state.S
 	if now.Before(t.dueAt) {
 		return false
 	}
-	lacksResult := stream.ReplanRefusal == "" && (applied.Unavailable().Intersects(stream.Newest().Plan) || usesDecommissioned(applied, stream))
+	lacksResult := stream.ReplanRefusal == "" &&
+		(applied.Unavailable().Intersects(stream.Newest().Plan) || usesDecommissioned(applied, stream) || usesOverbookedArc(applied, stream))
 	return t.backoff == 0 || t.releaseCount != applied.ReleaseCount() || lacksResult
 }
 
@@ -89,7 +90,7 @@ func (t *replanTimer) isDue(now time.Time, applied *state.State, stream *state.S
 func isDeficient(applied *state.State, stream *state.Stream) bool {
 	base := stream.Base()
 	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
-		needsCover(stream) || (base.IsExposed && !stream.Spec.AllowExposed) ||
+		needsCover(stream) || usesOverbookedArc(applied, stream) || (base.IsExposed && !stream.Spec.AllowExposed) ||
 		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan)) || applied.CheckTiming(stream, base).Exists()
 }
 

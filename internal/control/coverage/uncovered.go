@@ -96,7 +96,7 @@ func (o *Outage) AssignUncoveredArcs(reserved *ledger.Ledger, streams [][]plan.G
 	if len(isContended) == 0 {
 		return uncovered
 	}
-	guaranteed := ledger.New(o.graph)
+	guaranteed := reserved.CloneCapacities()
 	borrowing, standby := make([]plan.Reservations, len(streams)), make([]plan.Reservations, len(streams))
 	for offset, generations := range streams {
 		reservations := slices.DeleteFunc(plan.ComputeReservations(o.graph, generations...),

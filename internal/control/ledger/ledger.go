@@ -14,8 +14,10 @@ import (
 // access; all other methods may run concurrently.
 type Ledger struct {
 	graph *topology.Graph
-	// reservableBps is immutable and shared between clones.
+	share plan.ControlShare
+	// reservableBps and deratedArcs are immutable and shared between clones.
 	reservableBps []int64
+	deratedArcs   []topology.ArcIndex
 	rows          []row
 }
 
@@ -24,24 +26,25 @@ func New(graph *topology.Graph) *Ledger { return NewWithControlShare(graph, plan
 
 // NewWithControlShare returns an empty ledger that keeps share of each arc free.
 func NewWithControlShare(graph *topology.Graph, share plan.ControlShare) *Ledger {
-	l := &Ledger{graph: graph, reservableBps: make([]int64, graph.ArcCount()), rows: make([]row, graph.ArcCount())}
+	l := &Ledger{graph: graph, share: share, reservableBps: make([]int64, graph.ArcCount()), rows: make([]row, graph.ArcCount())}
 	for arc := range topology.ArcIndex(graph.ArcCount()) {
 		l.rows[arc].spare = emptySpareTable
-		capacityBps := graph.Arc(arc).CapacityBps
-		l.reservableBps[arc] = max(0, capacityBps-share.ComputeBps(capacityBps))
+		l.reservableBps[arc] = share.ComputeReservableBps(graph.BuildTableLink(arc))
 	}
 	return l
 }
 
 // Clone returns an independent ledger. Its cost is proportional to the number of arcs.
 func (l *Ledger) Clone() *Ledger {
-	return &Ledger{graph: l.graph, reservableBps: l.reservableBps, rows: slices.Clone(l.rows)}
+	clone := new(*l)
+	clone.rows = slices.Clone(l.rows)
+	return clone
 }
 
 // Graph returns the graph that the ledger's indices refer to.
 func (l *Ledger) Graph() *topology.Graph { return l.graph }
 
-// ReservableBps returns the capacity of arc minus its control share.
+// ReservableBps returns the usable capacity of arc minus its control share. The load of a derated arc may exceed it.
 func (l *Ledger) ReservableBps(arc topology.ArcIndex) int64 { return l.reservableBps[arc] }
 
 // PrimaryBps returns the rate reserved on arc when nothing has failed.

@@ -39,7 +39,7 @@ func (s *State) applyCommand(command *Command) error {
 	if command.Topology == nil && !s.HasTopology() {
 		return errors.New("the first command must hold a topology")
 	}
-	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyExclusions, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
+	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyExclusions, s.applyDerating, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
 		if err := applyPart(command); err != nil {
 			return err
 		}
@@ -115,8 +115,10 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return newVersionConflict(previous, change)
 	}
 	editsLedger := change.changesReservations() && !s.isLedgerFinal
+	var held plan.Reservations
 	if exists && editsLedger {
-		s.editLedger().Remove(previous.ComputeReservations(s.graph))
+		held = previous.ComputeReservations(s.graph)
+		s.editLedger().Remove(held)
 	}
 	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
 		s.metadata.ReleaseCount++
@@ -133,7 +135,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if !editsLedger {
 		return nil
 	}
-	return s.reserveCapacity(s.getChangedReservations(stream, change))
+	return s.reserveCapacity(s.getChangedReservations(stream, change), held)
 }
 
 func newVersionConflict(actual *Stream, change StreamChange) error {
@@ -141,9 +143,9 @@ func newVersionConflict(actual *Stream, change StreamChange) error {
 }
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
-// stream, and on whichever state, I3 holds after the command.
-func (s *State) reserveCapacity(reservations plan.Reservations) error {
-	if shortfalls := s.ledger.Check(reservations); len(shortfalls) > 0 {
+// stream, and on whichever state, I3 holds after the command. removed is what the stream held before.
+func (s *State) reserveCapacity(reservations, removed plan.Reservations) error {
+	if shortfalls := s.ledger.CheckReplacement(reservations, removed); len(shortfalls) > 0 {
 		return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
 	}
 	s.editLedger().Add(reservations)

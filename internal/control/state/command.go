@@ -30,6 +30,9 @@ type Command struct {
 	// Credentials supersedes RevokeNode and RevokeToken, which only the logs of earlier releases hold.
 	Credentials *CredentialChange `json:"credentials,omitempty"`
 
+	Derating   *DeratingChange `json:"derating,omitempty"`
+	LinkAlarms *LinkAlarms     `json:"link_alarms,omitempty"`
+
 	Streams  []StreamChange `json:"streams,omitempty"`
 	Outage   *OutageChange  `json:"outage,omitempty"`
 	Degrades *DegradeChange `json:"degrades,omitempty"`

@@ -1,6 +1,9 @@
 package state
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
 func (s *State) CloneTables() *State { return &State{metadata: s.metadata, streams: s.streams} }
@@ -57,7 +60,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 // hasOtherLinks reports whether the links or the revocations of some node may differ from those in previous.
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
-		s.HasOtherRevocations(previous)
+		s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings)
 }
 
 // diffStreams yields the two values of each stream whose table entries differ.

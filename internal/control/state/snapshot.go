@@ -87,6 +87,7 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, erro
 	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
 		return nil, fmt.Errorf("snapshot is overbooked: %s", shortfalls[0].Describe(s.graph))
 	}
+	s.indexDeratings()
 	return s, nil
 }
 

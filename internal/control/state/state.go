@@ -55,6 +55,8 @@ type metadata struct {
 	DegradedLinks    []string          `json:"degraded_links,omitempty"`
 	SheddingNodes    []string          `json:"shedding_nodes,omitempty"`
 	Drains           []Drain           `json:"drains,omitempty"`
+	Deratings        []Derating        `json:"deratings,omitempty"`
+	LinkAlarms       LinkAlarms        `json:"link_alarms,omitzero"`
 	RevokedNodes     []string          `json:"revoked_nodes,omitempty"`
 	Tokens           []Token           `json:"tokens,omitempty"`
 
@@ -77,7 +79,7 @@ func (s *State) HasTopology() bool { return s.graph != nil }
 // TopologyVersion counts the committed topologies.
 func (s *State) TopologyVersion() uint64 { return s.metadata.TopologyVersion }
 
-// ReleaseCount counts the changes that have freed the capacity of a base generation.
+// ReleaseCount counts the changes that have freed the capacity of a base generation, or changed a derating.
 func (s *State) ReleaseCount() uint64 { return s.metadata.ReleaseCount }
 
 // Graph returns the topology that all indices in the state refer to.

@@ -55,7 +55,7 @@ func (s *State) buildLinks(node topology.NodeIndex) []nodeapi.Link {
 	}
 	for _, neighbor := range s.graph.Neighbors(node) {
 		if !s.IsRevoked(s.graph.NodeID(neighbor.Node)) {
-			links = append(links, s.graph.BuildTableLink(neighbor.Arc))
+			links = append(links, s.buildTableLink(neighbor.Arc))
 		}
 	}
 	return links

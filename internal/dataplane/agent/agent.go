@@ -41,12 +41,14 @@ type Node interface {
 	AcceptTableOutput(ctx context.Context, output *tablesync.Output) error
 }
 
-// Options describes an Agent. All fields but Credentials, TableEvents and DataDirectory are required.
+// Options describes an Agent. All fields but Credentials, SetLinkTests, TableEvents and DataDirectory are required.
 type Options struct {
 	Node    Node
 	Replica tablesync.Config
 	// Credentials gets the revocations in the table, and its state is added to each report.
 	Credentials *pki.Credentials
+	// SetLinkTests, if set, gets each new nodeapi.ReportResponse.LinkTests.
+	SetLinkTests func(ctx context.Context, requests []nodeapi.LinkTestRequest) error
 	// TableEvents has the events of the node's tablesync.Port.
 	TableEvents <-chan []tablesync.Event
 	// ManagerURLs has the base URL of each replica.
@@ -72,6 +74,8 @@ type Agent struct {
 	managerIndex  atomic.Uint32
 	isConnected   atomic.Bool
 	watchPosition atomic.Pointer[nodeapi.Position]
+	// linkTests is the latest argument of Options.SetLinkTests. Only sendReports uses it.
+	linkTests []nodeapi.LinkTestRequest
 	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
 	cancelReport                                      atomic.Pointer[context.CancelFunc]
 	saveRequests, registrationRequests, installations chan struct{}

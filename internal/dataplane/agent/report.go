@@ -2,6 +2,11 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -97,5 +102,21 @@ func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	if err != nil {
 		return err
 	}
-	return body.Close()
+	defer body.Close()
+	var response nodeapi.ReportResponse
+	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("decode the response to a report: %w", err)
+	}
+	return a.setLinkTests(ctx, response.LinkTests)
+}
+
+func (a *Agent) setLinkTests(ctx context.Context, requests []nodeapi.LinkTestRequest) error {
+	if a.options.SetLinkTests == nil || slices.Equal(requests, a.linkTests) {
+		return nil
+	}
+	err := a.options.SetLinkTests(ctx, requests)
+	if err == nil {
+		a.linkTests = requests
+	}
+	return err
 }

@@ -60,17 +60,19 @@ func (c *addressCache) resolveNewNames(ctx context.Context, links []nodeapi.Link
 func (c *addressCache) resolveNames(ctx context.Context, links []nodeapi.Link) {
 	var group sync.WaitGroup
 	for _, link := range links {
-		if _, err := netip.ParseAddrPort(link.Address); err == nil {
-			continue
-		}
-		group.Go(func() {
-			resolved, err := resolveAddress(ctx, link.Address)
-			if err != nil {
-				c.logger.Warn("cannot resolve a neighbour's address", "peer", link.Peer, "error", err)
-				return
+		for _, address := range []string{link.Address, link.LocalAddress} {
+			if _, err := netip.ParseAddrPort(address); err == nil || address == "" {
+				continue
 			}
-			c.resolved.Store(link.Address, resolved)
-		})
+			group.Go(func() {
+				resolved, err := resolveAddress(ctx, address)
+				if err != nil {
+					c.logger.Warn("cannot resolve the address of a link", "peer", link.Peer, "error", err)
+					return
+				}
+				c.resolved.Store(address, resolved)
+			})
+		}
 	}
 	group.Wait()
 }
@@ -94,9 +96,11 @@ func resolveAddress(ctx context.Context, address string) (string, error) {
 // substituteAddresses returns a copy of links with the resolved addresses.
 func (c *addressCache) substituteAddresses(links []nodeapi.Link) []nodeapi.Link {
 	links = slices.Clone(links)
-	for index, link := range links {
-		if resolved, ok := c.resolved.Load(link.Address); ok {
-			links[index].Address = resolved.(string)
+	for index := range links {
+		for _, address := range []*string{&links[index].Address, &links[index].LocalAddress} {
+			if resolved, ok := c.resolved.Load(*address); ok {
+				*address = resolved.(string)
+			}
 		}
 	}
 	return links

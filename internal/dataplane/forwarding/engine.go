@@ -11,6 +11,7 @@ import (
 	"container/heap"
 	"io"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const poolTrimInterval = 10 * time.Second
 type Config struct {
 	NodeID   string
 	Identity link.Identity
+	// Address is that of the node's socket. The zero value stands for a socket that receives at every address.
+	Address netip.AddrPort
 	// IsGateway is set for a node that no detour leads around.
 	IsGateway bool
 	// Random supplies keys and epochs. Like crypto/rand.Reader, it must never fail.
@@ -71,6 +74,8 @@ type Engine struct {
 	transmitter     Transmitter     // set during Step
 	transmit        func(PeerIndex) // allocated once
 	steppedAt       monotime.Time
+	sentAt          monotime.Time
+	pacingDeadline  monotime.Time
 	poolTrimmedAt   monotime.Time
 	subscribeSerial uint64
 	branchRevision  uint64
@@ -189,8 +194,11 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	e.steppedAt, e.node.isDegraded = now, e.isRelayDegraded()
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
+	e.pacingDeadline = monotime.Never
 	for _, peer := range e.peers {
-		deadline = min(deadline, peer.transmitAt)
+		if deadline = min(deadline, peer.transmitAt); peer.session != nil {
+			e.pacingDeadline = min(e.pacingDeadline, peer.scheduler.GetPacingDeadline())
+		}
 	}
 	if now.Sub(e.poolTrimmedAt) >= poolTrimInterval {
 		e.poolTrimmedAt = now
@@ -202,6 +210,12 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 	e.transmitter = nil
 	return deadline
 }
+
+// RecordSendTime tells the engine when the host had taken the last datagram of the latest Step. Without it, that is the time of the Step.
+func (e *Engine) RecordSendTime(sentAt monotime.Time) { e.sentAt = sentAt }
+
+// GetPacingDeadline returns the time until which a caller may put off the next Step, for a larger batch, without costing a link capacity.
+func (e *Engine) GetPacingDeadline() monotime.Time { return e.pacingDeadline }
 
 func (e *Engine) emitEvent(event Event) {
 	if e.config.OnEvent != nil {

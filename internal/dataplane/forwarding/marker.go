@@ -97,7 +97,7 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 			peer.sendMarkers(now)
 		}
 		if len(peer.markers) == 0 {
-			size += wire.TransportOverhead
+			size += peer.getTransportOverhead()
 		}
 		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(peer.markers)
 		arc.markers.hasMarker, size = false, size+wire.MarkerSize

@@ -55,7 +55,7 @@ func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte)
 		e.countReceiveError(err)
 		return
 	}
-	peer.counters.ReceivedBytes += uint64(len(datagram) + wire.UDPOverhead)
+	peer.counters.ReceivedBytes += uint64(len(datagram) + peer.session.UDPOverhead())
 }
 
 // receiveFrame handles the first of frames and returns the others. Tables change
@@ -102,6 +102,13 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		e.receiveRouted(now, peer, wire.ParseRouted(frame))
 	case wire.FrameTable:
 		peer.tables.receive(now, wire.ParseTable(frame))
+	case wire.FrameMeterQuery:
+		response := peer.session.AnswerMeterQuery(now, wire.ParseMeterQuery(frame), peer.counters.ReceivedBytes)
+		peer.control.enqueue(now, response.Append(e.sendBuffer[:0]))
+	case wire.FrameMeterResponse:
+		if peer.test != nil {
+			peer.test.meter.Receive(now, wire.ParseMeterResponse(frame))
+		}
 	case wire.FrameHello:
 		err = wire.ErrMalformed // only valid as a datagram's first frame, which the session takes
 	default: // padding, or a frame of a later version

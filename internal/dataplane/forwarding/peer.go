@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -28,7 +29,12 @@ type peer struct {
 	scheduler       scheduler.Scheduler
 	control         controlQueue
 	tables          tableQueue
-	counters        LinkCounters
+	// test is nil unless the manager has asked for a test of the link.
+	test *linkTest
+	// entry is the link in the table, and addressError says why the node's socket cannot receive at its local address.
+	entry        nodeapi.Link
+	addressError error
+	counters     LinkCounters
 	// markers holds the frames that transmit sends after the packets.
 	markers []byte
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
@@ -51,16 +57,25 @@ func (e *Engine) getOrAddPeer(linkKey string) *peer {
 }
 
 func (p *peer) configure(entry nodeapi.Link) {
+	controlBps := plan.ComputeControlBps(plan.GetPacingBudget().ComputeUsableBps(entry))
+	p.entry = entry
 	p.session.SetPath(entry.MTU, entry.CapacityBps)
-	p.scheduler.SetCapacity(entry.CapacityBps)
-	p.scheduler.Configure(&p.control.flow, scheduler.Control, plan.ComputeControlBps(entry.CapacityBps))
-	p.control.rateBps = plan.ComputeControlBps(entry.CapacityBps)
+	p.scheduler.SetCapacity(entry.CapacityBps, plan.ComputePacerDepth(entry))
+	p.scheduler.Configure(&p.control.flow, scheduler.Control, controlBps)
+	p.control.rateBps = controlBps
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
-	p.tables.configure(p, entry)
+	p.tables.configure(p, controlBps)
 }
 
+// ethernetFramingSize is the preamble, header, checksum and gap of a frame.
+const ethernetFramingSize = 38
+
+// getAssumedFraming returns the bytes that lending leaves for each packet. A capacity without overhead_bytes may be a port's speed.
+func (p *peer) getAssumedFraming() int { return cmp.Or(p.entry.OverheadBytes, ethernetFramingSize) }
+
 func (p *peer) allocate(path link.Path, size int) []byte {
-	p.counters.SentBytes += uint64(size + wire.UDPOverhead)
+	p.counters.SentBytes += uint64(size + wire.GetUDPOverhead(path.Remote.Addr()))
+	p.scheduler.ChargeFraming(p.entry.OverheadBytes, p.getAssumedFraming())
 	return p.engine.transmitter.Allocate(p.index, path, size)
 }
 
@@ -75,10 +90,13 @@ func (p *peer) transmit(now monotime.Time) {
 	node := &p.engine.node
 	p.session.SetLoad(node.load != protection.OnTime, node.isDegraded || p.scheduler.GetLateness() > plan.MaxLateness)
 	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
+	p.scheduler.RecordSendTime(p.engine.sentAt)
+	p.tables.activateGuarantee(now)
+	p.test.activateFlows(now)
 	deadline := p.scheduler.Run(now)
 	p.sendMarkers(now)
 	sentBytes := p.counters.SentBytes
-	p.transmitAt = min(deadline, p.tables.sendGuaranteed(now), p.session.Poll(now))
+	p.transmitAt = min(deadline, p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
 	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
 }
 

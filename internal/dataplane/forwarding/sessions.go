@@ -54,11 +54,28 @@ func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
 		if peer == nil {
 			peer = e.openLink(names[index], entry)
 		}
-		address, _ := netip.ParseAddrPort(entry.Address) // The session's diagnosis reports an invalid address.
-		peer.session.SetAddress(link.Path{Remote: netip.AddrPortFrom(address.Addr().Unmap(), address.Port())})
+		peer.setAddresses(entry)
 		peer.configure(entry)
 		e.adoptUnlisted(now, peer)
 	}
+}
+
+// setAddresses makes the session send from the link's local address, if the node's socket also receives there.
+func (p *peer) setAddresses(entry nodeapi.Link) {
+	remote, _ := netip.ParseAddrPort(entry.Address) // The session's diagnosis reports an invalid address.
+	path := link.Path{Remote: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), DSCP: uint8(entry.DSCP)}
+	local, err := netip.ParseAddrPort(entry.LocalAddress)
+	p.addressError = nil
+	switch socket := p.engine.config.Address; {
+	case entry.LocalAddress == "":
+	case err != nil:
+		p.addressError = fmt.Errorf("the address %s of node %s on this link does not resolve", entry.LocalAddress, p.engine.config.NodeID)
+	case socket.IsValid() && (socket.Port() != local.Port() || (!socket.Addr().IsUnspecified() && socket.Addr() != local.Addr().Unmap())):
+		p.addressError = fmt.Errorf("node %s has the address %s on this link, but its listen_address is %s", p.engine.config.NodeID, local, socket)
+	default:
+		path.Local = local.Addr().Unmap()
+	}
+	p.session.SetAddress(path)
 }
 
 func findPeerByLink(peers []*peer, name link.Name) *peer {
@@ -115,6 +132,11 @@ func (e *Engine) RecordSendError(now monotime.Time, remote netip.AddrPort, err e
 	if errors.Is(err, syscall.EMSGSIZE) {
 		reason = link.ReasonMTU
 	}
+	for _, peer := range e.peers {
+		if peer.entry.LocalAddress != "" && peer.entry.Address == remote.String() {
+			err = fmt.Errorf("%w; the local address is %s", err, peer.entry.LocalAddress)
+		}
+	}
 	e.sessions.endpoint.RecordFault(now, remote, reason, fmt.Errorf("send to %s: %w", remote, err))
 }
 
@@ -130,6 +152,9 @@ func (e *Engine) stepSessions(now monotime.Time) {
 }
 
 func (p *peer) reportFaults(now monotime.Time) {
+	if p.addressError != nil {
+		p.session.RecordFault(now, link.ReasonAddress, p.addressError)
+	}
 	previousReason, hadFailedSegmentation := p.diagnosis.Reason, p.hasFailedSegmentation
 	if p.diagnosis = p.session.Diagnose(now); p.diagnosis.Reason != previousReason && p.diagnosis.Reason != "" {
 		p.engine.emitEvent(Event{Time: now, Kind: LinkDiagnosed, Peer: p.id, LinkID: p.linkID, Reason: string(p.diagnosis.Reason), Detail: p.diagnosis.FormatDetail()})

@@ -94,6 +94,9 @@ type LinkStatus struct {
 	// DownDetail describes what keeps the link down, if that is known.
 	DownDetail string
 	RoundTrip  time.Duration
+	// Delay and Test are those of nodeapi.LinkState.
+	Delay time.Duration
+	Test  *nodeapi.LinkTestResult
 	LinkCounters
 }
 
@@ -106,7 +109,7 @@ func (e *Engine) ListLinks() []LinkStatus {
 		}
 		status := LinkStatus{
 			Peer: peer.id, LinkID: peer.linkID, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected, DegradeReason: string(peer.degradeReason),
-			RoundTrip: peer.session.RoundTrip(), LinkCounters: peer.counters,
+			RoundTrip: peer.session.RoundTrip(), Delay: peer.session.GetMeasuredDelay(), Test: peer.test.getResult(), LinkCounters: peer.counters,
 		}
 		if !status.Up {
 			status.DownReason, status.DownDetail = string(cmp.Or(peer.diagnosis.Reason, peer.session.Reason())), peer.diagnosis.FormatDetail()
@@ -121,7 +124,7 @@ func (e *Engine) BuildReport(installed nodeapi.Position) nodeapi.Report {
 	report := nodeapi.Report{Installed: installed, Unconfirmed: e.listUnconfirmed(), DetouredStreams: e.ListDetouredStreams(), ShedStreams: e.listShedStreams()}
 	for _, status := range e.ListLinks() {
 		report.Links = append(report.Links, nodeapi.LinkState{
-			Peer: status.Peer, LinkID: status.LinkID, Up: status.Up,
+			Peer: status.Peer, LinkID: status.LinkID, Up: status.Up, Delay: status.Delay, Test: status.Test,
 			DownReason: status.DownReason, DownDetail: status.DownDetail, DownCount: status.DownCount, DegradeReason: status.DegradeReason,
 		})
 	}

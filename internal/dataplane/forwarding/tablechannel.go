@@ -1,12 +1,10 @@
 package forwarding
 
 import (
-	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -73,20 +71,21 @@ func (e *Engine) findTableQueue(peerID string) *tableQueue {
 // rate within the control share, and on idle capacity. Both yield to other control
 // frames, and neither spends the credit that lets a failover's subscriptions leave at once.
 type tableQueue struct {
-	peer               *peer
-	isOpen             bool
-	frames             []byte
-	limit, maxBodySize int
-	guarantee          scheduler.Bucket
-	idleFlow           scheduler.Flow
+	peer                     *peer
+	isOpen                   bool
+	frames                   []byte
+	limit, maxBodySize       int
+	guarantee                scheduler.Bucket
+	guaranteedFlow, idleFlow scheduler.Flow
 }
 
-func (q *tableQueue) configure(peer *peer, entry nodeapi.Link) {
-	controlBps := plan.ComputeControlBps(entry.CapacityBps)
-	q.peer, q.idleFlow.Sender = peer, q
+func (q *tableQueue) configure(peer *peer, controlBps int64) {
+	entry := &peer.entry
+	q.peer, q.idleFlow.Sender, q.guaranteedFlow.Sender = peer, q, guaranteedTableSender{q}
 	q.limit = min(int(float64(entry.CapacityBps)/8*tableQueueSeconds), maxTableQueueBytes)
 	q.maxBodySize = wire.MaxTableSize(entry.MTU)
 	q.guarantee.Rate = tableShare * float64(controlBps) / 8
+	peer.scheduler.Configure(&q.guaranteedFlow, scheduler.Control, controlBps)
 	peer.scheduler.Configure(&q.idleFlow, scheduler.Opportunistic, controlBps)
 }
 
@@ -120,17 +119,33 @@ func (q *tableQueue) getCredit() float64 { return q.guarantee.Rate * tableQueueS
 
 func (q *tableQueue) canSend() bool { return len(q.frames) > 0 && !q.peer.control.hasBacklog() }
 
-// sendGuaranteed sends what the guarantee allows and returns when it allows more. The caller charges the link.
-func (q *tableQueue) sendGuaranteed(now monotime.Time) monotime.Time {
-	for q.canSend() {
-		if q.guarantee.Refill(now, q.getCredit()); q.guarantee.Tokens <= 0 {
-			q.peer.scheduler.Activate(now, &q.idleFlow)
-			return q.guarantee.GetReadyTime()
-		}
-		size, _ := q.SendNext(now)
-		q.guarantee.Tokens -= float64(size)
+// activateGuarantee precedes each run of the scheduler.
+func (q *tableQueue) activateGuarantee(now monotime.Time) {
+	if len(q.frames) == 0 {
+		return
 	}
-	return monotime.Never
+	if q.guarantee.Refill(now, q.getCredit()); q.guarantee.Tokens > 0 {
+		q.peer.scheduler.Activate(now, &q.guaranteedFlow)
+	}
+	q.peer.scheduler.Activate(now, &q.idleFlow)
+}
+
+// getDeadline returns when the guarantee allows the next frame, if a frame waits for that.
+func (q *tableQueue) getDeadline() monotime.Time {
+	if len(q.frames) == 0 || q.guarantee.Tokens > 0 {
+		return monotime.Never
+	}
+	return q.guarantee.GetReadyTime()
+}
+
+// guaranteedTableSender sends the frames of a tableQueue that its guarantee allows.
+type guaranteedTableSender struct{ *tableQueue }
+
+// SendNext implements scheduler.Sender.
+func (s guaranteedTableSender) SendNext(now monotime.Time) (size int, hasBacklog bool) {
+	size, hasBacklog = s.tableQueue.SendNext(now)
+	s.guarantee.Tokens -= float64(size)
+	return size, hasBacklog && s.guarantee.Tokens > 0
 }
 
 // Prefetch implements scheduler.Sender.

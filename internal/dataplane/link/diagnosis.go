@@ -102,6 +102,11 @@ func (e *Endpoint) RecordFault(now monotime.Time, remote netip.AddrPort, reason 
 	}
 }
 
+// RecordFault adds an observation to the session's diagnosis.
+func (s *Session) RecordFault(now monotime.Time, reason Reason, cause error) {
+	s.faults.record(now, reason, cause)
+}
+
 func (s *Session) recordRefusal(now monotime.Time, code wire.RefusalCode, detail []byte) {
 	s.faults.record(now, cmp.Or(refusalReasons[code], ReasonRefused), fmt.Errorf("%s refuses the handshake: %q", s.address.Remote, detail))
 }

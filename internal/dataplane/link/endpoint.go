@@ -33,6 +33,8 @@ type Path struct {
 	Remote netip.AddrPort
 	// MaySegment allows segmentation offload for an outgoing datagram.
 	MaySegment bool
+	// DSCP is the code point of an outgoing datagram.
+	DSCP uint8
 }
 
 // Name identifies one of a node's links.

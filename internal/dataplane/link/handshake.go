@@ -72,7 +72,7 @@ func (s *Session) pollHandshake(now monotime.Time) {
 	}
 	path := s.address
 	if i.keys == nil {
-		path = s.keys.pending.path
+		path.Local, path.Remote = s.keys.pending.path.Local, s.keys.pending.path.Remote
 	}
 	copy(s.config.Allocate(path, len(i.message)), i.message)
 }

@@ -96,7 +96,7 @@ func (s *Session) installKey(now monotime.Time, key *keyPair, nextCounter uint64
 	// An earlier handshake could be a replay, or belong to an earlier incarnation of the peer.
 	s.lastVoidCookie = s.endpoint.cookieSerial
 	s.initiator.stop()
-	s.segmentation.sentCount = 0
+	s.segmentation.sentCount, s.udpOverhead = 0, wire.GetUDPOverhead(key.path.Remote.Addr())
 	isNewIncarnation := s.keys.setCurrent(key)
 	if s.resizeProbe(); isNewIncarnation {
 		s.resetPeer(now, nextCounter)

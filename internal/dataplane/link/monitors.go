@@ -24,6 +24,8 @@ type lossMonitor struct {
 	score            float64
 	normalAt, lostAt monotime.Time
 	isSustained      bool
+	// Until discountedUntil, loss may be the result of a link test.
+	discountedUntil monotime.Time
 	// datagramCount and gapCount accumulate until the degradeMonitor takes them.
 	datagramCount, gapCount int
 }
@@ -121,6 +123,7 @@ const maxRoundTripStep = 2 * time.Millisecond
 // All timestamp arithmetic is modulo 2^32.
 type roundTripMonitor struct {
 	smoothed time.Duration
+	delay    delayMonitor
 	// peerOffset is the peer's latest timestamp minus the local timestamp at its arrival.
 	peerOffset    uint32
 	hasPeerOffset bool
@@ -139,5 +142,6 @@ func (m *roundTripMonitor) observe(now monotime.Time, hello wire.Hello) {
 	m.peerOffset, m.hasPeerOffset = hello.Timestamp-convertToTimestamp(now), true
 	if sample := time.Duration(int32(convertToTimestamp(now)-hello.Echo)) * time.Microsecond; hello.Echo != 0 && sample >= 0 {
 		m.smoothed += min((sample-m.smoothed)/8, maxRoundTripStep)
+		m.delay.observe(now, sample)
 	}
 }

@@ -73,6 +73,7 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	session, payload := e.findOpenSession(name), e.buildPayload(keys, e.selectIndex(name), int(peer.MTU), peer.CapacityBps)
 	if session != nil {
 		payload.MTU, payload.CapacityBps = uint16(session.linkMTU), session.capacityBps
+		received.from.DSCP = session.address.DSCP
 		session.faults.clear(ReasonMTU) // See checkProbes.
 	}
 	message, receive, send, err := state.WriteMessage(nil, payload.Append(nil))
@@ -90,7 +91,7 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	// A multihomed peer may send from an address that this node cannot reach. A response
 	// that arrives at its configured address makes it send from that one.
 	if session != nil && session.address.Remote.IsValid() && session.address.Remote != received.from.Remote {
-		e.replies = append(e.replies, reply{path: Path{Local: received.from.Local, Remote: session.address.Remote}, datagram: datagram})
+		e.replies = append(e.replies, reply{path: Path{Local: received.from.Local, Remote: session.address.Remote, DSCP: session.address.DSCP}, datagram: datagram})
 		session.faults.record(now, ReasonAddress, fmt.Errorf("node %s sends from %s instead of %s, and answers reach it at neither address",
 			name.PeerID, received.from.Remote, session.address.Remote))
 	}

@@ -47,11 +47,13 @@ type Session struct {
 	faults         faultLog
 	segmentation   segmentationTest
 
-	keys         keyRing
-	sendCounter  uint64
-	headerBuffer [wire.MaxPacketHeaderSize]byte
-	sizeBuffer   [2]byte
-	replay       replayFilter
+	keys          keyRing
+	sendCounter   uint64
+	receivedCount int64
+	udpOverhead   int
+	headerBuffer  [wire.MaxPacketHeaderSize]byte
+	sizeBuffer    [2]byte
+	replay        replayFilter
 
 	liveness
 	helloTimers
@@ -120,7 +122,9 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	if header.Counter > previousHighest { // a datagram that RejectPayload released is no sign of life
 		s.receivedAt = now
 	}
-	s.loss.observe(now, header.Counter, previousHighest)
+	if s.receivedCount++; now >= s.loss.discountedUntil {
+		s.loss.observe(now, header.Counter, previousHighest)
+	}
 	s.reorder.observe(now, header.Counter, previousHighest)
 	s.mtu.observe(len(datagram))
 
@@ -180,13 +184,13 @@ func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, paylo
 
 func (s *Session) recordSend(now monotime.Time, datagramSize int) (wireSize int) {
 	s.sentAt, s.largestSent = now, max(s.largestSent, datagramSize)
-	return datagramSize + wire.UDPOverhead
+	return datagramSize + s.udpOverhead
 }
 
 func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte, maySegment bool) int {
 	key := s.keys.current
 	path := key.path
-	path.MaySegment = maySegment
+	path.MaySegment, path.DSCP = maySegment, s.address.DSCP
 	s.sendCounter++
 	datagram := s.config.Allocate(path, wire.HeaderSize+len(plaintext)+wire.TagSize+len(payload))
 	header := wire.Header{Type: datagramType, SessionIndex: key.peer.SessionIndex, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
@@ -205,6 +209,9 @@ func (s *Session) Poll(now monotime.Time) monotime.Time {
 	s.pollSegmentation(now)
 	return s.pollHello(now)
 }
+
+// UDPOverhead returns the size of the IP and UDP headers on the current path.
+func (s *Session) UDPOverhead() int { return s.udpOverhead }
 
 // RoundTrip returns the smoothed round-trip time.
 func (s *Session) RoundTrip() time.Duration { return s.roundTrip.smoothed }

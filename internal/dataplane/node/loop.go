@@ -31,10 +31,10 @@ func (n *Node) Run(ctx context.Context) error {
 	return errors.Join(err, n.close())
 }
 
-// waitForWork sleeps until the moderator allows an iteration, and then until
+// waitForWork sleeps until the moderator allows an iteration or a link needs one, and then until
 // there is an event or deadline has come. It returns the latest time at which it should have returned.
 func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
-	nextAt := n.moderator.nextAt
+	nextAt := min(n.moderator.nextAt, n.engine.GetPacingDeadline())
 	if nextAt > monotime.Now() {
 		if err := n.poller.Sleep(nextAt); err != nil {
 			return nextAt, err
@@ -62,6 +62,7 @@ func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	gatewayDeadline := n.stepGateway(now)
 	n.transmitter.selectMode(now)
 	engineDeadline := n.engine.Step(now, n.transmitter)
+	n.engine.RecordSendTime(monotime.Now())
 	n.socket.VisitSendErrors(func(destination netip.AddrPort, err error) { n.engine.RecordSendError(now, destination, err) })
 	n.recordIteration(startedAt, monotime.Now().Sub(startedAt))
 

@@ -138,7 +138,7 @@ func New(options Options) (*Node, error) {
 	}
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
-		NodeID: options.ID, Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
+		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
 		IsGateway: options.NewGateway != nil, Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
 	})
 	if options.NewGateway != nil {

@@ -21,3 +21,8 @@ func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 
 // GetInstalledPosition returns the position of the table in use, without waiting for the event loop.
 func (n *Node) GetInstalledPosition() nodeapi.Position { return *n.installed.Load() }
+
+// SetLinkTests starts the tests that are new in requests, and cancels those that it lacks.
+func (n *Node) SetLinkTests(ctx context.Context, requests []nodeapi.LinkTestRequest) error {
+	return n.Execute(ctx, func(now monotime.Time) { n.engine.SetLinkTests(now, requests) })
+}

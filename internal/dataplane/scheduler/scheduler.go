@@ -15,7 +15,8 @@ import (
 const (
 	// burstSeconds is the pacer's depth. After a late wake-up of the event loop it
 	// grows to the time since the last Run, up to maxBurstSeconds, or a busy host
-	// would lose part of the link's capacity and starve the backup class.
+	// would lose part of the link's capacity and starve the backup class. The
+	// carrier's policer limits both.
 	burstSeconds    = 0.010
 	maxBurstSeconds = 0.024
 	// Idle capacity is lent for the time since the last Run, or for idleBurstSeconds. A
@@ -31,6 +32,9 @@ const (
 type Scheduler struct {
 	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
 	pacer, idlePacer Bucket
+	maxDepth         float64
+	// chargedBytes counts all that pacer was charged, and chargedBeforeRun is its value at the start of the latest Run.
+	chargedBytes, chargedBeforeRun uint64
 	// active holds each class's flows that may have a backlog, in round-robin order.
 	active               [Standby + 1][]*Flow
 	spare                []*Flow
@@ -42,9 +46,9 @@ type Scheduler struct {
 	isStandbyContended bool
 }
 
-// SetCapacity sets the link's wire rate.
-func (s *Scheduler) SetCapacity(capacityBps int64) {
-	s.pacer.Rate = float64(capacityBps) / 8
+// SetCapacity sets the link's wire rate. The flows never exceed it by more than maxDepthBytes and one datagram.
+func (s *Scheduler) SetCapacity(capacityBps int64, maxDepthBytes int) {
+	s.pacer.Rate, s.maxDepth = float64(capacityBps)/8, float64(maxDepthBytes)
 	s.idlePacer.Rate = s.pacer.Rate * idleShareLimit
 }
 
@@ -80,20 +84,44 @@ func (s *Scheduler) extendCredit(now monotime.Time, seconds float64) float64 {
 }
 
 // Charge accounts for size bytes that were sent on the link outside any flow.
-func (s *Scheduler) Charge(size int) {
+func (s *Scheduler) Charge(size int) { s.ChargeFraming(size, size) }
+
+// ChargeFraming accounts for the framing of one datagram, which has size bytes. Lending leaves room for assumedSize bytes.
+func (s *Scheduler) ChargeFraming(size, assumedSize int) {
 	s.pacer.Tokens -= float64(size)
-	s.idlePacer.Tokens -= float64(size)
+	s.idlePacer.Tokens -= float64(assumedSize)
+	s.chargedBytes += uint64(size)
+}
+
+// ChargedBytes returns the size of all that was sent, with its framing.
+func (s *Scheduler) ChargedBytes() uint64 { return s.chargedBytes }
+
+// RecordSendTime tells the scheduler that the datagrams of the latest Run had left at sentAt. A thread can be descheduled
+// between the two. The policer's bucket then overflows, so the pacer must not keep the tokens of that time either.
+func (s *Scheduler) RecordSendTime(sentAt monotime.Time) {
+	if sentAt > s.ranAt {
+		s.pacer.Refill(sentAt, s.maxDepth-float64(s.chargedBytes-s.chargedBeforeRun))
+	}
+}
+
+// GetPacingDeadline returns the latest time for the next Run, if the latest one has emptied the pacer. It is
+// when the pacer is half full, which leaves the other half for a late wake-up before capacity is lost.
+func (s *Scheduler) GetPacingDeadline() monotime.Time {
+	if s.pacer.Tokens > 0 {
+		return monotime.Never
+	}
+	return s.pacer.GetReadyTime().Add(time.Duration(s.maxDepth / 2 / s.pacer.Rate * float64(time.Second)))
 }
 
 // Run sends what the link's capacity allows, and returns when it can send more.
 func (s *Scheduler) Run(now monotime.Time) monotime.Time {
-	depth := s.pacer.Rate * s.extendCredit(now, burstSeconds)
+	depth := min(s.pacer.Rate*s.extendCredit(now, burstSeconds), s.maxDepth)
 	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
-	s.ranAt = now
+	s.ranAt, s.chargedBeforeRun = now, s.chargedBytes
 	s.pacer.Refill(now, depth)
 	s.idlePacer.Refill(now, idleDepth)
-	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt.
-	s.idlePacer.Tokens = max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth)
+	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt, and lending must stay within the pacer.
+	s.idlePacer.Tokens = min(max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth), s.pacer.Tokens)
 
 	for class := range Opportunistic {
 		for s.serveGuarantees(now, class) {

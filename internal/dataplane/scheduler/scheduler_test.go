@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	datagramSize = 1400
 	capacityMbps = 100
+	// deepBucketBytes is more than the pacer ever uses.
+	deepBucketBytes = 1 << 20
 )
 
 type flowSpec struct {
@@ -37,7 +40,7 @@ func (s *testSender) SendNext(monotime.Time) (int, bool) {
 func measureRates(specs []flowSpec, period time.Duration) []float64 {
 	const duration = 5 * time.Second
 	var scheduler Scheduler
-	scheduler.SetCapacity(capacityMbps * 1e6)
+	scheduler.SetCapacity(capacityMbps*1e6, deepBucketBytes)
 	senders := make([]testSender, len(specs))
 	for index, spec := range specs {
 		senders[index].flow.Sender, senders[index].flow.Rank = &senders[index], uint8(index)
@@ -80,7 +83,7 @@ func TestShares(t *testing.T) {
 
 func TestDeadlinesPaceABacklog(t *testing.T) {
 	var scheduler Scheduler
-	scheduler.SetCapacity(capacityMbps * 1e6)
+	scheduler.SetCapacity(capacityMbps*1e6, deepBucketBytes)
 	sender := &testSender{backlogBytes: capacityMbps * 1e6 / 8}
 	sender.flow.Sender = sender
 	scheduler.Configure(&sender.flow, Uncovered, 1e6)
@@ -92,5 +95,58 @@ func TestDeadlinesPaceABacklog(t *testing.T) {
 	}
 	if actual := finishedAt.Sub(0).Seconds(); math.Abs(actual-1/idleShareLimit) > 0.001 {
 		t.Fatalf("one second of capacity took %.4f s, expected %.4f s", actual, 1/idleShareLimit)
+	}
+}
+
+// measureBurst runs a greedy flow in a loop that stalls both before a Run and between it and
+// the send. It returns the smallest bucket with which a policer at the link's capacity drops nothing.
+func measureBurst(depthBytes int, recordsSendTime bool) (burstBytes float64) {
+	var scheduler Scheduler
+	scheduler.SetCapacity(capacityMbps*1e6, depthBytes)
+	sender := &testSender{backlogBytes: math.Inf(1)}
+	sender.flow.Sender = sender
+	scheduler.Configure(&sender.flow, Primary, capacityMbps*1e6/2)
+	scheduler.Activate(0, &sender.flow)
+	random := rand.New(rand.NewPCG(1, 0))
+	drawStall := func() time.Duration {
+		return time.Duration(math.Pow(random.Float64(), 8) * float64(30*time.Millisecond))
+	}
+	policer := Bucket{Rate: capacityMbps * 1e6 / 8}
+	for now := monotime.Time(0); now < monotime.Time(20*time.Second); now = now.Add(drawStall()) {
+		sender.sentBytes = 0
+		scheduler.Run(now)
+		if now = now.Add(drawStall()); recordsSendTime {
+			scheduler.RecordSendTime(now)
+		}
+		policer.Refill(now, 0)
+		policer.Tokens -= sender.sentBytes
+		burstBytes = max(burstBytes, -policer.Tokens)
+	}
+	return burstBytes
+}
+
+func TestAStalledLoopStaysWithinThePacersDepth(t *testing.T) {
+	for _, depthBytes := range []int{12_000, 59_500} {
+		limit := float64(depthBytes + datagramSize)
+		actual, uncorrected := measureBurst(depthBytes, true), measureBurst(depthBytes, false)
+		if t.Logf("depth %d: bursts of %.0f bytes, and of %.0f without RecordSendTime", depthBytes, actual, uncorrected); actual > limit || uncorrected <= limit {
+			t.Errorf("expected only the first to be at most %.0f", limit)
+		}
+	}
+}
+
+func TestPacingDeadlinesKeepTheCapacityOfAShallowPacer(t *testing.T) {
+	const batchInterval = 4 * time.Millisecond
+	var scheduler Scheduler
+	scheduler.SetCapacity(capacityMbps*1e6, 12_000)
+	sender := &testSender{backlogBytes: math.Inf(1)}
+	sender.flow.Sender = sender
+	scheduler.Configure(&sender.flow, Primary, capacityMbps*1e6)
+	scheduler.Activate(0, &sender.flow)
+	for now := monotime.Time(batchInterval); now < monotime.Time(time.Second); now = min(now.Add(batchInterval), scheduler.GetPacingDeadline()) {
+		scheduler.Run(now)
+	}
+	if actual := sender.sentBytes * 8 / 1e6; actual < 0.99*capacityMbps {
+		t.Errorf("the flow got %.1f of %d Mbit/s", actual, capacityMbps)
 	}
 }

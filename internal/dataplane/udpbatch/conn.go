@@ -40,6 +40,8 @@ type Route struct {
 	Destination netip.AddrPort
 	// MaySegment allows GSO.
 	MaySegment bool
+	// DSCP is the code point in the IP header.
+	DSCP uint8
 }
 
 // ListenFunc opens a Conn on address, a host:port.

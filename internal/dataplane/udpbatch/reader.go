@@ -120,7 +120,7 @@ func (r *Reader) readBatch(socket *Socket) (messages []Message, isDrained bool) 
 		}
 		return nil, errno == unix.EAGAIN
 	}
-	wallTime, now := time.Now().UnixNano(), monotime.Now()
+	wallTime, now := readClocks()
 	for index := range count {
 		header, storage, message := &r.headers[index], &r.storage[index], &r.messages[index]
 		data := r.buffers[index][:header.size]
@@ -154,4 +154,17 @@ func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime
 		}
 		control = rest
 	}
+}
+
+// readClocks returns the wall clock and the monotonic clock of one instant. If the thread
+// were descheduled between the two, the arrival times of a whole batch would be late by that much.
+func readClocks() (wallTime int64, now monotime.Time) {
+	const maxSkew, maxAttemptCount = 20 * time.Microsecond, 3
+	for range maxAttemptCount {
+		before := monotime.Now()
+		if wallTime, now = time.Now().UnixNano(), monotime.Now(); now.Sub(before) <= maxSkew {
+			break
+		}
+	}
+	return wallTime, now
 }

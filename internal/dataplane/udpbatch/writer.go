@@ -118,6 +118,12 @@ func (w *Writer) prepareHeader(index int, data []byte) {
 	} else if source.Is6() {
 		control = appendControlMessage(control, unix.SOL_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: source.As16()})
 	}
+	const ecnBitCount = 2
+	if trafficClass := int32(queued.DSCP) << ecnBitCount; trafficClass != 0 && queued.Destination.Addr().Unmap().Is4() {
+		control = appendControlMessage(control, unix.SOL_IP, unix.IP_TOS, trafficClass)
+	} else if trafficClass != 0 {
+		control = appendControlMessage(control, unix.SOL_IPV6, unix.IPV6_TCLASS, trafficClass)
+	}
 	header.SetControllen(len(control))
 }
 

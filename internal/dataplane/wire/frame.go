@@ -21,6 +21,8 @@ const (
 	FramePosition
 	FrameSynchronized
 	FrameRouted
+	FrameMeterQuery
+	FrameMeterResponse
 )
 
 const frameHeaderSize = 3
@@ -36,6 +38,8 @@ var minFrameSizes = [1 << 8]uint8{
 	FramePosition:      positionSize,
 	FrameSynchronized:  packetIDEnd,
 	FrameRouted:        routedHeaderSize,
+	FrameMeterQuery:    meterQuerySize,
+	FrameMeterResponse: meterResponseSize,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 )
 
 // Format is the first byte of each datagram. It stands for the layout of the Header and the
@@ -26,7 +27,7 @@ const (
 	// PacketOverhead is what one stream packet costs on the wire beyond its payload.
 	PacketOverhead = TransportOverhead + packetIDSize + SealOverhead
 	// MaxDatagramSize is the largest UDP payload on any link.
-	MaxDatagramSize = maxMTU - ipv6UDPOverhead
+	MaxDatagramSize = maxMTU - UDPOverhead
 	// MaxFramesSize is the largest plaintext of one datagram on any link.
 	MaxFramesSize = MaxDatagramSize - HeaderSize - TagSize
 
@@ -45,6 +46,14 @@ type FormatError uint8
 
 func (v FormatError) Error() string {
 	return fmt.Sprintf("the peer uses wire format %d and this node uses %d; upgrade the older one", uint8(v), Format)
+}
+
+// GetUDPOverhead returns the size of the IP and UDP headers of a datagram to address.
+func GetUDPOverhead(address netip.Addr) int {
+	if address.Unmap().Is6() {
+		return ipv6UDPOverhead
+	}
+	return UDPOverhead
 }
 
 // MaxPlaintextSize returns how many bytes of frames fit one IPv4 or IPv6 packet of size mtu.

@@ -1,5 +1,5 @@
-// Package wan emulates wide-area links at their receiving end: a finite tail-drop
-// queue that drains at the link's capacity, then delay and faults.
+// Package wan emulates wide-area links at their receiving end: an optional policer, a finite
+// tail-drop queue that drains at the link's capacity, then delay and faults.
 //
 // A link counts wire bytes and knows nothing of streams, so an overbooked link
 // shows as queue drops. A Link does no I/O and reads no clock, so it also runs in
@@ -9,6 +9,7 @@ package wan
 import (
 	"bytes"
 	"math/rand/v2"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +47,7 @@ type Conditions struct {
 
 // Counters counts dropped datagrams by cause.
 type Counters struct {
-	// QueueDropCount counts overflows of the queue: the sender exceeded the capacity.
+	// QueueDropCount counts the drops by the queue or the policer: the sender exceeded the capacity or the burst size.
 	QueueDropCount uint64 `json:"queue_drop_count"`
 	// FaultDropCount counts the drops by a cut, by random loss or by a reduced capacity.
 	FaultDropCount uint64 `json:"fault_drop_count"`
@@ -56,13 +57,15 @@ type Counters struct {
 // Link is one direction of an emulated link. SetConditions and Counters are safe
 // for concurrent use; one goroutine calls the other methods.
 type Link struct {
-	nanosecondsPerByte float64
-	queueLimit, delay  time.Duration
-	mtu                int
+	nanosecondsPerByte                          float64
+	queueLimit, delay                           time.Duration
+	mtu, udpOverhead, overheadBytes, burstBytes int
 
 	random *rand.Rand
 	// idleAt is when the queue will have drained.
 	idleAt monotime.Time
+	// bucketFullAt is when the policer will have all its tokens again.
+	bucketFullAt monotime.Time
 	// hasFaultBacklog is set from a reduction of the capacity until the queue has drained after it.
 	hasFaultBacklog bool
 	// lastDueAt is the delivery time of the newest datagram that was not reordered.
@@ -73,7 +76,7 @@ type Link struct {
 	queueDropCount, faultDropCount, mtuDropCount atomic.Uint64
 }
 
-// NewLink returns a healthy link with the capacity, delay and MTU of properties.
+// NewLink returns a healthy link with the given properties.
 // The seed determines which datagrams its faults hit.
 func NewLink(properties nodeapi.Link, seed uint64) *Link {
 	link := &Link{random: rand.New(rand.NewPCG(seed, 0))}
@@ -82,11 +85,13 @@ func NewLink(properties nodeapi.Link, seed uint64) *Link {
 	return link
 }
 
-// Configure sets the capacity, delay and MTU for the datagrams that enter from now on.
+// Configure sets the capacity, delay, MTU, burst size and overhead for the datagrams that enter from now on.
 func (l *Link) Configure(properties nodeapi.Link) {
 	l.nanosecondsPerByte = 8 * float64(time.Second) / float64(max(properties.CapacityBps, 1))
 	l.queueLimit = max(maxQueueDelay, l.getTransmissionTime(minQueueBytes))
 	l.delay, l.mtu = properties.Delay, properties.MTU
+	address, _ := netip.ParseAddrPort(properties.Address) // A link without an address carries IPv4.
+	l.udpOverhead, l.overheadBytes, l.burstBytes = wire.GetUDPOverhead(address.Addr()), properties.OverheadBytes, properties.BurstBytes
 }
 
 // SetConditions replaces the link's faults.
@@ -108,7 +113,7 @@ func (l *Link) Enqueue(sentAt monotime.Time, datagram []byte) { l.Offer(0, sentA
 // It then saves the copy and returns true, and the caller delivers the datagram.
 func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
 	conditions := l.conditions.Load()
-	if !l.transmit(sentAt, len(datagram)+wire.UDPOverhead, conditions) {
+	if !l.transmit(sentAt, len(datagram)+l.udpOverhead, conditions) {
 		return false
 	}
 	if len(datagram) > corruptionOffset && l.drawEvent(conditions.CorruptPercent) {
@@ -131,13 +136,18 @@ func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditio
 		l.mtuDropCount.Add(1)
 		return false
 	}
-	transmissionTime := l.getTransmissionTime(wireSize)
+	transmissionTime, burstTime := l.getTransmissionTime(wireSize+l.overheadBytes), l.getTransmissionTime(l.burstBytes)
 	if conditions.CapacityPercent > 0 {
 		transmissionTime = time.Duration(float64(transmissionTime) * 100 / conditions.CapacityPercent)
+		burstTime = time.Duration(float64(burstTime) * 100 / conditions.CapacityPercent)
 	}
-	l.hasFaultBacklog = conditions.CapacityPercent > 0 || (l.hasFaultBacklog && l.idleAt > sentAt)
+	l.hasFaultBacklog = conditions.CapacityPercent > 0 || (l.hasFaultBacklog && max(l.idleAt, l.bucketFullAt) > sentAt)
+	var bucketFullAt monotime.Time
+	if l.burstBytes > 0 { // A reduced capacity is then that of the policer, which drops and does not delay.
+		bucketFullAt, transmissionTime = max(l.bucketFullAt, sentAt).Add(transmissionTime), l.getTransmissionTime(wireSize+l.overheadBytes)
+	}
 	transmittedAt := max(l.idleAt, sentAt).Add(transmissionTime)
-	if transmittedAt.Sub(sentAt) > l.queueLimit {
+	if transmittedAt.Sub(sentAt) > l.queueLimit || bucketFullAt.Sub(sentAt) > burstTime {
 		if l.hasFaultBacklog {
 			l.faultDropCount.Add(1)
 		} else {
@@ -145,7 +155,7 @@ func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditio
 		}
 		return false
 	}
-	l.idleAt = transmittedAt
+	l.idleAt, l.bucketFullAt = transmittedAt, bucketFullAt
 	if conditions.Cut || l.drawEvent(conditions.LossPercent) {
 		l.faultDropCount.Add(1)
 		return false

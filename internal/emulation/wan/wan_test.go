@@ -145,3 +145,21 @@ func TestNetworkKeepsConditionsSetBeforeALinkIsConfigured(t *testing.T) {
 		t.Errorf("Counters = %+v, expected %+v", counters, expected)
 	}
 }
+
+func TestPolicerDropsWhatExceedsItsBucket(t *testing.T) {
+	for _, test := range []struct {
+		address                          string
+		overheadBytes, expectedDropCount int
+	}{{"", 0, 0}, {"", 38, 3}, {"[2001:db8::1]:7402", 0, 2}} {
+		const burstCount = 100
+		properties := testLink
+		properties.Address, properties.OverheadBytes, properties.BurstBytes = test.address, test.overheadBytes, burstCount*1250
+		link := NewLink(properties, 1)
+		for range burstCount {
+			link.Enqueue(startTime, make([]byte, datagramSize))
+		}
+		if actual := link.Counters().QueueDropCount; actual != uint64(test.expectedDropCount) {
+			t.Errorf("%+v: %d drops", test, actual)
+		}
+	}
+}

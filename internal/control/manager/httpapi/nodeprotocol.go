@@ -89,8 +89,12 @@ func (s *Server) recordReport(response http.ResponseWriter, request *http.Reques
 	if err := decodeBody(response, request, maxReportBytes, &report); err != nil {
 		return err
 	}
-	getSession(request.Context()).RecordReport(nodeID, report)
-	return nil
+	answer := getSession(request.Context()).RecordReport(nodeID, report)
+	if len(answer.LinkTests) == 0 {
+		return nil
+	}
+	response.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(response).Encode(answer)
 }
 
 // identifyReporter accepts another replica's statement of the sender. No other client may report for a node.

@@ -58,6 +58,7 @@ func NewServer(config Config) *Server {
 	}
 	s.registerStreamRoutes()
 	s.registerNetworkRoutes()
+	s.registerCircuitRoutes()
 	s.registerTokenRoutes()
 	s.registerEventRoutes()
 	s.registerClusterRoutes()

@@ -55,6 +55,7 @@ type Session struct {
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	requestPool, replanPool *plannerPool
 	streamLocks             keyedLocks
+	linkTests               linkTests
 	// lifetime ends with Run's context, and ends the requests that wait for nodes or other streams.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -88,9 +89,10 @@ func (s *Session) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// RecordReport stores a node's report, which the caller must not modify afterwards.
-func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) {
+// RecordReport stores a node's report, which the caller must not modify afterwards, and returns the response to it.
+func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) nodeapi.ReportResponse {
 	s.monitor.RecordEncodedReport(time.Now(), nodeID, report)
+	return nodeapi.ReportResponse{LinkTests: s.linkTests.exchange(nodeID, report.Links)}
 }
 
 // ConfirmLeadership makes a following read of the store linearizable.

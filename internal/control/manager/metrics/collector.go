@@ -87,10 +87,13 @@ func (g gaugeWriter) writeInputs(streams []api.Stream) {
 
 func (g gaugeWriter) writeLinks(links []api.Link) {
 	for _, link := range links {
-		labels, capacityBps := prometheus.Labels{"link": link.ID}, float64(link.AToB.CapacityBps)
-		g.write("link_reserved_ratio", "Reservations and control share over capacity, in the fuller direction.",
-			1-float64(min(link.AToB.FreeBps, link.BToA.FreeBps))/capacityBps, labels)
-		g.write("link_measured_ratio", "Measured rate over capacity, in the busier direction.",
-			float64(max(link.AToB.MeasuredBps, link.BToA.MeasuredBps))/capacityBps, labels)
+		var reservedRatio, measuredRatio float64
+		for _, arc := range []api.Arc{link.AToB, link.BToA} {
+			reservedRatio = max(reservedRatio, 1-float64(arc.FreeBps)/float64(max(arc.UsableBps, 1)))
+			measuredRatio = max(measuredRatio, float64(arc.MeasuredBps)/float64(arc.CapacityBps))
+		}
+		labels := prometheus.Labels{"link": link.ID}
+		g.write("link_reserved_ratio", "Reservations and control share over usable capacity, in the fuller direction.", reservedRatio, labels)
+		g.write("link_measured_ratio", "Measured rate over capacity, in the busier direction.", measuredRatio, labels)
 	}
 }

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"cmp"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -16,6 +18,7 @@ func (v View) ListLinks() []api.Link {
 		link.DownDetail, link.DegradeReason = v.health.GetLinkDownDetail(index), v.health.GetDegradeReason(index)
 		link.Drained = v.State.IsElementDrained(graph.LinkFailure(index))
 		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
+		link.MeasuredDelayMs, link.Warnings = v.health.GetMeasuredDelayMs(index), v.health.ListLinkWarnings(v.State, index)
 		links[offset] = link
 	}
 	return links
@@ -50,9 +53,14 @@ func (v View) ListNodes() []api.Node {
 func (v View) describeArc(index topology.ArcIndex) api.Arc {
 	graph, ledger := v.State.Graph(), v.State.Ledger()
 	arc := graph.Arc(index)
+	derating, _ := v.State.FindDerating(index)
+	link, pacing := graph.BuildTableLink(index), ledger.ControlShare().Pacing
+	link.CapacityBps = cmp.Or(derating.CapacityBps, link.CapacityBps)
+	usableBps := pacing.ComputeUsableBps(link)
 	return api.Arc{
+		UsableBps: usableBps, DeratedBps: derating.CapacityBps, BurstLimitBps: pacing.ComputeBurstLimitBps(link),
 		CapacityBps: arc.CapacityBps,
-		ControlBps:  arc.CapacityBps - ledger.ReservableBps(index),
+		ControlBps:  usableBps - ledger.ReservableBps(index),
 		PrimaryBps:  ledger.PrimaryBps(index),
 		SpareBps:    ledger.MaxSpareBps(index),
 		FreeBps:     ledger.ReservableBps(index) - ledger.LoadBps(index),

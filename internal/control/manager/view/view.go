@@ -51,6 +51,9 @@ func (v View) BuildStatus() api.Status {
 	for link := range topology.LinkIndex(graph.LinkCount()) {
 		health, _ := v.health.GetLinkHealth(link)
 		status.Links.Add(health)
+		for _, warning := range v.health.ListLinkWarnings(v.State, link) {
+			status.Warnings = append(status.Warnings, "link "+graph.LinkID(link)+": "+warning)
+		}
 	}
 	return status
 }

@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// maxLossPercent is the loss above which a link test warns. Less is repaired in time even on a long link.
+const maxLossPercent = 0.05
+
+// DescribeLinkTest compares the results for the two arcs of link, in the order of Arcs, with the topology.
+func DescribeLinkTest(current *state.State, link topology.LinkIndex, results [2]nodeapi.LinkTestResult) api.LinkTest {
+	graph, arcs := current.Graph(), link.Arcs()
+	declared, delay := graph.Arc(arcs[0]), min(results[0].RoundTrip, results[1].RoundTrip)/2
+	test := api.LinkTest{Link: graph.LinkID(link), DelayMs: roundToMs(delay), DeclaredDelayMs: graph.Link(link).DelayMs, DeclaredMTU: declared.MTU, Warnings: []string{}}
+	for offset, document := range []*api.ArcTest{&test.AToB, &test.BToA} {
+		arc, result := graph.Arc(arcs[offset]), results[offset]
+		*document = api.ArcTest{
+			From: graph.NodeID(arc.From), To: graph.NodeID(arc.To), CapacityBps: result.CapacityBps, DeclaredCapacityBps: getDeratedBps(current, arcs[offset]),
+			Limit: result.Limit, DatagramCount: result.DatagramCount, MTU: result.MTU,
+			LossPercent: math.Round(1e6*float64(result.LostCount)/float64(max(result.DatagramCount, 1))) / 1e4,
+		}
+		for _, warning := range listArcWarnings(*document, arc.MTU) {
+			test.Warnings = append(test.Warnings, fmt.Sprintf("from %s to %s, %s", document.From, document.To, warning))
+		}
+	}
+	if computeDelayExcess(delay, declared.Delay) > 0 {
+		test.Warnings = append(test.Warnings, describeDelayMismatch(delay, test.DeclaredDelayMs))
+	}
+	return test
+}
+
+func listArcWarnings(test api.ArcTest, declaredMTU int) (warnings []string) {
+	rates := fmt.Sprintf("%.2f of %v Mbit/s", topology.ConvertBpsToMbps(test.CapacityBps), topology.ConvertBpsToMbps(test.DeclaredCapacityBps))
+	switch test.Limit {
+	case api.LimitCircuit:
+		warnings = append(warnings, "the link delivers only "+rates+"; derate it until it is repaired")
+	case api.LimitImpaired:
+		warnings = append(warnings, "the link loses or delays its present traffic, and delivers "+rates+"; derate or drain it, and test it again")
+	case api.LimitNode:
+		warnings = append(warnings, "a node lacked the CPU time to test more than "+rates)
+	case api.LimitTimeout:
+		warnings = append(warnings, "the test ran out of time at "+rates)
+	case api.LimitConfigured:
+	}
+	if test.LossPercent > maxLossPercent {
+		warnings = append(warnings, fmt.Sprintf("the link lost %.2f%% of %d datagrams", test.LossPercent, test.DatagramCount))
+	}
+	if test.MTU < min(declaredMTU, api.MaxLinkPacketSize) && test.Limit != api.LimitImpaired {
+		warnings = append(warnings, fmt.Sprintf("the largest packet that arrives has %d bytes, but mtu is %d", test.MTU, declaredMTU))
+	}
+	return warnings
+}

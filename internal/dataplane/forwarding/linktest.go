@@ -1,0 +1,118 @@
+package forwarding
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/linkmeter"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// SetLinkTests starts the tests that are new in requests, and cancels those that it lacks. Reports have the results.
+func (e *Engine) SetLinkTests(now monotime.Time, requests []nodeapi.LinkTestRequest) {
+	for _, peer := range e.peers {
+		index := slices.IndexFunc(requests, func(request nodeapi.LinkTestRequest) bool { return e.peersByKey[request.LinkKey] == peer })
+		if index < 0 || peer.session == nil {
+			peer.test = nil
+		} else if peer.test == nil || peer.test.id != requests[index].ID {
+			peer.test = startLinkTest(now, peer, requests[index].ID)
+		}
+	}
+}
+
+// linkTest connects a linkmeter.Meter to a link. Queries are control traffic, and padding gets
+// only what all other traffic leaves. The methods that transmit calls accept a nil receiver.
+type linkTest struct {
+	id                     string
+	peer                   *peer
+	meter                  *linkmeter.Meter
+	queryFlow, paddingFlow scheduler.Flow
+}
+
+func startLinkTest(now monotime.Time, peer *peer, id string) *linkTest {
+	entry := peer.entry
+	test := &linkTest{id: id, peer: peer, meter: linkmeter.New(now, linkmeter.Config{
+		CapacityBps:   min(entry.CapacityBps, cmp.Or(plan.GetPacingBudget().ComputeBurstLimitBps(entry), entry.CapacityBps)),
+		OverheadBytes: entry.OverheadBytes, AssumedOverheadBytes: peer.getAssumedFraming(),
+		PacketSize: wire.MaxPlaintextSize(entry.MTU) + peer.getTransportOverhead(),
+	})}
+	test.queryFlow.Sender, test.paddingFlow.Sender = senderFunc(test.sendQuery), senderFunc(test.sendPadding)
+	peer.scheduler.Configure(&test.queryFlow, scheduler.Control, plan.MinControlBps)
+	peer.scheduler.Configure(&test.paddingFlow, scheduler.Standby, entry.CapacityBps)
+	return test
+}
+
+// getTransportOverhead returns the size of an IP packet on the link beyond its frames.
+func (p *peer) getTransportOverhead() int {
+	return cmp.Or(p.session.UDPOverhead(), wire.UDPOverhead) + wire.HeaderSize + wire.TagSize
+}
+
+// senderFunc implements scheduler.Sender.
+type senderFunc func(now monotime.Time) (size int, hasBacklog bool)
+
+func (f senderFunc) SendNext(now monotime.Time) (int, bool) { return f(now) }
+func (senderFunc) Prefetch(int)                             {}
+
+// canSend is false for a cancelled test, whose flows may still be active.
+func (t *linkTest) canSend() bool { return t != nil && t.peer.test == t && t.peer.health != link.Down }
+
+// activateFlows precedes each run of the scheduler.
+func (t *linkTest) activateFlows(now monotime.Time) {
+	if t == nil {
+		return
+	}
+	if t.meter.Update(now, t.canSend()); t.meter.IsQueryDue(now) {
+		t.peer.scheduler.Activate(now, &t.queryFlow)
+	}
+	if t.meter.GetPaddingSize(now, t.peer.scheduler.ChargedBytes()) > 0 {
+		t.peer.scheduler.Activate(now, &t.paddingFlow)
+	}
+}
+
+// getDeadline returns when the meter next has a packet. The scheduler has the deadline of one that already waits.
+func (t *linkTest) getDeadline(now monotime.Time) monotime.Time {
+	if !t.canSend() {
+		return monotime.Never
+	}
+	return t.meter.GetDeadline(now)
+}
+
+func (t *linkTest) sendQuery(now monotime.Time) (size int, hasBacklog bool) {
+	if !t.canSend() || !t.meter.IsQueryDue(now) {
+		return 0, false
+	}
+	query, packetSize := t.meter.TakeQuery(now)
+	return t.sendPadded(now, query.Append(t.peer.sendBuffer[:0]), packetSize), false
+}
+
+func (t *linkTest) sendPadding(now monotime.Time) (size int, hasBacklog bool) {
+	packetSize := t.meter.GetPaddingSize(now, t.peer.scheduler.ChargedBytes())
+	if !t.canSend() || packetSize == 0 {
+		return 0, false
+	}
+	return t.sendPadded(now, nil, packetSize), true
+}
+
+// sendPadded sends frames, which start the peer's sendBuffer, in an IP packet of at least packetSize bytes.
+func (t *linkTest) sendPadded(now monotime.Time, frames []byte, packetSize int) int {
+	padded := t.peer.sendBuffer[:max(len(frames), packetSize-t.peer.getTransportOverhead())]
+	clear(padded[len(frames):])
+	return t.peer.session.SendTest(now, padded)
+}
+
+func (t *linkTest) getResult() *nodeapi.LinkTestResult {
+	if t == nil {
+		return nil
+	}
+	result, isDone := t.meter.GetResult()
+	if !isDone {
+		return nil
+	}
+	result.ID = t.id
+	return &result
+}

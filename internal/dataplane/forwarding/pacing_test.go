@@ -1,0 +1,65 @@
+package forwarding
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+)
+
+// TestALinkPassesItsCarriersPolicer sends bursts over IPv6, from a source whose loop is often 20 ms late.
+func TestALinkPassesItsCarriersPolicer(t *testing.T) {
+	const capacityBps, ipv6HeaderSize = 100e6, 48
+	for name, test := range map[string]struct {
+		burstBytes, overheadBytes  int
+		reservedBps                int64
+		policerBytes, framingBytes float64
+	}{
+		"default of 5 ms":          {reservedBps: 98e6, policerBytes: 62_500},
+		"burst_bytes":              {burstBytes: 15_000, reservedBps: 94e6, policerBytes: 15_000},
+		"overhead_bytes":           {burstBytes: 15_000, overheadBytes: 100, reservedBps: 98e6, policerBytes: 15_000, framingBytes: 100},
+		"lending at a port's rate": {reservedBps: 20e6, policerBytes: 62_500 * 1.03, framingBytes: 38},
+	} {
+		c := newChain(api.ModeReliable)
+		source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, capacityBps)
+		circuit.BurstBytes, circuit.OverheadBytes = test.burstBytes, test.overheadBytes
+		stream := source.FindStream(testStream).entry
+		stream.Routes = []nodeapi.Route{{Generation: 1, ReservedBps: test.reservedBps, PrimaryChildren: []string{"relay"}}}
+		source.Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{circuit}, Streams: []nodeapi.Stream{stream}})
+		policer, dropCount := scheduler.Bucket{Rate: capacityBps / 8}, 0
+		c.onDatagram = func(_ int, datagram []byte) bool {
+			if policer.Refill(c.now, test.policerBytes); c.from == sourceIndex {
+				if size := float64(len(datagram)+ipv6HeaderSize) + test.framingBytes; size <= policer.Tokens {
+					policer.Tokens -= size
+				} else {
+					dropCount++
+				}
+			}
+			return true
+		}
+		const packetCount = 8000
+		c.publish(packetCount)
+		for range 10 {
+			c.now = c.now.Add(20 * time.Millisecond)
+			c.run(30 * time.Millisecond)
+		}
+		if c.run(time.Second); dropCount > 0 || c.deliveredCount != packetCount {
+			t.Errorf("%s: the policer dropped %d datagrams, and %d of %d packets were delivered", name, dropCount, c.deliveredCount, packetCount)
+		}
+	}
+}
+
+func TestALinkAddressThatTheSocketLacksIsNamed(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, 1e9)
+	source.config.Address, circuit.LocalAddress = getChainAddress(7402), "[2001:db8::1]:7402"
+	source.Apply(c.now, &nodeapi.Update{Links: []nodeapi.Link{circuit}})
+	c.onDatagram = func(to int, _ []byte) bool { return to != sourceIndex }
+	c.run(time.Second)
+	if status := source.ListLinks()[0]; status.DownReason != "address" || !strings.Contains(status.DownDetail, "listen_address is [::1]:7402") {
+		t.Errorf("the link has the status %+v", status)
+	}
+}

@@ -1,0 +1,253 @@
+// Package linkmeter measures one direction of a link that may carry streams. It does no I/O and reads no clock.
+//
+// A Meter sends a query every 10 ms, and the peer answers each with its clock and its counters. A test has three parts:
+//
+//	baseline  no added load: the delay, loss and jitter of the link as it is
+//	MTU       padded queries of different sizes (mtu.go)
+//	capacity  trials in which padding fills the link to a rate (search.go)
+//
+// A trial fails at the first sign of a queue or of loss (congestion.go), and a pause follows it. The rate rises in small
+// steps, so the streams see a short queue or a few repairs even on a circuit that is far smaller than declared.
+package linkmeter
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// See journal/link-test.md for the measurements behind this package's constants.
+const (
+	queryInterval = 10 * time.Millisecond
+
+	// The baseline ends with baselineResponseCount responses, or on a link that keeps failing after baselineTimeout.
+	baselineResponseCount = 100
+	baselineTimeout       = 10 * time.Second
+	// A link with more loss or jitter than this in the baseline gets no added load.
+	maxBaselineLoss   = 0.05
+	maxBaselineJitter = 30 * time.Millisecond
+	// rateWindow is shorter than the time for which an overloaded link stays up.
+	rateWindow = 150 * time.Millisecond
+
+	// pauseTime lets the queue drain, repairs arrive, and the peer notice loss that the test has not caused.
+	pauseTime = 400 * time.Millisecond
+
+	// Padding leaves in packets of paddingPacketTime at the trial's rate, and in bursts of at most paddingBurstTime.
+	paddingPacketTime = 4 * time.Millisecond
+	paddingBurstTime  = 5 * time.Millisecond
+	minPaddingSize    = 200
+	// confirmingShare is the part of the capacity that a link must deliver to confirm it. A scheduler lends 98%.
+	confirmingShare = 0.9
+)
+
+// Config describes the link.
+type Config struct {
+	// CapacityBps is the highest rate at which the node may send.
+	CapacityBps int64
+	// OverheadBytes counts toward all rates for each packet. The scheduler leaves room for AssumedOverheadBytes.
+	OverheadBytes, AssumedOverheadBytes int
+	// PacketSize is that of the largest IP packet that is known to arrive.
+	PacketSize int
+}
+
+type phase uint8
+
+const (
+	measuringBaseline phase = iota
+	measuringMTU
+	runningTrial
+	pausing
+	done
+)
+
+// Meter is the sending end of one test. It is not safe for concurrent use.
+type Meter struct {
+	config                    Config
+	phase                     phase
+	startedAt, phaseStartedAt monotime.Time
+	queriedAt                 monotime.Time
+	wasDown                   bool
+
+	detector congestionDetector
+	mtu      mtuSearch
+	search   rateSearch
+	// period spans the responses to the queries of the current phase, and window the latest part of the baseline.
+	period, window period
+	// previousTrial has passed. Its loss is the link's own only if the next one, at a higher rate, passes too.
+	previousTrial period
+
+	// load is charged with all that the link sends, so padding adds only what the streams leave of a trial's rate.
+	load         scheduler.Bucket
+	chargedBytes uint64
+
+	result nodeapi.LinkTestResult
+}
+
+// New starts a test.
+func New(now monotime.Time, config Config) *Meter {
+	return &Meter{config: config, startedAt: now, phaseStartedAt: now, mtu: newMTUSearch(config.PacketSize)}
+}
+
+// GetResult returns the result without its ID, and whether the test has ended.
+func (m *Meter) GetResult() (result nodeapi.LinkTestResult, isDone bool) {
+	result = m.result
+	result.RoundTrip, result.MTU = m.detector.roundTrip, m.mtu.passedSize
+	return result, m.phase == done
+}
+
+// Receive takes a response of the peer.
+func (m *Meter) Receive(now monotime.Time, response wire.MeterResponse) {
+	sentAt := monotime.Time(response.SentAt)
+	if m.phase == done || sentAt < m.startedAt {
+		return
+	}
+	m.mtu.receive(sentAt)
+	if response.SentAt <= m.detector.latest.SentAt {
+		return // reordered
+	}
+	m.detector.observe(now, response, computeLossTolerance(m.result))
+	if sentAt >= m.phaseStartedAt {
+		m.period.extend(response)
+	}
+	if m.phase == measuringBaseline {
+		if m.window.extend(response); m.window.getDuration() >= rateWindow {
+			m.result.CapacityBps = max(m.result.CapacityBps, m.window.computeBps(m.config.OverheadBytes))
+			m.window = period{}
+		}
+	}
+}
+
+// Update advances the test. Pass every waiting response to Receive first, so that a stall of either node is not taken for a queue.
+func (m *Meter) Update(now monotime.Time, isLinkUp bool) {
+	m.wasDown = m.wasDown || !isLinkUp
+	switch {
+	case m.phase == done:
+	case m.phase == measuringBaseline:
+		m.updateBaseline(now)
+	case m.wasDown:
+		m.finish(api.LimitImpaired)
+	case now.Sub(m.startedAt) >= nodeapi.LinkTestTimeout:
+		m.result.CapacityBps = max(m.result.CapacityBps, m.previousTrial.computeBps(m.config.OverheadBytes))
+		m.finish(api.LimitTimeout)
+	case m.phase == measuringMTU:
+		if isDone := m.mtu.update(now, m.detector.roundTrip); isDone {
+			m.startTrial(now)
+		}
+	case m.phase == runningTrial:
+		m.updateTrial(now)
+	case now.Sub(m.phaseStartedAt) >= pauseTime+m.detector.roundTrip:
+		m.detector.lossScore = 0
+		m.startTrial(now)
+	}
+}
+
+func (m *Meter) updateBaseline(now monotime.Time) {
+	m.detector.jitter = max(m.detector.jitter, m.detector.getQueueDelay())
+	if m.period.responseCount < baselineResponseCount && now.Sub(m.startedAt) < baselineTimeout {
+		return
+	}
+	m.countLoss(m.period)
+	switch {
+	case m.period.getDuration() <= 0:
+		m.finish("")
+	case m.wasDown || m.detector.jitter > maxBaselineJitter || float64(m.result.LostCount) > maxBaselineLoss*float64(m.result.DatagramCount):
+		m.finish(api.LimitImpaired)
+	default:
+		m.result.CapacityBps = m.period.computeBps(m.config.OverheadBytes)
+		m.search = newRateSearch(m.result.CapacityBps, m.config.CapacityBps, m.detector.roundTrip)
+		m.enterPhase(now, measuringMTU)
+	}
+}
+
+func (m *Meter) startTrial(now monotime.Time) {
+	if m.search.hasConverged() {
+		m.finish(api.LimitCircuit)
+		return
+	}
+	m.load.Rate = m.search.rateBps / 8
+	m.enterPhase(now, runningTrial)
+}
+
+func (m *Meter) updateTrial(now monotime.Time) {
+	if m.detector.isCongested() {
+		m.previousTrial = period{}
+		m.search.recordFailure()
+		m.enterPhase(now, pausing)
+		return
+	}
+	if m.period.getDuration() < m.search.getTrialTime() {
+		return
+	}
+	m.countLoss(m.previousTrial)
+	if m.previousTrial = m.period; m.search.isTrialLong() {
+		m.result.CapacityBps = max(m.result.CapacityBps, m.period.computeBps(m.config.OverheadBytes))
+	}
+	if !m.search.isAtMaximum() {
+		m.search.recordPass()
+		m.startTrial(now)
+		return
+	}
+	m.countLoss(m.period)
+	if float64(m.period.computeBps(m.config.AssumedOverheadBytes)) < confirmingShare*float64(m.config.CapacityBps) {
+		m.finish(api.LimitNode)
+	} else {
+		m.finish(api.LimitConfigured)
+	}
+}
+
+func (m *Meter) countLoss(uncongested period) {
+	m.result.DatagramCount += uncongested.countSent()
+	m.result.LostCount = max(0, m.result.LostCount+uncongested.countLost())
+}
+
+func (m *Meter) enterPhase(now monotime.Time, next phase) {
+	m.phase, m.phaseStartedAt, m.period = next, now, period{}
+}
+
+func (m *Meter) finish(limit api.TestLimit) { m.phase, m.result.Limit = done, limit }
+
+// IsQueryDue reports whether the caller must send the result of TakeQuery.
+func (m *Meter) IsQueryDue(now monotime.Time) bool {
+	return m.phase != done && now.Sub(m.queriedAt) >= queryInterval
+}
+
+// TakeQuery returns the next query, and the size to which its IP packet must be padded, or zero.
+func (m *Meter) TakeQuery(now monotime.Time) (query wire.MeterQuery, packetSize int) {
+	m.queriedAt = now
+	m.detector.unansweredCount++
+	query = wire.MeterQuery{SentAt: int64(now), MayCauseLoss: m.phase == runningTrial}
+	if m.phase == measuringMTU {
+		packetSize, query.MayCauseLoss = m.mtu.takeProbe(now)
+	}
+	return query, packetSize
+}
+
+// GetPaddingSize returns the size of the IP packet of padding that is due, or zero. sentBytes counts all that the link has ever sent.
+func (m *Meter) GetPaddingSize(now monotime.Time, sentBytes uint64) int {
+	if m.phase != runningTrial {
+		m.chargedBytes, m.load.Tokens = sentBytes, 0
+		return 0
+	}
+	m.load.Tokens -= float64(sentBytes - m.chargedBytes)
+	m.chargedBytes = sentBytes
+	if m.load.Refill(now, m.load.Rate*paddingBurstTime.Seconds()); m.load.Tokens <= 0 {
+		return 0
+	}
+	return min(max(int(m.load.Rate*paddingPacketTime.Seconds()), minPaddingSize), m.config.PacketSize)
+}
+
+// GetDeadline returns the first time after now at which a query or padding becomes due.
+func (m *Meter) GetDeadline(now monotime.Time) monotime.Time {
+	deadline := monotime.Never
+	if m.phase != done && !m.IsQueryDue(now) {
+		deadline = m.queriedAt.Add(queryInterval)
+	}
+	if m.phase == runningTrial && m.load.Tokens <= 0 {
+		deadline = min(deadline, m.load.GetReadyTime())
+	}
+	return deadline
+}
