@@ -1,9 +1,11 @@
 package replica
 
 import (
-	"fmt"
+	"bytes"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,24 +13,24 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
-// lossyListener fails one write on its connections: the one that brings remainingCount to zero.
+// lossyListener loses a write together with its connection whenever isLost returns true.
 type lossyListener struct {
 	net.Listener
-	remainingCount *atomic.Int64
+	isLost func() bool
 }
 
 type lossyConnection struct {
 	net.Conn
-	remainingCount *atomic.Int64
+	isLost func() bool
 }
 
 func (l lossyListener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	return lossyConnection{accepted, l.remainingCount}, err
+	return lossyConnection{accepted, l.isLost}, err
 }
 
 func (c lossyConnection) Write(data []byte) (int, error) {
-	if c.remainingCount.Add(-1) == 0 {
+	if c.isLost() {
 		return len(data), c.Close()
 	}
 	return c.Conn.Write(data)
@@ -55,29 +57,38 @@ func (m hookedMachine) Restore(position nodeapi.Position, snapshot io.Reader) er
 }
 
 func TestFollowerCatchesUpAfterASnapshotAndALostResponse(t *testing.T) {
-	for responseNumber := int64(1); responseNumber <= 3; responseNumber++ {
-		t.Run(fmt.Sprint("response ", responseNumber), func(t *testing.T) {
+	const laterCommand, lossDuration = "after the snapshot", 100 * time.Millisecond
+	// Each case gives the text that the follower's log holds when the loss starts.
+	for name, storedText := range map[string]string{"response to the snapshot": "", "response to the next entries": laterCommand} {
+		t.Run(name, func(t *testing.T) {
 			runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
 				leaderID, followerIDs := c.waitForLeader()
 				c.stopReplicas(followerIDs[0])
 				c.commitUntilCompacted()
-				c.commit("after the snapshot")
-				var remainingCount, restoreCount atomic.Int64
+				c.commit(laterCommand)
+				var restoreCount atomic.Int64
+				var lossStart atomic.Pointer[time.Time]
 				c.adjustConfig = func(config *Config) {
-					config.Listener = lossyListener{config.Listener, &remainingCount}
-					config.StateMachine = hookedMachine{StateMachine: config.StateMachine, beforeRestore: func() {
-						if restoreCount.Add(1) == 1 {
-							remainingCount.Store(responseNumber)
+					config.StateMachine = hookedMachine{StateMachine: config.StateMachine, beforeRestore: func() { restoreCount.Add(1) }}
+					config.Listener = lossyListener{config.Listener, func() bool {
+						stored, _ := os.ReadFile(filepath.Join(config.DataDirectory, storageDirectoryName, databaseFileName))
+						if restoreCount.Load() > 0 && bytes.Contains(stored, []byte(storedText)) {
+							lossStart.CompareAndSwap(nil, new(time.Now()))
 						}
+						return lossStart.Load() != nil && time.Since(*lossStart.Load()) < lossDuration
 					}}
 				}
 				c.startReplicas(followerIDs[0])
+				c.waitUntil("the snapshot is installed", func() bool { return restoreCount.Load() > 0 })
+				c.commit(laterCommand)
+				c.waitUntil("a response is lost", func() bool { return lossStart.Load() != nil })
+				c.commit("after the loss")
 				c.waitForConvergence()
 				c.stopReplicas(leaderID)
 				c.commit("needs the follower that caught up")
 				c.waitForConvergence()
-				if restoreCount.Load() != 1 || remainingCount.Load() > 0 {
-					t.Errorf("%d snapshots were installed and %d responses remain until the loss, expected 1 and none", restoreCount.Load(), remainingCount.Load())
+				if restoreCount.Load() != 1 {
+					t.Errorf("%d snapshots were installed, expected 1", restoreCount.Load())
 				}
 			})
 		})

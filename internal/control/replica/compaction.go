@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
@@ -19,12 +18,11 @@ func (n *node) runCompaction() error {
 	var bytesInSnapshot int64
 	for ctxtime.Sleep(n.lifetime, snapshotCheckInterval) == nil {
 		n.mutex.Lock()
-		inSnapshot := n.log.inSnapshot
+		snapshotIndex := n.log.snapshotIndex
 		n.mutex.Unlock()
 		applied, appliedBytes := n.applier.applied.Load(), n.applier.appliedBytes.Load()
-		isDue := applied.Index >= inSnapshot.Index+n.config.SnapshotThreshold || appliedBytes-bytesInSnapshot >= maxReplayBytes
-		hasOutdatedMembers := inSnapshot.Index > 0 && !slices.Equal(applied.Members, inSnapshot.Members)
-		if applied.Index > inSnapshot.Index && (isDue || hasOutdatedMembers) {
+		isDue := applied.Index >= snapshotIndex+n.config.SnapshotThreshold || appliedBytes-bytesInSnapshot >= maxReplayBytes
+		if applied.Index > snapshotIndex && isDue {
 			if err := n.takeSnapshot(); err != nil {
 				return err
 			}
@@ -39,16 +37,37 @@ func (n *node) takeSnapshot() error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := captured.buildSnapshot()
-	if err != nil {
-		return err
-	}
-	if err := n.disk.storage.saveSnapshot(snapshot); err != nil {
+	if err := n.disk.storage.writeSnapshot(captured.summary.Index, captured.encode); err != nil {
 		return err
 	}
 	n.handleEvent(func() {
-		err = n.log.compactEntries(snapshot, captured.summary, n.config.SnapshotThreshold/2)
+		err = n.log.compactEntries(captured.summary.Index, n.config.SnapshotThreshold/2)
 		n.disk.queueWrite(diskWrite{update: &logUpdate{hardState: n.log.hardState, compactIndex: captured.summary.Index}})
 	})
 	return err
+}
+
+// runSnapshotBuilder encodes the applied state whenever a follower needs it, until the replica stops.
+func (n *node) runSnapshotBuilder() error {
+	for {
+		select {
+		case <-n.lifetime.Done():
+			return nil
+		case <-n.log.snapshotNeeded:
+		}
+		captured, err := n.applier.captureState()
+		if err != nil {
+			return err
+		}
+		snapshot, err := captured.buildSnapshot()
+		if err != nil {
+			return err
+		}
+		n.handleEvent(func() {
+			n.log.outgoing, n.log.outgoingMembers = snapshot, captured.summary.Members
+			if len(n.log.snapshotNeeded) > 0 {
+				<-n.log.snapshotNeeded // This snapshot also answers the calls that Raft has made in the meantime.
+			}
+		})
+	}
 }

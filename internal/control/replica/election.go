@@ -28,11 +28,11 @@ const (
 	// deferTickCount is the time that a replica leaves to a candidate that it supports. It is less
 	// than retryTickCount, so that a candidate which cannot win does not block the others.
 	deferTickCount = 8
-	// A campaign is repeated after retryTickCount plus a random part of jitterTickCount. The jitter
-	// doubles with each term that elects no leader, in case the disks or the network need longer.
-	retryTickCount   = 10
-	jitterTickCount  = 4
-	maxDoublingCount = 4
+	// A campaign is repeated after retryTickCount plus a random part of jitterTickCount.
+	retryTickCount  = 10
+	jitterTickCount = 4
+	// maxDoublingCount lets the wait for votes grow to the duration of two writes that have almost stalled.
+	maxDoublingCount = 3
 
 	warningInterval = 10 * time.Second
 )
@@ -54,8 +54,8 @@ type election struct {
 	// silentTicks counts up from the last message of lastLeaderID, and remainingTicks down to the next campaign.
 	silentTicks, remainingTicks int
 	lastLeaderID                uint64
-	// candidacyCount is the number of terms that this replica has started since it last had a leader.
-	candidacyCount int
+	// voteCount is the number of terms in which this replica has voted since it last had a leader.
+	voteCount int
 
 	phase campaignPhase
 	// claim is that of the last term in which this replica was a candidate.
@@ -86,13 +86,21 @@ func (e *election) holdMessage(message *raftpb.Message) {
 // enterPhase gives phase a full timeout, after which the campaign starts again.
 func (e *election) enterPhase(phase campaignPhase) {
 	e.phase, e.heldMessages = phase, nil
-	e.remainingTicks = retryTickCount + rand.IntN(jitterTickCount<<min(e.candidacyCount, maxDoublingCount))
+	e.remainingTicks = retryTickCount + rand.IntN(jitterTickCount)
+}
+
+// recordVote enters phase after this replica has voted, for itself or for another. Votes must
+// reach the disks, so the timeout doubles with each term that has elected no leader.
+func (e *election) recordVote(phase campaignPhase) {
+	e.enterPhase(phase)
+	e.remainingTicks <<= min(e.voteCount, maxDoublingCount)
+	e.voteCount++
 }
 
 // resetElectionTimer ends any campaign. The voters take turns in the order of their Raft ids, with the last leader at the end.
 func (n *node) resetElectionTimer() {
 	e := &n.election
-	e.phase, e.heldMessages, e.candidacyCount = phaseIdle, nil, 0
+	e.phase, e.heldMessages, e.voteCount = phaseIdle, nil, 0
 	e.silentTicks, e.remainingTicks = 0, silenceTickCount
 	for _, id := range n.log.committed.Members.buildConfState().GetVoters() {
 		if id != e.lastLeaderID && (id < n.raftID || n.raftID == e.lastLeaderID) {
@@ -101,7 +109,7 @@ func (n *node) resetElectionTimer() {
 	}
 }
 
-// deferCampaign is called when this replica supports candidateID. If two replicas
+// deferCampaign is called when this replica grants a pre-vote to candidateID. If two replicas
 // request pre-votes at once and support each other, only the lower id continues.
 func (n *node) deferCampaign(candidateID uint64) {
 	e := &n.election
@@ -185,7 +193,6 @@ func (n *node) followRole(status raft.BasicStatus) {
 func (n *node) claimTerm(term uint64) {
 	e := &n.election
 	e.enterPhase(phaseClaiming)
-	e.candidacyCount++
 	own, err := n.prepareClaim(term)
 	if e.claim = own; err != nil {
 		n.abandonCampaign(err)
@@ -198,7 +205,7 @@ func (n *node) claimTerm(term uint64) {
 			n.abandonCampaign(err)
 		default:
 			held := e.heldMessages
-			e.enterPhase(phaseVoting)
+			e.recordVote(phaseVoting)
 			for _, message := range held {
 				n.sendMessage(message)
 			}

@@ -111,6 +111,11 @@ func (s capturedState) buildSnapshot() (*raftpb.Snapshot, error) {
 	if err := s.encode(&data); err != nil {
 		return nil, fmt.Errorf("encode snapshot: %w", err)
 	}
-	metadata := &raftpb.SnapshotMetadata{Term: new(s.summary.Term), Index: new(s.summary.Index), ConfState: s.summary.Members.buildConfState()}
-	return &raftpb.Snapshot{Metadata: metadata, Data: data.Bytes()}, nil
+	return s.summary.wrapSnapshot(data.Bytes()), nil
+}
+
+// wrapSnapshot adds Raft's metadata to data, which is an encoded snapshot with s in its header.
+func (s logSummary) wrapSnapshot(data []byte) *raftpb.Snapshot {
+	metadata := &raftpb.SnapshotMetadata{Term: new(s.Term), Index: new(s.Index), ConfState: s.Members.buildConfState()}
+	return &raftpb.Snapshot{Metadata: metadata, Data: data}
 }

@@ -11,16 +11,22 @@ import (
 )
 
 // maxTrailingBytes bounds the entries that stay in memory after a snapshot has replaced them.
-const maxTrailingBytes = 16 << 20
+const maxTrailingBytes = 4 << 20
 
 // memoryLog is the raft.Storage. An update reaches it before it reaches the disk,
 // so Raft never waits for a read. The node's mutex guards it.
 type memoryLog struct {
 	*raft.MemoryStorage
 	hardState *raftpb.HardState
-	snapshot  *raftpb.Snapshot
-	// inSnapshot and committed summarize the log up to the snapshot, and up to the last entry that was queued for the applier.
-	inSnapshot, committed logSummary
+	// committed summarizes the log up to the last entry that was queued for the applier.
+	committed logSummary
+	// snapshotIndex is that of the last entry in the snapshot on the disk.
+	snapshotIndex uint64
+
+	// outgoing is a snapshot for a follower, with the members outgoingMembers. It is built after a signal on snapshotNeeded.
+	outgoing        *raftpb.Snapshot
+	outgoingMembers membership
+	snapshotNeeded  wakeup
 }
 
 // InitialState implements raft.Storage.
@@ -28,13 +34,17 @@ func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error)
 	return l.hardState, l.committed.Members.buildConfState(), nil
 }
 
-// Snapshot implements raft.Storage. A replica refuses a snapshot that does not list it
-// as a member, so after a membership change Raft has to wait for the next one.
+// Snapshot implements raft.Storage. Raft repeats the call after each heartbeat, so a snapshot is built
+// only on demand. The log must continue it, and a follower refuses one that does not list it as a member.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	if l.snapshot == nil || !slices.Equal(l.inSnapshot.Members, l.committed.Members) {
+	snapshot := l.outgoing
+	l.outgoing = nil
+	firstIndex, _ := l.FirstIndex()
+	if snapshot == nil || snapshot.GetMetadata().GetIndex()+1 < firstIndex || !slices.Equal(l.outgoingMembers, l.committed.Members) {
+		l.snapshotNeeded.signal()
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return l.snapshot, nil
+	return snapshot, nil
 }
 
 func (l *memoryLog) applyUpdate(update logUpdate) error {
@@ -47,7 +57,7 @@ func (l *memoryLog) applyUpdate(update logUpdate) error {
 		if err := l.ApplySnapshot(&raftpb.Snapshot{Metadata: update.snapshot.GetMetadata()}); err != nil {
 			return fmt.Errorf("replace the log with a snapshot: %w", err)
 		}
-		l.snapshot, l.inSnapshot, l.committed = update.snapshot, summary, summary
+		l.snapshotIndex, l.committed = summary.Index, summary
 	}
 	return l.Append(update.entries)
 }
@@ -77,17 +87,17 @@ func (l *memoryLog) summarizeAll() (summary logSummary, err error) {
 	return summary, err
 }
 
-// compactEntries adopts a snapshot of this replica's own state. It keeps up to trailingCount
-// of the replaced entries, so that a follower which lags a little needs no snapshot.
-func (l *memoryLog) compactEntries(snapshot *raftpb.Snapshot, summary logSummary, trailingCount uint64) error {
-	if summary.Index <= l.inSnapshot.Index {
+// compactEntries drops the entries up to snapshotIndex. It keeps up to trailingCount
+// of them, so that a follower which lags a little needs no snapshot.
+func (l *memoryLog) compactEntries(snapshotIndex, trailingCount uint64) error {
+	if snapshotIndex <= l.snapshotIndex {
 		return nil // The leader has sent a later snapshot in the meantime.
 	}
-	l.snapshot, l.inSnapshot = snapshot, summary
+	l.snapshotIndex, l.outgoing = snapshotIndex, nil
 	firstIndex, _ := l.FirstIndex()
 	trailingBytes := 0
-	for _, entry := range slices.Backward(l.listEntries(firstIndex, summary.Index)) {
-		if trailingBytes += len(entry.GetData()); trailingBytes > maxTrailingBytes || summary.Index-entry.GetIndex() >= trailingCount {
+	for _, entry := range slices.Backward(l.listEntries(firstIndex, snapshotIndex)) {
+		if trailingBytes += len(entry.GetData()); trailingBytes > maxTrailingBytes || snapshotIndex-entry.GetIndex() >= trailingCount {
 			return l.Compact(entry.GetIndex())
 		}
 	}

@@ -60,7 +60,7 @@ func newNode(config Config, store *storage, stored logUpdate) (*node, error) {
 		config:  config,
 		raftID:  getRaftID(config.ID),
 		applier: newApplier(config.StateMachine),
-		log:     &memoryLog{MemoryStorage: raft.NewMemoryStorage()},
+		log:     &memoryLog{MemoryStorage: raft.NewMemoryStorage(), snapshotNeeded: make(wakeup, 1)},
 		disk:    disk{storage: store, writes: newQueue[diskWrite]()},
 		peers:   map[uint64]*peer{},
 	}
@@ -87,7 +87,7 @@ func (n *node) start() {
 	n.handleEvent(n.updateDialers)
 	n.handleEvent(n.resetElectionTimer) // The first event has replayed the membership, on which the timer depends.
 	runApplier := func() error { return n.applier.run(n.lifetime) }
-	for _, task := range []func() error{n.serveRaftAddress, n.runTicker, n.runDiskWrites, n.runCompaction, runApplier} {
+	for _, task := range []func() error{n.serveRaftAddress, n.runTicker, n.runDiskWrites, n.runCompaction, n.runSnapshotBuilder, runApplier} {
 		n.tasks.Go(func() { n.stop(task()) })
 	}
 }
@@ -175,14 +175,20 @@ func (n *node) appendToLog(ready raft.Ready, responses []*raftpb.Message) error 
 		write.update = &update
 	}
 	for _, response := range responses {
-		if response.GetType() == raftpb.MsgStorageAppendResp {
+		kind, isGrantedToPeer := response.GetType(), !response.GetReject() && response.GetTo() != n.raftID
+		switch kind {
+		case raftpb.MsgStorageAppendResp:
 			n.stepRaft(response) // This lets Raft read the entries from n.log. It counts towards no majority.
-			continue
-		}
-		write.responses = append(write.responses, response)
-		isVote := response.GetType() == raftpb.MsgPreVoteResp || response.GetType() == raftpb.MsgVoteResp
-		if isVote && !response.GetReject() && response.GetTo() != n.raftID {
-			n.deferCampaign(response.GetTo())
+		case raftpb.MsgPreVoteResp:
+			if isGrantedToPeer {
+				n.deferCampaign(response.GetTo())
+			}
+			n.sendMessage(response) // A pre-vote promises nothing, so it need not wait for the disk.
+		default:
+			if kind == raftpb.MsgVoteResp && isGrantedToPeer {
+				n.election.recordVote(phaseIdle)
+			}
+			write.responses = append(write.responses, response)
 		}
 	}
 	if write.update != nil || len(write.responses) > 0 {

@@ -150,11 +150,20 @@ func encodeRecord(message proto.Message) ([]byte, error) {
 }
 
 func decodeRecord(record []byte, message proto.Message) error {
+	data, err := verifyChecksum(record)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, message)
+}
+
+// verifyChecksum returns record without the checksum at its end.
+func verifyChecksum(record []byte) ([]byte, error) {
 	length := len(record) - crc32.Size
 	if length < 0 || binary.BigEndian.Uint32(record[length:]) != crc32.Checksum(record[:length], checksumTable) {
-		return errChecksumMismatch
+		return nil, errChecksumMismatch
 	}
-	return proto.Unmarshal(record[:length], message)
+	return record[:length], nil
 }
 
 func syncDirectory(path string) error {

@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,28 +15,48 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const snapshotFileName = "snapshot"
+// The snapshot file holds an encoded snapshot and its checksum.
+const (
+	snapshotFileName    = "snapshot"
+	snapshotBufferBytes = 256 << 10
+)
 
-// saveSnapshot replaces the snapshot file atomically, unless that holds a later snapshot.
-// It may run concurrently with saveUpdates, so a large snapshot delays no commit.
 func (s *storage) saveSnapshot(snapshot *raftpb.Snapshot) error {
+	return s.writeSnapshot(snapshot.GetMetadata().GetIndex(), func(writer io.Writer) error {
+		_, err := writer.Write(snapshot.GetData())
+		return err
+	})
+}
+
+// writeSnapshot replaces the snapshot file atomically, unless that is already at index or beyond.
+// It may run concurrently with saveUpdates, so a large snapshot delays no commit.
+func (s *storage) writeSnapshot(index uint64, encode func(io.Writer) error) error {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	if snapshot.GetMetadata().GetIndex() <= s.snapshotIndex {
+	if index <= s.snapshotIndex {
 		return nil
 	}
 	return s.runOperation("write a snapshot", func() error {
-		record, err := encodeRecord(snapshot)
+		file, err := renameio.NewPendingFile(filepath.Join(s.directory, snapshotFileName), renameio.WithTempDir(s.directory), renameio.WithPermissions(0o600))
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(filepath.Join(s.directory, snapshotFileName), record, 0o600, renameio.WithTempDir(s.directory)); err != nil {
+		defer func() { _ = file.Cleanup() }() // The next start deletes a file that remains.
+		buffered, checksum := bufio.NewWriterSize(file, snapshotBufferBytes), crc32.New(checksumTable)
+		if err := encode(io.MultiWriter(buffered, checksum)); err != nil {
+			return err
+		}
+		_, _ = buffered.Write(checksum.Sum(nil)) // Flush returns the same error.
+		if err := buffered.Flush(); err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
 		if err := syncDirectory(s.directory); err != nil {
 			return err
 		}
-		s.snapshotIndex = snapshot.GetMetadata().GetIndex()
+		s.snapshotIndex = index
 		return nil
 	})
 }
@@ -52,10 +76,14 @@ func (s *storage) loadSnapshot() (*raftpb.Snapshot, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	snapshot := &raftpb.Snapshot{}
-	if err := decodeRecord(record, snapshot); err != nil {
+	data, err := verifyChecksum(record)
+	if err != nil {
 		return nil, fmt.Errorf("the snapshot is corrupt: %w", err)
 	}
-	s.snapshotIndex = snapshot.GetMetadata().GetIndex()
-	return snapshot, nil
+	summary, _, err := readSnapshotHeader(bytes.NewReader(data))
+	if err != nil {
+		return nil, err
+	}
+	s.snapshotIndex = summary.Index
+	return summary.wrapSnapshot(data), nil
 }
