@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/comparison"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/failover"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/overload"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/relayload"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/soak"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
@@ -23,7 +24,7 @@ const workerCommandName = "worker"
 
 func main() {
 	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast's data plane", SilenceUsage: true}
-	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newIdleCommand(), newSoakCommand(), &cobra.Command{
+	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newIdleCommand(), newOverloadCommand(), newSoakCommand(), &cobra.Command{
 		Use: workerCommandName, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
@@ -81,6 +82,18 @@ func newPeersCommand() *cobra.Command {
 		})
 	addBinaryFlag(cmd, &options.Binary)
 	cmd.Flags().Float64Var(&options.MeanRateMbps, "rate-mbps", 8, "mean rate of Treecast's 120 streams")
+	return cmd
+}
+
+func newOverloadCommand() *cobra.Command {
+	var options overload.Options
+	cmd := newBenchmarkCommand("overload", "Count the streams that a gateway keeps while it lacks CPU time", 6*time.Second,
+		func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
+			options.Seed, options.Duration = seed, duration
+			return overload.Run(ctx, options)
+		})
+	addBinaryFlag(cmd, &options.Binary)
+	cmd.Flags().Float64Var(&options.CPUShare, "cpu-share", 0.5, "share of its usual CPU time that the gateway gets")
 	return cmd
 }
 

@@ -5,20 +5,12 @@ package comparison
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
-	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
-const (
-	streamCount = 120
-	peerRateBps = 200e6
-	// createInterval is the time between two requests in seconds.
-	createInterval = 0.02
-)
+const peerRateBps = 200e6
 
 // Options describes one comparison.
 type Options struct {
@@ -52,7 +44,7 @@ type Result struct {
 
 // Run measures the three transports in turn.
 func Run(ctx context.Context, options Options) (Result, error) {
-	report, err := emulate.Run(ctx, emulate.Options{Binary: options.Binary, Topology: buildTopology(options), Events: buildWorkload(options)})
+	report, err := emulate.Run(ctx, emulate.NewTwoSiteOptions(options.Binary, options.Seed, options.MeanRateMbps, options.Duration))
 	if err != nil {
 		return Result{}, err
 	}
@@ -66,35 +58,4 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	result.RatioToSRT = result.Treecast.GbpsPerCore / result.SRT.GbpsPerCore
 	result.RatioToRIST = result.Treecast.GbpsPerCore / result.RIST.GbpsPerCore
 	return result, nil
-}
-
-// buildTopology returns two sites with two relays between them, so that each stream has a backup.
-func buildTopology(options Options) api.Topology {
-	network := api.Topology{
-		Relays: []api.TopologyNode{{ID: "relay-1"}, {ID: "relay-2"}},
-		Sites:  []api.TopologyNode{{ID: "source"}, {ID: "receiver"}},
-	}
-	addLink := func(a, b string) {
-		network.Links = append(network.Links, api.TopologyLink{A: a, B: b, CapacityMbps: 2 * streamCount * options.MeanRateMbps, DelayMs: 1})
-	}
-	addLink("relay-1", "relay-2")
-	for _, relay := range network.Relays {
-		addLink("source", relay.ID)
-		addLink("receiver", relay.ID)
-	}
-	return network
-}
-
-func buildWorkload(options Options) []workload.Event {
-	random := rand.New(rand.NewPCG(options.Seed, 0))
-	events := make([]workload.Event, streamCount+1)
-	for index := range streamCount {
-		rateMbps := options.MeanRateMbps * (0.25 + 1.5*random.Float64())
-		events[index] = workload.Event{
-			AtSeconds: float64(index) * createInterval, Op: workload.OpCreate, ID: fmt.Sprint("stream-", index),
-			Spec: api.StreamSpec{Source: "source", Receivers: []string{"receiver"}, RateMbps: rateMbps},
-		}
-	}
-	events[streamCount] = workload.Event{AtSeconds: streamCount*createInterval + options.Duration.Seconds(), Op: workload.OpDelete, ID: events[0].ID}
-	return events
 }

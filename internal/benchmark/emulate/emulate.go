@@ -11,10 +11,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
+
+// ErrBrokenPromise reports a run that has ended normally, but with a violation or a false failover.
+var ErrBrokenPromise = errors.New("run broke a promise")
 
 // Options describes one run.
 type Options struct {
@@ -38,6 +44,9 @@ type Report struct {
 	CPUCores             float64           `json:"cpu_cores"`
 	Faults               []json.RawMessage `json:"faults"`
 	Violations           []json.RawMessage `json:"violations"`
+	Timeline             []struct {
+		DeliveredGbps float64 `json:"delivered_gbps"`
+	} `json:"timeline"`
 }
 
 // Run plays a workload. It returns the report together with an error if the run
@@ -66,9 +75,23 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	var report Report
 	err = errors.Join(command.Wait(), json.Unmarshal(output.Bytes(), &report))
 	if len(report.Violations) > 0 || report.FalseFailoverCount > 0 {
-		err = fmt.Errorf("run had %d false failovers and %d violations", report.FalseFailoverCount, len(report.Violations))
+		err = fmt.Errorf("%w: %d false failovers and %d violations", ErrBrokenPromise, report.FalseFailoverCount, len(report.Violations))
 	}
 	return report, err
+}
+
+// FindNodeProcesses returns the children of a launcher whose command line contains text.
+func FindNodeProcesses(launcherPID int, text string) (found []procfs.ProcStat) {
+	// A process may exit at any time, so what cannot be read is left out.
+	processes, _ := procfs.AllProcs()
+	for _, process := range processes {
+		if statistics, _ := process.Stat(); statistics.PPID == launcherPID {
+			if arguments, _ := process.CmdLine(); strings.Contains(strings.Join(arguments, " "), text) {
+				found = append(found, statistics)
+			}
+		}
+	}
+	return found
 }
 
 func writeInputs(options Options, topologyPath, workloadPath string) error {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -80,14 +78,8 @@ func sampleRelays(ctx context.Context, launcherPID int) []float64 {
 			return sizes
 		case <-ticks:
 		}
-		// A process may exit at any time, so what cannot be read is left out.
-		processes, _ := procfs.AllProcs()
-		for _, process := range processes {
-			if statistics, _ := process.Stat(); statistics.PPID == launcherPID {
-				if arguments, _ := process.CmdLine(); slices.Contains(arguments, string(pki.RoleRelay)) {
-					sizes = append(sizes, float64(statistics.ResidentMemory())/mebibyte)
-				}
-			}
+		for _, relay := range emulate.FindNodeProcesses(launcherPID, " "+string(pki.RoleRelay)+" ") {
+			sizes = append(sizes, float64(relay.ResidentMemory())/mebibyte)
 		}
 	}
 }
