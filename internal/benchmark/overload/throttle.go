@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	calibrationTime  = time.Second
-	throttleInterval = time.Millisecond
+	calibrationTime = time.Second
+	throttlePeriod  = 10 * time.Millisecond
 )
 
-// throttleProcess measures the CPU use of a process. For duration, it then stops the process whenever it is above share of that.
+// throttleProcess measures the CPU use of a process. For duration, it then
+// lets the process run for only share of that in each throttlePeriod.
 func throttleProcess(pid int, share float64, duration time.Duration) error {
 	first, firstErr := readCPUTime(pid)
 	time.Sleep(calibrationTime)
@@ -21,18 +22,24 @@ func throttleProcess(pid int, share float64, duration time.Duration) error {
 	coreLimit := share * float64(start-first) / float64(calibrationTime)
 
 	err := errors.Join(firstErr, startErr)
-	for startedAt := time.Now(); err == nil && time.Since(startedAt) < duration; time.Sleep(throttleInterval) {
-		used, readErr := readCPUTime(pid)
-		signal := unix.SIGCONT
-		if float64(used-start) > coreLimit*float64(time.Since(startedAt)) {
-			signal = unix.SIGSTOP
-		}
-		err = errors.Join(readErr, unix.Kill(pid, signal))
+	runTime := time.Duration(coreLimit * float64(throttlePeriod))
+	for startedAt, offset := time.Now(), time.Duration(0); err == nil && offset < duration; offset += throttlePeriod {
+		stopErr := unix.Kill(pid, unix.SIGSTOP)
+		spinUntil(startedAt.Add(offset + throttlePeriod - runTime))
+		err = errors.Join(stopErr, unix.Kill(pid, unix.SIGCONT))
+		spinUntil(startedAt.Add(offset + throttlePeriod))
 	}
-	if err := errors.Join(err, unix.Kill(pid, unix.SIGCONT)); err != nil {
+	if err != nil {
 		return fmt.Errorf("throttle process %d: %w", pid, err)
 	}
 	return nil
+}
+
+// spinUntil is more precise than time.Sleep, which rounds up to a millisecond.
+func spinUntil(deadline time.Time) {
+	for time.Now().Before(deadline) {
+		continue
+	}
 }
 
 // readCPUTime reads the clock that clock_getcpuclockid(3) would return. /proc has only a resolution of 10 ms.
