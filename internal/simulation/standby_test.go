@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 )
@@ -40,4 +41,23 @@ func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 		}
 		checkPromises(t, network)
 	}
+}
+
+func TestAFeedThatWasNeverSentDoesNotDelayItsDetour(t *testing.T) {
+	t.Parallel()
+	const delayMs, maxGap = 40, 130 * time.Millisecond
+	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, delayMs)
+	network.getNode("b1").engine.SetShortOfCPU(true)
+	network.Run(100 * time.Millisecond)
+	spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 50, MaxDelayMs: new(delayMs + 3.0)}
+	submitRequest(t, network, admission.CreateStream{ID: "later", Spec: spec})
+	waitUntilActive(t, network)
+	network.Run(time.Second)
+	network.TakeExtremes()
+	network.Kill("a1")
+	network.Run(time.Second)
+	if gap := network.TakeExtremes().Gap; gap > maxGap {
+		t.Errorf("the gap is %v, expected at most %v", gap, maxGap)
+	}
+	checkPromises(t, network)
 }

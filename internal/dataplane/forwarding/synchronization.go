@@ -109,8 +109,16 @@ func (s *Stream) hasPosition(now monotime.Time) bool {
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {
 	branch, next := s.findBranch(peer), position.Next.Sequence
-	if branch == nil || position.Next.Epoch != s.epoch || next > maxSequence {
+	if branch == nil || position.Next.Epoch == 0 || next > maxSequence {
 		return
+	}
+	if position.Next.Epoch != s.epoch {
+		// A relay whose standby feed is not sent may never have seen the epoch. It must
+		// still pass the position on, or its parent would start a detour with its whole log.
+		if s.source != nil || s.output != nil || now.Sub(s.receivedAt) < epochTimeout || (s.epoch != 0 && position.Next.Epoch == s.previousEpoch) {
+			return
+		}
+		s.startEpoch(now, position.Next)
 	}
 	branch.childNext = next
 	s.requestDeferredHoles(now, streamlog.Range{From: next, To: s.log.Next()})
