@@ -36,6 +36,8 @@ type Monitor struct {
 	downIDs          []string
 	downIDsChangedAt time.Time
 	latest           atomic.Pointer[assessment]
+	// refreshMutex lets one caller of GetRecentHealth replace an old assessment while the others wait for it.
+	refreshMutex sync.Mutex
 }
 
 // assessment is a result of AssessHealth.
@@ -152,6 +154,8 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 
 // GetRecentHealth is AssessHealth that may lack the reports of the last maxHealthAge, so that a burst of decisions shares one result.
 func (m *Monitor) GetRecentHealth(now time.Time, current *state.State) *Health {
+	m.refreshMutex.Lock()
+	defer m.refreshMutex.Unlock()
 	if latest := m.latest.Load(); latest != nil && latest.unavailable == current.Unavailable() && now.Sub(latest.assessedAt) < maxHealthAge {
 		return latest.health
 	}
