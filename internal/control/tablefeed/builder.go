@@ -133,15 +133,11 @@ func (b *tableBuilder) addStream(stream *state.Stream) error {
 	if !holdsAll && !b.holderView.HasEntry(stream) {
 		return nil
 	}
-	entry := b.ownerView.BuildEntry(stream)
-	if !holdsAll && !entry.HasNeighbor(b.feed.nodeID) {
-		return nil
-	}
-	plaintext, err := sealedtable.Encode(&entry)
-	if err != nil {
+	built, err := b.feed.Cache.getEntry(b.ownerView, b.cursor.owner, stream)
+	if err != nil || (!holdsAll && !built.entry.HasNeighbor(b.feed.nodeID)) {
 		return err
 	}
-	return b.addRecord(getVersion(stream), plaintext)
+	return b.addRecord(getVersion(stream), built.plaintext)
 }
 
 func (b *tableBuilder) addRecord(version nodeapi.RecordVersion, plaintext []byte) error {
