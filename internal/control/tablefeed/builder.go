@@ -133,11 +133,15 @@ func (b *tableBuilder) addStream(stream *state.Stream) error {
 	if !holdsAll && !b.holderView.HasEntry(stream) {
 		return nil
 	}
-	built, err := b.feed.Cache.getEntry(b.ownerView, b.cursor.owner, stream)
-	if err != nil || (!holdsAll && !built.entry.HasNeighbor(b.feed.nodeID)) {
+	entry := b.ownerView.BuildEntry(stream)
+	if !holdsAll && !entry.HasNeighbor(b.feed.nodeID) {
+		return nil
+	}
+	plaintext, err := sealedtable.Encode(&entry)
+	if err != nil {
 		return err
 	}
-	return b.addRecord(getVersion(stream), built.plaintext)
+	return b.addRecord(getVersion(stream), plaintext)
 }
 
 func (b *tableBuilder) addRecord(version nodeapi.RecordVersion, plaintext []byte) error {

@@ -16,9 +16,6 @@ import (
 
 // Feed is the manager's end of one watch. It is not safe for concurrent use.
 type Feed struct {
-	// Cache is optional.
-	Cache *Cache
-
 	identity  sealedtable.Identity
 	random    io.Reader
 	nodeID    string

@@ -47,7 +47,6 @@ type Hub struct {
 	identity  sealedtable.Identity
 	isCurrent func() bool
 	history   history
-	entries   tablefeed.Cache
 
 	mutex   sync.Mutex
 	watches watchSet
@@ -70,7 +69,6 @@ func (h *Hub) Run(ctx context.Context) {
 	for previous := state.New(); ctx.Err() == nil; {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
 		affected := h.listAffectedWatches(previous, current)
-		h.entries.Clear()
 		wakeWatches(affected)
 		previous = current
 		_ = ctxtime.Sleep(ctx, min(time.Duration(len(affected))*delayPerWakeup, maxWakeupDelay)) // The loop checks ctx.
@@ -106,7 +104,6 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 		if err != nil {
 			return err
 		}
-		feed.Cache = &h.entries // The first update is large, and the cache would keep it until the next change.
 		if err := send(update); err != nil {
 			return err
 		}
