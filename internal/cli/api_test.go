@@ -70,6 +70,12 @@ func TestNetworkCommands(t *testing.T) {
 	exported := runCommandCases(t, []commandCase{
 		{"stream create news --source studio --receivers east --rate-mbps 8 --wait", 0, "active"},
 		{"link list", 0, "r1:r2 r2 up 3 100.00"},
+		{"link derate r1:r3", 2, "either --capacity-mbps"},
+		{"link derate r1:r3 --capacity-mbps 101", 2, "the topology's 100"},
+		{"link derate east:r3 --capacity-mbps 5 --dry-run", 1, "r3 would be overbooked"},
+		{"link derate r1:r3 --capacity-mbps 5 --wait", 0, "its reservations fit"},
+		{"link derate r1:r3 --clear", 0, "r1:r3 is at the capacity of the topology"},
+		{"link test r1:r9", 1, `no link "r1:r9"`},
 		{"link drain r1", 2, "must be a link"},
 		{"link drain r1:r3 --wait", 0, "r1:r3 is safe to power off"},
 		{"link undrain r3:r1 --wait", 0, "r1:r3 is in service"},

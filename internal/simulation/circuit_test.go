@@ -74,7 +74,10 @@ func TestLinkTestMeasuresACircuitAndDisturbsNoStream(t *testing.T) {
 		"nearly full":       {api.TopologyLink{DelayMs: 5}, wan.Conditions{CapacityPercent: 50}, 8, 10, api.LimitCircuit},
 		"long":              {api.TopologyLink{DelayMs: 45}, wan.Conditions{CapacityPercent: 30}, 2, 6, api.LimitCircuit},
 		"policer":           {api.TopologyLink{DelayMs: 5, BurstBytes: 15_000}, wan.Conditions{CapacityPercent: 50}, 8, 10, api.LimitCircuit},
-		"long with policer": {api.TopologyLink{DelayMs: 30, BurstBytes: 15_000}, wan.Conditions{CapacityPercent: 30}, 4, 6, api.LimitCircuit},
+		"long with policer": {api.TopologyLink{DelayMs: 50, BurstBytes: 15_000}, wan.Conditions{CapacityPercent: 50}, 8, 10, api.LimitCircuit},
+		"deep bucket":       {api.TopologyLink{DelayMs: 5, BurstBytes: 190_000}, wan.Conditions{CapacityPercent: 30}, 4, 6, api.LimitCircuit},
+		"thin":              {api.TopologyLink{DelayMs: 5}, wan.Conditions{CapacityPercent: 3}, 0.2, 0.6, api.LimitCircuit},
+		"thin and full":     {api.TopologyLink{DelayMs: 5}, wan.Conditions{CapacityPercent: 10}, 1.7, 2, api.LimitCircuit},
 		"loss and jitter":   {api.TopologyLink{DelayMs: 5}, wan.Conditions{LossPercent: 1, Jitter: 4 * time.Millisecond}, 4, 19, api.LimitConfigured},
 		"small MTU":         {api.TopologyLink{DelayMs: 5, MTU: 1400}, wan.Conditions{MTU: 1390}, 4, 19, api.LimitConfigured},
 	} {

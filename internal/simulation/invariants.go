@@ -51,7 +51,7 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
-		if limitBps := max(network.state.Ledger().ReservableBps(arc), network.state.Ledger().LoadBps(arc)); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
+		if limitBps := network.getReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
 		}
 	}
@@ -100,4 +100,9 @@ func (n *Network) isInActiveGroup(element topology.FailureIndex) bool {
 
 func (n *Network) describeArc(index topology.ArcIndex) string {
 	return n.graph.NodeID(n.graph.Arc(index).From) + "->" + n.graph.LinkKey(index)
+}
+
+// getReservableBps returns the reservable capacity of arc without any derating.
+func (n *Network) getReservableBps(arc topology.ArcIndex) int64 {
+	return n.state.Ledger().ControlShare().ComputeReservableBps(n.state.Graph().BuildTableLink(arc))
 }

@@ -89,7 +89,7 @@ func (p *peer) transmit(now monotime.Time) {
 	}
 	node := &p.engine.node
 	p.session.SetLoad(node.load != protection.OnTime, node.isDegraded || p.scheduler.GetLateness() > plan.MaxLateness)
-	p.scheduler.SetLending(!p.session.HasOverloadedEnd())
+	p.scheduler.SetLending(!p.session.HasOverloadedEnd() && (p.test == nil || !p.test.meter.IsRecoveringFromLoss()))
 	p.scheduler.RecordSendTime(p.engine.sentAt)
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)

@@ -11,13 +11,13 @@ import (
 
 const (
 	// A link is congested if each of the last delaySampleCount queries has queued for maxQueueDelay beyond the link's jitter,
-	delaySampleCount = 3
+	delaySampleCount = 2
 	maxQueueDelay    = 10 * time.Millisecond
 	// if it has lost maxLossScore datagrams beyond lossToleranceFactor times its usual loss,
 	maxLossScore        = 4
 	lossToleranceFactor = 3
 	// or if maxUnansweredCount queries have left since the last response.
-	maxUnansweredCount = 6
+	maxUnansweredCount = 4
 
 	// baseRiseDivisor lets the lowest known delay rise faster than two clocks drift apart.
 	baseRiseDivisor = 4000

@@ -1,6 +1,6 @@
 // Package linkmeter measures one direction of a link that may carry streams. It does no I/O and reads no clock.
 //
-// A Meter sends a query every 10 ms, and the peer answers each with its clock and its counters. A test has three parts:
+// A Meter sends a query every 20 ms, and the peer answers each with its clock and its counters. A test has three parts:
 //
 //	baseline  no added load: the delay, loss and jitter of the link as it is
 //	MTU       padded queries of different sizes (mtu.go)
@@ -22,10 +22,11 @@ import (
 
 // See journal/link-test.md for the measurements behind this package's constants.
 const (
-	queryInterval = 10 * time.Millisecond
+	// Queries and responses take 64 kbit/s, which a thin and nearly full circuit must also carry.
+	queryInterval = 20 * time.Millisecond
 
 	// The baseline ends with baselineResponseCount responses, or on a link that keeps failing after baselineTimeout.
-	baselineResponseCount = 100
+	baselineResponseCount = 50
 	baselineTimeout       = 10 * time.Second
 	// A link with more loss or jitter than this in the baseline gets no added load.
 	maxBaselineLoss   = 0.05
@@ -33,8 +34,10 @@ const (
 	// rateWindow is shorter than the time for which an overloaded link stays up.
 	rateWindow = 150 * time.Millisecond
 
-	// pauseTime lets the queue drain, repairs arrive, and the peer notice loss that the test has not caused.
-	pauseTime = 400 * time.Millisecond
+	// After a failed trial, the repairs of the streams can find a policer's bucket empty for repairRoundTripCount
+	// round trips. A further pauseTime lets the queue drain, and the peer notice loss that the test has not caused.
+	repairRoundTripCount = 2
+	pauseTime            = 400 * time.Millisecond
 
 	// Padding leaves in packets of paddingPacketTime at the trial's rate, and in bursts of at most paddingBurstTime.
 	paddingPacketTime = 4 * time.Millisecond
@@ -139,7 +142,7 @@ func (m *Meter) Update(now monotime.Time, isLinkUp bool) {
 		}
 	case m.phase == runningTrial:
 		m.updateTrial(now)
-	case now.Sub(m.phaseStartedAt) >= pauseTime+m.detector.roundTrip:
+	case now.Sub(m.phaseStartedAt) >= repairRoundTripCount*m.detector.roundTrip+pauseTime:
 		m.detector.lossScore = 0
 		m.startTrial(now)
 	}
@@ -164,7 +167,7 @@ func (m *Meter) updateBaseline(now monotime.Time) {
 }
 
 func (m *Meter) startTrial(now monotime.Time) {
-	if m.search.hasConverged() {
+	if m.search.isExhausted() {
 		m.finish(api.LimitCircuit)
 		return
 	}
@@ -183,12 +186,14 @@ func (m *Meter) updateTrial(now monotime.Time) {
 		return
 	}
 	m.countLoss(m.previousTrial)
-	if m.previousTrial = m.period; m.search.isTrialLong() {
-		m.result.CapacityBps = max(m.result.CapacityBps, m.period.computeBps(m.config.OverheadBytes))
-	}
-	if !m.search.isAtMaximum() {
+	if m.previousTrial = m.period; !m.search.isFinalTrial() {
 		m.search.recordPass()
 		m.startTrial(now)
+		return
+	}
+	m.result.CapacityBps = m.period.computeBps(m.config.OverheadBytes)
+	if m.search.failedBps > 0 {
+		m.finish(api.LimitCircuit)
 		return
 	}
 	m.countLoss(m.period)
@@ -210,6 +215,10 @@ func (m *Meter) enterPhase(now monotime.Time, next phase) {
 
 func (m *Meter) finish(limit api.TestLimit) { m.phase, m.result.Limit = done, limit }
 
+// IsRecoveringFromLoss reports whether a trial has just ended with loss. The link's scheduler must then lend no
+// capacity: a long link repeats each repair, so repairs at the declared rate would keep a policer dropping.
+func (m *Meter) IsRecoveringFromLoss() bool { return m.phase == pausing && m.detector.lossScore > 0 }
+
 // IsQueryDue reports whether the caller must send the result of TakeQuery.
 func (m *Meter) IsQueryDue(now monotime.Time) bool {
 	return m.phase != done && now.Sub(m.queriedAt) >= queryInterval
@@ -219,7 +228,8 @@ func (m *Meter) IsQueryDue(now monotime.Time) bool {
 func (m *Meter) TakeQuery(now monotime.Time) (query wire.MeterQuery, packetSize int) {
 	m.queriedAt = now
 	m.detector.unansweredCount++
-	query = wire.MeterQuery{SentAt: int64(now), MayCauseLoss: m.phase == runningTrial}
+	isRepairing := m.phase == pausing && now.Sub(m.phaseStartedAt) < repairRoundTripCount*m.detector.roundTrip
+	query = wire.MeterQuery{SentAt: int64(now), MayCauseLoss: m.phase == runningTrial || isRepairing}
 	if m.phase == measuringMTU {
 		packetSize, query.MayCauseLoss = m.mtu.takeProbe(now)
 	}

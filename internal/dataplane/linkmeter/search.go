@@ -3,9 +3,11 @@ package linkmeter
 import "time"
 
 const (
-	// A short trial only has to find a large excess. A long one also finds a small one, and outlasts most policers' buckets.
-	shortTrialTime = 80 * time.Millisecond
-	longTrialTime  = time.Second
+	// A rising trial only has to find a large excess, and a bisecting one a small excess. The
+	// final trial also has to empty a deep bucket, which lets a policer pass more than its rate for a time.
+	risingTrialTime    = 80 * time.Millisecond
+	bisectingTrialTime = time.Second
+	finalTrialTime     = 4 * time.Second
 
 	// The rate rises by at most maxGrowth, and by so little that the excess queues for
 	// at most maxOvershoot in the time that congestion takes to reach the detector.
@@ -13,41 +15,45 @@ const (
 	maxOvershoot = 10 * time.Millisecond
 	// After a failure the rate falls to no less than backoffFactor times itself.
 	backoffFactor = 0.8
-	// The search ends when its bounds differ by resolution.
+	// The bisection ends when its bounds differ by resolution.
 	resolution = 0.04
 )
 
-// rateSearch chooses the rate of each trial. It raises the rate in short trials until one fails, and then bisects in long
-// ones. A rate has failed only if it fails twice in a row, because a stall of either node can also end a trial.
+// rateSearch chooses the rate of each trial. It raises the rate until a trial fails, bisects, and confirms the result in a
+// final trial. A rate has failed only if it fails twice in a row, because a stall of either node can also end a trial.
 type rateSearch struct {
-	rateBps, maxBps, growth float64
+	// loadBps is the link's rate without padding.
+	loadBps, rateBps, maxBps, growth float64
 	// passedBps is the highest rate that the link has sustained, and failedBps the lowest that has failed, or zero.
-	passedBps, failedBps float64
-	isRepeating          bool
+	passedBps, failedBps      float64
+	isRepeating, hasConverged bool
 }
 
 func newRateSearch(loadBps, maxBps int64, roundTrip time.Duration) rateSearch {
-	growth := 1 + min(maxGrowth, maxOvershoot.Seconds()/(roundTrip+delaySampleCount*queryInterval).Seconds())
-	return rateSearch{rateBps: min(growth*float64(loadBps), float64(maxBps)), maxBps: float64(maxBps), growth: growth, passedBps: float64(loadBps)}
+	s := rateSearch{loadBps: float64(loadBps), rateBps: float64(loadBps), passedBps: float64(loadBps), maxBps: float64(maxBps)}
+	s.growth = 1 + min(maxGrowth, maxOvershoot.Seconds()/(roundTrip+delaySampleCount*queryInterval).Seconds())
+	s.selectRate()
+	return s
 }
 
-func (s *rateSearch) isAtMaximum() bool { return s.rateBps >= s.maxBps }
+// isFinalTrial reports whether the test ends if the current trial passes.
+func (s *rateSearch) isFinalTrial() bool { return s.hasConverged || s.rateBps >= s.maxBps }
 
-func (s *rateSearch) hasConverged() bool {
-	return s.failedBps > 0 && s.failedBps <= (1+resolution)*s.passedBps
-}
-
-func (s *rateSearch) isTrialLong() bool { return s.isRepeating || s.failedBps > 0 || s.isAtMaximum() }
+// isExhausted reports that no rate above the link's own load is left to try.
+func (s *rateSearch) isExhausted() bool { return s.hasConverged && s.rateBps <= s.loadBps }
 
 func (s *rateSearch) getTrialTime() time.Duration {
-	if s.isTrialLong() {
-		return longTrialTime
+	switch {
+	case s.isFinalTrial():
+		return finalTrialTime
+	case s.isRepeating || s.failedBps > 0:
+		return bisectingTrialTime
 	}
-	return shortTrialTime
+	return risingTrialTime
 }
 
 func (s *rateSearch) recordPass() {
-	if s.isTrialLong() {
+	if s.getTrialTime() > risingTrialTime {
 		s.passedBps = s.rateBps
 	}
 	s.selectRate()
@@ -63,9 +69,14 @@ func (s *rateSearch) recordFailure() {
 }
 
 func (s *rateSearch) selectRate() {
-	if s.isRepeating = false; s.failedBps == 0 {
+	switch s.isRepeating = false; {
+	case s.failedBps == 0:
 		s.rateBps = min(s.growth*s.rateBps, s.maxBps)
-	} else {
+	case s.hasConverged:
+		s.rateBps *= 1 - resolution
+	case s.failedBps <= (1+resolution)*s.passedBps:
+		s.rateBps, s.hasConverged = s.passedBps, true
+	default:
 		s.rateBps = max((s.passedBps+s.failedBps)/2, backoffFactor*s.failedBps)
 	}
 }
