@@ -103,7 +103,7 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"40.7", "140.7", "latitude is 140.7"},
 		{"links:", "  - {id: bos-2}\nlinks:\n  - {a: bos-1, b: bos-2, capacity_mbps: 1, delay_ms: 1}", "both sites"},
 		{"mtu: 1400", "reverse_capacity_mbps: 0", "link bos-1:nyc: reverse_capacity_mbps is 0, must be positive"},
-		{"mtu: 1400", "burst_bytes: 1499", "burst_bytes is 1499, must be from 1500"},
+		{"mtu: 1400", "burst_bytes: 2999", "burst_bytes is 2999, must be from 3000"},
 		{"mtu: 1400", "overhead_bytes: -1", "overhead_bytes is -1"},
 		{"mtu: 1400", "dscp: 64", "dscp is 64"},
 		{"mtu: 1400", "b_address: 192.0.2.1", `b_address is "192.0.2.1"`},

@@ -104,10 +104,10 @@ func (s *Scheduler) RecordSendTime(sentAt monotime.Time) {
 	}
 }
 
-// GetPacingDeadline returns the latest time for the next Run, if the latest one has emptied the pacer. It is
+// GetPacingDeadline returns the latest time for the next Run, if the latest one has used all the link's time. It is
 // when the pacer is half full, which leaves the other half for a late wake-up before capacity is lost.
 func (s *Scheduler) GetPacingDeadline() monotime.Time {
-	if s.pacer.Tokens > 0 {
+	if s.idlePacer.Tokens > 0 {
 		return monotime.Never
 	}
 	return s.pacer.GetReadyTime().Add(time.Duration(s.maxDepth / 2 / s.pacer.Rate * float64(time.Second)))
