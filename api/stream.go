@@ -23,6 +23,15 @@ const (
 	SourceModeMerge SourceMode = "merge"
 )
 
+// InputName names one of the two inputs of a stream.
+type InputName string
+
+// Input names.
+const (
+	InputPrimary InputName = "primary"
+	InputBackup  InputName = "backup"
+)
+
 // Protection selects how a stream's backup tree is reserved.
 type Protection string
 
@@ -56,6 +65,10 @@ type StreamSpec struct {
 	BurstMs      *float64           `json:"burst_ms,omitempty"`
 	MaxDelayMs   *float64           `json:"max_delay_ms,omitempty"`
 	LatencyMs    *float64           `json:"latency_ms,omitempty"`
+	// BackupSource, like Source, is a site or a gateway. It and BackupInput give the stream a second input.
+	BackupSource string     `json:"backup_source,omitempty"`
+	BackupInput  string     `json:"backup_input,omitempty"`
+	SourceMode   SourceMode `json:"source_mode,omitempty"`
 	// MaxLatencyMs bounds the time from input to output, through any one kill, pause or cut.
 	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
 
@@ -83,6 +96,12 @@ type StreamPatch struct {
 	AllowExposed    *bool              `json:"allow_exposed,omitempty"`
 	BurstMs         *float64           `json:"burst_ms,omitempty"`
 	LatencyMs       *float64           `json:"latency_ms,omitempty"`
+	// An empty BackupSource or BackupInput removes the backup input.
+	BackupSource *string     `json:"backup_source,omitempty"`
+	BackupInput  *string     `json:"backup_input,omitempty"`
+	SourceMode   *SourceMode `json:"source_mode,omitempty"`
+	// SelectInput changes a switched stream to that input, as soon as it has a signal.
+	SelectInput InputName `json:"select_input,omitempty"`
 	// AutomaticLatency removes LatencyMs.
 	AutomaticLatency bool `json:"automatic_latency,omitempty"`
 	// MaxLatencyMs removes the limit if it is zero.
@@ -143,6 +162,8 @@ type Stream struct {
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`
 	Plan            Plan     `json:"plan,omitzero"`
+	// Gateways holds the two gateways of each receiver that has a pair. Plan names those, and not their site.
+	Gateways map[string][]string `json:"gateways,omitempty"`
 	// Generation is the number of Plan. Each new plan of the stream has a higher one.
 	Generation uint32 `json:"generation"`
 	// BaseGeneration is lower than Generation while Plan is a temporary bypass of a failure or a drain.
@@ -153,12 +174,37 @@ type Stream struct {
 	CoveredBurstMs *float64 `json:"covered_burst_ms,omitempty"`
 	// Warnings describes conditions that need an operator, such as a sender above its rate.
 	Warnings []string `json:"warnings,omitempty"`
-	// InputStatus and ReceiverStatus are the gateways' latest measurements.
-	InputStatus    *InputStatus              `json:"input_status,omitempty"`
-	ReceiverStatus map[string]ReceiverStatus `json:"receiver_status,omitempty"`
+	// InputStatus and ReceiverStatus are the gateways' latest measurements. ReceiverStatus has
+	// each receiving site, and also each gateway of a pair.
+	InputStatus       *InputStatus              `json:"input_status,omitempty"`
+	BackupInputStatus *InputStatus              `json:"backup_input_status,omitempty"`
+	ReceiverStatus    map[string]ReceiverStatus `json:"receiver_status,omitempty"`
 	// OnAirReceiverCount is the number of receivers whose state is EndpointOnAir.
 	OnAirReceiverCount int `json:"on_air_receiver_count"`
 }
+
+// ListGateways returns the ids under which Plan has a receiving site.
+func (s *Stream) ListGateways(site string) []string {
+	if gateways := s.Gateways[site]; len(gateways) > 0 {
+		return gateways
+	}
+	return []string{site}
+}
+
+// GetLiveInputStatus returns BackupInputStatus if only that input is on air, and otherwise InputStatus.
+func (s *Stream) GetLiveInputStatus() *InputStatus {
+	if s.BackupInputStatus.isOnAir() && !s.InputStatus.isOnAir() {
+		return s.BackupInputStatus
+	}
+	return s.InputStatus
+}
+
+// HasDeadStandby reports whether just one of a stream's two inputs is on air.
+func (s *Stream) HasDeadStandby() bool {
+	return s.BackupSource != "" && s.InputStatus.isOnAir() != s.BackupInputStatus.isOnAir()
+}
+
+func (s *InputStatus) isOnAir() bool { return s != nil && s.State == EndpointOnAir }
 
 // StreamList is the response that lists streams, ordered by id.
 type StreamList struct {

@@ -89,7 +89,7 @@ func runEmulation(cmd *cobra.Command, flags emulateFlags, scenario player.Scenar
 	if flags.cluster.Directory != "" {
 		return runHost(cmd, flags, scenario)
 	}
-	if flags.cluster.Directory, err = cluster.CreateTemporaryDirectory(len(scenario.Topology.Relays) + len(scenario.Topology.Sites)); err != nil {
+	if flags.cluster.Directory, err = cluster.CreateTemporaryDirectory(len(topology.ListNodes(scenario.Topology))); err != nil {
 		return err
 	}
 	err = runHost(cmd, flags, scenario)

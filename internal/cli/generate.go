@@ -15,7 +15,7 @@ func newGenerateCommand() *cobra.Command {
 
 func newGenerateTopologyCommand() *cobra.Command {
 	var options generate.TopologyOptions
-	var isJSON bool
+	var isJSON, hasPairs bool
 	cmd := &cobra.Command{
 		Use:   "topology",
 		Short: "Write a topology whose capacities are sized to a peak load",
@@ -28,6 +28,9 @@ func newGenerateTopologyCommand() *cobra.Command {
 			network, err := generate.BuildTopology(options)
 			if err != nil {
 				return wrapUsageError(err)
+			}
+			if hasPairs {
+				network = topology.ConvertToPairs(network)
 			}
 			if isJSON {
 				return writeJSON(cmd.OutOrStdout(), network)
@@ -43,6 +46,7 @@ func newGenerateTopologyCommand() *cobra.Command {
 	flags.IntVar(&options.ParallelCircuitCount, "parallel-circuits", 0, "number of backbone links that get a second circuit")
 	flags.IntVar(&options.SiteCount, "sites", 140, "number of sites")
 	flags.IntSliceVar(&options.HomeCounts, "homes", []int{2}, "access links of a site, from 1 to 3; each site draws one element of the list")
+	flags.BoolVar(&hasPairs, "pairs", false, "give each site two gateways, which share its access links")
 	addTrafficFlags(cmd, &options.Seed, &options.Traffic, "number of concurrent streams that the capacities are sized to")
 	addJSONFlag(cmd, &isJSON)
 	return cmd

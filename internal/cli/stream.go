@@ -13,7 +13,7 @@ import (
 
 func newStreamCommand() *cobra.Command {
 	return newParentCommand("stream", "Create, inspect, change and delete streams",
-		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamDeleteCommand())
+		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(), newStreamDeleteCommand())
 }
 
 func newStreamListCommand() *cobra.Command {

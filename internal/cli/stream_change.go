@@ -23,6 +23,8 @@ type streamFlags struct {
 	outputs     []string
 	labels      []string
 
+	backupSource, backupInput, sourceMode string
+
 	allowExposed                     bool
 	burstMs, latencyMs, maxLatencyMs float64
 }
@@ -34,7 +36,10 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags.Float64Var(&f.rateMbps, "rate-mbps", 0, "payload `rate` in Mbit/s, container overhead included")
 	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream) or hitless")
 	flags.StringVar(&f.input, "input", "", "udp:// or srt:// `URL` at the source gateway; without one, use 'treecast send'")
-	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving gateway sends; repeatable")
+	flags.StringVar(&f.backupSource, "backup-source", "", "the source's `site` or one of its gateways, for a second input")
+	flags.StringVar(&f.backupInput, "backup-input", "", "`URL` of the second input; in an update, an empty one removes it")
+	flags.StringVar(&f.sourceMode, "source-mode", "", "`mode` for two inputs: switch (the default), or merge for identical RTP")
+	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving site, or one gateway of a pair, sends; repeatable")
 	flags.StringArrayVar(&f.labels, "label", nil, "`KEY=VALUE`; repeatable")
 	flags.BoolVar(&f.allowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
 	flags.Float64Var(&f.burstMs, "burst-ms", 0, "depth of the sender's token bucket (1000 for a new stream)")
@@ -122,7 +127,7 @@ func newStreamCreateCommand() *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().StringVar(&flags.spec.Source, "source", "", "`site` that sends")
+	cmd.Flags().StringVar(&flags.spec.Source, "source", "", "`site` or gateway that sends")
 	cmd.Flags().StringSliceVar(&flags.spec.Receivers, "receivers", nil, "comma-separated `sites` that receive")
 	cmd.Flags().StringVar((*string)(&flags.spec.Mode), "mode", "", "delivery `mode`: reliable (default) or best-effort")
 	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default: near its shortest path)")
@@ -140,6 +145,7 @@ func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
 		return newUsageError("missing --%s", strings.Join(missing, ", --"))
 	}
 	spec.RateMbps, spec.Protection, spec.Input = f.rateMbps, api.Protection(f.protection), f.input
+	spec.BackupSource, spec.BackupInput, spec.SourceMode = f.backupSource, f.backupInput, api.SourceMode(f.sourceMode)
 	spec.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
 	spec.MaxDelayMs = getIfSet(cmd, "max-delay-ms", f.maxDelayMs)
 	spec.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
@@ -201,6 +207,9 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	}
 	patch.RateMbps = getIfSet(cmd, "rate-mbps", f.rateMbps)
 	patch.Input = getIfSet(cmd, "input", f.input)
+	patch.BackupSource = getIfSet(cmd, "backup-source", f.backupSource)
+	patch.BackupInput = getIfSet(cmd, "backup-input", f.backupInput)
+	patch.SourceMode = getIfSet(cmd, "source-mode", api.SourceMode(f.sourceMode))
 	patch.Protection = getIfSet(cmd, "protection", api.Protection(f.protection))
 	patch.AllowExposed = getIfSet(cmd, "allow-exposed", f.allowExposed)
 	patch.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)

@@ -14,8 +14,8 @@ func writeStreamList(output io.Writer, list api.StreamList) error {
 	table := newTextTable(output, "ID", "STATE", "SOURCE", "MBIT/S", "INPUT", "MEASURED", "POLICER DROPS", "RECEIVERS ON AIR", "EXPOSED", "LABELS")
 	for _, stream := range list.Streams {
 		var input api.InputStatus
-		if stream.InputStatus != nil {
-			input = *stream.InputStatus
+		if live := stream.GetLiveInputStatus(); live != nil {
+			input = *live
 		}
 		table.addRow(stream.ID, stream.State, stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
 			fmt.Sprintf("%d/%d", stream.OnAirReceiverCount, len(stream.Receivers)), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
@@ -34,10 +34,17 @@ func writeStream(output io.Writer, stream api.Stream) error {
 	addReceiverRows(table, stream)
 	addOutputRows(table, stream)
 	table.startSection("RECEIVER", "PRIMARY PATH", "BACKUP PATH")
-	for _, site := range stream.Receivers {
+	for _, site := range listReceivingGateways(stream) {
 		table.addRow(site, formatPath(stream.Plan.Primary, stream.Plan.PrimaryLinks, site), formatPath(stream.Plan.Backup, stream.Plan.BackupLinks, site))
 	}
 	return table.flush()
+}
+
+func listReceivingGateways(stream api.Stream) (gateways []string) {
+	for _, site := range stream.Receivers {
+		gateways = append(gateways, stream.ListGateways(site)...)
+	}
+	return gateways
 }
 
 func addStreamFields(table textTable, stream api.Stream) {
@@ -68,7 +75,14 @@ func addInputFields(table textTable, stream api.Stream) {
 		stream.Input = "native protocol (treecast send)"
 	}
 	table.addRow("Input:", stream.Input)
-	status := stream.InputStatus
+	addInputStatus(table, "Input", stream.InputStatus)
+	if stream.BackupSource != "" {
+		table.addRow("Backup input:", fmt.Sprintf("%s at %s (%s)", stream.BackupInput, stream.BackupSource, stream.SourceMode))
+		addInputStatus(table, "Backup", stream.BackupInputStatus)
+	}
+}
+
+func addInputStatus(table textTable, name string, status *api.InputStatus) {
 	if status == nil {
 		return
 	}
@@ -76,8 +90,11 @@ func addInputFields(table textTable, stream api.Stream) {
 	if status.Sender != "" {
 		state += " from " + status.Sender
 	}
-	table.addRow("Input state:", state)
-	table.addRow("Input drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected, %d discarded",
+	if status.IsStandby {
+		state += ", standby"
+	}
+	table.addRow(name+" state:", state)
+	table.addRow(name+" drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected, %d discarded",
 		status.PolicerDropCount, status.SocketDropCount, status.RejectedCount, status.DiscardCount))
 }
 
@@ -86,7 +103,7 @@ func addReceiverRows(table textTable, stream api.Stream) {
 		return
 	}
 	table.startSection("RECEIVER", "STATE", "MBIT/S", "PATH", "REPAIRS", "DISCONTINUITIES", "LATE", "MAX GAP MS")
-	for _, site := range stream.Receivers {
+	for _, site := range listReceivingGateways(stream) {
 		status := stream.ReceiverStatus[site]
 		table.addRow(site, appendCause(string(status.State), status.Error), formatMbps(status.RateBps), status.Path,
 			status.RepairCount, status.DiscontinuityCount, status.LateCount, fmt.Sprintf("%.0f", status.MaxGapMs))
@@ -99,12 +116,14 @@ func addOutputRows(table textTable, stream api.Stream) {
 	}
 	table.startSection("RECEIVER", "OUTPUT", "CONNECTIONS", "DROPS", "ERROR")
 	for _, site := range stream.Receivers {
-		statuses := stream.ReceiverStatus[site].Outputs
-		for _, url := range stream.Outputs[site] {
-			if index := slices.IndexFunc(statuses, func(status api.OutputStatus) bool { return status.URL == url }); index >= 0 {
-				table.addRow(site, url, statuses[index].ConnectionCount, statuses[index].DropCount, statuses[index].Error)
-			} else {
-				table.addRow(site, url, "", "", "")
+		for _, key := range append([]string{site}, stream.Gateways[site]...) {
+			statuses := stream.ReceiverStatus[key].Outputs
+			for _, url := range stream.Outputs[key] {
+				if index := slices.IndexFunc(statuses, func(status api.OutputStatus) bool { return status.URL == url }); index >= 0 {
+					table.addRow(key, url, statuses[index].ConnectionCount, statuses[index].DropCount, statuses[index].Error)
+				} else {
+					table.addRow(key, url, "", "", "")
+				}
 			}
 		}
 	}

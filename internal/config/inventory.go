@@ -9,43 +9,44 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/pki"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// ValidateDeployment checks that topology has the managers and the addresses that bundles need.
-func ValidateDeployment(topology api.Topology) error {
-	nodes, err := listNodes(&topology)
+// ValidateDeployment checks that network has the managers and the addresses that bundles need.
+func ValidateDeployment(network api.Topology) error {
+	nodes, err := listNodes(&network)
 	if err == nil {
-		_, err = findWildcardAddresses(nodes, topology.Links)
+		_, err = findWildcardAddresses(nodes, network.Links)
 	}
 	return err
 }
 
-// listNodes returns the configuration of each node of topology. It replaces
-// topology.Managers with a copy that has every Raft address.
-func listNodes(topology *api.Topology) ([]Node, error) {
-	if len(topology.Managers) == 0 {
+// listNodes returns the configuration of each node of network. It replaces
+// network.Managers with a copy that has every Raft address.
+func listNodes(network *api.Topology) ([]Node, error) {
+	if len(network.Managers) == 0 {
 		return nil, errors.New(`managers is empty, must list 3 or 5 replicas such as {id: manager-1, address: "192.0.2.1:7400"}`)
 	}
-	topology.Managers = slices.Clone(topology.Managers)
-	if err := fillRaftAddresses(topology.Managers); err != nil {
+	network.Managers = slices.Clone(network.Managers)
+	if err := fillRaftAddresses(network.Managers); err != nil {
 		return nil, err
 	}
 	var nodes []Node
 	addNode := func(id string, role pki.Role, address, raftAddress string) {
 		nodes = append(nodes, Node{
 			Version: FormatVersion, ID: id, Role: role,
-			ListenAddress: address, RaftListenAddress: raftAddress, Managers: topology.Managers,
+			ListenAddress: address, RaftListenAddress: raftAddress, Managers: network.Managers,
 			DataDirectory: DataDirectoryName, CAFile: CAFileName, CertificateFile: CertificateFileName, KeyFile: KeyFileName,
 		})
 	}
-	for _, manager := range topology.Managers {
+	for _, manager := range network.Managers {
 		addNode(manager.ID, pki.RoleManager, manager.Address, manager.RaftAddress)
 	}
-	for _, relay := range topology.Relays {
+	for _, relay := range network.Relays {
 		addNode(relay.ID, pki.RoleRelay, relay.Address, "")
 	}
-	for _, site := range topology.Sites {
-		addNode(site.ID, pki.RoleGateway, site.Address, "")
+	for _, gateway := range topology.ListGateways(network.Sites...) {
+		addNode(gateway.ID, pki.RoleGateway, gateway.Address, "")
 	}
 	return nodes, errors.Join(validateIDs(nodes), validateAddresses(nodes))
 }

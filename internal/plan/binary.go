@@ -16,8 +16,9 @@ const (
 	binaryHeaderSize = 2
 	nodeFieldCount   = 4
 
-	flagHitless = 1 << 0
-	flagRelaxed = 1 << 1
+	flagHitless      = 1 << 0
+	flagRelaxed      = 1 << 1
+	flagBackupSource = 1 << 2
 )
 
 var errNodeParents = errors.New("plan of format version 1 needs ResolveParents")
@@ -34,6 +35,9 @@ func (p *Plan) MarshalBinary() ([]byte, error) {
 	if p.Relaxed {
 		flags |= flagRelaxed
 	}
+	if p.HasBackupSource {
+		flags |= flagBackupSource
+	}
 	data := append(make([]byte, 0, 2*nodeFieldCount*(len(p.Nodes)+1)), binaryVersion, flags)
 	data = binary.AppendVarint(data, int64(p.Source))
 	for _, node := range p.Nodes {
@@ -49,7 +53,7 @@ func (p *Plan) UnmarshalBinary(data []byte) error {
 	switch {
 	case len(data) > 0 && (data[0] < 1 || data[0] > binaryVersion):
 		return fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
-	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed) != 0:
+	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource) != 0:
 		return fmt.Errorf("plan has unknown flags %#x", data[1])
 	}
 	fields := decodeFields(data)
@@ -58,7 +62,8 @@ func (p *Plan) UnmarshalBinary(data []byte) error {
 	}
 	*p = Plan{
 		Source: topology.NodeIndex(fields[0]), Nodes: make([]Node, 0, len(fields)/nodeFieldCount),
-		Hitless: data[1]&flagHitless != 0, Relaxed: data[1]&flagRelaxed != 0, hasNodeParents: data[0] == 1,
+		Hitless: data[1]&flagHitless != 0, Relaxed: data[1]&flagRelaxed != 0, HasBackupSource: data[1]&flagBackupSource != 0,
+		hasNodeParents: data[0] == 1,
 	}
 	for node := range slices.Chunk(fields[1:], nodeFieldCount) {
 		p.Nodes = append(p.Nodes, Node{

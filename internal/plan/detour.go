@@ -56,7 +56,7 @@ func (t *trees) traceDetour(node Node, detour *Detour) {
 		}
 	}
 	needsElement := func(element topology.FailureIndex) bool { return t.needsElement(detour, element) }
-	for _, failure := range ListTriggers(t.graph, t.Source, node.PrimaryArc) {
+	for _, failure := range t.root.ListTriggers(t.graph, node.PrimaryArc) {
 		if !slices.ContainsFunc(t.graph.Elements(failure), needsElement) {
 			detour.Failures = append(detour.Failures, failure)
 		}
@@ -66,10 +66,16 @@ func (t *trees) traceDetour(node Node, detour *Detour) {
 // needsElement reports whether a node or link is on detour, or on the primary path to its origin.
 func (t *trees) needsElement(detour *Detour, element topology.FailureIndex) bool {
 	if node, isNode := t.graph.FailedNode(element); isNode {
+		if node == t.Source && t.HasBackupSource {
+			return t.findExit(detour.Origin) == node
+		}
 		return t.primarySubtrees.containsNode(node, detour.Origin) ||
 			slices.ContainsFunc(detour.Arcs, func(arc topology.ArcIndex) bool { return t.graph.Arc(arc).From == node })
 	}
 	link, _ := t.graph.FailedLink(element)
+	if t.root.PairArc != topology.NoArc && link == t.root.PairArc.Link() {
+		return t.needsPairLink(detour)
+	}
 	for _, arc := range link.Arcs() {
 		head := t.graph.Arc(arc).To
 		if slices.Contains(detour.Arcs, arc) || (t.primary[head] == arc && t.primarySubtrees.containsNode(head, detour.Origin)) {

@@ -8,7 +8,7 @@ import (
 )
 
 // ListExposedFailures returns, in order of index, the failures against which some receiver is not
-// protected. A failure that contains the source, or that receiver itself, does not count.
+// protected. A failure that contains every source, or that receiver itself, does not count.
 func (p *Plan) ListExposedFailures(graph *topology.Graph) []topology.FailureIndex {
 	return p.expandTrees(graph).listExposedFailures()
 }
@@ -42,7 +42,7 @@ func (t *trees) listUndetouredFailures() []topology.FailureIndex {
 		if node.DetourHops > 0 {
 			protected, detours = detours[0].Failures, detours[1:]
 		}
-		for _, failure := range ListTriggers(t.graph, t.Source, node.PrimaryArc) {
+		for _, failure := range t.root.ListTriggers(t.graph, node.PrimaryArc) {
 			if !slices.Contains(protected, failure) && !slices.Contains(failures, failure) && t.feedsReceiver(node.Index, failure) {
 				failures = append(failures, failure)
 			}
@@ -60,8 +60,14 @@ func (t *trees) feedsReceiver(root topology.NodeIndex, failure topology.FailureI
 
 // reachesAllReceivers reports whether every live receiver gets the stream under failure when both trees are live.
 func (t *trees) reachesAllReceivers(failure topology.FailureIndex) bool {
+	return !slices.ContainsFunc(t.ListOrigins(t.graph), func(origin topology.NodeIndex) bool {
+		return !t.graph.ContainsNode(failure, origin) && !t.reachesAllReceiversFrom(origin, failure)
+	})
+}
+
+func (t *trees) reachesAllReceiversFrom(origin topology.NodeIndex, failure topology.FailureIndex) bool {
 	reached := make([]bool, t.graph.NodeCount())
-	reached[t.Source] = true
+	reached[t.Source], reached[origin] = t.HasBackupSource && !t.graph.DisablesArc(failure, t.root.PairArc), true
 	carriesStream := func(arc topology.ArcIndex) bool {
 		return arc != topology.NoArc && reached[t.graph.Arc(arc).From] && !t.graph.DisablesArc(failure, arc)
 	}

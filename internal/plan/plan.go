@@ -32,6 +32,8 @@ type Plan struct {
 	// Relaxed waives I1: each detour is disjoint only from what it bypasses,
 	// and the backup parents need not form a tree.
 	Relaxed bool
+	// HasBackupSource lets the partner of Source originate the stream in its place.
+	HasBackupSource bool
 
 	// hasNodeParents is set while the arcs of Nodes hold the node indices of format version 1. See ResolveParents.
 	hasNodeParents bool
@@ -48,11 +50,11 @@ func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
 	return p.Nodes[offset], true
 }
 
-// ListReceivers returns the plan's gateways other than the source, in order of index.
+// ListReceivers returns the plan's gateways outside the source's site, in order of index.
 func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
 	receivers := make([]topology.NodeIndex, 0, len(p.Nodes))
 	for _, node := range p.Nodes {
-		if !graph.IsRelay(node.Index) && node.Index != p.Source {
+		if !graph.IsRelay(node.Index) && !p.IsAtSource(graph, node.Index) {
 			receivers = append(receivers, node.Index)
 		}
 	}
@@ -62,5 +64,5 @@ func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
 // Equal reports whether two plans have the same trees, detours and protection.
 func (p *Plan) Equal(other *Plan) bool {
 	return p.Source == other.Source && p.Hitless == other.Hitless && p.Relaxed == other.Relaxed &&
-		slices.Equal(p.Nodes, other.Nodes)
+		p.HasBackupSource == other.HasBackupSource && slices.Equal(p.Nodes, other.Nodes)
 }

@@ -171,11 +171,11 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 			uses = append(uses, packArcUse(arc, topology.NoFailure, generation))
 		}
 	}
-	if t.Hitless {
+	if uses = t.appendSourcePairUses(uses, generation); t.Hitless {
 		return uses
 	}
 	for _, detour := range t.detours {
-		for _, failure := range ListTriggers(t.graph, t.Source, t.primary[detour.Node]) {
+		for _, failure := range t.root.ListTriggers(t.graph, t.primary[detour.Node]) {
 			for _, arc := range detour.Arcs {
 				uses = append(uses, packArcUse(arc, failure, generation))
 			}
@@ -187,7 +187,7 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 // ReservesArc reports whether ComputeReservations gives p a rate on arc under failure, which
 // may be topology.NoFailure. It follows only the detours that failure activates.
 func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure topology.FailureIndex) bool {
-	head, _ := p.FindNode(graph.Arc(arc).To)
+	head, _ := p.FindForwardingNode(graph, graph.Arc(arc).To)
 	switch {
 	case head.PrimaryArc == arc:
 		return true
@@ -195,6 +195,8 @@ func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure
 		return false
 	case p.Hitless:
 		return true
+	case p.IsAtSource(graph, head.Index):
+		return slices.Contains(p.GetRoot(graph).listPairLinkFailures(graph), failure)
 	}
 	for node := range p.IterateDetouredNodes(graph, failure) {
 		if p.hasDetourInto(graph, node, head.Index) {

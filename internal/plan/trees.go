@@ -13,6 +13,7 @@ type tree []topology.ArcIndex
 type trees struct {
 	*Plan
 	graph           *topology.Graph
+	root            Root
 	primary, backup tree
 	primarySubtrees subtrees
 	// detours is in order of node index.
@@ -32,7 +33,7 @@ func (p *Plan) expandParents(graph *topology.Graph) *trees {
 	for index := range arcs {
 		arcs[index] = topology.NoArc
 	}
-	t := &trees{Plan: p, graph: graph, primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
+	t := &trees{Plan: p, graph: graph, root: p.GetRoot(graph), primary: arcs[:graph.NodeCount()], backup: arcs[graph.NodeCount():]}
 	for _, node := range p.Nodes {
 		t.primary[node.Index], t.backup[node.Index] = node.PrimaryArc, node.BackupArc
 	}

@@ -68,6 +68,11 @@ func (p *Plan) validateIndices(graph *topology.Graph) error {
 	if !found || graph.IsRelay(p.Source) || source.PrimaryArc != topology.NoArc || source.BackupArc != topology.NoArc {
 		return fmt.Errorf("plan source index %d must be a site of the plan without parents", p.Source)
 	}
+	partnerIndex, _ := graph.FindPartner(p.Source)
+	if partner, found := p.FindNode(partnerIndex); (found || p.HasBackupSource) &&
+		(partner.PrimaryArc == topology.NoArc || !graph.IsPairArc(partner.PrimaryArc) || partner.BackupArc != partner.PrimaryArc) {
+		return fmt.Errorf("the partner of plan source %s must have it as its parent on both trees", graph.NodeID(p.Source))
+	}
 	return nil
 }
 

@@ -98,13 +98,14 @@ type output struct {
 // Write implements gateway.Output.
 func (o *output) Write(_ monotime.Time, message []byte) {
 	receiver := o.stream.receivers[o.id]
-	if number := binary.BigEndian.Uint32(message); number != o.stream.number {
+	if number := binary.BigEndian.Uint32(message[numberOffset:]); number != o.stream.number {
 		receiver.recordViolation("misdelivered", "has stream number %d, and got a message of number %d", o.stream.number, number)
 		return
 	}
 	if o.isUDP {
 		o.checkAddressOwner(receiver)
 	}
+	o.checkChangeOfSender(receiver, message)
 	if index := binary.BigEndian.Uint64(message[indexOffset:]); !o.hasWritten {
 		o.hasWritten = true
 		receiver.startOutput(index)

@@ -40,7 +40,11 @@ func (n *Network) MarkSwitchover() { n.switchovers = append(n.switchovers, n.now
 // receiver checks what one output gets of one stream.
 type receiver struct {
 	stream *stream
-	site   *node
+	// partner is set for an output of a site with two gateways, and writer is then the one that sent last.
+	site, partner, writer *node
+	// encoder is that of the latest message, and switchCount counts its changes.
+	encoder     byte
+	switchCount int
 	// id is the result of formatOutputID.
 	id string
 	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
@@ -61,7 +65,7 @@ type receiver struct {
 }
 
 func (r *receiver) isMessageRequired(index uint64) bool {
-	return r.isRequired && !r.stream.isSourceExempt() && !r.site.isExempt && index >= r.requiredFrom
+	return r.isRequired && !r.stream.isSourceExempt() && !areExempt(r.site, r.partner) && index >= r.requiredFrom
 }
 
 func (r *receiver) requireNextMessage() { r.requiredFrom, r.deliveredAt = r.stream.sentCount, 0 }
@@ -81,7 +85,7 @@ func (r *receiver) isLossAllowed(sentAt monotime.Time) bool {
 // startOutput precedes the first message, with index, of an output that has just opened. It may start anywhere.
 func (r *receiver) startOutput(index uint64) {
 	r.isSkipAnnounced = true
-	if r.site.isExempt {
+	if areExempt(r.site, r.partner) {
 		r.nextIndex = min(r.nextIndex, index) // A gateway that has restarted does not know what it delivered before.
 	}
 	if r.playoutLatency > 0 {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
@@ -9,12 +10,21 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// A message starts with the number of its stream, its index and its send time. The rest is filler.
+// A message starts with an RTP header, whose SSRC is the number of its stream and whose timestamp
+// field names its encoder and tells whether that has just resumed.
+// Then come its index and its send time. The rest is filler.
 const (
-	indexOffset  = 4
-	sentAtOffset = indexOffset + 8
-	fillerOffset = sentAtOffset + 8
-	messageSize  = 1316
+	encoderOffset = 4
+	resumedOffset = 5
+	numberOffset  = 8
+	indexOffset   = 12
+	sentAtOffset  = indexOffset + 8
+	fillerOffset  = sentAtOffset + 8
+	messageSize   = 1316
+
+	rtpVersionBits = 2 << 30
+	// firstSequence makes the RTP sequence number wrap within the first seconds.
+	firstSequence = 1<<16 - 200
 )
 
 // sender is the encoder of one stream. It starts when the stream first becomes
@@ -22,8 +32,10 @@ const (
 type sender struct {
 	isSending bool
 	// input is where the sender sends at the source gateway.
-	input   inputKey
-	rateBps int64
+	input, backupInput inputKey
+	// These are indexed like the result of listOpenInputs.
+	isEncoderStopped, wasEncoderStopped [2]bool
+	rateBps                             int64
 	// acknowledgedBps is the rate that the sender may use whatever its gateway has installed.
 	acknowledgedBps int64
 	// maxSpacing is the time between two evenly paced messages at the lowest rate so far.
@@ -81,7 +93,8 @@ func (s *stream) takeTokens(now monotime.Time) bool {
 // sendMessages sends the messages of one Period. The sender follows the rate
 // that its gateway polices, and waits while nothing listens at its input.
 func (s *stream) sendMessages() {
-	input := s.source.inputs[s.input]
+	inputs := s.listOpenInputs()
+	input := cmp.Or(inputs[:]...)
 	if input == nil {
 		if !s.isSourceExempt() {
 			s.network.recordViolation("input closed", "%s has no input for stream %s", s.source.id, s.id)
@@ -98,10 +111,11 @@ func (s *stream) sendMessages() {
 	s.nextBurstAt = s.network.now.Add(s.burstInterval)
 	for now := s.source.readClock(); s.pendingCount >= 1; s.pendingCount-- {
 		if s.network.options.DisablePolicer || s.takeTokens(now) {
-			binary.BigEndian.PutUint32(s.payload[:], s.number)
+			binary.BigEndian.PutUint32(s.payload[:], rtpVersionBits|uint32(uint16(firstSequence+s.sentCount)))
+			binary.BigEndian.PutUint32(s.payload[numberOffset:], s.number)
 			binary.BigEndian.PutUint64(s.payload[indexOffset:], s.sentCount)
 			binary.BigEndian.PutUint64(s.payload[sentAtOffset:], uint64(s.network.now))
-			input.queue = append(input.queue, queuedMessage{stream: s, arrivedAt: now, payload: s.payload})
+			s.queueMessage(inputs)
 			if isOwnInput { // A stream need not announce the loss of a message that never reached its input.
 				s.sentCount++
 			}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,8 @@ type stream struct {
 	network *Network
 	id      string
 	number  uint32
-	source  *node
+	// backup is nil without a backup input.
+	source, backup *node
 	// committed is nil once the stream is deleted, and spec then keeps its last value.
 	committed *state.Stream
 	spec      *api.StreamSpec
@@ -60,14 +62,14 @@ func (n *Network) ReinstateSite(siteID string) {
 	site.isExempt = false
 	for _, stream := range n.streams {
 		for _, receiver := range stream.receivers {
-			if stream.source == site || receiver.site == site {
+			if (stream.source == site && cmp.Or(stream.backup, site) == site) || (receiver.site == site && receiver.partner == nil) {
 				receiver.requireNextMessage()
 			}
 		}
 	}
 }
 
-func (s *stream) isSourceExempt() bool { return s.isExempt || s.source.isExempt }
+func (s *stream) isSourceExempt() bool { return s.isExempt || areExempt(s.source, s.backup) }
 
 // Finish stops the senders, checks that every receiver gets the rest, and returns Violations.
 func (n *Network) Finish() []string {
@@ -116,8 +118,9 @@ func (n *Network) trackStreams() {
 }
 
 func (n *Network) addStream(committed *state.Stream) *stream {
+	source, _ := n.graph.ResolveSources(committed.Spec.Source, committed.Spec.BackupSource)
 	added := &stream{
-		sender: sender{loadFactor: 1}, network: n, id: committed.ID, number: committed.Number, source: n.getNode(committed.Spec.Source),
+		sender: sender{loadFactor: 1}, network: n, id: committed.ID, number: committed.Number, source: n.nodes[source],
 		receivers: map[string]*receiver{}, generations: map[uint32]state.Generation{}, activateAt: monotime.Never,
 	}
 	for index := range added.payload {
@@ -137,6 +140,7 @@ func (s *stream) trackChange(committed *state.Stream) {
 	if input := newInputKey(s.number, must.Get(endpoint.ParseInput(s.spec.Input))); input != s.input {
 		s.input, s.isSending = input, false
 	}
+	s.trackBackupInput()
 	s.trackOutputs()
 	if committed.IsActive {
 		s.activateChange()
@@ -148,10 +152,7 @@ func (s *stream) trackOutputs() {
 		receiver.isListed = false
 	}
 	for _, siteID := range s.spec.Receivers {
-		s.trackOutput(siteID, endpoint.NewNative(endpoint.Output))
-		for _, url := range s.spec.Outputs[siteID] {
-			s.trackOutput(siteID, must.Get(endpoint.ParseOutput(url))).playoutLatency = state.ConvertMsToDuration(s.committed.LatencyMs())
-		}
+		s.trackSiteOutputs(siteID)
 	}
 	for _, receiver := range s.receivers {
 		receiver.isRequired = receiver.isRequired && receiver.isListed

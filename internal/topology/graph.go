@@ -85,6 +85,7 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 	}
 	g.indexSites()
 	g.indexFailures()
+	g.indexPairs()
 	return g, nil
 }
 

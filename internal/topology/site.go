@@ -18,6 +18,9 @@ type siteTable struct {
 	siteIndices  map[string]SiteIndex
 	siteGateways [][]NodeIndex
 	nodeSites    []SiteIndex
+	// getRelayPaths holds, for each site with a pair, the path from its first gateway.
+	getRelayPaths     []func() RelayPath
+	hasMultihomedPair bool
 }
 
 // ListNodes returns the relays and then the gateways.
@@ -39,6 +42,29 @@ func ListGateways(sites ...api.TopologyNode) []api.TopologyNode {
 		}
 	}
 	return gateways
+}
+
+// CloneNodes returns a copy of relays or sites in which the result of ListProcesses may be modified.
+func CloneNodes(nodes []api.TopologyNode) []api.TopologyNode {
+	nodes = slices.Clone(nodes)
+	for index := range nodes {
+		nodes[index].Gateways = slices.Clone(nodes[index].Gateways)
+	}
+	return nodes
+}
+
+// ListProcesses returns the entries in lists of relays and sites that have an address of their own.
+func ListProcesses(lists ...[]api.TopologyNode) (entries []*api.TopologyNode) {
+	for _, nodes := range lists {
+		for index := range nodes {
+			if node := &nodes[index]; len(node.Gateways) > 0 {
+				entries = append(entries, ListProcesses(node.Gateways)...)
+			} else {
+				entries = append(entries, node)
+			}
+		}
+	}
+	return entries
 }
 
 func (g *Graph) indexSites() {

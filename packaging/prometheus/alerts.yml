@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "Streams with a lost or failed input: {{ $value }}."
 
+      - alert: TreecastStandbyInputLost
+        expr: max(treecast_streams_without_standby) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Streams of whose two inputs only one is on air: {{ $value }}."
+
       - alert: TreecastSenderOverRate
         expr: max(treecast_streams_over_rate) > 0
         for: 15s

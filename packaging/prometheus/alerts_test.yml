@@ -54,6 +54,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Streams with a lost or failed input: 3."}
 
+  - name: one of two inputs stays off air
+    interval: 5s
+    input_series:
+      - {series: 'treecast_streams_without_standby', values: 0x10 2x10}
+    alert_rule_test:
+      - {alertname: TreecastStandbyInputLost, eval_time: 50s, exp_alerts: []}
+      - alertname: TreecastStandbyInputLost
+        eval_time: 75s
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Streams of whose two inputs only one is on air: 2."}
+
   - name: a sender stays over its rate
     interval: 5s
     input_series:

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +15,6 @@ import (
 type siteEndpoint struct {
 	endpoint.Placement
 	site string
-	url  string
 }
 
 func (e siteEndpoint) describe() string {
@@ -26,47 +24,38 @@ func (e siteEndpoint) describe() string {
 	return "output " + e.String() + " of " + e.site
 }
 
-func (e siteEndpoint) isPartOf(spec api.StreamSpec) bool {
-	if e.Direction == endpoint.Input {
-		return e.url == spec.Input
-	}
-	return slices.Contains(spec.Outputs[e.site], e.url)
-}
-
-// placeEndpoints skips the empty URL of a native input.
-func placeEndpoints(graph *topology.Graph, site string, direction endpoint.Direction, urls ...string) (placed []siteEndpoint) {
-	var gateway endpoint.NodeAddress
-	if node, found := graph.FindNode(site); found {
-		gateway = endpoint.ParseNodeAddress(graph.Node(node).Address)
-	}
+func placeEndpoints(graph *topology.Graph, urls []state.PlacedURL) (placed []siteEndpoint) {
 	for _, url := range urls {
-		if parsed, err := endpoint.Parse(url, direction); err == nil {
-			placed = append(placed, siteEndpoint{endpoint.Placement{Endpoint: parsed, Gateway: gateway}, site, url})
+		if parsed, err := endpoint.Parse(url.URL, url.Direction); err == nil {
+			gateway := graph.Node(url.Gateway)
+			placed = append(placed, siteEndpoint{endpoint.Placement{Endpoint: parsed, Gateway: endpoint.ParseNodeAddress(gateway.Address)}, gateway.ID})
 		}
 	}
 	return placed
 }
 
 func listInputs(graph *topology.Graph, spec api.StreamSpec) []siteEndpoint {
-	return placeEndpoints(graph, spec.Source, endpoint.Input, spec.Input)
+	return placeEndpoints(graph, state.ListInputURLs(graph, spec))
 }
 
-func listOutputs(graph *topology.Graph, spec api.StreamSpec) (outputs []siteEndpoint) {
-	for _, site := range slices.Sorted(maps.Keys(spec.Outputs)) {
-		outputs = append(outputs, placeEndpoints(graph, site, endpoint.Output, spec.Outputs[site]...)...)
+func listOutputs(graph *topology.Graph, spec api.StreamSpec) []siteEndpoint {
+	return placeEndpoints(graph, state.ListOutputURLs(graph, spec))
+}
+
+func subtractURLs(urls, removed []state.PlacedURL) []state.PlacedURL {
+	isRemoved := make(map[state.PlacedURL]bool, len(removed))
+	for _, url := range removed {
+		isRemoved[url] = true
 	}
-	return outputs
-}
-
-func listEndpoints(graph *topology.Graph, spec api.StreamSpec) []siteEndpoint {
-	return append(listInputs(graph, spec), listOutputs(graph, spec)...)
+	return slices.DeleteFunc(urls, func(url state.PlacedURL) bool { return isRemoved[url] })
 }
 
 // checkAddedEndpoints checks the URLs that the valid spec has and previous has not.
 // The other URLs are on air, and must not block a change of their stream.
 func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) error {
-	added := slices.DeleteFunc(listEndpoints(in.State.Graph(), spec), func(placed siteEndpoint) bool {
-		return placed.isPartOf(previous) || placed.Scheme == endpoint.SchemeProbe && in.Options.AllowProbes
+	graph := in.State.Graph()
+	added := slices.DeleteFunc(placeEndpoints(graph, subtractURLs(state.ListURLs(graph, spec), state.ListURLs(graph, previous))), func(placed siteEndpoint) bool {
+		return placed.Scheme == endpoint.SchemeProbe && in.Options.AllowProbes
 	})
 	if len(added) == 0 {
 		return nil
@@ -102,7 +91,7 @@ func checkMovedNodes(current *state.State, next *topology.Graph) error {
 		return nil
 	}
 	for _, stream := range current.ListStreams() {
-		for _, placed := range listEndpoints(next, stream.Spec) {
+		for _, placed := range placeEndpoints(next, state.ListURLs(next, stream.Spec)) {
 			if nodeID := moved.findOccupied(placed); nodeID != "" {
 				return api.NewProblem(api.ProblemAddressInUse, "the address of node %s is in use by stream %s: %s", nodeID, stream.ID, placed.describe())
 			}
@@ -167,7 +156,9 @@ func (s loopSearch) findLoop(spec api.StreamSpec) []string {
 	ports = subtractIDs(ports, nil)
 	for _, other := range s.current.ListStreams() {
 		// The test of the text saves parsing the input of nearly every stream.
-		if !slices.ContainsFunc(ports, func(port string) bool { return strings.Contains(other.Spec.Input, port) }) || s.isVisited[other.ID] {
+		if !slices.ContainsFunc(ports, func(port string) bool {
+			return strings.Contains(other.Spec.Input, port) || strings.Contains(other.Spec.BackupInput, port)
+		}) || s.isVisited[other.ID] {
 			continue
 		}
 		if output, found := findFeedingOutput(outputs, listInputs(s.current.Graph(), other.Spec)); found {

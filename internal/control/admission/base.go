@@ -31,14 +31,14 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 	seed := fnv.New64a()
 	_, _ = seed.Write([]byte(stream.ID))
 	request := planner.Request{
-		Receivers:  make([]topology.NodeIndex, len(stream.Spec.Receivers)),
 		PayloadBps: topology.ConvertMbpsToBps(stream.Spec.RateMbps), MTU: stream.MTU, Seed: seed.Sum64(),
 		Hitless: stream.Spec.Protection == api.ProtectionHitless, AllowExposed: stream.Spec.AllowExposed,
 		MaxLatency: stream.GetLatencyBudget(),
 	}
-	request.Source, _ = graph.FindNode(stream.Spec.Source)
-	for offset, id := range stream.Spec.Receivers {
-		request.Receivers[offset], _ = graph.FindNode(id)
+	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
+	request.Source, request.HasBackupSource = source, backup != topology.NoNode && backup != source
+	for _, id := range stream.Spec.Receivers {
+		request.Receivers = append(request.Receivers, graph.FindGateways(id)...)
 	}
 	if stream.Spec.MaxDelayMs != nil {
 		request.MaxDelay = state.ConvertMsToDuration(*stream.Spec.MaxDelayMs)

@@ -42,7 +42,7 @@ func listDeliveries(graph *topology.Graph, stream *state.Stream) []delivery {
 }
 
 func listGateways(graph *topology.Graph, p *plan.Plan) []topology.NodeIndex {
-	return append(p.ListReceivers(graph), p.Source)
+	return append(p.ListReceivers(graph), p.ListOrigins(graph)...)
 }
 
 // listRemovedReceivers returns the sites that only the older generations of stream deliver to.

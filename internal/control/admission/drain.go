@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Drain marks a relay, a link or a risk group as drained. The Reconciler then moves its streams.
+// Drain marks a node, a link or a risk group as drained. The Reconciler then moves its streams.
 type Drain state.Drain
 
 func (r Drain) decide(in Input) (Decision, error) {
@@ -44,8 +44,8 @@ func (r Undrain) decide(in Input) (Decision, error) {
 
 func findDrainTarget(current *state.State, id string) (topology.FailureIndex, error) {
 	failure, err := findFailure(current, id)
-	if err == nil && current.Graph().IsGatewayFailure(failure) {
-		return topology.NoFailure, newInvalidProblem("%s is a site, must be a relay, a link or a risk group", id)
+	if err == nil && current.Graph().IsOnlyGateway(failure) {
+		return topology.NoFailure, newInvalidProblem("%s is a site's only gateway, must be a relay, a gateway of a pair, a link or a risk group", id)
 	}
 	return failure, err
 }
@@ -59,8 +59,9 @@ func findFailure(current *state.State, id string) (topology.FailureIndex, error)
 	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no node, link or risk group %.140q", id)
 }
 
-// DescribeDrain returns the progress of the drain of target. It does not plan.
-func DescribeDrain(current *state.State, target string) (api.Drain, error) {
+// DescribeDrain returns the progress of the drain of target. It does not plan. Without
+// health, it assumes that a gateway has handed over its leases.
+func DescribeDrain(current *state.State, health *Health, target string) (api.Drain, error) {
 	failure, err := findDrainTarget(current, target)
 	if err != nil {
 		return api.Drain{}, err
@@ -69,6 +70,10 @@ func DescribeDrain(current *state.State, target string) (api.Drain, error) {
 	target = graph.FailureID(failure)
 	drain, isDrained := current.FindDrain(target)
 	document := api.Drain{Target: target, Drained: isDrained, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
+	if gateway, _ := graph.FailedNode(failure); graph.IsGatewayFailure(failure) {
+		describeGatewayDrain(current, health, gateway, &document)
+		return document, nil
+	}
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
 	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
 	for _, stream := range current.ListStreams() {
@@ -101,7 +106,7 @@ func DescribeDrain(current *state.State, target string) (api.Drain, error) {
 // PreviewDrain plans every move of a drain on a copy of the state and returns
 // the outcome. SafeToPowerOff tells whether the drain would end that way.
 func PreviewDrain(in Input, request Drain) (api.Drain, error) {
-	before, err := DescribeDrain(in.State, request.Target)
+	before, err := DescribeDrain(in.State, in.Health, request.Target)
 	if err != nil {
 		return api.Drain{}, err
 	}
@@ -116,7 +121,7 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 			return api.Drain{}, err
 		}
 	}
-	preview, err := DescribeDrain(driver.State(), request.Target)
+	preview, err := DescribeDrain(driver.State(), nil, request.Target)
 	preview.Drained = before.Drained
 	preview.MovingStreams = append([]string{}, subtractIDs(affected, preview.BlockedStreams)...)
 	return preview, err

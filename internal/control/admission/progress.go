@@ -66,8 +66,10 @@ func (h *Health) isLagging(node topology.NodeIndex, position nodeapi.Position) b
 func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex {
 	var pending []topology.NodeIndex
 	base, targets := stream.Base().Plan, stream.ListTargets()
-	if h.isLagging(base.Source, stream.EndpointsChangedAt) {
-		pending = append(pending, base.Source)
+	for _, origin := range base.ListOrigins(h.graph) {
+		if h.isLagging(origin, stream.EndpointsChangedAt) {
+			pending = append(pending, origin)
+		}
 	}
 	for _, receiver := range base.ListReceivers(h.graph) {
 		if h.isLagging(receiver, stream.EndpointsChangedAt) || !h.canSwitchReceiver(stream, targets, receiver) {
@@ -86,7 +88,7 @@ func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex 
 // canSwitchReceiver reports whether receiver loses nothing if only targets remain (I4):
 // a marker has crossed each of them that can reach it, and it depends on no other generation.
 func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generation, receiver topology.NodeIndex) bool {
-	if h.outage.ContainsNode(receiver) || h.outage.ContainsNode(stream.Base().Plan.Source) {
+	if liveOrigins := slices.DeleteFunc(stream.Base().Plan.ListOrigins(h.graph), h.outage.ContainsNode); len(liveOrigins) == 0 || h.outage.ContainsNode(receiver) {
 		return true
 	}
 	report, _ := h.GetReport(receiver)

@@ -44,6 +44,9 @@ func validateName(field, name string) error {
 func normalizeSpec(spec api.StreamSpec) api.StreamSpec {
 	spec.Mode = cmp.Or(spec.Mode, api.ModeReliable)
 	spec.Protection = cmp.Or(spec.Protection, api.ProtectionShared)
+	if spec.BackupSource != "" {
+		spec.SourceMode = cmp.Or(spec.SourceMode, api.SourceModeSwitch)
+	}
 	spec.BurstMs = cmp.Or(spec.BurstMs, new(float64(DefaultBurstMs)))
 	spec.Outputs, spec.Labels = maps.Clone(spec.Outputs), maps.Clone(spec.Labels)
 	maps.DeleteFunc(spec.Outputs, func(_ string, urls api.URLList) bool { return len(urls) == 0 })
@@ -81,7 +84,8 @@ func validateSpec(current *state.State, spec api.StreamSpec) error {
 		validateRange("burst_ms", spec.BurstMs, 0, MaxBurstMs),
 		validateRange("max_delay_ms", spec.MaxDelayMs, minDelayMs, MaxDelayMs),
 		validateLatency(spec),
-		validateURLs(spec),
+		validateURLs(current.Graph(), spec),
+		validateBackupSource(current, spec),
 		validateLabels(spec.Labels),
 	)
 }
@@ -100,17 +104,25 @@ func validateChoice[T ~string](field string, value, first, second T) error {
 	return nil
 }
 
-// ValidateSite returns a problem unless id, the value of field, is a site.
+// ValidateSite returns a problem unless id, the value of field, is a site or a gateway.
 func ValidateSite(current *state.State, field, id string) error {
-	switch node, found := current.Graph().FindNode(id); {
+	switch _, found := current.Graph().FindNode(id); {
 	case id == "":
 		return newInvalidProblem("%s is empty, must be the id of a site", field)
+	case current.Graph().FindGateways(id) != nil:
+		return nil
 	case !found:
 		return newInvalidProblem("%s %.80q is not in the topology; the nearest site is %q", field, id, findNearestSite(current.Graph(), id))
-	case current.Graph().IsRelay(node):
-		return newInvalidProblem("%s %q is a relay, must be a site; the nearest site is %q", field, id, findNearestSite(current.Graph(), id))
 	}
-	return nil
+	return newInvalidProblem("%s %q is a relay, must be a site; the nearest site is %q", field, id, findNearestSite(current.Graph(), id))
+}
+
+// findSiteID returns the id of the site of a gateway, and any other id unchanged.
+func findSiteID(graph *topology.Graph, id string) string {
+	if gateways := graph.FindGateways(id); gateways != nil {
+		return graph.Site(graph.NodeSite(gateways[0])).ID
+	}
+	return id
 }
 
 func findNearestSite(graph *topology.Graph, id string) string {
@@ -148,7 +160,10 @@ func validateReceivers(current *state.State, spec api.StreamSpec) error {
 		if err := ValidateSite(current, "receivers:", id); err != nil {
 			return err
 		}
-		if id == spec.Source {
+		if siteID := findSiteID(current.Graph(), id); siteID != id {
+			return newInvalidProblem("receivers: %q is a gateway, must be its site %q", id, siteID)
+		}
+		if id == findSiteID(current.Graph(), spec.Source) {
 			return newInvalidProblem("receivers: %q is also the source", id)
 		}
 		if isListed[id] {
@@ -160,19 +175,22 @@ func validateReceivers(current *state.State, spec api.StreamSpec) error {
 }
 
 func validateNotRevoked(current *state.State, sites ...string) error {
-	if offset := slices.IndexFunc(sites, current.IsRevoked); offset >= 0 {
+	isRevoked := func(id string) bool {
+		return !slices.ContainsFunc(current.Graph().FindGateways(id), func(gateway topology.NodeIndex) bool { return !current.IsRevoked(current.Graph().NodeID(gateway)) })
+	}
+	if offset := slices.IndexFunc(sites, isRevoked); offset >= 0 {
 		return newInvalidProblem("site %q is revoked", sites[offset])
 	}
 	return nil
 }
 
-func validateURLs(spec api.StreamSpec) error {
+func validateURLs(graph *topology.Graph, spec api.StreamSpec) error {
 	if _, err := endpoint.ParseInput(spec.Input); err != nil {
 		return newInvalidProblem("input: %v", err)
 	}
 	receivers := slices.Sorted(slices.Values(spec.Receivers))
 	for _, site := range slices.Sorted(maps.Keys(spec.Outputs)) {
-		if _, isReceiver := slices.BinarySearch(receivers, site); !isReceiver {
+		if _, isReceiver := slices.BinarySearch(receivers, findSiteID(graph, site)); !isReceiver {
 			return newInvalidProblem("outputs names %.80q, which is not a receiver", site)
 		}
 		if err := validateOutputs(site, spec.Outputs[site]); err != nil {

@@ -52,7 +52,8 @@ func checkNewStream(current *state.State, id string, spec api.StreamSpec) error 
 	if len(current.ListStreams()) >= MaxStreamCount {
 		return api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d streams", MaxStreamCount)
 	}
-	if err := validateNotRevoked(current, append([]string{spec.Source}, spec.Receivers...)...); err != nil {
+	source, _ := current.Graph().ResolveSources(spec.Source, spec.BackupSource)
+	if err := validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...); err != nil {
 		return err
 	}
 	return checkListeners(current, id, spec)

@@ -74,13 +74,11 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 func (r ApplyTopology) completeTopology(current *topology.Graph) api.Topology {
 	next := api.Topology{
 		Managers: current.Topology().Managers, Links: r.Topology.Links,
-		Relays: slices.Clone(r.Topology.Relays), Sites: slices.Clone(r.Topology.Sites),
+		Relays: topology.CloneNodes(r.Topology.Relays), Sites: topology.CloneNodes(r.Topology.Sites),
 	}
-	for _, nodes := range [][]api.TopologyNode{next.Relays, next.Sites} {
-		for offset, node := range nodes {
-			if existing, found := current.FindNode(node.ID); found && node.Address == "" {
-				nodes[offset].Address = current.Node(existing).Address
-			}
+	for _, node := range topology.ListProcesses(next.Relays, next.Sites) {
+		if existing, found := current.FindNode(node.ID); found && node.Address == "" {
+			node.Address = current.Node(existing).Address
 		}
 	}
 	return next

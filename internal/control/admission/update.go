@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // maxGenerationCount bounds the generations that unfinished changes accumulate on one stream.
@@ -34,8 +35,12 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if err := in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec); err != nil {
 		return Decision{}, err
 	}
+	selection, err := selectInput(stream, r.Patch.SelectInput)
+	if err != nil {
+		return Decision{}, err
+	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
-	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec))
+	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
 	if len(changes) == 0 {
 		return Decision{}, nil
 	}
@@ -44,6 +49,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	}
 	if stream.Spec.Input != previous.Spec.Input {
 		stream.InputRevision++
+	}
+	if hasOtherBackupInput(previous.Spec, stream.Spec) {
+		stream.BackupInputRevision++
 	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Definition: &stream.Definition}
 	if len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget() {
@@ -91,7 +99,12 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 	if r.Patch.AutomaticLatency && r.Patch.LatencyMs != nil {
 		return spec, newInvalidProblem("latency_ms and automatic_latency exclude each other")
 	}
-	patched := normalizeSpec(applyPatch(spec, r.Patch))
+	graph := current.Graph()
+	patched := normalizeSpec(applyPatch(graph, applySourcePatch(spec, r.Patch), r.Patch))
+	source, _ := graph.ResolveSources(spec.Source, spec.BackupSource)
+	if moved, _ := graph.ResolveSources(patched.Source, patched.BackupSource); moved != source {
+		patched.Source = graph.NodeID(source) // another backup source must not move the input
+	}
 	if err := cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
 		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
 		return spec, err
@@ -100,7 +113,7 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 }
 
 // applyPatch merges outputs by site and labels by key. An empty list or a nil value removes that entry.
-func applyPatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
+func applyPatch(graph *topology.Graph, spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
 	spec.Receivers = subtractIDs(slices.Concat(spec.Receivers, patch.AddReceivers), patch.RemoveReceivers)
 	spec.RateMbps = *cmp.Or(patch.RateMbps, &spec.RateMbps)
 	spec.Input = *cmp.Or(patch.Input, &spec.Input)
@@ -118,6 +131,11 @@ func applyPatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
 	maps.Copy(outputs, spec.Outputs)
 	for _, site := range patch.RemoveReceivers {
 		delete(outputs, site)
+		if index, found := graph.FindSite(site); found {
+			for _, gateway := range graph.Gateways(index) {
+				delete(outputs, graph.NodeID(gateway))
+			}
+		}
 	}
 	maps.Copy(outputs, patch.Outputs)
 	maps.Copy(labels, spec.Labels)
@@ -141,6 +159,9 @@ func describePlanChanges(before, after api.StreamSpec) []string {
 	if removed := subtractIDs(before.Receivers, after.Receivers); len(removed) > 0 {
 		changes = append(changes, "removed "+formatIDs(removed))
 	}
+	if before.BackupSource != after.BackupSource {
+		changes = append(changes, fmt.Sprintf("changed the backup source to %q", after.BackupSource))
+	}
 	if before.RateMbps != after.RateMbps {
 		changes = append(changes, fmt.Sprintf("changed the rate from %v to %v Mbit/s", before.RateMbps, after.RateMbps))
 	}
@@ -153,10 +174,17 @@ func describePlanChanges(before, after api.StreamSpec) []string {
 	return changes
 }
 
+func hasOtherBackupInput(before, after api.StreamSpec) bool {
+	return before.BackupInput != after.BackupInput || before.SourceMode != after.SourceMode
+}
+
 func describeOtherChanges(before, after api.StreamSpec) []string {
 	var changes []string
 	if before.Input != after.Input {
 		changes = append(changes, "changed the input")
+	}
+	if hasOtherBackupInput(before, after) {
+		changes = append(changes, "changed the backup input")
 	}
 	if !maps.EqualFunc(before.Outputs, after.Outputs, slices.Equal) {
 		changes = append(changes, "changed the outputs")

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -36,10 +35,23 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	return prediction, nil
 }
 
-// containsEndpoint reports whether failure contains a gateway that sends or receives stream.
+// containsEndpoint reports whether failure contains a gateway of stream whose partner cannot do its work: every
+// source, every gateway of a receiver, or the only one of a pair that has outputs of its own.
 func containsEndpoint(graph *topology.Graph, failure topology.FailureIndex, stream *state.Stream) bool {
-	return slices.ContainsFunc(graph.Elements(failure), func(element topology.FailureIndex) bool {
-		return graph.IsGatewayFailure(element) && coverage.UsesFailure(graph, stream.Base().Plan, element)
+	base := stream.Base().Plan
+	hasOwnOutputs := func(gateway topology.NodeIndex) bool {
+		id := graph.NodeID(gateway)
+		return len(stream.Spec.Outputs[id]) > 0 && findSiteID(graph, id) != id
+	}
+	return base.GetRoot(graph).IsFatal(graph, failure) || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+		if !graph.ContainsNode(failure, receiver) {
+			return false
+		}
+		partner, _ := graph.FindPartner(receiver)
+		if _, hasPartner := base.FindNode(partner); !hasPartner || graph.ContainsNode(failure, partner) {
+			return true
+		}
+		return hasOwnOutputs(receiver) && !hasOwnOutputs(partner)
 	})
 }
 

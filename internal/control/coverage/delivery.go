@@ -27,7 +27,7 @@ func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.No
 			continue
 		}
 		// Only a failure on the path in use can cut the receiver off.
-		for _, failure := range current.listPathFailures(plans[0].Source) {
+		for _, failure := range current.listPathFailures(plans[0].GetRoot(o.graph)) {
 			next.nextFailure = failure
 			if !isExposed[failure] && !o.graph.ContainsNode(failure, receiver) && !next.traceAnyFeed(plans, receiver) {
 				isExposed[failure] = true
@@ -45,6 +45,8 @@ type tracer struct {
 	outage        *Outage
 	nextFailure   topology.FailureIndex
 	uncoveredArcs []topology.ArcIndex
+	// unfed is a gateway of the sending pair that does not get the stream from its partner, or topology.NoNode.
+	unfed topology.NodeIndex
 	// path holds the arcs of the last successful trace, from the receiver to the source.
 	path []topology.ArcIndex
 }
@@ -53,7 +55,29 @@ func (t *tracer) traceAnyFeed(plans []*plan.Plan, receiver topology.NodeIndex) b
 	return slices.ContainsFunc(plans, func(p *plan.Plan) bool { return t.traceFeed(p, receiver) })
 }
 
+// traceFeed requires a path from each gateway that may be originating the stream.
 func (t *tracer) traceFeed(p *plan.Plan, receiver topology.NodeIndex) bool {
+	graph := t.outage.graph
+	pairArc, isPaired := p.FindSourcePairArc(graph)
+	if t.unfed = topology.NoNode; !isPaired || !t.isBlocked(pairArc) {
+		return t.traceTrees(p, receiver)
+	}
+	origins := slices.DeleteFunc(p.ListOrigins(graph), func(origin topology.NodeIndex) bool {
+		return t.outage.ContainsNode(origin) || graph.ContainsNode(t.nextFailure, origin)
+	})
+	for _, origin := range origins {
+		if t.unfed, _ = graph.FindPartner(origin); !t.traceTrees(p, receiver) {
+			return false
+		}
+	}
+	return len(origins) > 0
+}
+
+func (t *tracer) isBlocked(arc topology.ArcIndex) bool {
+	return t.outage.BlocksArc(arc) || slices.Contains(t.outage.graph.UpstreamFailures(arc), t.nextFailure)
+}
+
+func (t *tracer) traceTrees(p *plan.Plan, receiver topology.NodeIndex) bool {
 	if p.Hitless && t.traceUpstreams(p, receiver, len(p.Nodes)) {
 		return true
 	}
@@ -65,10 +89,10 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 	t.path = t.path[:0]
 	// Under several failures, detours can lead back into each other's subtrees.
 	detouredNodes := make([]topology.NodeIndex, 0, 8)
-	for index != p.Source {
+	for !p.IsAtSource(t.outage.graph, index) {
 		node, _ := p.FindNode(index)
 		if backupHops == 0 {
-			if t.crossArc(p, node.PrimaryArc, nil) {
+			if t.crossArc(node.PrimaryArc, nil) {
 				index = t.outage.graph.Arc(node.PrimaryArc).From
 				continue
 			}
@@ -77,7 +101,7 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 			}
 			detouredNodes, backupHops = append(detouredNodes, index), int(node.DetourHops)
 		}
-		if !t.crossArc(p, node.BackupArc, t.uncoveredArcs) {
+		if !t.crossArc(node.BackupArc, t.uncoveredArcs) {
 			return false
 		}
 		index, backupHops = t.outage.graph.Arc(node.BackupArc).From, backupHops-1
@@ -86,8 +110,8 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 }
 
 // crossArc appends arc to the path, if it exists and is usable.
-func (t *tracer) crossArc(p *plan.Plan, arc topology.ArcIndex, excludedArcs []topology.ArcIndex) bool {
-	if arc == topology.NoArc || t.outage.BlocksArc(arc) || slices.Contains(plan.ListTriggers(t.outage.graph, p.Source, arc), t.nextFailure) {
+func (t *tracer) crossArc(arc topology.ArcIndex, excludedArcs []topology.ArcIndex) bool {
+	if arc == topology.NoArc || t.isBlocked(arc) || t.outage.graph.Arc(arc).From == t.unfed {
 		return false
 	}
 	if _, isExcluded := slices.BinarySearch(excludedArcs, arc); isExcluded {
@@ -97,10 +121,10 @@ func (t *tracer) crossArc(p *plan.Plan, arc topology.ArcIndex, excludedArcs []to
 	return true
 }
 
-func (t *tracer) listPathFailures(source topology.NodeIndex) []topology.FailureIndex {
+func (t *tracer) listPathFailures(root plan.Root) []topology.FailureIndex {
 	failures := make([]topology.FailureIndex, 0, 2*len(t.path))
 	for _, arc := range t.path {
-		failures = append(failures, plan.ListTriggers(t.outage.graph, source, arc)...)
+		failures = append(failures, root.ListTriggers(t.outage.graph, arc)...)
 	}
 	return failures
 }

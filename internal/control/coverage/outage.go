@@ -36,7 +36,7 @@ func NewOutage(graph *topology.Graph, ids ...string) *Outage {
 	for _, element := range elements {
 		o.isDown[element] = true
 	}
-	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsGatewayFailure)
+	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsOnlyGateway)
 	o.causes = o.mergeRiskGroups(elements)
 	return o
 }
@@ -82,7 +82,7 @@ func (o *Outage) Union(other *Outage) *Outage {
 // IDs returns the sorted ids that the outage was built from. Callers must not modify it.
 func (o *Outage) IDs() []string { return o.ids }
 
-// Failures returns the relays and links, also those of a risk group, in order of index. Callers must not modify it.
+// Failures returns the relays, links and gateways of pairs, also those of a risk group, in order of index. Callers must not modify it.
 func (o *Outage) Failures() []topology.FailureIndex { return o.failures }
 
 // IsEmpty reports whether everything is in service.
@@ -110,11 +110,11 @@ func (o *Outage) Intersects(p *plan.Plan) bool {
 }
 
 // MarkReachable returns, by node index, whether a path from source avoids the
-// outage's relays and links. A site that is down counts as reachable.
+// outage's Failures. A site's only gateway always counts as reachable.
 func (o *Outage) MarkReachable(source topology.NodeIndex) []bool {
 	return o.graph.MarkReachable(source, func(arc topology.ArcIndex) bool {
 		head := o.graph.Arc(arc).To
-		return !o.ContainsLink(arc.Link()) && (!o.graph.IsRelay(head) || !o.ContainsNode(head))
+		return !o.ContainsLink(arc.Link()) && (o.graph.IsOnlyGateway(o.graph.NodeFailure(head)) || !o.ContainsNode(head))
 	})
 }
 

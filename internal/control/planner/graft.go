@@ -15,6 +15,9 @@ func (ed *editor) editPlan(s, scratch *solution, previous *plan.Plan) {
 	for v := range ed.vertexCount() {
 		node, _ := previous.FindNode(ed.nodes[v])
 		primary, backup := ed.findArcEdge(node.PrimaryArc, v), ed.findArcEdge(node.BackupArc, v)
+		if second, found := previous.FindNode(ed.findSecondGateway(v)); found {
+			primary, backup = max(primary, ed.findArcEdge(second.PrimaryArc, v)), max(backup, ed.findArcEdge(second.BackupArc, v))
+		}
 		if ed.isRelay(v) || (primary != noEdge && backup != noEdge) {
 			s.primary.parents[v], s.backup.parents[v] = primary, backup
 		}

@@ -39,11 +39,14 @@ type network struct {
 	graph  *topology.Graph
 	source vertex
 	nodes  []topology.NodeIndex // by vertex
-	edges  []edge
+	// pairArcs holds, for a vertex that is a pair, the arc from its node to the partner, and otherwise topology.NoArc.
+	pairArcs   []topology.ArcIndex
+	sourceRoot plan.Root
+	edges      []edge
 	// incoming and outgoing are indexed by vertex. outgoing omits the edges to receivers.
 	incoming, outgoing [][]edgeIndex
 	isAvoided          []bool // by topology.FailureIndex
-	// triggers holds the plan.ListTriggers of each edge.
+	// triggers holds the plan.Root.ListTriggers of each edge.
 	triggers [][]topology.FailureIndex
 	blockTree
 	riskTable
@@ -55,37 +58,40 @@ func (n *network) resetNetwork(graph *topology.Graph, request Request) {
 	for relay := range n.source {
 		n.nodes = append(n.nodes, topology.NodeIndex(relay))
 	}
-	n.nodes = append(append(n.nodes, request.Source), request.Receivers...)
 	n.isAvoided = resetSlice(n.isAvoided, graph.FailureCount(), false)
 	for _, failure := range request.Avoid {
 		for _, element := range graph.Elements(failure) {
 			n.isAvoided[element] = true
 		}
 	}
+	n.addGatewayVertices(request)
 
 	n.edges, n.triggers = n.edges[:0], n.triggers[:0]
 	n.incoming = resetLists(n.incoming, len(n.nodes))
 	n.outgoing = resetLists(n.outgoing, len(n.nodes))
 	for relay := range n.source {
-		n.addIncomingEdges(relay, request.MTU)
+		n.addIncomingEdges(relay, n.nodes[relay], &request)
 	}
 	n.findBlocks()
 	for receiver := n.source + 1; receiver < n.vertexCount(); receiver++ {
-		n.addIncomingEdges(receiver, request.MTU)
+		n.addIncomingEdges(receiver, n.nodes[receiver], &request)
+		if second := n.findSecondGateway(receiver); second != topology.NoNode {
+			n.addIncomingEdges(receiver, second, &request)
+		}
 		n.findReceiverDominator(receiver)
 	}
 	n.resetRisks()
 }
 
-func (n *network) addIncomingEdges(to vertex, mtu int) {
-	for _, neighbor := range n.graph.Neighbors(n.nodes[to]) {
+func (n *network) addIncomingEdges(to vertex, node topology.NodeIndex, request *Request) {
+	for _, neighbor := range n.graph.Neighbors(node) {
 		from := min(vertex(neighbor.Node), n.source)
-		if n.nodes[from] != neighbor.Node {
+		if n.nodes[from] != neighbor.Node && n.findSecondGateway(from) != neighbor.Node {
 			continue // a site other than the source is never transit
 		}
 		arcIndex := neighbor.Arc.Reverse()
 		arc := n.graph.Arc(arcIndex)
-		if arc.MTU < mtu || n.isAvoided[n.graph.LinkFailure(arcIndex.Link())] || n.isAvoidedRelay(from) || n.isAvoidedRelay(to) {
+		if arc.MTU < request.MTU || n.isAvoided[n.graph.LinkFailure(arcIndex.Link())] || n.isAvoidedRelay(from) || n.isAvoidedRelay(to) {
 			continue
 		}
 		index := edgeIndex(len(n.edges))
@@ -96,7 +102,8 @@ func (n *network) addIncomingEdges(to vertex, mtu int) {
 		}
 		n.incoming[to] = append(n.incoming[to], index)
 		n.edges = append(n.edges, edge{from: from, to: to, arc: arcIndex, delayMs: convertToMs(arc.Delay)})
-		n.triggers = append(n.triggers, plan.ListTriggers(n.graph, n.nodes[n.source], arcIndex))
+		n.triggers = append(n.triggers, n.sourceRoot.ListTriggers(n.graph, arcIndex))
+		n.includePairLinks(request)
 	}
 }
 

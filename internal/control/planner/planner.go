@@ -34,6 +34,8 @@ type Request struct {
 	Source     topology.NodeIndex
 	Receivers  []topology.NodeIndex
 	PayloadBps int64
+	// HasBackupSource asks for a plan that also works when the partner of Source originates the stream.
+	HasBackupSource bool
 	// MTU excludes the links with a smaller MTU.
 	MTU int
 	// Hitless requires a hitless plan. The plan is also hitless where shared protection cannot work.
@@ -83,11 +85,13 @@ func validateRequest(graph *topology.Graph, request Request) error {
 	switch {
 	case !isSite(request.Source):
 		return fmt.Errorf("source index %d is not a site", request.Source)
+	case request.HasBackupSource && !graph.HasPartner(request.Source):
+		return fmt.Errorf("source index %d has no partner to be the backup source", request.Source)
 	case request.PayloadBps <= 0:
 		return fmt.Errorf("payload rate is %d bit/s, must be positive", request.PayloadBps)
 	}
 	for _, receiver := range request.Receivers {
-		if !isSite(receiver) || receiver == request.Source {
+		if !isSite(receiver) || graph.NodeSite(receiver) == graph.NodeSite(request.Source) {
 			return fmt.Errorf("receiver index %d is not a site other than the source", receiver)
 		}
 	}

@@ -69,6 +69,7 @@ func (ev *evaluator) chargeExposures(s *solution) {
 }
 
 // newExposureRefusal names the groups that s is exposed to, although each of them leaves a path.
+// It returns nil if s is exposed only to gateways.
 func (n *network) newExposureRefusal(s *solution) *Refusal {
 	refusal := &Refusal{Reason: ReasonExposed}
 	for group := range n.graph.RiskGroupCount() {
@@ -77,6 +78,9 @@ func (n *network) newExposureRefusal(s *solution) *Refusal {
 				refusal.Failures, refusal.Receivers = append(refusal.Failures, n.graph.RiskGroupFailure(group)), append(refusal.Receivers, n.nodes[receiver])
 			}
 		}
+	}
+	if len(refusal.Failures) == 0 {
+		return nil
 	}
 	refusal.Message = fmt.Sprintf("no two paths without a common risk were found from source %s to receiver %s: the best share risk group %s; add a link or set allow_exposed",
 		n.graph.NodeID(n.nodes[n.source]), n.graph.NodeID(refusal.Receivers[0]), n.graph.FailureID(refusal.Failures[0]))

@@ -29,7 +29,7 @@ type riskTable struct {
 func (r *riskTable) getEdgeRisks(e edgeIndex) riskSet { return r.edgeRisks.getSet(vertex(e)) }
 
 func (n *network) resetRisks() {
-	n.hasRisks = n.graph.RiskGroupCount() > 0
+	n.hasRisks = countRisks(n.graph) > 0
 	n.edgeRisks.reset(len(n.edges), n.graph)
 	n.fatalRisks.reset(len(n.nodes), n.graph)
 	n.avoidableRisks = n.resetRiskSet(n.avoidableRisks)
@@ -43,7 +43,10 @@ func (n *network) resetRisks() {
 			}
 		}
 	}
-	for group := range n.graph.RiskGroupCount() {
+	if n.graph.HasMultihomedPair() {
+		n.addGatewayRisks()
+	}
+	for group := range countRisks(n.graph) {
 		n.findFatalRisks(group)
 	}
 }
@@ -60,7 +63,7 @@ func (n *network) findFatalRisks(group int) {
 	carriesStream := func(e edgeIndex) bool { return n.isReached[n.edges[e].from] && !n.getEdgeRisks(e).contains(group) }
 	isAvoidable := true
 	for receiver := n.source + 1; receiver < n.vertexCount(); receiver++ {
-		isDown := n.graph.ContainsNode(n.graph.RiskGroupFailure(group), n.nodes[receiver])
+		isDown := group < n.graph.RiskGroupCount() && n.graph.ContainsNode(n.graph.RiskGroupFailure(group), n.nodes[receiver])
 		if isDown || !slices.ContainsFunc(n.incoming[receiver], carriesStream) {
 			n.fatalRisks.getSet(receiver).add(group)
 			isAvoidable = isAvoidable && isDown

@@ -48,7 +48,7 @@ type riskSets struct {
 }
 
 func (s *riskSets) reset(setCount int, graph *topology.Graph) {
-	s.wordCount = (graph.RiskGroupCount() + wordBits - 1) / wordBits
+	s.wordCount = (countRisks(graph) + wordBits - 1) / wordBits
 	s.words = resetSlice(s.words, setCount*s.wordCount, 0)
 }
 

@@ -203,10 +203,13 @@ func (s *solution) listPlanNodes(n *network) []plan.Node {
 		if isOnPrimary && isOnBackup {
 			node.DetourHops = s.detourHops[v]
 		}
-		if isOnPrimary || isOnBackup || v == n.source {
+		if isOnPrimary && n.pairArcs[v] != topology.NoArc {
+			nodes = n.appendPairNodes(nodes, v, node)
+		} else if isOnPrimary || isOnBackup || v == n.source {
 			nodes = append(nodes, node)
 		}
 	}
+	nodes = n.appendSourcePartner(nodes)
 	slices.SortFunc(nodes, func(a, b plan.Node) int { return cmp.Compare(a.Index, b.Index) })
 	return nodes
 }

@@ -123,9 +123,16 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 		return nil, newLatencyRefusal(p.ComputeTiming(s.graph, s.request.PayloadBps), s.request.MaxLatency)
 	}
 	if s.best.isExposed && !s.request.AllowExposed {
-		return nil, s.newExposureRefusal(&s.best)
+		if refusal := s.newExposureRefusal(&s.best); refusal != nil {
+			return nil, refusal
+		}
 	}
-	if !s.best.isFeasible() {
+	if s.hasPairs() && !s.request.AllowExposed {
+		if refusal := s.checkPairExposure(p); refusal != nil {
+			return nil, refusal
+		}
+	}
+	if !s.best.isFeasible() || s.hasPairs() { // no edge has the price of a pair's own link
 		if shortfalls := s.listShortfalls(p); len(shortfalls) > 0 {
 			return nil, newCapacityRefusal(s.graph, p, shortfalls)
 		}
@@ -134,7 +141,10 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 }
 
 func (s *solver) exportPlan() *plan.Plan {
-	return &plan.Plan{Source: s.request.Source, Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed}
+	return &plan.Plan{
+		Source: s.sourceRoot.Source, HasBackupSource: s.sourceRoot.HasBackupSource,
+		Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed,
+	}
 }
 
 func (s *solver) listShortfalls(p *plan.Plan) []ledger.Shortfall {

@@ -186,6 +186,7 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
 	hasNewEndpoints := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal) ||
+		s.BackupInputRevision != previous.BackupInputRevision || s.SelectionRevision != previous.SelectionRevision ||
 		(previous.Number != 0 && (s.LatencyMs() != previous.LatencyMs() || s.Burst() != previous.Burst()))
 	s.IsDeleted = s.IsDeleted || change.MarkDeleted
 	if hasNewEndpoints || change.MarkDeleted {
@@ -225,9 +226,9 @@ func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
 	s.Definition = definition
 	s.Spec.Receivers = slices.Clone(s.Spec.Receivers)
 	for offset, id := range s.Spec.Receivers {
-		if node, found := graph.FindNode(id); found {
-			s.Spec.Receivers[offset] = graph.NodeID(node)
+		if site, found := graph.FindSite(id); found {
+			s.Spec.Receivers[offset] = graph.Site(site).ID
 		}
 	}
-	s.listeners, s.exposure, s.timing = collectListeners(s.Spec), new(exposureCache), new(timingCache)
+	s.listeners, s.exposure, s.timing = collectListeners(graph, s.Spec), new(exposureCache), new(timingCache)
 }

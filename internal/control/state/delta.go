@@ -6,7 +6,9 @@ import (
 )
 
 // CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
-func (s *State) CloneTables() *State { return &State{metadata: s.metadata, streams: s.streams} }
+func (s *State) CloneTables() *State {
+	return &State{metadata: s.metadata, graph: s.graph, streams: s.streams}
+}
 
 // StreamDiff holds the two values of a stream whose table entries differ. One of them is nil for a new or a removed stream.
 type StreamDiff struct{ Before, After *Stream }
@@ -60,7 +62,8 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 // hasOtherLinks reports whether the links or the revocations of some node may differ from those in previous.
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
-		s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings)
+		s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings) ||
+		!slices.Equal(s.listDrainedGateways(), previous.listDrainedGateways())
 }
 
 // diffStreams yields the two values of each stream whose table entries differ.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // listener is an address that a stream binds at one site.
@@ -20,19 +21,11 @@ type listenerSet []listener
 
 func compareListenerSites(a, b listener) int { return strings.Compare(a.site, b.site) }
 
-func collectListeners(spec api.StreamSpec) listenerSet {
+func collectListeners(graph *topology.Graph, spec api.StreamSpec) listenerSet {
 	var listeners listenerSet
-	addListener := func(site, url string, direction endpoint.Direction) {
-		if parsed, err := endpoint.Parse(url, direction); err == nil && parsed.IsListener() {
-			listeners = append(listeners, listener{site: site, endpoint: &parsed})
-		}
-	}
-	if spec.Input != "" {
-		addListener(spec.Source, spec.Input, endpoint.Input)
-	}
-	for site, urls := range spec.Outputs {
-		for _, url := range urls {
-			addListener(site, url, endpoint.Output)
+	for _, placed := range ListURLs(graph, spec) {
+		if parsed, err := endpoint.Parse(placed.URL, placed.Direction); err == nil && parsed.IsListener() {
+			listeners = append(listeners, listener{site: graph.NodeID(placed.Gateway), endpoint: &parsed})
 		}
 	}
 	slices.SortStableFunc(listeners, compareListenerSites)
@@ -42,7 +35,7 @@ func collectListeners(spec api.StreamSpec) listenerSet {
 // CheckListeners returns an error if spec binds one address twice, or one that a stream other than streamID binds.
 // It ignores deleted streams, for which there is ListOutputHolders.
 func (s *State) CheckListeners(streamID string, spec api.StreamSpec) error {
-	return s.checkListenerSet(streamID, collectListeners(spec))
+	return s.checkListenerSet(streamID, collectListeners(s.graph, spec))
 }
 
 func (s *State) checkListenerSet(streamID string, listeners listenerSet) error {
@@ -71,24 +64,19 @@ func (l listenerSet) conflictsWith(candidate listener) bool {
 
 // ListOutputHolders returns the deleted streams that still drain through an address that spec uses at the same site.
 func (s *State) ListOutputHolders(spec api.StreamSpec) []*Stream {
+	used := ListURLs(s.graph, spec)
 	return slices.DeleteFunc(s.ListDeletedStreams(), func(deleted *Stream) bool {
-		for site, urls := range deleted.Spec.Outputs {
-			if slices.ContainsFunc(urls, func(url string) bool { return usesOutputAddress(spec, site, url) }) {
-				return false
-			}
-		}
-		return true
+		return !slices.ContainsFunc(ListOutputURLs(s.graph, deleted.Spec), func(output PlacedURL) bool { return slices.ContainsFunc(used, output.sharesAddress) })
 	})
 }
 
-// usesOutputAddress reports whether spec, at site, binds the address that outputURL binds or sends where it sends.
-func usesOutputAddress(spec api.StreamSpec, site, outputURL string) bool {
-	sharesAddress := func(url string, direction endpoint.Direction) bool {
-		output, outputErr := endpoint.ParseOutput(outputURL)
-		other, otherErr := endpoint.Parse(url, direction)
-		hasSameDestination := !output.IsListener() && output.Port != 0 && output.Port == other.Port && output.Host == other.Host
-		return outputErr == nil && otherErr == nil && (hasSameDestination || output.ConflictsWith(other))
+// sharesAddress reports whether placed, at the same gateway, binds the address that the output u binds or sends where it sends.
+func (u PlacedURL) sharesAddress(placed PlacedURL) bool {
+	if placed.Gateway != u.Gateway {
+		return false
 	}
-	return (site == spec.Source && sharesAddress(spec.Input, endpoint.Input)) ||
-		slices.ContainsFunc(spec.Outputs[site], func(url string) bool { return sharesAddress(url, endpoint.Output) })
+	output, outputErr := endpoint.ParseOutput(u.URL)
+	other, otherErr := endpoint.Parse(placed.URL, placed.Direction)
+	hasSameDestination := !output.IsListener() && output.Port != 0 && output.Port == other.Port && output.Host == other.Host
+	return outputErr == nil && otherErr == nil && (hasSameDestination || output.ConflictsWith(other))
 }

@@ -61,8 +61,8 @@ func (s *State) applyExclusions(command *Command) error {
 	}
 	s.removeDrain(command.Undrain)
 	if drain := command.Drain; drain != nil {
-		if failure, found := s.graph.FindFailure(drain.Target); !found || s.graph.IsGatewayFailure(failure) {
-			return fmt.Errorf("drain target %q is neither a relay nor a link nor a risk group", drain.Target)
+		if failure, found := s.graph.FindFailure(drain.Target); !found || s.graph.IsOnlyGateway(failure) {
+			return fmt.Errorf("drain target %q is neither a relay nor a link nor a risk group nor a gateway of a pair", drain.Target)
 		}
 		s.removeDrain(drain.Target)
 		s.metadata.Drains = append(s.metadata.Drains, *drain)
@@ -145,7 +145,10 @@ func checkArcRange(graph *topology.Graph, arcs []topology.ArcIndex) error {
 func (s *State) indexOutages() {
 	excludedIDs := slices.Clone(s.metadata.RevokedNodes)
 	for _, drain := range s.metadata.Drains {
-		excludedIDs = append(excludedIDs, drain.Target)
+		// A drained gateway stays in its plans. It only hands over its leases.
+		if failure, _ := s.graph.FindFailure(drain.Target); !s.graph.IsGatewayFailure(failure) {
+			excludedIDs = append(excludedIDs, drain.Target)
+		}
 	}
 	s.outage = coverage.NewOutage(s.graph, s.metadata.Down...)
 	s.excluded = coverage.NewOutage(s.graph, excludedIDs...)

@@ -63,8 +63,12 @@ type Definition struct {
 	// MTU and LatencyParts are fixed at admission.
 	MTU          int              `json:"mtu"`
 	LatencyParts api.LatencyParts `json:"latency_parts"`
-	// InputRevision counts the changes of Spec.Input.
-	InputRevision uint64 `json:"input_revision,omitempty"`
+	// InputRevision counts the changes of Spec.Input, and BackupInputRevision those of the backup input and Spec.SourceMode.
+	InputRevision       uint64 `json:"input_revision,omitempty"`
+	BackupInputRevision uint64 `json:"backup_input_revision,omitempty"`
+	// SelectionRevision counts an operator's selections of an input, and SelectsBackup is the latest.
+	SelectionRevision uint64 `json:"selection_revision,omitempty"`
+	SelectsBackup     bool   `json:"selects_backup,omitempty"`
 }
 
 // Burst returns the depth of the source's token bucket.

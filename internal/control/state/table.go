@@ -14,6 +14,7 @@ import (
 func (s *State) BuildTable(nodeID string) nodeapi.Update {
 	node := s.findServedNode(nodeID)
 	update := nodeapi.Update{Position: s.metadata.Applied, Snapshot: true, Links: s.buildLinks(node), Revocations: s.GetRevocations()}
+	update.IsDrained = slices.Contains(s.listDrainedGateways(), nodeID)
 	for _, stream := range s.streams {
 		if s.isInTable(stream, node) {
 			update.Streams = append(update.Streams, s.buildTableEntry(stream, node))
@@ -70,7 +71,7 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 	switch {
 	case stream == nil || node == topology.NoNode:
 		return false
-	case s.graph.IsRelay(node):
+	case s.graph.IsRelay(node) || stream.Base().Plan.IsAtSource(s.graph, node):
 		return slices.ContainsFunc(stream.Generations, includesNode)
 	}
 	return includesNode(stream.Base())
@@ -82,14 +83,14 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
 	}
 	for _, generation := range stream.Generations {
-		if planNode, found := generation.Plan.FindNode(node); found {
+		if planNode, found := generation.Plan.FindForwardingNode(s.graph, node); found {
 			entry.Routes = append(entry.Routes, s.buildRoute(stream, generation, planNode))
 		}
 	}
-	if node == stream.Base().Plan.Source {
-		entry.Input = &nodeapi.Input{URL: stream.Spec.Input, Revision: stream.InputRevision}
+	if stream.Base().Plan.IsAtSource(s.graph, node) {
+		s.addInputs(&entry, stream, node)
 	} else if !s.graph.IsRelay(node) {
-		entry.Output = s.buildOutput(stream, node)
+		s.addOutput(&entry, stream, node)
 	}
 	return entry
 }
@@ -108,7 +109,7 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 		route.BackupParent = s.graph.LinkKey(node.BackupArc.Reverse())
 	}
 	for _, neighbor := range s.graph.Neighbors(node.Index) {
-		child, _ := generation.Plan.FindNode(neighbor.Node)
+		child, _ := generation.Plan.FindForwardingNode(s.graph, neighbor.Node)
 		linkKey := s.graph.LinkKey(neighbor.Arc)
 		if child.PrimaryArc == neighbor.Arc {
 			route.PrimaryChildren = append(route.PrimaryChildren, linkKey)
@@ -122,16 +123,14 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 	return route
 }
 
-func (s *State) buildOutput(stream *Stream, receiver topology.NodeIndex) *nodeapi.Output {
-	output := &nodeapi.Output{
-		Mode: stream.Spec.Mode, URLs: stream.Spec.Outputs[s.graph.NodeID(receiver)],
-		PathDelay: s.computePathDelay(stream.Base().Plan, receiver),
-	}
+func (s *State) addOutput(entry *nodeapi.Stream, stream *Stream, receiver topology.NodeIndex) {
+	output := &nodeapi.Output{Mode: stream.Spec.Mode, PathDelay: s.computePathDelay(stream.Base().Plan, receiver)}
+	entry.Output = output
+	s.addOutputURLs(entry, stream, receiver)
 	// The automatic latency is for decoders, so a site without URLs releases at once.
-	if stream.Spec.LatencyMs != nil || len(output.URLs) > 0 {
+	if stream.Spec.LatencyMs != nil || len(output.URLs)+len(output.SiteURLs) > 0 {
 		output.Latency = ConvertMsToDuration(stream.LatencyMs())
 	}
-	return output
 }
 
 func (s *State) computePathDelay(p *plan.Plan, receiver topology.NodeIndex) time.Duration {

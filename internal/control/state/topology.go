@@ -62,7 +62,10 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 		}
 		stream.Generations[offset].Plan = reindexed
 	}
-	stream.UncoveredArcs = nil
+	if err := checkGatewayNames(from, to, s.Spec); err != nil {
+		return nil, err
+	}
+	stream.listeners, stream.UncoveredArcs = collectListeners(to, s.Spec), nil
 	for _, previous := range s.UncoveredArcs {
 		if arc, found := to.TranslateArc(from, previous); found {
 			stream.UncoveredArcs = append(stream.UncoveredArcs, arc)

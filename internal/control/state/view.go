@@ -12,7 +12,7 @@ import (
 // DescribeStream returns the API document of stream, without passphrases and measurements.
 func (s *State) DescribeStream(stream *Stream) api.Stream {
 	document := s.SummarizeStream(stream)
-	document.Plan = stream.Newest().Plan.ToAPI(s.graph)
+	document.Plan, document.Gateways = stream.Newest().Plan.ToAPI(s.graph), s.listReceivingPairs(stream)
 	if stream.Spec.MaxLatencyMs != nil {
 		document.CoveredBurstMs = new(stream.computeCoveredBurstMs(s.graph))
 	}
@@ -54,7 +54,7 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 }
 
 func redactSpec(spec api.StreamSpec) api.StreamSpec {
-	spec.Input = endpoint.Redact(spec.Input)
+	spec.Input, spec.BackupInput = endpoint.Redact(spec.Input), endpoint.Redact(spec.BackupInput)
 	if len(spec.Outputs) == 0 {
 		return spec
 	}

@@ -25,6 +25,12 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 		return
 	}
 	route.forwardMarker(now, marker.Serial)
+	for _, rooted := range s.routes {
+		// A generation can start at a source gateway whose partner now originates the stream.
+		if rooted.primary.upstream == nil && rooted.backup.upstream == nil && marker.Serial > rooted.markerSerial {
+			rooted.forwardMarker(now, marker.Serial)
+		}
+	}
 	if s.output != nil && !route.isConfirmed {
 		route.isConfirmed = true
 		s.engine.emitEvent(Event{Time: now, Kind: GenerationConfirmed, Peer: peer.id, Stream: s.number})

@@ -110,10 +110,10 @@ func (r *receiver) releaseHeld(now monotime.Time) {
 	r.activate()
 	r.step(now)
 	if r.held.hasGap {
-		// The dropped records may have included a restart of the source.
-		r.held.hasGap = false
-		r.playout.ResetClock()
 		oldest, _ := r.held.Peek()
+		if r.held.hasGap = false; oldest.position.Epoch != r.position.Epoch {
+			r.playout.ResetClock()
+		}
 		r.skipTo(now, oldest.position, forwarding.Discontinuity{Reason: forwarding.ReasonLost})
 	}
 	for r.held.Len() > 0 {

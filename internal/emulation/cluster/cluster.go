@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"net/rpc"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // maxConcurrentStarts bounds the processes that start at the same time on each host.
@@ -125,7 +125,7 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 		return err
 	}
 	c.logger.Info("starting nodes", "managers", len(c.Topology.Managers), "relays", len(c.saved.Launched.Relays),
-		"gateways", len(c.saved.Launched.Sites), "hosts", len(c.hosts), "directory", c.Directory)
+		"gateways", len(topology.ListProcesses(c.saved.Launched.Sites)), "hosts", len(c.hosts), "directory", c.Directory)
 	if err := c.startNodes(ctx, isNew); err != nil {
 		return err
 	}
@@ -170,13 +170,13 @@ func (c *Cluster) startNode(ctx context.Context, id string, isNew bool) error {
 	return host.StartNode.Send(ctx, c.FindHost(id), spec)
 }
 
-// listNodeIDs returns the ids of the managers, then of the relays, then of the sites.
+// listNodeIDs returns the ids of the managers, then of the relays, then of the gateways.
 func listNodeIDs(network api.Topology) []string {
 	var ids []string
 	for _, manager := range network.Managers {
 		ids = append(ids, manager.ID)
 	}
-	for _, node := range slices.Concat(network.Relays, network.Sites) {
+	for _, node := range topology.ListNodes(network) {
 		ids = append(ids, node.ID)
 	}
 	return ids

@@ -19,6 +19,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -76,7 +77,7 @@ func CheckSavedTopology(directory string, network api.Topology) error {
 
 // normalizeTopology returns a copy of network that lists its managers and has no address.
 func normalizeTopology(network api.Topology) api.Topology {
-	normalized := api.Topology{Relays: slices.Clone(network.Relays), Sites: slices.Clone(network.Sites), Links: slices.Clone(network.Links)}
+	normalized := api.Topology{Relays: slices.Clone(network.Relays), Sites: topology.CloneNodes(network.Sites), Links: slices.Clone(network.Links)}
 	for index := range normalized.Links {
 		normalized.Links[index].AAddress, normalized.Links[index].BAddress = "", ""
 	}
@@ -100,10 +101,8 @@ func listAddresses(network api.Topology) []addressField {
 		manager := &network.Managers[index]
 		fields = append(fields, addressField{manager.ID, &manager.Address}, addressField{manager.ID, &manager.RaftAddress})
 	}
-	for _, nodes := range [][]api.TopologyNode{network.Relays, network.Sites} {
-		for index := range nodes {
-			fields = append(fields, addressField{nodes[index].ID, &nodes[index].Address})
-		}
+	for _, node := range topology.ListProcesses(network.Relays, network.Sites) {
+		fields = append(fields, addressField{node.ID, &node.Address})
 	}
 	return fields
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const topologyPollInterval = 250 * time.Millisecond
@@ -61,7 +62,7 @@ func (c *Cluster) matchTopology(ctx context.Context, removedNodes map[string]boo
 	if err != nil {
 		return err
 	}
-	lacksAddress := slices.ContainsFunc(slices.Concat(network.Relays, network.Sites), func(node api.TopologyNode) bool { return node.Address == "" })
+	lacksAddress := slices.ContainsFunc(topology.ListNodes(network), func(node api.TopologyNode) bool { return node.Address == "" })
 	if err := c.matchProcesses(ctx, network, removedNodes); err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func (c *Cluster) matchProcesses(ctx context.Context, network api.Topology, remo
 	defer c.faults.mutex.Unlock()
 	c.faults.network = network
 	currentIDs := listNodeIDs(network)
-	for _, node := range slices.Concat(c.saved.Launched.Relays, c.saved.Launched.Sites) {
+	for _, node := range topology.ListNodes(c.saved.Launched) {
 		fault := host.NodeFault{ID: node.ID, Op: workload.OpRestart}
 		isRemoved := !slices.Contains(currentIDs, node.ID)
 		if isRemoved == removedNodes[node.ID] {
@@ -96,17 +97,18 @@ func (c *Cluster) matchProcesses(ctx context.Context, network api.Topology, remo
 
 // fillAddresses gives each of nodes without an address the one that it has in launched, and launches it if it has none.
 func (c *Cluster) fillAddresses(ctx context.Context, nodes []api.TopologyNode, launched *[]api.TopologyNode) error {
-	for index, node := range nodes {
+	for _, node := range topology.ListProcesses(nodes) {
 		if node.Address != "" {
 			continue
 		}
-		hasSameID := func(other api.TopologyNode) bool { return other.ID == node.ID }
-		if !slices.ContainsFunc(*launched, hasSameID) {
+		hasSameID := func(other *api.TopologyNode) bool { return other.ID == node.ID }
+		if !slices.ContainsFunc(topology.ListProcesses(*launched), hasSameID) {
 			if err := c.launchAddedNode(ctx, node.ID, launched); err != nil {
 				return err
 			}
 		}
-		nodes[index].Address = (*launched)[slices.IndexFunc(*launched, hasSameID)].Address
+		processes := topology.ListProcesses(*launched)
+		node.Address = processes[slices.IndexFunc(processes, hasSameID)].Address
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 
 // estimateMemoryGrowth returns how many bytes the nodes allocate while events play, if no stream is deleted.
 func estimateMemoryGrowth(network api.Topology, events []workload.Event) int {
-	size := (len(network.Relays) + len(network.Sites)) * heapGrowthBytes
+	size := len(topology.ListNodes(network)) * heapGrowthBytes
 	for _, event := range events {
 		if event.Op == workload.OpCreate {
 			relayCount := min(len(network.Relays), len(event.Spec.Receivers))

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // Report holds the figures of one run. docs/emulation.md defines each field.
@@ -57,7 +58,7 @@ func BuildReport(h *history.History) *Report {
 	periods := b.listPeriods()
 	r := &Report{
 		RateScale: h.RateScale, DurationSeconds: h.ConvertToSeconds(h.Run.End),
-		ProcessCount: len(h.Topology.Managers) + len(h.Topology.Relays) + len(h.Topology.Sites),
+		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // ListManagerIDs returns the managers that an emulated cluster runs for
@@ -59,7 +60,10 @@ func newKnownIDs(network api.Topology) knownIDs {
 		known.targets[relay.ID] = true
 	}
 	for _, site := range network.Sites {
-		known.sites[site.ID], known.targets[site.ID] = true, true
+		known.sites[site.ID] = true
+		for _, gateway := range topology.ListGateways(site) {
+			known.sites[gateway.ID], known.targets[gateway.ID] = true, true
+		}
 	}
 	return known
 }

@@ -44,7 +44,7 @@ func listNodes(cluster view.View, _ *ReadParameters) (api.NodeList, error) {
 }
 
 func getDrain(cluster view.View, input *objectRead) (api.Drain, error) {
-	return admission.DescribeDrain(cluster.State, input.ID)
+	return cluster.DescribeDrain(input.ID)
 }
 
 func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err error) {
@@ -65,7 +65,7 @@ func endDrain(ctx context.Context, input *objectChange) (api.Drain, error) {
 
 func submitDrainChange(ctx context.Context, isDryRun bool, request admission.Request, target string) (api.Drain, error) {
 	return submitChange(ctx, isDryRun, request, func(outcome leader.Outcome) api.Drain {
-		drain, _ := admission.DescribeDrain(outcome.After, target) // The accepted request has validated target.
+		drain, _ := getSession(ctx).BuildView(outcome.After).DescribeDrain(target) // The accepted request has validated target.
 		return drain
 	})
 }

@@ -27,10 +27,13 @@ func redactStreamIDs(stream api.Stream) api.Stream {
 	redact := endpoint.RedactStreamIDs
 	stream.Input, stream.Warnings = redact(stream.Input), convertItems(stream.Warnings, redact)
 	stream.Outputs = convertValues(stream.Outputs, func(urls api.URLList) api.URLList { return convertItems(urls, redact) })
-	if stream.InputStatus != nil {
-		status := *stream.InputStatus
-		status.Error, status.Warning = redact(status.Error), redact(status.Warning)
-		stream.InputStatus = &status
+	stream.BackupInput = redact(stream.BackupInput)
+	for _, input := range [...]**api.InputStatus{&stream.InputStatus, &stream.BackupInputStatus} {
+		if *input != nil {
+			status := **input
+			status.Error, status.Warning = redact(status.Error), redact(status.Warning)
+			*input = &status
+		}
 	}
 	stream.ReceiverStatus = convertValues(stream.ReceiverStatus, func(receiver api.ReceiverStatus) api.ReceiverStatus {
 		receiver.Error = redact(receiver.Error)

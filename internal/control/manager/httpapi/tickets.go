@@ -31,18 +31,31 @@ func (s *Server) createTicket(ctx context.Context, input *createTicketInput) (ap
 	if err != nil {
 		return api.Ticket{}, err
 	}
-	if cluster.State.IsRevoked(site) {
-		return api.Ticket{}, api.NewProblem(api.ProblemInvalid, "site %s is revoked", site)
+	graph := cluster.State.Graph()
+	gateways := graph.FindGateways(site)
+	if input.Body.Direction == api.DirectionSend {
+		gateways = stream.Base().Plan.ListOrigins(graph)
 	}
-	ticket := api.Ticket{Site: site, ExpiresAt: time.Now().Add(ticketLifetime).Truncate(time.Second)}
-	for _, node := range cluster.State.ExportTopology().Sites {
-		if node.ID == site {
-			ticket.Address = node.Address
+	ticket := api.Ticket{ExpiresAt: time.Now().Add(ticketLifetime).Truncate(time.Second)}
+	for _, index := range gateways {
+		gateway := graph.Node(index)
+		if cluster.State.IsRevoked(gateway.ID) {
+			continue
+		}
+		grant := pki.Grant{Site: gateway.ID, StreamID: input.ID, Direction: input.Body.Direction, Token: getToken(ctx).Fingerprint()}
+		switch secret, err := s.config.Credentials.SignTicket(grant, ticket.ExpiresAt); {
+		case err != nil:
+			return api.Ticket{}, err
+		case ticket.Site == "":
+			ticket.Site, ticket.Address, ticket.Secret = gateway.ID, gateway.Address, secret
+		default:
+			ticket.Partner = &api.PartnerTicket{Gateway: gateway.ID, Address: gateway.Address, Secret: secret}
 		}
 	}
-	grant := pki.Grant{Site: site, StreamID: input.ID, Direction: input.Body.Direction, Token: getToken(ctx).Fingerprint()}
-	ticket.Secret, err = s.config.Credentials.SignTicket(grant, ticket.ExpiresAt)
-	return ticket, err
+	if ticket.Site == "" {
+		return api.Ticket{}, api.NewProblem(api.ProblemInvalid, "site %s is revoked", site)
+	}
+	return ticket, nil
 }
 
 func selectTicketSite(stream api.Stream, request api.TicketRequest) (string, error) {

@@ -66,9 +66,12 @@ func indexByHealth(counts api.HealthCounts) map[api.Health]int {
 
 func (g gaugeWriter) writeInputs(streams []api.Stream) {
 	inputCounts := map[api.EndpointState]int{api.EndpointWaiting: 0, api.EndpointOnAir: 0, api.EndpointLost: 0, api.EndpointFailed: 0}
-	overRateCount := 0
+	overRateCount, deadStandbyCount := 0, 0
 	for _, stream := range streams {
-		input := stream.InputStatus
+		if stream.HasDeadStandby() {
+			deadStandbyCount++
+		}
+		input := stream.GetLiveInputStatus()
 		if input == nil {
 			continue
 		}
@@ -82,6 +85,7 @@ func (g gaugeWriter) writeInputs(streams []api.Stream) {
 	for state, count := range inputCounts {
 		g.write("stream_inputs", "Streams by the state of their input.", float64(count), prometheus.Labels{"state": string(state)})
 	}
+	g.write("streams_without_standby", "Streams of whose two inputs only one is on air.", float64(deadStandbyCount), nil)
 	g.write("streams_over_rate", "Streams whose sender exceeds the admitted rate.", float64(overRateCount), nil)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -56,40 +57,57 @@ func (v View) DescribeStream(stream *state.Stream) api.Stream {
 
 // addMeasurements fills document.ReceiverStatus only if that map exists.
 func (v View) addMeasurements(document api.Stream, stream *state.Stream) api.Stream {
-	if input, isReported := v.getInputStatus(stream); isReported {
-		document.InputStatus = &input
-		if input.Warning != "" {
-			document.Warnings = append(document.Warnings, input.Warning)
-		}
-	}
+	v.addInputStatuses(&document, stream)
 	for _, site := range stream.Spec.Receivers {
-		status, isReported := v.getReceiverStatus(stream, site)
-		if isReported && document.ReceiverStatus != nil {
-			document.ReceiverStatus[site] = status
-		}
-		if status.State == api.EndpointOnAir {
+		if v.addReceiverStatuses(document.ReceiverStatus, stream, site).State == api.EndpointOnAir {
 			document.OnAirReceiverCount++
 		}
 	}
 	return document
 }
 
-func (v View) getInputStatus(stream *state.Stream) (api.InputStatus, bool) {
-	source := stream.Base().Plan.Source
-	if v.health.GetNodeHealth(source) == api.HealthDown {
-		return api.InputStatus{State: api.EndpointLost, Error: gatewayDownError}, true
+func (v View) addInputStatuses(document *api.Stream, stream *state.Stream) {
+	getStatus := func(gateway topology.NodeIndex, statuses map[uint32]api.InputStatus) *api.InputStatus {
+		switch status, isReported := statuses[stream.Number]; {
+		case v.health.GetNodeHealth(gateway) == api.HealthDown:
+			return &api.InputStatus{State: api.EndpointLost, Error: gatewayDownError}
+		case isReported:
+			if status.Warning != "" {
+				document.Warnings = append(document.Warnings, status.Warning)
+			}
+			return &status
+		}
+		return nil
 	}
-	status, isReported := v.getMeasurements(source).Inputs[stream.Number]
-	return status, isReported
+	source, backup := v.State.Graph().ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
+	if document.InputStatus = getStatus(source, v.getMeasurements(source).Inputs); backup != topology.NoNode {
+		document.BackupInputStatus = getStatus(backup, v.getMeasurements(backup).BackupInputs)
+	}
+	if document.HasDeadStandby() {
+		document.Warnings = append(document.Warnings, "only one of the two inputs is on air, so the stream has no standby")
+	}
 }
 
-func (v View) getReceiverStatus(stream *state.Stream, site string) (api.ReceiverStatus, bool) {
-	receiver, _ := v.State.Graph().FindNode(site)
-	if v.health.GetNodeHealth(receiver) == api.HealthDown {
-		return api.ReceiverStatus{State: api.EndpointLost, Error: gatewayDownError, Path: "none"}, true
+// addReceiverStatuses stores the status of each gateway of site in statuses, which may be nil. The
+// site itself gets that of a gateway that is on air, if possible the one that sends its outputs.
+func (v View) addReceiverStatuses(statuses map[string]api.ReceiverStatus, stream *state.Stream, site string) (best api.ReceiverStatus) {
+	graph := v.State.Graph()
+	for _, gateway := range graph.FindGateways(site) {
+		status, isReported := v.getMeasurements(gateway).Receivers[stream.Number]
+		if v.health.GetNodeHealth(gateway) == api.HealthDown {
+			status = api.ReceiverStatus{State: api.EndpointLost, Error: gatewayDownError, Path: "none"}
+		} else if !isReported {
+			continue
+		}
+		isBestStandby := slices.ContainsFunc(best.Outputs, func(output api.OutputStatus) bool { return output.IsStandby })
+		if best.State != api.EndpointOnAir || (status.State == api.EndpointOnAir && isBestStandby) {
+			best = status
+		}
+		if statuses != nil {
+			statuses[graph.NodeID(gateway)], statuses[site] = status, best
+		}
 	}
-	status, isReported := v.getMeasurements(receiver).Receivers[stream.Number]
-	return status, isReported
+	return best
 }
 
 func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
@@ -99,7 +117,11 @@ func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
 			return false
 		}
 	}
-	if filter.Site != "" && filter.Site != stream.Spec.Source && !slices.Contains(stream.Spec.Receivers, filter.Site) {
+	isInPlan := func(gateway topology.NodeIndex) bool {
+		_, found := stream.Base().Plan.FindNode(gateway)
+		return found
+	}
+	if filter.Site != "" && !slices.ContainsFunc(v.State.Graph().FindGateways(filter.Site), isInPlan) {
 		return false
 	}
 	switch api.StreamState(filter.State) {
@@ -110,6 +132,8 @@ func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
 	case api.StreamInstalling:
 		return !stream.IsActive
 	}
-	input, _ := v.getInputStatus(stream)
-	return input.State == api.EndpointState(filter.State)
+	var document api.Stream
+	v.addInputStatuses(&document, stream)
+	input := document.GetLiveInputStatus()
+	return input != nil && input.State == api.EndpointState(filter.State)
 }

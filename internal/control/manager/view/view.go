@@ -24,6 +24,11 @@ func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
 	return View{State: current, health: monitor.AssessHealth(now, current), now: now}
 }
 
+// DescribeDrain returns the progress of the drain of target.
+func (v View) DescribeDrain(target string) (api.Drain, error) {
+	return admission.DescribeDrain(v.State, v.health, target)
+}
+
 // BuildStatus returns the fields of the status that do not depend on the replica.
 func (v View) BuildStatus() api.Status {
 	graph := v.State.Graph()

@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"cmp"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// validateBackupSource checks the fields of a normalized spec that describe its second input.
+func validateBackupSource(current *state.State, spec api.StreamSpec) error {
+	switch {
+	case spec.BackupSource == "" && spec.BackupInput == "" && spec.SourceMode == "":
+		return nil
+	case spec.BackupSource == "" || spec.BackupInput == "" || spec.Input == "":
+		return newInvalidProblem("a stream with backup_source, backup_input or source_mode needs all of input, backup_source and backup_input")
+	}
+	if _, err := endpoint.ParseInput(spec.BackupInput); err != nil {
+		return newInvalidProblem("backup_input: %v", err)
+	}
+	graph := current.Graph()
+	source, backup := graph.ResolveSources(spec.Source, spec.BackupSource)
+	if source != topology.NoNode && backup != topology.NoNode && graph.NodeSite(source) != graph.NodeSite(backup) {
+		return newInvalidProblem("backup_source is %q, must be the source's site %s or one of its gateways", spec.BackupSource, graph.Site(graph.NodeSite(source)).ID)
+	}
+	return cmp.Or(
+		ValidateSite(current, "backup_source", spec.BackupSource),
+		validateChoice("source_mode", spec.SourceMode, api.SourceModeSwitch, api.SourceModeMerge),
+	)
+}
+
+// applySourcePatch removes the backup input altogether if patch empties backup_source or backup_input.
+func applySourcePatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec {
+	for _, field := range [...]*string{patch.BackupSource, patch.BackupInput} {
+		if field != nil && *field == "" {
+			spec.BackupSource, spec.BackupInput, spec.SourceMode = "", "", ""
+		}
+	}
+	spec.BackupSource = *cmp.Or(patch.BackupSource, &spec.BackupSource)
+	spec.BackupInput = *cmp.Or(patch.BackupInput, &spec.BackupInput)
+	spec.SourceMode = *cmp.Or(patch.SourceMode, &spec.SourceMode)
+	return spec
+}
+
+// selectInput records an operator's selection in stream, and describes it.
+func selectInput(stream *state.Stream, selected api.InputName) (changes []string, err error) {
+	switch {
+	case selected == "":
+		return nil, nil
+	case stream.Spec.SourceMode != api.SourceModeSwitch:
+		return nil, newInvalidProblem("select_input needs a stream with a backup input and the source_mode %q", api.SourceModeSwitch)
+	}
+	stream.SelectionRevision++
+	stream.SelectsBackup = selected == api.InputBackup
+	return []string{"selected the " + string(selected) + " input"}, validateChoice("select_input", selected, api.InputPrimary, api.InputBackup)
+}

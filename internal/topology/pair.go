@@ -1,0 +1,137 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func (g *Graph) indexPairs() {
+	g.getRelayPaths = make([]func() RelayPath, g.SiteCount())
+	for site, gateways := range g.siteGateways {
+		if len(gateways) < 2 {
+			continue
+		}
+		g.getRelayPaths[site] = sync.OnceValue(func() RelayPath { return g.searchRelayPath(gateways[0], gateways[1]) })
+		for _, gateway := range gateways {
+			homes := slices.DeleteFunc(slices.Clone(g.neighbors[gateway]), func(neighbor Neighbor) bool { return !g.IsRelay(neighbor.Node) })
+			g.hasMultihomedPair = g.hasMultihomedPair || len(homes) > 1
+		}
+	}
+}
+
+// ConvertToPairs returns a copy of description in which each site with one gateway has a pair, SITE-a and
+// SITE-b, that share its access links. Their own link has ten times the capacity of the largest of those.
+func ConvertToPairs(description api.Topology) api.Topology {
+	const capacityFactor, delayMs = 10, 0.1
+	description.Sites, description.Links = slices.Clone(description.Sites), slices.Clone(description.Links)
+	for index := range description.Sites {
+		site := &description.Sites[index]
+		if len(site.Gateways) > 0 {
+			continue
+		}
+		site.Gateways, site.Address = []api.TopologyNode{{ID: site.ID + "-a", Address: site.Address}, {ID: site.ID + "-b"}}, ""
+		pairLink, accessCount := api.TopologyLink{A: site.Gateways[0].ID, B: site.Gateways[1].ID, DelayMs: delayMs}, 0
+		for offset := range description.Links {
+			link := &description.Links[offset]
+			for _, end := range [...]*string{&link.A, &link.B} {
+				if *end == site.ID {
+					*end, pairLink.CapacityMbps = site.Gateways[accessCount%2].ID, max(pairLink.CapacityMbps, capacityFactor*link.CapacityMbps)
+					accessCount++
+				}
+			}
+		}
+		description.Links = append(description.Links, pairLink)
+	}
+	return description
+}
+
+// FindGateways returns the gateway with the given id, or the gateways of the site with that id, or nil.
+func (g *Graph) FindGateways(id string) []NodeIndex {
+	if site, found := g.FindSite(id); found {
+		return g.Gateways(site)
+	}
+	if node, found := g.FindNode(id); found && !g.IsRelay(node) {
+		return []NodeIndex{node}
+	}
+	return nil
+}
+
+// ResolveSources returns the gateways that a stream's source and backup source name, or NoNode. Where an id
+// names a pair, they get different gateways. Where that leaves a choice, the source gets the one with the lower id.
+func (g *Graph) ResolveSources(sourceID, backupID string) (source, backup NodeIndex) {
+	selectGateway := func(candidates, taken []NodeIndex) NodeIndex {
+		if len(candidates) == 0 {
+			return NoNode
+		}
+		if len(candidates) > 1 && len(taken) == 1 && slices.Contains(candidates, taken[0]) {
+			partner, _ := g.FindPartner(taken[0])
+			return partner
+		}
+		return slices.MinFunc(candidates, func(a, b NodeIndex) int { return cmp.Compare(g.NodeID(a), g.NodeID(b)) })
+	}
+	backups := g.FindGateways(backupID)
+	source = selectGateway(g.FindGateways(sourceID), backups)
+	return source, selectGateway(backups, []NodeIndex{source})
+}
+
+// HasPartner reports whether node is one of the two gateways of a site.
+func (g *Graph) HasPartner(node NodeIndex) bool {
+	return g.nodeSites[node] != NoSite && len(g.siteGateways[g.nodeSites[node]]) > 1
+}
+
+// IsOnlyGateway reports whether failure is that of a gateway without a partner.
+func (g *Graph) IsOnlyGateway(failure FailureIndex) bool {
+	node, _ := g.FailedNode(failure)
+	return g.IsGatewayFailure(failure) && !g.HasPartner(node)
+}
+
+// HasMultihomedPair reports whether some gateway with a partner has several links to relays.
+func (g *Graph) HasMultihomedPair() bool { return g.hasMultihomedPair }
+
+// RelayPath is a way between the gateways of a pair that does not use their own link.
+type RelayPath struct {
+	// RelayIDs is empty if there is no such path.
+	RelayIDs []string
+	Delay    time.Duration
+}
+
+// FindRelayPath returns the shortest RelayPath from gateway to its partner. That of the partner is its reverse.
+func (g *Graph) FindRelayPath(gateway NodeIndex) RelayPath {
+	site := g.nodeSites[gateway]
+	path := g.getRelayPaths[site]()
+	if gateway != g.siteGateways[site][0] {
+		path.RelayIDs = slices.Clone(path.RelayIDs)
+		slices.Reverse(path.RelayIDs)
+	}
+	return path
+}
+
+// searchRelayPath avoids every link that shares a risk group with the pair's own.
+func (g *Graph) searchRelayPath(first, second NodeIndex) (path RelayPath) {
+	pairArc, _ := g.FindArc(first, second)
+	sharesRisk := func(arc ArcIndex) bool {
+		return slices.ContainsFunc(g.UpstreamFailures(pairArc), func(failure FailureIndex) bool {
+			return !g.ContainsNode(failure, first) && g.DisablesArc(failure, arc)
+		})
+	}
+	delays, nextHops := map[NodeIndex]time.Duration{second: 0}, map[NodeIndex]NodeIndex{}
+	for queue := []NodeIndex{second}; len(queue) > 0; queue = queue[1:] {
+		for _, neighbor := range g.neighbors[queue[0]] {
+			delay := delays[queue[0]] + g.arcs[neighbor.Arc].Delay
+			if known, isKnown := delays[neighbor.Node]; (isKnown && known <= delay) || g.IsPairArc(neighbor.Arc) || sharesRisk(neighbor.Arc) {
+				continue
+			}
+			if delays[neighbor.Node], nextHops[neighbor.Node] = delay, queue[0]; g.IsRelay(neighbor.Node) {
+				queue = append(queue, neighbor.Node)
+			}
+		}
+	}
+	for node, found := nextHops[first]; found && node != second; node = nextHops[node] {
+		path.RelayIDs, path.Delay = append(path.RelayIDs, g.NodeID(node)), delays[first]
+	}
+	return path
+}
