@@ -67,3 +67,6 @@ I expected a higher price to help. It does not: the search, not the price, limit
 
 The refusals on an intercontinental ring were not a weakness of the search. With receivers all round a ring, each relay has one backup
 parent, so the primary tree must go all the way round in one direction. The default limit is now only a preference.
+
+The new terms made planning 24% slower than `c0872c7`, because more streams got the extra work for an excess. That work now starts
+at an excess of 3 ms, not 1. The longest expected gap stayed at 30 ms, and the CPU time of the peak was 2.4 and 2.8 s against 2.4.

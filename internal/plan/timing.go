@@ -16,10 +16,10 @@ const (
 	// maxPacketSpacing applies to slow streams, whose packets leave partly filled.
 	maxPacketSpacing = 50 * time.Millisecond
 
-	// TypicalSuspicionTime is how soon a node starts its detour on a quiet host, and
-	// MaxSuspicionTime how soon it does on any host that does not stall.
+	// TypicalSuspicionTime is how soon a node starts its detour on a quiet host.
 	TypicalSuspicionTime = 8 * time.Millisecond
-	MaxSuspicionTime     = 24 * time.Millisecond
+	// MaxSuspicionTime is how soon it does on any host that does not stall.
+	MaxSuspicionTime = 24 * time.Millisecond
 	// HopTime is what a node's event loop adds to the delay of a datagram.
 	HopTime = time.Millisecond
 )

@@ -15,7 +15,7 @@ const (
 	highWorkLimit = 150_000
 	// shorteningWorkLimit applies in addition while a detour exceeds its preferred time by more than toleratedExcessMs.
 	shorteningWorkLimit = 200_000
-	toleratedExcessMs   = 1
+	toleratedExcessMs   = 3
 	// repairWorkLimit applies in addition while the best solution is infeasible.
 	repairWorkLimit = 300_000
 	// costlyUtilization is the utilization of an edge above which a solution that uses it is costly.
