@@ -20,7 +20,7 @@ wait. The table exchange also used to bypass the pacer, and would have needed a 
 
 A busy host batches for 2 to 4 ms, and a 15 KB bucket at 100 Mbit/s lasts 1.2 ms. So a link that has used its time makes the loop
 wake when its pacer is half full. At first only guarantees did that. A link test then reached 51 of 100 Mbit/s from a busy gateway,
-because lending stopped at one bucket for each batch.
+because lending stopped at one bucket for each batch. It now reaches 90.
 
 Measured on two cores that other jobs kept busy:
 
@@ -29,7 +29,7 @@ Measured on two cores that other jobs kept busy:
 | H.264 key frames through the kernel's token bucket of 100 Mbit/s and 15 KB, with `burst_bytes` | No drop, and no frame waited for tokens |
 | The same without `burst_bytes` | 7,249 drops |
 | A bucket of 5 ms, without `burst_bytes` | No drop, and no frame waited |
-| An 80 Mbit/s stream on emulated 15 KB links, which reserves 94.00 of 94.08 Mbit/s | No repair in 10 s, and a gap of 11 ms at a relay's kill |
+| An 80 Mbit/s stream on emulated 15 KB links, which reserves 94.00 of 94.08 Mbit/s | In two runs, no repair in 10 s, no message lost, and gaps of 11 and 12 ms at a relay's kill. The second run had five degrades of 2 to 3 s, during a link test and after the kill. So one bucket in each millisecond is all that this host can do with eight nodes on it |
 | Eight fault scenarios of the outside checker, on links reserved up to 98% | All hold, with gaps of 19 to 67 ms |
 
 Five milliseconds of a thin link are less than the two packets of margin, so the default has a floor of eight packets. That number was not tuned.
