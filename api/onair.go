@@ -39,6 +39,7 @@ type InputStatus struct {
 	SocketBufferBytes int `json:"socket_buffer_bytes,omitempty"`
 	// RejectedCount counts the datagrams or connections of a second or disallowed sender.
 	RejectedCount uint64 `json:"rejected_count"`
+	InputErrorCounts
 }
 
 // ReceiverStatus is what a receiving gateway measures for one stream.

@@ -25,6 +25,8 @@ type Report struct {
 	DrainingStreams []uint32 `json:"draining_streams,omitempty"`
 	// ShedStreams lists the streams that the node has stopped carrying for lack of CPU time.
 	ShedStreams []uint32 `json:"shed_streams,omitempty"`
+	// InputFaults is added by the process that runs the node.
+	InputFaults []InputFault `json:"input_faults,omitempty"`
 	// Build is the program that the node runs.
 	Build api.Build `json:"build,omitzero"`
 	// DetouredStreams lists the streams for which this node uses its own detour.

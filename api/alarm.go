@@ -1,0 +1,81 @@
+package api
+
+import "time"
+
+// RouteListAlarms answers with an AlarmList.
+var RouteListAlarms = Route{"GET", "/v1/alarms", RoleViewer}
+
+// The kinds of the events that start and end the alarms of inputs and managers.
+const (
+	EventInputLost          EventKind = "input-lost"
+	EventInputRestored      EventKind = "input-restored"
+	EventInputOverRate      EventKind = "input-over-rate"
+	EventInputOverRateEnded EventKind = "input-over-rate-ended"
+	EventInputErrors        EventKind = "input-errors"
+	EventInputErrorsEnded   EventKind = "input-errors-ended"
+	EventInputReplaced      EventKind = "input-replaced"
+	EventInputReplacedEnded EventKind = "input-replaced-ended"
+	EventManagerDown        EventKind = "manager-down"
+	EventManagerUp          EventKind = "manager-up"
+)
+
+// AlarmKind classifies an Alarm.
+type AlarmKind string
+
+// The kinds of the alarms that have a Stream.
+const (
+	AlarmInputLost     AlarmKind = "input-lost"
+	AlarmOverRate      AlarmKind = "over-rate"
+	AlarmInputErrors   AlarmKind = "input-errors"
+	AlarmInputReplaced AlarmKind = "input-replaced"
+	// AlarmStandbyLost means that only one of a stream's two inputs is on air.
+	AlarmStandbyLost   AlarmKind = "standby-lost"
+	AlarmOutputFailed  AlarmKind = "output-failed"
+	AlarmReceiversDown AlarmKind = "receivers-down"
+	AlarmExposed       AlarmKind = "exposed"
+	AlarmPreempted     AlarmKind = "preempted"
+)
+
+// The kinds of the alarms that have only a Target.
+const (
+	AlarmNodeDown            AlarmKind = "node-down"
+	AlarmShedding            AlarmKind = "shedding"
+	AlarmLinkDown            AlarmKind = "link-down"
+	AlarmLinkDegraded        AlarmKind = "link-degraded"
+	AlarmLinkDerated         AlarmKind = "link-derated"
+	AlarmLinkWarning         AlarmKind = "link-warning"
+	AlarmManagerDown         AlarmKind = "manager-down"
+	AlarmCertificateExpiring AlarmKind = "certificate-expiring"
+	// AlarmNoReport means that the replica has no recent report of a node, whose streams may therefore have further faults.
+	AlarmNoReport AlarmKind = "no-report"
+)
+
+// Severity ranks alarms.
+type Severity string
+
+// Severities.
+const (
+	// SeverityCritical means that a receiver is not getting its stream intact.
+	SeverityCritical Severity = "critical"
+	// SeverityWarning means that redundancy or monitoring is reduced.
+	SeverityWarning Severity = "warning"
+)
+
+// Alarm is a fault that lasts now. Kind, Stream and Target together identify it.
+type Alarm struct {
+	Kind     AlarmKind `json:"kind"`
+	Severity Severity  `json:"severity"`
+	Stream   string    `json:"stream,omitempty"`
+	// Target is the id of a node, a site, a link or a manager.
+	Target string `json:"target,omitempty"`
+	// Sites lists the receivers of AlarmReceiversDown.
+	Sites   []string `json:"sites,omitempty"`
+	Message string   `json:"message"`
+	// Since is the time of the event that started the alarm, if there is one.
+	Since time.Time `json:"since,omitzero" required:"false"`
+}
+
+// AlarmList is the response that lists the active alarms, critical ones first.
+type AlarmList struct {
+	Alarms []Alarm `json:"alarms"`
+}

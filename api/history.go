@@ -1,0 +1,168 @@
+package api
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// HistoryRetention is how long the managers keep incidents and events.
+const HistoryRetention = 90 * 24 * time.Hour
+
+// The operations that read the history. They need no quorum.
+var (
+	RouteGetStreamHistory  = Route{"GET", "/v1/streams/{id}/history", RoleViewer} // StreamHistory
+	RouteListStreamHistory = Route{"GET", "/v1/history", RoleViewer}              // StreamHistoryList
+	RouteGetLinkHistory    = Route{"GET", "/v1/links/{id}/history", RoleViewer}   // LinkHistory
+)
+
+// Query parameters of the history and of the events. Times are in RFC 3339 format.
+const (
+	QueryFrom = "from"
+	QueryTo   = "to"
+	// QueryStream, QueryTarget, QuerySince and QueryUntil are the fields of an EventFilter.
+	QueryStream = "stream"
+	QueryTarget = "target"
+	QuerySince  = "since"
+	QueryUntil  = "until"
+)
+
+// Cause classifies an Incident.
+type Cause string
+
+// Causes.
+const (
+	// CauseInputLost means that the encoder sent nothing.
+	CauseInputLost Cause = "input-lost"
+	// CauseInputErrors means that the input had MPEG-TS or RTP errors, or lost messages ahead of the policer.
+	CauseInputErrors Cause = "input-errors"
+	// CauseInputReplaced means that another sender took over the input.
+	CauseInputReplaced Cause = "input-replaced"
+	CauseOverRate      Cause = "over-rate"
+	CauseSourceSwitch  Cause = "source-switch"
+	CauseGatewayDown   Cause = "gateway-down"
+	CauseOutputFailed  Cause = "output-failed"
+	CauseNetworkLoss   Cause = "network-loss"
+	// CauseLate means that the output stalled because messages arrived after their playout time.
+	CauseLate      Cause = "late"
+	CausePreempted Cause = "preempted"
+	// CauseFailover is a failure that the decoder did not see. It is the only cause without errored seconds.
+	CauseFailover Cause = "failover"
+)
+
+// InputErrorCounts counts the errors in an input as it reached the source gateway.
+type InputErrorCounts struct {
+	// SyncErrorCount and ContinuityErrorCount are for MPEG-TS (ETSI TR 101 290, indicators 1.2 and 1.4).
+	SyncErrorCount       uint64 `json:"sync_error_count,omitempty"`
+	ContinuityErrorCount uint64 `json:"continuity_error_count,omitempty"`
+	// SequenceErrorCount counts the RTP packets that do not follow the previous one.
+	SequenceErrorCount uint64 `json:"sequence_error_count,omitempty"`
+}
+
+// Add adds each count of other.
+func (c *InputErrorCounts) Add(other InputErrorCounts) {
+	c.SyncErrorCount += other.SyncErrorCount
+	c.ContinuityErrorCount += other.ContinuityErrorCount
+	c.SequenceErrorCount += other.SequenceErrorCount
+}
+
+// Incident is one fault of a stream at one site.
+type Incident struct {
+	// StartAt is when the fault reached the site's outputs.
+	StartAt    time.Time `json:"start_at"`
+	DurationMs int64     `json:"duration_ms"`
+	// Site is the receiver. For a fault of an input that the stream's other input covered, it is the source.
+	Site  string `json:"site"`
+	Cause Cause  `json:"cause"`
+	// Target is the id of the node or link at fault. It is empty if no record names one.
+	Target string `json:"target"`
+	// LostCount counts the messages that the encoder sent and the site did not get. It is an estimate for CauseGatewayDown.
+	LostCount uint64 `json:"lost_count"`
+	InputErrorCounts
+	Detail    string `json:"detail,omitempty"`
+	IsOngoing bool   `json:"ongoing,omitempty"`
+}
+
+// ReceiverHistory holds the totals of one receiver.
+type ReceiverHistory struct {
+	// OnAirSeconds runs from the first message to the end of the stream, or until its sender finishes. It includes ErroredSeconds.
+	OnAirSeconds int64 `json:"on_air_s"`
+	// ErroredSeconds counts the seconds of the clock that an incident touches.
+	ErroredSeconds int64 `json:"errored_s"`
+	// UnknownSeconds is the time for which the receiver has no record.
+	UnknownSeconds int64 `json:"unknown_s"`
+	// Availability is (on_air_s - errored_s) / (on_air_s + unknown_s), or zero if the divisor is zero.
+	Availability float64 `json:"availability"`
+}
+
+// StreamHistory is the delivery history of one stream between From and To.
+type StreamHistory struct {
+	ID     string            `json:"id"`
+	Labels map[string]string `json:"labels,omitempty"`
+	From   time.Time         `json:"from"`
+	To     time.Time         `json:"to"`
+	// Incidents is in order of StartAt. It lacks the oldest OmittedIncidentCount, which exceed QueryLimit. The totals include those.
+	Incidents            []Incident `json:"incidents"`
+	OmittedIncidentCount int        `json:"omitted_incident_count,omitempty"`
+	// Receivers is keyed by site.
+	Receivers map[string]ReceiverHistory `json:"receivers"`
+}
+
+// StreamHistoryList is the response that lists the histories of several streams, ordered by id.
+type StreamHistoryList struct {
+	Streams []StreamHistory `json:"streams"`
+}
+
+// OutageCause classifies a LinkOutage.
+type OutageCause string
+
+// Outage causes.
+const (
+	// OutageCircuitDown means that the link was down while both of its nodes were running.
+	OutageCircuitDown OutageCause = "circuit-down"
+	// OutageDegraded means that the link was up, but did not deliver in time.
+	OutageDegraded OutageCause = "degraded"
+	// OutageNodeDown means that the link was down while one of its nodes was not known to be running.
+	OutageNodeDown OutageCause = "node-down"
+)
+
+// LinkOutage is one period in which a link did not work.
+type LinkOutage struct {
+	StartAt    time.Time   `json:"start_at"`
+	DurationMs int64       `json:"duration_ms"`
+	Cause      OutageCause `json:"cause"`
+	// Reason is a Link's DownReason or DegradeReason.
+	Reason    string `json:"reason,omitempty"`
+	IsOngoing bool   `json:"ongoing,omitempty"`
+}
+
+// LinkHistory is the downtime of one link between From and To.
+type LinkHistory struct {
+	ID      string       `json:"id"`
+	From    time.Time    `json:"from"`
+	To      time.Time    `json:"to"`
+	Outages []LinkOutage `json:"outages"`
+	// MonitoredSeconds is the time in which both nodes were running, and UnknownSeconds is the remainder.
+	MonitoredSeconds float64 `json:"monitored_s"`
+	UnknownSeconds   float64 `json:"unknown_s"`
+	// DownSeconds sums the outages with OutageCircuitDown, and DegradedSeconds those with OutageDegraded.
+	DownSeconds     float64 `json:"down_s"`
+	DegradedSeconds float64 `json:"degraded_s"`
+	// Availability is 1 - down_s / monitored_s, or zero if the divisor is zero.
+	Availability float64 `json:"availability"`
+}
+
+// EventFilter selects events. An empty field matches every event.
+type EventFilter struct {
+	// Stream is the id of a stream, and Target that of a node, a link, a risk group, a manager or a token.
+	Stream, Target string
+	// Since is inclusive and Until is exclusive.
+	Since, Until time.Time
+}
+
+// Matches reports whether the filter selects event.
+func (f EventFilter) Matches(event Event) bool {
+	isStreamEvent := slices.ContainsFunc([]string{"stream-", "input-", "change-"}, func(prefix string) bool { return strings.HasPrefix(string(event.Kind), prefix) })
+	return (f.Stream == "" || (isStreamEvent && event.Subject == f.Stream)) && (f.Target == "" || (!isStreamEvent && event.Subject == f.Target)) &&
+		!event.Time.Before(f.Since) && (f.Until.IsZero() || event.Time.Before(f.Until))
+}
