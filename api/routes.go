@@ -27,6 +27,8 @@ var (
 	RouteUpdateStream = Route{"PATCH", "/v1/streams/{id}", RoleOperator}  // StreamPatch -> Stream
 	RouteDeleteStream = Route{"DELETE", "/v1/streams/{id}", RoleOperator} // Stream
 
+	RouteDeleteStreams = Route{"DELETE", "/v1/streams", RoleOperator} // StreamList
+
 	RouteCreateTicket = Route{"POST", "/v1/streams/{id}/tickets", RoleOperator} // TicketRequest -> Ticket
 
 	RouteListLinks    = Route{"GET", "/v1/links", RoleViewer}                 // LinkList

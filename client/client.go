@@ -45,6 +45,8 @@ type Client struct {
 	retryTimeout time.Duration
 	isDryRun     bool
 	isStale      bool
+	mayPreempt   bool
+	ifMatch      string
 }
 
 // Load returns a Client for the cluster that a cluster.json describes.

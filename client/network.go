@@ -2,16 +2,15 @@ package client
 
 import (
 	"context"
-	"net/url"
 	"strings"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
 
 // ListLinks returns each link's health, reservations and measured load.
 func (c *Client) ListLinks(ctx context.Context) ([]api.Link, error) {
-	list, err := callJSON[api.LinkList](ctx, c, request{route: api.RouteListLinks})
-	return list.Links, err
+	return c.ListLinksAt(ctx, time.Time{})
 }
 
 // ListNodes returns the health and load of each relay and gateway.
@@ -29,13 +28,16 @@ func (c *Client) RevokeNode(ctx context.Context, id string) (api.Node, error) {
 type DrainOptions struct {
 	// AllowExposed also moves the streams that lose protection without the target.
 	AllowExposed bool
+	// StartAt and EndAt, unless zero, book the drain for a maintenance window.
+	StartAt, EndAt time.Time
 }
 
 // StartDrain starts moving every stream off target, which is a relay, a link or a risk group.
 func (c *Client) StartDrain(ctx context.Context, target string, options DrainOptions) (api.Drain, error) {
 	call := newDrainRequest(target, api.RouteDrainNode, api.RouteDrainLink)
+	call.query = buildTimeQuery(map[string]time.Time{api.QueryStartAt: options.StartAt, api.QueryEndAt: options.EndAt})
 	if options.AllowExposed {
-		call.query = url.Values{api.QueryAllowExposed: {"true"}}
+		call.query.Set(api.QueryAllowExposed, "true")
 	}
 	return callJSON[api.Drain](ctx, c, call)
 }

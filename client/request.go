@@ -138,6 +138,9 @@ func (c *Client) sendAttempt(ctx context.Context, method, target string, body []
 		return attemptResult{err: err}
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if c.ifMatch != "" {
+		httpRequest.Header.Set("If-Match", c.ifMatch)
+	}
 	if body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}

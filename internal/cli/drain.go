@@ -61,11 +61,15 @@ With --wait or --dry-run, the exit status is 0 only if the result is safe to pow
 			kind.parentCommand, kind.exampleID),
 		Args:              kind.validateArguments,
 		ValidArgsFunction: flags.completeArgument(kind.listIDs),
-		RunE: func(cmd *cobra.Command, arguments []string) error {
+		RunE: func(cmd *cobra.Command, arguments []string) (err error) {
+			if options.StartAt, options.EndAt, err = getWindowFlags(cmd); err != nil {
+				return err
+			}
 			return runDrain(cmd, &flags, kind, arguments[0], options)
 		},
 	}
 	flags.addChangeFlags(cmd, "no stream is moving")
+	addWindowFlags(cmd, "the maintenance window")
 	cmd.Flags().BoolVar(&options.AllowExposed, "allow-exposed", false, "accept that streams lose protection without the "+kind.noun)
 	return cmd
 }
@@ -81,13 +85,17 @@ func runDrain(cmd *cobra.Command, flags *apiFlags, kind drainTargetKind, target 
 		if err == nil && flags.isWaiting() {
 			drain, err = apiClient.WaitUntilDrained(ctx, target)
 		}
-		isSafe = drain.SafeToPowerOff
+		isSafe = drain.SafeToPowerOff || (!flags.isDryRun && isBookedWithoutConflict(drain))
 		return drain, err
 	})
 	if err == nil && !isSafe && (flags.shouldWait || flags.isDryRun) {
 		return fmt.Errorf("%s %s unsafe to power off", target, flags.getResultVerb())
 	}
 	return err
+}
+
+func isBookedWithoutConflict(drain api.Drain) bool {
+	return !drain.Drained && !drain.StartAt.IsZero() && len(drain.BlockedStreams)+len(drain.ExposedStreams) == 0
 }
 
 func writeDrain(output io.Writer, drain api.Drain, verb string) error {
@@ -99,6 +107,8 @@ func writeDrain(output io.Writer, drain api.Drain, verb string) error {
 	switch {
 	case drain.SafeToPowerOff:
 		verdict = "safe to power off"
+	case isBookedWithoutConflict(drain):
+		verdict = "booked for a drain from " + formatLocalTime(drain.StartAt, timeLayout)
 	case len(drain.BlockedStreams) > 0:
 		verdict = "unsafe to power off: the blocked streams have no plan without it"
 	case len(drain.ExposedStreams) > 0:

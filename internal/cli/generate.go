@@ -85,6 +85,8 @@ with an empty disk, and the busiest link is cut and healed.`,
 	flags.StringVar(&topologyFile, "topology", "", "topology `file`")
 	flags.Float64Var(&options.RequestRate, "request-rate", 50, "creates per second")
 	flags.DurationVar(&options.MeanLifetime, "lifetime", 0, "mean time from a stream's create to its delete (default no deletes)")
+	flags.Float64Var(&options.BookingRate, "booking-rate", 0, "book every stream ahead, in random order, at this many requests per second")
+	flags.Float64Var(&options.PreemptibleFraction, "preemptible-fraction", 0, "fraction of the streams that the others may pre-empt")
 	flags.Float64Var(&options.UpdateFraction, "update-fraction", 0, "fraction of the streams that get one update")
 	flags.Float64Var(&options.BurstFraction, "burst-fraction", 0, "fraction of the senders that send half of their rate as a whole burst every 2 s")
 	flags.BoolVar(&options.AllowExposed, "allow-exposed", false, "set allow_exposed in each create, which single-homed sites need")

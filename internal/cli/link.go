@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,16 +24,21 @@ func newLinkListCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List each link's health, and its reservations and load in Mbit/s for each direction",
-		Example: "  treecast link list",
+		Example: "  treecast link list\n  treecast link list --at \"2027-03-06 15:00\"",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			at, err := getTimeFlag(cmd, "at", time.Time{})
+			if err != nil {
+				return err
+			}
 			return runAPICall(cmd, &flags, writeLinkList, func(ctx context.Context, apiClient *client.Client) (api.LinkList, error) {
-				links, err := apiClient.ListLinks(ctx)
+				links, err := apiClient.ListLinksAt(ctx, at)
 				return api.LinkList{Links: links}, err
 			})
 		},
 	}
 	flags.addReadFlags(cmd)
+	cmd.Flags().String("at", "", "show the reservations at a future `time`: "+timeSyntax)
 	return cmd
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,13 +74,15 @@ func runPlan(cmd *cobra.Command, values planFlags) error {
 // listStreamRequests converts the creates, updates and deletes among events.
 func listStreamRequests(events []workload.Event) []capacity.Request {
 	var requests []capacity.Request
+	origin := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 	for _, event := range events {
-		request := capacity.Request{Line: event.Line}
+		event = event.ResolveTimes(origin)
+		request := capacity.Request{Line: event.Line, Time: origin.Add(event.Offset())}
 		switch event.Op {
 		case workload.OpCreate:
-			request.Change = admission.CreateStream{ID: event.ID, Spec: event.Spec}
+			request.Change = admission.CreateStream{ID: event.ID, Spec: event.Spec, Preempt: event.Preempt}
 		case workload.OpUpdate:
-			request.Change = admission.UpdateStream{ID: event.ID, Patch: event.Patch}
+			request.Change = admission.UpdateStream{ID: event.ID, Patch: event.Patch, Preempt: event.Preempt}
 		case workload.OpDelete:
 			request.Change = admission.DeleteStream{ID: event.ID}
 		default:
@@ -96,6 +99,9 @@ func writeCapacityReport(output io.Writer, report capacity.Report) error {
 	summary.addRow("Admitted creates:", report.AdmittedCount)
 	summary.addRow("Refused creates:", fmt.Sprintf("%d (%.2f%% of demand)", report.RefusedCount, 100*report.RefusedDemandFraction))
 	summary.addRow("Refused updates:", report.RefusedUpdateCount)
+	if report.PreemptionCount > 0 {
+		summary.addRow("Pre-emptions:", report.PreemptionCount)
+	}
 	summary.addRow("Streams at the end:", len(report.Streams))
 	summary.addRow("Backbone reserved:", fmt.Sprintf("%.0f%% at the peak", 100*report.PeakBackboneUtilization))
 	if bound := report.LowerBound; bound != nil {

@@ -28,6 +28,8 @@ func formatRefusal(refusal *api.Refusal) string {
 	addLine(len(refusal.BlockingStreams) > 0, "capacity held by", formatIDList(refusal.BlockingStreams))
 	addLine(len(refusal.Receivers) > 0, "receivers affected", formatIDList(refusal.Receivers))
 	addLine(refusal.MaxRateMbps > 0, "highest rate that fits", fmt.Sprintf("%g Mbit/s", refusal.MaxRateMbps))
+	addLine(!refusal.ConflictAt.IsZero(), "conflict at", formatLocalTime(refusal.ConflictAt, timeLayout))
+	addLine(!refusal.NearestStartAt.IsZero(), "nearest free start", formatLocalTime(refusal.NearestStartAt, timeLayout))
 	return text.String()
 }
 

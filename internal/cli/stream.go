@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -13,7 +14,8 @@ import (
 
 func newStreamCommand() *cobra.Command {
 	return newParentCommand("stream", "Create, inspect, change and delete streams",
-		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(), newStreamDeleteCommand())
+		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(),
+		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamDeleteCommand())
 }
 
 func newStreamListCommand() *cobra.Command {
@@ -36,7 +38,7 @@ func newStreamListCommand() *cobra.Command {
 	flags.addReadFlags(cmd)
 	cmd.Flags().StringArrayVar(&filter.Labels, "label", nil, "select by `KEY[=VALUE]`; repeatable")
 	cmd.Flags().StringVar(&filter.Site, "site", "", "select the streams that a `site` sends or receives")
-	cmd.Flags().StringVar(&filter.State, "state", "", "select by `state`: installing, active, or the input's waiting, on-air, lost or failed")
+	cmd.Flags().StringVar(&filter.State, "state", "", "select by `state`: scheduled, installing, active, preempted, or the input's waiting, on-air, lost or failed")
 	return cmd
 }
 
@@ -64,13 +66,24 @@ func newStreamDeleteCommand() *cobra.Command {
 		_, err := fmt.Fprintf(output, "Stream %s %s deleted.\n", stream.ID, flags.getResultVerb())
 		return err
 	}
+	var selectors []string
 	cmd := &cobra.Command{
-		Use:               "delete ID",
-		Short:             "Close a stream's input, deliver what it accepted and release its reservations",
-		Example:           "  treecast stream delete match-1",
-		Args:              cobra.ExactArgs(1),
+		Use:     "delete {ID | --label KEY[=VALUE]}",
+		Short:   "Close a stream's input, deliver what it accepted and release its reservations",
+		Example: "  treecast stream delete match-1\n  treecast stream delete --label event=final --dry-run",
+		Args: func(cmd *cobra.Command, arguments []string) error {
+			if len(selectors) == 0 {
+				return cobra.ExactArgs(1)(cmd, arguments)
+			} else if len(arguments) > 0 {
+				return errors.New("an ID and --label exclude each other")
+			}
+			return nil
+		},
 		ValidArgsFunction: flags.completeArgument(listStreamIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if len(selectors) > 0 {
+				return deleteStreamsByLabel(cmd, &flags, selectors)
+			}
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
 				stream, err := apiClient.DeleteStream(ctx, arguments[0])
 				if err == nil && flags.isWaiting() {
@@ -80,6 +93,27 @@ func newStreamDeleteCommand() *cobra.Command {
 			})
 		},
 	}
+	cmd.Flags().StringArrayVar(&selectors, "label", nil, "delete every stream that has `KEY[=VALUE]`; repeatable, and all must match")
 	flags.addChangeFlags(cmd, "the stream has drained and its reservations are released")
 	return cmd
+}
+
+func deleteStreamsByLabel(cmd *cobra.Command, flags *apiFlags, selectors []string) error {
+	writeText := func(output io.Writer, list api.StreamList) error {
+		table := newTextTable(output)
+		for _, stream := range list.Streams {
+			table.addRow(stream.ID)
+		}
+		table.addRow(fmt.Sprintf("Each of these %d streams %s deleted.", len(list.Streams), flags.getResultVerb()))
+		return table.flush()
+	}
+	return runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.StreamList, error) {
+		streams, err := apiClient.DeleteStreams(ctx, selectors...)
+		for _, stream := range streams {
+			if err == nil && flags.isWaiting() {
+				err = apiClient.WaitUntilReleased(ctx, stream.ID)
+			}
+		}
+		return api.StreamList{Streams: streams}, err
+	})
 }

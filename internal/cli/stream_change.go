@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -16,12 +18,14 @@ import (
 // streamFlags holds the flags that stream create and stream update share.
 type streamFlags struct {
 	apiFlags
-	requestFile string
-	rateMbps    float64
-	protection  string
-	input       string
-	outputs     []string
-	labels      []string
+	booking        bookingFlags
+	outputTemplate string
+	requestFile    string
+	rateMbps       float64
+	protection     string
+	input          string
+	outputs        []string
+	labels         []string
 
 	backupSource, backupInput, sourceMode string
 
@@ -46,13 +50,17 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags.Float64Var(&f.latencyMs, "latency-ms", 0, "playout latency; 0 releases at once (for a new stream, enough to hide a failover)")
 	flags.Float64Var(&f.maxLatencyMs, "max-latency-ms", 0, "guaranteed limit from input to output, also through a failure; in an update, 0 removes it")
 
+	flags.StringVar(&f.outputTemplate, "output-template", "", "output `URL` of each new receiver without --output, with {site} and {label.KEY} replaced")
+	f.booking.addRequestFlags(cmd)
+
 	var requestFlagNames []string
 	flags.VisitAll(func(flag *pflag.Flag) { requestFlagNames = append(requestFlagNames, flag.Name) })
 	flags.StringVar(&f.requestFile, "file", "", "JSON `file` with the request body, which keeps passphrases out of the process list")
 	for _, name := range requestFlagNames {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
-	f.addChangeFlags(cmd, "the stream is active")
+	flags.BoolVar(&f.booking.mayPreempt, "preempt", false, "displace preemptible streams of lower priority if nothing else makes room")
+	f.addChangeFlags(cmd, "the stream is active, unless it is scheduled")
 	return append(requestFlagNames, "file")
 }
 
@@ -87,8 +95,11 @@ func (f *streamFlags) parseLabels() (map[string]string, error) {
 // runChange submits a change, waits for it if --wait is set, and writes the stream.
 func (f *streamFlags) runChange(cmd *cobra.Command, submit func(context.Context, *client.Client) (api.Stream, error)) error {
 	return runAPICall(cmd, &f.apiFlags, writeStream, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+		if f.booking.mayPreempt {
+			apiClient = apiClient.WithPreemption()
+		}
 		stream, err := submit(ctx, apiClient)
-		if err != nil || !f.isWaiting() {
+		if err != nil || !f.isWaiting() || stream.State == api.StreamScheduled {
 			return stream, err
 		}
 		return apiClient.WaitUntilActive(ctx, stream.ID)
@@ -107,6 +118,7 @@ type streamCreateFlags struct {
 	streamFlags
 	spec       api.StreamSpec
 	maxDelayMs float64
+	duration   time.Duration
 }
 
 func newStreamCreateCommand() *cobra.Command {
@@ -116,6 +128,8 @@ func newStreamCreateCommand() *cobra.Command {
 		Short: "Admit a stream and reserve its primary and backup trees",
 		Example: `  treecast stream create match-1 --source nyc-1 --receivers lax-1,chi-1 --rate-mbps 8 \
     --input udp://127.0.0.1:5000 --output lax-1=udp://127.0.0.1:6000 --wait
+  treecast stream create final --source nyc-1 --receivers region=west --rate-mbps 8 \
+    --start "2027-03-06 15:00" --duration 2h --output-template 'udp://{label.decoder}:6000'
   treecast stream create match-2 --file match-2.json --dry-run`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
@@ -128,10 +142,12 @@ func newStreamCreateCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&flags.spec.Source, "source", "", "`site` or gateway that sends")
-	cmd.Flags().StringSliceVar(&flags.spec.Receivers, "receivers", nil, "comma-separated `sites` that receive")
+	cmd.Flags().StringSliceVar(&flags.spec.Receivers, "receivers", nil, "comma-separated `sites` that receive; KEY=VALUE selects the sites with that label")
+	cmd.Flags().DurationVar(&flags.duration, "duration", 0, "time from the start to the end")
 	cmd.Flags().StringVar((*string)(&flags.spec.Mode), "mode", "", "delivery `mode`: reliable (default) or best-effort")
 	cmd.Flags().Float64Var(&flags.maxDelayMs, "max-delay-ms", 0, "limit on a receiver's primary path (default: near its shortest path)")
 	flags.addTo(cmd)
+	cmd.MarkFlagsMutuallyExclusive("end", "duration")
 	return cmd
 }
 
@@ -153,14 +169,16 @@ func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
 	if spec.Labels, err = f.parseLabels(); err != nil {
 		return err
 	}
-	spec.Outputs = map[string]api.URLList{}
-	return f.parseOutputs(spec.Outputs)
+	spec.Outputs, spec.OutputTemplate = map[string]api.URLList{}, f.outputTemplate
+	return cmp.Or(f.parseOutputs(spec.Outputs), f.booking.completeSpec(cmd, spec, f.duration))
 }
 
 type streamUpdateFlags struct {
 	streamFlags
 	patch                         api.StreamPatch
 	removedOutputs, removedLabels []string
+	extension                     time.Duration
+	etag                          string
 }
 
 func newStreamUpdateCommand() *cobra.Command {
@@ -172,6 +190,7 @@ func newStreamUpdateCommand() *cobra.Command {
 
 --output replaces all the outputs of the sites that it names.`,
 		Example: `  treecast stream update match-1 --add-receivers sfo-1 --output sfo-1=udp://127.0.0.1:6002 --wait
+  treecast stream update match-1 --extend 30m
   treecast stream update match-1 --rate-mbps 12 --dry-run`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: flags.completeArgument(listStreamIDs),
@@ -180,7 +199,10 @@ func newStreamUpdateCommand() *cobra.Command {
 				return err
 			}
 			return flags.runChange(cmd, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
-				return apiClient.UpdateStream(ctx, arguments[0], flags.patch)
+				if cmd.Flags().Changed("extend") {
+					return extendStream(ctx, apiClient, arguments[0], flags.etag, flags.patch, flags.extension)
+				}
+				return apiClient.UpdateStreamIfMatch(ctx, arguments[0], flags.etag, flags.patch)
 			})
 		},
 	}
@@ -189,7 +211,11 @@ func newStreamUpdateCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed")
 	cmd.Flags().StringArrayVar(&flags.removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	cmd.Flags().BoolVar(&flags.patch.AutomaticLatency, "automatic-latency", false, "undo --latency-ms")
+	cmd.Flags().DurationVar(&flags.extension, "extend", 0, "move the end by this much")
+	cmd.Flags().BoolVar(&flags.patch.OpenEnded, "open-ended", false, "remove the end")
 	cmd.MarkFlagsOneRequired(flags.addTo(cmd)...)
+	cmd.MarkFlagsMutuallyExclusive("end", "extend", "open-ended")
+	cmd.Flags().StringVar(&flags.etag, "if-match", "", "change the stream only if it still has this `etag`")
 	return cmd
 }
 
@@ -229,5 +255,6 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	for _, site := range f.removedOutputs {
 		patch.Outputs[site] = nil
 	}
-	return f.parseOutputs(patch.Outputs)
+	patch.OutputTemplate = f.outputTemplate
+	return cmp.Or(f.parseOutputs(patch.Outputs), f.booking.completePatch(cmd, patch))
 }

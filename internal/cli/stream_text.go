@@ -17,7 +17,7 @@ func writeStreamList(output io.Writer, list api.StreamList) error {
 		if live := stream.GetLiveInputStatus(); live != nil {
 			input = *live
 		}
-		table.addRow(stream.ID, stream.State, stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
+		table.addRow(stream.ID, formatStreamState(stream), stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
 			fmt.Sprintf("%d/%d", stream.OnAirReceiverCount, len(stream.Receivers)), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
 	}
 	return table.flush()
@@ -50,6 +50,7 @@ func listReceivingGateways(stream api.Stream) (gateways []string) {
 func addStreamFields(table textTable, stream api.Stream) {
 	table.addRow("Stream:", stream.ID)
 	table.addRow("State:", fmt.Sprintf("%s (generation %d)", stream.State, stream.Generation))
+	addBookingFields(table, stream)
 	table.addRow("Source:", stream.Source)
 	table.addRow("Rate:", fmt.Sprintf("%g Mbit/s (%s Mbit/s reserved)", stream.RateMbps, formatMbps(stream.ReservedBps)))
 	table.addRow("Mode:", stream.Mode)

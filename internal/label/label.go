@@ -35,3 +35,12 @@ func Validate(labels map[string]string) error {
 func isValidText(text string) bool {
 	return len(text) <= MaxLength && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
+
+// MatchAll reports whether labels satisfies each of selectors, which are "key" or "key=value".
+func MatchAll(labels map[string]string, selectors []string) bool {
+	return !slices.ContainsFunc(selectors, func(selector string) bool {
+		key, expected, hasValue := strings.Cut(selector, "=")
+		value, found := labels[key]
+		return !found || (hasValue && value != expected)
+	})
+}

@@ -83,7 +83,9 @@ func (a *agent) receiveWatchUpdate(committed *state.State) {
 	if a.leader != a.node.network.manager {
 		a.openWatch()
 	}
-	a.checkError(a.replica.ApplyWatchUpdate(now, must.Get(a.feed.BuildUpdate(committed))))
+	update := must.Get(a.feed.BuildUpdate(committed))
+	update.UnixNano = a.node.network.readWallClock().UnixNano()
+	a.checkError(a.replica.ApplyWatchUpdate(now, update))
 	a.replica.ReceiveManagerAnswer(a.replica.GetQuery(), committed.Position())
 	a.watched = committed
 	a.stepReplica(now)

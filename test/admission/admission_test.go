@@ -27,6 +27,7 @@ const palomarRequestInterval = time.Second / 50
 var (
 	seed              = flag.Uint64("seed", 1, "seed of the growth topology and workload")
 	growthStreamCount = flag.Int("streams", 4000, "number of streams at growth size")
+	bookingDuration   = flag.Duration("booking-duration", 330*time.Minute, "mean duration of a booking")
 	clientCount       = flag.Int("clients", 128, "number of concurrent requests at growth size")
 )
 
@@ -43,6 +44,23 @@ func parsePalomarPeak(b *testing.B) (api.Topology, []workload.Event) {
 // BenchmarkPalomar sends the creates of Palomar's peak open-loop, at 50 a second.
 func BenchmarkPalomar(b *testing.B) {
 	network, events := parsePalomarPeak(b)
+	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
+	cluster.measureCreates(events, palomarRequestInterval, len(events))
+	cluster.measureMemory()
+}
+
+// BenchmarkWeekOfBookings books a week on Palomar in random order, at 50 requests a second. About 330 streams are on air at a time.
+func BenchmarkWeekOfBookings(b *testing.B) {
+	const bookingCount, week = 10_000, 7 * 24 * time.Hour
+	network, _ := parsePalomarPeak(b)
+	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{
+		Seed: *seed, Traffic: generate.Traffic{StreamCount: bookingCount}, RequestRate: bookingCount / week.Seconds(), MeanLifetime: *bookingDuration, BookingRate: 50,
+	})
+	requireSuccess(b, err)
+	origin := time.Now().Add(time.Minute)
+	for index, event := range events {
+		events[index] = event.ResolveTimes(origin)
+	}
 	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
 	cluster.measureCreates(events, palomarRequestInterval, len(events))
 	cluster.measureMemory()

@@ -19,12 +19,12 @@ type abandonChange struct {
 
 func (r abandonChange) decide(in Input) (Decision, error) {
 	stream := in.State.FindStream(r.streamID)
-	if stream == nil || stream.Version != r.expected {
+	if stream == nil || stream.Version != r.expected || !stream.IsInTables() {
 		return Decision{}, nil
 	}
 	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Retire: listWithdrawable(in.State, stream)}
 	if len(change.Retire) == 0 {
-		if change.Add = r.planReplacement(in, stream); len(change.Add) == 0 {
+		if change.Add = r.planReplacement(in.selectStream(stream), stream); len(change.Add) == 0 {
 			return Decision{}, nil
 		}
 	}

@@ -158,7 +158,7 @@ func (s loopSearch) findLoop(spec api.StreamSpec) []string {
 		// The test of the text saves parsing the input of nearly every stream.
 		if !slices.ContainsFunc(ports, func(port string) bool {
 			return strings.Contains(other.Spec.Input, port) || strings.Contains(other.Spec.BackupInput, port)
-		}) || s.isVisited[other.ID] {
+		}) || s.isVisited[other.ID] || !state.AreConcurrent(&spec, &other.Spec) {
 			continue
 		}
 		if output, found := findFeedingOutput(outputs, listInputs(s.current.Graph(), other.Spec)); found {

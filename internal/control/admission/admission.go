@@ -26,8 +26,8 @@ type Options struct {
 	Planner planner.Options
 	// DisableDefragmentation refuses a request without moving other streams, to measure a planner by itself.
 	DisableDefragmentation bool
-	// DisableRateSearch leaves api.Refusal.MaxRateMbps zero, which saves up to
-	// maxRateProbeCount plans for each refusal where no caller reads that field.
+	// DisableRateSearch omits the rate and the start that a refusal suggests, which saves
+	// about ten plans for each refusal where no caller reads them.
 	DisableRateSearch bool
 	// AllowProbes admits probe:// URLs, which only the gateways of an emulated cluster can open.
 	AllowProbes bool
@@ -39,10 +39,16 @@ type Input struct {
 	State *state.State
 	// Health may be nil.
 	Health *Health
-	// Now and Actor are recorded in events. Actor is a token's name.
+	// Now is the managers' time. Actor is a token's name, for events.
 	Now     time.Time
 	Actor   string
 	Options Options
+
+	// After selectStream, State is the selection for subject, and allTime is the state that it came from.
+	allTime *state.State
+	subject *state.Stream
+	// mayPreempt is set for a request that may displace other streams.
+	mayPreempt bool
 
 	retryCount int
 	// clearedPlan is the plan for which an earlier decision on the request made room.

@@ -38,7 +38,9 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
 	request.Source, request.HasBackupSource = source, backup != topology.NoNode && backup != source
 	for _, id := range stream.Spec.Receivers {
-		request.Receivers = append(request.Receivers, graph.FindGateways(id)...)
+		if gateways := graph.FindGateways(id); !slices.Contains(gateways, source) { // The source feeds its own outputs.
+			request.Receivers = append(request.Receivers, gateways...)
+		}
 	}
 	if stream.Spec.MaxDelayMs != nil {
 		request.MaxDelay = state.ConvertMsToDuration(*stream.Spec.MaxDelayMs)
@@ -147,7 +149,7 @@ func listDecommissioned(current *state.State) []topology.FailureIndex {
 	return slices.DeleteFunc(slices.Clone(current.Excluded().Failures()), func(element topology.FailureIndex) bool {
 		return !current.IsRevoked(graph.FailureID(element)) && !slices.ContainsFunc(current.ListDrains(), func(drain state.Drain) bool {
 			target, _ := graph.FindFailure(drain.Target)
-			return drain.AllowExposed && graph.ContainsElement(target, element)
+			return drain.AllowExposed && !drain.IsPending && graph.ContainsElement(target, element)
 		})
 	})
 }

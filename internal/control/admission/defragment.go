@@ -26,6 +26,8 @@ const (
 	// Each trial runs the planner. maxTrialCount bounds those of a round, and maxMoveTrialCount those of one move.
 	maxTrialCount     = 160
 	maxMoveTrialCount = 24
+	// maxUrgentTrialCount replaces maxTrialCount for a request that may pre-empt, because that must not wait for seconds.
+	maxUrgentTrialCount = 24
 	// maxTrialWork bounds the trials times the cube of the graph's relays.
 	maxTrialWork = 135_000_000
 	// maxExaminedPerTrial bounds the holders that a round examines, for each trial that it may make.
@@ -71,7 +73,7 @@ func (d *defragmenter) iterateClosestPlans(request planner.Request, refusal *pla
 	return func(yield func(*plan.Plan) bool) {
 		blocked, planLimit := d.State.Ledger(), min(maxClosestPlanCount, maxPlanRelayCount/d.State.Graph().RelayCount())
 		for planCount := 1; yield(refusal.Plan) && planCount < planLimit; planCount++ {
-			blocked = blockArc(blocked, d.overbooked.ListShortfalls()[0])
+			blocked = blockArc(blocked, d.overbooked.ComputePeak(d.subject.Period).ListShortfalls()[0])
 			found, err := planner.FindPlan(blocked, request, d.Options.Planner)
 			if err == nil {
 				yield(found)
@@ -88,17 +90,21 @@ func (d *defragmenter) iterateClosestPlans(request planner.Request, refusal *pla
 func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan.Plan, []state.StreamChange) {
 	graph, random := in.State.Graph(), rand.New(rand.NewPCG(refused.request.Seed, 0))
 	d := defragmenter{
-		Input: in, random: random, movable: listMovableStreams(in.State, refused.streamID, random), isImmovable: map[holding]bool{},
+		Input: in, random: random, movable: listMovableStreams(in.allTime, refused.streamID, random), isImmovable: map[holding]bool{},
 		trialLimit: min(maxTrialCount, max(1, maxTrialWork/graph.RelayCount()/graph.RelayCount()/graph.RelayCount())),
 	}
+	if in.mayPreempt {
+		d.trialLimit = min(d.trialLimit, maxUrgentTrialCount)
+	}
+	requester, others := in.allTime.FindStream(refused.streamID), in.buildOthersLedger()
 	for closest := range d.iterateClosestPlans(refused.request, refusal) {
 		generations := []state.Generation{state.NewGeneration(state.Requested, closest, refused.request.PayloadBps)}
-		if requester := in.State.FindStream(refused.streamID); requester != nil {
+		if requester != nil && requester.Period == in.subject.Period {
 			generations = append(generations, requester.Generations...)
 		}
 		requested := plan.ComputeReservations(graph, state.ListReservedPlans(generations)...)
-		d.arrangement = arrangement{actual: in.State.Ledger(), overbooked: replaceReservations(in.State.Ledger(), refused.request.Held, requested)}
-		needsDeratedArc := slices.ContainsFunc(replaceReservations(d.actual, refused.request.Held, nil).CheckReplacement(requested, refused.request.Held), d.isDeratingExcess)
+		d.arrangement = arrangement{actual: in.allTime.Ledger(), overbooked: others.Replace(ledger.Holding{}, in.subject.NewHolding(requested))}
+		needsDeratedArc := slices.ContainsFunc(replaceReservations(in.State.Ledger(), refused.request.Held, nil).CheckReplacement(requested, refused.request.Held), d.isDeratingExcess)
 		if !needsDeratedArc && d.clearShortfalls() {
 			return closest, d.moves
 		}
@@ -111,19 +117,19 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 
 // isDeratingExcess reports whether the arc of shortfall is overbooked without the request. The Reconciler moves its streams.
 func (d *defragmenter) isDeratingExcess(shortfall ledger.Shortfall) bool {
-	return d.State.Ledger().IsOverbooked(shortfall.Arc)
+	return d.allTime.Ledger().IsOverbooked(shortfall.Arc)
 }
 
 func (d *defragmenter) clearShortfalls() bool {
 	for {
-		shortfalls := slices.DeleteFunc(d.overbooked.ListShortfalls(), d.isDeratingExcess)
+		shortfalls := slices.DeleteFunc(d.overbooked.ComputePeak(d.subject.Period).ListShortfalls(), d.isDeratingExcess)
 		if len(shortfalls) == 0 {
 			return true
 		}
 		if hasForcedArc(d.State.Graph(), shortfalls) {
 			return false
 		}
-		if isMoved, blocked := d.moveOneHolder(shortfalls[0], nil); !isMoved && !d.unblockOneMove(blocked) {
+		if isMoved, blocked := d.moveOneHolder(shortfalls[0], d.subject); !isMoved && !d.unblockOneMove(blocked) {
 			return false
 		}
 	}
@@ -145,18 +151,19 @@ func hasForcedArc(graph *topology.Graph, shortfalls []ledger.Shortfall) bool {
 	})
 }
 
-// moveOneHolder moves one stream other than excluded off the shortfall's arc. Most holders of a
+// moveOneHolder moves one stream off the arc on which beneficiary has shortfall. Most holders of a
 // full arc cannot leave it, and a saturated cut shows that far more cheaply than the planner.
-func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state.Stream) (isMoved bool, blocked []blockedMove) {
+func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, beneficiary *state.Stream) (isMoved bool, blocked []blockedMove) {
 	graph, trialLimit := d.State.Graph(), min(d.trialCount+maxMoveTrialCount, d.trialLimit)
-	avoided := d.State.Unavailable().Failures()
-	residual := planner.NewResidual(d.overbooked, shortfall.Failure, avoided)
+	peak := ledger.NewInstantPeriod(d.overbooked.FindPeakInstant(beneficiary.Period, shortfall))
+	residual := planner.NewResidual(d.overbooked.ComputePeak(peak), shortfall.Failure, d.State.Unavailable().Failures())
 	for _, holder := range d.movable {
 		if d.trialCount == trialLimit || len(d.isImmovable) == maxExaminedPerTrial*d.trialLimit || len(d.moves) == maxMoveCount {
 			break
 		}
 		key := holding{holder, shortfall.Arc, shortfall.Failure}
-		if holder == excluded || !coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) || d.isImmovable[key] || d.isMoved(holder) {
+		if holder == beneficiary || !peak.CompetesWith(holder.Period) ||
+			!coverage.UsesArc(graph, holder.Base().Plan, shortfall.Arc) || d.isImmovable[key] || d.isMoved(holder) {
 			continue
 		}
 		d.isImmovable[key] = true
@@ -165,14 +172,15 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, excluded *state
 		}
 		d.trialCount++
 		request := newPlanRequest(graph, holder)
-		request.Avoid, request.Seed, request.IsOptional = avoided, d.random.Uint64(), true
+		request.Avoid, request.Seed, request.IsOptional = d.allTime.SelectConditions(holder).Unavailable().Failures(), d.random.Uint64(), true
 		request.AllowExposed = request.AllowExposed || holder.Base().IsExposed
-		found, err := planner.FindPlan(blockArc(d.overbooked, shortfall), request, d.Options.Planner)
+		reserved := d.overbooked.ComputePeak(holder.Period)
+		found, err := planner.FindPlan(blockArc(reserved, shortfall), request, d.Options.Planner)
 		if err == nil && d.addMove(holder, found) {
 			delete(d.isImmovable, key) // The move may be rolled back, and then be of use again.
 			return true, nil
 		}
-		if refusal, isRefusal := errors.AsType[*planner.Refusal](err); isRefusal && canUnblock(d.overbooked, refusal) {
+		if refusal, isRefusal := errors.AsType[*planner.Refusal](err); isRefusal && canUnblock(reserved, refusal) {
 			blocked = append(blocked, blockedMove{holder, refusal})
 		}
 	}
@@ -230,10 +238,10 @@ func (d *defragmenter) unblockOneMove(blocked []blockedMove) bool {
 
 func (d *defragmenter) makeRoom(move blockedMove) bool {
 	graph := d.State.Graph()
-	held := move.holder.ComputeReservations(graph)
+	held := move.holder.ComputeHolding(graph)
 	needed := plan.ComputeReservations(graph, plan.Generation{Plan: move.refusal.Plan, ReservedBps: move.holder.Base().ReservedBps()})
 	for {
-		shortfalls := replaceReservations(d.overbooked, held, nil).Check(needed)
+		shortfalls := d.overbooked.Replace(held, ledger.Holding{}).CheckHolding(move.holder.NewHolding(needed))
 		if len(shortfalls) == 0 {
 			return true
 		}
@@ -247,7 +255,7 @@ func (d *defragmenter) makeRoom(move blockedMove) bool {
 // the holders that one refusal failed to move do not stop the next.
 func listMovableStreams(current *state.State, requesterID string, random *rand.Rand) []*state.Stream {
 	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool {
-		return stream.ID == requesterID || !stream.IsActive || len(stream.Generations) > 1
+		return stream.ID == requesterID || !stream.IsActive || stream.IsPreempted() || len(stream.Generations) > 1
 	})
 	random.Shuffle(len(streams), func(a, b int) { streams[a], streams[b] = streams[b], streams[a] })
 	return streams
@@ -274,13 +282,11 @@ func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}
-	held, needed := holder.ComputeReservations(graph), plan.ComputeReservations(graph, plan.Generation{Plan: target, ReservedBps: moved.ReservedBps()})
-	actual := replaceReservations(d.actual, held, nil)
-	if len(actual.Check(needed)) > 0 {
+	held, needed := holder.ComputeHolding(graph), holder.NewHolding(plan.ComputeReservations(graph, plan.Generation{Plan: target, ReservedBps: moved.ReservedBps()}))
+	if len(d.actual.Replace(held, ledger.Holding{}).CheckHolding(needed)) > 0 {
 		return false
 	}
-	actual.Add(needed)
-	d.actual, d.overbooked = actual, replaceReservations(d.overbooked, held, needed)
+	d.actual, d.overbooked = d.actual.Replace(held, needed), d.overbooked.Replace(held, needed)
 	d.moves = append(d.moves, state.StreamChange{ID: holder.ID, Expected: holder.Version, Add: []state.Generation{moved}})
 	return true
 }

@@ -25,10 +25,25 @@ func (r DeleteStream) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
-	return commitWithEvent(
-		state.Command{Streams: []state.StreamChange{{ID: r.ID, Expected: stream.Version, MarkDeleted: true}}},
-		in.newEvent(api.EventStreamDeleted, r.ID, "released %v Mbit/s from %s", stream.Spec.RateMbps, stream.Spec.Source),
-	), nil
+	return in.deleteStreams(stream), nil
+}
+
+func (in Input) deleteStreams(streams ...*state.Stream) Decision {
+	var changes []state.StreamChange
+	for _, stream := range streams {
+		changes = append(changes, newDeletion(stream))
+	}
+	decision := commitChanges(changes...)
+	for _, stream := range streams {
+		decision.Command.Events = append(decision.Command.Events,
+			in.newEvent(api.EventStreamDeleted, stream.ID, "released %v Mbit/s from %s", stream.Spec.RateMbps, stream.Spec.Source))
+	}
+	return decision
+}
+
+// newDeletion removes a dormant stream at once, because it has nothing to drain.
+func newDeletion(stream *state.Stream) state.StreamChange {
+	return state.StreamChange{ID: stream.ID, Expected: stream.Version, Delete: stream.IsDormant(), MarkDeleted: !stream.IsDormant()}
 }
 
 // computeDrainTimeout bounds the time from a deletion until a gateway has sent the stream's last message.
@@ -73,7 +88,7 @@ func (in Input) listBlockingDeletions(refused *refusedPlan) []*state.Stream {
 	if len(deleted) == 0 || !refused.hasReason(planner.ReasonCapacity) {
 		return nil
 	}
-	found, err := planner.FindPlan(buildDrainedState(in.State).Ledger(), refused.request, in.Options.Planner)
+	found, err := planner.FindPlan(buildDrainedState(in.allTime).SelectStream(in.subject).Ledger(), refused.request, in.Options.Planner)
 	if err != nil {
 		return nil
 	}
@@ -88,11 +103,10 @@ func (in Input) listBlockingDeletions(refused *refusedPlan) []*state.Stream {
 
 // buildDrainedState returns a copy of current in which every deleted stream is released.
 func buildDrainedState(current *state.State) *state.State {
-	command := &state.Command{TopologyVersion: current.TopologyVersion()}
+	var releases []state.StreamChange
 	for _, stream := range current.ListDeletedStreams() {
-		command.Streams = append(command.Streams, newConfirmation(stream))
+		releases = append(releases, newConfirmation(stream))
 	}
-	drained := current.Clone()
-	_ = drained.Apply(state.PendingPosition, command) // The versions are those of current, so nothing conflicts.
+	drained, _ := tryChanges(current, releases...) // The versions are those of current, so nothing conflicts.
 	return drained
 }

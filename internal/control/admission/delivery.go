@@ -22,7 +22,7 @@ type delivery struct {
 
 // listDeliveries returns the table changes that the unconfirmed changes of stream depend on.
 func listDeliveries(graph *topology.Graph, stream *state.Stream) []delivery {
-	var deliveries []delivery
+	deliveries := listScheduleDeliveries(stream)
 	for _, generation := range stream.ListTargets() {
 		if generation.Number > stream.ConfirmedGeneration && !stream.IsDeleted {
 			for _, node := range generation.Plan.Nodes {
@@ -36,6 +36,18 @@ func listDeliveries(graph *topology.Graph, stream *state.Stream) []delivery {
 	if stream.EndpointsChangedAt != (nodeapi.Position{}) {
 		for _, gateway := range listGateways(graph, stream.Base().Plan) {
 			deliveries = append(deliveries, delivery{node: gateway, position: stream.EndpointsChangedAt})
+		}
+	}
+	return deliveries
+}
+
+func listScheduleDeliveries(stream *state.Stream) (deliveries []delivery) {
+	if stream.ScheduleChangedAt == (nodeapi.Position{}) {
+		return nil
+	}
+	for _, generation := range stream.Generations {
+		for _, node := range generation.Plan.Nodes {
+			deliveries = append(deliveries, delivery{node.Index, stream.ScheduleChangedAt, generation.Plan})
 		}
 	}
 	return deliveries

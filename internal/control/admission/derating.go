@@ -105,7 +105,7 @@ func usesOverbookedArc(current *state.State, stream *state.Stream) bool {
 
 // computeSettledReservations returns what stream holds once its change in progress is complete.
 func computeSettledReservations(graph *topology.Graph, stream *state.Stream) plan.Reservations {
-	if stream.IsDeleted {
+	if stream.IsDeleted || stream.Phase == state.PhasePreempted {
 		return nil
 	}
 	return plan.ComputeReservations(graph, state.ListReservedPlans(stream.ListTargets())...)
@@ -116,8 +116,8 @@ func buildSettledLedger(current *state.State) *ledger.Ledger {
 	editor := ledger.NewEditor(current.Ledger())
 	for _, stream := range current.ListReservedStreams() {
 		if !stream.IsActive && usesOverbookedArc(current, stream) {
-			editor.Remove(stream.ComputeReservations(current.Graph()))
-			editor.Add(computeSettledReservations(current.Graph(), stream))
+			editor.RemoveHolding(stream.ComputeHolding(current.Graph()))
+			editor.AddHolding(stream.NewHolding(computeSettledReservations(current.Graph(), stream)))
 		}
 	}
 	return editor.Result
@@ -125,13 +125,15 @@ func buildSettledLedger(current *state.State) *ledger.Ledger {
 
 // listExcesses returns the shortfalls of settled in which stream takes part.
 func listExcesses(settled *ledger.Ledger, stream *state.Stream) []ledger.Shortfall {
-	reservations := computeSettledReservations(settled.Graph(), stream)
-	return replaceReservations(settled, reservations, nil).Check(reservations)
+	held, overbookedArcs := stream.NewHolding(computeSettledReservations(settled.Graph(), stream)), settled.ListOverbookedArcs()
+	others := settled.Replace(held, ledger.Holding{})
+	held.Reservations = slices.DeleteFunc(held.Reservations, func(r plan.ArcReservation) bool { return !slices.Contains(overbookedArcs, r.Arc) })
+	return others.CheckHolding(held)
 }
 
 // planDeratingMove is planMove for a stream that exceeds a derated link. It returns nothing for any other.
 func (in Input) planDeratingMove(stream *state.Stream) ([]state.Generation, *refusedPlan) {
-	if !usesOverbookedArc(in.State, stream) || len(listExcesses(buildSettledLedger(in.State), stream)) == 0 {
+	if !usesOverbookedArc(in.State, stream) || len(listExcesses(buildSettledLedger(in.allTime), stream)) == 0 {
 		return nil, nil
 	}
 	in.mustFitDeratings = true
@@ -184,7 +186,7 @@ func DescribeDerating(current *state.State, linkID string) (api.Derating, error)
 	}
 	settled := buildSettledLedger(current)
 	isOnLink := func(shortfall ledger.Shortfall) bool { return shortfall.Arc.Link() == link }
-	shortfalls := slices.DeleteFunc(current.Ledger().ListShortfalls(), func(shortfall ledger.Shortfall) bool { return !isOnLink(shortfall) })
+	shortfalls := slices.DeleteFunc(current.Ledger().ComputePeak(ledger.Period{}).ListShortfalls(), func(shortfall ledger.Shortfall) bool { return !isOnLink(shortfall) })
 	for _, stream := range current.ListReservedStreams() {
 		if !usesShortArc(graph, stream, shortfalls) {
 			continue

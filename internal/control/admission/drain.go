@@ -17,12 +17,15 @@ func (r Drain) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
-	drain := state.Drain{Target: in.State.Graph().FailureID(failure), AllowExposed: r.AllowExposed}
+	drain := state.Drain{Target: in.State.Graph().FailureID(failure), AllowExposed: r.AllowExposed, StartAt: normalizeTime(r.StartAt), EndAt: normalizeTime(r.EndAt)}
+	if err := in.validateTimes(drain.StartAt, drain.EndAt); err != nil {
+		return Decision{}, err
+	}
+	drain.IsPending = drain.StartAt.Sub(in.Now) > drainLead
 	if existing, _ := in.State.FindDrain(drain.Target); existing == drain {
 		return Decision{}, nil
 	}
-	return commitWithEvent(state.Command{Drain: &drain},
-		in.newEvent(api.EventDrained, drain.Target, "drain started with allow_exposed %v", drain.AllowExposed)), nil
+	return commitWithEvent(state.Command{Drain: &drain}, in.newDrainEvent(drain)), nil
 }
 
 // Undrain returns a relay, a link or a risk group to service.
@@ -69,7 +72,8 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 	graph := current.Graph()
 	target = graph.FailureID(failure)
 	drain, isDrained := current.FindDrain(target)
-	document := api.Drain{Target: target, Drained: isDrained, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
+	document := api.Drain{Target: target, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
+	document.Drained, document.StartAt, document.EndAt = isDrained && !drain.IsPending, drain.StartAt, drain.EndAt
 	if gateway, _ := graph.FailedNode(failure); graph.IsGatewayFailure(failure) {
 		describeGatewayDrain(current, health, gateway, &document)
 		return document, nil
@@ -77,6 +81,9 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
 	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
 	for _, stream := range current.ListStreams() {
+		if !drain.AppliesTo(stream) {
+			continue
+		}
 		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
 		switch {
 		case !slices.ContainsFunc(stream.Generations, usesTarget):
@@ -98,7 +105,7 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
-	document.SafeToPowerOff = isDrained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
+	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
 		(drain.AllowExposed || len(document.ExposedStreams) == 0)
 	return document, nil
 }
@@ -114,7 +121,14 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 	if err := driver.Submit(request); err != nil {
 		return api.Drain{}, err
 	}
-	affected := slices.Concat(before.MovingStreams, before.BlockedStreams, before.ExposedStreams)
+	if drain, _ := driver.State().FindDrain(before.Target); drain.IsPending {
+		driver.in.Now = drain.StartAt // The preview includes the streams that move only then.
+		if err := driver.Submit(request); err != nil {
+			return api.Drain{}, err
+		}
+	}
+	initial, _ := DescribeDrain(driver.State(), request.Target)
+	affected := slices.Concat(initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
 	slices.Sort(affected)
 	for _, id := range affected {
 		if err := driver.Submit(ReplanStream{ID: id}); err != nil {

@@ -8,6 +8,8 @@ import (
 // Driver runs admission in memory, without a log and as if nodes installed every change at once.
 type Driver struct {
 	in Input
+	// restoredReleaseCount is the state's ReleaseCount when AdvanceTo last tried to restore streams.
+	restoredReleaseCount uint64
 }
 
 // NewDriver returns a driver whose state has the given topology.

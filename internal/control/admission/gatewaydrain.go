@@ -20,7 +20,7 @@ func describeGatewayDrain(current *state.State, health *Health, gateway topology
 	partner, _ := graph.FindPartner(gateway)
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, document.Target))
 	for _, stream := range current.ListStreams() {
-		if _, isUsed := stream.Base().Plan.FindNode(gateway); !isUsed {
+		if _, isUsed := stream.Base().Plan.FindNode(gateway); !isUsed || !stream.IsInTables() {
 			continue
 		}
 		unreached := subtractIDs(current.ListUnreachedReceivers(stream, poweredOff), append(current.ListUnreachedReceivers(stream, current.Outage()), document.Target))

@@ -43,6 +43,10 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 				i.addStream(stream)
 			}
 		}
+	case DeleteStreams:
+		for _, stream := range request.SelectStreams(applied.ListDeletedStreams()) {
+			i.addStream(stream)
+		}
 	case clusterWideRequest:
 		for node := range topology.NodeIndex(i.graph.NodeCount()) {
 			i.pending = append(i.pending, delivery{node: node, position: applied.Position()})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -18,6 +19,7 @@ type moveSequence struct {
 }
 
 func (r moveSequence) decide(in Input) (Decision, error) {
+	in = in.selectAllTime()
 	batch := r.moves[:r.countReadyMoves(in.State)]
 	if len(batch) == 0 {
 		return r.retry.decide(in)
@@ -38,18 +40,18 @@ func (r moveSequence) countReadyMoves(current *state.State) int {
 	if r.topologyVersion != current.TopologyVersion() {
 		return 0
 	}
-	graph, transient := current.Graph(), current.Ledger().Clone()
+	graph, transient := current.Graph(), current.Ledger()
 	for count, move := range r.moves {
 		stream := current.FindStream(move.ID)
-		if stream == nil || stream.Version != move.Expected || current.Unavailable().Intersects(move.Add[0].Plan) {
+		if stream == nil || stream.Version != move.Expected || current.SelectConditions(stream).Unavailable().Intersects(move.Add[0].Plan) {
 			return count
 		}
-		both := plan.ComputeReservations(graph, state.ListReservedPlans(slices.Concat(stream.Generations, move.Add))...)
-		transient.Remove(stream.ComputeReservations(graph))
-		if len(transient.Check(both)) > 0 {
+		both := stream.NewHolding(plan.ComputeReservations(graph, state.ListReservedPlans(slices.Concat(stream.Generations, move.Add))...))
+		transient = transient.Replace(stream.ComputeHolding(graph), ledger.Holding{})
+		if len(transient.CheckHolding(both)) > 0 {
 			return count
 		}
-		transient.Add(both)
+		transient = transient.Replace(ledger.Holding{}, both)
 	}
 	return len(r.moves)
 }

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -19,7 +18,7 @@ type recordOutage struct {
 
 func (r recordOutage) decide(in Input) (Decision, error) {
 	outage := coverage.NewOutage(in.State.Graph(), r.down...)
-	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State, outage)}
+	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State.SelectInstant(in.Now), outage)}
 	committed := in.State.Outage().IDs()
 	if slices.Equal(change.Down, committed) && !slices.ContainsFunc(in.State.ListReservedStreams(), func(stream *state.Stream) bool {
 		return !slices.Equal(stream.UncoveredArcs, change.UncoveredArcs[stream.Number])
@@ -39,9 +38,9 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 	return Decision{Command: command}, nil
 }
 
-// assignUncoveredArcs favours the streams that were admitted first.
+// assignUncoveredArcs favours the streams with the highest priority, and then those that were admitted first.
 func assignUncoveredArcs(current *state.State, outage *coverage.Outage) map[uint32][]topology.ArcIndex {
-	streams := slices.SortedFunc(slices.Values(current.ListReservedStreams()), func(a, b *state.Stream) int { return cmp.Compare(a.Number, b.Number) })
+	streams := slices.SortedFunc(slices.Values(current.ListReservedStreams()), comparePrecedence)
 	generations, previous := make([][]plan.Generation, len(streams)), make([][]topology.ArcIndex, len(streams))
 	for offset, stream := range streams {
 		generations[offset], previous[offset] = state.ListReservedPlans(stream.Generations), stream.UncoveredArcs
@@ -82,7 +81,7 @@ func countDetouredStreams(current *state.State, id string) int {
 	failure, found := current.Graph().FindFailure(id)
 	count := 0
 	for _, stream := range current.ListStreams() {
-		if found && isOnPrimaryTree(current.Graph(), stream, failure) {
+		if found && stream.Phase == state.PhaseStarted && isOnPrimaryTree(current.Graph(), stream, failure) {
 			count++
 		}
 	}

@@ -24,6 +24,10 @@ func newConfirmation(stream *state.Stream) state.StreamChange {
 		return state.StreamChange{ID: stream.ID, Expected: stream.Version, Delete: true}
 	}
 	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Confirm: true}
+	if hasPendingTruncation(stream) {
+		change.Schedule = new(stream.Schedule)
+		change.Schedule.Period = computePeriod(stream)
+	}
 	for _, generation := range stream.Generations {
 		if generation.Number != stream.Base().Number && generation.Number != stream.Newest().Number {
 			change.Retire = append(change.Retire, generation.Number)
@@ -34,6 +38,9 @@ func newConfirmation(stream *state.Stream) state.StreamChange {
 
 // ListPendingNodes returns the ids of the live nodes that an installing stream waits for.
 func (h *Health) ListPendingNodes(stream *state.Stream) []string {
+	if stream.Phase == state.PhaseStopping {
+		return listNodeIDs(h.graph, h.listRunningNodes(stream))
+	}
 	var pending []topology.NodeIndex
 	for _, generation := range stream.ListTargets() {
 		if generation.Number > stream.ConfirmedGeneration {
@@ -42,6 +49,11 @@ func (h *Health) ListPendingNodes(stream *state.Stream) []string {
 	}
 	if len(pending) == 0 {
 		pending = h.listPendingGateways(stream)
+	}
+	for _, d := range listScheduleDeliveries(stream) {
+		if !h.isDelivered(d) {
+			pending = append(pending, d.node)
+		}
 	}
 	slices.Sort(pending)
 	return listNodeIDs(h.graph, slices.Compact(pending))

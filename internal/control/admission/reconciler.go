@@ -29,9 +29,12 @@ const (
 // reports. It holds only timers, so a new leader starts with a new Reconciler
 // and finishes what the last one began. It is not safe for concurrent use.
 type Reconciler struct {
-	monitor     *Monitor
-	replans     replanSchedule
-	returnPacer *rate.Limiter
+	monitor *Monitor
+	// Dormant streams have their own, slower schedule, so that thousands of bookings cannot delay the streams on air.
+	replans, dormantReplans replanSchedule
+	dormantCheckedAt        time.Time
+	restorations            restorationSchedule
+	returnPacer             *rate.Limiter
 	// waitingSince holds when each installing or returning stream was first seen at its version.
 	waitingSince map[state.Version]time.Time
 
@@ -42,7 +45,10 @@ type Reconciler struct {
 
 // NewReconciler returns a Reconciler that reads the reports of monitor.
 func NewReconciler(monitor *Monitor) *Reconciler {
-	return &Reconciler{monitor: monitor, replans: replanSchedule{pacer: newPacer()}, returnPacer: newPacer()}
+	return &Reconciler{
+		monitor: monitor, replans: replanSchedule{pacer: newPacer()}, returnPacer: newPacer(),
+		dormantReplans: replanSchedule{pacer: rate.NewLimiter(dormantReplanRate, dormantReplanRate), isDormant: true},
+	}
 }
 
 // Step returns the requests that are due, given the applied state. Call it after
@@ -54,9 +60,13 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 		return nil
 	}
 	requests := slices.Concat(r.stepOutage(now, applied, health), stepDegrades(applied, health), stepLinkAlarms(applied, health), r.stepChanges(now, applied, health))
+	requests = slices.Concat(requests, stepTransitions(now, applied), r.restorations.listDue(now, applied))
 	if !r.outageDiffersSince.IsZero() && now.Sub(r.outageDiffersSince) < 2*outageDelay {
 		// Plans would be made for an outage that is about to be replaced.
 		return requests
+	}
+	if now.Sub(r.dormantCheckedAt) >= time.Second {
+		r.dormantCheckedAt, requests = now, append(requests, r.dormantReplans.listDue(now, applied)...)
 	}
 	return append(requests, r.replans.listDue(now, applied)...)
 }
@@ -64,7 +74,7 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 // IsPlanningRequest reports whether a request from Step runs the planner. The others should not wait behind it.
 func IsPlanningRequest(request Request) bool {
 	switch request.(type) {
-	case ReplanStream, abandonChange:
+	case ReplanStream, abandonChange, restoreStreams:
 		return true
 	}
 	return false
@@ -140,7 +150,7 @@ func (h *Health) computeConfirmationTimeout(stream *state.Stream) time.Duration 
 }
 
 func hasSurplusBypass(applied *state.State, stream *state.Stream) bool {
-	return stream.Newest().Kind == state.Bypass && len(stream.UncoveredArcs) == 0 && !applied.Unavailable().Intersects(stream.Base().Plan)
+	return stream.Newest().Kind == state.Bypass && len(stream.UncoveredArcs) == 0 && !applied.SelectConditions(stream).Unavailable().Intersects(stream.Base().Plan)
 }
 
 func (r *Reconciler) markOverdueRelays(health *Health, generation state.Generation) {

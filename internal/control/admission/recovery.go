@@ -22,6 +22,9 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 	paths := reachability{graph: h.graph, unavailable: h.outage.Union(current.Excluded()), cache: map[reachabilityKey][]bool{}}
 	var ids []string
 	for _, stream := range current.ListStreams() {
+		if !stream.IsInTables() {
+			continue
+		}
 		base := stream.Base()
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))

@@ -39,6 +39,11 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 			return moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
 		}
 	}
+	if refusal.Reason == planner.ReasonCapacity && in.mayPreempt && in.retryCount <= maxRetryCount {
+		if cleared, victims := in.findVictims(refused, refusal); cleared != nil {
+			return in.stopVictims(request, cleared, victims), nil
+		}
+	}
 	return Decision{}, in.explainRefusal(refused, refusal)
 }
 
@@ -47,7 +52,7 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 func listReleasingStreams(current *state.State, shortfalls []ledger.Shortfall) []string {
 	var ids []string
 	for _, stream := range current.ListReservedStreams() {
-		isReleasing := stream.IsDeleted || (stream.ConfirmedGeneration > 0 && len(stream.Generations) > len(stream.ListTargets()))
+		isReleasing := stream.IsDeleted || hasPendingTruncation(stream) || (stream.ConfirmedGeneration > 0 && len(stream.Generations) > len(stream.ListTargets()))
 		if isReleasing && usesShortArc(current.Graph(), stream, shortfalls) {
 			ids = append(ids, stream.ID)
 		}
@@ -84,13 +89,14 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	if derating, found := in.State.FindDerating(shortfall.Arc); found {
 		problem.Detail += fmt.Sprintf("; the link is derated to %v Mbit/s", topology.ConvertBpsToMbps(derating.CapacityBps))
 	}
-	for _, holder := range listHolders(in.State, shortfall, refused.streamID) {
+	for _, holder := range listHolders(in.explainConflictTime(problem, shortfall), shortfall, refused.streamID) {
 		document.BlockingStreams = append(document.BlockingStreams, holder.ID)
 	}
 	if len(document.BlockingStreams) > 0 {
 		problem.Detail += "; the capacity is held by " + formatIDs(document.BlockingStreams)
 	}
 	if !in.Options.DisableRateSearch {
+		in.suggestOtherTimes(problem, refused.request, refusal)
 		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal))
 	}
 	if document.MaxRateMbps > 0 {

@@ -23,6 +23,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if stream == nil || !canAddGenerations(stream) {
 		return Decision{}, nil
 	}
+	in = in.selectStream(stream)
 	moved, refused := in.planMove(stream)
 	if refused != nil && stream.ReplanRefusal == "" {
 		in.Options.DisableRateSearch = true

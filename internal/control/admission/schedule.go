@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,11 +20,15 @@ const (
 	// replanDuration is the time in which every stream can be planned again. It leaves
 	// 3 s of the 10 s allowed for re-protection for the last installation.
 	replanDuration = 5 * time.Second
+	// dormantReplanRate is in streams a second. It takes less than half a core.
+	dormantReplanRate = 25
 )
 
 // replanSchedule decides when each stream gets a ReplanStream.
 type replanSchedule struct {
 	pacer *rate.Limiter
+	// isDormant selects the streams for which state.Stream.IsDormant is true, and otherwise those in the tables.
+	isDormant bool
 	// conditions identifies everything but load that determines a stream's best plan.
 	conditions string
 	timers     map[uint32]*replanTimer
@@ -37,15 +43,22 @@ type replanTimer struct {
 }
 
 func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
-	setPace(s.pacer, now, len(applied.ListStreams()), replanDuration)
-	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(), listDecommissioned(applied), applied.ListDeratings())
+	streams := slices.DeleteFunc(slices.Clone(applied.ListStreams()), func(stream *state.Stream) bool {
+		return stream.IsDormant() != s.isDormant || stream.Phase == state.PhaseStopping
+	})
+	slices.SortStableFunc(streams, compareUrgency)
+	if !s.isDormant {
+		setPace(s.pacer, now, len(streams), replanDuration)
+	}
+	conditions := fmt.Sprint(applied.TopologyVersion(), applied.Unavailable().Failures(), applied.Excluded().Failures(),
+		listDecommissioned(applied), applied.ListDrains(), applied.ListDeratings())
 	hasNewConditions := conditions != s.conditions
 	previous := s.timers
 	s.conditions, s.timers = conditions, make(map[uint32]*replanTimer, len(previous))
 
 	var requests []Request
-	for _, stream := range applied.ListStreams() {
-		timer := previous[stream.Number]
+	for _, stream := range streams {
+		timer, applied := previous[stream.Number], applied.SelectConditions(stream)
 		if timer != nil && timer.backoff > 0 && !hasNewConditions && stream.Newest().Kind != state.Requested && !stream.IsActive {
 			// The attempt may yet be abandoned, and its backoff runs from then.
 			timer.dueAt = now.Add(timer.backoff)
@@ -67,6 +80,11 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 		}
 	}
 	return requests
+}
+
+// compareUrgency puts the streams that have started first, and orders each part by descending priority.
+func compareUrgency(a, b *state.Stream) int {
+	return cmp.Or(cmp.Compare(a.Phase, b.Phase), cmp.Compare(b.Spec.Priority, a.Spec.Priority))
 }
 
 func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *replanTimer {

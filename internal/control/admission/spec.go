@@ -48,6 +48,7 @@ func normalizeSpec(spec api.StreamSpec) api.StreamSpec {
 		spec.SourceMode = cmp.Or(spec.SourceMode, api.SourceModeSwitch)
 	}
 	spec.BurstMs = cmp.Or(spec.BurstMs, new(float64(DefaultBurstMs)))
+	spec.StartAt, spec.EndAt = normalizeTime(spec.StartAt), normalizeTime(spec.EndAt)
 	spec.Outputs, spec.Labels = maps.Clone(spec.Outputs), maps.Clone(spec.Labels)
 	maps.DeleteFunc(spec.Outputs, func(_ string, urls api.URLList) bool { return len(urls) == 0 })
 	if len(spec.Outputs) == 0 {
@@ -81,6 +82,7 @@ func validateSpec(current *state.State, spec api.StreamSpec) error {
 		validateRange("rate_mbps", &spec.RateMbps, MinRateMbps, MaxRateMbps),
 		validateChoice("mode", spec.Mode, api.ModeReliable, api.ModeBestEffort),
 		validateChoice("protection", spec.Protection, api.ProtectionShared, api.ProtectionHitless),
+		validateRange("priority", new(float64(spec.Priority)), -MaxPriority, MaxPriority),
 		validateRange("burst_ms", spec.BurstMs, 0, MaxBurstMs),
 		validateRange("max_delay_ms", spec.MaxDelayMs, minDelayMs, MaxDelayMs),
 		validateLatency(spec),
@@ -163,8 +165,8 @@ func validateReceivers(current *state.State, spec api.StreamSpec) error {
 		if siteID := findSiteID(current.Graph(), id); siteID != id {
 			return newInvalidProblem("receivers: %q is a gateway, must be its site %q", id, siteID)
 		}
-		if id == findSiteID(current.Graph(), spec.Source) {
-			return newInvalidProblem("receivers: %q is also the source", id)
+		if id == findSiteID(current.Graph(), spec.Source) && (len(spec.Receivers) == 1 || spec.BackupSource != "" || len(current.Graph().FindGateways(id)) > 1) {
+			return newInvalidProblem("receivers: %q is also the source, which requires another receiver, a site with one gateway, and no backup_source", id)
 		}
 		if isListed[id] {
 			return newInvalidProblem("receivers: %q is listed twice", id)

@@ -12,14 +12,13 @@ import (
 type CreateStream struct {
 	ID   string
 	Spec api.StreamSpec
+	// Preempt lets the stream displace preemptible streams of lower priority.
+	Preempt bool
 }
 
 func (r CreateStream) decide(in Input) (Decision, error) {
-	spec := normalizeSpec(r.Spec)
-	if err := validateName("stream id", r.ID); err != nil {
-		return Decision{}, err
-	}
-	if err := validateSpec(in.State, spec); err != nil {
+	spec, err := CompleteSpec(in.State, r.ID, r.Spec)
+	if err != nil {
 		return Decision{}, err
 	}
 	if existing := in.State.FindStream(r.ID); existing != nil {
@@ -28,7 +27,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		}
 		return Decision{}, nil
 	}
-	if err := cmp.Or(checkNewStream(in.State, r.ID, spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
+	if err := cmp.Or(in.validateTimes(spec.StartAt, spec.EndAt), checkNewStream(in.State, r.ID, spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
 		return Decision{}, err
 	}
 	if holders := in.State.ListOutputHolders(spec); len(holders) > 0 {
@@ -37,14 +36,18 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 
 	graph := in.State.Graph()
 	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
+	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
+	in.mayPreempt = r.Preempt
+	in = in.selectStream(stream)
 	generations, refused := in.planRequested(stream)
 	if refused != nil {
 		return in.defragmentOrRefuse(r, refused)
 	}
 	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
 	return commitWithEvent(
-		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Add: generations}}},
-		in.newEvent(api.EventStreamCreated, r.ID, "%v Mbit/s from %s to %s", spec.RateMbps, spec.Source, formatIDs(spec.Receivers)),
+		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Schedule: &stream.Schedule, Add: generations}}},
+		in.newEvent(api.EventStreamCreated, r.ID, "%v Mbit/s from %s to %s%s",
+			spec.RateMbps, spec.Source, formatIDs(spec.Receivers), describeTimes(spec.StartAt, spec.EndAt)),
 	), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
@@ -21,6 +22,10 @@ const maxGenerationCount = 8
 type UpdateStream struct {
 	ID    string
 	Patch api.StreamPatch
+	// Preempt is as in CreateStream.
+	Preempt bool
+	// IfMatch, unless empty, is the value of an If-Match header.
+	IfMatch string
 }
 
 func (r UpdateStream) decide(in Input) (Decision, error) {
@@ -28,11 +33,14 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
+	if r.Patch, err = expandPatch(in.State, previous.Spec, r.Patch); err != nil {
+		return Decision{}, err
+	}
 	stream := new(*previous)
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
 		return Decision{}, err
 	}
-	if err := in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec); err != nil {
+	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
 		return Decision{}, err
 	}
 	selection, err := selectInput(stream, r.Patch.SelectInput)
@@ -41,9 +49,13 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
 	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
-	if len(changes) == 0 {
-		return Decision{}, nil
+	if changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), updateSuspensions(stream, r.Patch)); len(changes) == 0 {
+		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
+	if r.IfMatch != "" && r.IfMatch != "*" && !slices.Contains(strings.Fields(strings.ReplaceAll(r.IfMatch, ",", " ")), previous.FormatETag()) {
+		return Decision{}, api.NewProblem(api.ProblemPrecondition, "If-Match is %.80s, but stream %s has the ETag %s; read it again", r.IfMatch, r.ID, previous.FormatETag())
+	}
+	stream.UpdateCount++
 	if holders := in.State.ListOutputHolders(stream.Spec); len(holders) > 0 {
 		return in.awaitDeletions(r, holders)
 	}
@@ -54,9 +66,25 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		stream.BackupInputRevision++
 	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Definition: &stream.Definition}
-	if len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget() {
-		if !canAddGenerations(stream) {
+	if stream.Schedule != previous.Schedule {
+		change.Schedule = &stream.Schedule
+	}
+	needsPlan := len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget()
+	in.mayPreempt, in.mustFitDeratings = r.Preempt, !previous.Period.GetReserved().Covers(stream.Period.GetReserved())
+	return r.planChange(in.selectStream(stream), change, needsPlan, changes)
+}
+
+// planChange completes the change of the selected stream. A pre-empted stream is planned only when it is restored.
+func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan bool, changes []string) (Decision, error) {
+	previous, stream := in.allTime.FindStream(r.ID), in.subject
+	if fits := in.fitsWithoutReplanning(); (needsPlan || !fits) && !stream.IsPreempted() {
+		switch {
+		case !canAddGenerations(stream):
 			return r.awaitEarlierChanges(in)
+		case !fits && in.mayBeOnAir(previous):
+			return in.moveBeforeExtension(r, previous, stream.Period)
+		case !fits:
+			change.Retire = listGenerationNumbers(previous)
 		}
 		var refused *refusedPlan
 		if change.Add, refused = in.planRequested(stream); refused != nil {
@@ -93,8 +121,11 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 	if count := max(len(r.Patch.AddReceivers), len(r.Patch.RemoveReceivers)); count > MaxReceiverCount {
 		return spec, newInvalidProblem("add_receivers or remove_receivers has %d sites, must have at most %d", count, MaxReceiverCount)
 	}
-	if ambiguous := subtractIDs(r.Patch.AddReceivers, subtractIDs(r.Patch.AddReceivers, r.Patch.RemoveReceivers)); len(ambiguous) > 0 {
+	if ambiguous := intersectIDs(r.Patch.AddReceivers, r.Patch.RemoveReceivers); len(ambiguous) > 0 {
 		return spec, newInvalidProblem("receiver %.80q is in both add_receivers and remove_receivers", ambiguous[0])
+	}
+	if r.Patch.OpenEnded && !r.Patch.EndAt.IsZero() {
+		return spec, newInvalidProblem("end_at and open_ended exclude each other")
 	}
 	if r.Patch.AutomaticLatency && r.Patch.LatencyMs != nil {
 		return spec, newInvalidProblem("latency_ms and automatic_latency exclude each other")
@@ -120,6 +151,10 @@ func applyPatch(graph *topology.Graph, spec api.StreamSpec, patch api.StreamPatc
 	spec.Protection = *cmp.Or(patch.Protection, &spec.Protection)
 	spec.AllowExposed = *cmp.Or(patch.AllowExposed, &spec.AllowExposed)
 	spec.BurstMs = cmp.Or(patch.BurstMs, spec.BurstMs)
+	spec.Priority, spec.Preemptible = *cmp.Or(patch.Priority, &spec.Priority), *cmp.Or(patch.Preemptible, &spec.Preemptible)
+	if spec.StartAt, spec.EndAt = cmp.Or(patch.StartAt, spec.StartAt), cmp.Or(patch.EndAt, spec.EndAt); patch.OpenEnded {
+		spec.EndAt = time.Time{}
+	}
 	if spec.LatencyMs = cmp.Or(patch.LatencyMs, spec.LatencyMs); patch.AutomaticLatency {
 		spec.LatencyMs = nil
 	}

@@ -7,7 +7,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
-// ValidateStream checks the id and the fields of a request to create a stream, without planning it.
-func ValidateStream(current *state.State, id string, spec api.StreamSpec) error {
-	return cmp.Or(validateName("stream id", id), validateSpec(current, normalizeSpec(spec)))
+// CompleteSpec expands, normalizes and validates a request to create a stream, without planning it.
+func CompleteSpec(current *state.State, id string, spec api.StreamSpec) (api.StreamSpec, error) {
+	spec, err := expandSpec(current, spec)
+	spec = normalizeSpec(spec)
+	return spec, cmp.Or(validateName("stream id", id), err, validateSpec(current, spec))
 }

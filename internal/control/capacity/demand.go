@@ -1,7 +1,10 @@
 package capacity
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -16,11 +19,14 @@ type flow struct {
 	weight float64
 	// blockingLink is the link that lacked capacity for the request, or "".
 	blockingLink string
+	// startAt and endAt are those of the stream, and beganAt is when the flow starts.
+	startAt, endAt, beganAt time.Time
 }
 
 // flowChange starts or ends a flow.
 type flowChange struct {
 	flow uint
+	at   time.Time
 	// rateMbps is negative at the end.
 	rateMbps float64
 }
@@ -31,6 +37,8 @@ type demandLog struct {
 	flows     []flow
 	changes   []flowChange
 	liveFlows map[string]uint // by stream id
+	// now is the time of the current request.
+	now time.Time
 }
 
 func newDemandLog(graph *topology.Graph) *demandLog {
@@ -38,12 +46,15 @@ func newDemandLog(graph *topology.Graph) *demandLog {
 }
 
 func (d *demandLog) createFlow(id string, spec api.StreamSpec, weight float64, blockingLink string) {
-	d.replaceFlow(id, flow{sourceID: spec.Source, receiverIDs: spec.Receivers, rateMbps: spec.RateMbps, weight: weight, blockingLink: blockingLink})
+	d.replaceFlow(id, flow{
+		sourceID: spec.Source, receiverIDs: spec.Receivers, rateMbps: spec.RateMbps, weight: weight, blockingLink: blockingLink,
+		startAt: spec.StartAt, endAt: spec.EndAt,
+	})
 }
 
 func (d *demandLog) updateFlow(id string, patch api.StreamPatch, blockingLink string) {
 	index, isLive := d.liveFlows[id]
-	if !isLive {
+	if !isLive || d.flows[index].hasEnded(d.now) {
 		return
 	}
 	next := d.flows[index]
@@ -54,22 +65,43 @@ func (d *demandLog) updateFlow(id string, patch api.StreamPatch, blockingLink st
 	if patch.RateMbps != nil {
 		next.rateMbps = *patch.RateMbps
 	}
+	if next.startAt, next.endAt = cmp.Or(patch.StartAt, next.startAt), cmp.Or(patch.EndAt, next.endAt); patch.OpenEnded {
+		next.endAt = time.Time{}
+	}
 	d.replaceFlow(id, next)
 }
 
 func (d *demandLog) replaceFlow(id string, next flow) {
 	d.endFlow(id)
 	index := uint(len(d.flows))
+	next.beganAt = slices.MaxFunc([]time.Time{next.startAt, d.now}, time.Time.Compare)
 	d.flows = append(d.flows, next)
-	d.changes = append(d.changes, flowChange{flow: index, rateMbps: next.rateMbps})
+	d.changes = append(d.changes, flowChange{flow: index, at: next.beganAt, rateMbps: next.rateMbps})
 	d.liveFlows[id] = index
 }
 
 func (d *demandLog) endFlow(id string) {
 	if index, isLive := d.liveFlows[id]; isLive {
-		d.changes = append(d.changes, flowChange{flow: index, rateMbps: -d.flows[index].rateMbps})
+		at := d.now
+		if d.flows[index].hasEnded(at) {
+			at = d.flows[index].endAt.Add(-time.Nanosecond) // It precedes a start at the same time.
+		}
+		at = slices.MaxFunc([]time.Time{at, d.flows[index].beganAt}, time.Time.Compare)
+		d.changes = append(d.changes, flowChange{flow: index, at: at, rateMbps: -d.flows[index].rateMbps})
 		delete(d.liveFlows, id)
 	}
+}
+
+func (f flow) hasEnded(now time.Time) bool { return !f.endAt.IsZero() && !now.Before(f.endAt) }
+
+// sortChanges follows the last request. It adds the remaining ends of bookings, and puts the changes in order of time.
+func (d *demandLog) sortChanges() {
+	for _, id := range slices.Sorted(maps.Keys(d.liveFlows)) {
+		if d.now = d.flows[d.liveFlows[id]].endAt; !d.now.IsZero() {
+			d.endFlow(id)
+		}
+	}
+	slices.SortStableFunc(d.changes, func(a, b flowChange) int { return a.at.Compare(b.at) })
 }
 
 // findPeak returns the highest total rate of the selected flows, and the number of changes that lead to it.

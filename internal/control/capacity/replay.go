@@ -4,13 +4,18 @@
 package capacity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -18,6 +23,7 @@ import (
 // Request is a create, an update or a delete, with its line number in the workload file.
 type Request struct {
 	Line   int
+	Time   time.Time
 	Change admission.Request
 }
 
@@ -35,6 +41,8 @@ type Report struct {
 	AdmittedCount      int `json:"admitted_count"`
 	RefusedCount       int `json:"refused_count"`
 	RefusedUpdateCount int `json:"refused_update_count"`
+	// PreemptionCount counts the streams that requests displaced.
+	PreemptionCount int `json:"preemption_count"`
 	// RefusedDemandFraction weights each create by its rate times its number of receivers.
 	RefusedDemandFraction float64 `json:"refused_demand_fraction"`
 	// OverheadFactor is the link capacity used for each unit of payload rate.
@@ -77,11 +85,15 @@ func Replay(ctx context.Context, network api.Topology, requests []Request, optio
 		if err := ctx.Err(); err != nil {
 			return Report{}, fmt.Errorf("replay stopped at line %d: %w", request.Line, err)
 		}
-		if err := r.submitRequest(request); err != nil {
+		r.recordStarts(request.Time)
+		r.demand.now = request.Time
+		if err := cmp.Or(driver.AdvanceTo(request.Time), r.submitAndCount(request)); err != nil {
 			return Report{}, fmt.Errorf("line %d: %w", request.Line, err)
 		}
-		r.peaks.recordLedger(driver.State().Ledger())
+		r.peaks.recordLedger(driver.State().SelectInstant(request.Time).Ledger())
 	}
+	r.recordStarts(ledger.AllTime.End.ToTime())
+	r.demand.sortChanges()
 	return r.finishReport(), nil
 }
 
@@ -92,6 +104,30 @@ type replayer struct {
 	report Report
 	// totalWeight and refusedWeight sum the rate times the number of receivers over creates.
 	totalWeight, refusedWeight float64
+	// startTimes holds the starts of bookings that peaks has not recorded yet.
+	startTimes []time.Time
+}
+
+// recordStarts records the load at each start up to limit.
+func (r *replayer) recordStarts(limit time.Time) {
+	r.startTimes = slices.DeleteFunc(r.startTimes, func(startAt time.Time) bool {
+		if startAt.After(r.demand.now) && !startAt.After(limit) {
+			r.peaks.recordLedger(r.driver.State().SelectInstant(startAt).Ledger())
+		}
+		return !startAt.After(limit)
+	})
+}
+
+// submitAndCount is submitRequest that also counts the pre-emptions.
+func (r *replayer) submitAndCount(request Request) error {
+	lastSequence := r.driver.State().LastEventSequence()
+	err := r.submitRequest(request)
+	for _, event := range r.driver.State().ListEvents(lastSequence, state.MaxEventCount) {
+		if event.Kind == api.EventStreamPreempted {
+			r.report.PreemptionCount++
+		}
+	}
+	return err
 }
 
 func (r *replayer) submitRequest(request Request) error {
@@ -100,8 +136,10 @@ func (r *replayer) submitRequest(request Request) error {
 		if r.isAdmitted(change.ID) {
 			return r.repeatCreate(change)
 		}
+		r.startTimes = append(r.startTimes, change.Spec.StartAt)
 		return r.createStream(request.Line, change)
 	case admission.UpdateStream:
+		r.startTimes = append(r.startTimes, change.Patch.StartAt)
 		return r.updateStream(request.Line, change)
 	case admission.DeleteStream:
 		r.demand.endFlow(change.ID)
@@ -128,6 +166,7 @@ func (r *replayer) createStream(line int, create admission.CreateStream) error {
 	if err != nil {
 		return err
 	}
+	create.Spec, _ = admission.CompleteSpec(r.driver.State(), create.ID, create.Spec) // Admission has found it valid.
 	weight := create.Spec.RateMbps * float64(len(create.Spec.Receivers))
 	r.totalWeight += weight
 	if refusal.Reason == "" {

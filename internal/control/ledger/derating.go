@@ -36,14 +36,15 @@ func (l *Ledger) ControlShare() plan.ControlShare { return l.share }
 
 // ComputeRequiredCapacityBps returns the lowest capacity that holds the reservations on arc.
 func (l *Ledger) ComputeRequiredCapacityBps(arc topology.ArcIndex) int64 {
+	loadBps := l.getAllTimeLoadBps(arc)
 	return int64(sort.Search(int(l.graph.Arc(arc).CapacityBps), func(capacityBps int) bool {
-		return l.computeReservableBps(arc, int64(capacityBps)) >= l.LoadBps(arc)
+		return l.computeReservableBps(arc, int64(capacityBps)) >= loadBps
 	}))
 }
 
-// IsOverbooked reports whether the load of arc exceeds its reservable capacity.
+// IsOverbooked reports whether the load of arc exceeds its reservable capacity at any instant.
 func (l *Ledger) IsOverbooked(arc topology.ArcIndex) bool {
-	return l.LoadBps(arc) > l.ReservableBps(arc)
+	return l.getAllTimeLoadBps(arc) > l.ReservableBps(arc)
 }
 
 // ListOverbookedArcs returns the derated arcs that are overbooked.

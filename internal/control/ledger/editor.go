@@ -14,7 +14,8 @@ type Editor struct {
 	// Result must not be cloned before the last change.
 	Result *Ledger
 	// ownerships is indexed by arc.
-	ownerships []ownership
+	ownerships   []ownership
+	ownsTimeline bool
 }
 
 // NewEditor returns an Editor of a clone of l.

@@ -1,6 +1,9 @@
 // Package ledger sums the reservations of all streams on each arc and checks I3:
 // the primary rate, the highest spare rate under any one failure and the control
 // share together fit the arc's capacity.
+//
+// A booking holds its reservations for a Period only. ComputePeak reduces the time axis to the highest
+// loads of one period, and the methods that take no Period see only the permanent reservations.
 package ledger
 
 import (
@@ -19,6 +22,8 @@ type Ledger struct {
 	reservableBps []int64
 	deratedArcs   []topology.ArcIndex
 	rows          []row
+	// timeline is nil without bookings.
+	timeline *timeline
 }
 
 // New returns an empty ledger with this build's control share.
@@ -86,7 +91,7 @@ func (l *Ledger) FindWorstFailure(arc topology.ArcIndex) topology.FailureIndex {
 
 // IsEmpty reports whether nothing is reserved.
 func (l *Ledger) IsEmpty() bool {
-	return !slices.ContainsFunc(l.rows, func(r row) bool { return r.primaryBps != 0 || len(r.spare.failures) > 0 })
+	return !l.HasBookings() && !slices.ContainsFunc(l.rows, func(r row) bool { return r.primaryBps != 0 || len(r.spare.failures) > 0 })
 }
 
 // Add records reservations, whether or not they fit. Call Check first to keep I3.

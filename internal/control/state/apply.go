@@ -10,7 +10,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -98,7 +97,12 @@ func (s *State) applyStreams(command *Command) error {
 }
 
 func (c StreamChange) changesReservations() bool {
-	return c.Delete || len(c.Add) > 0 || len(c.Retire) > 0
+	return c.Delete || len(c.Add) > 0 || len(c.Retire) > 0 || c.Schedule != nil
+}
+
+// releasesTime reports whether previous may hold its capacity for less time after the change.
+func (c StreamChange) releasesTime(previous *Stream) bool {
+	return c.Schedule != nil && (c.Schedule.Period != previous.Period || c.Schedule.Phase == PhasePreempted)
 }
 
 func (s *State) applyStreamChange(change StreamChange) error {
@@ -115,12 +119,12 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return newVersionConflict(previous, change)
 	}
 	editsLedger := change.changesReservations() && !s.isLedgerFinal
-	var held plan.Reservations
+	var held ledger.Holding
 	if exists && editsLedger {
-		held = previous.ComputeReservations(s.graph)
-		s.editLedger().Remove(held)
+		held = previous.ComputeHolding(s.graph)
+		s.editLedger().RemoveHolding(held)
 	}
-	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) {
+	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) || (exists && change.releasesTime(previous)) {
 		s.metadata.ReleaseCount++
 	}
 	if change.Delete {
@@ -135,7 +139,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if !editsLedger {
 		return nil
 	}
-	return s.reserveCapacity(s.getChangedReservations(stream, change), held)
+	return s.reserveCapacity(stream.NewHolding(s.getChangedReservations(stream, change)), held, len(change.Add) > 0)
 }
 
 func newVersionConflict(actual *Stream, change StreamChange) error {
@@ -144,11 +148,16 @@ func newVersionConflict(actual *Stream, change StreamChange) error {
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
 // stream, and on whichever state, I3 holds after the command. removed is what the stream held before.
-func (s *State) reserveCapacity(reservations, removed plan.Reservations) error {
-	if shortfalls := s.ledger.CheckReplacement(reservations, removed); len(shortfalls) > 0 {
-		return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
+func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration bool) error {
+	if !removed.Period.GetReserved().Covers(added.Period.GetReserved()) {
+		removed.Reservations = nil // A stream may stay on an overbooked arc, but not for longer.
 	}
-	s.editLedger().Add(reservations)
+	if hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0 {
+		if shortfalls := s.ledger.ComputePeakOnArcs(added).CheckReplacement(added.Reservations, removed.Reservations); len(shortfalls) > 0 {
+			return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
+		}
+	}
+	s.editLedger().AddHolding(added)
 	return nil
 }
 
@@ -165,6 +174,7 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 	if change.Definition != nil {
 		stream.setDefinition(s.graph, *change.Definition)
 	}
+	stream.Schedule = *cmp.Or(change.Schedule, &stream.Schedule)
 	if err := s.changeGenerations(stream, change); err != nil {
 		return nil, err
 	}
@@ -172,12 +182,14 @@ func (s *State) buildChangedStream(previous *Stream, change StreamChange) (*Stre
 		return nil, err
 	}
 	stream.updateProgress(previous, change, s.metadata.Applied)
+	stream.updateScheduleProgress(previous, s.metadata.Applied)
 	return stream, nil
 }
 
 func (s *Stream) updateProgress(previous *Stream, change StreamChange, position nodeapi.Position) {
 	if change.Confirm {
 		s.IsActive, s.ConfirmedGeneration, s.EndpointsChangedAt = true, previous.LastGeneration, nodeapi.Position{}
+		s.ScheduleChangedAt = nodeapi.Position{}
 	}
 	if change.ReplanRefusal != "" {
 		s.ReplanRefusal = change.ReplanRefusal

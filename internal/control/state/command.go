@@ -53,6 +53,7 @@ type StreamChange struct {
 	MarkDeleted bool         `json:"mark_deleted,omitempty"`
 	Delete      bool         `json:"delete,omitempty"`
 	Definition  *Definition  `json:"definition,omitempty"`
+	Schedule    *Schedule    `json:"schedule,omitempty"`
 	Retire      []uint32     `json:"retire,omitempty"`
 	Add         []Generation `json:"add,omitempty"`
 	// Confirm records that the nodes have installed every earlier change.

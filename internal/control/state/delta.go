@@ -40,7 +40,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 	}
 	isListed := make([]bool, s.graph.NodeCount())
 	listNodes := func(stream *Stream) {
-		if stream == nil {
+		if stream == nil || !stream.IsInTables() {
 			return
 		}
 		for _, generation := range stream.Generations {

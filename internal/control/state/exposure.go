@@ -20,7 +20,7 @@ type exposure struct {
 
 // ListExposedFailures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
-	failures := s.listUncoveredFailures(stream)
+	failures := s.SelectConditions(stream).listUncoveredFailures(stream)
 	if late := s.CheckTiming(stream, stream.Newest()).LateFailures; len(late) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(failures, late))))
 	}

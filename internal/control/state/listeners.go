@@ -32,19 +32,24 @@ func collectListeners(graph *topology.Graph, spec api.StreamSpec) listenerSet {
 	return listeners
 }
 
-// CheckListeners returns an error if spec binds one address twice, or one that a stream other than streamID binds.
+// CheckListeners returns an error if spec binds one address twice, or one that a stream other than streamID binds at the same time.
 // It ignores deleted streams, for which there is ListOutputHolders.
 func (s *State) CheckListeners(streamID string, spec api.StreamSpec) error {
-	return s.checkListenerSet(streamID, collectListeners(s.graph, spec))
+	return s.checkListenerSet(streamID, &spec, collectListeners(s.graph, spec))
 }
 
-func (s *State) checkListenerSet(streamID string, listeners listenerSet) error {
+func (s *State) checkListenerSet(streamID string, spec *api.StreamSpec, listeners listenerSet) error {
 	for offset, candidate := range listeners {
 		if listeners[:offset].conflictsWith(candidate) {
 			return fmt.Errorf("the stream listens twice on the address of %s at site %s", candidate.endpoint, candidate.site)
 		}
-		for _, other := range s.streams {
-			if other.listeners.conflictsWith(candidate) && other.ID != streamID && !other.IsDeleted {
+	}
+	for _, other := range s.streams {
+		if len(listeners) == 0 || other.ID == streamID || other.IsDeleted || !AreConcurrent(spec, &other.Spec) {
+			continue
+		}
+		for _, candidate := range listeners {
+			if other.listeners.conflictsWith(candidate) {
 				return fmt.Errorf("stream %s already listens on the address of %s at site %s", other.ID, candidate.endpoint, candidate.site)
 			}
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -14,6 +15,11 @@ type Drain struct {
 	Target string `json:"target"`
 	// AllowExposed releases the target's reservations even where that leaves a stream exposed.
 	AllowExposed bool `json:"allow_exposed,omitempty"`
+	// StartAt and EndAt, unless zero, limit the drain to a maintenance window.
+	StartAt time.Time `json:"start_at,omitzero"`
+	EndAt   time.Time `json:"end_at,omitzero"`
+	// IsPending is true until shortly before StartAt. The drain then concerns only the bookings that overlap its window.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // ListDrains returns the drains in the order in which they began.
@@ -37,7 +43,7 @@ func (s *State) IsDrained(target string) bool {
 func (s *State) IsElementDrained(element topology.FailureIndex) bool {
 	return slices.ContainsFunc(s.metadata.Drains, func(drain Drain) bool {
 		failure, _ := s.graph.FindFailure(drain.Target)
-		return s.graph.ContainsElement(failure, element)
+		return !drain.IsPending && s.graph.ContainsElement(failure, element)
 	})
 }
 
@@ -146,7 +152,7 @@ func (s *State) indexOutages() {
 	excludedIDs := slices.Clone(s.metadata.RevokedNodes)
 	for _, drain := range s.metadata.Drains {
 		// A drained gateway stays in its plans. It only hands over its leases.
-		if failure, _ := s.graph.FindFailure(drain.Target); !s.graph.IsGatewayFailure(failure) {
+		if failure, _ := s.graph.FindFailure(drain.Target); !s.graph.IsGatewayFailure(failure) && !drain.IsPending {
 			excludedIDs = append(excludedIDs, drain.Target)
 		}
 	}

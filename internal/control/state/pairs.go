@@ -143,7 +143,7 @@ func (s *State) listDrainedGateways() (ids []string) {
 	for _, drain := range s.metadata.Drains {
 		failure, _ := s.graph.FindFailure(drain.Target)
 		for _, element := range s.graph.Elements(failure) {
-			if s.graph.IsGatewayFailure(element) {
+			if s.graph.IsGatewayFailure(element) && !drain.IsPending {
 				ids = append(ids, s.graph.FailureID(element))
 			}
 		}

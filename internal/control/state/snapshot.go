@@ -84,8 +84,8 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, erro
 	if err := s.readStreams(bufio.NewReader(io.MultiReader(decoder.Buffered(), reader)), header.StreamCount, runTasks); err != nil {
 		return nil, err
 	}
-	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
-		return nil, fmt.Errorf("snapshot is overbooked: %s", shortfalls[0].Describe(s.graph))
+	if err := s.checkCapacity(); err != nil {
+		return nil, fmt.Errorf("snapshot is overbooked: %w", err)
 	}
 	s.indexDeratings()
 	return s, nil
@@ -136,7 +136,11 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 				return fmt.Errorf("snapshot stream id %q is out of order", stored.stream.ID)
 			}
 			s.streams = append(s.streams, stored.stream)
-			reservations[index] = stored.reservations
+			if stored.stream.Period.IsPermanent() {
+				reservations[index] = stored.reservations
+			} else {
+				editor.AddHolding(stored.stream.NewHolding(stored.reservations))
+			}
 		}
 		editor.AddInParallel(reservations, runTasks)
 	}
@@ -166,7 +170,7 @@ func (s *storedStream) decodeLine(graph *topology.Graph) error {
 		}
 		stream.Generations[offset].Plan, s.reservations = analysis.plan, analysis.reservations
 	}
-	if len(stream.Generations) > 1 {
+	if len(stream.Generations) > 1 || stream.Phase == PhasePreempted {
 		s.reservations = stream.ComputeReservations(graph)
 	}
 	stream.setDefinition(graph, stream.Definition)

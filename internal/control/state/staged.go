@@ -18,7 +18,7 @@ func (s *State) Stage(commands ...*Command) error {
 	for _, command := range commands {
 		for _, change := range command.Streams {
 			if stream := next.FindStream(change.ID); stream != nil && change.Definition != nil {
-				if err := next.checkListenerSet(stream.ID, stream.listeners); err != nil {
+				if err := next.checkListenerSet(stream.ID, &stream.Spec, stream.listeners); err != nil {
 					return fmt.Errorf("stream %s: %w: %w", stream.ID, ErrConflict, err)
 				}
 			}

@@ -85,7 +85,7 @@ func (s *State) ReleaseCount() uint64 { return s.metadata.ReleaseCount }
 // Graph returns the topology that all indices in the state refer to.
 func (s *State) Graph() *topology.Graph { return s.graph }
 
-// Ledger returns the sum of all streams' reservations.
+// Ledger returns the reservations of all streams. Only in a selection do its loads include the bookings.
 func (s *State) Ledger() *ledger.Ledger { return s.ledger }
 
 // ExportTopology returns the topology with its version.

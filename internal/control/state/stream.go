@@ -69,6 +69,9 @@ type Definition struct {
 	// SelectionRevision counts an operator's selections of an input, and SelectsBackup is the latest.
 	SelectionRevision uint64 `json:"selection_revision,omitempty"`
 	SelectsBackup     bool   `json:"selects_backup,omitempty"`
+	// UpdateCount counts the operators' updates.
+	UpdateCount        uint64   `json:"update_count,omitempty"`
+	SuspendedReceivers []string `json:"suspended_receivers,omitempty"`
 }
 
 // Burst returns the depth of the source's token bucket.
@@ -92,6 +95,7 @@ type Stream struct {
 	ID string `json:"id"`
 	Version
 	Definition
+	Schedule
 	// Generations is in order of Number and starts with a base generation.
 	Generations []Generation `json:"generations"`
 	// IsActive is false from a change until the nodes have installed it and older generations are retired.
@@ -100,6 +104,8 @@ type Stream struct {
 	ConfirmedGeneration uint32 `json:"confirmed_generation,omitempty"`
 	// EndpointsChangedAt is the position of new URLs or of the deletion, until the gateways have installed it.
 	EndpointsChangedAt nodeapi.Position `json:"endpoints_changed_at,omitzero"`
+	// ScheduleChangedAt is the position of a new phase, time or priority, until every node of the plan has installed it.
+	ScheduleChangedAt nodeapi.Position `json:"schedule_changed_at,omitzero"`
 	// ReplanRefusal says why the last attempt to avoid what is down or drained failed.
 	ReplanRefusal string `json:"replan_refusal,omitempty"`
 	// UncoveredArcs holds the sorted arcs on which the stream's detours get idle capacity only.
@@ -139,6 +145,9 @@ func (s *Stream) ListTargets() []Generation {
 
 // ComputeReservations returns what the stream holds in the ledger.
 func (s *Stream) ComputeReservations(graph *topology.Graph) plan.Reservations {
+	if s.Phase == PhasePreempted {
+		return nil
+	}
 	return plan.ComputeReservations(graph, ListReservedPlans(s.Generations)...)
 }
 

@@ -30,7 +30,7 @@ func (s *State) CountTableStreams() []int {
 	for _, stream := range s.streams {
 		for _, generation := range stream.Generations {
 			for _, node := range generation.Plan.Nodes {
-				if lastCounted[node.Index] != stream && (len(stream.Generations) == 1 || s.isInTable(stream, node.Index)) {
+				if lastCounted[node.Index] != stream && stream.IsInTables() && (len(stream.Generations) == 1 || s.isInTable(stream, node.Index)) {
 					lastCounted[node.Index] = stream
 					counts[node.Index]++
 				}
@@ -69,7 +69,7 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 		return found
 	}
 	switch {
-	case stream == nil || node == topology.NoNode:
+	case stream == nil || !stream.IsInTables() || node == topology.NoNode:
 		return false
 	case s.graph.IsRelay(node) || stream.Base().Plan.IsAtSource(s.graph, node):
 		return slices.ContainsFunc(stream.Generations, includesNode)
@@ -82,6 +82,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		Number: stream.Number, ID: stream.ID, RateBps: stream.Base().RateBps,
 		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
 	}
+	stream.fillSchedule(&entry)
 	for _, generation := range stream.Generations {
 		if planNode, found := generation.Plan.FindForwardingNode(s.graph, node); found {
 			entry.Routes = append(entry.Routes, s.buildRoute(stream, generation, planNode))
@@ -92,6 +93,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 	} else if !s.graph.IsRelay(node) {
 		s.addOutput(&entry, stream, node)
 	}
+	s.completeOutput(&entry, stream, node)
 	return entry
 }
 

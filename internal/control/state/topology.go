@@ -32,13 +32,13 @@ func (s *State) applyTopology(command *Command) error {
 		}
 	}
 	s.metadata.ControlShare = command.ControlShare
-	if s.HasTopology() && graph.HasEqualRiskGroups(s.graph) {
+	if s.HasTopology() && graph.HasEqualRiskGroups(s.graph) && !s.ledger.HasBookings() {
 		s.ledger = reindexLedger(s.ledger, s.newLedger(graph))
 	} else {
 		s.analyzeStreams(graph)
 	}
-	if shortfalls := s.ledger.ListShortfalls(); len(shortfalls) > 0 {
-		return topologyConflict{fmt.Errorf("capacity is below the reservations: %s", shortfalls[0].Describe(graph))}
+	if err := s.checkCapacity(); err != nil {
+		return topologyConflict{fmt.Errorf("capacity is below the reservations: %w", err)}
 	}
 	s.graph = graph
 	s.metadata.TopologyVersion++
@@ -75,14 +75,14 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	return stream, nil
 }
 
-// analyzeStreams derives the ledger and the exposure of the reindexed streams from their plans, for other risk groups.
+// analyzeStreams derives the ledger and the exposure of the reindexed streams from their plans.
 func (s *State) analyzeStreams(graph *topology.Graph) {
 	editor := ledger.NewEditor(s.newLedger(graph))
 	for _, stream := range s.streams {
 		for offset, generation := range stream.Generations {
 			stream.Generations[offset].IsExposed = len(generation.Plan.ListExposedFailures(graph)) > 0
 		}
-		editor.Add(stream.ComputeReservations(graph))
+		editor.AddHolding(stream.ComputeHolding(graph))
 	}
 	s.ledger = editor.Result
 }

@@ -26,17 +26,16 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 
 // SummarizeStream is DescribeStream without the plan and its timing.
 func (s *State) SummarizeStream(stream *Stream) api.Stream {
+	s = s.SelectConditions(stream)
 	document := api.Stream{
-		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: api.StreamInstalling, ExposedFailures: []string{},
+		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: stream.GetState(), ExposedFailures: []string{},
 		ReservedBps: stream.Base().ReservedBps(), LatencyParts: stream.LatencyParts,
 		Generation: stream.Newest().Number, BaseGeneration: stream.Base().Number,
+		ETag: stream.FormatETag(), SuspendedReceivers: stream.SuspendedReceivers, PreemptedBy: stream.PreemptedBy, PreemptAt: stream.PreemptAt,
 	}
 	document.LatencyMs = new(stream.LatencyMs())
 	if stream.Base().Plan.Hitless {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
-	}
-	if stream.IsActive {
-		document.State = api.StreamActive
 	}
 	for _, failure := range s.ListExposedFailures(stream) {
 		document.ExposedFailures = append(document.ExposedFailures, s.graph.FailureID(failure))

@@ -81,7 +81,7 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	case entry.Partner == nil: // otherwise their lease decides
 		s.StartPublishing(now, 0)
 	}
-	if entry.Output == nil {
+	if entry.Output == nil || entry.Input != nil { // a source gateway feeds its own outputs
 		s.output = nil
 	} else if s.output == nil {
 		s.clearEpoch()

@@ -7,7 +7,7 @@ import (
 )
 
 // outputBacklog holds the messages of an output that continues the work of another
-// gateway, or of an earlier process, until it is open and its SRT peer has connected.
+// gateway, process or booking, until it is open and its SRT peer has connected.
 type outputBacklog struct {
 	holdQueue[struct{}]
 	deadline monotime.Time
@@ -28,7 +28,7 @@ func (r *receiver) serveBacklog(now monotime.Time, output *binding[Output], batc
 		output.handle.FillStatus(&status)
 	}
 	hasPeer := output.isOpen && (output.address.Scheme != endpoint.SchemeSRT || status.ConnectionCount > 0)
-	if hasPeer || now >= backlog.deadline {
+	if hasPeer || (now >= backlog.deadline && !output.isWaiting) {
 		for output.backlog = nil; backlog.Len() > 0; {
 			_, message := backlog.Pop()
 			due = append(due, message)

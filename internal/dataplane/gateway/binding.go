@@ -32,6 +32,10 @@ type binding[T interface{ Close() }] struct {
 	dropCount uint64
 	// backlog is set while an output waits for its peer.
 	backlog *outputBacklog
+	// isWaiting is set while an earlier booking needs the address.
+	isWaiting bool
+	// info is the handle's copy of the stream's, so that the handle can pass to another stream.
+	info *StreamInfo
 }
 
 func newInputBinding(url string) *binding[Input] {
@@ -73,6 +77,9 @@ func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time 
 	if b.isOpen || b.address.Scheme == "" || owner.gateway.isHeld || owner.isDeleted {
 		return monotime.Never
 	}
+	if b.isWaiting {
+		return monotime.Never
+	}
 	if now >= b.retryAt {
 		b.retryAt = b.attemptOpen(now, owner)
 	}
@@ -104,7 +111,8 @@ func (b *binding[T]) openHandle(now monotime.Time, owner *stream) (err error) {
 	if driver == nil {
 		return fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
 	}
-	if b.handle, err = b.openWith(driver, now, &owner.info, b.address); err != nil {
+	b.info = new(owner.info)
+	if b.handle, err = b.openWith(driver, now, b.info, b.address); err != nil {
 		return err
 	}
 	if input, isAsync := any(b.handle).(AsyncInput); isAsync && options.Poller != nil {

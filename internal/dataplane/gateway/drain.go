@@ -60,6 +60,7 @@ func (r *receiver) closeIfDrained(now monotime.Time) monotime.Time {
 		return timeoutAt
 	}
 	r.stopDrain()
+	r.handOverOutputs()
 	r.closeOutputs()
 	return monotime.Never
 }

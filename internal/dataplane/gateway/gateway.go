@@ -59,6 +59,8 @@ type Gateway struct {
 	inputDelays []time.Duration
 
 	isHeld, isDrained bool
+	// hasReleasedOutputs is set when a booking has drained, until the next markWaitingEndpoints.
+	hasReleasedOutputs bool
 	// unheldAt is the latest time at which the gateway was not held.
 	unheldAt monotime.Time
 	// playedAt is the time of the latest Step in which the playout buffers ran.
@@ -75,6 +77,9 @@ type stream struct {
 	selector       *selector
 	receiver       *receiver
 	isDeleted      bool
+	// isScheduled is set until the start of a booking. The times, which are the managers', only order bookings.
+	isScheduled    bool
+	startAt, endAt time.Time
 }
 
 // New returns a gateway without streams.
@@ -99,9 +104,14 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		}
 		return isRemoved
 	})
-	for index := range update.Streams {
-		entry := &update.Streams[index]
-		g.findOrAddStream(entry).configure(now, entry)
+	// A booking starts before its predecessor ends, so that it accepts the first message of the input that it takes over.
+	for _, isDeleted := range [...]bool{false, true} {
+		for index := range update.Streams {
+			if entry := &update.Streams[index]; entry.IsDeleted == isDeleted {
+				g.findOrAddStream(entry).configure(now, entry)
+			}
+		}
+		g.markWaitingEndpoints()
 	}
 	g.collectSources()
 	g.collectPartners()
@@ -160,6 +170,10 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 		r.isActive = !r.onlyFlushes
 		return !r.isActive
 	})
+	if g.hasReleasedOutputs {
+		g.markWaitingEndpoints()
+		deadline = now
+	}
 	return min(deadline, g.sendHeartbeats(now))
 }
 
@@ -210,9 +224,15 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
 		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
 	}
-	s.isDeleted = entry.IsDeleted
-	if (entry.Input == nil) != (s.source == nil) || (entry.Output == nil) != (s.receiver == nil) {
+	s.isDeleted, s.isScheduled, s.endAt = entry.IsDeleted, entry.IsScheduled, entry.EndAt
+	if !entry.StartAt.IsZero() { // The managers clear it once it has passed.
+		s.startAt = entry.StartAt
+	}
+	if (entry.Input == nil) != (s.source == nil) {
 		s.remove(now)
+	} else if entry.Output == nil && s.receiver != nil {
+		s.receiver.close()
+		s.receiver = nil
 	}
 	if entry.Input != nil {
 		if s.source == nil {

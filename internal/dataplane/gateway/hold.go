@@ -78,7 +78,10 @@ func (q *holdQueue[T]) discard(maxSize int) (discardCount int) {
 // acceptRecord packs a record or holds it. The table is known to be current only as of
 // s.now, and the process may have been paused since, so a later arrival waits for the next step.
 func (s *source) acceptRecord(record inputRecord, message []byte) {
-	if s.gateway.isHeld || record.arrival > s.now || s.held.Len() > 0 {
+	if s.stream.isScheduled {
+		return
+	}
+	if s.isBlocked() || record.arrival > s.now || s.held.Len() > 0 {
 		s.discardCount += uint64(s.held.add(&s.stream.info, record, message))
 	} else {
 		s.packRecord(record, message)

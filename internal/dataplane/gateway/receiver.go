@@ -29,7 +29,8 @@ type receiver struct {
 	// site is set if the stream has outputs of a site with two gateways.
 	site *siteOutputs
 	// isActive is set while the receiver is among the gateway's activeReceivers.
-	isActive bool
+	isActive    bool
+	isSuspended bool
 	// onlyFlushes is set while a step has no playout to release and no output to open.
 	onlyFlushes bool
 	// openOutputs holds the handles of the open directOutputs. It starts in
@@ -76,6 +77,10 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 	})
 	r.restoreCheckpoint(now)
 	r.configureSite(now, entry.SiteURLs, partner)
+	r.setSuspended(now, entry.IsSuspended)
+	for _, output := range r.listOutputs() {
+		output.updateInfo(r.stream)
+	}
 	if r.stream.isDeleted {
 		r.startDrain(now)
 	} else {
@@ -185,7 +190,7 @@ func (r *receiver) skipTo(now monotime.Time, position streampos.Position, discon
 
 // HandleMessage implements framing.Handler.
 func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
-	if r.completeSourceChange(now, false); !r.filterReplay(now, message) {
+	if r.completeSourceChange(now, false); !r.filterReplay(now, message) || r.isSuspended {
 		return
 	}
 	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
@@ -265,6 +270,9 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 
 func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], batch [][]byte) (retryAt monotime.Time) {
 	retryAt = output.ensureOpen(now, r.stream)
+	if output.isWaiting && output.backlog == nil && len(batch) > 0 {
+		awaitPeer(now, output)
+	}
 	if output.backlog != nil {
 		batch, retryAt = r.serveBacklog(now, output, batch), min(retryAt, now.Add(pendingRetryInterval))
 	}

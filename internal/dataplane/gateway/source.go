@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -47,6 +48,9 @@ type source struct {
 	mismatchCount uint64
 	mismatchedAt  monotime.Time
 
+	// predecessor is the booking that has handed its input over, until its shaper is empty.
+	predecessor *source
+
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
 	droppedAt, loggedAt     monotime.Time
@@ -70,6 +74,9 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
 	s.packer.SetRate(rateBps)
 	s.now, s.endSignalAt = now, monotime.Never
+	if s.input.updateInfo(s.stream); s.stream.isDeleted {
+		s.handOverInput()
+	}
 	if *entry != s.entry || s.stream.isDeleted {
 		s.closeInput()
 		s.entry, s.input = *entry, newInputBinding(entry.URL)
@@ -123,7 +130,7 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	if !s.input.isOpen {
 		return monotime.Never
 	}
-	if !s.gateway.isHeld {
+	if !s.isBlocked() {
 		s.releaseHeld()
 	}
 	pollAt := s.input.handle.Poll(now, s)
@@ -132,7 +139,9 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	} else {
 		s.delay.record(now.Sub(s.offered.lastMessageAt))
 	}
-	if s.held.Len() > 0 && !s.gateway.isHeld {
+	if s.predecessor != nil {
+		pollAt = min(pollAt, now.Add(pendingRetryInterval))
+	} else if s.held.Len() > 0 && !s.gateway.isHeld {
 		next, _ := s.held.Peek()
 		pollAt = min(pollAt, next.arrival)
 	}
@@ -150,6 +159,9 @@ func (s *source) readBacklog(now monotime.Time) {
 
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
+	if s.stream.isScheduled {
+		return false
+	}
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
@@ -175,7 +187,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 // ComputeAdmissionTime implements Ingress. The headers of tiny messages can exceed
 // the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
-	if s.gateway.isHeld {
+	if s.gateway.isHeld || s.stream.isScheduled {
 		return monotime.Never
 	}
 	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))
@@ -219,4 +231,7 @@ func (s *source) appendRecord(record inputRecord, message []byte) {
 func (s *source) Publish(now monotime.Time, payload []byte) {
 	s.wireMeter.charge(now, len(payload)+wire.PacketOverhead)
 	s.forwarder.Publish(now, payload)
+	if own := s.stream.receiver; own != nil {
+		own.unpack(now, streampos.New(uint32(s.forwarder.GetEpoch()), own.position.GetSequence()), payload)
+	}
 }

@@ -50,6 +50,9 @@ func (r *Replica) receiveFrame(now monotime.Time, sender *neighbor, body []byte)
 
 func (r *Replica) receiveStatus(now monotime.Time, sender *neighbor, received *status) {
 	sender.own.offered, sender.held.offered = received.ReceiverTable, received.SenderTable
+	if r.installed.hasLink(sender.id) || r.own.getTable() == nil {
+		r.clock.addNeighborSample(now, received)
+	}
 	if received.Query != 0 {
 		sender.echo, sender.isStatusDue = received.Query, true
 	}
@@ -68,6 +71,7 @@ func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
 		if needsAnswer {
 			sent.Query = r.query.number
 		}
+		r.clock.fillStatus(now, sent)
 		r.sendMessage(peer, message{Status: sent})
 		peer.isStatusDue, peer.statusSentAt, peer.echo = false, now, 0
 	}

@@ -1,6 +1,10 @@
 package tablesync
 
-import "github.com/palomar-broadcast/treecast/api/nodeapi"
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
 
 // message is the body of one Table frame, in CBOR. It has one field. A node ignores
 // the fields that it does not know, here and in the parts.
@@ -19,6 +23,9 @@ type status struct {
 	// That proves that the status has not waited in a buffer while the node was paused.
 	Query uint64 `cbor:"3,keyasint,omitempty"`
 	Echo  uint64 `cbor:"4,keyasint,omitempty"`
+	// UnixNano, unless zero, is the sender's copy of the managers' time. TimeAge is how long ago a manager gave it.
+	UnixNano int64         `cbor:"5,keyasint,omitempty"`
+	TimeAge  time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // request asks for chunks of an encoded nodeapi.SealedTable. All requests of one transfer refer to the same encoding.

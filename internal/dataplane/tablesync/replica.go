@@ -3,7 +3,8 @@
 // A Replica holds the node's own table and a sealed copy of each neighbour's. It gets
 // them from a manager's watch (watch.go), from the disk (saved.go) and from the
 // neighbours (exchange.go), decides whether the node is current (query.go), and says
-// what the node must install (install.go). A Port connects it to the forwarding
+// what the node must install (install.go) and when (clock.go, timetable.go).
+// A Port connects it to the forwarding
 // engine, and holds a gateway's inputs and outputs while it is not current.
 //
 // The package does no I/O and reads no clock. No method is safe for concurrent use,
@@ -64,6 +65,8 @@ type Replica struct {
 	installed installedTable
 	watch     watchState
 	query     query
+	clock     managerClock
+	timetable timetable
 
 	// neighbors has each node to which a channel is open, in the order of opening.
 	neighbors      []*neighbor
@@ -111,6 +114,7 @@ func (r *Replica) Step(now monotime.Time) Output {
 		r.statusDueAt = now.Add(statusInterval)
 	}
 	r.output.Deadline = r.statusDueAt
+	r.applyTimetable(now)
 	for _, neighbor := range r.neighbors {
 		neighbor.isStatusDue = neighbor.isStatusDue || isStatusDue
 		r.pollNeighbor(now, neighbor)

@@ -16,25 +16,26 @@ type Kind string
 
 // Kinds of violation.
 const (
-	Overbooked      Kind = "overbooked"        // reservations exceed a link's capacity
-	InvalidPlan     Kind = "invalid-plan"      // a plan is not made of links, or reserves less than the rate
-	WrongState      Kind = "wrong-state"       // a listing contradicts the responses to requests
-	NotRemoved      Kind = "not-removed"       // a receiver got messages after its removal was acknowledged
-	Unanswered      Kind = "unanswered"        // a request got no final response from a quorum
-	AdmittedInError Kind = "admitted-in-error" // a request was acknowledged without a quorum
-	Starved         Kind = "starved"           // a receiver fell behind a sender within its rate
-	Policed         Kind = "policed"           // the policer dropped messages of a sender within its rate
-	NeverStarted    Kind = "never-started"     // a receiver got no message
-	NeverResumed    Kind = "never-resumed"     // delivery stopped and did not resume
-	LongGap         Kind = "long-gap"          // delivery stopped for more than history.MaxGap
-	Lost            Kind = "lost"              // messages never arrived
-	Duplicated      Kind = "duplicated"        // messages arrived more than once
-	Reordered       Kind = "reordered"         // messages arrived after later ones
-	Corrupted       Kind = "corrupted"         // messages differ from those sent
-	Misdelivered    Kind = "misdelivered"      // messages of another stream arrived
-	UnannouncedLoss Kind = "unannounced-loss"  // a reliable receiver saw a gap without a discontinuity (I9)
-	UnexpectedExit  Kind = "unexpected-exit"   // a process ended without a fault
-	FaultNotApplied Kind = "fault-not-applied" // the run lacks a fault of its workload
+	Overbooked       Kind = "overbooked"        // reservations exceed a link's capacity
+	InvalidPlan      Kind = "invalid-plan"      // a plan is not made of links, or reserves less than the rate
+	WrongState       Kind = "wrong-state"       // a listing contradicts the responses to requests
+	WronglyPreempted Kind = "wrongly-preempted" // a stream was displaced that did not allow it
+	NotRemoved       Kind = "not-removed"       // a receiver got messages after its removal was acknowledged
+	Unanswered       Kind = "unanswered"        // a request got no final response from a quorum
+	AdmittedInError  Kind = "admitted-in-error" // a request was acknowledged without a quorum
+	Starved          Kind = "starved"           // a receiver fell behind a sender within its rate
+	Policed          Kind = "policed"           // the policer dropped messages of a sender within its rate
+	NeverStarted     Kind = "never-started"     // a receiver got no message
+	NeverResumed     Kind = "never-resumed"     // delivery stopped and did not resume
+	LongGap          Kind = "long-gap"          // delivery stopped for more than history.MaxGap
+	Lost             Kind = "lost"              // messages never arrived
+	Duplicated       Kind = "duplicated"        // messages arrived more than once
+	Reordered        Kind = "reordered"         // messages arrived after later ones
+	Corrupted        Kind = "corrupted"         // messages differ from those sent
+	Misdelivered     Kind = "misdelivered"      // messages of another stream arrived
+	UnannouncedLoss  Kind = "unannounced-loss"  // a reliable receiver saw a gap without a discontinuity (I9)
+	UnexpectedExit   Kind = "unexpected-exit"   // a process ended without a fault
+	FaultNotApplied  Kind = "fault-not-applied" // the run lacks a fault of its workload
 )
 
 // Violation is one broken promise, or another reason that a run fails.

@@ -36,6 +36,7 @@ func (c *checker) checkDeliveries() {
 			switchovers: listSwitchovers(failures), primaryFailureTimes: listPrimaryFailureTimes(failures, listings[stream.ID]),
 		}
 		exemptions := append(c.listUncoveredTimes(stream, failures, listings[stream.ID]), c.listGatewayOutages(stream.Spec.Source)...)
+		exemptions = append(exemptions, c.checkPreemptions(stream, listings[stream.ID])...)
 		if c.IsPolicerDisabled {
 			exemptions = append(exemptions, r.overloads...)
 		}

@@ -75,6 +75,7 @@ func (c *checker) checkListing(snapshot history.Snapshot, requestsByID map[strin
 // requests for one id. It is not known if one of them may have been in progress.
 func predictState(requests []history.Request, interval history.Interval) (state string, isKnown bool) {
 	state = absentState
+	var endAt time.Duration
 	for _, request := range requests {
 		switch {
 		case request.Start > interval.End || request.Outcome == history.Refused:
@@ -83,8 +84,11 @@ func predictState(requests []history.Request, interval history.Interval) (state 
 		case request.Op == workload.OpDelete:
 			state = absentState
 		default:
-			state = describeState(request.RateMbps, request.Receivers)
+			state, endAt = describeState(request.RateMbps, request.Receivers), request.EndAt
 		}
+	}
+	if endAt > 0 && interval.End >= endAt {
+		return absentState, interval.Start > endAt+endListingTime
 	}
 	return state, true
 }

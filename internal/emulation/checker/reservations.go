@@ -68,15 +68,17 @@ func (c *checker) checkReservations() {
 	known := newInventory(c.Topology)
 	reportedArcs, reportedStreams := map[arc]bool{}, map[string]bool{}
 	for _, snapshot := range c.Snapshots {
-		loads := map[arc]*arcLoad{}
-		for _, stream := range snapshot.Streams {
-			if err := known.addStreamLoad(loads, stream); err != nil && !reportedStreams[stream.ID] {
-				reportedStreams[stream.ID] = true
-				c.addViolation(Violation{Promise: "P1", Kind: InvalidPlan, Stream: stream.ID}, snapshot.End, "%v", err)
+		for _, concurrent := range listConcurrentSets(snapshot.Streams) {
+			loads := map[arc]*arcLoad{}
+			for _, stream := range concurrent {
+				if err := known.addStreamLoad(loads, stream); err != nil && !reportedStreams[stream.ID] {
+					reportedStreams[stream.ID] = true
+					c.addViolation(Violation{Promise: "P1", Kind: InvalidPlan, Stream: stream.ID}, snapshot.End, "%v", err)
+				}
 			}
-		}
-		for used, load := range loads {
-			reportedArcs[used] = reportedArcs[used] || !c.checkArc(snapshot, used, load, known.capacities[used])
+			for used, load := range loads {
+				reportedArcs[used] = reportedArcs[used] || !c.checkArc(snapshot, used, load, known.capacities[used])
+			}
 		}
 	}
 }

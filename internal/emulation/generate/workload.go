@@ -31,6 +31,10 @@ type WorkloadOptions struct {
 	// MeanLifetime, if not zero, gives each stream an exponentially distributed lifetime, and makes
 	// the creates a Poisson process. Streams that outlive the last create are not deleted.
 	MeanLifetime time.Duration
+	// BookingRate, if not zero, makes each stream a booking. They are requested first, in random order, this many per second.
+	BookingRate float64
+	// PreemptibleFraction is the fraction of the streams that the others may pre-empt.
+	PreemptibleFraction float64
 	// UpdateFraction is the fraction of the streams that get one update.
 	UpdateFraction float64
 	// BurstFraction is the fraction of the senders that use their whole burst repeatedly.
@@ -45,6 +49,8 @@ type WorkloadOptions struct {
 func BuildWorkload(network api.Topology, options WorkloadOptions) ([]workload.Event, error) {
 	if err := cmp.Or(
 		checkRange("request rate", options.RequestRate, minRequestRate, maxRequestRate),
+		checkRange("booking rate", cmp.Or(options.BookingRate, minRequestRate), minRequestRate, maxRequestRate),
+		checkRange("preemptible fraction", options.PreemptibleFraction, 0, 1),
 		checkRange("update fraction", options.UpdateFraction, 0, 1),
 		checkRange("burst fraction", options.BurstFraction, 0, 1),
 		checkRange("mean lifetime in seconds", options.MeanLifetime.Seconds(), 0, maxIntervalSeconds),
@@ -64,6 +70,12 @@ func BuildWorkload(network api.Topology, options WorkloadOptions) ([]workload.Ev
 	}
 	if options.FaultInterval > 0 {
 		builder.addFaults(endSeconds)
+	}
+	if options.PreemptibleFraction > 0 {
+		builder.assignPriorities()
+	}
+	if options.BookingRate > 0 {
+		builder.bookAhead()
 	}
 	slices.SortStableFunc(builder.events, func(a, b workload.Event) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
 	return builder.events, nil

@@ -83,6 +83,11 @@ type Request struct {
 	// RateMbps and Receivers are what the stream has if the request takes effect.
 	RateMbps  float64
 	Receivers []string
+	// The remaining fields are set once the request is acknowledged. EndAt is zero for a stream without an end.
+	EndAt    time.Duration
+	Priority int
+	// VictimKeys holds the Stream.Key of each stream that the request pre-empted.
+	VictimKeys []uint32
 }
 
 // Stream is one life of a stream id, from its admission to its deletion.
@@ -90,7 +95,7 @@ type Stream struct {
 	// Key identifies the stream in probe records.
 	Key uint32
 	ID  string
-	// Spec is the request that created the stream.
+	// Spec is the request that created the stream, with the lowest priority that it has had, and Preemptible if it ever was.
 	Spec api.StreamSpec
 	// Plans holds the plan of each acknowledged create and update.
 	Plans []api.Plan

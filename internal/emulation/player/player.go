@@ -38,8 +38,10 @@ type player struct {
 	Options
 	cluster *cluster.Cluster
 	// client retries until the run ends.
-	client       *client.Client
-	startedAt    time.Duration
+	client    *client.Client
+	startedAt time.Duration
+	// origin is startedAt on the wall clock.
+	origin       time.Time
 	abort        context.CancelCauseFunc
 	outside      *outsideSelector
 	activations  activationWatcher
@@ -68,7 +70,7 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 	ctx, p.abort = context.WithCancelCause(ctx)
 	defer p.abort(nil)
 	p.takeSample(ctx)
-	p.startedAt = target.Clock.Now()
+	p.startedAt, p.origin = target.Clock.Now(), time.Now()
 
 	backgroundContext, stopBackground := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -92,13 +94,13 @@ func (p *player) playEvents(ctx context.Context) map[string]*streamPlayer {
 	streams := map[string]*streamPlayer{}
 	var lastOffset time.Duration
 	for _, event := range p.Events {
-		if lastOffset = event.Offset(); event.Op.IsFault() {
+		if lastOffset = max(lastOffset, event.Offset(), event.StartOffset(), event.EndOffset()); event.Op.IsFault() {
 			continue
 		}
 		if streams[event.ID] == nil {
 			streams[event.ID] = &streamPlayer{player: p, id: event.ID}
 		}
-		streams[event.ID].events = append(streams[event.ID].events, event)
+		streams[event.ID].events = append(streams[event.ID].events, event.ResolveTimes(p.origin))
 	}
 	requestContext, cancelRequests := context.WithCancel(ctx)
 	defer cancelRequests()

@@ -1,8 +1,11 @@
 package player
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -30,13 +33,18 @@ func (s Scenario) ApplyRateScale(scale float64) (Scenario, error) {
 	if err != nil {
 		return s, fmt.Errorf("at rate scale %v: %w", scale, err)
 	}
-	for _, event := range s.Events {
+	for index, event := range s.Events {
+		if strings.Contains(strings.Join(slices.Concat(event.Patch.AddReceivers, event.Patch.RemoveReceivers), ""), "=") || len(event.Patch.SuspendReceivers) > 0 {
+			return s, s.locateError(event, errors.New("an emulated update can neither select receivers by label nor suspend them"))
+		}
 		if event.Op != workload.OpCreate {
 			continue
 		}
-		if err := admission.ValidateStream(driver.State(), event.ID, event.Spec); err != nil {
+		spec, err := admission.CompleteSpec(driver.State(), event.ID, event.Spec)
+		if err != nil {
 			return s, s.locateError(event, err)
 		}
+		s.Events[index].Spec.Receivers = spec.Receivers
 	}
 	return s, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
@@ -29,11 +30,15 @@ type streamPlayer struct {
 	activated <-chan struct{}
 	// quorumCheckAt is when the awaited change counts as active if the quorum is lost.
 	quorumCheckAt time.Duration
+	// isAwaitingStart is set if the awaited change is installed, and counts as active at quorumCheckAt in any case.
+	isAwaitingStart bool
+	// requestIndex is the index of the latest request in the history.
+	requestIndex int
 }
 
 // playEvents returns when every event has its response and the stream is active.
 func (s *streamPlayer) playEvents(ctx context.Context) {
-	for ctx.Err() == nil && (len(s.events) > 0 || s.activated != nil) {
+	for endDue := s.startEndTimer(); ctx.Err() == nil && (len(s.events) > 0 || s.activated != nil || endDue != nil); endDue = s.startEndTimer() {
 		var due, quorumCheckDue <-chan time.Time
 		if len(s.events) > 0 && !s.isWaitingForSender(s.events[0]) {
 			due = time.After(s.startedAt + s.events[0].Offset() - s.cluster.Clock.Now())
@@ -43,10 +48,13 @@ func (s *streamPlayer) playEvents(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
+		case <-endDue:
+			s.traffic.stopSending(ctx)
+			s.closeTraffic(ctx)
 		case <-s.activated:
 			s.activateTraffic(ctx)
 		case <-quorumCheckDue:
-			if s.quorumCheckAt += unmanagedActivationTime; s.isQuorumLost.Load() {
+			if s.quorumCheckAt += unmanagedActivationTime; s.isQuorumLost.Load() || s.isAwaitingStart {
 				s.activateTraffic(ctx)
 			}
 		case <-due:
@@ -62,10 +70,15 @@ func (s *streamPlayer) isWaitingForSender(event workload.Event) bool {
 }
 
 func (s *streamPlayer) awaitActivation() {
+	s.isAwaitingStart = false
 	s.activated, s.quorumCheckAt = s.activations.watchStream(s.id), s.cluster.Clock.Now()+unmanagedActivationTime
 }
 
 func (s *streamPlayer) activateTraffic(ctx context.Context) {
+	if s.isAwaitingStart = s.cluster.Clock.Now() < s.traffic.startAt; s.isAwaitingStart {
+		s.activated, s.quorumCheckAt = make(chan struct{}), s.traffic.startAt
+		return
+	}
 	s.activated = nil
 	s.traffic.activate(ctx)
 }
@@ -100,15 +113,18 @@ func (s *streamPlayer) createStream(ctx context.Context, event workload.Event) {
 	} else {
 		receivers = slices.Collect(maps.Values(candidate.receivers))
 	}
-	stream, err := s.client.CreateStream(ctx, s.id, candidate.addEndpoints(event.Spec, receivers))
+	stream, err := s.selectClient(event).CreateStream(ctx, s.id, candidate.addEndpoints(event.Spec, receivers))
 	s.recordRequest(event, event.Spec.RateMbps, event.Spec.Receivers, err)
 	switch {
+	case !isNew && err == nil:
+		s.acceptBooking(event, stream)
 	case !isNew:
 	case err != nil:
 		candidate.closeOutsideSockets(ctx, 0)
 	default:
 		s.traffic = candidate
 		s.updateHistory(func(h *history.History) { h.Streams = append(h.Streams, candidate.record) })
+		s.acceptBooking(event, stream)
 		s.acceptChange(stream.Plan, event.Spec.RateMbps, receivers)
 	}
 }
@@ -122,7 +138,7 @@ func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
 	// A sender within its rate slows down before the change, and speeds up once it is active.
 	current.setSendingRate(ctx, min(current.sendingMbps, rateMbps))
 
-	stream, err := s.client.UpdateStream(ctx, s.id, patch)
+	stream, err := s.selectClient(event).UpdateStream(ctx, s.id, patch)
 	sites := slices.DeleteFunc(append(current.listSites(), patch.AddReceivers...), func(site string) bool {
 		return slices.Contains(patch.RemoveReceivers, site)
 	})
@@ -131,6 +147,7 @@ func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
 		return
 	}
 	current.removeReceivers(patch.RemoveReceivers, requestedAt)
+	s.acceptBooking(event, stream)
 	s.acceptChange(stream.Plan, rateMbps, added)
 }
 
@@ -146,6 +163,17 @@ func (s *streamPlayer) deleteStream(ctx context.Context, event workload.Event) {
 	s.traffic.stopSending(ctx)
 	_, err := s.client.DeleteStream(ctx, s.id)
 	s.recordRequest(event, 0, nil, err)
+	s.closeTraffic(ctx)
+}
+
+func (s *streamPlayer) selectClient(event workload.Event) *client.Client {
+	if event.Preempt {
+		return s.client.WithPreemption()
+	}
+	return s.client
+}
+
+func (s *streamPlayer) closeTraffic(ctx context.Context) {
 	s.traffic.closeOutsideSockets(ctx, s.traffic.record.GetBurst()+drainTimeout)
 	s.traffic, s.activated = nil, nil
 }
@@ -174,5 +202,5 @@ func (s *streamPlayer) recordRequest(event workload.Event, rateMbps float64, sit
 	if api.IsProblem(err, api.ProblemInvalid) {
 		s.abort(s.locateError(event, err))
 	}
-	s.updateHistory(func(h *history.History) { h.Requests = append(h.Requests, request) })
+	s.updateHistory(func(h *history.History) { s.requestIndex, h.Requests = len(h.Requests), append(h.Requests, request) })
 }

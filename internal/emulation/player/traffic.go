@@ -23,6 +23,8 @@ type traffic struct {
 	inputURL            string
 	hasOutsideReceivers bool
 	receivers           map[string]receiver
+	// startAt is when the sender of a booking begins, and endAt is the booking's end. Each is zero without one.
+	startAt, endAt time.Duration
 
 	// The sender sends factor times sendingMbps, which follows admittedMbps.
 	admittedMbps, sendingMbps, factor float64
@@ -106,7 +108,7 @@ func (t *traffic) listSites() []string { return slices.Collect(maps.Keys(t.recei
 
 func (t *traffic) addReceivers(added []receiver) {
 	for _, receiver := range added {
-		receiver.AdmittedAt = t.cluster.Clock.Now()
+		receiver.AdmittedAt = max(t.cluster.Clock.Now(), t.startAt)
 		t.receivers[receiver.Site] = receiver
 		t.record.Subscriptions = append(t.record.Subscriptions, receiver.Subscription)
 	}

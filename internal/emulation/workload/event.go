@@ -62,6 +62,7 @@ type Event struct {
 	Spec api.StreamSpec
 	// Patch is the request of an update.
 	Patch api.StreamPatch
+	Booking
 	// Factor is the multiple of its rate that the sender sends after an overload.
 	Factor float64
 	// IntervalSeconds, if positive, repeats a burst.
@@ -73,7 +74,7 @@ type Event struct {
 }
 
 // Offset returns the event's time from the start of the workload.
-func (e Event) Offset() time.Duration { return time.Duration(e.AtSeconds * float64(time.Second)) }
+func (e Event) Offset() time.Duration { return convertSeconds(e.AtSeconds) }
 
 // validate checks what needs no topology. Admission checks the other stream fields.
 func (e Event) validate() error {

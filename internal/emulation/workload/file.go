@@ -3,6 +3,7 @@ package workload
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -92,7 +93,7 @@ func parseEvent(line []byte) (Event, error) {
 	if fields["loss_percent"] != nil && event.Fault.Impairment == (Impairment{}) {
 		return Event{}, fmt.Errorf("loss_percent is %s, must be positive; leave it out for a complete cut", fields["loss_percent"])
 	}
-	return event, event.validate()
+	return event, cmp.Or(event.validate(), event.validateBooking())
 }
 
 type eventHeader struct {
@@ -120,12 +121,14 @@ func bindDocument(event *Event) (any, error) {
 		return &struct {
 			streamHeader
 			*api.StreamSpec
-		}{header, &event.Spec}, nil
+			*Booking
+		}{header, &event.Spec, &event.Booking}, nil
 	case OpUpdate:
 		return &struct {
 			streamHeader
 			*api.StreamPatch
-		}{header, &event.Patch}, nil
+			*Booking
+		}{header, &event.Patch, &event.Booking}, nil
 	case OpDelete:
 		return &header, nil
 	case OpOverload:

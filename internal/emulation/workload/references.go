@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -97,15 +98,15 @@ func (k knownIDs) checkStreamEvent(event Event) error {
 	if !k.sites[event.Spec.Source] {
 		return fmt.Errorf("source is %q, which is not a site of the topology", event.Spec.Source)
 	}
-	if slices.Contains(event.Spec.Receivers, event.Spec.Source) {
-		return fmt.Errorf("receivers contains %q, which is the source", event.Spec.Source)
+	if slices.Equal(event.Spec.Receivers, []string{event.Spec.Source}) {
+		return fmt.Errorf("receivers contains %q, which is the source, and no other site", event.Spec.Source)
 	}
 	return k.checkSites("receivers", event.Spec.Receivers)
 }
 
 func (k knownIDs) checkSites(field string, ids []string) error {
 	for _, id := range ids {
-		if !k.sites[id] {
+		if !k.sites[id] && !strings.Contains(id, "=") {
 			return fmt.Errorf("%s contains %q, which is not a site of the topology", field, id)
 		}
 	}

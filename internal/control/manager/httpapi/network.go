@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -12,7 +13,14 @@ import (
 type drainInput struct {
 	IDParameter
 	ChangeParameters
-	AllowExposed bool `query:"allow_exposed" doc:"Also move the streams that lose protection without the target."`
+	AllowExposed bool      `query:"allow_exposed" doc:"Also move the streams that lose protection without the target."`
+	StartAt      time.Time `query:"start_at" doc:"Start of a maintenance window. Default: now."`
+	EndAt        time.Time `query:"end_at" doc:"End of a maintenance window. Default: the undrain."`
+}
+
+type listLinksInput struct {
+	ReadParameters
+	At time.Time `query:"at" doc:"Show the reservations at this time. Default: now."`
 }
 
 type applyTopologyInput struct {
@@ -35,8 +43,8 @@ func (s *Server) registerNetworkRoutes() {
 	registerRead(s, api.RouteGetWhatIf, "Predict failure", predictFailure)
 }
 
-func listLinks(cluster view.View, _ *ReadParameters) (api.LinkList, error) {
-	return api.LinkList{Links: cluster.ListLinks()}, nil
+func listLinks(cluster view.View, input *listLinksInput) (api.LinkList, error) {
+	return api.LinkList{Links: cluster.ListLinksAt(input.At)}, nil
 }
 
 func listNodes(cluster view.View, _ *ReadParameters) (api.NodeList, error) {
@@ -48,7 +56,7 @@ func getDrain(cluster view.View, input *objectRead) (api.Drain, error) {
 }
 
 func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err error) {
-	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed}
+	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed, StartAt: input.StartAt, EndAt: input.EndAt}
 	if !input.DryRun {
 		return submitDrainChange(ctx, false, request, input.ID)
 	}
@@ -91,5 +99,5 @@ func applyTopology(ctx context.Context, input *applyTopologyInput) (api.Topology
 }
 
 func predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
-	return admission.PredictFailure(cluster.State, input.ID)
+	return admission.PredictFailure(cluster.State.SelectInstant(time.Now()), input.ID)
 }

@@ -14,27 +14,59 @@ type listStreamsInput struct {
 	ReadParameters
 	Labels  []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. All selectors must match."`
 	Site    string   `query:"site" doc:"Select the streams that this site sends or receives."`
-	State   string   `query:"state" enum:"installing,active,waiting,on-air,lost,failed" doc:"Select by the state of the stream or its input."`
+	State   string   `query:"state" enum:"scheduled,installing,active,preempted,waiting,on-air,lost,failed" doc:"Select by the state of the stream or its input."`
 	Summary bool     `query:"summary" doc:"Omit plan and receiver_status."`
 }
 
 type createStreamInput struct {
 	IDParameter
 	ChangeParameters
+	PreemptParameter
 	Body api.StreamSpec
 }
 
 type updateStreamInput struct {
 	IDParameter
 	ChangeParameters
-	Body api.StreamPatch
+	PreemptParameter
+	IfMatch string `header:"If-Match" doc:"Change the stream only if this is its ETag."`
+	Body    api.StreamPatch
+}
+
+type deleteStreamsInput struct {
+	ChangeParameters
+	Labels []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. At least one selector is needed, and all must match."`
+}
+
+// PreemptParameter is embedded in the input of each change that may need capacity.
+type PreemptParameter struct {
+	Preempt bool `query:"preempt" doc:"Displace preemptible streams of lower priority if nothing else makes room."`
+}
+
+type streamOutput struct {
+	Status int
+	ETag   string `header:"ETag"`
+	Body   api.Stream
+}
+
+func newStreamOutput(stream api.Stream) *streamOutput {
+	return &streamOutput{Status: http.StatusOK, ETag: stream.ETag, Body: stream}
+}
+
+func (p PreemptParameter) describeChangedStream(outcome leader.Outcome, id string) *streamOutput {
+	stream := outcome.After.DescribeStream(outcome.After.FindStream(id))
+	if p.Preempt {
+		stream.PreemptedStreams = admission.ListVictimIDs(outcome.After, id)
+	}
+	return newStreamOutput(stream)
 }
 
 func (s *Server) registerStreamRoutes() {
 	registerRead(s, api.RouteListStreams, "List streams", listStreams)
-	registerRead(s, api.RouteGetStream, "Get stream", getStream)
+	registerOperation(s, api.RouteGetStream, s.describeOperation(api.RouteGetStream, "Get stream"), s.getStream)
 	registerOperation(s, api.RouteCreateStream, describeCreation[api.Stream](s, api.RouteCreateStream, "Create stream"), createStream)
-	register(s, api.RouteUpdateStream, "Update stream", updateStream)
+	registerOperation(s, api.RouteUpdateStream, s.describeOperation(api.RouteUpdateStream, "Update stream"), updateStream)
+	register(s, api.RouteDeleteStreams, "Delete streams", deleteStreams)
 	register(s, api.RouteDeleteStream, "Delete stream", deleteStream)
 	register(s, api.RouteCreateTicket, "Create ticket", s.createTicket)
 }
@@ -49,17 +81,22 @@ func listStreams(cluster view.View, input *listStreamsInput) (api.StreamList, er
 	return api.StreamList{Streams: cluster.ListStreams(filter, input.Summary)}, nil
 }
 
-func getStream(cluster view.View, input *objectRead) (api.Stream, error) {
+func (s *Server) getStream(ctx context.Context, input *objectRead) (*streamOutput, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	}
 	stream, err := admission.FindStream(cluster.State, input.ID)
 	if err != nil {
-		return api.Stream{}, err
+		return nil, err
 	}
-	return cluster.DescribeStream(stream), nil
+	return newStreamOutput(cluster.DescribeStream(stream)), nil
 }
 
-func createStream(ctx context.Context, input *createStreamInput) (*output[api.Stream], error) {
-	return submitChange(ctx, input.DryRun, admission.CreateStream{ID: input.ID, Spec: input.Body}, func(outcome leader.Outcome) *output[api.Stream] {
-		result := &output[api.Stream]{Status: http.StatusOK, Body: outcome.After.DescribeStream(outcome.After.FindStream(input.ID))}
+func createStream(ctx context.Context, input *createStreamInput) (*streamOutput, error) {
+	request := admission.CreateStream{ID: input.ID, Spec: input.Body, Preempt: input.Preempt}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
+		result := input.describeChangedStream(outcome, input.ID)
 		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun {
 			result.Status = http.StatusCreated
 		}
@@ -67,14 +104,26 @@ func createStream(ctx context.Context, input *createStreamInput) (*output[api.St
 	})
 }
 
-func updateStream(ctx context.Context, input *updateStreamInput) (api.Stream, error) {
-	return submitChange(ctx, input.DryRun, admission.UpdateStream{ID: input.ID, Patch: input.Body}, func(outcome leader.Outcome) api.Stream {
-		return outcome.After.DescribeStream(outcome.After.FindStream(input.ID))
+func updateStream(ctx context.Context, input *updateStreamInput) (*streamOutput, error) {
+	request := admission.UpdateStream{ID: input.ID, Patch: input.Body, Preempt: input.Preempt, IfMatch: input.IfMatch}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
+		return input.describeChangedStream(outcome, input.ID)
 	})
 }
 
 func deleteStream(ctx context.Context, input *objectChange) (api.Stream, error) {
 	return submitChange(ctx, input.DryRun, admission.DeleteStream{ID: input.ID}, func(outcome leader.Outcome) api.Stream {
 		return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID))
+	})
+}
+
+func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamList, error) {
+	request := admission.DeleteStreams{Selectors: input.Labels}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.StreamList {
+		list := api.StreamList{Streams: []api.Stream{}}
+		for _, stream := range request.SelectStreams(outcome.Before.ListStreams()) {
+			list.Streams = append(list.Streams, outcome.Before.SummarizeStream(stream))
+		}
+		return list
 	})
 }

@@ -2,13 +2,19 @@ package view
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // ListLinks returns every link in the topology's order.
-func (v View) ListLinks() []api.Link {
+func (v View) ListLinks() []api.Link { return v.ListLinksAt(time.Time{}) }
+
+// ListLinksAt is ListLinks with the reservations at t. A time in the past stands for now.
+func (v View) ListLinksAt(t time.Time) []api.Link {
+	v.State = v.State.SelectInstant(slices.MaxFunc([]time.Time{t, v.now}, time.Time.Compare))
 	graph := v.State.Graph()
 	links := make([]api.Link, graph.LinkCount())
 	for offset, configured := range graph.Topology().Links {
@@ -26,9 +32,10 @@ func (v View) ListLinks() []api.Link {
 
 // ListNodes returns the relays and then the gateways, each in the topology's order.
 func (v View) ListNodes() []api.Node {
-	graph := v.State.Graph()
+	graph, streamCounts := v.State.Graph(), v.State.CountTableStreams()
+	v.State = v.State.SelectInstant(v.now)
 	nodes := make([]api.Node, graph.NodeCount())
-	for offset, streamCount := range v.State.CountTableStreams() {
+	for offset, streamCount := range streamCounts {
 		index := topology.NodeIndex(offset)
 		node := api.Node{TopologyNode: graph.Node(index), Role: api.NodeGateway, State: v.health.GetNodeHealth(index), StreamCount: streamCount}
 		if graph.IsRelay(index) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -111,11 +112,8 @@ func (v View) addReceiverStatuses(statuses map[string]api.ReceiverStatus, stream
 }
 
 func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
-	for _, selector := range filter.Labels {
-		key, expected, hasValue := strings.Cut(selector, "=")
-		if value, found := stream.Spec.Labels[key]; !found || (hasValue && value != expected) {
-			return false
-		}
+	if !label.MatchAll(stream.Spec.Labels, filter.Labels) {
+		return false
 	}
 	isInPlan := func(gateway topology.NodeIndex) bool {
 		_, found := stream.Base().Plan.FindNode(gateway)
@@ -127,10 +125,8 @@ func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
 	switch api.StreamState(filter.State) {
 	case "":
 		return true
-	case api.StreamActive:
-		return stream.IsActive
-	case api.StreamInstalling:
-		return !stream.IsActive
+	case api.StreamScheduled, api.StreamInstalling, api.StreamActive, api.StreamPreempted:
+		return stream.GetState() == api.StreamState(filter.State)
 	}
 	var document api.Stream
 	v.addInputStatuses(&document, stream)

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"net/url"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+// WithPreemption returns a copy of c whose creates and updates may displace preemptible streams of lower priority.
+func (c *Client) WithPreemption() *Client {
+	derived := *c
+	derived.mayPreempt = true
+	return &derived
+}
+
+func (c *Client) buildPreemptionQuery() url.Values {
+	if !c.mayPreempt {
+		return nil
+	}
+	return url.Values{api.QueryPreempt: {"true"}}
+}
+
+// UpdateStreamIfMatch is UpdateStream that fails with api.ProblemPrecondition unless the stream has the given ETag. An empty etag matches any.
+func (c *Client) UpdateStreamIfMatch(ctx context.Context, id, etag string, patch api.StreamPatch) (api.Stream, error) {
+	derived := *c
+	derived.ifMatch = etag
+	return derived.UpdateStream(ctx, id, patch)
+}
+
+// DeleteStreams deletes the streams that match all of the "key" or "key=value" selectors, and returns
+// their summaries. If the response to the attempt that deleted them was lost, the result is empty.
+func (c *Client) DeleteStreams(ctx context.Context, selectors ...string) ([]api.Stream, error) {
+	list, err := callJSON[api.StreamList](ctx, c, request{route: api.RouteDeleteStreams, query: url.Values{api.QueryLabel: selectors}})
+	return list.Streams, err
+}
+
+// ListLinksAt is ListLinks with the reservations at a future time, or now if t is zero.
+func (c *Client) ListLinksAt(ctx context.Context, t time.Time) ([]api.Link, error) {
+	list, err := callJSON[api.LinkList](ctx, c, request{route: api.RouteListLinks, query: buildTimeQuery(map[string]time.Time{api.QueryAt: t})})
+	return list.Links, err
+}
+
+// buildTimeQuery omits the times that are zero.
+func buildTimeQuery(times map[string]time.Time) url.Values {
+	query := url.Values{}
+	for name, t := range times {
+		if !t.IsZero() {
+			query.Set(name, t.Format(time.RFC3339Nano))
+		}
+	}
+	return query
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestParseTime(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Date(2027, time.March, 5, 16, 0, 0, 0, zone)
+	for text, expected := range map[string]string{
+		"2027-03-06 15:00":                  "2027-03-06T15:00:00+01:00",
+		"2027-07-06T15:00:30":               "2027-07-06T15:00:30+02:00",
+		"2027-03-06 15:00 America/New_York": "2027-03-06T15:00:00-05:00",
+		"2027-03-06T15:00:00Z":              "2027-03-06T15:00:00Z",
+		"17:30":                             "2027-03-05T17:30:00+01:00",
+		"15:00":                             "2027-03-06T15:00:00+01:00",
+		"+90m":                              "2027-03-05T17:30:00+01:00",
+		"2027-03-28 02:30":                  "occurs 0 times",
+		"2027-10-31 02:30":                  "occurs 2 times",
+		"15:00 Mars/Olympus":                "unknown time zone",
+		"":                                  "must be",
+	} {
+		parsed, err := parseTime(text, now, now)
+		if actual := fmt.Sprintln(parsed.Format(time.RFC3339), err); !strings.Contains(actual, expected) {
+			t.Errorf("parseTime(%q) returned %s, expected %s", text, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// maxStartProbeCount bounds the planner runs that look for a refusal's nearest start.
+	maxStartProbeCount = 6
+	// maxTracedShortfallCount bounds the shortfalls of one such run whose times are excluded from the next.
+	maxTracedShortfallCount = 3
+)
+
+// explainConflictTime adds to problem when shortfall occurs. It returns the selection of the streams that hold capacity then.
+func (in Input) explainConflictTime(problem *api.Problem, shortfall ledger.Shortfall) *state.State {
+	if !in.allTime.Ledger().HasBookings() && in.subject.Period.IsPermanent() {
+		return in.State
+	}
+	instant := in.buildOthersLedger().FindPeakInstant(in.subject.Period, shortfall).ToTime()
+	// The load rises where a reservation starts, which is a margin ahead of the time that the user knows.
+	problem.Refusal.ConflictAt = slices.MaxFunc([]time.Time{instant.Add(nodeapi.MaxClockError), normalizeTime(in.Now)}, time.Time.Compare)
+	problem.Detail += "; the conflict is at " + formatTime(problem.Refusal.ConflictAt)
+	return in.State.SelectInstant(instant)
+}
+
+// suggestOtherTimes adds to problem whether only the margins conflict, and the nearest start that fits.
+func (in Input) suggestOtherTimes(problem *api.Problem, request planner.Request, refusal *planner.Refusal) {
+	if !in.allTime.Ledger().HasBookings() {
+		return
+	}
+	others, document := in.buildOthersLedger(), problem.Refusal
+	request.Held = nil
+	if _, err := planner.FindPlan(others.RemoveMargins().ComputePeak(ledger.Period{Reserved: in.subject.Period.OnAir}), request, in.Options.Planner); err == nil {
+		document.MarginOnly = true
+		problem.Detail += fmt.Sprintf("; only the margins conflict, because a booking is reserved from %v before its start until %v after its end",
+			nodeapi.MaxClockError, computeEndMargin(in.subject))
+	}
+	if stored := in.allTime.FindStream(in.subject.ID); stored != nil && in.mayBeOnAir(stored) {
+		return
+	}
+	if document.NearestStartAt = in.findNearestStart(others, request, refusal); !document.NearestStartAt.IsZero() {
+		problem.Detail += "; the nearest start that fits is " + formatTime(document.NearestStartAt)
+	}
+}
+
+// findNearestStart returns a start at which the planner admits the selected stream with the same duration, or the
+// zero Time. Each refused plan shows the times at which its arcs are too full, and the next probe avoids them.
+func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request, refusal *planner.Refusal) time.Time {
+	spec := in.subject.Spec
+	requestedAt := slices.MaxFunc([]time.Time{spec.StartAt, in.Now}, time.Time.Compare)
+	reservedLength := in.subject.Period.GetReserved().End - ledger.NewInstant(requestedAt)
+	excludedStarts := []ledger.Interval{{Start: ledger.AllTime.Start, End: ledger.NewInstant(in.Now)}}
+	for range maxStartProbeCount {
+		for _, shortfall := range refusal.Shortfalls[:min(len(refusal.Shortfalls), maxTracedShortfallCount)] {
+			for _, step := range others.ListLoadSteps(ledger.Period{}, shortfall) {
+				if step.Bps+plan.ComputeReservedBps(request.PayloadBps) > others.ReservableBps(shortfall.Arc) {
+					step.Start -= reservedLength - 1
+					excludedStarts = append(excludedStarts, step.Extend(0, nodeapi.MaxClockError))
+				}
+			}
+		}
+		start, found := findNearestSecond(ledger.NewInstant(requestedAt), excludedStarts)
+		if !found {
+			break
+		}
+		shifted := new(*in.subject)
+		if shifted.Spec.StartAt = start.ToTime(); !spec.EndAt.IsZero() {
+			shifted.Spec.EndAt = start.ToTime().Add(spec.EndAt.Sub(requestedAt))
+		}
+		shifted.Period = computePeriod(shifted)
+		_, refused := in.selectStream(shifted).planBase(shifted)
+		if refused == nil {
+			return shifted.Spec.StartAt
+		}
+		if !errors.As(refused.err, &refusal) || refusal.Reason != planner.ReasonCapacity {
+			break
+		}
+	}
+	return time.Time{}
+}
+
+// findNearestSecond returns the whole second that is nearest to target and in none of excluded.
+func findNearestSecond(target ledger.Instant, excluded []ledger.Interval) (nearest ledger.Instant, found bool) {
+	roundDown := func(instant ledger.Instant) ledger.Instant {
+		return ledger.NewInstant(instant.ToTime().Truncate(time.Second))
+	}
+	roundUp := func(instant ledger.Instant) ledger.Instant { return -roundDown(-instant) }
+	earlier, later := roundDown(target), roundUp(target)
+	slices.SortFunc(excluded, func(a, b ledger.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	for _, interval := range excluded {
+		if interval.Start <= later && later < interval.End {
+			later = roundUp(interval.End)
+		}
+	}
+	slices.SortFunc(excluded, func(a, b ledger.Interval) int { return cmp.Compare(b.End, a.End) })
+	for _, interval := range excluded {
+		if interval.Start <= earlier && earlier < interval.End {
+			earlier = roundDown(interval.Start - 1)
+		}
+	}
+	if earlier > ledger.AllTime.Start && target-earlier < later-target {
+		return earlier, true
+	}
+	return later, later < ledger.AllTime.End
+}

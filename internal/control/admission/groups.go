@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/label"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+var placeholderPattern = regexp.MustCompile(`\{[^{}]*\}`)
+
+// expandSelectors replaces each element "KEY=VALUE" of ids, the value of field, by the sites
+// with that label. A selector omits sourceID's site, revoked sites, and sites that ids has already.
+func expandSelectors(current *state.State, field string, ids []string, sourceID string) ([]string, error) {
+	isSelector := func(id string) bool { return strings.Contains(id, "=") }
+	if !slices.ContainsFunc(ids, isSelector) || len(ids) > MaxReceiverCount {
+		return ids, nil
+	}
+	var selected []string
+	for _, selector := range ids {
+		key, expected, found := strings.Cut(selector, "=")
+		if !found {
+			continue
+		}
+		previousCount := len(selected)
+		for _, site := range current.Graph().Topology().Sites {
+			if value, hasLabel := site.Labels[key]; hasLabel && value == expected && !current.IsRevoked(site.ID) {
+				selected = append(selected, site.ID)
+			}
+		}
+		if len(selected) == previousCount {
+			return nil, newInvalidProblem("%s: no site has the label %.140q", field, selector)
+		}
+	}
+	named := slices.DeleteFunc(slices.Clone(ids), isSelector)
+	return slices.Concat(named, subtractIDs(selected, append(named, findSiteID(current.Graph(), sourceID)))), nil
+}
+
+// findSiteOf returns the site that has id, or has a gateway with it. The result is zero for any other id.
+func findSiteOf(graph *topology.Graph, id string) api.TopologyNode {
+	if site, found := graph.FindSite(findSiteID(graph, id)); found {
+		return graph.Site(site)
+	}
+	return api.TopologyNode{}
+}
+
+// expandTemplate returns outputs with a URL from template for each of receivers that it lacks.
+func expandTemplate(graph *topology.Graph, template string, receivers []string, outputs map[string]api.URLList) (expanded map[string]api.URLList, err error) {
+	if template == "" || len(receivers) > MaxReceiverCount {
+		return outputs, nil
+	}
+	if len(template) > maxTemplateSize {
+		return nil, newInvalidProblem("output_template has %d bytes, must have at most %d", len(template), maxTemplateSize)
+	}
+	expanded = map[string]api.URLList{}
+	maps.Copy(expanded, outputs)
+	for _, id := range receivers {
+		site := findSiteOf(graph, id)
+		if _, isNamed := outputs[id]; isNamed || site.ID == "" {
+			continue
+		}
+		values := map[string]string{"{site}": site.ID}
+		for key, value := range site.Labels {
+			values["{label."+key+"}"] = value
+		}
+		expanded[id] = api.URLList{placeholderPattern.ReplaceAllStringFunc(template, func(placeholder string) string {
+			value, found := values[placeholder]
+			if !found && strings.HasPrefix(placeholder, "{label.") {
+				err = newInvalidProblem("output_template: site %s has no label for %.80s", site.ID, placeholder)
+			} else if !found { // The text may be part of a passphrase.
+				err = newInvalidProblem("output_template: each placeholder must be {site} or {label.KEY}; write a literal brace as %%7B or %%7D")
+			}
+			return value
+		})}
+	}
+	return expanded, err
+}
+
+// maxTemplateSize bounds the memory that one request can expand to.
+const maxTemplateSize = 2048
+
+// expandSpec resolves the selectors and the template of spec on the current topology.
+func expandSpec(current *state.State, spec api.StreamSpec) (_ api.StreamSpec, err error) {
+	if spec.Receivers, err = expandSelectors(current, "receivers", spec.Receivers, spec.Source); err != nil {
+		return spec, err
+	}
+	spec.Outputs, err = expandTemplate(current.Graph(), spec.OutputTemplate, spec.Receivers, spec.Outputs)
+	spec.OutputTemplate = ""
+	return spec, err
+}
+
+// expandPatch is expandSpec for a patch of the stream with spec.
+func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatch) (_ api.StreamPatch, err error) {
+	// A selector may match sites that do not receive the stream, but a site that is named must.
+	for _, id := range subtractIDs(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), slices.Concat(spec.Receivers, patch.AddReceivers)) {
+		if !strings.Contains(id, "=") {
+			return patch, newInvalidProblem("suspend_receivers or resume_receivers names %.80q, which is not a receiver", id)
+		}
+	}
+	fields := [...]string{"add_receivers", "remove_receivers", "suspend_receivers", "resume_receivers"}
+	for index, ids := range [...]*[]string{&patch.AddReceivers, &patch.RemoveReceivers, &patch.SuspendReceivers, &patch.ResumeReceivers} {
+		if *ids, err = expandSelectors(current, fields[index], *ids, spec.Source); err != nil {
+			return patch, err
+		}
+	}
+	if both := intersectIDs(patch.SuspendReceivers, patch.ResumeReceivers); len(both) > 0 {
+		return patch, newInvalidProblem("receiver %.80q is in both suspend_receivers and resume_receivers", both[0])
+	}
+	receivers := patch.AddReceivers
+	if len(receivers) == 0 {
+		receivers = subtractIDs(spec.Receivers, patch.RemoveReceivers)
+	}
+	patch.Outputs, err = expandTemplate(current.Graph(), patch.OutputTemplate, receivers, patch.Outputs)
+	return patch, err
+}
+
+func intersectIDs(a, b []string) []string { return subtractIDs(a, subtractIDs(a, b)) }
+
+// updateSuspensions applies patch to the suspended receivers of stream, which has its new specification. It describes the changes.
+func updateSuspensions(stream *state.Stream, patch api.StreamPatch) (changes []string) {
+	before := stream.SuspendedReceivers
+	stream.SuspendedReceivers = intersectIDs(subtractIDs(slices.Concat(before, patch.SuspendReceivers), patch.ResumeReceivers), stream.Spec.Receivers)
+	if suspended := subtractIDs(stream.SuspendedReceivers, before); len(suspended) > 0 {
+		changes = append(changes, "suspended "+formatIDs(suspended))
+	}
+	if resumed := intersectIDs(before, patch.ResumeReceivers); len(resumed) > 0 {
+		changes = append(changes, "resumed "+formatIDs(resumed))
+	}
+	return changes
+}
+
+// DeleteStreams is DeleteStream, in one command, for each stream that matches all of Selectors.
+type DeleteStreams struct {
+	// Selectors holds "key" and "key=value" selectors of labels.
+	Selectors []string
+}
+
+func (r DeleteStreams) decide(in Input) (Decision, error) {
+	if len(r.Selectors) == 0 || slices.Contains(r.Selectors, "") {
+		return Decision{}, newInvalidProblem("label is missing or empty, must be KEY or KEY=VALUE")
+	}
+	return in.deleteStreams(r.SelectStreams(in.State.ListStreams())...), nil
+}
+
+// SelectStreams returns those of streams that the request matches.
+func (r DeleteStreams) SelectStreams(streams []*state.Stream) []*state.Stream {
+	return slices.DeleteFunc(slices.Clone(streams), func(stream *state.Stream) bool { return !label.MatchAll(stream.Spec.Labels, r.Selectors) })
+}

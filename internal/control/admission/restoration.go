@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// releaseTimeout exceeds the wait between the two commands of a pre-emption, apart from the victim's burst.
+	releaseTimeout = settleTimeout + 2*time.Second
+	// restorationInterval is the time between two rounds of restoration, for each stream in the first.
+	restorationInterval = 100 * time.Millisecond
+)
+
+// listVictims returns the streams that are or will be pre-empted, highest priority first.
+func listVictims(current *state.State) (victims []*state.Stream) {
+	for _, stream := range current.ListReservedStreams() {
+		if stream.PreemptedBy != "" && !stream.IsDeleted {
+			victims = append(victims, stream)
+		}
+	}
+	slices.SortFunc(victims, comparePrecedence)
+	return victims
+}
+
+// comparePrecedence orders streams by descending priority, and then by age.
+func comparePrecedence(a, b *state.Stream) int {
+	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(a.Number, b.Number))
+}
+
+// restoreStreams gives each of the victims, in order, its whole period back if that fits.
+type restoreStreams []*state.Stream
+
+func (r restoreStreams) decide(in Input) (Decision, error) {
+	if len(r) == 0 {
+		return Decision{}, nil
+	}
+	var decision Decision
+	if stream := in.State.FindStream(r[0].ID); stream != nil && stream.Version == r[0].Version {
+		decision = in.restoreStream(stream)
+	}
+	if len(r) > 1 {
+		decision.Retry = r[1:]
+	}
+	return decision, nil
+}
+
+func (in Input) restoreStream(previous *state.Stream) Decision {
+	stream := new(*previous)
+	stream.Phase, stream.PreemptedBy, stream.PreemptAt = in.computePhase(stream.Spec.StartAt, !previous.IsDormant()), "", time.Time{}
+	stream.Period = computePeriod(stream)
+	in = in.selectStream(stream)
+	in.mustFitDeratings = true
+	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: &stream.Schedule}
+	if previous.IsPreempted() || !in.fitsWithoutReplanning() {
+		if in.mayBeOnAir(previous) || in.hasPassed(stream.Spec.EndAt, 0) {
+			return Decision{}
+		}
+		generations, refused := in.planRequested(stream)
+		if refused != nil && previous.Phase == state.PhaseStopping && previous.IsActive {
+			change.Schedule = new(buildReleasedSchedule(previous))
+			return commitChanges(change)
+		} else if refused != nil {
+			return Decision{}
+		}
+		change.Retire, change.Add = listGenerationNumbers(previous), generations
+	}
+	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}},
+		in.newEvent(api.EventStreamRestored, stream.ID, "has its capacity again after the pre-emption by stream %s", previous.PreemptedBy))
+}
+
+// restorationSchedule tries each version of a victim once, and again whenever capacity may have been released.
+type restorationSchedule struct {
+	attempts map[state.Version]restorationAttempt
+	dueAt    time.Time
+}
+
+type restorationAttempt struct {
+	firstSeenAt time.Time
+	// conditions describes the state of the latest attempt.
+	conditions string
+}
+
+func (s *restorationSchedule) listDue(now time.Time, applied *state.State) []Request {
+	if now.Before(s.dueAt) {
+		return nil
+	}
+	var due restoreStreams
+	conditions, previous := fmt.Sprint(applied.ReleaseCount(), applied.TopologyVersion(), applied.ListDrains()), s.attempts
+	s.attempts = map[state.Version]restorationAttempt{}
+	for _, stream := range listVictims(applied) {
+		attempt := cmp.Or(previous[stream.Version], restorationAttempt{firstSeenAt: now})
+		isReleased := buildReleasedSchedule(stream) == stream.Schedule
+		if attempt.conditions != conditions && (isReleased || now.Sub(attempt.firstSeenAt) >= releaseTimeout+stream.Burst()) {
+			attempt.conditions, due = conditions, append(due, stream)
+		}
+		s.attempts[stream.Version] = attempt
+	}
+	if s.dueAt = now.Add(time.Duration(max(1, len(due))) * restorationInterval); len(due) == 0 {
+		return nil
+	}
+	return []Request{due}
+}

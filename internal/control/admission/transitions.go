@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+const (
+	// endWarningLead is how long before the end of a stream on air an event warns of it.
+	endWarningLead = 5 * time.Minute
+	// drainLead is how long before its window a booked drain moves the streams without times.
+	drainLead = 10 * time.Minute
+)
+
+// recordTransitions commits what the passage of time has done to the bookings and to one booked drain.
+// The nodes do not wait for it: they start and end a booking by themselves.
+type recordTransitions struct{}
+
+func (recordTransitions) decide(in Input) (Decision, error) {
+	var command state.Command
+	for _, stream := range in.State.ListReservedStreams() {
+		if !stream.IsDeleted && (stream.Phase != state.PhaseStarted || !stream.GetEndAt().IsZero()) {
+			in.addStreamTransition(&command, stream)
+		}
+	}
+	if in.addDrainTransition(&command); len(command.Streams)+len(command.Events) == 0 {
+		return Decision{}, nil
+	}
+	return Decision{Command: &command}, nil
+}
+
+func stepTransitions(now time.Time, applied *state.State) []Request {
+	if decision, _ := (recordTransitions{}).decide(Input{State: applied, Now: now}); decision.Command == nil {
+		return nil
+	}
+	return []Request{recordTransitions{}}
+}
+
+// hasPassed reports whether t is not zero, and t plus offset is not in the future.
+func (in Input) hasPassed(t time.Time, offset time.Duration) bool {
+	return !t.IsZero() && !in.Now.Before(t.Add(offset))
+}
+
+func (in Input) addStreamTransition(command *state.Command, stream *state.Stream) {
+	spec, next := &stream.Spec, stream.Schedule
+	switch isWaiting := next.Phase == state.PhaseDeferred || next.Phase == state.PhaseScheduled; {
+	case next.Phase == state.PhaseDeferred && !in.hasPassed(spec.StartAt, -publicationLead):
+		return
+	case in.hasPassed(spec.EndAt, nodeapi.MaxClockError):
+		command.Streams = append(command.Streams, newDeletion(stream))
+		command.Events = append(command.Events, in.newEvent(api.EventStreamEnded, stream.ID, "ended at %s", formatTime(spec.EndAt)))
+		return
+	case in.hasPassed(next.PreemptAt, computeEndMargin(stream)):
+		next.Phase, next.PreemptAt = state.PhasePreempted, time.Time{}
+	case isWaiting && in.hasPassed(spec.StartAt, 0):
+		next.Phase = state.PhaseStarted
+		command.Events = append(command.Events, in.newEvent(api.EventStreamStarted, stream.ID, "started at %s", formatTime(spec.StartAt)))
+	case next.Phase == state.PhaseDeferred:
+		next.Phase = state.PhaseScheduled
+	case next.Phase == state.PhaseStarted && !next.IsEndAnnounced && in.hasPassed(spec.EndAt, -endWarningLead):
+		next.IsEndAnnounced = true
+		command.Events = append(command.Events, in.newEvent(api.EventStreamEnding, stream.ID,
+			"ends at %s; 'treecast stream update %s --extend DURATION' keeps it on air", formatTime(spec.EndAt), stream.ID))
+	default:
+		return
+	}
+	command.Streams = append(command.Streams, state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: new(next)})
+}
+
+func (in Input) addDrainTransition(command *state.Command) {
+	for _, drain := range in.State.ListDrains() {
+		switch {
+		case in.hasPassed(drain.EndAt, 0):
+			command.Undrain = drain.Target
+			command.Events = append(command.Events, in.newEvent(api.EventUndrained, drain.Target, "returned to service at the end of its window"))
+			return
+		case drain.IsPending && in.hasPassed(drain.StartAt, -drainLead):
+			drain.IsPending, command.Drain = false, &drain
+			command.Events = append(command.Events, in.newDrainEvent(drain))
+			return
+		}
+	}
+}
+
+func (in Input) newDrainEvent(drain state.Drain) api.Event {
+	kind, verb := api.EventDrained, "started"
+	if drain.IsPending {
+		kind, verb = api.EventDrainBooked, "booked"
+	}
+	return in.newEvent(kind, drain.Target, "drain %s with allow_exposed %v%s", verb, drain.AllowExposed, describeTimes(drain.StartAt, drain.EndAt))
+}
+
+// AdvanceTo sets the driver's time. It starts and ends the bookings that are due, and restores the pre-empted streams that fit again.
+func (d *Driver) AdvanceTo(now time.Time) error {
+	for d.in.Now = now; len(stepTransitions(now, d.State())) > 0; {
+		if err := d.Submit(recordTransitions{}); err != nil {
+			return err
+		}
+	}
+	if d.restoredReleaseCount == d.State().ReleaseCount() {
+		return nil
+	}
+	d.restoredReleaseCount = d.State().ReleaseCount()
+	return d.Submit(restoreStreams(listVictims(d.State())))
+}

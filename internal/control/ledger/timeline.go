@@ -1,0 +1,149 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Holding is what one stream reserves, and when. One without reservations stands for nothing.
+type Holding struct {
+	// Key is unique among the holdings of a ledger.
+	Key          uint32
+	Period       Period
+	Reservations plan.Reservations
+}
+
+// timeline is a ledger's time axis. It is immutable, except for its cache.
+type timeline struct {
+	// bookings has the holdings that are not permanent, in order of Key.
+	bookings []*Holding
+	// allTimePeaks caches the result of computePeaks for AllTime, by arc.
+	allTimePeaks []atomic.Pointer[plan.ArcReservation]
+}
+
+// HasBookings reports whether any holding is limited in time.
+func (l *Ledger) HasBookings() bool { return l.timeline != nil }
+
+// Replace returns a clone of l with added in place of removed, whether or not it fits.
+func (l *Ledger) Replace(removed, added Holding) *Ledger {
+	editor := NewEditor(l)
+	editor.RemoveHolding(removed)
+	editor.AddHolding(added)
+	return editor.Result
+}
+
+// AddHolding records holding, whether or not it fits.
+func (e *Editor) AddHolding(holding Holding) {
+	if holding.Period.IsPermanent() || len(holding.Reservations) == 0 {
+		e.Add(holding.Reservations)
+		return
+	}
+	t, offset := e.editTimeline(holding)
+	t.bookings = slices.Insert(t.bookings, offset, new(holding))
+}
+
+// RemoveHolding releases a holding that was added before.
+func (e *Editor) RemoveHolding(holding Holding) {
+	if holding.Period.IsPermanent() || len(holding.Reservations) == 0 {
+		e.Remove(holding.Reservations)
+		return
+	}
+	t, offset := e.editTimeline(holding)
+	if t.bookings = slices.Delete(t.bookings, offset, offset+1); len(t.bookings) == 0 {
+		e.Result.timeline, e.ownsTimeline = nil, false
+	}
+}
+
+// editTimeline returns the editor's own copy of the timeline, without the cached peaks that holding affects, and the offset of holding in it.
+func (e *Editor) editTimeline(holding Holding) (t *timeline, offset int) {
+	if shared := e.Result.timeline; !e.ownsTimeline {
+		t = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(e.Result.rows))}
+		if shared != nil {
+			t.bookings = append(make([]*Holding, 0, len(shared.bookings)+1), shared.bookings...)
+			for arc := range t.allTimePeaks {
+				t.allTimePeaks[arc].Store(shared.allTimePeaks[arc].Load())
+			}
+		}
+		e.Result.timeline, e.ownsTimeline = t, true
+	}
+	t = e.Result.timeline
+	for _, reservation := range holding.Reservations {
+		t.allTimePeaks[reservation.Arc].Store(nil)
+	}
+	offset, _ = slices.BinarySearchFunc(t.bookings, holding.Key, func(booking *Holding, key uint32) int { return cmp.Compare(booking.Key, key) })
+	return t, offset
+}
+
+// ComputePeak returns a ledger without bookings in which each arc has, under each failure, the highest load that
+// it has in l during period. Reservations fit that ledger exactly if they fit l at every instant of period.
+// The result is l itself if l has no bookings.
+func (l *Ledger) ComputePeak(period Period) *Ledger {
+	if !l.HasBookings() {
+		return l
+	}
+	everyArc := make(plan.Reservations, len(l.rows))
+	for arc := range everyArc {
+		everyArc[arc].Arc = topology.ArcIndex(arc)
+	}
+	return l.ComputePeakOnArcs(Holding{Period: period, Reservations: everyArc})
+}
+
+// ComputePeakOnArcs is ComputePeak for holding.Period, but its result is valid only on the arcs of holding.
+func (l *Ledger) ComputePeakOnArcs(holding Holding) *Ledger {
+	if !l.HasBookings() {
+		return l
+	}
+	peak := l.Clone()
+	if peak.timeline = nil; holding.Period.IsPermanent() {
+		peak.Add(l.getAllTimePeaks(holding.Reservations))
+	} else {
+		peak.Add(l.computePeaks(holding.Period, holding.Reservations))
+	}
+	return peak
+}
+
+// CheckHolding is Check at every instant of holding.Period.
+func (l *Ledger) CheckHolding(holding Holding) []Shortfall {
+	return l.ComputePeakOnArcs(holding).Check(holding.Reservations)
+}
+
+// getAllTimeLoadBps returns the highest LoadBps of arc at any instant.
+func (l *Ledger) getAllTimeLoadBps(arc topology.ArcIndex) int64 {
+	if !l.HasBookings() {
+		return l.LoadBps(arc)
+	}
+	peak, spareBps := l.getAllTimePeaks(plan.Reservations{{Arc: arc}})[0], l.MaxSpareBps(arc)
+	for _, spare := range peak.Spare {
+		spareBps = max(spareBps, l.SpareBps(arc, spare.Failure)+spare.Bps)
+	}
+	return l.PrimaryBps(arc) + peak.PrimaryBps + spareBps
+}
+
+func (l *Ledger) getAllTimePeaks(selected plan.Reservations) plan.Reservations {
+	cache, peaks := l.timeline.allTimePeaks, slices.Clone(selected)
+	if missing := slices.DeleteFunc(peaks, func(r plan.ArcReservation) bool { return cache[r.Arc].Load() != nil }); len(missing) > 0 {
+		for _, peak := range l.computePeaks(Period{}, missing) {
+			cache[peak.Arc].Store(&peak)
+		}
+	}
+	for offset, reservation := range selected {
+		peaks[offset] = *cache[reservation.Arc].Load()
+	}
+	return peaks
+}
+
+// RemoveMargins returns a clone of l in which each booking is reserved only while it is on air.
+func (l *Ledger) RemoveMargins() *Ledger {
+	clone := l.Clone()
+	if l.HasBookings() {
+		clone.timeline = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(l.rows))}
+		for _, booking := range l.timeline.bookings {
+			clone.timeline.bookings = append(clone.timeline.bookings, &Holding{booking.Key, Period{Reserved: booking.Period.OnAir}, booking.Reservations})
+		}
+	}
+	return clone
+}

@@ -1,0 +1,70 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+)
+
+// A selection is a read-only State that shows only what matters at some time. Its ledger has no time axis,
+// so the planner and the views need not know of bookings. Apply must not be called on a selection.
+
+// SelectInstant returns the selection of the streams that hold capacity at t.
+func (s *State) SelectInstant(t time.Time) *State {
+	if !s.HasTopology() {
+		return s
+	}
+	return s.selectPeriod(s.ledger, ledger.NewInstantPeriod(ledger.NewInstant(t)))
+}
+
+// SelectStream returns the selection on which to plan stream, which may be new or have a new period. It has
+// the streams that compete with it, and their peak load plus that of the generations of stream.
+func (s *State) SelectStream(stream *Stream) *State {
+	reserved := s.ledger
+	if stream.Phase == PhasePreempted {
+		reserved = s.newLedger(s.graph) // It needs a plan that the topology allows, but no capacity.
+	} else if stored := s.FindStream(stream.ID); stored != nil && (stored.Period != stream.Period || stored.Phase == PhasePreempted) {
+		reserved = reserved.Replace(stored.ComputeHolding(s.graph), stream.ComputeHolding(s.graph))
+	}
+	return s.SelectConditions(stream).selectPeriod(reserved, stream.Period)
+}
+
+func (s *State) selectPeriod(reserved *ledger.Ledger, period ledger.Period) *State {
+	selection := s.Clone()
+	selection.ledger = reserved.ComputePeak(period)
+	isOmitted := func(stream *Stream) bool {
+		return stream.Phase == PhasePreempted || (!stream.Period.IsPermanent() && !period.CompetesWith(stream.Period))
+	}
+	if slices.ContainsFunc(s.streams, isOmitted) {
+		selection.streams = slices.DeleteFunc(slices.Clone(s.streams), isOmitted)
+	}
+	return selection
+}
+
+// SelectConditions returns s with the drains and the outage that apply to stream. A booking avoids
+// the drains whose windows it overlaps. What is down now does not concern a dormant stream.
+func (s *State) SelectConditions(stream *Stream) *State {
+	ignoresOutage := stream.IsDormant() && !s.outage.IsEmpty()
+	isAffected := func(drain Drain) bool { return drain.IsPending == drain.AppliesTo(stream) }
+	if !ignoresOutage && !slices.ContainsFunc(s.metadata.Drains, isAffected) {
+		return s
+	}
+	selection := s.Clone()
+	if selection.metadata.Drains = slices.Clone(s.metadata.Drains); ignoresOutage {
+		selection.metadata.Down = nil
+	}
+	for offset, drain := range selection.metadata.Drains {
+		selection.metadata.Drains[offset].IsPending = !drain.AppliesTo(stream)
+	}
+	selection.indexOutages()
+	return selection
+}
+
+// AppliesTo reports whether stream must avoid the drain's target.
+func (d Drain) AppliesTo(stream *Stream) bool {
+	if stream.Period.IsPermanent() {
+		return !d.IsPending
+	}
+	return stream.Period.Reserved.Overlaps(ledger.NewInterval(d.StartAt, d.EndAt))
+}

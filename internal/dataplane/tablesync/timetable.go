@@ -1,0 +1,122 @@
+package tablesync
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// teardownDelay exceeds the clock errors of two nodes and the time for which a receiver waits for the end of a stream.
+const teardownDelay = 2*nodeapi.MaxClockError + 3*time.Second
+
+// bookingPhase is what a node does with an entry that has a StartAt or an EndAt.
+type bookingPhase int
+
+const (
+	// phaseAbsent keeps the entry from the engine, so that it uses no capacity outside its reservation.
+	phaseAbsent bookingPhase = iota
+	phaseSetup
+	phaseOnAir
+	phaseDraining
+)
+
+// timetable starts and ends bookings without a manager (P4). It rewrites the updates that the
+// node installs, so the engine and the gateway see the end of a booking as a deletion.
+type timetable struct {
+	// bookings is keyed by stream number.
+	bookings map[uint32]*booking
+	// No phase changes from checkedAt until nextChangeAt, which is zero if none will.
+	checkedAt, nextChangeAt time.Time
+}
+
+type booking struct {
+	entry nodeapi.Stream
+	phase bookingPhase
+	// isInstalled is false while the node lacks entry.
+	isInstalled bool
+}
+
+// applyTimetable puts all the transitions that are due into one update, so that a gateway hands an input over at one instant.
+func (r *Replica) applyTimetable(now monotime.Time) {
+	t, managerTime := &r.timetable, r.clock.getTime(now)
+	hasClockStepped := managerTime.Before(t.checkedAt) || managerTime.IsZero() != t.checkedAt.IsZero()
+	isDue := !t.nextChangeAt.IsZero() && !managerTime.Before(t.nextChangeAt)
+	if t.takeBookings(r.output.Update) || hasClockStepped || isDue {
+		update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
+		if t.addTransitions(update, managerTime, r.config.IsGateway); len(update.Streams)+len(update.RemovedStreams) > 0 {
+			r.output.Update = update
+		}
+	}
+	if !t.nextChangeAt.IsZero() {
+		r.output.Deadline = min(r.output.Deadline, now.Add(min(t.nextChangeAt.Sub(managerTime), statusInterval)))
+	}
+}
+
+// takeBookings moves the entries with times from update, which may be nil, into t. It reports whether there was one.
+func (t *timetable) takeBookings(update *nodeapi.Update) (hasBooking bool) {
+	if update == nil {
+		return false
+	}
+	if update.Snapshot || t.bookings == nil {
+		t.bookings = map[uint32]*booking{}
+	}
+	for _, number := range update.RemovedStreams {
+		delete(t.bookings, number)
+	}
+	update.Streams = slices.DeleteFunc(update.Streams, func(entry nodeapi.Stream) bool {
+		if entry.StartAt.IsZero() && entry.EndAt.IsZero() {
+			delete(t.bookings, entry.Number)
+			return false
+		}
+		t.bookings[entry.Number], hasBooking = &booking{entry: entry}, true
+		return true
+	})
+	return hasBooking
+}
+
+func (t *timetable) addTransitions(update *nodeapi.Update, managerTime time.Time, isGateway bool) {
+	t.checkedAt, t.nextChangeAt = managerTime, time.Time{}
+	for _, number := range slices.Sorted(maps.Keys(t.bookings)) {
+		b, phase, until := t.bookings[number], phaseAbsent, time.Time{}
+		if !managerTime.IsZero() {
+			phase, until = computePhase(&b.entry, managerTime)
+		} else if !isGateway {
+			phase = phaseOnAir // A relay without the time forwards whatever the gateways start.
+		}
+		if !until.IsZero() && (t.nextChangeAt.IsZero() || until.Before(t.nextChangeAt)) {
+			t.nextChangeAt = until
+		}
+		switch entry := b.entry; {
+		case b.isInstalled && phase == b.phase:
+		case phase == phaseAbsent:
+			update.RemovedStreams = append(update.RemovedStreams, number)
+		default:
+			entry.IsScheduled, entry.IsDeleted = phase == phaseSetup, entry.IsDeleted || phase == phaseDraining
+			update.Streams = append(update.Streams, entry)
+		}
+		b.phase, b.isInstalled = phase, true
+	}
+}
+
+// computePhase returns the phase of entry at managerTime, and when that phase ends, or the zero Time.
+func computePhase(entry *nodeapi.Stream, managerTime time.Time) (phase bookingPhase, until time.Time) {
+	setupAt, teardownAt := entry.StartAt.Add(-nodeapi.SetupTime), entry.EndAt.Add(entry.Burst+teardownDelay)
+	if entry.Output != nil {
+		teardownAt = teardownAt.Add(2 * entry.Output.Latency)
+	}
+	switch {
+	case managerTime.Before(setupAt):
+		return phaseAbsent, setupAt
+	case managerTime.Before(entry.StartAt):
+		return phaseSetup, entry.StartAt
+	case entry.EndAt.IsZero() || managerTime.Before(entry.EndAt):
+		return phaseOnAir, entry.EndAt
+	case managerTime.Before(teardownAt):
+		return phaseDraining, teardownAt
+	}
+	return phaseAbsent, time.Time{}
+}
