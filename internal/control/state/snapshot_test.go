@@ -86,13 +86,13 @@ func TestSecretsStayHidden(t *testing.T) {
 func TestUnreadableFormatsAreClearErrors(t *testing.T) {
 	snapshot := string(encodeSnapshot(t, newPopulatedFixture(t).State))
 	for expectedError, input := range map[string]string{
-		"format version 3":         strings.Replace(snapshot, `"treecast_state_version":2`, `"treecast_state_version":3`, 1),
-		`unknown field "priority"`: strings.Replace(snapshot, `"rate_mbps":`, `"priority":1,"rate_mbps":`, 1),
-		`unknown field "bookings"`: strings.Replace(snapshot, `"applied":`, `"bookings":[],"applied":`, 1),
-		"cluster version is 99":    strings.Replace(snapshot, `"applied":`, `"cluster_version":99,"applied":`, 1),
-		"stream 1 of 1":            snapshot[:len(snapshot)-10],
-		"overbooked":               strings.ReplaceAll(snapshot, `"capacity_mbps":100`, `"capacity_mbps":1`),
-		"EOF":                      "",
+		"format version 3":             strings.Replace(snapshot, `"treecast_state_version":2`, `"treecast_state_version":3`, 1),
+		`unknown field "future_field"`: strings.Replace(snapshot, `"rate_mbps":`, `"future_field":1,"rate_mbps":`, 1),
+		`unknown field "bookings"`:     strings.Replace(snapshot, `"applied":`, `"bookings":[],"applied":`, 1),
+		"cluster version is 99":        strings.Replace(snapshot, `"applied":`, `"cluster_version":99,"applied":`, 1),
+		"stream 1 of 1":                snapshot[:len(snapshot)-10],
+		"overbooked":                   strings.ReplaceAll(snapshot, `"capacity_mbps":100`, `"capacity_mbps":1`),
+		"EOF":                          "",
 	} {
 		if _, err := state.ReadSnapshot(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("ReadSnapshot returned %v, expected an error with %q", err, expectedError)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history/historytest"
 )
 
 func TestBookingsAndPreemptionsAreChecked(t *testing.T) {

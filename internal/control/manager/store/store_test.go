@@ -68,11 +68,11 @@ func TestEntryOfANewerBuildStopsTheReplica(t *testing.T) {
 	commands, _ := buildCommands(16, 24, generate.Traffic{StreamCount: 1, MaxReceiverCount: 6})
 	creation := string(must.Get(state.EncodeCommands(commands[1:])))
 	for expectedError, entry := range map[string]string{
-		`unknown field "booking"`:  strings.Replace(creation, `"streams":`, `"booking":{},"streams":`, 1),
-		`unknown field "priority"`: strings.Replace(creation, `"rate_mbps":`, `"priority":1,"rate_mbps":`, 1),
-		"cluster version is 99":    strings.Replace(creation, `"streams":`, `"cluster_version":99,"streams":`, 1),
-		`kind is "standby"`:        strings.Replace(creation, `"requested"`, `"standby"`, 1),
-		`target "duct-7"`:          strings.Replace(creation, `"streams":`, `"drain":{"target":"duct-7"},"streams":`, 1),
+		`unknown field "booking"`:      strings.Replace(creation, `"streams":`, `"booking":{},"streams":`, 1),
+		`unknown field "future_field"`: strings.Replace(creation, `"rate_mbps":`, `"future_field":1,"rate_mbps":`, 1),
+		"cluster version is 99":        strings.Replace(creation, `"streams":`, `"cluster_version":99,"streams":`, 1),
+		`kind is "standby"`:            strings.Replace(creation, `"requested"`, `"standby"`, 1),
+		`target "duct-7"`:              strings.Replace(creation, `"streams":`, `"drain":{"target":"duct-7"},"streams":`, 1),
 	} {
 		s := New()
 		if err := applyCommands(s, commands[:1]); err != nil {
