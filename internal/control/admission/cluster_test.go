@@ -28,6 +28,8 @@ type cluster struct {
 	reconciler *admission.Reconciler
 	// down holds the nodes and links that have failed.
 	down []string
+	// lastEntries is the oracle's record of each stream, by number, before a pre-emption stopped it.
+	lastEntries map[uint32]*state.Stream
 	// editReport modifies a node's report, or returns false to drop it.
 	editReport func(nodeID string, report *nodeapi.Report) bool
 }
@@ -42,7 +44,7 @@ func parseTopology(t testing.TB, data []byte) api.Topology {
 }
 
 func newCluster(t testing.TB, network api.Topology) *cluster {
-	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0)}
+	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0), lastEntries: map[uint32]*state.Stream{}}
 	c.replaceLeader()
 	c.mustSubmit(admission.Bootstrap{Topology: network, AdminTokenHash: state.HashSecret("first secret")})
 	var registrations []*state.Command

@@ -127,7 +127,7 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 			return api.Drain{}, err
 		}
 	}
-	initial, _ := DescribeDrain(driver.State(), request.Target)
+	initial, _ := DescribeDrain(driver.State(), nil, request.Target)
 	affected := slices.Concat(initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
 	slices.Sort(affected)
 	for _, id := range affected {

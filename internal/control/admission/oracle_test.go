@@ -40,8 +40,13 @@ func (c *cluster) listOracleStreams() (streams []oracleStream) {
 		if stream.Phase == state.PhasePreempted {
 			continue
 		}
-		end := cmp.Or(stream.GetEndAt(), c.now.AddDate(1, 0, 0)).Add(4*time.Second + stream.Burst())
-		s := oracleStream{cmp.Or(stream.Spec.Input, fmt.Sprint(stream.Number)) + stream.Spec.Source, stream.Spec.StartAt.Add(-2 * time.Second), end, map[oracleCell]int64{}}
+		// A node that has not yet removed a stopping stream has the times of its last entry.
+		if stream.Phase != state.PhaseStopping || c.lastEntries[stream.Number] == nil {
+			c.lastEntries[stream.Number] = stream
+		}
+		entry := c.lastEntries[stream.Number]
+		end := cmp.Or(entry.GetEndAt(), c.now.AddDate(1, 0, 0)).Add(4*time.Second + stream.Burst())
+		s := oracleStream{cmp.Or(stream.Spec.Input, fmt.Sprint(stream.Number)) + stream.Spec.Source, entry.Spec.StartAt.Add(-2 * time.Second), end, map[oracleCell]int64{}}
 		for _, generation := range stream.Generations {
 			for _, cell := range listOracleCells(generation.Plan.ToAPI(c.Graph()), stream.Spec.Source, generation.Plan.Hitless) {
 				s.loadsBps[cell] = max(s.loadsBps[cell], generation.RateBps*1175/1000)
@@ -162,18 +167,20 @@ func (c *cluster) restartFromSnapshot() {
 func TestRandomBookingsNeverOverbook(t *testing.T) {
 	eventCounts, peakUtilization := map[api.EventKind]int{}, 0.0
 	for seed := range *bookingSeedCount {
-		c, random := newCluster(t, topology.ScaleCapacities(parseTopology(t, workload.SmallTopology), 0.3)), rand.New(rand.NewPCG(seed, 0))
-		for step := range 250 {
-			c.applyRandomStep(random, c.drawRequest(random, fmt.Sprint("s", step)))
-			peakUtilization = max(peakUtilization, c.requireNoOverbooking())
-		}
-		for _, event := range c.ListEvents(0, state.MaxEventCount) {
-			eventCounts[event.Kind]++
-		}
-		for _, stream := range c.ListStreams() {
-			c.mustSubmit(admission.DeleteStream{ID: stream.ID})
-		}
-		c.runUntil(time.Second, "an empty ledger", func() bool { return c.Ledger().IsEmpty() })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c, random := newCluster(t, topology.ScaleCapacities(parseTopology(t, workload.SmallTopology), 0.3)), rand.New(rand.NewPCG(seed, 0))
+			for step := range 250 {
+				c.applyRandomStep(random, c.drawRequest(random, fmt.Sprint("s", step)))
+				peakUtilization = max(peakUtilization, c.requireNoOverbooking())
+			}
+			for _, event := range c.ListEvents(0, state.MaxEventCount) {
+				eventCounts[event.Kind]++
+			}
+			for _, stream := range c.ListStreams() {
+				c.mustSubmit(admission.DeleteStream{ID: stream.ID})
+			}
+			c.runUntil(time.Second, "an empty ledger", func() bool { return c.Ledger().IsEmpty() })
+		})
 	}
 	t.Logf("peak utilization %.3f, events %v", peakUtilization, eventCounts)
 	if peakUtilization < 0.95 || min(eventCounts[api.EventStreamPreempted], eventCounts[api.EventStreamRestored], eventCounts[api.EventStreamEnded]) == 0 {
