@@ -60,7 +60,7 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	flags.BoolVar(&f.booking.mayPreempt, "preempt", false, "displace preemptible streams of lower priority if nothing else makes room")
-	f.addChangeFlags(cmd, "the stream is active, unless it is scheduled")
+	f.addChangeFlags(cmd, "the stream is active, unless it is scheduled or pre-empted")
 	return append(requestFlagNames, "file")
 }
 
@@ -99,7 +99,7 @@ func (f *streamFlags) runChange(cmd *cobra.Command, submit func(context.Context,
 			apiClient = apiClient.WithPreemption()
 		}
 		stream, err := submit(ctx, apiClient)
-		if err != nil || !f.isWaiting() || stream.State == api.StreamScheduled {
+		if err != nil || !f.isWaiting() || stream.State == api.StreamScheduled || stream.State == api.StreamPreempted {
 			return stream, err
 		}
 		return apiClient.WaitUntilActive(ctx, stream.ID)

@@ -97,7 +97,8 @@ func expandSpec(current *state.State, spec api.StreamSpec) (_ api.StreamSpec, er
 // expandPatch is expandSpec for a patch of the stream with spec.
 func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatch) (_ api.StreamPatch, err error) {
 	// A selector may match sites that do not receive the stream, but a site that is named must.
-	for _, id := range subtractIDs(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), slices.Concat(spec.Receivers, patch.AddReceivers)) {
+	members := slices.Concat(spec.Receivers, patch.AddReceivers)
+	for _, id := range subtractIDs(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), members) {
 		if !strings.Contains(id, "=") {
 			return patch, newInvalidProblem("suspend_receivers or resume_receivers names %.80q, which is not a receiver", id)
 		}
@@ -111,6 +112,7 @@ func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatc
 	if both := intersectIDs(patch.SuspendReceivers, patch.ResumeReceivers); len(both) > 0 {
 		return patch, newInvalidProblem("receiver %.80q is in both suspend_receivers and resume_receivers", both[0])
 	}
+	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
 	receivers := patch.AddReceivers
 	if len(receivers) == 0 {
 		receivers = subtractIDs(spec.Receivers, patch.RemoveReceivers)

@@ -59,14 +59,24 @@ func (t *spareTable) updateIndex(failure topology.FailureIndex, countChange int3
 		t.index = nil
 		return
 	}
-	blockCount := int(t.failures[len(t.failures)-1])/failuresPerBlock + 1
-	if blockCount == len(t.index) {
+	if t.countBlocks() == len(t.index) {
 		t.toggleBit(failure, countChange)
 		return
 	}
-	t.index = make([]indexBlock, blockCount)
-	for _, present := range t.failures {
-		t.toggleBit(present, 1)
+	t.buildIndex()
+}
+
+func (t *spareTable) countBlocks() int {
+	return int(t.failures[len(t.failures)-1])/failuresPerBlock + 1
+}
+
+func (t *spareTable) buildIndex() {
+	t.index = make([]indexBlock, t.countBlocks())
+	for _, failure := range t.failures {
+		t.index[failure/failuresPerBlock].mask |= 1 << (failure % failuresPerBlock)
+	}
+	for number, block := range t.index[:len(t.index)-1] {
+		t.index[number+1].firstOffset = block.firstOffset + int32(bits.OnesCount32(block.mask))
 	}
 }
 

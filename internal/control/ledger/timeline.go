@@ -97,13 +97,18 @@ func (l *Ledger) ComputePeakOnArcs(holding Holding) *Ledger {
 	if !l.HasBookings() {
 		return l
 	}
-	peak := l.Clone()
-	if peak.timeline = nil; holding.Period.IsPermanent() {
-		peak.Add(l.getAllTimePeaks(holding.Reservations))
+	var peaks plan.Reservations
+	if holding.Period.IsPermanent() {
+		peaks = l.getAllTimePeaks(holding.Reservations)
 	} else {
-		peak.Add(l.computePeaks(holding.Period, holding.Reservations))
+		peaks = l.computePeaks(holding.Period, holding.Reservations)
 	}
-	return peak
+	result := l.Clone()
+	result.timeline = nil
+	for _, peak := range peaks {
+		result.rows[peak.Arc].mergeReservation(peak)
+	}
+	return result
 }
 
 // CheckHolding is Check at every instant of holding.Period.
