@@ -34,6 +34,8 @@ type dropLog struct {
 	// socket's next call with it. hasFailedCall tells the Reader to empty that queue.
 	hasErrorQueue bool
 	hasFailedCall atomic.Bool
+	// unreachableErrno is the next result of TakeUnreachableError.
+	unreachableErrno atomic.Uintptr
 }
 
 // Counters returns the socket's counters.
@@ -51,6 +53,15 @@ func (l *dropLog) VisitSendErrors(visit func(destination netip.AddrPort, err err
 func (l *dropLog) TakeSendError() (cause error) {
 	l.VisitSendErrors(func(_ netip.AddrPort, err error) { cause = err })
 	return cause
+}
+
+// TakeUnreachableError returns the cause of an ICMP Destination Unreachable that a send
+// has noticed since the previous call, or nil. It needs Options.CountQueueDrops.
+func (l *dropLog) TakeUnreachableError() error {
+	if errno := unix.Errno(l.unreachableErrno.Swap(0)); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func (l *dropLog) countSendDrops(destination netip.AddrPort, datagramCount int, errno unix.Errno) {

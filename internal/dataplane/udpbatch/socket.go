@@ -29,7 +29,7 @@ type Options struct {
 	DontFragment bool
 	// Destinations sets Message.Destination if the socket is bound to the wildcard address.
 	Destinations bool
-	// CountQueueDrops enables Counters.QueueDropCount, and hides ICMP errors.
+	// CountQueueDrops enables Counters.QueueDropCount and TakeUnreachableError. An ICMP error then fails no send.
 	CountQueueDrops bool
 }
 

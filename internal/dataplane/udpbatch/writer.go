@@ -139,6 +139,9 @@ func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
 		if errno == 0 || isCongestion(errno) || !s.hasErrorQueue {
 			break
 		}
+		if errno == unix.ECONNREFUSED || errno == unix.EHOSTUNREACH {
+			s.unreachableErrno.Store(uintptr(errno))
+		}
 	}
 	return count, errno
 }

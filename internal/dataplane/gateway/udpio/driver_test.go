@@ -85,6 +85,14 @@ func TestSocketBufferFollowsTheRate(t *testing.T) {
 	}
 }
 
+func TestOutputReportsClosedPort(t *testing.T) {
+	sender := gatewaytest.OpenOutput(t, NewDriver(), newFreeURL(t, "127.0.0.1"))
+	gatewaytest.WaitUntil(t, "the status names the refusal", func() bool {
+		sender.WriteMessages("refused")
+		return strings.Contains(sender.GetStatus().Error, "connection refused")
+	})
+}
+
 func TestOutputLosesNothingOncePortReopens(t *testing.T) {
 	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
 	sender := gatewaytest.OpenOutput(t, driver, url)

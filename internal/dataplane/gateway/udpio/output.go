@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -12,8 +13,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// output implements gateway.Output. Its socket is not connected: on a connected
-// one, each ICMP refusal fails the next send, even after the decoder is back.
+// unreachableHoldTime is how long an ICMP error stays in an output's status. A host limits
+// those errors to one a second, and a router repeats a failed address resolution every 3 s.
+const unreachableHoldTime = 4 * time.Second
+
+// output implements gateway.Output. An ICMP error appears in its status but
+// fails no send, so a decoder that is back gets the next message.
 type output struct {
 	writer *udpbatch.Writer
 	socket *udpbatch.Socket
@@ -26,6 +31,8 @@ type output struct {
 	earlierDropCount uint64
 	nextCheckAt      monotime.Time
 	reopenErr        error
+	unreachableErr   error
+	unreachableAt    monotime.Time
 }
 
 // openSocket replaces the output's socket. After an error the socket is closed, and counts each message as dropped.
@@ -39,12 +46,15 @@ func (o *output) openSocket() error {
 	if err != nil {
 		return err
 	}
-	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize)})
+	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{
+		SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize), CountQueueDrops: true,
+		ReceiveBufferSize: 1, // The kernel's minimum bounds the queue of ICMP errors, which nothing reads.
+	})
 	if err != nil {
 		return err
 	}
 	if o.socket != nil {
-		o.earlierDropCount += o.socket.Counters().SendDropCount
+		o.earlierDropCount = o.countDrops()
 	}
 	o.socket, o.destination = socket, destination
 	return nil
@@ -65,15 +75,26 @@ func (o *output) Notify(monotime.Time, gateway.Event) {}
 
 func (o *output) Flush(now monotime.Time) {
 	o.writer.Flush()
+	if err := o.socket.TakeUnreachableError(); err != nil {
+		o.unreachableErr, o.unreachableAt = err, monotime.Now()
+	}
 	if now >= o.nextCheckAt {
 		o.nextCheckAt = now.Add(reopenInterval)
 		o.reopenAfterDrops()
 	}
 }
 
+func (o *output) countDrops() uint64 {
+	counters := o.socket.Counters()
+	return o.earlierDropCount + counters.SendDropCount + counters.QueueDropCount
+}
+
 func (o *output) FillStatus(status *api.OutputStatus) {
-	status.DropCount = o.earlierDropCount + o.socket.Counters().SendDropCount
-	if err := cmp.Or(o.reopenErr, o.socket.TakeSendError()); err != nil {
+	status.DropCount = o.countDrops()
+	if o.unreachableErr != nil && monotime.Now().Sub(o.unreachableAt) > unreachableHoldTime {
+		o.unreachableErr = nil
+	}
+	if err := cmp.Or(o.reopenErr, o.socket.TakeSendError(), o.unreachableErr); err != nil {
 		status.Error = fmt.Sprintf("send to %s: %v", o.destination, err)
 	}
 }
