@@ -1,3 +1,5 @@
+declare const morphdom: typeof import("morphdom").default;
+
 // The parts of the API's documents that the dashboard reads. Package api defines them.
 
 type Health = "up" | "down" | "unknown";
@@ -5,29 +7,41 @@ type HealthCounts = Record<Health, number>;
 
 interface ClusterStatus {
   leader: string;
+  epoch: number;
   topology_version: number;
   stream_count: number;
   exposed_stream_count: number;
   relays: HealthCounts;
   gateways: HealthCounts;
   links: HealthCounts;
+  managers: { id: string; address: string }[];
+  manager_states: { id: string; state: string }[];
+  warnings?: string[];
 }
 
 interface NetworkNode {
   id: string;
   role: "relay" | "gateway";
+  site?: string;
   state: Health;
   drained: boolean;
   revoked: boolean;
   latitude?: number;
   longitude?: number;
+  risk_groups?: string[];
+  labels?: Record<string, string>;
+  version?: string;
   stream_count: number;
+  shed_streams?: string[];
   reserved_bps: number;
   measured_bps: number;
+  last_report_at?: string;
 }
 
 interface Arc {
   capacity_bps: number;
+  usable_bps: number;
+  derated_bps?: number;
   primary_bps: number;
   spare_bps: number;
   free_bps: number;
@@ -40,9 +54,13 @@ interface Link {
   b: string;
   capacity_mbps: number;
   delay_ms: number;
+  measured_delay_ms?: number;
+  risk_groups?: string[];
   state: Health;
   down_reason?: string;
   down_detail?: string;
+  degrade_reason?: string;
+  warnings?: string[];
   drained: boolean;
   a_to_b: Arc;
   b_to_a: Arc;
@@ -52,34 +70,82 @@ interface Plan {
   primary: Record<string, string>;
   backup: Record<string, string>;
   detour_hops: Record<string, number>;
+  primary_links: Record<string, string>;
+  backup_links: Record<string, string>;
+}
+
+interface InputStatus {
+  state: string;
+  error?: string;
+  standby?: boolean;
+  sender?: string;
+  offered_bps: number;
+  excess_bps: number;
+  policer_drop_count: number;
 }
 
 interface ReceiverStatus {
-  state: string;
   rate_bps: number;
   path: string;
   repair_count: number;
+  discontinuity_count: number;
   max_gap_ms: number;
+  outputs?: { url: string; standby?: boolean; drop_count: number }[];
 }
 
 interface Stream {
   id: string;
+  etag: string;
   source: string;
   receivers: string[];
+  suspended_receivers?: string[];
+  gateways?: Record<string, string[]>;
   rate_mbps: number;
   mode: string;
   protection: string;
   input?: string;
+  backup_source?: string;
+  backup_input?: string;
+  source_mode?: string;
+  outputs?: Record<string, string | string[]>;
   labels?: Record<string, string>;
   latency_ms?: number;
+  max_latency_ms?: number;
+  start_at?: string;
+  end_at?: string;
+  priority?: number;
+  preemptible?: boolean;
+  preempted_streams?: string[];
   state: string;
   exposed_failures: string[];
   reserved_bps: number;
   plan?: Plan;
   warnings?: string[];
-  input_status?: { state: string; offered_bps: number; policer_drop_count: number };
+  input_status?: InputStatus;
+  backup_input_status?: InputStatus;
   receiver_status?: Record<string, ReceiverStatus>;
-  on_air_receiver_count: number;
+}
+
+interface Drain {
+  target: string;
+  drained: boolean;
+  start_at?: string;
+  end_at?: string;
+  safe_to_power_off: boolean;
+  moving_streams: string[];
+  exposed_streams: string[];
+  blocked_streams: string[];
+}
+
+interface Derating {
+  fits: boolean;
+  moving_streams: string[];
+  blocked_streams: string[];
+}
+
+interface LinkTest extends Record<"a_to_b" | "b_to_a", { from: string; to: string; capacity_bps: number; loss_percent: number; mtu: number }> {
+  delay_ms: number;
+  warnings: string[] | null;
 }
 
 interface WhatIf {
@@ -98,24 +164,130 @@ interface ClusterEvent {
   message: string;
 }
 
-// The dashboard's own types.
-
-interface Cluster {
-  status: ClusterStatus;
-  nodes: NetworkNode[];
-  links: Link[];
-  streams: Stream[];
+interface Alarm {
+  kind: string;
+  severity: Severity;
+  stream?: string;
+  target?: string;
+  message: string;
+  since?: string;
 }
 
-/** What the user has selected. A failure is the subject of a what-if. */
+/** An incident of a stream, or an outage of a link. */
+interface Incident {
+  start_at: string;
+  duration_ms: number;
+  cause: string;
+  ongoing?: boolean;
+  site?: string;
+  target?: string;
+  lost_count?: number;
+  detail?: string;
+  reason?: string;
+}
+
+interface StreamHistory extends TimeRange {
+  id: string;
+  incidents: Incident[];
+  omitted_incident_count?: number;
+  receivers: Record<string, { on_air_s: number; errored_s: number; unknown_s: number; availability: number }>;
+}
+
+interface LinkHistory extends TimeRange {
+  id: string;
+  outages: Incident[];
+  monitored_s: number;
+  unknown_s: number;
+  down_s: number;
+  degraded_s: number;
+  availability: number;
+}
+
+interface Problem {
+  type: string;
+  status: number;
+  detail: string;
+  refusal?: { blocking_streams?: string[]; max_rate_mbps: number; min_latency_ms?: number; nearest_start_at?: string };
+}
+
+// The documents below /dashboard/v1/. The packages view and httpapi define them.
+
+type Severity = "critical" | "warning" | "unknown" | "healthy" | "neutral";
+
+interface Condition {
+  kind: string;
+  severity: Severity;
+  reason?: string;
+  sites?: string[];
+  site_count?: number;
+}
+
+interface StreamRow {
+  id: string;
+  source: string;
+  rate_mbps: number;
+  labels?: Record<string, string>;
+  receiver_count: number;
+  on_air_count: number;
+  unknown_count: number;
+  conditions: Condition[];
+}
+
+interface StreamAssessment {
+  stream: Stream;
+  row: StreamRow;
+  receivers: Record<string, Condition>;
+}
+
+interface Overview {
+  time: string;
+  token: { name: string; role: string };
+  status: ClusterStatus;
+  drains: Drain[];
+  streams: {
+    rows: StreamRow[];
+    match_count: number;
+    kind_counts: Partial<Record<string, number>>;
+    severity_counts: Partial<Record<Severity, number>>;
+  };
+}
+
+interface Schedule extends TimeRange {
+  link?: string;
+  steps: { start_at: string; reserved_bps: number; reservable_bps: number; fullest_link?: string; fullest_load: number }[];
+  bookings: { id: string; state: string; rate_mbps: number; start_at?: string; end_at?: string }[];
+  booking_count: number;
+}
+
+// The dashboard's own types.
+
+type Content = Node | string;
+
+interface TimeRange {
+  from: string;
+  to: string;
+}
+
+interface Network {
+  nodes: NetworkNode[];
+  links: Link[];
+  nodesById: Map<string, NetworkNode>;
+  linksById: Map<string, Link>;
+  /** It changes whenever the map needs a new layout. */
+  topologyKey: string;
+  /** The members of each risk group. */
+  riskGroups: Map<string, (NetworkNode | Link)[]>;
+}
+
+/** What the user has selected. A failure is the subject of a what-if, and a group is a risk group. */
 interface Target {
-  kind: "stream" | "node" | "link" | "failure";
+  kind: "stream" | "node" | "link" | "group" | "failure";
   id: string;
 }
 
-/** A target with the document that was fetched for it. */
+/** A target with the document that was fetched for it. Both are absent if the target does not exist. */
 interface Details extends Target {
-  stream?: Stream;
+  assessment?: StreamAssessment;
   whatIf?: WhatIf;
 }
 

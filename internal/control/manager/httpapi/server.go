@@ -13,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/dashboard"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
@@ -67,7 +66,7 @@ func NewServer(config Config) *Server {
 	s.registerNodeProtocol()
 	s.registerMonitoringRoutes()
 	s.registerOpenAPIDocument()
-	dashboard.Register(s.mux)
+	s.registerDashboard()
 	s.mux.Handle("/", handlerFunc(func(_ http.ResponseWriter, request *http.Request) error {
 		return api.NewProblem(api.ProblemNotFound, "path %.200q does not exist; %s lists the paths", request.URL.Path, api.OpenAPIPath)
 	}))

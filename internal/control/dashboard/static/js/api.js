@@ -1,80 +1,24 @@
 // Calls the manager's HTTP API with the token of this browser tab.
 
-const tokenKey = "treecast-token";
-const requestTimeoutMs = 35_000;
+import { getToken } from "./token.js";
+
+export const readTimeoutMs = 10_000;
+/** It exceeds the duration of the slowest change, which is a link test. */
+const changeTimeoutMs = 90_000;
+
+/** @typedef {Record<string, string | number | boolean | undefined>} Query Empty and undefined values are omitted. */
+
+/** False while the managers have no quorum. The replica then answers reads from its own state. */
+export let hasQuorum = true;
+/** The manager's clock minus that of this machine. */
+let clockOffsetMs = 0;
 
 /** An error response of the API. */
 export class ApiError extends Error {
-  /** @param {{status: number, detail: string}} problem */
+  /** @param {Problem} problem */
   constructor(problem) {
     super(problem.detail);
-    this.status = problem.status;
-  }
-}
-
-/** @returns {boolean} */
-export function hasToken() {
-  return sessionStorage.getItem(tokenKey) !== null;
-}
-
-/** @param {string} token */
-export function saveToken(token) {
-  sessionStorage.setItem(tokenKey, token);
-}
-
-export function removeToken() {
-  sessionStorage.removeItem(tokenKey);
-}
-
-/**
- * @template T
- * @param {string} path
- * @param {string} [method]
- * @param {object} [body]
- * @returns {Promise<T>}
- */
-export async function callApi(path, method = "GET", body = undefined) {
-  const response = await fetch(path, {
-    method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}`, "Content-Type": "application/json" },
-    body: JSON.stringify(body),
-    signal: AbortSignal.timeout(requestTimeoutMs),
-  });
-  const result = await response.json();
-  if (!response.ok) {
-    throw new ApiError(result);
-  }
-  return result;
-}
-
-/**
- * @param {boolean} stale whether the replica answers from its own state, without a quorum
- * @returns {Promise<Cluster>}
- */
-export async function fetchCluster(stale) {
-  const paths = ["status?", "nodes?", "links?", "streams?summary=true&"];
-  const [status, ...lists] = await Promise.all(paths.map((path) => callApi(`/v1/${path}stale=${stale}`)));
-  return Object.assign({ status }, ...lists);
-}
-
-/**
- * @param {Target} target
- * @param {boolean} stale
- * @returns {Promise<Details | null>} null when the target no longer exists
- */
-export async function fetchDetails(target, stale) {
-  const suffix = `${encodeURIComponent(target.id)}?stale=${stale}`;
-  try {
-    return {
-      ...target,
-      stream: target.kind === "stream" ? await callApi(`/v1/streams/${suffix}`) : undefined,
-      whatIf: target.kind === "failure" ? await callApi(`/v1/what-if/${suffix}`) : undefined,
-    };
-  } catch (error) {
-    if (hasStatus(error, 404)) {
-      return null;
-    }
-    throw error;
+    this.problem = problem;
   }
 }
 
@@ -84,5 +28,95 @@ export async function fetchDetails(target, stale) {
  * @returns {boolean}
  */
 export function hasStatus(error, status) {
-  return error instanceof ApiError && error.status === status;
+  return error instanceof ApiError && error.problem.status === status;
+}
+
+/** @returns {number} the manager's time in milliseconds since the Unix epoch */
+export function getManagerTime() {
+  return Date.now() + clockOffsetMs;
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {Query} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<T>}
+ */
+export function readDocument(path, query, signal) {
+  return sendRequest(path, { ...query, stale: !hasQuorum || undefined }, { signal });
+}
+
+/**
+ * Reads the overview, and updates hasQuorum and the manager's time from it.
+ * @param {Query} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<Overview>}
+ */
+export async function readOverview(query, signal) {
+  /** @type {(stale: boolean) => Promise<Overview>} */
+  const requestOverview = (stale) => sendRequest("/dashboard/v1/overview", { ...query, stale }, { signal });
+  // A read that needs the leader waits 2 s for one, so it is not tried while the replica knows of none.
+  const saved = hasQuorum ? null : await requestOverview(true);
+  const current = saved?.status.leader === "" ? null : await requestOverview(false).catch((error) => ignoreStatus(error, 503));
+  const overview = current ?? (await requestOverview(true));
+  hasQuorum = Boolean(current);
+  clockOffsetMs = Date.parse(overview.time) - Date.now();
+  return overview;
+}
+
+/** @returns {Promise<unknown>} a promise that is rejected unless the replica accepts the token */
+export function checkToken() {
+  return sendRequest("/v1/status", { stale: true }, { signal: AbortSignal.timeout(readTimeoutMs) });
+}
+
+/**
+ * Throws error again unless it is a response with the given status.
+ * @param {unknown} error
+ * @param {number} status
+ * @returns {undefined}
+ */
+export function ignoreStatus(error, status) {
+  if (!hasStatus(error, status)) {
+    throw error;
+  }
+}
+
+/**
+ * @typedef {object} Change
+ * @property {string} method
+ * @property {string} path
+ * @property {Query} [query]
+ * @property {object} [body]
+ * @property {string} [etag] makes the change fail if the stream has another one
+ */
+
+/**
+ * @template T
+ * @param {Change} change
+ * @param {boolean} isDryRun
+ * @returns {Promise<T>}
+ */
+export function sendChange({ method, path, query, body, etag }, isDryRun) {
+  return sendRequest(path, { ...query, dry_run: isDryRun || undefined }, {
+    method, body: JSON.stringify(body), headers: etag ? { "If-Match": etag } : {}, signal: AbortSignal.timeout(changeTimeoutMs),
+  });
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {Query} query
+ * @param {RequestInit} options
+ * @returns {Promise<T>}
+ */
+async function sendRequest(path, query, options) {
+  const parameters = Object.entries(query).map(([name, value]) => [name, String(value ?? "")]).filter(([, value]) => value !== "");
+  const headers = { ...options.headers, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" };
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { ...options, headers, cache: "no-store" });
+  const result = await response.json();
+  if (!response.ok) {
+    throw new ApiError(result);
+  }
+  return result;
 }

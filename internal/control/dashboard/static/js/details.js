@@ -1,108 +1,139 @@
-// Renders the panel that describes the selected stream, node, link or failure.
+// Renders the panel that describes the selected stream, node, link, risk group or what-if.
 
-import { createBadge, createElement, createPropertyList, createReference, createTable, getElement, updateChildren } from "./dom.js";
-import { compareIds, formatLabels, formatRate } from "./format.js";
+import { ignoreStatus, readDocument } from "./api.js";
+import {
+  createActionButton, createConditionList, createElement, createPropertyList, createReference, createRow, createTable, getElement, listReferences, updateChildren,
+} from "./dom.js";
+import { formatPairs, formatPercent, formatRate, formatTime, joinParts } from "./format.js";
 import { computeFailureLoad } from "./map-overlay.js";
-import { listConditions } from "./streams.js";
+import { createElementTable } from "./network-tables.js";
+import { assessDrain, formatLinkEnds, hasRecentReport, listElementConditions } from "./network.js";
+import { getTarget } from "./selection.js";
+import { describeStream } from "./stream-details.js";
 
 const listedArcCount = 8;
 
 /**
- * @param {Cluster} cluster
+ * @param {AbortSignal} signal
+ * @returns {Promise<Details | null>} null when nothing is selected
+ */
+export async function readDetails(signal) {
+  const target = getTarget();
+  /** @type {(kind: Target["kind"], path: string) => Promise<any> | undefined} */
+  const readIfSelected = (kind, path) => (
+    target?.kind === kind ? readDocument(path + encodeURIComponent(target.id), {}, signal).catch((error) => ignoreStatus(error, 404)) : undefined);
+  return target && { ...target, assessment: await readIfSelected("stream", "/dashboard/v1/streams/"), whatIf: await readIfSelected("failure", "/v1/what-if/") };
+}
+
+/**
  * @param {Details | null} details
+ * @param {Network | null} network
+ * @param {Drain[] | undefined} drains
  */
-export function renderDetails(cluster, details) {
-  const content = details ? describeTarget(cluster, details) : null;
-  getElement("details").hidden = content === null;
-  getElement("details-title").textContent = content?.title ?? "";
-  updateChildren(getElement("details-body"), content?.body ?? []);
+export function renderDetails(details, network, drains) {
+  const target = getTarget();
+  if (target) {
+    const titles = { stream: "Stream", node: "Node", link: "Link", group: "Risk group" };
+    getElement("details-title").textContent = target.kind === "failure" ? `What if ${target.id} fails?` : `${titles[target.kind]} ${target.id}`;
+    updateChildren("details-body", details && network && drains ? describeTarget(details, network, drains) : [createElement("p", ["Loading…"], "muted")]);
+  }
 }
 
 /**
- * @param {Cluster} cluster
  * @param {Details} details
- * @returns {{title: string, body: HTMLElement[]} | null}
- */
-function describeTarget(cluster, { id, stream, whatIf }) {
-  if (stream) {
-    return { title: `Stream ${id}`, body: describeStream(stream) };
-  }
-  if (whatIf) {
-    return { title: `What if ${id} fails?`, body: describeWhatIf(whatIf) };
-  }
-  const node = cluster.nodes.find((node) => node.id === id);
-  if (node) {
-    return { title: `${node.role === "relay" ? "Relay" : "Site"} ${id}`, body: describeNode(node, cluster.links) };
-  }
-  const link = cluster.links.find((link) => link.id === id);
-  return link ? { title: `Link ${id}`, body: describeLink(link) } : null;
-}
-
-/**
- * @param {Stream} stream
+ * @param {Network} network
+ * @param {Drain[]} drains
  * @returns {HTMLElement[]}
  */
-function describeStream(stream) {
-  const input = stream.input_status;
-  const receiverRows = stream.receivers.map((site) => {
-    const status = stream.receiver_status?.[site];
-    return status
-      ? [site, createBadge(status.state), createBadge(status.path), formatRate(status.rate_bps), `${status.repair_count}`, `${Math.round(status.max_gap_ms)} ms`]
-      : [site, createBadge("no report"), "", "", "", ""];
-  });
-  return [
-    ...(stream.warnings ?? []).map((warning) => createElement("p", [warning], "error")),
-    createPropertyList({
-      State: listConditions(stream).map((condition) => createBadge(condition)),
-      Source: `${stream.source} ${stream.input ?? ""}`,
-      Rate: `${formatRate(stream.rate_mbps * 1e6)}, ${formatRate(stream.reserved_bps)} reserved`,
-      Input: input ? `${formatRate(input.offered_bps)}, ${input.policer_drop_count} policer drops` : "no report",
-      Delivery: `${stream.mode}, ${stream.protection} protection, ${Math.round(stream.latency_ms ?? 0)} ms latency`,
-      "Exposed to": listReferences("failure", stream.exposed_failures),
-      Labels: formatLabels(stream) || "none",
-    }),
-    createTable(["Receiver", "State", "Path", "Rate", "Repairs", "Max gap"], receiverRows),
-  ];
+function describeTarget({ kind, id, assessment, whatIf }, network, drains) {
+  const [node, link, members] = [network.nodesById.get(id), network.linksById.get(id), network.riskGroups.get(id)];
+  if (assessment) {
+    return describeStream(assessment);
+  }
+  if (whatIf) {
+    return [...describeWhatIf(whatIf), createElementTable("Would fail together", members ?? [], drains)];
+  }
+  if (kind === "node" && node) {
+    return describeNode(node, network, drains);
+  }
+  if (kind === "link" && link) {
+    return describeLink(link, network, drains);
+  }
+  if (kind === "group" && members) {
+    const conditions = drains.filter(({ target }) => target === id).map(assessDrain);
+    return [createElement("p", listElementControls(id, drains)), createElement("p", [createConditionList(conditions)]), createElementTable("Member", members, drains)];
+  }
+  return [createElement("p", [`${id} does not exist now. `, kind === "stream" ? createReference(kind, id, "Timeline", "timeline") : ""])];
+}
+
+/**
+ * @param {string} id the id of a node, a link or a risk group
+ * @param {Drain[]} drains
+ * @param {boolean} [isDrainable]
+ * @returns {HTMLElement[]}
+ */
+function listElementControls(id, drains, isDrainable = true) {
+  const buttons = drains.some(({ target }) => target === id)
+    ? [createActionButton("drain", "Change drain"), createActionButton("undrain", "Undrain")]
+    : [createActionButton("drain", "Drain")];
+  return [...(isDrainable ? buttons : []), createReference("failure", id, "What if it fails?", "map")];
 }
 
 /**
  * @param {NetworkNode} node
- * @param {Link[]} links
+ * @param {Network} network
+ * @param {Drain[]} drains
  * @returns {HTMLElement[]}
  */
-function describeNode(node, links) {
-  const linkRows = links
-    .filter((link) => link.a === node.id || link.b === node.id)
-    .map((link) => [createReference("link", link.id), createBadge(link.state), formatRate(link.capacity_mbps * 1e6), `${link.delay_ms} ms`]);
+function describeNode(node, network, drains) {
+  const partner = network.nodes.find(({ id, site }) => site && site === node.site && id !== node.id);
   return [
+    createElement("p", listElementControls(node.id, drains, node.role === "relay" || Boolean(partner))),
     createPropertyList({
-      State: [createBadge(node.revoked ? "revoked" : node.state), node.drained ? createBadge("drained") : ""],
+      State: createConditionList(listElementConditions(node, drains)),
+      Role: node.site ? `gateway of the site ${node.site}` : node.role,
+      "Paired with": partner && [createReference("node", partner.id), createConditionList(listElementConditions(partner, drains))],
+      "Risk groups": listReferences("group", node.risk_groups),
+      Labels: formatPairs(node.labels),
       Streams: `${node.stream_count}`,
-      Outgoing: `${formatRate(node.measured_bps)} measured, ${formatRate(node.reserved_bps)} reserved`,
+      Outgoing: joinParts([hasRecentReport(node) && `${formatRate(node.measured_bps)} measured`, `${formatRate(node.reserved_bps)} reserved`]),
+      "Last report": joinParts([node.last_report_at ? formatTime(node.last_report_at) : "none", node.version]),
     }),
-    createElement("p", node.role === "relay" ? [createReference("failure", node.id, "What if this relay fails?")] : []),
-    createTable(["Link", "State", "Capacity", "Delay"], linkRows),
+    createElementTable("Link", network.links.filter((link) => link.a === node.id || link.b === node.id), drains),
   ];
 }
 
 /**
  * @param {Link} link
+ * @param {Network} network
+ * @param {Drain[]} drains
  * @returns {HTMLElement[]}
  */
-function describeLink(link) {
-  /** @type {[string, keyof Arc][]} */
-  const fields = [["Primary", "primary_bps"], ["Spare", "spare_bps"], ["Free", "free_bps"], ["Measured", "measured_bps"]];
+function describeLink(link, network, drains) {
+  /** @type {[string, Exclude<keyof Arc, "derated_bps">][]} */
+  const fields = [["Capacity", "capacity_bps"], ["Usable", "usable_bps"], ["Primary", "primary_bps"], ["Spare", "spare_bps"], ["Free", "free_bps"]];
+  /** @type {(sender: string, arc: Arc) => string} */
+  const formatMeasured = (sender, arc) => (hasRecentReport(network.nodesById.get(sender)) ? formatRate(arc.measured_bps) : "unknown");
+  const parallelCircuits = network.links.filter((other) => other !== link && formatLinkEnds(other) === formatLinkEnds(link));
   return [
+    createElement("p", [
+      createActionButton("test-link", "Test"),
+      createActionButton("derate", "Derate"),
+      (link.a_to_b.derated_bps ?? link.b_to_a.derated_bps) ? createActionButton("end-derating", "End derating") : "",
+      ...listElementControls(link.id, drains),
+      createReference("link", link.id, "Timeline", "timeline"),
+    ]),
     createPropertyList({
-      State: [createBadge(link.state), link.drained ? createBadge("drained") : "", link.down_reason ?? ""],
-      Capacity: `${formatRate(link.capacity_mbps * 1e6)} in each direction`,
-      Delay: `${link.delay_ms} ms one way`,
+      State: createConditionList(listElementConditions(link, drains)),
+      Ends: listReferences("node", [link.a, link.b]),
+      Delay: joinParts([`${link.delay_ms} ms one way`, link.measured_delay_ms && `${link.measured_delay_ms.toFixed(1)} ms measured`]),
+      "Risk groups": listReferences("group", link.risk_groups),
     }),
-    createElement("p", [createReference("failure", link.id, "What if this link fails?")]),
-    createTable(
-      ["", `${link.a} → ${link.b}`, `${link.b} → ${link.a}`],
-      fields.map(([name, field]) => [name, formatRate(link.a_to_b[field]), formatRate(link.b_to_a[field])]),
-    ),
+    createTable(["", `${link.a} → ${link.b}`, `${link.b} → ${link.a}`], [
+      ...fields.map(([name, field]) => createRow([name, formatRate(link.a_to_b[field]), formatRate(link.b_to_a[field])])),
+      createRow(["Measured", formatMeasured(link.a, link.a_to_b), formatMeasured(link.b, link.b_to_a)]),
+    ]),
+    createElementTable("Parallel circuit", parallelCircuits, drains),
   ];
 }
 
@@ -111,30 +142,18 @@ function describeLink(link) {
  * @returns {HTMLElement[]}
  */
 function describeWhatIf(whatIf) {
-  const interruptedCount = whatIf.interrupted_streams.length;
   const arcRows = whatIf.arcs
     .toSorted((first, second) => computeFailureLoad(second) - computeFailureLoad(first))
     .slice(0, listedArcCount)
-    .map((arc) => [
-      createReference("link", arc.link, `${arc.from} → ${arc.to}`),
-      formatRate(arc.primary_bps),
-      formatRate(arc.detour_bps),
-      `${Math.round(100 * computeFailureLoad(arc))}%`,
-    ]);
+    .map((arc) => createRow([
+      createReference("link", arc.link, `${arc.link} to ${arc.to}`), formatRate(arc.primary_bps), formatRate(arc.detour_bps), formatPercent(computeFailureLoad(arc)),
+    ]));
   return [
-    createElement("h3", [`Streams that would lose a receiver: ${interruptedCount}`], interruptedCount > 0 ? "error" : "success"),
-    createElement("p", whatIf.interrupted_streams.map((id) => createReference("stream", id))),
+    createElement("p", ["This is a simulation. It changes nothing."], "muted"),
+    createElement("h3", [`Streams that would lose a receiver: ${whatIf.interrupted_streams.length}`]),
+    createElement("p", listReferences("stream", whatIf.interrupted_streams)),
     createTable(["Fullest links with detours", "Primary", "Detours", "Load"], arcRows),
     createElement("h3", [`Streams that would switch to a reserved detour: ${whatIf.detoured_streams.length}`]),
     createElement("p", listReferences("stream", whatIf.detoured_streams)),
   ];
-}
-
-/**
- * @param {Target["kind"]} kind
- * @param {string[]} ids
- * @returns {import("./dom.js").Content[]}
- */
-function listReferences(kind, ids) {
-  return ids.length > 0 ? ids.toSorted(compareIds).map((id) => createReference(kind, id)) : ["none"];
 }

@@ -1,14 +1,10 @@
 // Builds elements. Strings always become text nodes, so users' text is never parsed as HTML.
+// Elements that updateChildren manages have no listeners: they are links, or have data attributes that dashboard.js acts on.
 
-import { selectTarget } from "./selection.js";
+import { compareIds, formatIds, formatTime, joinParts } from "./format.js";
+import { formatFragment } from "./selection.js";
 
-/** @typedef {Node | string} Content */
-
-const statesBySeverity = {
-  healthy: ["up", "on-air", "active", "primary", "both", "node-up", "link-up", "reversion"],
-  warning: ["installing", "backup", "drained", "exposed", "warning", "failover", "stream-refused"],
-  failed: ["down", "lost", "failed", "none", "revoked", "node-down", "link-down", "link-degraded", "change-abandoned"],
-};
+const maxReferenceCount = 200;
 
 /**
  * @template {HTMLElement} [T=HTMLElement]
@@ -38,68 +34,120 @@ export function createElement(tagName, children, className = "") {
 }
 
 /**
- * @param {string} state selects the colour
- * @param {string} [text]
+ * @param {Severity} severity
+ * @param {string} text
+ * @param {string} [tagName]
  * @returns {HTMLElement}
  */
-export function createBadge(state, text = state) {
-  const severity = Object.entries(statesBySeverity).find(([, states]) => states.includes(state));
-  return createElement("span", [text], `badge ${severity?.[0] ?? ""}`);
+export function createBadge(severity, text, tagName = "span") {
+  return createElement(tagName, [text], `badge ${severity}`);
+}
+
+/**
+ * @param {string} text
+ * @returns {HTMLElement} a line of secondary text
+ */
+export function createNote(text) {
+  return createElement("div", [text], "note");
+}
+
+/**
+ * @param {string} [time]
+ * @returns {HTMLElement}
+ */
+export function createTime(time) {
+  return createElement("span", [time ? formatTime(time) : ""], "time");
+}
+
+/**
+ * @param {Condition[]} conditions
+ * @returns {HTMLElement} a badge for each kind, followed by the sites and the reasons
+ */
+export function createConditionList(conditions) {
+  const badges = [...Map.groupBy(conditions, ({ kind }) => kind).values()].map(([{ severity, kind }]) => createBadge(severity, kind));
+  const notes = conditions.map(({ sites, site_count, reason, kind }) => joinParts([sites && formatIds(sites, site_count), reason ?? (sites && kind)], ": "));
+  return createElement("div", [...badges, ...notes.filter(Boolean).map(createNote)]);
 }
 
 /**
  * @param {Target["kind"]} kind
  * @param {string} id
  * @param {string} [text]
- * @returns {HTMLElement} a button that selects the target
+ * @param {string} [view]
+ * @returns {HTMLElement} a link that selects the target
  */
-export function createReference(kind, id, text = id) {
-  const button = createElement("button", [text], "reference");
-  button.dataset.target = `${kind}=${id}`;
-  button.addEventListener("click", () => selectTarget({ kind, id }));
+export function createReference(kind, id, text = id, view = undefined) {
+  return Object.assign(createElement("a", [text], "reference"), { href: formatFragment({ kind, id }, view) });
+}
+
+/**
+ * @param {Target["kind"]} kind
+ * @param {string[]} [ids]
+ * @returns {Content[]}
+ */
+export function listReferences(kind, ids = []) {
+  const references = ids.toSorted(compareIds).slice(0, maxReferenceCount).map((id) => createReference(kind, id));
+  return ids.length > references.length ? [...references, `and ${ids.length - references.length} more`] : references;
+}
+
+/**
+ * @param {string} action a key of the table in actions.js
+ * @param {string} text
+ * @param {string} [argument]
+ * @returns {HTMLElement} a button that is hidden from viewers
+ */
+export function createActionButton(action, text, argument = "") {
+  const button = createElement("button", [text]);
+  Object.assign(button.dataset, { action, argument });
   return button;
 }
 
 /**
  * @param {Content[]} cells
- * @param {string} [cellTagName]
+ * @param {string} [key] identifies the row across updates, so that the focus moves with it
  * @returns {HTMLElement}
  */
-export function createRow(cells, cellTagName = "td") {
-  return createElement("tr", cells.map((cell) => createElement(cellTagName, [cell])));
+export function createRow(cells, key = "") {
+  const row = createElement("tr", cells.map((cell) => createElement("td", [cell])));
+  row.dataset.key = key;
+  return row;
 }
 
 /**
  * @param {string[]} headings
- * @param {Content[][]} rows
- * @returns {HTMLElement}
+ * @param {HTMLElement[]} rows
+ * @returns {HTMLElement} a table that is hidden if it has no rows
  */
 export function createTable(headings, rows) {
-  return createElement("table", [createRow(headings, "th"), ...rows.map((cells) => createRow(cells))]);
+  const head = createElement("tr", headings.map((heading) => createElement("th", [heading])));
+  return Object.assign(createElement("table", [head, ...rows]), { hidden: rows.length === 0 });
 }
 
 /**
- * @param {Record<string, Content | Content[]>} properties
- * @returns {HTMLElement}
+ * @param {Record<string, Content | Content[] | undefined>} properties
+ * @returns {HTMLElement} a list of the properties that are not empty
  */
 export function createPropertyList(properties) {
-  const entries = Object.entries(properties);
-  return createElement("dl", entries.flatMap(([name, value]) => [createElement("dt", [name]), createElement("dd", [value].flat())]));
+  return createElement("dl", Object.entries(properties).flatMap(([name, value]) => {
+    const content = [value || []].flat();
+    return content.length > 0 ? [createElement("dt", [name]), createElement("dd", content)] : [];
+  }));
 }
 
 /**
- * Replaces only the children that differ, which preserves focus and text selection in the others.
- * @param {HTMLElement} parent
- * @param {HTMLElement[]} children
+ * Changes only what differs, which preserves the focus, the text selection and the scroll position.
+ * @param {string} parentId
+ * @param {Content[]} children
  */
-export function updateChildren(parent, children) {
-  const previous = [...parent.children];
-  children.forEach((child, index) => {
-    if (index >= previous.length) {
-      parent.append(child);
-    } else if (!previous[index].isEqualNode(child)) {
-      previous[index].replaceWith(child);
-    }
+export function updateChildren(parentId, children) {
+  const [parent, focused] = [getElement(parentId), document.activeElement];
+  morphdom(parent, createElement(parent.tagName, children), {
+    childrenOnly: true,
+    getNodeKey: (node) => (node instanceof HTMLElement && node.dataset.key) || undefined,
+    onBeforeElUpdated: (current, next) => !current.isEqualNode(next),
   });
-  previous.slice(children.length).forEach((child) => child.remove());
+  // An element loses the focus when its row moves.
+  if (focused instanceof HTMLElement && focused !== document.activeElement) {
+    focused.focus({ preventScroll: true });
+  }
 }

@@ -1,23 +1,48 @@
-// Renders the newest events.
+// Renders the active alarms and the newest events.
 
-import { callApi } from "./api.js";
-import { createBadge, createRow, getElement } from "./dom.js";
+import { hasQuorum } from "./api.js";
+import { createBadge, createElement, createReference, createRow, createTime, getElement, updateChildren } from "./dom.js";
+import { joinParts } from "./format.js";
+import { createElementReference } from "./network-tables.js";
 
-const maxRowCount = 200;
+export const maxRowCount = 200;
+
+const criticalEventKind = /-(down|lost|over-rate|errors|preempted|expired|abandoned|overbooked)$/;
+const warningEventKind = /^(failover|shedding-started)$|-(refused|degraded|replaced|expiring|mismatch|ending)$/;
+const streamEventKind = /^(stream|input|change)-/;
 
 /**
- * Fetches the newest events and adds those that are not shown yet, newest first.
- * @param {boolean} stale
+ * @param {Alarm[]} alarms in order of severity
+ * @param {Network | null} network
  */
-export async function refreshEvents(stale) {
-  /** @type {{events: ClusterEvent[]}} */
-  const { events } = await callApi(`/v1/events?limit=${maxRowCount}&stale=${stale}`);
-  const rows = getElement("event-rows");
-  for (const event of events.filter(({ sequence }) => sequence > Number(rows.dataset.sequence ?? 0))) {
-    const time = new Date(event.time).toLocaleTimeString([], { hour12: false });
-    const message = event.actor ? `${event.message} (by ${event.actor})` : event.message;
-    rows.prepend(createRow([time, createBadge(event.kind), event.subject ?? "", message]));
-    rows.dataset.sequence = String(event.sequence);
-  }
-  [...rows.children].slice(maxRowCount).forEach((row) => row.remove());
+export function renderAlarms(alarms, network) {
+  const criticalCount = alarms.filter(({ severity }) => severity === "critical").length;
+  getElement("alarm-count").textContent = joinParts([
+    hasQuorum ? `Active alarms: ${alarms.length}` : "Alarms are incomplete without a quorum",
+    criticalCount && `${criticalCount} critical`,
+    alarms.length > maxRowCount && `showing the first ${maxRowCount}`,
+  ]);
+  updateChildren("alarm-rows", alarms.slice(0, maxRowCount).map(({ kind, severity, stream, target, message, since }) => {
+    const subjects = [stream ? createReference("stream", stream) : "", " ", createElementReference(network, target ?? "")];
+    const description = createElement("div", [createBadge(severity, kind), " ", ...subjects, " ", message]);
+    return createRow([createTime(since), description], [kind, stream, target].join());
+  }));
+}
+
+/**
+ * @param {ClusterEvent[]} events oldest first
+ * @param {Network | null} network
+ */
+export function renderEvents(events, network) {
+  updateChildren("event-rows", events.toReversed().map(({ sequence, time, kind, subject = "", message, actor }) => {
+    // An event is in the past, so none is green.
+    const severity = warningEventKind.test(kind) ? "warning" : "neutral";
+    const description = createElement("div", [
+      createBadge(criticalEventKind.test(kind) ? "critical" : severity, kind),
+      " ",
+      streamEventKind.test(kind) ? createReference("stream", subject) : createElementReference(network, subject),
+      actor ? ` ${message} (by ${actor})` : ` ${message}`,
+    ]);
+    return createRow([createTime(time), description], String(sequence));
+  }));
 }

@@ -1,7 +1,14 @@
-// Formats values for display.
+// Formats values for display. Times are in the browser's zone.
 
 /** Orders s2 before s10. */
 export const compareIds = new Intl.Collator("en", { numeric: true }).compare;
+
+const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+/** The Swedish locale writes dates as ISO 8601 does. */
+const dateFormat = new Intl.DateTimeFormat("sv-SE");
+const maxListedIdCount = 8;
+
+export const timeZone = timeFormat.resolvedOptions().timeZone;
 
 /**
  * @param {number} bitsPerSecond
@@ -13,11 +20,75 @@ export function formatRate(bitsPerSecond) {
 }
 
 /**
- * @param {Stream} stream
+ * @param {number} fraction
  * @returns {string}
  */
-export function formatLabels(stream) {
-  return Object.entries(stream.labels ?? {}).map(([key, value]) => `${key}=${value}`).join(" ");
+export function formatPercent(fraction) {
+  return `${Math.round(100 * fraction)}%`;
+}
+
+/**
+ * @param {string | number} time
+ * @returns {string} the time, with its date unless that is today
+ */
+export function formatTime(time) {
+  const [date, clock] = formatLocalTime(time).split("T");
+  return date === dateFormat.format() ? clock : `${date} ${clock}`;
+}
+
+/**
+ * @param {string | number} time
+ * @returns {string} the value of a datetime-local input
+ */
+export function formatLocalTime(time) {
+  return `${dateFormat.format(new Date(time))}T${timeFormat.format(new Date(time))}`;
+}
+
+/**
+ * @param {{start_at?: string, end_at?: string}} period
+ * @returns {string}
+ */
+export function formatPeriod({ start_at, end_at }) {
+  return `${start_at ? `from ${formatTime(start_at)} ` : ""}${end_at ? `until ${formatTime(end_at)}` : "without an end"}`;
+}
+
+/**
+ * @param {number} milliseconds
+ * @returns {string}
+ */
+export function formatDuration(milliseconds) {
+  /** @type {[number, string][]} */
+  const units = [[3_600_000, "h"], [60_000, "min"], [1000, "s"]];
+  const [divisor, unit] = units.find(([size]) => milliseconds >= size) ?? [1, "ms"];
+  return `${Number((milliseconds / divisor).toFixed(1))} ${unit}`;
+}
+
+/**
+ * @param {string[]} ids
+ * @param {number} [count] the length of the whole list, if ids is only its start
+ * @returns {string}
+ */
+export function formatIds(ids, count = ids.length) {
+  const listed = ids.slice(0, maxListedIdCount);
+  return listed.join(", ") + (count > listed.length ? ` and ${count - listed.length} more` : "");
+}
+
+/**
+ * @param {Record<string, string | string[]>} [pairs]
+ * @param {string} [separator]
+ * @returns {string} one KEY=VALUE for each value
+ */
+export function formatPairs(pairs = {}, separator = " ") {
+  return Object.entries(pairs).flatMap(([key, values]) => [values].flat().map((value) => `${key}=${value}`)).join(separator);
+}
+
+/**
+ * @param {unknown[]} parts
+ * @param {string} [separator]
+ * @returns {string} the parts that are truthy
+ */
+export function joinParts(parts, separator = ", ") {
+  return parts.filter(Boolean).join(separator);
 }
 
 /**
@@ -26,4 +97,15 @@ export function formatLabels(stream) {
  */
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * Looks up a key that a user has chosen, which may be the name of an inherited property such as "constructor".
+ * @template T
+ * @param {Record<string, T> | undefined} record
+ * @param {string} key
+ * @returns {T | undefined}
+ */
+export function getOwnValue(record, key) {
+  return record && Object.hasOwn(record, key) ? record[key] : undefined;
 }

@@ -1,5 +1,7 @@
 // Positions the nodes: relays by their coordinates or by the delays between them, and each site next to its nearest relay.
 
+import { formatLinkEnds } from "./network.js";
+
 /** The minimum distance between two relays. It leaves room for a ring of sites around each. */
 const relaySpacing = 74;
 const siteRingRadius = 29;
@@ -7,24 +9,31 @@ const sitesPerRing = 12;
 const separationPassCount = 60;
 /** The distance that a link keeps from the centre of another relay, if it can. */
 const linkClearance = 30;
+/** The difference between the bends of parallel circuits. */
+const parallelBend = 26;
 const candidateBends = [0, 20, -20, 40, -40, 60, -60, 90, -90, 130, -130];
 
 /**
  * @param {import("cytoscape").Core} graph
- * @param {Cluster} cluster
+ * @param {Network} network
  */
-export function layOutNodes(graph, cluster) {
-  const relays = cluster.nodes.filter((node) => node.role === "relay");
+export function layOutNodes(graph, network) {
+  const relays = network.nodes.filter((node) => node.role === "relay");
   const hasCoordinates = relays.every((relay) => relay.latitude !== undefined && relay.longitude !== undefined);
   const points = hasCoordinates ? relays.map(projectCoordinates) : estimateCoordinates(graph, relays);
   scalePoints(points, graph.width() / Math.max(graph.height(), 1));
   separatePoints(points);
   const positions = new Map(relays.map((relay, index) => [relay.id, points[index]]));
-  addSitePositions(positions, cluster.links);
+  addGatewayPositions(graph, positions, network);
   graph.nodes().positions((node) => positions.get(node.id()) ?? { x: 0, y: 0 });
-  graph.edges(".backbone").forEach((edge) => {
-    edge.data("bend", chooseBend(edge.source().position(), edge.target().position(), points));
-  });
+  for (const circuits of Map.groupBy(network.links, formatLinkEnds).values()) {
+    const first = graph.getElementById(circuits[0].id);
+    const bend = first.hasClass("backbone") ? chooseBend(first.source().position(), first.target().position(), points) : 0;
+    circuits.forEach((link, index) => {
+      const direction = link.a === circuits[0].a ? 1 : -1;
+      graph.getElementById(link.id).data("bend", direction * (bend + parallelBend * (index - (circuits.length - 1) / 2)));
+    });
+  }
 }
 
 /**
@@ -117,20 +126,28 @@ function separatePoints(points) {
 }
 
 /**
- * @param {Map<string, Point>} positions holds the relays, and receives the sites
- * @param {Link[]} links
+ * The two gateways of a pair get adjacent positions.
+ * @param {import("cytoscape").Core} graph receives each gateway's horizontal offset, which selects the side of its label
+ * @param {Map<string, Point>} positions holds the relays, and receives the gateways
+ * @param {Network} network
  */
-function addSitePositions(positions, links) {
+function addGatewayPositions(graph, positions, network) {
+  const gatewaysBySite = Map.groupBy(network.nodes, (node) => node.site);
   /** @type {Map<string, number>} */
-  const siteCounts = new Map();
-  for (const link of links.toSorted((first, second) => first.delay_ms - second.delay_ms)) {
-    const [relay, site] = positions.has(link.a) ? [link.a, link.b] : [link.b, link.a];
-    const centre = positions.get(relay);
-    if (centre && !positions.has(site)) {
-      const index = siteCounts.get(relay) ?? 0;
+  const gatewayCounts = new Map();
+  for (const link of network.links.toSorted((first, second) => first.delay_ms - second.delay_ms)) {
+    const ends = [network.nodesById.get(link.a), network.nodesById.get(link.b)];
+    const [relay, gateway] = ["relay", "gateway"].map((role) => ends.find((node) => node?.role === role));
+    const centre = relay && positions.get(relay.id);
+    if (!centre || !gateway || positions.has(gateway.id)) {
+      continue;
+    }
+    for (const { id } of gatewaysBySite.get(gateway.site) ?? []) {
+      const index = gatewayCounts.get(relay.id) ?? 0;
       const angle = (2 * Math.PI * (index - 4)) / sitesPerRing;
-      positions.set(site, offsetPoint(centre, angle, siteRingRadius * (1 + 0.45 * Math.floor(index / sitesPerRing))));
-      siteCounts.set(relay, index + 1);
+      positions.set(id, offsetPoint(centre, angle, siteRingRadius * (1 + 0.45 * Math.floor(index / sitesPerRing))));
+      graph.getElementById(id).data("relayOffset", siteRingRadius * Math.cos(angle));
+      gatewayCounts.set(relay.id, index + 1);
     }
   }
 }

@@ -1,4 +1,6 @@
-// Computes what a selected stream or failure changes on the map.
+// Computes what a selected stream, risk group or what-if changes on the map.
+
+import { getOwnValue } from "./format.js";
 
 /**
  * @typedef {object} Overlay
@@ -11,15 +13,20 @@
 const maxLabelledReceivers = 8;
 
 /**
- * @param {Cluster} cluster
+ * @param {Network} network
  * @param {Details | null} details
  * @returns {Overlay | null}
  */
-export function buildOverlay(cluster, details) {
-  if (details?.stream?.plan) {
-    return buildStreamOverlay(cluster, details.stream, details.stream.plan);
+export function buildOverlay(network, details) {
+  if (details?.assessment?.stream.plan) {
+    return buildStreamOverlay(network, details.assessment, details.assessment.stream.plan);
   }
-  return details?.whatIf ? buildFailureOverlay(details.whatIf) : null;
+  if (details?.kind === "group") {
+    /** @type {(element: NetworkNode | Link) => Record<string, boolean>} */
+    const classifyElement = ({ risk_groups = [] }) => ({ [risk_groups.includes(details.id) ? "selected" : "dimmed"]: true });
+    return { classifyNode: classifyElement, classifyLink: classifyElement };
+  }
+  return details?.whatIf ? buildFailureOverlay(network, details.whatIf) : null;
 }
 
 /**
@@ -31,67 +38,64 @@ export function computeFailureLoad(arc) {
 }
 
 /**
- * @param {Cluster} cluster
- * @param {Stream} stream
+ * @param {Network} network
+ * @param {StreamAssessment} assessment
  * @param {Plan} plan
  * @returns {Overlay}
  */
-function buildStreamOverlay(cluster, stream, plan) {
-  const receivers = new Set(stream.receivers);
-  const detours = findActiveDetours(cluster, plan);
+function buildStreamOverlay(network, { stream, receivers }, plan) {
+  const sites = new Set(stream.receivers);
+  const [primaryLinks, backupLinks] = [plan.primary_links, plan.backup_links].map((links) => new Set(Object.values(links)));
+  const detourLinks = findDetourLinks(network, plan);
   return {
-    classifyNode: ({ id }) => ({
-      source: id === stream.source,
-      receiver: receivers.has(id),
-      labelled: id === stream.source || (receivers.has(id) && receivers.size <= maxLabelledReceivers),
-      "primary-tree": id in plan.primary,
-      "backup-tree": id in plan.backup,
-      dimmed: id !== stream.source && !(id in plan.primary) && !(id in plan.backup),
-    }),
-    classifyLink: (link) => ({
-      "primary-tree": containsLink(plan.primary, link),
-      "backup-tree": containsLink(plan.backup, link),
-      "toward-a": plan.primary[link.a] === link.b,
-      "toward-b": plan.primary[link.b] === link.a,
-      detour: containsLink(detours, link),
-      dimmed: !containsLink(plan.primary, link) && !containsLink(plan.backup, link),
+    classifyNode: ({ id, site = id }) => {
+      const isSource = [stream.source, stream.backup_source].some((source) => source === id || source === site);
+      const [isOnPrimary, isOnBackup] = [Object.hasOwn(plan.primary, id), Object.hasOwn(plan.backup, id)];
+      return {
+        source: isSource,
+        [`receiver-${getOwnValue(receivers, id)?.severity ?? "neutral"}`]: sites.has(site),
+        labelled: isSource || (sites.has(site) && sites.size <= maxLabelledReceivers),
+        "primary-tree": isOnPrimary,
+        "backup-tree": isOnBackup,
+        dimmed: !isSource && !isOnPrimary && !isOnBackup,
+      };
+    },
+    classifyLink: ({ id, a, b }) => ({
+      "primary-tree": primaryLinks.has(id),
+      "backup-tree": backupLinks.has(id),
+      "toward-a": plan.primary_links[a] === id,
+      "toward-b": plan.primary_links[b] === id,
+      detour: detourLinks.has(id),
+      dimmed: !primaryLinks.has(id) && !backupLinks.has(id),
     }),
   };
 }
 
 /**
- * @param {Record<string, string>} parents
- * @param {Link} link
- * @returns {boolean}
- */
-function containsLink(parents, link) {
-  return parents[link.a] === link.b || parents[link.b] === link.a;
-}
-
-/**
- * @param {Cluster} cluster
+ * @param {Network} network
  * @param {Plan} plan
- * @returns {Record<string, string>} the backup parents on the detour of each live node whose primary link is down
+ * @returns {Set<string>} the links on the detour of each live node whose primary link is down or degraded
  */
-function findActiveDetours(cluster, plan) {
-  const downNodes = new Set(cluster.nodes.filter((node) => node.state === "down").map((node) => node.id));
-  /** @type {Record<string, string>} */
-  const parents = {};
-  for (const link of cluster.links.filter((link) => link.state === "down" && containsLink(plan.primary, link))) {
-    let node = plan.primary[link.a] === link.b ? link.a : link.b;
-    for (let hops = downNodes.has(node) ? 0 : plan.detour_hops[node]; hops > 0; hops--) {
-      parents[node] = plan.backup[node];
-      node = plan.backup[node];
+function findDetourLinks(network, plan) {
+  const detourLinks = new Set();
+  for (const [child, linkId] of Object.entries(plan.primary_links)) {
+    const link = network.linksById.get(linkId);
+    if ((link?.state === "down" || link?.degrade_reason) && network.nodesById.get(child)?.state !== "down") {
+      for (let node = child, hops = plan.detour_hops[child]; hops > 0; hops--, node = plan.backup[node]) {
+        detourLinks.add(plan.backup_links[node]);
+      }
     }
   }
-  return parents;
+  return detourLinks;
 }
 
 /**
+ * @param {Network} network
  * @param {WhatIf} whatIf
  * @returns {Overlay}
  */
-function buildFailureOverlay(whatIf) {
+function buildFailureOverlay(network, whatIf) {
+  const failedIds = new Set(network.riskGroups.get(whatIf.failure)?.map(({ id }) => id) ?? [whatIf.failure]);
   /** @type {Map<string, number>} */
   const loads = new Map();
   for (const arc of whatIf.arcs) {
@@ -99,7 +103,10 @@ function buildFailureOverlay(whatIf) {
   }
   return {
     loads,
-    classifyNode: (node) => ({ down: node.id === whatIf.failure }),
-    classifyLink: (link) => ({ down: [link.id, link.a, link.b].includes(whatIf.failure), dimmed: !loads.has(link.id) }),
+    classifyNode: ({ id }) => ({ simulated: failedIds.has(id) }),
+    classifyLink: ({ id, a, b }) => {
+      const simulated = failedIds.has(id) || failedIds.has(a) || failedIds.has(b);
+      return { simulated, dimmed: !simulated && !loads.has(id) };
+    },
   };
 }

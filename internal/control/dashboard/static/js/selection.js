@@ -1,7 +1,8 @@
-// The selection is stored in the URL's fragment, so a view can be bookmarked.
+// The view and the selection are stored in the URL's fragment, so they can be bookmarked.
 
 /** @type {Target["kind"][]} */
-const targetKinds = ["stream", "node", "link", "failure"];
+const targetKinds = ["stream", "node", "link", "group", "failure"];
+export const viewNames = ["map", "network", "schedule", "timeline"];
 
 /** @returns {Target | null} */
 export function getTarget() {
@@ -10,7 +11,25 @@ export function getTarget() {
   return kind ? { kind, id: parameters.get(kind) ?? "" } : null;
 }
 
-/** @param {Target | null} target */
-export function selectTarget(target) {
-  location.hash = target ? new URLSearchParams({ [target.kind]: target.id }).toString() : "";
+/** @returns {string} one of viewNames */
+export function getView() {
+  const view = new URLSearchParams(location.hash.slice(1)).get("view");
+  return viewNames.find((name) => name === view) ?? viewNames[0];
+}
+
+/**
+ * @param {Target | null} target
+ * @param {string} [view]
+ * @returns {string}
+ */
+export function formatFragment(target, view = getView()) {
+  return `#${new URLSearchParams({ ...(target && { [target.kind]: target.id }), view })}`;
+}
+
+/**
+ * @param {Target | null} target
+ * @param {string} [view]
+ */
+export function selectTarget(target, view) {
+  location.hash = formatFragment(target, view);
 }

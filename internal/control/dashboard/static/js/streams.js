@@ -1,61 +1,34 @@
-// Renders the searchable stream list.
+// Renders one page of the stream list. The manager searches and sorts, so the cost does not grow with the cluster.
 
-import { createBadge, createElement, createReference, createRow, getElement, updateChildren } from "./dom.js";
-import { compareIds, formatLabels, formatRate } from "./format.js";
+import { createConditionList, createElement, createNote, createReference, createRow, getElement, updateChildren } from "./dom.js";
+import { formatPairs, formatRate, joinParts } from "./format.js";
+import { getTarget } from "./selection.js";
 
-/** Bounds the time to render. The search covers every stream. */
-const maxRowCount = 500;
+export const pageSize = 100;
 
 /**
- * @param {Stream[]} streams
- * @param {Target | null} target
+ * @param {Overview} overview
+ * @param {number} offset the number of matches before the page
  */
-export function renderStreams(streams, target) {
-  const terms = getElement("search", HTMLInputElement).value.toLowerCase().split(/\s+/);
-  const matches = streams.filter((stream) => matchesTerms(stream, terms));
-  matches.sort((first, second) => compareIds(first.id, second.id));
-  const rows = matches.slice(0, maxRowCount).map((stream) => {
-    const row = createStreamRow(stream);
+export function renderStreams({ streams, status }, offset) {
+  const target = getTarget();
+  updateChildren("stream-rows", streams.rows.map((stream) => {
+    const description = joinParts([`from ${stream.source}`, formatRate(stream.rate_mbps * 1e6), formatPairs(stream.labels)]);
+    const name = createElement("div", [createReference("stream", stream.id), createNote(description)]);
+    const row = createRow([name, formatOnAirCount(stream), createConditionList(stream.conditions)], stream.id);
     row.classList.toggle("selected", target?.kind === "stream" && target.id === stream.id);
     return row;
-  });
-  getElement("match-count").textContent = `${rows.length} of ${streams.length} streams`;
-  updateChildren(getElement("stream-rows"), rows);
+  }));
+  const range = streams.match_count > pageSize && `showing ${offset + 1} to ${offset + streams.rows.length}, most severe first`;
+  getElement("match-count").textContent = joinParts([`${streams.match_count} of ${status.stream_count} streams`, range]);
+  getElement("previous-page").hidden = offset === 0;
+  getElement("next-page").hidden = offset + pageSize >= streams.match_count;
 }
 
 /**
- * @param {Stream} stream
- * @returns {string[]} the stream's state, followed by any condition that needs an operator
+ * @param {StreamRow} stream
+ * @returns {string} text in which a receiver without a measurement does not read as off air
  */
-export function listConditions(stream) {
-  return [
-    stream.state === "active" ? (stream.input_status?.state ?? stream.state) : stream.state,
-    ...(stream.exposed_failures.length > 0 ? ["exposed"] : []),
-    ...(stream.warnings ? ["warning"] : []),
-  ];
-}
-
-/**
- * @param {Stream} stream
- * @param {string[]} terms
- * @returns {boolean}
- */
-function matchesTerms(stream, terms) {
-  const fields = [stream.id, stream.source, ...stream.receivers, formatLabels(stream), ...listConditions(stream)];
-  const text = fields.join(" ").toLowerCase();
-  return terms.every((term) => text.includes(term));
-}
-
-/**
- * @param {Stream} stream
- * @returns {HTMLElement}
- */
-function createStreamRow(stream) {
-  return createRow([
-    createElement("div", [createReference("stream", stream.id), createElement("div", [formatLabels(stream)], "labels")]),
-    stream.source,
-    formatRate(stream.rate_mbps * 1e6),
-    `${stream.on_air_receiver_count}/${stream.receivers.length}`,
-    createElement("div", listConditions(stream).map((condition) => createBadge(condition))),
-  ]);
+function formatOnAirCount({ on_air_count, unknown_count, receiver_count }) {
+  return unknown_count === receiver_count ? "unknown" : joinParts([`${on_air_count}/${receiver_count}`, unknown_count && `${unknown_count} unknown`]);
 }

@@ -1,49 +1,88 @@
-// Renders the cluster's totals and the controls that list nodes.
+// Renders the header, and the banner that tells when the page cannot be trusted.
 
-import { createBadge, getElement, updateChildren } from "./dom.js";
+import { hasQuorum } from "./api.js";
+import { createBadge, createElement, getElement, updateChildren } from "./dom.js";
+import { joinParts } from "./format.js";
+import { assessDrain, assessManagers, getHealthSeverity, listImpairments } from "./network.js";
+import { formatFragment, getTarget } from "./selection.js";
 
 /**
- * @param {Cluster} cluster
- * @param {Target | null} target
+ * @param {Overview} overview
+ * @param {Network | null} network
  */
-export function renderSummary({ status, nodes, streams }, target) {
-  const onAirCount = streams.filter((stream) => stream.input_status?.state === "on-air").length;
-  const unreportedCount = streams.filter((stream) => !stream.input_status).length;
-  updateChildren(getElement("summary"), [
-    status.leader ? createBadge("up", `Leader ${status.leader}`) : createBadge("down", "No leader"),
-    createHealthBadge("Relays", status.relays),
-    createHealthBadge("Sites", status.gateways),
-    createHealthBadge("Links", status.links),
-    createBadge(onAirCount > 0 ? "on-air" : "waiting", `Streams ${onAirCount}/${status.stream_count} on air${formatUnknownCount(unreportedCount)}`),
-    createBadge(status.exposed_stream_count > 0 ? "exposed" : "up", `${status.exposed_stream_count} exposed`),
-  ]);
+export function renderSummary({ status, streams, drains, token }, network) {
+  const manager = status.managers.find(({ address }) => address === location.host);
+  document.title = `Treecast on ${manager?.id ?? location.host}`;
+  document.body.classList.toggle("operator", token.role !== "viewer");
+  getElement("identity").textContent = token.role === "viewer" ? `${token.name}, read-only` : token.name;
 
-  /** @type {(role: string) => HTMLOptionElement[]} */
-  const listOptions = (role) => nodes.filter((node) => node.role === role).map(({ id }) => id).sort().map((id) => new Option(id, id));
-  updateChildren(getElement("site-ids"), listOptions("gateway"));
-  const whatIf = getElement("what-if", HTMLSelectElement);
-  updateChildren(whatIf, [new Option("a relay", ""), ...listOptions("relay")]);
-  const failure = target?.kind === "failure" && nodes.some(({ id }) => id === target.id) ? target.id : "";
-  if (whatIf.value !== failure) {
-    whatIf.value = failure;
-  }
+  const faultyManagers = assessManagers(status).filter(({ kind }) => kind !== "up");
+  const drainConditions = [...Map.groupBy(drains.map(assessDrain), ({ kind }) => kind).values()];
+  const nodesByRole = Map.groupBy(network?.nodes ?? [], ({ role }) => role);
+  updateChildren("summary", [
+    hasQuorum ? createNetworkBadge("healthy", `Leader ${status.leader}`) : createNetworkBadge("critical", "No leader"),
+    ...faultyManagers.map(({ id, kind, severity }) => createNetworkBadge(severity, `${id} ${kind}`)),
+    createHealthBadge("Relays", status.relays, nodesByRole.get("relay")),
+    createHealthBadge("Gateways", status.gateways, nodesByRole.get("gateway")),
+    createHealthBadge("Links", status.links, network?.links),
+    ...createStreamBadges(streams),
+    ...drainConditions.map((group) => createNetworkBadge(group[0].severity, `${group.length} ${group[0].kind}`)),
+    ...(status.warnings ? [createNetworkBadge("warning", `Cluster warnings: ${status.warnings.length}`)] : []),
+  ]);
+}
+
+/** @param {import("./poller.js").Poller<Overview>} overview */
+export function renderConnectionError(overview) {
+  const message = joinParts([
+    overview.isStale() && overview.describeAge(),
+    !hasQuorum && "This manager reaches no quorum, so it shows its saved state and has no measurements. Admitted streams do not need the managers.",
+  ], " ");
+  const buttons = (overview.value?.status.managers ?? []).filter(({ address }) => address !== location.host).flatMap(({ id, address }) => {
+    const button = createElement("button", [`Open ${id}`]);
+    button.dataset.manager = address;
+    return [" ", button];
+  });
+  updateChildren("connection-error", message ? [message, ...buttons] : []);
+}
+
+/**
+ * @param {Overview["streams"]} streams
+ * @returns {HTMLElement[]} a button for each count that is not zero, which searches for those streams
+ */
+function createStreamBadges({ kind_counts, severity_counts }) {
+  /** @type {[search: string, text: string, severity: Severity][]} */
+  const categories = [
+    ["on-air", "on air", "healthy"], ["critical", "critical", "critical"], ["unknown", "unknown", "unknown"], ["failover", "failed over", "warning"],
+    ["exposed", "exposed", "warning"], ["no-output", "without output", "warning"], ["not-connected", "not connected", "warning"],
+    ["waiting", "waiting", "neutral"], ["scheduled", "scheduled", "neutral"],
+  ];
+  return categories.flatMap(([search, text, severity]) => {
+    const count = search === "critical" ? severity_counts.critical : kind_counts[search];
+    const badge = createBadge(severity, `${count} ${count === 1 ? "stream" : "streams"} ${text}`, "button");
+    badge.dataset.search = search;
+    return count ? [badge] : [];
+  });
 }
 
 /**
  * @param {string} name
  * @param {HealthCounts} counts
+ * @param {(NetworkNode | Link)[]} [elements]
  * @returns {HTMLElement}
  */
-function createHealthBadge(name, counts) {
-  const worstState = /** @type {const} */ (["down", "unknown"]).find((state) => counts[state] > 0) ?? "up";
-  return createBadge(worstState, `${name} ${counts.up}/${counts.up + counts.down + counts.unknown} up${formatUnknownCount(counts.unknown)}`);
+function createHealthBadge(name, { up, down, unknown }, elements = []) {
+  const impairedCount = elements.filter((element) => listImpairments(element).length > 0).length;
+  const severity = impairedCount > 0 ? "warning" : getHealthSeverity(unknown > 0 ? "unknown" : "up");
+  // A fraction that includes the unknown elements would read as an outage.
+  const counts = unknown > 0 ? [up && `${up} up`, down && `${down} down`, `${unknown} unknown`] : [`${up}/${up + down} up`];
+  return createNetworkBadge(down > 0 ? "critical" : severity, `${name} ${joinParts([...counts, impairedCount && `${impairedCount} impaired`])}`);
 }
 
 /**
- * Without this suffix, a lack of reports would read as an outage.
- * @param {number} count
- * @returns {string}
+ * @param {Severity} severity
+ * @param {string} text
+ * @returns {HTMLElement} a link to the network view
  */
-function formatUnknownCount(count) {
-  return count > 0 ? `, ${count} unknown` : "";
+function createNetworkBadge(severity, text) {
+  return Object.assign(createBadge(severity, text, "a"), { href: formatFragment(getTarget(), "network") });
 }

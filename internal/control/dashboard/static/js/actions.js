@@ -1,0 +1,37 @@
+// Opens the form that a button's data-action attribute names.
+
+import { ChangeDialog } from "./dialog.js";
+import { buildDerateForm, buildDrainForm, buildEndDeratingForm, buildLinkTestForm, buildUndrainForm } from "./network-forms.js";
+import {
+  buildCreateForm, buildDeleteByLabelForm, buildDeleteForm, buildEditForm, buildExtendForm, buildResumeForm, buildSuspendForm, buildSwitchForm,
+} from "./stream-forms.js";
+
+/**
+ * @param {DOMStringMap} attributes the button's data attributes
+ * @param {Details | null} details the selection, to which the action applies
+ * @param {Network | null} network
+ * @param {Drain[]} drains
+ */
+export function openActionForm({ action = "", argument = "" }, details, network, drains) {
+  const [stream, link] = [details?.assessment?.stream, network?.linksById.get(details?.id ?? "")];
+  /** @type {Record<string, () => import("./dialog.js").ChangeForm<any> | null | undefined>} */
+  const formBuilders = {
+    "create-stream": buildCreateForm,
+    "delete-streams": buildDeleteByLabelForm,
+    "edit-stream": () => stream && buildEditForm(stream),
+    "extend-stream": () => stream && buildExtendForm(stream),
+    "switch-input": () => stream && buildSwitchForm(stream),
+    suspend: () => stream && buildSuspendForm(stream, argument),
+    resume: () => stream && buildResumeForm(stream, argument),
+    "delete-stream": () => stream && buildDeleteForm(stream),
+    drain: () => details && buildDrainForm(details, drains.find(({ target }) => target === details.id)),
+    undrain: () => details && buildUndrainForm(details),
+    derate: () => link && buildDerateForm(link),
+    "end-derating": () => details && buildEndDeratingForm(details),
+    "test-link": () => details && buildLinkTestForm(details),
+  };
+  const form = formBuilders[action]();
+  if (form) {
+    new ChangeDialog(form).showModal();
+  }
+}

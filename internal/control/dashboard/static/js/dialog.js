@@ -1,0 +1,187 @@
+// Shows the form of one change, previews it and sends it. Each change has its own
+// dialog element, so the late answer to one request cannot alter the form of another.
+
+import { ApiError, hasStatus, sendChange } from "./api.js";
+import { createElement, getElement } from "./dom.js";
+import { createFields, parseTexts, readTexts } from "./fields.js";
+import { formatError, formatIds, formatTime, joinParts } from "./format.js";
+
+/** @typedef {import("./fields.js").Values} Values */
+
+/**
+ * @template T the response
+ * @typedef {object} ChangeForm
+ * @property {string} title
+ * @property {string} submitLabel
+ * @property {string} [explanation]
+ * @property {import("./fields.js").Field[]} [fields]
+ * @property {Values} [values] the initial values of the fields
+ * @property {boolean} [omitsUnchanged] whether buildChange gets only the fields that the user has edited
+ * @property {(values: Values) => import("./api.js").Change} buildChange
+ * @property {(response: T) => string} [describePreview] adds a button for a dry run
+ * @property {boolean} [requiresPreview] whether the user must see the dry run of the current values first
+ * @property {(response: T) => string} [describeResult] text for a notice that stays until the user dismisses it
+ * @property {(response: T) => void} [handleSuccess] is called only if the dialog is still open
+ */
+
+/** The type of the event that the window gets after each successful change. */
+export const changeEventType = "treecast-change";
+
+/** @template T */
+export class ChangeDialog {
+  #options;
+  #fields;
+  #initialTexts;
+  #dialog = document.createElement("dialog");
+  #form = Object.assign(document.createElement("form"), { className: "card" });
+  #fieldset = Object.assign(document.createElement("fieldset"), { className: "columns" });
+  #result = Object.assign(document.createElement("p"), { role: "alert" });
+  #submitButton = Object.assign(document.createElement("button"), { value: "submit", className: "primary" });
+  #previewButton = Object.assign(document.createElement("button"), { value: "preview", textContent: "Preview" });
+  #closeButton = Object.assign(document.createElement("button"), { value: "close", type: "button", textContent: "Cancel" });
+  /** Counts edits and requests. A preview is shown only if neither has happened since it was requested. */
+  #revision = 0;
+
+  /** @param {ChangeForm<T>} options */
+  constructor(options) {
+    this.#options = options;
+    this.#fields = options.fields ?? [];
+    this.#fieldset.append(...createFields(this.#fields, options.values ?? {}));
+    this.#submitButton.textContent = options.submitLabel;
+    this.#previewButton.hidden = !options.describePreview;
+    // In a confirmation, a second press of Enter must not make the change.
+    this.#closeButton.autofocus = this.#fields.length === 0;
+    this.#form.append(
+      createElement("h2", [options.title]), createElement("p", [options.explanation ?? ""], "muted"), this.#fieldset, this.#result,
+      createElement("div", [this.#submitButton, this.#previewButton, this.#closeButton], "toolbar"),
+    );
+    this.#initialTexts = readTexts(this.#form, this.#fields);
+    this.#dialog.ariaLabel = options.title;
+    this.#dialog.append(this.#form);
+    this.#discardVerdict();
+
+    this.#dialog.addEventListener("close", () => this.#dialog.remove());
+    this.#closeButton.addEventListener("click", () => this.#dialog.close());
+    this.#form.addEventListener("input", () => this.#discardVerdict());
+    this.#form.addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.#handleSubmit(event.submitter === this.#previewButton);
+    });
+  }
+
+  showModal() {
+    document.body.append(this.#dialog);
+    this.#dialog.showModal();
+  }
+
+  #discardVerdict() {
+    this.#revision++;
+    this.#showResult("");
+    this.#submitButton.disabled = Boolean(this.#options.requiresPreview);
+  }
+
+  /** @param {boolean} isPreview */
+  async #handleSubmit(isPreview) {
+    const revision = ++this.#revision;
+    try {
+      const texts = readTexts(this.#form, this.#fields);
+      const fields = this.#fields.filter(({ name }) => !this.#options.omitsUnchanged || texts[name] !== this.#initialTexts[name]);
+      const change = this.#options.buildChange(parseTexts(fields, texts));
+      await (isPreview ? this.#previewChange(change, revision) : this.#commitChange(change));
+    } catch (error) {
+      if (revision === this.#revision) {
+        this.#showResult(describeError(error), "error");
+      }
+    }
+  }
+
+  /**
+   * @param {import("./api.js").Change} change
+   * @param {number} revision
+   */
+  async #previewChange(change, revision) {
+    this.#showResult("Planning…", "muted");
+    /** @type {T} */
+    const response = await sendChange(change, true);
+    if (revision === this.#revision) {
+      this.#showResult(this.#options.describePreview?.(response) ?? "");
+      this.#submitButton.disabled = false;
+    }
+  }
+
+  /** @param {import("./api.js").Change} change */
+  async #commitChange(change) {
+    const { title, describeResult, handleSuccess } = this.#options;
+    const subject = joinParts([title, readTexts(this.#form, this.#fields).stream_id], " ");
+    this.#setPending(true);
+    this.#showResult("The request is sent and cannot be cancelled. If you close this form, its result appears at the top of the page.", "muted");
+    try {
+      /** @type {T} */
+      const response = await sendChange(change, false);
+      window.dispatchEvent(new Event(changeEventType));
+      if (describeResult || !this.#dialog.open) {
+        showNotice(`${subject}: ${describeResult?.(response) ?? "done."}`);
+      }
+      if (this.#dialog.open) {
+        this.#dialog.close();
+        handleSuccess?.(response);
+      }
+    } catch (error) {
+      const isRejected = error instanceof ApiError && !error.problem.type.endsWith(":outcome-unknown");
+      const message = isRejected ? describeError(error) : `The outcome is unknown, so the change may have taken effect: ${formatError(error)}`;
+      this.#showResult(message, "error");
+      if (!this.#dialog.open) {
+        showNotice(`${subject}: ${isRejected ? "failed: " : ""}${message}`, () => this.showModal());
+      }
+    } finally {
+      this.#setPending(false);
+    }
+  }
+
+  /** @param {boolean} isPending */
+  #setPending(isPending) {
+    this.#fieldset.disabled = this.#submitButton.disabled = this.#previewButton.disabled = isPending;
+    this.#closeButton.textContent = "Close";
+    this.#closeButton.focus();
+  }
+
+  /**
+   * @param {string} textContent
+   * @param {string} [className]
+   */
+  #showResult(textContent, className = "") {
+    Object.assign(this.#result, { textContent, className });
+  }
+}
+
+/**
+ * @param {unknown} error
+ * @returns {string} the message and, for a refusal, what would fit
+ */
+function describeError(error) {
+  if (hasStatus(error, 412)) {
+    return "The stream has changed since this form was opened, so nothing was applied. Close the form and open it again.";
+  }
+  const refusal = error instanceof ApiError ? error.problem.refusal : undefined;
+  return joinParts([
+    formatError(error),
+    refusal?.blocking_streams && `The capacity is held by ${formatIds(refusal.blocking_streams)}`,
+    refusal?.max_rate_mbps && `A rate of ${refusal.max_rate_mbps} Mbit/s would fit`,
+    refusal?.min_latency_ms && `A latency limit of ${refusal.min_latency_ms} ms would fit`,
+    refusal?.nearest_start_at && `A start at ${formatTime(refusal.nearest_start_at)} would fit`,
+  ], ". ");
+}
+
+/**
+ * @param {string} text
+ * @param {() => void} [reopenForm] is set for a failure
+ */
+function showNotice(text, reopenForm) {
+  const notice = createElement("p", [`${text} `], reopenForm ? "error" : "");
+  if (reopenForm) {
+    notice.append(Object.assign(createElement("button", ["Open the form"]), { onclick: reopenForm }));
+  }
+  notice.append(createElement("button", ["Dismiss"]));
+  notice.querySelectorAll("button").forEach((button) => button.addEventListener("click", () => notice.remove()));
+  getElement("notices").append(notice);
+}

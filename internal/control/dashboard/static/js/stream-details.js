@@ -1,0 +1,114 @@
+// Describes one stream: its inputs, its receivers and their outputs.
+
+import {
+  createActionButton, createBadge, createConditionList, createElement, createNote, createPropertyList, createReference, createRow, createTable, listReferences,
+} from "./dom.js";
+import { compareIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts } from "./format.js";
+
+/** Bounds the time to render. The receivers that need attention come first. */
+const maxReceiverCount = 200;
+/** @type {Severity[]} */
+const severityOrder = ["critical", "warning", "unknown", "neutral", "healthy"];
+
+/**
+ * @param {StreamAssessment} assessment
+ * @returns {HTMLElement[]}
+ */
+export function describeStream(assessment) {
+  const { stream, row } = assessment;
+  const otherWarnings = (stream.warnings ?? []).filter((warning) => !row.conditions.some(({ reason }) => reason === warning));
+  return [
+    createElement("p", [
+      createActionButton("edit-stream", "Edit"),
+      stream.end_at ? createActionButton("extend-stream", "Extend") : "",
+      stream.backup_source && stream.source_mode !== "merge" ? createActionButton("switch-input", "Switch input") : "",
+      createActionButton("suspend", "Suspend"),
+      stream.suspended_receivers ? createActionButton("resume", "Resume", stream.suspended_receivers.join(" ")) : "",
+      createActionButton("delete-stream", "Delete"),
+      createReference("stream", stream.id, "Timeline", "timeline"),
+    ]),
+    createPropertyList({
+      State: createConditionList(row.conditions),
+      Warnings: otherWarnings.map((warning) => createElement("div", [warning])),
+      Booked: (stream.start_at ?? stream.end_at) && formatPeriod(stream),
+      Input: describeInput(stream, stream.source, stream.input, stream.input_status),
+      "Backup input": stream.backup_source && describeInput(stream, stream.backup_source, stream.backup_input, stream.backup_input_status),
+      Rate: `${formatRate(stream.rate_mbps * 1e6)}, ${formatRate(stream.reserved_bps)} reserved`,
+      Delivery: joinParts([
+        stream.mode, `${stream.protection} protection`, `${Math.round(stream.latency_ms ?? 0)} ms latency`,
+        stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && "merged inputs",
+      ]),
+      Priority: joinParts([stream.priority, stream.preemptible && "preemptible"]),
+      "Exposed to": listReferences("failure", stream.exposed_failures),
+      Labels: formatPairs(stream.labels),
+    }),
+    createReceiverTable(assessment),
+  ];
+}
+
+/**
+ * @param {Stream} stream
+ * @param {string} source
+ * @param {string | undefined} url
+ * @param {InputStatus | undefined} status
+ * @returns {Content[]}
+ */
+function describeInput(stream, source, url, status) {
+  const address = `${source}, ${url ?? "native protocol"}`;
+  if (!status) {
+    return [stream.state === "active" ? createBadge("unknown", "unknown") : "", address];
+  }
+  const measurements = [status.error, status.sender && `from ${status.sender}`, formatRate(status.offered_bps), `${status.policer_drop_count} policer drops`];
+  return [createInputBadge(status), status.standby ? createBadge("neutral", "standby") : "", address, createNote(joinParts(measurements))];
+}
+
+/**
+ * @param {InputStatus} status
+ * @returns {HTMLElement}
+ */
+function createInputBadge({ state, excess_bps }) {
+  if (state !== "on-air") {
+    return createBadge(state === "waiting" ? "neutral" : "critical", state);
+  }
+  return excess_bps > 0 ? createBadge("critical", "over-rate") : createBadge("healthy", "receiving");
+}
+
+/**
+ * @param {StreamAssessment} assessment
+ * @returns {HTMLElement}
+ */
+function createReceiverTable({ stream, row, receivers }) {
+  const siteConditions = Map.groupBy(row.conditions.flatMap(({ sites = [], ...condition }) => sites.map((site) => ({ ...condition, site }))), ({ site }) => site);
+  const entries = stream.receivers.map((site) => {
+    const own = getOwnValue(receivers, site);
+    const conditions = own ? [own, ...(siteConditions.get(site) ?? []).filter(({ kind }) => kind !== own.kind)] : [];
+    return { site, conditions, rank: Math.min(severityOrder.length, ...conditions.map(({ severity }) => severityOrder.indexOf(severity))) };
+  });
+  entries.sort((first, second) => first.rank - second.rank || compareIds(first.site, second.site));
+  const rows = entries.slice(0, maxReceiverCount).map(({ site, conditions }) => {
+    const isSuspended = stream.suspended_receivers?.includes(site);
+    const button = isSuspended ? createActionButton("resume", "Resume", site) : createActionButton("suspend", "Suspend", site);
+    const gateways = (getOwnValue(stream.gateways, site) ?? [site]).map((gateway) => describeGateway(stream, site, gateway, getOwnValue(receivers, gateway)));
+    return createRow([site, createConditionList(conditions), createElement("div", gateways), button], site);
+  });
+  return createTable([entries.length > rows.length ? `Receiver (${rows.length} of ${entries.length})` : "Receiver", "State", "Outputs", ""], rows);
+}
+
+/**
+ * @param {Stream} stream
+ * @param {string} site
+ * @param {string} gateway
+ * @param {Condition | undefined} condition
+ * @returns {HTMLElement} the gateway's measured outputs, or its configured ones if it reports none
+ */
+function describeGateway(stream, site, gateway, condition) {
+  const status = condition?.kind === "gateway-down" ? undefined : getOwnValue(stream.receiver_status, gateway);
+  const outputs = status?.outputs?.map(({ url, standby, drop_count }) => joinParts([url, standby && "standby", drop_count && `${drop_count} dropped`]))
+    ?? [...new Set([site, gateway])].flatMap((key) => getOwnValue(stream.outputs, key) ?? []);
+  const measurements = status && joinParts([
+    formatRate(status.rate_bps), `longest gap ${Math.round(status.max_gap_ms)} ms`,
+    status.repair_count && `${status.repair_count} repairs`, status.discontinuity_count && `${status.discontinuity_count} discontinuities`,
+  ]);
+  const heading = gateway === site ? [] : [`${gateway} `, condition ? createBadge(condition.severity, condition.kind) : ""];
+  return createElement("div", [...heading, ...outputs.map(createNote), createNote(measurements ?? "")]);
+}

@@ -1,0 +1,239 @@
+// The forms that create, change and delete streams and bookings.
+
+import { formatIds, formatPeriod, formatRate, getOwnValue, joinParts } from "./format.js";
+import { selectTarget } from "./selection.js";
+
+/** @typedef {import("./dialog.js").ChangeForm<Stream>} StreamForm */
+/** @typedef {import("./fields.js").Field} Field */
+/** @typedef {import("./fields.js").Values} Values */
+
+/** @type {Field} */
+const receiversField = { name: "receivers", label: "Receivers: sites or KEY=VALUE site labels, separated by commas or spaces", type: "list", isRequired: true };
+/** @type {Field} */
+const preemptField = { name: "preempt", label: "Displace preemptible streams of lower priority", type: "checkbox" };
+
+/** @type {Field[]} */
+const streamFields = [
+  { name: "stream_id", label: "Id", type: "text", isRequired: true },
+  { name: "source", label: "Source site or gateway", type: "text", isRequired: true, suggestions: "source-ids" },
+  { name: "rate_mbps", label: "Rate (Mbit/s)", type: "number", isRequired: true },
+  receiversField,
+  { name: "input", label: "Input URL", type: "text", isWide: true, placeholder: "native protocol" },
+  { name: "outputs", label: "Outputs: one SITE=URL or GATEWAY=URL on each line", type: "pairs" },
+  { name: "output_template", label: "Output template, with {site} and {label.KEY}", type: "text", isWide: true },
+  { name: "labels", label: "Labels: one KEY=VALUE on each line", type: "pairs" },
+  { name: "start_at", label: "Start, if booked", type: "time" },
+  { name: "end_at", label: "End, if booked", type: "time" },
+  ...assignSection("Protection and latency", [
+    { name: "mode", label: "Mode", type: ["reliable", "best-effort"] },
+    { name: "protection", label: "Protection", type: ["shared", "hitless"] },
+    { name: "burst_ms", label: "Burst (ms)", type: "number", placeholder: "default" },
+    { name: "latency_ms", label: "Playout latency (ms)", type: "number", placeholder: "automatic" },
+    { name: "max_latency_ms", label: "Guaranteed latency (ms)", type: "number", placeholder: "none" },
+    { name: "max_delay_ms", label: "Longest path (ms)", type: "number", placeholder: "default" },
+    { name: "allow_exposed", label: "Admit without full protection", type: "checkbox" },
+  ]),
+  ...assignSection("Backup input", [
+    { name: "backup_source", label: "Backup site or gateway", type: "text", suggestions: "source-ids" },
+    { name: "backup_input", label: "Backup input URL", type: "text" },
+    { name: "source_mode", label: "Source mode", type: ["switch", "merge"] },
+  ]),
+  ...assignSection("Priority", [
+    { name: "priority", label: "Priority", type: "number", placeholder: "0" },
+    { name: "preemptible", label: "Preemptible", type: "checkbox" },
+    preemptField,
+  ]),
+];
+
+const immutableFieldNames = ["stream_id", "source", "mode", "max_delay_ms"];
+
+/**
+ * The patch that stands for each field that the user has emptied.
+ * @type {Record<string, object>}
+ */
+const clearingPatches = {
+  input: { input: "" }, backup_source: { backup_source: "" }, backup_input: { backup_input: "" }, end_at: { open_ended: true },
+  latency_ms: { automatic_latency: true }, max_latency_ms: { max_latency_ms: 0 }, priority: { priority: 0 },
+};
+
+/** @returns {StreamForm} */
+export function buildCreateForm() {
+  return {
+    title: "New stream", submitLabel: "Create", fields: streamFields, describePreview: describeFit,
+    buildChange: ({ stream_id, preempt, labels, source_mode, ...specification }) => ({
+      method: "PUT", path: formatStreamPath(stream_id), query: { preempt },
+      body: { ...specification, labels: selectLastValues(labels), source_mode: specification.backup_input && source_mode },
+    }),
+    handleSuccess: ({ id }) => selectTarget({ kind: "stream", id }),
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @returns {StreamForm}
+ */
+export function buildEditForm(stream) {
+  return {
+    title: `Edit ${stream.id}`, submitLabel: "Apply", explanation: "Only what you edit is sent. A URL that you edit needs its secrets again.",
+    fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true, describePreview: describeFit,
+    buildChange: ({ preempt, ...edited }) => ({ ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt }, etag: stream.etag }),
+  };
+}
+
+/**
+ * @param {Stream} stream a booking with an end
+ * @returns {StreamForm}
+ */
+export function buildExtendForm(stream) {
+  return {
+    title: `Extend ${stream.id}`, submitLabel: "Extend", explanation: `It is booked ${formatPeriod(stream)}.`,
+    fields: [{ name: "minutes", label: "Further minutes", type: "number", isRequired: true }, preemptField], values: { minutes: 15 }, describePreview: describeFit,
+    buildChange: ({ minutes, preempt }) => {
+      if (minutes <= 0) {
+        throw new RangeError(`minutes is ${minutes}, must be positive`);
+      }
+      const end_at = new Date(Date.parse(stream.end_at ?? "") + minutes * 60_000);
+      return { ...buildUpdate(stream, { end_at }), query: { preempt }, etag: stream.etag };
+    },
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @returns {StreamForm}
+ */
+export function buildSwitchForm(stream) {
+  return {
+    title: `Switch the input of ${stream.id}`, submitLabel: "Switch", explanation: "The stream changes to that input as soon as it has a signal.",
+    fields: [{ name: "select_input", label: "Input", type: ["primary", "backup"] }], values: { select_input: stream.input_status?.standby ? "primary" : "backup" },
+    buildChange: (patch) => buildUpdate(stream, patch),
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @param {string} sites
+ * @returns {StreamForm}
+ */
+export function buildSuspendForm(stream, sites) {
+  return {
+    title: `Suspend receivers of ${stream.id}`, submitLabel: "Suspend", explanation: "They go off air at once, and keep their reservations.",
+    fields: [receiversField], values: { receivers: [sites] }, buildChange: ({ receivers }) => buildUpdate(stream, { suspend_receivers: receivers }),
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @param {string} sites
+ * @returns {StreamForm}
+ */
+export function buildResumeForm(stream, sites) {
+  return {
+    title: `Resume receivers of ${stream.id}`, submitLabel: "Resume",
+    fields: [receiversField], values: { receivers: [sites] }, buildChange: ({ receivers }) => buildUpdate(stream, { resume_receivers: receivers }),
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @returns {StreamForm}
+ */
+export function buildDeleteForm(stream) {
+  return {
+    title: `Delete ${stream.id}`, submitLabel: "Delete", explanation: `This ends the stream to ${formatIds(stream.receivers)}, and releases its capacity.`,
+    buildChange: () => ({ method: "DELETE", path: formatStreamPath(stream.id) }),
+  };
+}
+
+/** @returns {import("./dialog.js").ChangeForm<{streams: Stream[]}>} */
+export function buildDeleteByLabelForm() {
+  /** @type {(streams: Stream[]) => string} */
+  const formatStreams = (streams) => streams.map(({ id }) => id).join(", ") || "no stream";
+  return {
+    title: "Delete streams by label", submitLabel: "Delete", explanation: "Preview the list first.", requiresPreview: true,
+    fields: [{ name: "label", label: "KEY or KEY=VALUE", type: "text", isRequired: true, isWide: true }],
+    buildChange: (query) => ({ method: "DELETE", path: "/v1/streams", query }),
+    describePreview: ({ streams }) => `This would delete ${formatStreams(streams)}.`,
+    describeResult: ({ streams }) => `deleted ${formatIds(streams.map(({ id }) => id)) || "no stream"}.`,
+  };
+}
+
+/**
+ * @param {Stream} stream
+ * @param {Values} edited the fields that the user has edited
+ * @returns {object}
+ */
+function buildPatch(stream, { receivers, outputs, labels, ...scalars }) {
+  const patch = {
+    add_receivers: receivers && [...new Set(receivers).difference(new Set(stream.receivers))],
+    remove_receivers: receivers && [...new Set(stream.receivers).difference(new Set(receivers))],
+    outputs: outputs && diffRecords(stream.outputs, outputs),
+    labels: labels && diffRecords(stream.labels, selectLastValues(labels)),
+  };
+  for (const [name, value] of Object.entries(scalars)) {
+    if (value === undefined && !clearingPatches[name]) {
+      throw new RangeError(`${name} is empty, must have a value`);
+    }
+    Object.assign(patch, value === undefined ? clearingPatches[name] : { [name]: value });
+  }
+  return patch;
+}
+
+/**
+ * @param {Record<string, string | string[]> | undefined} before
+ * @param {Record<string, string | string[]>} after
+ * @returns {object} the entries that differ, with null for a removed one. The others may hold redacted secrets, which must not be sent back.
+ */
+function diffRecords(before, after) {
+  /** @type {(record: typeof before, key: string) => string} */
+  const encodeEntry = (record, key) => JSON.stringify([getOwnValue(record, key)].flat());
+  const changedKeys = Object.keys({ ...before, ...after }).filter((key) => encodeEntry(before, key) !== encodeEntry(after, key));
+  return Object.fromEntries(changedKeys.map((key) => [key, getOwnValue(after, key) ?? null]));
+}
+
+/**
+ * @param {Stream} stream the result of a dry run
+ * @returns {string}
+ */
+function describeFit(stream) {
+  return joinParts([
+    stream.preempted_streams ? `The stream fits only by displacing ${stream.preempted_streams.join(", ")}.` : "The stream fits.",
+    `It would reserve ${formatRate(stream.reserved_bps)} on each link of its tree, ${formatPeriod(stream)}, with a latency of ${Math.round(stream.latency_ms ?? 0)} ms.`,
+    stream.exposed_failures.length > 0 && `It would be exposed to the failure of ${formatIds(stream.exposed_failures)}.`,
+    stream.warnings && `Warnings: ${stream.warnings.join("; ")}.`,
+  ], " ");
+}
+
+/**
+ * @param {Stream} stream
+ * @param {object} body
+ * @returns {import("./api.js").Change}
+ */
+function buildUpdate(stream, body) {
+  return { method: "PATCH", path: formatStreamPath(stream.id), body };
+}
+
+/**
+ * @param {string} id
+ * @returns {string}
+ */
+function formatStreamPath(id) {
+  return `/v1/streams/${encodeURIComponent(id)}`;
+}
+
+/**
+ * @param {Record<string, string[]>} pairs
+ * @returns {Record<string, string>}
+ */
+function selectLastValues(pairs) {
+  return Object.fromEntries(Object.entries(pairs).map(([key, values]) => [key, values[values.length - 1]]));
+}
+
+/**
+ * @param {string} section
+ * @param {Field[]} fields
+ * @returns {Field[]}
+ */
+function assignSection(section, fields) {
+  return fields.map((field) => ({ ...field, section }));
+}

@@ -1,0 +1,141 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/dashboard"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+const (
+	// dashboardPathPrefix starts the paths of the reads that only the page uses. They change with it, so they are not part of the API.
+	dashboardPathPrefix = "/dashboard/v1/"
+	// maxAssessmentAge is how long all open pages share one assessment of an unchanged state.
+	maxAssessmentAge = 500 * time.Millisecond
+)
+
+type overviewInput struct {
+	ReadParameters
+	Search string `query:"search" maxLength:"200"`
+	Offset int    `query:"offset" minimum:"0"`
+	Limit  int    `query:"limit" minimum:"0" maximum:"500"`
+}
+
+type scheduleInput struct {
+	ReadParameters
+	From   time.Time `query:"from"`
+	Hours  int       `query:"hours" default:"24" minimum:"1" maximum:"8784"`
+	Link   string    `query:"link"`
+	Search string    `query:"search" maxLength:"200"`
+}
+
+// overview is what the page reads every second.
+type overview struct {
+	// Time lets the page correct the clock of its own machine.
+	Time    time.Time       `json:"time"`
+	Token   api.TokenSpec   `json:"token"`
+	Status  api.Status      `json:"status"`
+	Drains  []api.Drain     `json:"drains"`
+	Streams view.StreamPage `json:"streams"`
+}
+
+// assessment is the part of an overview that visits every stream, and is the same for all users. It is immutable.
+type assessment struct {
+	createdAt time.Time
+	status    api.Status
+	drains    []api.Drain
+	rows      []view.StreamRow
+}
+
+// overviewHandler builds overviews.
+type overviewHandler struct {
+	server *Server
+	// mutex guards latest. It is held during an assessment, so any number of pages use at most one core for those.
+	mutex  sync.Mutex
+	latest assessment
+}
+
+func (s *Server) registerDashboard() {
+	dashboard.Register(s.mux)
+	registerDashboardRead(s, "overview", "Get dashboard overview", (&overviewHandler{server: s}).getOverview)
+	registerDashboardRead(s, "streams/{id}", "Get dashboard stream", assessStream)
+	registerDashboardRead(s, "schedule", "Get dashboard schedule", getSchedule)
+}
+
+func registerDashboardRead[Input, Body any](s *Server, path, summary string, describe func(view.View, state.Token, *Input) (Body, error)) {
+	route := api.Route{Method: http.MethodGet, Path: dashboardPathPrefix + path, Role: api.RoleViewer}
+	operation := s.describeOperation(route, summary)
+	operation.Hidden = true
+	// The body's type is any, which keeps Body out of the OpenAPI document's schemas.
+	registerOperation(s, route, operation, func(ctx context.Context, input *Input) (*output[any], error) {
+		cluster, err := s.readView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		body, err := describe(cluster, getToken(ctx), input)
+		return &output[any]{Status: http.StatusOK, Body: body}, err
+	})
+}
+
+func (h *overviewHandler) getOverview(cluster view.View, token state.Token, input *overviewInput) (overview, error) {
+	shared, err := h.assessCluster(cluster)
+	rows := shared.rows
+	// Redaction precedes the search, whose result would otherwise reveal a secret.
+	if !token.Role.Includes(api.RoleOperator) {
+		rows = convertItems(rows, redactRow)
+	}
+	return overview{
+		Time: time.Now(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains,
+		Streams: view.SelectPage(rows, input.Search, input.Offset, input.Limit),
+	}, err
+}
+
+func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.latest.createdAt) < maxAssessmentAge && h.latest.status.AppliedIndex >= cluster.State.Position().Index {
+		return h.latest, nil
+	}
+	status, err := h.server.getStatus(cluster, nil)
+	if err != nil {
+		return assessment{}, err
+	}
+	drains := make([]api.Drain, len(cluster.State.ListDrains()))
+	for offset, drain := range cluster.State.ListDrains() {
+		if drains[offset], err = cluster.DescribeDrain(drain.Target); err != nil {
+			return assessment{}, err
+		}
+	}
+	h.latest = assessment{status: status, drains: drains, rows: cluster.AssessStreams(), createdAt: time.Now()}
+	return h.latest, nil
+}
+
+func assessStream(cluster view.View, token state.Token, input *objectRead) (view.StreamAssessment, error) {
+	stream, err := admission.FindStream(cluster.State, input.ID)
+	if err != nil {
+		return view.StreamAssessment{}, err
+	}
+	result := cluster.AssessStream(stream)
+	if !token.Role.Includes(api.RoleOperator) {
+		result.Stream, result.Row = redactStreamIDs(result.Stream), redactRow(result.Row)
+		result.Receivers = convertValues(result.Receivers, func(condition view.Condition) view.Condition {
+			condition.Reason = endpoint.RedactStreamIDs(condition.Reason)
+			return condition
+		})
+	}
+	return result, nil
+}
+
+func redactRow(row view.StreamRow) view.StreamRow { return row.RedactReasons(endpoint.RedactStreamIDs) }
+
+func getSchedule(cluster view.View, _ state.Token, input *scheduleInput) (view.Schedule, error) {
+	duration := time.Duration(input.Hours) * time.Hour
+	return cluster.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search}), nil
+}
