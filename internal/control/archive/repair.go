@@ -1,0 +1,75 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+)
+
+const (
+	repairInterval  = 5 * time.Second
+	repairPageSize  = 2000
+	cursorKeyPrefix = "cursor/"
+)
+
+// changeCursor is a position in the changes of one database.
+type changeCursor struct {
+	DatabaseID, Number uint64
+}
+
+// listChanges returns one page of the entries that have changed after a position, and the position of the last one.
+func (d *Database) listChanges(after changeCursor) (entries []Entry, last changeCursor, err error) {
+	err = d.view(func(transaction *bbolt.Tx) error {
+		stored, changes := transaction.Bucket(entriesBucket), transaction.Bucket(changesBucket)
+		if last = after; after.DatabaseID != d.id || after.Number > changes.Sequence() {
+			last = changeCursor{DatabaseID: d.id} // This replica has returned with an empty or an old disk.
+		}
+		cursor := changes.Cursor()
+		for number, value := cursor.Seek(encodeNumbers(last.Number + 1)); number != nil && len(entries) < repairPageSize; number, value = cursor.Next() {
+			key := value[numberSize:]
+			entries, last.Number = append(entries, decodeEntry(string(key), bytes.Clone(stored.Get(key)))), decodeNumber(number, 0)
+		}
+		return nil
+	})
+	return entries, last, err
+}
+
+// repairPeriodically pulls the changes of each peer at once and then periodically, until ctx ends.
+func (a *Archive) repairPeriodically(ctx context.Context) {
+	for ctx.Err() == nil {
+		for _, peer := range a.config.ListPeers() {
+			if err := a.pullChanges(ctx, peer); err != nil {
+				a.config.Logger.Debug("cannot copy the history of a peer", "peer", peer.ID, "error", err)
+			}
+		}
+		_ = ctxtime.Sleep(ctx, repairInterval) // The loop checks ctx.
+	}
+}
+
+// pullChanges stores each page together with its cursor, so an old disk also has an old cursor.
+func (a *Archive) pullChanges(ctx context.Context, peer Peer) error {
+	database, cursorKey := a.config.Database, []byte(cursorKeyPrefix+peer.ID)
+	var cursor changeCursor
+	err := database.view(func(transaction *bbolt.Tx) error {
+		encoded := transaction.Bucket(metadataBucket).Get(cursorKey)
+		cursor = changeCursor{DatabaseID: decodeNumber(encoded, 0), Number: decodeNumber(encoded, 1)}
+		return nil
+	})
+	for hasMore := true; hasMore && err == nil; {
+		var page response
+		if page, err = a.callPeer(ctx, peer, request{ListsChanges: true, After: cursor}); err != nil || page.Last == cursor {
+			break
+		}
+		cursor, hasMore = page.Last, len(page.Changes) == repairPageSize
+		err = database.update(func(transaction *bbolt.Tx) error {
+			return errors.Join(database.putEntries(transaction, page.Changes),
+				transaction.Bucket(metadataBucket).Put(cursorKey, encodeNumbers(cursor.DatabaseID, cursor.Number)))
+		})
+	}
+	return err
+}
