@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/spool"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/logqueue"
@@ -55,8 +57,10 @@ func Run(ctx context.Context, options Options) error {
 	options.Logger = logger
 
 	routes, nodeOptions := http.NewServeMux(), buildNodeOptions(options)
+	history := newHistoryRecorder()
+	history.observeNode(&nodeOptions)
 	if options.Config.Role == pki.RoleGateway {
-		nodeOptions.NewGateway = prepareGateway(ctx, routes, options)
+		nodeOptions.NewGateway = prepareGateway(ctx, routes, options, history)
 	}
 	dataPlane, err := node.New(nodeOptions)
 	if err != nil {
@@ -66,7 +70,8 @@ func Run(ctx context.Context, options Options) error {
 		routes.Handle(witness.Path, options.Credentials.RequireManager(witness.NewHandler(dataPlane.GetInstalledPosition)))
 	}
 	routes.Handle("GET "+nodeapi.CredentialsPath, options.Credentials.NewReportHandler())
-	return runServices(ctx, options, dataPlane, routes)
+	history.Node = dataPlane
+	return runServices(ctx, options, history, routes)
 }
 
 func buildNodeOptions(options Options) node.Options {
@@ -78,15 +83,21 @@ func buildNodeOptions(options Options) node.Options {
 	}
 }
 
-// runServices runs the event loop, the agent and the HTTP servers, and stops all when one fails.
-func runServices(ctx context.Context, options Options, dataPlane *node.Node, routes *http.ServeMux) error {
-	settings := options.Config
-	managerAgent := newAgent(options, dataPlane)
-	monitor := &monitor{node: dataPlane, agent: managerAgent, getCertificateExpiry: options.Credentials.Expiry}
+// runServices runs the event loop, the agent, the history and the HTTP servers, and stops all when one fails.
+func runServices(ctx context.Context, options Options, history *historyRecorder, routes *http.ServeMux) error {
+	settings, dataPlane := options.Config, history.Node
+	managerAgent := newAgent(options, history)
+	history.agent = managerAgent
+	history.spool = spool.New(spool.Options{Path: filepath.Join(settings.DataDirectory, spoolFileName), Upload: managerAgent.UploadHistory, Logger: options.Logger})
+	monitor := &monitor{history: history, node: dataPlane, agent: managerAgent, getCertificateExpiry: options.Credentials.Expiry}
 	monitor.addHealthRoutes(routes)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return dataPlane.Run(ctx) })
+	group.Go(func() error {
+		history.run(ctx)
+		return nil
+	})
 	group.Go(func() error {
 		managerAgent.Run(ctx)
 		return nil
@@ -106,7 +117,7 @@ func runServices(ctx context.Context, options Options, dataPlane *node.Node, rou
 	return group.Wait()
 }
 
-func newAgent(options Options, dataPlane *node.Node) *agent.Agent {
+func newAgent(options Options, dataPlane *historyRecorder) *agent.Agent {
 	urls := make([]string, len(options.Config.Managers))
 	for index, manager := range options.Config.Managers {
 		urls[index] = "https://" + manager.Address

@@ -18,7 +18,7 @@ import (
 
 // prepareGateway mounts the native protocol on routes, and returns the constructor
 // of a gateway with the standard drivers.
-func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options) func(*forwarding.Engine, *poller.Poller) node.Gateway {
+func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options, history *historyRecorder) func(*forwarding.Engine, *poller.Poller) node.Gateway {
 	allDrivers, nativeDriver := drivers.New(options.Credentials, options.Logger)
 	maps.Copy(allDrivers, options.Gateway.Drivers)
 	routes.Handle(native.Path, nativeDriver)
@@ -28,8 +28,9 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options)
 	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
 	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
 	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
-		gatewayOptions.Poller = events
-		return gateway.New(engine, gatewayOptions)
+		gatewayOptions.Poller, gatewayOptions.History = events, history.log
+		history.gateway = gateway.New(engine, gatewayOptions)
+		return history.gateway
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 type monitor struct {
 	node                 *node.Node
 	agent                *agent.Agent
+	history              *historyRecorder
 	getCertificateExpiry func() time.Time
 }
 

@@ -27,8 +27,7 @@ func (m *monitor) newMetricsRoutes() *http.ServeMux {
 // Describe implements prometheus.Collector. It describes nothing, because the links change.
 func (m *monitor) Describe(chan<- *prometheus.Desc) {}
 
-// Collect implements prometheus.Collector. Labels name neighbours and reasons,
-// never streams, so their cardinality is bounded by the topology.
+// Collect implements prometheus.Collector. The topology and maxMeasuredEndpointCount bound the number of series.
 func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	status, err := m.node.GetStatus(context.Background())
 	if err != nil {
@@ -46,6 +45,7 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	samples.writeCounter("node_overload_seconds_total", "Time in which the node lacked CPU time and served only guarantees.", status.Engine.OverloadTime.Seconds())
 	samples.writeGauge("node_loop_max_lateness_seconds", "Longest delay of a wake-up of the event loop.", status.Loop.MaxLateness.Seconds())
 	writeDropMetrics(metrics, status)
+	m.writeStreamMetrics(metrics)
 	for _, link := range status.Links {
 		writeLinkMetrics(metrics, link)
 	}

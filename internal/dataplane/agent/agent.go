@@ -26,9 +26,9 @@ import (
 const (
 	maxErrorBodySize = 512
 	handshakeTimeout = 5 * time.Second
-	// maxConnectionCount is one each for the watch, reports and registrations. Without this limit,
+	// maxConnectionCount is one each for the watch, reports, registrations and history. Without this limit,
 	// each retry starts another TLS handshake on a replica that is already overloaded.
-	maxConnectionCount = 3
+	maxConnectionCount = 4
 )
 
 // Node is the data plane that an Agent serves.

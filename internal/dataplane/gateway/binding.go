@@ -30,6 +30,10 @@ type binding[T interface{ Close() }] struct {
 	retryAt     monotime.Time
 	// dropCount counts the messages for an output that never reached its handle.
 	dropCount uint64
+	// sampledDropCount is the endpoint's count of drops at the history's latest sample. An output
+	// reports a send error only once, so unreportedError keeps that sample's for the next measurement.
+	sampledDropCount uint64
+	unreportedError  string
 	// backlog is set while an output waits for its peer.
 	backlog *outputBacklog
 	// isWaiting is set while an earlier booking needs the address.

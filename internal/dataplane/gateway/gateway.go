@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	// Checkpoint is what the previous process passed to SaveCheckpoint, which Close calls if it is set.
 	Checkpoint     Checkpoint
 	SaveCheckpoint func(Checkpoint)
+	// History gets the records of the streams. It may be nil.
+	History *recording.Log
 	// Logger is called from the event loop. Nil discards the log.
 	Logger *slog.Logger
 }
@@ -201,6 +204,9 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 
 // Close closes every input and output. The drivers stay open.
 func (g *Gateway) Close() {
+	for _, s := range g.streams {
+		s.stopRecorders(g.playedAt)
+	}
 	if save := g.options.SaveCheckpoint; save != nil {
 		save(g.takeCheckpoint())
 	}
@@ -231,6 +237,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 	if (entry.Input == nil) != (s.source == nil) {
 		s.remove(now)
 	} else if entry.Output == nil && s.receiver != nil {
+		s.receiver.recorder.Stop(now)
 		s.receiver.close()
 		s.receiver = nil
 	}
@@ -249,6 +256,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 		s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
 		s.receiver.configure(now, entry.Output, entry.Partner)
 	}
+	s.configureRecorders(now, entry)
 }
 
 func (s *stream) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
@@ -258,6 +266,7 @@ func (s *stream) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
 		}
 		s.backup.configure(now, entry.BackupInput)
 	} else if s.backup != nil {
+		s.backup.recorder.Stop(now)
 		s.backup.input.close()
 		s.backup = nil
 	}
@@ -276,6 +285,7 @@ func (s *stream) remove(now monotime.Time) {
 	if discardCount > 0 {
 		s.logger.Info("stream was removed with undelivered messages", "discard_count", discardCount)
 	}
+	s.stopRecorders(now)
 	s.close()
 }
 

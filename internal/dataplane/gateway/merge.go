@@ -70,7 +70,11 @@ func (m *mergePoint) WritePacket(arrival monotime.Time, packet []byte) {
 }
 
 // SkipPackets implements rtp.Sink.
-func (m *mergePoint) SkipPackets() { m.appendSignal(framing.SignalInputLoss) }
+func (m *mergePoint) SkipPackets() {
+	local := m.selector.local
+	local.recorder.RecordMergeLoss(local.now)
+	m.appendSignal(framing.SignalInputLoss)
+}
 
 func (m *mergePoint) appendSignal(signal framing.Signal) {
 	local := m.selector.local

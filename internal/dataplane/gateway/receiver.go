@@ -44,6 +44,7 @@ type receiver struct {
 	unpackErr error
 	delivered meter
 	drain     drainState
+	recorder  receiverRecorder
 
 	stream        *stream
 	directOutputs []*binding[Output]
@@ -202,6 +203,7 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	if r.hasPlayout() {
 		r.playoutDrops.record(!r.playout.Push(now, ingest, r.position, message))
 	}
+	r.recordMessage(now, ingest)
 	for _, output := range r.openOutputs {
 		output.Write(now, message)
 	}
@@ -234,7 +236,7 @@ func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
 
 func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	r.unpacker.Reset()
-	if event != EventEnd {
+	if r.recordEvent(now, event); event != EventEnd {
 		r.eventCount++
 	}
 	for _, output := range r.openOutputs {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
@@ -41,6 +42,7 @@ type source struct {
 	offered     meter
 	held        holdQueue[inputRecord]
 	delay       inputDelay
+	recorder    inputRecorder
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
 	clockOffset framing.Timestamp
 	// signal and the count of the messages that cannot be merged are for a stream with two inputs.
@@ -165,18 +167,20 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
+	s.recordMessage(arrival, message)
 	if s.stream.selector != nil {
 		s.signal.record(arrival)
 	}
 	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
-		s.ReportLoss()
+		s.recorder.RecordDrops(arrival, api.CauseOverRate, 1, "the sender exceeded rate_mbps or burst_ms")
+		s.signalLoss()
 		return false
 	}
 	if s.forwarder.IsShed() {
 		s.discardCount++
-		s.ReportLoss()
+		s.signalLoss()
 		return false
 	}
 	s.isTransmitting, s.isLossReported = true, false
@@ -195,6 +199,11 @@ func (s *source) ComputeAdmissionTime(size int) monotime.Time {
 
 // ReportLoss implements Ingress.
 func (s *source) ReportLoss() {
+	s.recorder.inspector.Restart()
+	s.signalLoss()
+}
+
+func (s *source) signalLoss() {
 	if !s.isLossReported {
 		s.isLossReported = true
 		s.acceptRecord(inputRecord{arrival: s.offered.lastMessageAt, signal: framing.SignalInputLoss}, nil)

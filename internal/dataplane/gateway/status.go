@@ -22,7 +22,7 @@ const (
 
 func (s *source) measure(now monotime.Time) api.InputStatus {
 	status := api.InputStatus{State: s.offered.getState(now), OfferedBps: s.offered.sampleRate(now), PolicerDropCount: s.dropCount, DiscardCount: s.discardCount}
-	status.MaxBurstMs = math.Ceil(s.policer.maxDepth.Seconds() * 1000)
+	status.MaxBurstMs, status.InputErrorCounts = math.Ceil(s.policer.maxDepth.Seconds()*1000), s.recorder.errors
 	if s.input.isOpen {
 		s.input.handle.FillStatus(&status)
 	} else if s.input.openErr != nil {
@@ -70,6 +70,7 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 	for _, output := range r.listOutputs() {
 		failure = cmp.Or(failure, output.openErr)
 		outputStatus := measureOutput(output)
+		outputStatus.Error, output.unreportedError = cmp.Or(outputStatus.Error, output.unreportedError), ""
 		outputDropCount += outputStatus.DropCount
 		outputStatus.IsStandby = r.site != nil && !r.site.isSending && slices.Contains(r.site.outputs, output)
 		if !slices.Contains(r.directOutputs, output) {

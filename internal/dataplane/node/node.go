@@ -57,6 +57,8 @@ type Options struct {
 	Listen udpbatch.ListenFunc
 	// OnEvent, if set, gets each event of the engine.
 	OnEvent func(forwarding.Event)
+	// OnStall, if set, gets each period of more than plan.MaxGap in which no iteration of the event loop started.
+	OnStall func(start, end monotime.Time)
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 }
@@ -95,6 +97,8 @@ type Node struct {
 	moderator   moderator
 	counters    LoopCounters
 	rates       rateMeter
+	// iteratedAt is the start of the latest iteration.
+	iteratedAt monotime.Time
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
 }
@@ -151,6 +155,9 @@ func New(options Options) (*Node, error) {
 
 // Address returns the address of the overlay socket.
 func (n *Node) Address() netip.AddrPort { return n.socket.LocalAddress() }
+
+// Stopped returns a channel that is closed when Run has closed the node.
+func (n *Node) Stopped() <-chan struct{} { return n.stopped }
 
 // Execute runs command on the event loop and waits for it. command must not block.
 // It does not run if Execute returns an error.

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // LoopCounters describes the event loop since the node started.
@@ -21,6 +22,10 @@ type LoopCounters struct {
 }
 
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
+	if startedAt.Sub(n.iteratedAt) > plan.MaxGap && n.iteratedAt != 0 && n.options.OnStall != nil {
+		n.options.OnStall(n.iteratedAt, startedAt)
+	}
+	n.iteratedAt = startedAt
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
 	n.moderator.recordIteration(startedAt, duration)
@@ -54,6 +59,9 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 
 // FindLinkKey is Engine.FindLinkKey. Only the event loop may call it, for example in the Read of its socket.
 func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey(datagram) }
+
+// ListLinks is Engine.ListLinks. Only the event loop may call it.
+func (n *Node) ListLinks() []forwarding.LinkStatus { return n.engine.ListLinks() }
 
 // Changes returns a channel that gets a value after a field of the report, other
 // than its measurements, may have changed without an Apply. It serves one receiver.

@@ -78,3 +78,6 @@ func (c *managerClock) fillStatus(now monotime.Time, sent *status) {
 		sent.UnixNano, sent.TimeAge = current.UnixNano(), now.Sub(c.synchronizedAt)
 	}
 }
+
+// GetManagerTime returns the managers' time, or the zero Time while the node does not know it.
+func (r *Replica) GetManagerTime(now monotime.Time) time.Time { return r.clock.getTime(now) }

@@ -7,6 +7,9 @@
 //	header: version (8 bits), base timestamp in microseconds (32)
 //	record: kind (3 bits), size (13), microseconds after the base (16), size bytes
 //
+// The first record is always at the base time. Its time field instead holds the number of messages that
+// earlier packets have completed, modulo 65,536, from which a receiver counts the messages that it has lost.
+//
 // The widths are fixed so that equal messages make equal packets, which the
 // kernel can send as one GSO batch.
 package framing

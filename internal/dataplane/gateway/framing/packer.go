@@ -38,6 +38,7 @@ type Packer struct {
 	// packet is the open packet, or empty. Its capacity is the largest payload.
 	packet        []byte
 	base          Timestamp
+	messageCount  uint16
 	openedAt      monotime.Time
 	overheadSize  int
 	overheadLimit scheduler.Bucket
@@ -70,6 +71,7 @@ func (p *Packer) Append(now monotime.Time, ingest Timestamp, message []byte) {
 		freeSize := p.getFreeSize()
 		if len(message) <= freeSize {
 			p.appendRecord(finalKind, ingest, message)
+			p.messageCount++
 			return
 		}
 		p.appendRecord(partialKind, ingest, message[:freeSize])
@@ -124,8 +126,12 @@ func (p *Packer) openPacket(now monotime.Time, ingest Timestamp) {
 }
 
 func (p *Packer) appendRecord(kind recordKind, ingest Timestamp, data []byte) {
+	timeField := uint16(ingest - p.base)
+	if len(p.packet) == packetHeaderSize {
+		timeField = p.messageCount
+	}
 	p.packet = binary.BigEndian.AppendUint16(p.packet, uint16(kind)<<sizeBitCount|uint16(len(data)))
-	p.packet = binary.BigEndian.AppendUint16(p.packet, uint16(ingest-p.base))
+	p.packet = binary.BigEndian.AppendUint16(p.packet, timeField)
 	p.packet = append(p.packet, data...)
 	p.overheadSize += recordHeaderSize
 }

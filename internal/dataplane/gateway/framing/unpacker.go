@@ -22,9 +22,13 @@ type Handler interface {
 // Unpacker turns consecutive packets back into messages. The zero value is ready to use.
 type Unpacker struct {
 	// fragments holds the start of a split message, and is empty between messages.
-	fragments    []byte
-	recordNumber int
+	fragments     []byte
+	recordNumber  int
+	messageNumber uint16
 }
+
+// GetMessageNumber tells a Handler how many messages precede the one that it has, modulo 65,536.
+func (u *Unpacker) GetMessageNumber() uint16 { return u.messageNumber }
 
 // GetRecordNumber tells a Handler which record of the packet it has, counted from 1.
 func (u *Unpacker) GetRecordNumber() int { return u.recordNumber }
@@ -61,9 +65,15 @@ func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) err
 		if end > len(rest) {
 			return errTruncated
 		}
-		ingest := base + Timestamp(binary.BigEndian.Uint16(rest[2:]))
-		if err := u.handleRecord(now, recordKind(kindAndSize>>sizeBitCount), ingest, rest[recordHeaderSize:end], handler); err != nil {
+		kind, timeField := recordKind(kindAndSize>>sizeBitCount), binary.BigEndian.Uint16(rest[2:])
+		if u.recordNumber == 1 {
+			u.messageNumber, timeField = timeField, 0
+		}
+		if err := u.handleRecord(now, kind, base+Timestamp(timeField), rest[recordHeaderSize:end], handler); err != nil {
 			return err
+		}
+		if kind == kindWhole || kind == kindLastFragment {
+			u.messageNumber++
 		}
 		rest = rest[end:]
 	}

@@ -61,13 +61,15 @@ type timing struct {
 type Buffer struct {
 	config Config
 	// latency follows config.Latency gradually, so that a change neither stalls nor floods the decoder.
-	latency      time.Duration
-	pushedAt     monotime.Time
-	capacity     int
-	maxBatchSize int
-	queue        messagequeue.Queue[timing]
-	clock        *sourceClock
-	pacer        pacer
+	latency  time.Duration
+	pushedAt monotime.Time
+	// latestPlayoutAt is the playout time of the latest pushed message.
+	latestPlayoutAt monotime.Time
+	capacity        int
+	maxBatchSize    int
+	queue           messagequeue.Queue[timing]
+	clock           *sourceClock
+	pacer           pacer
 	// released is the timing of the latest message that left the buffer.
 	released          timing
 	counters          Counters
@@ -93,6 +95,14 @@ func (b *Buffer) ResetClock() { b.clock = nil }
 // Counters returns the buffer's counters.
 func (b *Buffer) Counters() Counters { return b.counters }
 
+// GetLatestPlayoutTime returns when the latest pushed message is due. It is zero for a buffer without latency.
+func (b *Buffer) GetLatestPlayoutTime() monotime.Time {
+	if b.config.Latency == 0 {
+		return 0
+	}
+	return b.latestPlayoutAt
+}
+
 // Len returns the number of stored messages.
 func (b *Buffer) Len() int { return b.queue.Len() }
 
@@ -111,7 +121,7 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, position stre
 		ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message)),
 	}
 	b.counters.MaxTransitTime = max(b.counters.MaxTransitTime, now.Sub(entry.ingestedAt)-b.clock.offset)
-	if b.config.Latency > 0 && b.computePlayoutTime(entry) < now {
+	if b.latestPlayoutAt = b.computePlayoutTime(entry); b.config.Latency > 0 && b.latestPlayoutAt < now {
 		b.counters.LateCount++
 	}
 	b.queue.Push(entry, message)

@@ -99,7 +99,7 @@ func TestOutputSpacingMatchesInputSpacing(t *testing.T) {
 		if lowest, highest := slices.Min(latencies), slices.Max(latencies); lowest < latency-tolerance || highest > latency+tolerance {
 			t.Errorf("%s: latency is %v to %v, expected %v within %v", name, lowest, highest, latency, tolerance)
 		}
-		if spacingError := computeMaxSpacingError(latencies); spacingError > 50*time.Microsecond || buffer.Counters() != (Counters{}) {
+		if spacingError := computeMaxSpacingError(latencies); spacingError > 50*time.Microsecond || buffer.Counters().LateCount+buffer.Counters().DropCount > 0 {
 			t.Errorf("%s: spacing error is %v, counters are %+v", name, spacingError, buffer.Counters())
 		}
 	}

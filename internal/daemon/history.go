@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/spool"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	spoolFileName = "history.cbor"
+	// A gateway's sample interval is the resolution of an output's failure and of the gateway's death.
+	gatewaySampleInterval = 100 * time.Millisecond
+	relaySampleInterval   = 200 * time.Millisecond
+	// A node uploads its run in each busyUploadInterval while it has open records, and otherwise in each idleUploadInterval.
+	busyUploadInterval = time.Second
+	idleUploadInterval = 5 * time.Second
+	// A link that is down at two polls in a row has a record, even if it has never been up.
+	linkPollInterval = 3 * time.Second
+	// A wall clock within clockTolerance of the managers' time is probably synchronized, and then more exact than the node's estimate of that time.
+	clockTolerance = 500 * time.Millisecond
+)
+
+// historyRecorder connects a node's event loop to its spool. It is also the agent.Node that adds the input faults to each report.
+type historyRecorder struct {
+	*node.Node
+	agent *agent.Agent
+	spool *spool.Spool
+	// inputFaults is from the latest sample.
+	inputFaults atomic.Pointer[[]nodeapi.InputFault]
+
+	// Only the event loop uses the remaining fields. gateway is nil for a relay.
+	log           *recording.Log
+	gateway       *gateway.Gateway
+	downLinkKeys  []string
+	linksPolledAt monotime.Time
+}
+
+func newHistoryRecorder() *historyRecorder {
+	return &historyRecorder{log: recording.NewLog(monotime.Now(), rand.Uint64())}
+}
+
+// observeNode makes the node that options describes report its stalls and its links' faults.
+func (h *historyRecorder) observeNode(options *node.Options) {
+	next := options.OnEvent
+	options.OnStall, options.OnEvent = h.log.RecordStall, func(event forwarding.Event) {
+		if h.recordLinkEvent(event); next != nil {
+			next(event)
+		}
+	}
+}
+
+func (h *historyRecorder) recordLinkEvent(event forwarding.Event) {
+	setFault := func(kind nodeapi.RecordKind, reason string) {
+		h.log.SetLinkFault(event.Time, kind, nodeapi.FormatLinkKey(event.Peer, event.LinkID), reason)
+	}
+	switch event.Kind {
+	case forwarding.LinkDown:
+		if setFault(nodeapi.RecordLinkDegraded, ""); event.Reason == string(link.ReasonTimeout) {
+			event.Time = event.Time.Add(-plan.DetectionTime)
+		}
+		setFault(nodeapi.RecordLinkDown, event.Reason)
+	case forwarding.LinkUp:
+		setFault(nodeapi.RecordLinkDown, "")
+	case forwarding.LinkDegraded:
+		setFault(nodeapi.RecordLinkDegraded, event.Reason)
+	case forwarding.LinkRestored:
+		setFault(nodeapi.RecordLinkDegraded, "")
+	}
+}
+
+// pollLinks finds the changes that have no event: a link that never comes up, and one that leaves the table.
+func (h *historyRecorder) pollLinks(now monotime.Time) {
+	var keys, downKeys []string
+	for _, status := range h.ListLinks() {
+		key := nodeapi.FormatLinkKey(status.Peer, status.LinkID)
+		if keys = append(keys, key); status.Up {
+			continue
+		}
+		if downKeys = append(downKeys, key); slices.Contains(h.downLinkKeys, key) {
+			h.log.SetLinkFault(h.linksPolledAt, nodeapi.RecordLinkDown, key, status.DownReason)
+		}
+	}
+	h.log.RetainLinks(now, keys)
+	h.downLinkKeys, h.linksPolledAt = downKeys, now
+}
+
+// run moves records from the event loop to the spool, until the loop has ended and its last records are saved.
+func (h *historyRecorder) run(ctx context.Context) {
+	spoolContext, stopSpool := context.WithCancel(context.WithoutCancel(ctx))
+	var spooling sync.WaitGroup
+	spooling.Go(func() { h.spool.Run(spoolContext) })
+	h.sampleUntilStopped(ctx)
+	<-h.Stopped()
+	h.spool.Add(h.log.TakeRecords(monotime.Now(), time.Now()))
+	stopSpool()
+	spooling.Wait()
+}
+
+func (h *historyRecorder) sampleUntilStopped(ctx context.Context) {
+	sampleInterval := relaySampleInterval
+	if h.gateway != nil {
+		sampleInterval = gatewaySampleInterval
+	}
+	for uploadedAt := time.Now(); ctxtime.Sleep(ctx, sampleInterval) == nil; {
+		var records []nodeapi.HistoryRecord
+		uploadInterval, clockError := idleUploadInterval, h.agent.MeasureClockError()
+		if clockError.Abs() <= clockTolerance {
+			clockError = 0
+		}
+		err := h.Execute(ctx, func(now monotime.Time) {
+			if records = h.takeSample(now, clockError); h.log.HasOpenRecords() {
+				uploadInterval = busyUploadInterval
+			}
+		})
+		if err != nil {
+			return
+		}
+		if h.spool.Add(records); len(records) > 1 || time.Since(uploadedAt) >= uploadInterval {
+			uploadedAt = time.Now()
+			h.spool.RequestUpload()
+		}
+	}
+}
+
+func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration) []nodeapi.HistoryRecord {
+	if h.gateway != nil {
+		h.gateway.SampleStreams(now)
+		h.inputFaults.Store(new(h.gateway.ListInputFaults(now)))
+	}
+	if now.Sub(h.linksPolledAt) >= linkPollInterval {
+		h.pollLinks(now)
+	}
+	return h.log.TakeRecords(now, time.Now().Add(clockError+now.Sub(monotime.Now())))
+}
+
+// BuildReport implements agent.Node.
+func (h *historyRecorder) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
+	report, err := h.Node.BuildReport(ctx, hasMeasurements)
+	if faults := h.inputFaults.Load(); faults != nil {
+		report.InputFaults = *faults
+	}
+	return report, err
+}

@@ -1,0 +1,108 @@
+package recording
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// minFaultTime lets the leader see even the shortest fault in the node's reports.
+const minFaultTime = 3 * time.Second
+
+// faultHoldTimes tells how long after its end an incident remains a nodeapi.InputFault.
+var faultHoldTimes = []struct {
+	cause    api.Cause
+	holdTime time.Duration
+}{{api.CauseInputLost, 0}, {api.CauseOverRate, 5 * time.Second}, {api.CauseInputErrors, 5 * time.Second}, {api.CauseInputReplaced, 10 * time.Second}}
+
+const silenceDetail = "the encoder sent nothing"
+
+// Input records what happens at one input of a source gateway. Call Configure before any other method.
+type Input struct {
+	span
+	// IsRedundant is set while the receivers do not depend on this input.
+	IsRedundant bool
+	sender      string
+	sampledAt   monotime.Time
+}
+
+// Configure starts or stops the monitoring, as stream requires.
+func (i *Input) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream) {
+	i.incidentKind = nodeapi.RecordInputIncident
+	i.configure(now, log, nodeapi.RecordInputSpan, stream, !stream.IsScheduled && !stream.IsDeleted)
+}
+
+// RecordMessage notes a message of the sender, ahead of the policer.
+func (i *Input) RecordMessage(arrival monotime.Time) {
+	if pause := arrival.Sub(i.lastArrival); !i.isOnAir {
+		i.sender = ""
+		i.recordFirstMessage(arrival, arrival)
+	} else if pause >= negligiblePause {
+		if i.assessPause(pause) {
+			i.addFault(occurrence{cause: api.CauseInputLost, start: i.lastArrival, end: arrival, detail: silenceDetail})
+		}
+		i.setSilentSince(0)
+	}
+	i.lastArrival, i.lastDeparture = arrival, arrival
+	i.totals.MessageCount++
+}
+
+// Sample records a silence that has not ended yet, and a change of the sender's address, which may be empty.
+func (i *Input) Sample(now monotime.Time, sender string) {
+	previous := i.sampledAt
+	if i.sampledAt = now; !i.isOnAir {
+		return
+	}
+	// A gateway that was paused has not read its input yet, so only the silence until the previous sample is certain.
+	if i.span.Sample(previous); now.Sub(i.lastArrival) < maxPauseLimit {
+		i.setSilentSince(0)
+	}
+	if sender != "" && i.sender != "" && sender != i.sender {
+		i.addFault(occurrence{cause: api.CauseInputReplaced, start: now, end: now, detail: "sender " + sender + " replaced " + i.sender})
+	}
+	i.sender = cmp.Or(sender, i.sender)
+}
+
+// RecordErrors notes errors in the latest message.
+func (i *Input) RecordErrors(errors api.InputErrorCounts) {
+	i.addFault(occurrence{cause: api.CauseInputErrors, start: i.lastArrival, end: i.lastArrival, errors: errors, detail: "the input arrived with MPEG-TS or RTP errors"})
+}
+
+// RecordDrops notes messages that reached the gateway but not the stream.
+func (i *Input) RecordDrops(at monotime.Time, cause api.Cause, lostCount uint64, detail string) {
+	i.addFault(occurrence{cause: cause, start: at, end: at, lostCount: lostCount, detail: detail})
+}
+
+// RecordMergeLoss notes that both inputs of a merged stream lack the same packets.
+func (i *Input) RecordMergeLoss(now monotime.Time) {
+	i.addOccurrence(occurrence{
+		cause: api.CauseInputErrors, start: now, end: now, errors: api.InputErrorCounts{SequenceErrorCount: 1}, detail: "both inputs lack the same RTP packets",
+	})
+}
+
+func (i *Input) addFault(fault occurrence) {
+	fault.isRedundant = i.IsRedundant
+	i.addOccurrence(fault)
+}
+
+// AppendFaults appends the input's current faults. name starts the detail of each.
+func (i *Input) AppendFaults(faults []nodeapi.InputFault, now monotime.Time, name string) []nodeapi.InputFault {
+	if i.current == nil {
+		return faults
+	}
+	for _, kind := range faultHoldTimes {
+		detail := ""
+		if series := i.incidents[kind.cause]; kind.cause == api.CauseInputLost && i.current.SilentSince != 0 {
+			detail = silenceDetail
+		} else if series != nil && int64(now) < max(series.latest.StartAt+int64(minFaultTime), series.latest.EndAt+int64(kind.holdTime)) {
+			detail = series.latest.Detail
+		}
+		if detail != "" {
+			faults = append(faults, nodeapi.InputFault{Stream: i.template.StreamNumber, Cause: kind.cause, Detail: name + ": " + detail})
+		}
+	}
+	return faults
+}

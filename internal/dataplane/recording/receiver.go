@@ -1,0 +1,147 @@
+package recording
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+const (
+	// latenessTolerance is the stall that any decoder's input buffer absorbs.
+	latenessTolerance = 20 * time.Millisecond
+	// maxPacketDistance exceeds the number of packets that the largest message needs.
+	maxPacketDistance = 256
+)
+
+// Message describes a message that arrives at a receiving gateway.
+type Message struct {
+	Position streampos.Position
+	// PlayoutAt is zero without a playout buffer.
+	PlayoutAt monotime.Time
+	// Ingest is the source gateway's clock in microseconds, and Number its count of messages. Both wrap.
+	Ingest uint32
+	Number uint16
+}
+
+// Receiver records one stream as the outputs of a gateway get it. Call Configure before any other method.
+type Receiver struct {
+	latest Message
+	// pendingCause is the cause of a discontinuity that follows latest.
+	pendingCause api.Cause
+	// lateness is the part of the current delay behind the playout time that incidents have covered.
+	lateness time.Duration
+	span
+
+	// baseline is the first message since the latest loss, which was number baselineCount.
+	baseline          streampos.Position
+	baselineCount     uint64
+	messagesPerPacket float64
+}
+
+// Configure starts or stops the monitoring, as stream requires.
+// hasCheckpoint tells that the playout buffer continues that of the previous process.
+func (r *Receiver) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream, hasCheckpoint bool) {
+	isFirst := r.incidentKind == 0
+	r.incidentKind = nodeapi.RecordReceiverIncident
+	if r.configure(now, log, nodeapi.RecordReceiverSpan, stream, !stream.Output.IsSuspended); isFirst && hasCheckpoint && r.current != nil {
+		r.current.IsResumed = true
+	}
+}
+
+// RecordDiscontinuity notes that the next message does not follow the latest one.
+func (r *Receiver) RecordDiscontinuity(cause api.Cause) {
+	if r.pendingCause == "" || r.pendingCause == api.CauseNetworkLoss {
+		r.pendingCause = cause
+	}
+}
+
+// RecordMessage notes a message that arrives now.
+func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
+	departure := max(now, message.PlayoutAt)
+	switch {
+	case !r.isOnAir:
+		if r.current != nil && r.current.IsResumed && departure > now {
+			r.current.OnAirAt = r.current.StartAt
+		}
+		r.recordFirstMessage(now, departure)
+		r.pendingCause, r.lateness, r.baseline, r.baselineCount = "", 0, message.Position, r.totals.MessageCount
+	case r.pendingCause != "" || message.Number != r.latest.Number+1 || message.Position.Epoch != r.latest.Position.Epoch:
+		r.recordInterruption(now, departure, message)
+	case now.Sub(r.lastArrival) >= negligiblePause || message.Ingest-r.latest.Ingest >= uint32(negligiblePause/time.Microsecond):
+		r.recordPause(now, message)
+	}
+	if message.PlayoutAt >= now {
+		r.lateness = 0
+	} else if lateness := now.Sub(message.PlayoutAt); message.PlayoutAt != 0 && lateness > r.lateness+latenessTolerance {
+		r.addOccurrence(occurrence{cause: api.CauseLate, start: now.Add(r.lateness - lateness), end: now})
+		r.lateness = lateness
+	}
+	r.latest, r.lastArrival, r.lastDeparture = message, now, departure
+	r.totals.MessageCount++
+}
+
+// recordPause handles a message that follows the latest one, but not soon. Their timestamps tell whether the encoder or the network paused.
+func (r *Receiver) recordPause(now monotime.Time, message Message) {
+	r.setSilentSince(0)
+	// The change of the transit time is small, so this also works for a pause in which the timestamps wrap.
+	elapsed := now.Sub(r.lastArrival)
+	addedDelay := time.Duration(int32(uint32(elapsed.Microseconds())-(message.Ingest-r.latest.Ingest))) * time.Microsecond
+	if pause := elapsed - addedDelay; pause >= negligiblePause && r.assessPause(pause) {
+		r.addOccurrence(occurrence{cause: api.CauseInputLost, start: r.lastDeparture, end: r.lastDeparture.Add(pause)})
+	}
+	if message.PlayoutAt == 0 && addedDelay > plan.MaxGap {
+		r.addOccurrence(occurrence{cause: api.CauseLate, start: now.Add(-addedDelay), end: now})
+	}
+}
+
+// recordInterruption handles a message that may not follow the latest one.
+func (r *Receiver) recordInterruption(now, departure monotime.Time, message Message) {
+	r.setSilentSince(0)
+	fault := occurrence{cause: r.pendingCause, start: r.lastDeparture, end: max(departure, r.lastDeparture)}
+	duration := fault.end.Sub(fault.start)
+	switch {
+	case message.Position.Epoch == r.latest.Position.Epoch:
+		if fault.lostCount = r.countLostMessages(message); fault.lostCount > 0 {
+			fault.cause = cmp.Or(fault.cause, api.CauseNetworkLoss)
+		}
+	case fault.cause == api.CauseGatewayDown:
+		fault.lostCount = uint64(float64(r.computeMessageRate()) * duration.Seconds())
+	case duration > plan.MaxGap: // A merged stream normally changes its source gateway without a gap.
+		fault.cause = cmp.Or(fault.cause, api.CauseSourceSwitch)
+	}
+	if fault.cause != "" {
+		r.outageTime += duration
+		if r.addOccurrence(fault); message.PlayoutAt != 0 {
+			r.lateness = departure.Sub(message.PlayoutAt)
+		}
+	}
+	r.pendingCause, r.baseline, r.baselineCount = "", message.Position, r.totals.MessageCount
+}
+
+// countLostMessages returns the number of messages between the latest one and message. The
+// numbers give that modulo 65,536, and the count of the lost packets selects the multiple.
+func (r *Receiver) countLostMessages(message Message) uint64 {
+	if packetCount := r.latest.Position.GetSequence() - r.baseline.GetSequence(); packetCount > maxPacketDistance {
+		r.messagesPerPacket = float64(r.totals.MessageCount-1-r.baselineCount) / float64(packetCount)
+	}
+	const modulus = math.MaxUint16 + 1
+	remainder := float64(message.Number - r.latest.Number - 1)
+	estimate := r.messagesPerPacket * float64(message.Position.GetSequence()-r.latest.Position.GetSequence())
+	return uint64(remainder + modulus*max(0, math.Round((estimate-remainder)/modulus)))
+}
+
+// RecordOutputFailure notes that an output did not deliver lostCount messages between start and end.
+func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint64, detail string) {
+	r.addOccurrence(occurrence{cause: api.CauseOutputFailed, start: start, end: end, lostCount: lostCount, detail: detail})
+}
+
+// IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
+func (r *Receiver) IsPlaying(now monotime.Time) bool {
+	return r.IsOnAir() && int64(now) > r.current.OnAirAt
+}
