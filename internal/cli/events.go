@@ -16,6 +16,7 @@ import (
 
 const (
 	eventPollDuration = 25 * time.Second
+	eventPageSize     = 5000
 	eventTimeLayout   = "2006-01-02T15:04:05.000Z"
 )
 
@@ -23,14 +24,18 @@ func newEventsCommand() *cobra.Command {
 	var flags apiFlags
 	var limit int
 	var shouldFollow bool
+	var filter api.EventFilter
 	cmd := &cobra.Command{
 		Use:   "events",
 		Short: "Print the log of changes, refusals, failures and failovers",
 		Long: `Print the log of changes, refusals, failures and failovers, oldest first.
 
 Each line has the time, the kind, the subject, the token that made the request and a
-message. With --json each line is one JSON object.`,
-		Example: "  treecast events --limit 20 --follow",
+message. With --json each line is one JSON object.
+
+The filters search the last 90 days. With --since or --until, and without --limit,
+every event that matches is printed.`,
+		Example: "  treecast events --limit 20 --follow\n  treecast events --stream match-1 --since 2h",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			apiClient, err := flags.newClient(cmd)
@@ -40,12 +45,8 @@ message. With --json each line is one JSON object.`,
 			defer apiClient.Close()
 			ctx, cancel := context.WithTimeout(cmd.Context(), flags.timeout)
 			defer cancel()
-			events, err := apiClient.ListEvents(ctx, limit)
-			if err != nil {
-				return err
-			}
-			writer := eventWriter{cmd: cmd, isJSON: flags.isJSON}
-			if err := writer.writeEvents(events); err != nil || !shouldFollow {
+			writer := eventWriter{cmd: cmd, isJSON: flags.isJSON, filter: filter}
+			if err := writer.writePastEvents(ctx, apiClient, limit); err != nil || !shouldFollow {
 				return err
 			}
 			return writer.followEvents(apiClient.WithRetryTimeout(flags.timeout))
@@ -53,6 +54,11 @@ message. With --json each line is one JSON object.`,
 	}
 	flags.addReadFlags(cmd)
 	cmd.Flags().IntVar(&limit, "limit", 100, "number of past events to print")
+	cmd.Flags().StringVar(&filter.Stream, "stream", "", "print only the events of the stream with this `id`")
+	cmd.Flags().StringVar(&filter.Target, "target", "", "print only the events of the node, link, manager or token with this `id`")
+	cmd.MarkFlagsMutuallyExclusive("stream", "target")
+	addPastTimeFlag(cmd, &filter.Since, "since", "print the events from this `time` on: "+pastTimeSyntax)
+	addPastTimeFlag(cmd, &filter.Until, "until", "print the events before this `time`")
 	cmd.Flags().BoolVarP(&shouldFollow, "follow", "f", false, "print new events until interrupted, or until no manager responds for --timeout")
 	return cmd
 }
@@ -61,7 +67,34 @@ message. With --json each line is one JSON object.`,
 type eventWriter struct {
 	cmd          *cobra.Command
 	isJSON       bool
+	filter       api.EventFilter
 	lastSequence uint64
+}
+
+func (w *eventWriter) writePastEvents(ctx context.Context, apiClient *client.Client, limit int) error {
+	if w.filter == (api.EventFilter{}) {
+		events, err := apiClient.ListEvents(ctx, limit)
+		return cmp.Or(err, w.writeEvents(events))
+	}
+	// followEvents continues from the newest event, whether or not that matches.
+	newest, err := apiClient.ListEvents(ctx, 1)
+	if len(newest) > 0 {
+		w.lastSequence = newest[0].Sequence
+	}
+	hasPages := !w.cmd.Flags().Changed("limit") && (!w.filter.Since.IsZero() || !w.filter.Until.IsZero())
+	if hasPages {
+		limit = eventPageSize
+	}
+	for filter, after, hasMore := w.filter, uint64(0), true; hasMore && err == nil; {
+		var events []api.Event
+		events, err = apiClient.SearchEvents(ctx, filter, after, limit)
+		for _, event := range events {
+			filter.Since, after, w.lastSequence = event.Time, event.Sequence, max(w.lastSequence, event.Sequence)
+			err = cmp.Or(err, w.writeEvent(event))
+		}
+		hasMore = hasPages && len(events) == limit
+	}
+	return err
 }
 
 func (w *eventWriter) followEvents(apiClient *client.Client) error {
@@ -90,6 +123,9 @@ func (w *eventWriter) writeEvents(events []api.Event) error {
 }
 
 func (w *eventWriter) writeEvent(event api.Event) error {
+	if !w.filter.Matches(event) {
+		return nil
+	}
 	if w.isJSON {
 		return json.NewEncoder(w.cmd.OutOrStdout()).Encode(event)
 	}

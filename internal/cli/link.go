@@ -16,7 +16,7 @@ import (
 func newLinkCommand() *cobra.Command {
 	kind := drainTargetKind{parentCommand: "link", noun: "link or risk group", placeholder: "LINK", exampleID: "nyc:chi", listIDs: listLinkIDs}
 	return newParentCommand("link", "List, test, derate and drain links",
-		newLinkListCommand(), newLinkTestCommand(), newLinkDerateCommand(), newDrainCommand(kind), newUndrainCommand(kind))
+		newLinkListCommand(), newLinkReportCommand(), newLinkTestCommand(), newLinkDerateCommand(), newDrainCommand(kind), newUndrainCommand(kind))
 }
 
 func newLinkListCommand() *cobra.Command {

@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newTopologyCommand(),
 		newTokenCommand(),
 		newEventsCommand(),
+		newAlarmsCommand(),
 		newStatusCommand(),
 	})
 	addHelpSection(root, "Send and receive:", []*cobra.Command{

@@ -14,7 +14,7 @@ import (
 
 func newStreamCommand() *cobra.Command {
 	return newParentCommand("stream", "Create, inspect, change and delete streams",
-		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(),
+		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamReportCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(),
 		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamDeleteCommand())
 }
 

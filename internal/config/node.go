@@ -21,6 +21,8 @@ type Node struct {
 	// MetricsAddress, if set, is a host:port on which a relay or a gateway serves metrics and
 	// health over plain HTTP, without authentication.
 	MetricsAddress string `json:"metrics_address,omitempty"`
+	// HistoryMaxMB, if set, replaces the limit on the size of a manager's history database.
+	HistoryMaxMB uint32 `json:"history_max_mb,omitempty"`
 	// Managers lists every replica. LoadNode fills in each RaftAddress.
 	Managers []api.TopologyManager `json:"managers"`
 

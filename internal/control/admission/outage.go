@@ -25,17 +25,28 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 	}) {
 		return Decision{}, nil
 	}
-	command := &state.Command{Outage: change}
-	for _, id := range subtractIDs(change.Down, committed) {
-		command.Events = append(command.Events, r.describeFailure(in, id)...)
-	}
-	for _, id := range subtractIDs(committed, change.Down) {
-		// A link also leaves the list when the node at its end joins it.
-		if link, isLink := in.State.Graph().FindLink(id); !isLink || !outage.BlocksArc(link.Arcs()[0]) {
-			command.Events = append(command.Events, describeRecovery(in, id)...)
+	return Decision{Command: &state.Command{Outage: change, Events: r.describeChanges(in, outage)}}, nil
+}
+
+// describeChanges returns the events of a new outage. A link that is down leaves the outage's list while the
+// node at its end is in it, so the event log tells which links still need the end of their pair of events.
+func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events []api.Event) {
+	graph, announced := in.State.Graph(), slices.Clone(in.State.Outage().IDs())
+	for key := range ListOpenAlarms(in.State) {
+		if _, isLink := graph.FindLink(key.Subject); isLink && key.Kind == api.AlarmLinkDown && !slices.Contains(announced, key.Subject) {
+			announced = append(announced, key.Subject)
 		}
 	}
-	return Decision{Command: command}, nil
+	slices.Sort(announced[len(in.State.Outage().IDs()):])
+	for _, id := range subtractIDs(outage.IDs(), announced) {
+		events = append(events, r.describeFailure(in, id)...)
+	}
+	for _, id := range subtractIDs(announced, outage.IDs()) {
+		if link, isLink := graph.FindLink(id); !isLink || !outage.BlocksArc(link.Arcs()[0]) {
+			events = append(events, describeRecovery(in, id)...)
+		}
+	}
+	return events
 }
 
 // assignUncoveredArcs favours the streams with the highest priority, and then those that were admitted first.
@@ -60,8 +71,8 @@ func (r recordOutage) describeFailure(in Input, id string) []api.Event {
 		_, reason := r.health.GetLinkHealth(link)
 		events[0] = in.newEvent(api.EventLinkDown, id, "reason %.40q", reason)
 	}
-	if count := countDetouredStreams(in.State, id); count > 0 {
-		events = append(events, in.newEvent(api.EventFailover, id, "streams whose primary tree crosses it: %d", count))
+	if ids := listDetouredStreams(in.State, id); len(ids) > 0 {
+		events = append(events, in.newEvent(api.EventFailover, id, "streams whose primary tree crosses it: %d (%s)", len(ids), formatIDs(ids)))
 	}
 	return events
 }
@@ -71,19 +82,18 @@ func describeRecovery(in Input, id string) []api.Event {
 	if _, isLink := in.State.Graph().FindLink(id); isLink {
 		events[0] = in.newEvent(api.EventLinkUp, id, "up again")
 	}
-	if count := countDetouredStreams(in.State, id); count > 0 {
+	if count := len(listDetouredStreams(in.State, id)); count > 0 {
 		events = append(events, in.newEvent(api.EventReversion, id, "streams that return to their primary tree: %d", count))
 	}
 	return events
 }
 
-func countDetouredStreams(current *state.State, id string) int {
+func listDetouredStreams(current *state.State, id string) (streamIDs []string) {
 	failure, found := current.Graph().FindFailure(id)
-	count := 0
 	for _, stream := range current.ListStreams() {
 		if found && stream.Phase == state.PhaseStarted && isOnPrimaryTree(current.Graph(), stream, failure) {
-			count++
+			streamIDs = append(streamIDs, stream.ID)
 		}
 	}
-	return count
+	return streamIDs
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
@@ -51,6 +52,9 @@ type manager struct {
 	replica     *replica.Replica
 	watches     *watch.Hub
 	consistency *consistency.Checker
+	// database is this replica's part of archive, which holds the history.
+	database *archive.Database
+	archive  *archive.Archive
 	// session is nil unless this replica is the leader.
 	session atomic.Pointer[leader.Session]
 }
@@ -65,6 +69,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.replica.Close()) }()
+	if err := m.openArchive(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.database.Close()) }()
 	m.watches = watch.NewHub(m.store, m.Credentials, m.replica.IsCurrent)
 	m.consistency = consistency.NewChecker(m.Node.ID, m.store.Load)
 
@@ -73,6 +81,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.watches.Run(lifetime) })
 	tasks.Go(func() { m.logEvents(lifetime) })
+	tasks.Go(func() { m.archive.Run(lifetime) })
+	tasks.Go(func() { m.archiveEvents(lifetime) })
 	tasks.Go(func() { m.followRevocations(lifetime) })
 	tasks.Go(func() { m.fetchPeerRevocations(lifetime) })
 	tasks.Go(func() { stop(m.compareReplicas(lifetime)) })
@@ -125,6 +135,8 @@ func (m *manager) runSession(ctx, leadership context.Context) {
 	context.AfterFunc(ctx, func() { m.session.CompareAndSwap(session, nil) })
 	var review sync.WaitGroup
 	review.Go(func() { m.reviewCredentials(ctx, session) })
+	review.Go(func() { m.reviewAlarms(ctx, session) })
+	review.Go(func() { m.archiveStreams(ctx) })
 	m.Logger.Info("admission stopped", "cause", session.Run(ctx))
 	cancel(nil)
 	review.Wait()
@@ -146,7 +158,7 @@ func (m *manager) logEvents(ctx context.Context) {
 func (m *manager) serveAPI(ctx context.Context) error {
 	handler := httpapi.NewServer(httpapi.Config{
 		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches, Consistency: m.consistency,
-		Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
+		Archive: m.archive, Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
 	})
 	defer handler.Close()
 	server := httpserver.New(handler, m.Logger)

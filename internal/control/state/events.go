@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -34,6 +35,19 @@ func (l *eventLog) appendEvent(event api.Event) {
 
 // LastEventSequence returns the sequence number of the newest event, or zero.
 func (s *State) LastEventSequence() uint64 { return s.events.lastSequence }
+
+// IterateEvents yields the retained events, oldest first, without copying them.
+func (s *State) IterateEvents() iter.Seq[*api.Event] {
+	return func(yield func(*api.Event) bool) {
+		for _, chunk := range append(slices.Clip(s.events.fullChunks), s.events.openChunk) {
+			for index := range chunk {
+				if !yield(&chunk[index]) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // ListEvents returns the oldest retained events with a sequence number above after, at most limit of them.
 func (s *State) ListEvents(after uint64, limit int) []api.Event {

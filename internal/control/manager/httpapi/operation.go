@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -87,7 +88,7 @@ func registerOperation[Input, Output any](
 		}
 		return nil, problem
 	})
-	handler := s.routeRequest(s.requireRole(route.Role, s.operations.Adapter()))
+	handler := s.routeRequest(route, s.requireRole(route.Role, s.operations.Adapter()))
 	s.addRoute(route.Method, route.Path, s.config.Metrics.InstrumentHandler(operation.OperationID, handler))
 }
 
@@ -104,8 +105,9 @@ func (s *Server) addRoute(method, path string, handler http.Handler) {
 	s.allowedMethods[path] = append(s.allowedMethods[path], method)
 }
 
-// routeRequest calls next on this replica for a stale read, and on the leader for any other request.
-func (s *Server) routeRequest(next handlerFunc) handlerFunc {
+// routeRequest calls next on this replica for a stale read, and for a read of the history while
+// it has no leader. It calls next on the leader for any other request.
+func (s *Server) routeRequest(route api.Route, next handlerFunc) handlerFunc {
 	onLeader := s.routeToLeader(next)
 	return func(response http.ResponseWriter, request *http.Request) error {
 		if _, err := getBearerSecret(request); err != nil {
@@ -121,6 +123,9 @@ func (s *Server) routeRequest(next handlerFunc) handlerFunc {
 		// Every body is JSON, although 'curl --data' labels it as a form.
 		request.Header.Del("Content-Type")
 		if isStale, _ := strconv.ParseBool(query.Get(api.QueryStale)); isStale && request.Method == http.MethodGet {
+			return next(response, request)
+		}
+		if slices.Contains(historyRoutes, route) && !s.config.Replica.IsCurrent() {
 			return next(response, request)
 		}
 		return onLeader(response, request)

@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
@@ -30,6 +31,7 @@ type Config struct {
 	Store       *store.Store
 	Watches     *watch.Hub
 	Consistency *consistency.Checker
+	Archive     *archive.Archive
 	Metrics     *metrics.Registry
 	// GetSession returns nil unless this replica is the leader.
 	GetSession func() *leader.Session
@@ -60,6 +62,7 @@ func NewServer(config Config) *Server {
 	s.registerCircuitRoutes()
 	s.registerTokenRoutes()
 	s.registerEventRoutes()
+	s.registerHistoryRoutes()
 	s.registerClusterRoutes()
 	s.registerMemberRoutes()
 	s.registerVersionRoutes()

@@ -23,7 +23,9 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauges.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()), nil)
 	if sample.Cluster != nil {
 		gauges.writeStatus(sample.Cluster.BuildStatus())
-		gauges.writeInputs(sample.Cluster.ListStreams(view.StreamFilter{}, true))
+		streams := sample.Cluster.ListStreams(view.StreamFilter{}, true)
+		gauges.writeInputs(streams)
+		gauges.writeStreams(streams)
 		gauges.writeLinks(sample.Cluster.ListLinks())
 	}
 }

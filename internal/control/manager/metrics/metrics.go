@@ -1,5 +1,5 @@
-// Package metrics exports a manager's Prometheus metrics. No label holds a
-// stream id or other text from a request, so the topology bounds the number of series.
+// Package metrics exports a manager's Prometheus metrics. The topology and
+// maxMeasuredStreamCount bound the number of series.
 package metrics
 
 import (

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const pastTimeSyntax = `"2h" or "30d" ago, "2027-03-06", "2027-03-06 15:40" or "15:40" with an optional zone, or RFC 3339`
+
+// parsePastTime is parseTime for the history: a duration counts back from now, and a time of day is its latest occurrence.
+func parsePastTime(text string, now time.Time) (time.Time, error) {
+	age := strings.TrimPrefix(text, "-")
+	if duration, err := time.ParseDuration(age); err == nil && !strings.HasPrefix(age, "+") {
+		return now.Add(-duration), nil
+	}
+	if dayCount, err := strconv.ParseUint(strings.TrimSuffix(age, "d"), 10, 16); err == nil && strings.HasSuffix(age, "d") {
+		return now.AddDate(0, 0, -int(dayCount)), nil
+	}
+	if date, zone, _ := strings.Cut(text, " "); len(date) == len(time.DateOnly) && !strings.Contains(text, ":") {
+		text = date + " 00:00 " + zone
+	}
+	return parseTime(text, now, now.AddDate(0, 0, -1))
+}
+
+// addPastTimeFlag adds a flag that stores the result of parsePastTime in value.
+func addPastTimeFlag(cmd *cobra.Command, value *time.Time, name, usage string) {
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
+		*value, err = parsePastTime(text, time.Now())
+		return err
+	})
+}
+
+// reportFlags holds the flags that the reports of streams and links share.
+type reportFlags struct {
+	apiFlags
+	from, to time.Time
+	isCSV    bool
+}
+
+func (f *reportFlags) addReportFlags(cmd *cobra.Command) {
+	f.addReadFlags(cmd)
+	addPastTimeFlag(cmd, &f.from, "from", "`time` at which the report starts: "+pastTimeSyntax)
+	addPastTimeFlag(cmd, &f.to, "to", "`time` at which the report ends (default now)")
+	cmd.Flags().BoolVar(&f.isCSV, "csv", false, "write CSV to standard output")
+	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+}
+
+// csvTable writes rows as RFC 4180 CSV.
+type csvTable struct{ writer *csv.Writer }
+
+func newCSVTable(output io.Writer, headers ...any) csvTable {
+	table := csvTable{csv.NewWriter(output)}
+	table.addRow(headers...)
+	return table
+}
+
+// convertibleTextPattern matches the text that a spreadsheet would run as a formula, or convert to a number, a date or a truth value.
+// It also matches text that starts with an apostrophe, so removing one leading apostrophe always restores the original.
+var convertibleTextPattern = regexp.MustCompile(`(?i)^(['\t\r]|\s*[=+\-@]|\s*\.?\d[\d\s.,:/%e+-]*$|(true|false)$|(\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(-?\d+)?$)`)
+
+// addRow formats each cell with fmt.Sprint. An apostrophe keeps a spreadsheet from interpreting a cell of type string.
+func (t csvTable) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = fmt.Sprint(cell)
+		if text, isText := cell.(string); isText && convertibleTextPattern.MatchString(text) {
+			texts[index] = "'" + text
+		}
+	}
+	_ = t.writer.Write(texts) // flush returns the error.
+}
+
+func (t csvTable) flush() error {
+	t.writer.Flush()
+	return t.writer.Error()
+}
+
+func formatReportTime(t time.Time) string { return t.UTC().Format(eventTimeLayout) }
+
+func formatReportDuration(durationMs int64, isOngoing bool) string {
+	text := (time.Duration(durationMs) * time.Millisecond).String()
+	if isOngoing {
+		text += ", ongoing"
+	}
+	return text
+}
+
+// formatAvailability rounds down, so that only a period without any fault shows 100%.
+func formatAvailability(availability float64) string {
+	const tolerance = 1e-9
+	return fmt.Sprintf("%.3f%%", math.Floor(availability*1e5+tolerance)/1e3)
+}

@@ -1,0 +1,77 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// storedEvent has the time as an integer, because CBOR's own encoding of a time omits the fraction of a second.
+type storedEvent struct {
+	_        struct{} `cbor:",toarray"`
+	Sequence uint64
+	Time     int64
+	Kind     api.EventKind
+
+	Actor, Subject, Message string
+}
+
+// EncodeEvents returns the archive's entries for events. Each is stored by its time, and again by its subject.
+func EncodeEvents(events []api.Event) (entries []archive.Entry) {
+	for _, event := range events {
+		stored := storedEvent{Sequence: event.Sequence, Time: convertToNanoseconds(event.Time), Kind: event.Kind, Actor: event.Actor, Subject: event.Subject, Message: event.Message}
+		for _, prefix := range [...]string{eventPrefix, formatSubjectPrefix(event.Subject)} {
+			entries = appendEntry(entries, archive.Entry{Key: prefix + formatNumbers(uint64(stored.Time), event.Sequence), Revision: 1, EndAt: stored.Time}, stored)
+		}
+	}
+	return entries
+}
+
+func formatSubjectPrefix(subject string) string {
+	return subjectPrefix + subject[:min(len(subject), maxTextSize)] + separator
+}
+
+// EventQuery selects one page of events.
+type EventQuery struct {
+	api.EventFilter
+	// After omits the events up to this sequence number. With Since, it omits only those of exactly that time.
+	After uint64
+	Limit int
+	// SelectsNewest selects the last page instead of the first one. It requires Stream or Target.
+	SelectsNewest bool
+}
+
+// ListEvents returns the events that query selects, in order of time. current has the newest ones, which the archive may still lack.
+func ListEvents(ctx context.Context, store Store, current *state.State, query EventQuery) ([]api.Event, error) {
+	selected := archive.Range{Prefix: eventPrefix, Limit: query.Limit}
+	if subject := cmp.Or(query.Stream, query.Target); subject != "" {
+		selected = archive.Range{Prefix: formatSubjectPrefix(subject)}
+	}
+	selected.Start = selected.Prefix + formatNumbers(uint64(max(convertToNanoseconds(query.Since), store.GetHorizon())), query.After+1)
+	results, err := store.Scan(ctx, []archive.Range{selected})
+	if err != nil {
+		return nil, err
+	}
+	events := current.ListEvents(0, state.MaxEventCount)
+	for _, stored := range decodeEntries[storedEvent](results[0]) {
+		events = append(events, api.Event{
+			Sequence: stored.Sequence, Time: time.Unix(0, stored.Time).UTC(), Kind: stored.Kind, Actor: stored.Actor, Subject: stored.Subject, Message: stored.Message,
+		})
+	}
+	events = slices.DeleteFunc(events, func(event api.Event) bool {
+		return !query.Matches(event) || (event.Sequence <= query.After && (query.Since.IsZero() || event.Time.Equal(query.Since)))
+	})
+	compare := func(a, b api.Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Sequence, b.Sequence)) }
+	slices.SortFunc(events, compare)
+	events = slices.CompactFunc(events, func(a, b api.Event) bool { return compare(a, b) == 0 })
+	count := min(len(events), query.Limit)
+	if query.SelectsNewest {
+		return events[len(events)-count:], nil
+	}
+	return events[:count], nil
+}

@@ -1,0 +1,171 @@
+package history
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// A receiver that has had no message while the source has sent for minMissedTime is cut off.
+const minMissedTime = 2 * time.Second
+
+// gatewayHistory is one stream at one receiving gateway. Its times are those of the outputs.
+type gatewayHistory struct {
+	id      string
+	builder *streamBuilder
+	// spans and pathFaults are in order of their start.
+	spans      []*record
+	pathFaults []incident
+	// known is the time that records account for. It includes onAir, which includes the incidents.
+	known, onAir intervalSet
+	incidents    []incident
+}
+
+func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *gatewayHistory {
+	g := &gatewayHistory{id: id, builder: b, pathFaults: b.pathFaults[id]}
+	for _, stored := range b.records[id] {
+		if stored.Kind == nodeapi.RecordReceiverSpan {
+			g.spans = append(g.spans, stored)
+		}
+	}
+	waiting := g.addSpans()
+	outages := g.addOutages(expected)
+	missed := waiting.intersect(b.source.flowing).subtract(outages).selectLong(minMissedTime)
+	for _, period := range missed {
+		g.incidents = append(g.incidents, incident{interval: period, cause: api.CauseNetworkLoss, lostCount: estimateLoss(b.source.messageRate, period)})
+	}
+	for _, stored := range b.records[id] {
+		if stored.Kind == nodeapi.RecordReceiverIncident {
+			g.addMeasuredIncident(newIncident(stored))
+		}
+	}
+	g.addSourceIncidents()
+	g.attributeNetworkFaults(outages)
+	g.addFailovers()
+	g.incidents = mergeIncidents(g.incidents, func(a, b uint64) uint64 { return a + b })
+	g.onAir = g.onAir.union(outages).union(missed)
+	g.known = g.known.union(g.onAir)
+	return g
+}
+
+// countSpansBefore returns the number of spans that start before the given time.
+func (g *gatewayHistory) countSpansBefore(at int64) int {
+	return sort.Search(len(g.spans), func(index int) bool { return g.spans[index].StartAt >= at })
+}
+
+// getDelay returns the playout delay at the given time.
+func (g *gatewayHistory) getDelay(at int64) time.Duration {
+	if count := g.countSpansBefore(at); count > 0 {
+		return g.spans[count-1].PlayoutDelay
+	}
+	return 0
+}
+
+// addSpans returns the time in which the gateway waited for its first message.
+func (g *gatewayHistory) addSpans() intervalSet {
+	var known, onAir, waiting []interval
+	for _, span := range g.spans {
+		period, isOngoing := g.builder.nodes.getPeriod(span)
+		if known = append(known, period); span.OnAirAt == 0 {
+			waiting = append(waiting, period)
+			continue
+		}
+		onAir, waiting = append(onAir, interval{span.OnAirAt, period.end}), append(waiting, interval{period.start, span.OnAirAt - int64(span.PlayoutDelay)})
+		if span.SilentSince != 0 {
+			g.addMeasuredIncident(incident{interval: interval{span.SilentSince, period.end}, isOngoing: isOngoing})
+		}
+	}
+	recorded := g.builder.nodes.getNode(g.id).recorded
+	g.known, g.onAir = newIntervalSet(known...).intersect(recorded), newIntervalSet(onAir...).intersect(recorded)
+	return newIntervalSet(waiting...).intersect(recorded)
+}
+
+// addOutages adds an incident for each outage of the gateway that kept the stream off air, and returns their time.
+func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
+	var offAir, known []interval
+	for _, outage := range g.builder.listOutages(g.id) {
+		template := incident{cause: api.CauseGatewayDown, target: g.id, isOngoing: outage.isOngoing}
+		messageRate := g.builder.source.messageRate
+		if outage.isStall {
+			messageRate, template.detail = 0, "the gateway was stalled" // The receiver has counted the loss itself.
+		} else if index := g.countSpansBefore(outage.end); index < len(g.spans) && g.spans[index].StartAt < outage.end+restartAllowance {
+			// The outputs are silent until the new process has filled its playout buffer.
+			next := g.spans[index]
+			if outage.end = next.StartAt; next.OnAirAt != 0 && next.OnAirAt-int64(next.PlayoutDelay) < next.StartAt+restartAllowance {
+				outage.end = next.OnAirAt
+			}
+			if messageRate = cmp.Or(messageRate, next.MessageRate); next.IsResumed {
+				messageRate, template.detail = 0, "the gateway was restarted, and continued from its checkpoint"
+			}
+		}
+		periods := expected.clip(outage.interval)
+		if known = append(known, periods...); !g.onAir.overlaps(interval{outage.start - 2*second, outage.start}) {
+			periods = periods.intersect(g.builder.source.flowing)
+		}
+		for _, period := range periods {
+			template.interval, template.lostCount = period, estimateLoss(messageRate, period)
+			g.incidents, offAir = append(g.incidents, template), append(offAir, period)
+		}
+	}
+	g.known = g.known.union(known)
+	return newIntervalSet(offAir...)
+}
+
+func (g *gatewayHistory) addMeasuredIncident(fault incident) {
+	if fault.cause == api.CauseOutputFailed {
+		g.incidents = append(g.incidents, fault)
+		return
+	}
+	if fault.target = ""; !fault.isNetworkFault() {
+		fault.target = g.builder.versions.getLatestLive().Source
+	}
+	g.incidents = g.builder.source.explain(g.incidents, fault, g.getDelay(fault.start))
+}
+
+// addSourceIncidents adds the faults that the source recorded while this gateway was on air.
+func (g *gatewayHistory) addSourceIncidents() {
+	source := &g.builder.source
+	for _, fault := range source.sharedIncidents {
+		// The socket buffer of a stalled gateway overflows through no fault of the encoder.
+		if gateway, _ := source.findOutage(interval{fault.start, fault.start}); gateway != "" && fault.lostCount > 0 && fault.cause != api.CauseOverRate {
+			fault.cause, fault.target = api.CauseGatewayDown, gateway
+		}
+		if fault.interval = fault.shift(g.getDelay(fault.start)); g.onAir.overlaps(interval{fault.start, fault.end + 1}) {
+			g.incidents = append(g.incidents, fault)
+		}
+	}
+}
+
+// attributeNetworkFaults names what made messages late or lost: a stall of this gateway, or the latest failure on its path.
+func (g *gatewayHistory) attributeNetworkFaults(outages intervalSet) {
+	for index := range g.incidents {
+		fault := &g.incidents[index]
+		if !fault.isNetworkFault() || fault.target != "" {
+			continue
+		}
+		origin := interval{fault.start - int64(g.getDelay(fault.start)) - deathTolerance, fault.end}
+		if outages.overlaps(interval{fault.start - deathTolerance, fault.start + deathTolerance}) {
+			fault.cause, fault.target = api.CauseGatewayDown, g.id
+		} else if failure := findLatest(g.pathFaults, fault.end); failure.touches(origin) {
+			fault.target, fault.detail = failure.target, failure.detail
+		}
+	}
+}
+
+// addFailovers adds each failure on the path that did not reach the outputs.
+func (g *gatewayHistory) addFailovers() {
+	visible := collectPeriods(g.incidents, func(fault *incident) bool {
+		return fault.isNetworkFault() || fault.cause == api.CauseGatewayDown || fault.cause == api.CauseSourceSwitch
+	})
+	for _, failure := range g.pathFaults {
+		at := failure.start + int64(g.getDelay(failure.start))
+		if g.onAir.overlaps(interval{failure.start, at + 1}) && !visible.overlaps(interval{at - int64(plan.MaxGap), at + int64(plan.MaxGap)}) {
+			failure.interval = interval{failure.start, failure.start}
+			g.incidents = append(g.incidents, failure)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+const (
+	// A gateway saves its run several times a second, so a restart that took no longer than this needs no neighbour's record.
+	maxRestartTime = 2 * time.Second
+	// A neighbour's record of a node's death starts within deathTolerance of the end of a run that was saved whole.
+	deathTolerance = second / 2
+)
+
+// nodeHistory tells when one node ran.
+type nodeHistory struct {
+	runs []*record
+	// running is the union of the runs, and recorded is that without the spool's overflows.
+	running, recorded intervalSet
+	bootEnds          map[uint64]int64
+	// neighborFaults holds the records of the links to this node, by the neighbour that made them.
+	neighborFaults map[string][]*record
+}
+
+// nodeOutage is a period in which a node did not run.
+type nodeOutage struct {
+	interval
+	// isStall is set if the same process continued afterwards.
+	isStall, isOngoing bool
+}
+
+// network holds the histories of the nodes, by id.
+type network map[string]*nodeHistory
+
+// listNetworkRanges returns the ranges that newNetwork needs for the time from start on.
+func listNetworkRanges(nodeIDs []string, start int64) []archive.Range {
+	ranges := []archive.Range{{Prefix: runPrefix}}
+	for _, id := range nodeIDs {
+		ranges = append(ranges, archive.Range{Prefix: linkPrefix + id + separator, MinEndAt: start - openRecordAge})
+	}
+	return ranges
+}
+
+func newNetwork(nodeIDs []string, results [][]archive.Entry) network {
+	nodes := network{}
+	for id, records := range decodeRecords(results[0]) {
+		node := nodes.getNode(id)
+		var runs, overflows []interval
+		for _, stored := range records {
+			if period := (interval{stored.StartAt, stored.EndAt}); stored.Kind == nodeapi.RecordOverflow {
+				overflows = append(overflows, period)
+			} else {
+				node.runs, runs = append(node.runs, stored), append(runs, period)
+				node.bootEnds[stored.Boot] = max(node.bootEnds[stored.Boot], stored.EndAt)
+			}
+		}
+		node.running = newIntervalSet(runs...)
+		node.recorded = node.running.subtract(newIntervalSet(overflows...))
+	}
+	for index, id := range nodeIDs {
+		nodes.getNode(id).neighborFaults = decodeRecords(results[1+index])
+	}
+	return nodes
+}
+
+// getNode adds an empty history for a node without records.
+func (n network) getNode(id string) *nodeHistory {
+	if n[id] == nil {
+		n[id] = &nodeHistory{bootEnds: map[uint64]int64{}}
+	}
+	return n[id]
+}
+
+// getPeriod returns the time that stored covers. isOngoing tells that it is open in its node's latest process.
+func (n network) getPeriod(stored *record) (period interval, isOngoing bool) {
+	if !stored.IsOpen {
+		return interval{stored.StartAt, stored.EndAt}, false
+	}
+	node := n.getNode(stored.Node)
+	end := max(stored.EndAt, node.bootEnds[stored.Boot])
+	return interval{stored.StartAt, end}, end >= node.getLastSeen()
+}
+
+func (h *nodeHistory) getLastSeen() int64 {
+	if len(h.running) == 0 {
+		return 0
+	}
+	return h.running[len(h.running)-1].end
+}
+
+// listOutages returns the parts of the time between runs in which the node is known to have been down.
+// A node that lost its disk may have run for longer than its records say, so the neighbours' records give the start.
+func (n network) listOutages(id string, now int64, isDownNow bool) (outages []nodeOutage) {
+	node := n.getNode(id)
+	for index, run := range node.runs {
+		outage := nodeOutage{interval: interval{run.EndAt, now}, isOngoing: index == len(node.runs)-1}
+		if !outage.isOngoing {
+			outage.end, outage.isStall = node.runs[index+1].StartAt, node.runs[index+1].Boot == run.Boot
+		} else if !isDownNow {
+			break
+		}
+		if !outage.isStall {
+			switch diedAt := n.findLinkFailure(node, outage); {
+			case diedAt > outage.start+deathTolerance:
+				outage.start = diedAt
+			case outage.isOngoing && diedAt < outage.start-deathTolerance: // It still runs, but is cut off from its neighbours.
+				continue
+			case diedAt == 0 && outage.getDuration() > maxRestartTime:
+				continue
+			}
+		}
+		if outage.end > outage.start {
+			outages = append(outages, outage)
+		}
+	}
+	return outages
+}
+
+// findLinkFailure returns when the last of the links to node failed, among those that were still down at the end of outage, or zero.
+func (n network) findLinkFailure(node *nodeHistory, outage nodeOutage) (failedAt int64) {
+	for _, faults := range node.neighborFaults {
+		for _, fault := range faults {
+			// A link that has never been up tells only when the neighbour started.
+			if period, isOngoing := n.getPeriod(fault); fault.Kind == nodeapi.RecordLinkDown && fault.Detail != "starting" &&
+				period.start < outage.end && (isOngoing || period.end >= outage.end-second) {
+				failedAt = max(failedAt, period.start)
+			}
+		}
+	}
+	return failedAt
+}
+
+// wasRunningAt reports whether the node ran without a break around the given time.
+func (h *nodeHistory) wasRunningAt(at int64) bool {
+	return h.running.contains(interval{at - int64(plan.MaxGap), at + int64(plan.DetectionTime/2)})
+}

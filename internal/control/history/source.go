@@ -1,0 +1,128 @@
+package history
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+// restartAllowance is how long after its start a gateway may take to carry a stream again.
+const restartAllowance = 5 * second
+
+// sourceHistory is what the source gateways recorded about one stream. Its times are those of ingest.
+type sourceHistory struct {
+	// flowing is the time in which some input had messages, and silent the recorded time in which none had.
+	flowing, silent intervalSet
+	// sharedIncidents reach every receiver, although none can measure them. redundantIncidents reach none.
+	sharedIncidents, redundantIncidents []incident
+	// silences and discards, which are sorted, explain the pauses that the receivers have measured.
+	silences, discards []incident
+	// outages is keyed by gateway.
+	outages     map[string]intervalSet
+	messageRate float32
+}
+
+func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
+	source.outages = map[string]intervalSet{}
+	var monitored intervalSet
+	for gateway, records := range b.records {
+		var spans, onAir, silences []interval
+		for _, stored := range records {
+			switch stored.Kind {
+			case nodeapi.RecordInputSpan:
+				period, _ := b.nodes.getPeriod(stored)
+				if spans = append(spans, period); stored.OnAirAt != 0 {
+					onAir = append(onAir, interval{stored.OnAirAt, cmp.Or(stored.SilentSince, period.end)})
+				}
+				source.messageRate = cmp.Or(stored.MessageRate, source.messageRate)
+			case nodeapi.RecordInputIncident:
+				if source.addIncident(stored); stored.Cause == api.CauseInputLost {
+					silences = append(silences, interval{stored.StartAt, stored.EndAt})
+				}
+			}
+		}
+		if len(spans) == 0 {
+			continue
+		}
+		var outages []interval
+		for _, outage := range b.listOutages(gateway) {
+			outages = append(outages, outage.interval)
+		}
+		recorded := b.nodes.getNode(gateway).recorded
+		source.outages[gateway], monitored = newIntervalSet(outages...), monitored.union(newIntervalSet(spans...).intersect(recorded))
+		source.flowing = source.flowing.union(newIntervalSet(onAir...).intersect(recorded).subtract(newIntervalSet(silences...)))
+	}
+	source.silent = monitored.subtract(source.flowing)
+	sortIncidents(source.silences)
+	sortIncidents(source.discards)
+	return source
+}
+
+func (s *sourceHistory) addIncident(stored *record) {
+	switch fault := newIncident(stored); {
+	case stored.IsRedundant:
+		s.redundantIncidents = append(s.redundantIncidents, fault)
+	case fault.cause == api.CauseInputLost:
+		s.silences = append(s.silences, fault)
+	case fault.cause == api.CauseNetworkLoss:
+		s.discards = append(s.discards, fault)
+		fallthrough
+	default:
+		s.sharedIncidents = append(s.sharedIncidents, fault)
+	}
+}
+
+// findOutage returns the source gateway that was down in period, and for which part of it.
+// One of two gateways is at fault only if period began with its outage.
+func (s *sourceHistory) findOutage(period interval) (gateway string, outage interval) {
+	for id, outages := range s.outages {
+		parts := outages.clip(interval{period.start - second, period.end})
+		if len(parts) > 0 && parts[len(parts)-1].end > period.start-deathTolerance &&
+			(len(s.outages) == 1 || (parts[0].start > period.start-second && parts[0].start < period.start+second)) {
+			return id, interval{parts[0].start, parts[len(parts)-1].end}
+		}
+	}
+	return "", interval{}
+}
+
+// explain appends fault, which a receiver saw delay after its ingest, with the cause that the source's records show.
+func (s *sourceHistory) explain(incidents []incident, fault incident, delay time.Duration) []incident {
+	ingest, isUnclassified := fault.shift(-delay), fault.cause == ""
+	gateway, outage := s.findOutage(ingest)
+	switch {
+	case gateway != "" && fault.cause == api.CauseSourceSwitch:
+		fault.target = gateway
+	case gateway != "" && (!fault.isNetworkFault() || outage.start < ingest.start+second):
+		return s.splitAtOutage(incidents, fault, gateway, outage.shift(delay))
+	case isUnclassified && !s.silent.overlaps(interval{ingest.start, ingest.start + second}):
+		fault.cause, fault.target, fault.lostCount = api.CauseNetworkLoss, "", estimateLoss(s.messageRate, fault.interval)
+	case isUnclassified || fault.cause == api.CauseInputLost:
+		fault.cause = api.CauseInputLost
+		if silence := findLatest(s.silences, ingest.end); silence.touches(ingest) {
+			fault.target = silence.target
+		} else if discard := findLatest(s.discards, ingest.end+restartAllowance); discard.end >= ingest.start {
+			fault.cause, fault.target = discard.cause, discard.target
+		}
+	}
+	return append(incidents, fault)
+}
+
+// splitAtOutage attributes fault to the outage of a source gateway, except for a silence of the encoder before or after that.
+func (s *sourceHistory) splitAtOutage(incidents []incident, fault incident, gateway string, outage interval) []incident {
+	whole := fault
+	if !fault.isNetworkFault() && outage.start > fault.start+second {
+		incidents = append(incidents, incident{interval: interval{fault.start, outage.start}, cause: api.CauseInputLost, target: gateway})
+		fault.start = outage.start
+	}
+	if !fault.isNetworkFault() && fault.end > outage.end+restartAllowance {
+		incidents = append(incidents, incident{interval: interval{outage.end, fault.end}, cause: api.CauseInputLost, target: gateway, isOngoing: fault.isOngoing})
+		fault.end, fault.isOngoing = outage.end, false
+	}
+	if whole.cause == "" || (whole.cause == api.CauseGatewayDown && fault.interval != whole.interval) {
+		fault.lostCount = estimateLoss(s.messageRate, fault.interval)
+	}
+	fault.cause, fault.target = api.CauseGatewayDown, gateway
+	return append(incidents, fault)
+}

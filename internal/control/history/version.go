@@ -1,0 +1,171 @@
+package history
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// versionLifetime is the longest time between two versions of a stream. Without a newer one, a permanent stream's only version would expire.
+const versionLifetime = 24 * time.Hour
+
+// version is what the leader knew about a stream from At until the next version.
+type version struct {
+	ID     string            `cbor:"1,keyasint"`
+	Number uint32            `cbor:"2,keyasint"`
+	At     int64             `cbor:"3,keyasint"`
+	Labels map[string]string `cbor:"4,keyasint,omitempty"`
+	// Hops is the primary tree, plus any receiver that it does not reach. It is empty once the stream is deleted.
+	Hops       []hop  `cbor:"5,keyasint,omitempty"`
+	Source     string `cbor:"6,keyasint,omitempty"`
+	SourceSite string `cbor:"7,keyasint,omitempty"`
+	// StartAt and EndAt, unless zero, limit the time in which the receivers are expected to have records.
+	StartAt     int64  `cbor:"8,keyasint,omitempty"`
+	EndAt       int64  `cbor:"9,keyasint,omitempty"`
+	PreemptedBy string `cbor:"10,keyasint,omitempty"`
+}
+
+// hop is one node of a version.
+type hop struct {
+	_    struct{} `cbor:",toarray"`
+	Node string
+	// Parent is an index into Hops, or noParent. LinkID is the nodeapi.Link.ID of the link from it.
+	Parent int
+	LinkID string
+	// Site is set for the gateway of a receiver that is not suspended.
+	Site string
+}
+
+const noParent = -1
+
+// Catalog produces a version for each change of a stream. The zero value is ready to use.
+type Catalog struct {
+	streams map[uint32]catalogEntry
+}
+
+type catalogEntry struct {
+	stream  *state.Stream
+	version version
+}
+
+// Update returns the archive's entries for the streams that have changed since the previous call.
+func (c *Catalog) Update(now time.Time, current *state.State) (entries []archive.Entry) {
+	previous := c.streams
+	c.streams = make(map[uint32]catalogEntry, len(previous))
+	for _, stream := range current.ListStreams() {
+		if stream.Phase == state.PhaseDeferred {
+			continue
+		}
+		entry := previous[stream.Number]
+		if isExpiring := now.UnixNano()-entry.version.At > int64(versionLifetime-time.Hour); stream != entry.stream || isExpiring {
+			next := newVersion(current.Graph(), stream)
+			if next.At = entry.version.At; isExpiring || !reflect.DeepEqual(next, entry.version) {
+				next.At = now.UnixNano()
+				entries = next.appendTo(entries)
+			}
+			entry = catalogEntry{stream, next}
+		}
+		c.streams[stream.Number] = entry
+	}
+	for number, entry := range previous {
+		if _, isPresent := c.streams[number]; !isPresent {
+			entries = version{ID: entry.version.ID, Number: number, At: now.UnixNano()}.appendTo(entries)
+		}
+	}
+	return entries
+}
+
+func (v version) appendTo(entries []archive.Entry) []archive.Entry {
+	key := formatStreamKey(versionPrefix, v.ID, v.Number) + formatNumbers(uint64(v.At))
+	return appendEntry(entries, archive.Entry{Key: key, Revision: 1, EndAt: v.At + int64(versionLifetime)}, v)
+}
+
+func newVersion(graph *topology.Graph, stream *state.Stream) version {
+	tree := stream.Newest().Plan
+	v := version{
+		ID: stream.ID, Number: stream.Number, Labels: stream.Spec.Labels,
+		Source: graph.NodeID(tree.Source), SourceSite: graph.Site(graph.NodeSite(tree.Source)).ID,
+		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()),
+	}
+	if stream.IsPreempted() {
+		v.PreemptedBy, v.EndAt = stream.PreemptedBy, convertToNanoseconds(stream.Spec.EndAt)
+	}
+	indices := map[topology.NodeIndex]int{}
+	findOrAddHop := func(node topology.NodeIndex) int {
+		if _, found := indices[node]; !found {
+			indices[node], v.Hops = len(v.Hops), append(v.Hops, hop{Node: graph.NodeID(node), Parent: noParent})
+		}
+		return indices[node]
+	}
+	findOrAddHop(tree.Source)
+	for _, node := range tree.Nodes {
+		if node.PrimaryArc != topology.NoArc {
+			parent, child := findOrAddHop(graph.Arc(node.PrimaryArc).From), findOrAddHop(node.Index)
+			v.Hops[child].Parent, v.Hops[child].LinkID = parent, topology.GetExplicitID(graph.Link(node.PrimaryArc.Link()))
+		}
+	}
+	for _, siteID := range stream.Spec.Receivers {
+		if site, found := graph.FindSite(siteID); found && !slices.Contains(stream.SuspendedReceivers, siteID) {
+			for _, gateway := range graph.Gateways(site) {
+				index := findOrAddHop(gateway)
+				v.Hops[index].Site = siteID
+			}
+		}
+	}
+	return v
+}
+
+// incarnation holds the versions of one stream, oldest first. An id has several if it was deleted and created again.
+type incarnation []version
+
+// groupVersions splits versions that are in the order of their keys.
+func groupVersions(versions []version) (incarnations []incarnation) {
+	for start, index := 0, 1; index <= len(versions); index++ {
+		if index == len(versions) || versions[index].Number != versions[start].Number || versions[index].ID != versions[start].ID {
+			incarnations, start = append(incarnations, versions[start:index:index]), index
+		}
+	}
+	return incarnations
+}
+
+// getPeriod returns the time in which the version at index applied. The last one applies until end.
+func (i incarnation) getPeriod(index int, end int64) interval {
+	if index+1 < len(i) {
+		end = i[index+1].At
+	}
+	return interval{max(i[index].At, i[index].StartAt), min(end, cmp.Or(i[index].EndAt, end))}
+}
+
+// findVersion returns the version that applied at the given time, or the first one.
+func (i incarnation) findVersion(at int64) *version {
+	return &i[max(0, sort.Search(len(i), func(index int) bool { return i[index].At > at })-1)]
+}
+
+// getLatestLive returns the latest version before the deletion.
+func (i incarnation) getLatestLive() *version {
+	for index := len(i) - 1; index > 0; index-- {
+		if len(i[index].Hops) > 0 {
+			return &i[index]
+		}
+	}
+	return &i[0]
+}
+
+// collectSites maps each node of any version to the site for which it received the stream, or to "".
+func (i incarnation) collectSites() map[string]string {
+	sites := map[string]string{}
+	for _, v := range i {
+		for _, node := range v.Hops {
+			if site, found := sites[node.Node]; !found || (site == "" && node.Site != "") {
+				sites[node.Node] = node.Site
+			}
+		}
+	}
+	return sites
+}

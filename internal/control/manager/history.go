@@ -1,0 +1,94 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/history"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+const (
+	historyFileName     = "history.db"
+	defaultHistoryMaxMB = 16_000
+	// archiveInterval lets a burst of changes share one comparison of the streams.
+	archiveInterval = 100 * time.Millisecond
+	peerTimeout     = time.Second
+
+	alarmReviewInterval = 500 * time.Millisecond
+)
+
+func (m *manager) openArchive() (err error) {
+	limits := archive.Limits{Retention: api.HistoryRetention, MaxSize: int64(cmp.Or(m.Node.HistoryMaxMB, defaultHistoryMaxMB)) * 1e6}
+	if m.database, err = archive.OpenDatabase(filepath.Join(m.Node.DataDirectory, historyFileName), limits, m.Logger); err != nil {
+		return err
+	}
+	transport := m.Credentials.NewTransport(pki.AnyManager, peerTimeout, peerTimeout)
+	m.archive = archive.New(archive.Config{Database: m.database, ListPeers: m.listArchivePeers, Client: &http.Client{Transport: transport}, Logger: m.Logger})
+	return nil
+}
+
+func (m *manager) listArchivePeers() (peers []archive.Peer) {
+	statuses := m.replica.GetStatus().Members
+	for _, member := range m.replica.ListMembers() {
+		isUnreachable := slices.ContainsFunc(statuses, func(status api.ManagerStatus) bool {
+			return status.ID == member.ID && status.State == api.ManagerUnreachable
+		})
+		if member.ID != m.Node.ID {
+			peers = append(peers, archive.Peer{ID: member.ID, URL: "https://" + member.Address, IsUnreachable: isUnreachable})
+		}
+	}
+	return peers
+}
+
+// archiveEvents copies the applied events to this replica's database, until ctx ends. Every replica does that for itself.
+func (m *manager) archiveEvents(ctx context.Context) {
+	for lastSequence := uint64(0); ctxtime.Sleep(ctx, time.Second) == nil; {
+		if current := m.store.Load(); current.LastEventSequence() != lastSequence {
+			if err := m.database.Put(ctx, history.EncodeEvents(current.ListEvents(lastSequence, state.MaxEventCount))); err == nil {
+				lastSequence = current.LastEventSequence()
+			} else if ctx.Err() == nil {
+				m.Logger.Error("cannot store events in the history", "error", err)
+			}
+		}
+	}
+}
+
+// archiveStreams stores each change of a stream, until ctx ends. Only the leader does that, because only its state is never late.
+func (m *manager) archiveStreams(ctx context.Context) {
+	var catalog history.Catalog
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for ; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, archiveInterval) {
+		applied := m.store.Load()
+		entries := catalog.Update(time.Now(), applied)
+		writes.Go(func() {
+			// One stored copy is enough, because the other replicas pull it.
+			if err := m.archive.Put(ctx, entries); err != nil && ctx.Err() == nil {
+				m.Logger.Warn("cannot replicate the history of changed streams", "error", err)
+			}
+		})
+		// The catalog also renews the versions of streams that do not change.
+		waitContext, cancel := context.WithTimeout(ctx, time.Minute)
+		m.store.WaitUntil(waitContext, func(current *state.State) bool { return current != applied })
+		cancel()
+	}
+}
+
+// reviewAlarms submits admission.ReviewAlarms periodically, from when a new leader has every report until ctx ends.
+func (m *manager) reviewAlarms(ctx context.Context, session *leader.Session) {
+	for delay := admission.InstallationTimeout; ctxtime.Sleep(ctx, delay) == nil; delay = alarmReviewInterval {
+		session.SubmitPeriodicRequest(ctx, admission.ReviewAlarms{Managers: m.replica.GetStatus().Members})
+	}
+}

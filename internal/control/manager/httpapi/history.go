@@ -1,0 +1,128 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/history"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+// defaultListPeriod is the period of a report on several streams, unless the request sets its start.
+const defaultListPeriod = 24 * time.Hour
+
+// historyRoutes go to the leader while there is one, and are otherwise answered by the replica that gets them.
+var historyRoutes = []api.Route{api.RouteGetStreamHistory, api.RouteListStreamHistory, api.RouteGetLinkHistory}
+
+// PeriodParameters is embedded in the input of each read of the history.
+type PeriodParameters struct {
+	ReadParameters
+	From time.Time `query:"from" doc:"The start of the period."`
+	To   time.Time `query:"to" doc:"The end of the period. The default is now."`
+}
+
+// ReportParameters is embedded in the input of each read of the streams' history.
+type ReportParameters struct {
+	PeriodParameters
+	Site  string `query:"site" doc:"Report only this receiver."`
+	Limit int    `query:"limit" default:"10000" minimum:"1" maximum:"1000000" doc:"The maximum number of incidents of one stream. The newest are listed."`
+}
+
+type streamHistoryInput struct {
+	IDParameter
+	ReportParameters
+}
+
+type listHistoryInput struct {
+	ReportParameters
+	Labels []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. All selectors must match."`
+}
+
+type linkHistoryInput struct {
+	IDParameter
+	PeriodParameters
+}
+
+func (s *Server) registerHistoryRoutes() {
+	register(s, api.RouteGetStreamHistory, "Get stream history", s.getStreamHistory)
+	register(s, api.RouteListStreamHistory, "List stream histories", s.listStreamHistories)
+	register(s, api.RouteGetLinkHistory, "Get link history", s.getLinkHistory)
+	registerRead(s, api.RouteListAlarms, "List alarms", s.listAlarms)
+	s.addRoute(http.MethodPost, nodeapi.HistoryPath, handlerFunc(s.storeRecords))
+	s.addRoute(http.MethodPost, archive.Path, s.config.Credentials.RequireManager(s.config.Archive))
+}
+
+func (s *Server) listAlarms(cluster view.View, _ *ReadParameters) (api.AlarmList, error) {
+	return api.AlarmList{Alarms: cluster.ListAlarms(s.config.Replica.GetStatus().Members)}, nil
+}
+
+func (p *PeriodParameters) buildQuery() (history.Query, error) {
+	query := history.Query{Now: time.Now(), From: p.From, To: p.To}
+	if end := cmp.Or(p.To, query.Now); p.From.After(end) {
+		return query, api.NewProblem(api.ProblemInvalid, "query.from is %s, must not be after %s", p.From.Format(time.RFC3339), end.Format(time.RFC3339))
+	}
+	return query, nil
+}
+
+// checkReportedSite tells a mistyped site from one that has left the topology, and so still has a history.
+func (s *Server) checkReportedSite(site string, hasHistory bool) error {
+	if site == "" || hasHistory {
+		return nil
+	}
+	return admission.ValidateSite(s.config.Store.Load(), "query.site", site)
+}
+
+func (s *Server) getStreamHistory(ctx context.Context, input *streamHistoryInput) (report api.StreamHistory, err error) {
+	query, err := input.buildQuery()
+	if query.Site, query.MaxIncidentCount = input.Site, input.Limit; err == nil {
+		report, err = history.BuildStreamHistory(ctx, s.config.Archive, s.config.Store.Load(), input.ID, query)
+	}
+	return report, cmp.Or(err, s.checkReportedSite(input.Site, len(report.Receivers) > 0))
+}
+
+func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInput) (list api.StreamHistoryList, err error) {
+	input.From = cmp.Or(input.From, cmp.Or(input.To, time.Now()).Add(-defaultListPeriod))
+	query, err := input.buildQuery()
+	if query.Site, query.Labels, query.MaxIncidentCount = input.Site, input.Labels, input.Limit; err == nil {
+		list.Streams, err = history.ListStreamHistories(ctx, s.config.Archive, s.config.Store.Load(), query)
+	}
+	return list, cmp.Or(err, s.checkReportedSite(input.Site, len(list.Streams) > 0))
+}
+
+func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (api.LinkHistory, error) {
+	query, err := input.buildQuery()
+	if err != nil {
+		return api.LinkHistory{}, err
+	}
+	graph := s.config.Store.Load().Graph()
+	link, found := graph.FindLink(input.ID)
+	if !found {
+		return api.LinkHistory{}, api.NewProblem(api.ProblemNotFound, "link %.80q does not exist", input.ID)
+	}
+	return history.BuildLinkHistory(ctx, s.config.Archive, graph.Link(link), query)
+}
+
+func (s *Server) storeRecords(response http.ResponseWriter, request *http.Request) error {
+	nodeID, err := s.identifyNode(response, request)
+	if err != nil {
+		return err
+	}
+	var records []nodeapi.HistoryRecord
+	if err := decodeBody(response, request, maxReportBytes, &records); err != nil {
+		return err
+	}
+	// A replica with an empty disk knows no peers yet, and would confirm the records with one copy.
+	if !s.config.Replica.HasCaughtUp() {
+		return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
+	}
+	if err := s.config.Archive.Put(request.Context(), history.EncodeRecords(time.Now(), nodeID, records)); err != nil {
+		return api.NewProblem(api.ProblemNoQuorum, "%v", err)
+	}
+	return nil
+}
