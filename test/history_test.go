@@ -54,6 +54,10 @@ func TestEncoderFaultsHaveEventsAlarmsAndIncidents(t *testing.T) {
 	waitForEvents(t, cluster, filter, api.EventInputOverRate, api.EventInputOverRateEnded)
 	waitForEvents(t, cluster, filter, api.EventInputReplaced, api.EventInputReplacedEnded)
 
+	cluster.RunCommand("stream", "update", "match", "--output", "east=udp://"+harness.FindFreeUDPAddress(t))
+	waitForAlarm(t, cluster, api.AlarmOutputFailed, "match")
+	harness.WaitUntil(t, "the report has the closed port", func() bool { return strings.Contains(cluster.RunCommand("stream", "report", "match"), "output-failed") })
+
 	cluster.RunCommand("stream", "delete", "match", "--wait")
 	for arguments, fragments := range map[string][]string{
 		"stream report match --site east":                 {"input-replaced", "over-rate", "input-lost", "studio"},

@@ -34,6 +34,8 @@ type binding[T interface{ Close() }] struct {
 	// reports a send error only once, so unreportedError keeps that sample's for the next measurement.
 	sampledDropCount uint64
 	unreportedError  string
+	// refusedAt is the latest refusal of a RefusableOutput that the history has.
+	refusedAt monotime.Time
 	// backlog is set while an output waits for its peer.
 	backlog *outputBacklog
 	// isWaiting is set while an earlier booking needs the address.

@@ -114,6 +114,13 @@ type Output interface {
 	Close()
 }
 
+// RefusableOutput is an Output that learns only now and then that its peer refuses messages, and so cannot count them.
+type RefusableOutput interface {
+	Output
+	// GetRefusalTime returns the time of the latest refusal, or zero once FillStatus no longer reports it.
+	GetRefusalTime() monotime.Time
+}
+
 // Event is a break in a stream's sequence of messages.
 type Event uint8
 

@@ -159,6 +159,12 @@ func (r *receiver) sample(now monotime.Time) {
 		if status.Error != "" && output.isOpen && output.address.Scheme == endpoint.SchemeUDP {
 			output.unreportedError = status.Error
 		}
+		if refusable, canRefuse := output.handle.(RefusableOutput); canRefuse && output.isOpen {
+			previous := output.refusedAt
+			if output.refusedAt = refusable.GetRefusalTime(); output.refusedAt > previous {
+				recorder.RecordRefusal(cmp.Or(previous, start), output.refusedAt, status.Error)
+			}
+		}
 		switch dropCount, scheme := takeIncrease(&output.sampledDropCount, status.DropCount), output.address.Scheme; {
 		case dropCount > 0:
 			isAccountedFor = true

@@ -141,6 +141,11 @@ func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint6
 	r.addOccurrence(occurrence{cause: api.CauseOutputFailed, start: start, end: end, lostCount: lostCount, detail: detail})
 }
 
+// RecordRefusal notes that the peer of an output refused every message between start and end.
+func (r *Receiver) RecordRefusal(start, end monotime.Time, detail string) {
+	r.RecordOutputFailure(start, end, uint64(max(0, math.Round(float64(r.computeMessageRate())*end.Sub(start).Seconds()))), detail)
+}
+
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
 func (r *Receiver) IsPlaying(now monotime.Time) bool {
 	return r.IsOnAir() && int64(now) > r.current.OnAirAt

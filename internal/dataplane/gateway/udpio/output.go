@@ -99,6 +99,14 @@ func (o *output) FillStatus(status *api.OutputStatus) {
 	}
 }
 
+// GetRefusalTime implements gateway.RefusableOutput.
+func (o *output) GetRefusalTime() monotime.Time {
+	if o.unreachableErr == nil {
+		return 0
+	}
+	return o.unreachableAt
+}
+
 func (o *output) Close() {
 	if o.socket != nil {
 		_ = o.socket.Close()
