@@ -117,6 +117,9 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	isFilling := missingCount < current.missingCount || (missingCount > smallHoleSize && s.isDetourFilling(now, current.bounds))
 	current.missingCount, current.dueAt = missingCount, now.Add(plan.RetryMargin)
 	preferred := s.findRepairUpstream(current.bounds.From)
+	if preferred == nil && s.output == nil && s.hasOnlyStandbyFeeds() {
+		current.dueAt = monotime.Never // The detour that needed it has ended, and the next one asks for what it lacks.
+	}
 	if isFilling || preferred == nil {
 		return true
 	}
