@@ -3,6 +3,8 @@ package simulation
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -90,12 +92,17 @@ func (s *wideSchedule) injectLoss() {
 }
 
 func (s *wideSchedule) runRelayOutage(relayID string) {
+	s.killRelay(relayID)
+	s.network.Restart(relayID, true)
+}
+
+// killRelay returns after a random time, with the relay still dead.
+func (s *wideSchedule) killRelay(relayID string) {
 	duration := s.drawMilliseconds(500, 4000)
 	s.logStep("relay %s is dead for %v", relayID, duration)
 	s.network.MarkSwitchover()
 	s.network.Kill(relayID)
 	s.network.Run(duration)
-	s.network.Restart(relayID, true)
 }
 
 // injectRestarts restarts a relay until its links are damped, and kills another relay once that failure is over.
@@ -125,5 +132,30 @@ func (s *wideSchedule) injectStallThenKill() {
 	s.network.Run(duration)
 	s.network.SetPaused(childID, false)
 	s.network.Run(s.drawMilliseconds(50, 400))
-	s.runRelayOutage(parentID)
+	s.killRelay(parentID)
+	s.checkDetoursHaveARate(childID)
+	s.network.Restart(parentID, true)
+}
+
+// checkDetoursHaveARate fails if a node relies on a detour that only borrows capacity.
+// No sender in these schedules exceeds its rate, so the receivers would not notice.
+func (s *wideSchedule) checkDetoursHaveARate(nodeID string) {
+	for _, neighbor := range s.network.graph.Neighbors(s.network.getNode(nodeID).index) {
+		parent := s.network.nodes[neighbor.Node]
+		if !parent.isRunning() {
+			continue
+		}
+		parent.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+			if parent.outgoingArcs[branch.Peer] != neighbor.Arc.Reverse() || branch.Class != scheduler.Opportunistic {
+				return
+			}
+			stream := s.network.streams[branch.Stream].committed
+			if stream == nil || len(stream.Generations) > 1 {
+				return
+			}
+			if id := stream.Base().Plan.ToAPI(s.network.graph).Primary[nodeID]; id != "" && !s.network.getNode(id).isRunning() {
+				s.t.Errorf("%s has lost its parent %s for stream %s, and its detour through %s has no rate", nodeID, id, stream.ID, parent.id)
+			}
+		})
+	}
 }
