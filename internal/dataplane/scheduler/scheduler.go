@@ -137,12 +137,16 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 
 // GetLateness returns how far the link is behind its primary guarantees after a Run: the
 // time that it needs to send what the flows with a backlog were entitled to and did not get.
+//
+// On a lightly reserved link that time stays short, however rarely the node runs. So it is
+// at least what any one flow is owed beyond half of its credit, before that flow loses rate.
 func (s *Scheduler) GetLateness() time.Duration {
-	owedBytes := 0.0
+	var owedBytes, maxOwedSeconds float64
 	for _, flow := range s.active[Primary] {
 		owedBytes += max(flow.guarantee.Tokens, 0)
+		maxOwedSeconds = max(maxOwedSeconds, flow.guarantee.Tokens/flow.guarantee.Rate)
 	}
-	return time.Duration(owedBytes / s.pacer.Rate * float64(time.Second))
+	return time.Duration(max(owedBytes/s.pacer.Rate, maxOwedSeconds-backlogCreditSeconds/2) * float64(time.Second))
 }
 
 // serveGuarantees offers one datagram to each flow of a class that is within
