@@ -24,8 +24,10 @@ A schedule takes about 0.33 s of CPU time.
 | --- | --- | --- |
 | 2 of 3,000 | A gateway had installed a new output, the answer went out, and the managers died before a neighbour had the copy. It restarted before its next save, and fed the removed output for good | The answer also waits for one neighbour's copy |
 | At least 7 of 9,000 | A receiving gateway resumed after 2 s. Its relay fetched that range ahead of new packets, and the other receivers fell up to 1 s behind | A repair request names its purpose, and a catch-up goes last on a shared link |
-| 20 of 10,000 | A relay that had been slow kept its streams shed for twice its last queue delay. A backup relay stayed "restored" until its first packet, and refused the next replay | Restore once the queue is gone. A relay without a subscription is not "restored" |
+| About 20 of 10,000 | A relay that had been slow kept its streams shed for twice its last queue delay. A backup relay stayed "restored" until its first packet, and refused the next replay | Restore once the queue is gone. A relay without a subscription is not "restored" |
 | 1 of 10,000 | A hole that an earlier detour had opened stayed open on a standby feed. The next failover fetched 138 useless packets over a full link | Such a hole is deferred again |
+| 19 of the next 10,000 | A relay that ran 10 ms in 70 gave a stream 60% of its rate and never signalled a degrade. A flow's credit ends at 250 ms, which was only 42 ms of that link's time | One late flow is enough for a degrade |
+| 1 of the same | A relay returned with only a standby feed, from its own child. The child reverted, and the relay started no detour, because a packet schedules no update | The first packet after an outage schedules one |
 
 For the catch-up, the first idea was to put every old resend last. A sole receiver on a full link would then gain only 10% a second
 while the source evicts, and lose what it keeps today. So a relay marks a catch-up as shared only if it has another child. The
@@ -57,7 +59,7 @@ Each row reverts one fix with a patch of one to three lines, through `go test -o
 | Damping keeps a link down | 18 | `TestAnUnstableRelayStillServesAsTheLastPath` |
 | No shaper at the source | 4 | |
 | Markers overtake the backlog, and the log shrinks at once | 7 | `TestALowerRateDrainsTheBurstBeforeIt` |
-| After its own stall, a node's detour only borrows capacity | STALL | |
+| After its own stall, a node's detour only borrows capacity | 27 | |
 | The playout buffer shrinks with the rate | 0 | `TestAMuchLowerRateLosesNothingInThePlayoutBuffer` |
 | A catch-up goes first | 0 | `TestWideSeedsThatFoundDefects` |
 

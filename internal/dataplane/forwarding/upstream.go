@@ -71,6 +71,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.carriage == shed || s.source != nil {
 		return nil
 	}
+	if now.Sub(s.positionedAt) > plan.MaxGap {
+		s.scheduleUpdate(now) // Children may revert to a relay that has a feed again, so it may now need its own detour.
+	}
 	if id.Epoch != s.epoch && !s.followEpoch(now, upstream, id) {
 		return nil
 	}
