@@ -83,6 +83,7 @@ func injectPairFault(t *testing.T, network *Network, random *rand.Rand) (maxSwit
 	network.WaitForRecovery()
 	network.Run(pairSettleTime)
 	if gateway.isExempt {
+		network.Run(duration) // the gateway's own outputs send their backlog at twice the stream's rate
 		network.ReinstateSite(gateway.id)
 		for _, stream := range streams {
 			if stream.Spec.Source == site {
@@ -107,18 +108,30 @@ func checkSwitches(t *testing.T, network *Network, maxSwitchCounts map[string]in
 	}
 }
 
-func TestPairsSurviveRandomFaultsWithoutAManager(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*pairScheduleCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			network, random := startPairNetwork(t, seed)
+func runPairSchedule(t *testing.T, seed uint64, hasManager bool) {
+	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		t.Parallel()
+		network, random := startPairNetwork(t, seed)
+		if !hasManager {
 			network.KillManager()
-			for range 3 {
-				checkSwitches(t, network, injectPairFault(t, network, random))
-			}
-			checkPromises(t, network)
-			t.Logf("longest gap %d ms", network.TakeExtremes().Gap.Milliseconds())
-		})
+		}
+		for range 3 {
+			checkSwitches(t, network, injectPairFault(t, network, random))
+		}
+		checkPromises(t, network)
+		t.Logf("longest gap %d ms", network.TakeExtremes().Gap.Milliseconds())
+	})
+}
+
+func TestPairsSurviveRandomFaultsWithoutAManager(t *testing.T) {
+	for offset := range *pairScheduleCount {
+		runPairSchedule(t, *firstSeed+offset, false)
+	}
+}
+
+func TestPairsSurviveRandomFaultsWithAManager(t *testing.T) {
+	for offset := range *pairScheduleCount / 4 {
+		runPairSchedule(t, *firstSeed+offset, true)
 	}
 }
 

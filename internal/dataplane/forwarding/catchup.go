@@ -32,6 +32,9 @@ func (s *Stream) getRepairPurpose(missing streamlog.Range) wire.RepairPurpose {
 		return wire.RepairLoss
 	}
 	childCount := 0
+	if s.output != nil {
+		childCount++ // a gateway that feeds its partner shares the link with it
+	}
 	for _, branch := range s.branches {
 		if branch.flow.Class() <= scheduler.Uncovered {
 			childCount++

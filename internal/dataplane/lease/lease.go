@@ -35,7 +35,9 @@ type Lease struct {
 	// takeoverTerm is the latest term that this gateway took without its partner's consent.
 	takeoverTerm uint32
 
-	partner Claim
+	// partnerRun identifies the process that sent partner.
+	partner    Claim
+	partnerRun uint64
 	// hasClaim is set while partner is current, which it is until claimDeadline at most.
 	hasClaim      bool
 	claimDeadline monotime.Time
@@ -53,8 +55,14 @@ func (l *Lease) GetTerm() uint32 { return l.term }
 // GetRank returns the rank to claim.
 func (l *Lease) GetRank() Rank { return l.rank }
 
-// GetPartnerClaim returns the partner's latest claim, however old.
-func (l *Lease) GetPartnerClaim() Claim { return l.partner }
+// GetPartnerClaim returns the partner's latest claim, however old. That of an earlier run has no ClockOffset.
+func (l *Lease) GetPartnerClaim() Claim {
+	claim := l.partner
+	if l.partnerRun != l.monitor.getPartnerRun() {
+		claim.ClockOffset = 0
+	}
+	return claim
+}
 
 // IsHolder reports whether the term belongs to this gateway.
 func (l *Lease) IsHolder() bool { return l.term != 0 && (l.term%2 == 1) == l.isFirst }
@@ -67,7 +75,14 @@ func (l *Lease) IsAcknowledged() bool { return !l.hasClaim || l.partner.Term == 
 
 // Receive takes a claim of a heartbeat that the Monitor has accepted.
 func (l *Lease) Receive(now monotime.Time, claim Claim) {
-	l.term, l.partner = max(l.term, claim.Term), claim
+	run := l.monitor.getPartnerRun()
+	if run != l.partnerRun && l.term != 0 && !l.IsHolder() {
+		l.takeoverTerm = l.term + 1 // the holder has restarted within the timeout
+	}
+	isNew := l.term == 0
+	if l.term, l.partner, l.partnerRun = max(l.term, claim.Term), claim, run; isNew && l.IsHolder() {
+		l.term++ // the term may be that of this gateway's previous run
+	}
 	if l.monitor.state == alive {
 		l.hasClaim, l.claimDeadline = true, now.Add(claimTimeout)
 	}

@@ -99,7 +99,7 @@ func (m *Monitor) Receive(now monotime.Time, header Header, isDirect bool) bool 
 	if isDirect {
 		m.heardDirectlyAt = now
 	}
-	isSameRun := m.latest.Serial != 0 && header.Serial>>counterBitCount == m.latest.Serial>>counterBitCount
+	isSameRun := m.latest.Serial != 0 && header.Serial>>counterBitCount == m.getPartnerRun()
 	if isSameRun && header.Serial <= m.latest.Serial {
 		return false
 	}
@@ -140,6 +140,8 @@ func (m *Monitor) NeedsAllClaims() bool { return m.latest.NeedsClaims }
 
 // GetClockOffset returns the partner's clock minus this gateway's, in microseconds modulo 2^32.
 func (m *Monitor) GetClockOffset() uint32 { return m.clockOffset }
+
+func (m *Monitor) getPartnerRun() uint64 { return m.latest.Serial >> counterBitCount }
 
 func (m *Monitor) hearsDirectly(now monotime.Time) bool {
 	return now.Sub(m.heardDirectlyAt) < directTimeout
