@@ -17,8 +17,8 @@ const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","
 
 func TestDemoKeepsEveryPromise(t *testing.T) {
 	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json"), 0)
-	if report.AdmittedCount != 12 || len(report.Faults) != 9 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
-		t.Errorf("expected 12 streams and 9 faults and overloads without a false failover or a link drop: %+v", report)
+	if report.AdmittedCount != 12 || len(report.Faults) != 10 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
+		t.Errorf("expected 12 streams and 10 faults and overloads without a false failover or a link drop: %+v", report)
 	}
 	if verdict := report.DescribeVerdict(); verdict != "Every promise held." {
 		t.Errorf("verdict is %q, expected that every promise was exercised", verdict)

@@ -135,6 +135,15 @@ func TestPairsSurviveRandomFaultsWithAManager(t *testing.T) {
 	}
 }
 
+func TestPairsSurviveSchedulesThatOnceFailed(t *testing.T) {
+	runPairSchedule(t, 17, false)   // a gateway catches up through its partner
+	runPairSchedule(t, 41, false)   // the holder of a site's outputs restarts within the timeout
+	runPairSchedule(t, 89, false)   // the merge gateway does, with another clock
+	runPairSchedule(t, 1845, false) // the merge gateway returns just after the takeover
+	runPairSchedule(t, 2271, false) // a gateway catches up while it feeds its partner
+	runPairSchedule(t, 784, true)   // a paused holder's hold ends before its first Step
+}
+
 func TestEachCheckOfAPairCanFail(t *testing.T) {
 	t.Parallel()
 	getSiteReceiver := func(s *stream) *receiver { return s.receivers[s.spec.Receivers[0]+"-a:6000"] }

@@ -23,14 +23,14 @@ func (g *Graph) indexPairs() {
 	}
 }
 
-// ConvertToPairs returns a copy of description in which each site with one gateway has a pair, SITE-a and
-// SITE-b, that share its access links. Their own link has ten times the capacity of the largest of those.
-func ConvertToPairs(description api.Topology) api.Topology {
+// ConvertToPairs returns a copy of description in which each of siteIDs, or else each site, has a pair, SITE-a
+// and SITE-b, that share its access links. Their own link has ten times the capacity of the largest of those.
+func ConvertToPairs(description api.Topology, siteIDs ...string) api.Topology {
 	const capacityFactor, delayMs = 10, 0.1
 	description.Sites, description.Links = slices.Clone(description.Sites), slices.Clone(description.Links)
 	for index := range description.Sites {
 		site := &description.Sites[index]
-		if len(site.Gateways) > 0 {
+		if len(site.Gateways) > 0 || (len(siteIDs) > 0 && !slices.Contains(siteIDs, site.ID)) {
 			continue
 		}
 		site.Gateways, site.Address = []api.TopologyNode{{ID: site.ID + "-a", Address: site.Address}, {ID: site.ID + "-b"}}, ""

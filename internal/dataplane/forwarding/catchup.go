@@ -32,15 +32,12 @@ func (s *Stream) getRepairPurpose(missing streamlog.Range) wire.RepairPurpose {
 		return wire.RepairLoss
 	}
 	childCount := 0
-	if s.output != nil {
-		childCount++ // a gateway that feeds its partner shares the link with it
-	}
 	for _, branch := range s.branches {
 		if branch.flow.Class() <= scheduler.Uncovered {
 			childCount++
 		}
 	}
-	if childCount > 1 {
+	if childCount > 1 || (s.output != nil && s.isTransit) { // a gateway may feed its partner at any time
 		return wire.RepairSharedCatchUp
 	}
 	return s.repair.catchUp.purpose

@@ -35,6 +35,7 @@ func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 		g.unheldAt = now
 	}
 	if wasHeld && !isHeld {
+		g.updatePartners(now) // no Step may have run since the pause
 		for _, s := range g.streams {
 			if s.receiver != nil {
 				s.receiver.releaseHeld(now)

@@ -154,6 +154,7 @@ func (s *selector) updateLease(now monotime.Time) {
 		}
 		s.lease.claim.Progress.Offset, s.lease.claim.ClockOffset = s.followedRevision, 0
 	}
+	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
 	switch {
 	case !s.stream.isDeleted:
 		s.lease.update(now, s.rankInput(now, s.local))
@@ -162,8 +163,8 @@ func (s *selector) updateLease(now monotime.Time) {
 	default:
 		s.lease.Update(now, 0)
 	}
-	switch term := s.lease.GetTerm(); {
-	case s.lease.IsHolder() && term != s.publishedTerm:
+	s.stopUnlessHolder(now)
+	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm {
 		s.publishedTerm = term
 		s.local.packer.Reset()
 		forwarder.StartPublishing(now, term)
@@ -171,7 +172,11 @@ func (s *selector) updateLease(now monotime.Time) {
 			s.merge.start(now)
 		}
 		s.stream.logger.Info("gateway now originates the stream", "partner", s.lease.partner.id, "term", term)
-	case !s.lease.IsHolder() && forwarder.IsPublishing():
+	}
+}
+
+func (s *selector) stopUnlessHolder(now monotime.Time) {
+	if forwarder := s.stream.forwarder; !s.lease.IsHolder() && forwarder.IsPublishing() {
 		s.stoppedAt = now
 		forwarder.StopPublishing(now)
 		if s.merge != nil {

@@ -109,7 +109,8 @@ func (l *Lease) Update(now monotime.Time, rank Rank) (isExclusive bool) {
 		if l.term == 0 && l.isFirst {
 			l.term = 1
 		}
-		if l.IsHolder() && l.partner.Rank > rank {
+		// The rank of a partner that has missed a takeover is out of date.
+		if l.IsHolder() && l.partner.Rank > rank && (l.partner.Term == l.term || l.partner.Term == 0) {
 			l.term++
 		}
 	}

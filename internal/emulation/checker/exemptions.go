@@ -68,17 +68,23 @@ func (c *checker) listGatewayOutages(site string) intervalSet {
 	return outages
 }
 
-// listPlanFailures returns the failures of relays, links and risk groups that any plan of stream uses.
+// listPlanFailures returns the failures of relays, paired gateways, links and risk groups that any plan of stream uses.
 func (c *checker) listPlanFailures(stream *history.Stream, listings []listing) []history.Failure {
 	plans := slices.Clone(stream.Plans)
 	for _, entry := range listings {
 		plans = append(plans, entry.stream.Plan)
 	}
 	return slices.DeleteFunc(slices.Clone(c.timeline.Failures), func(failure history.Failure) bool {
-		return failure.Component == history.ComponentGateway ||
+		return (failure.Component == history.ComponentGateway && !c.hasPartner(failure.ID)) ||
 			!slices.ContainsFunc(plans, func(trees api.Plan) bool {
 				return failure.IsOnTree(trees.Primary, trees.PrimaryLinks) || failure.IsOnTree(trees.Backup, trees.BackupLinks)
 			})
+	})
+}
+
+func (c *checker) hasPartner(gatewayID string) bool {
+	return slices.ContainsFunc(c.Topology.Sites, func(site api.TopologyNode) bool {
+		return len(site.Gateways) > 1 && slices.ContainsFunc(site.Gateways, func(gateway api.TopologyNode) bool { return gateway.ID == gatewayID })
 	})
 }
 

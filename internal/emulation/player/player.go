@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/cluster"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -37,6 +38,7 @@ type Options struct {
 type player struct {
 	Options
 	cluster *cluster.Cluster
+	graph   *topology.Graph
 	// client retries until the run ends.
 	client    *client.Client
 	startedAt time.Duration
@@ -62,8 +64,12 @@ func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options)
 		return nil, err
 	}
 	defer releaseMemory()
+	graph, err := topology.NewGraph(target.Topology)
+	if err != nil {
+		return nil, err
+	}
 	p := &player{
-		Options: options, cluster: target, client: target.Client.WithRetryTimeout(history.Never),
+		Options: options, cluster: target, graph: graph, client: target.Client.WithRetryTimeout(history.Never),
 		outside: newOutsideSelector(options.Events, options.OutsideStreamCount),
 		history: history.History{Topology: target.Topology}, plans: planCache{}, responses: newResponseSignals(options.Events),
 	}

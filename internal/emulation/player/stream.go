@@ -134,6 +134,7 @@ func (s *streamPlayer) updateStream(ctx context.Context, event workload.Event) {
 	s.warnOfEndpoints(patch.Input != nil || len(patch.Outputs) > 0)
 	added := current.openReceivers(ctx, patch.AddReceivers)
 	patch.Input, patch.Outputs = nil, mapOutputURLs(added)
+	patch.BackupSource, patch.BackupInput, patch.SourceMode, patch.SelectInput = nil, nil, nil, ""
 	rateMbps := *cmp.Or(patch.RateMbps, &current.admittedMbps)
 	// A sender within its rate slows down before the change, and speeds up once it is active.
 	current.setSendingRate(ctx, min(current.sendingMbps, rateMbps))
@@ -180,7 +181,7 @@ func (s *streamPlayer) closeTraffic(ctx context.Context) {
 
 func (s *streamPlayer) warnOfEndpoints(hasEndpoints bool) {
 	if hasEndpoints {
-		s.recordWarning("the workload's input and outputs are not used: probes send and receive every stream")
+		s.recordWarning("the workload's inputs and outputs are not used: probes send and receive every stream")
 	}
 }
 

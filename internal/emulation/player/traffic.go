@@ -2,7 +2,6 @@ package player
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ type traffic struct {
 	sender              host.Sender
 	inputURL            string
 	hasOutsideReceivers bool
-	receivers           map[string]receiver
+	receivers           map[string]receiver // by gateway id
 	// startAt is when the sender of a booking begins, and endAt is the booking's end. Each is zero without one.
 	startAt, endAt time.Duration
 
@@ -34,14 +33,17 @@ type traffic struct {
 
 type receiver struct {
 	*history.Subscription
-	outputURL string
+	// listedID is the site or gateway as the stream's receivers name it.
+	listedID, outputURL string
 }
 
 func (p *player) openTraffic(ctx context.Context, create workload.Event) *traffic {
 	record := &history.Stream{Key: p.lastKey.Add(1), ID: create.ID, Spec: create.Spec}
+	source, _ := p.graph.ResolveSources(create.Spec.Source, "")
+	record.Spec.Source = p.graph.NodeID(source)
 	t := &traffic{
 		player: p, record: record, receivers: map[string]receiver{}, factor: 1,
-		sender: host.Sender{Site: create.Spec.Source, Stream: record.Key}, inputURL: probe.FormatInputURL(record.Key),
+		sender: host.Sender{Site: record.Spec.Source, Stream: record.Key}, inputURL: probe.FormatInputURL(record.Key),
 	}
 	if t.hasOutsideReceivers, t.sender.IsOutside = p.outside.selectStream(create); t.sender.IsOutside {
 		t.inputURL = t.openOutsideEndpoint(ctx, t.sender.Site, 0)
@@ -49,21 +51,26 @@ func (p *player) openTraffic(ctx context.Context, create workload.Event) *traffi
 	return t
 }
 
-// openReceivers prepares a receiver at each of sites that has none.
+// openReceivers prepares a receiver at each gateway of sites that has none.
 func (t *traffic) openReceivers(ctx context.Context, sites []string) []receiver {
 	var opened []receiver
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(sites))) {
-		if _, exists := t.receivers[site]; exists {
-			continue
+		for _, gateway := range t.graph.FindGateways(site) {
+			if _, exists := t.receivers[t.graph.NodeID(gateway)]; !exists {
+				opened = append(opened, t.openReceiver(ctx, site, t.graph.NodeID(gateway)))
+			}
 		}
-		subscription := &history.Subscription{Key: t.lastKey.Add(1), Site: site, Active: history.Interval{Start: history.Never, End: history.Never}}
-		url := probe.FormatOutputURL(t.record.Key, subscription.Key)
-		if t.hasOutsideReceivers {
-			url = t.openOutsideEndpoint(ctx, site, subscription.Key)
-		}
-		opened = append(opened, receiver{subscription, url})
 	}
 	return opened
+}
+
+func (t *traffic) openReceiver(ctx context.Context, listedID, gatewayID string) receiver {
+	subscription := &history.Subscription{Key: t.lastKey.Add(1), Site: gatewayID, Active: history.Interval{Start: history.Never, End: history.Never}}
+	url := probe.FormatOutputURL(t.record.Key, subscription.Key)
+	if t.hasOutsideReceivers {
+		url = t.openOutsideEndpoint(ctx, gatewayID, subscription.Key)
+	}
+	return receiver{subscription, listedID, url}
 }
 
 func (t *traffic) openOutsideEndpoint(ctx context.Context, site string, subscription uint32) string {
@@ -88,8 +95,9 @@ func (t *traffic) closeOutsideSockets(ctx context.Context, delay time.Duration) 
 
 // addEndpoints returns spec with the sender's input, and the outputs of those receivers that it names.
 func (t *traffic) addEndpoints(spec api.StreamSpec, receivers []receiver) api.StreamSpec {
+	receivers = slices.DeleteFunc(slices.Clone(receivers), func(r receiver) bool { return !slices.Contains(spec.Receivers, r.listedID) })
 	spec.Input, spec.Outputs = t.inputURL, mapOutputURLs(receivers)
-	maps.DeleteFunc(spec.Outputs, func(site string, _ api.URLList) bool { return !slices.Contains(spec.Receivers, site) })
+	spec.BackupSource, spec.BackupInput, spec.SourceMode = "", "", ""
 	if t.hasOutsideReceivers {
 		spec.LatencyMs = new(0.0) // Gaps are measured ahead of any playout buffer.
 	}
@@ -104,7 +112,12 @@ func mapOutputURLs(receivers []receiver) map[string]api.URLList {
 	return urls
 }
 
-func (t *traffic) listSites() []string { return slices.Collect(maps.Keys(t.receivers)) }
+func (t *traffic) listSites() (ids []string) {
+	for _, receiver := range t.receivers {
+		ids = append(ids, receiver.listedID)
+	}
+	return ids
+}
 
 func (t *traffic) addReceivers(added []receiver) {
 	for _, receiver := range added {
@@ -115,10 +128,10 @@ func (t *traffic) addReceivers(added []receiver) {
 }
 
 func (t *traffic) removeReceivers(sites []string, requestedAt time.Duration) {
-	for _, site := range sites {
-		if receiver, exists := t.receivers[site]; exists {
+	for gatewayID, receiver := range t.receivers {
+		if slices.Contains(sites, receiver.listedID) {
 			receiver.Active.End, receiver.IsRemoved, receiver.RemovedAt = requestedAt, true, t.cluster.Clock.Now()
-			delete(t.receivers, site)
+			delete(t.receivers, gatewayID)
 		}
 	}
 }

@@ -24,3 +24,6 @@ var (
 	//go:embed examples/palomar-peak.jsonl
 	PalomarPeak []byte
 )
+
+// DemoPairedSite is the site of SmallTopology at which Demo needs a pair of gateways.
+const DemoPairedSite = "den-1"

@@ -27,7 +27,7 @@ func parseAndCheck(t *testing.T, topologyData, workloadData []byte) ([]Event, er
 
 func TestExamplesRoundTrip(t *testing.T) {
 	for name, files := range map[string][2][]byte{
-		"demo": {SmallTopology, Demo}, "small": {SmallTopology, SmallPeak}, "palomar": {PalomarTopology, PalomarPeak},
+		"small": {SmallTopology, SmallPeak}, "palomar": {PalomarTopology, PalomarPeak},
 	} {
 		events, err := parseAndCheck(t, files[0], files[1])
 		if err != nil || len(events) != bytes.Count(files[1], []byte("\n")) {
