@@ -1,0 +1,199 @@
+package dashboard_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/test/harness"
+)
+
+// maxStaleDelay is how soon the page must show that its data is old.
+const maxStaleDelay = 3 * time.Second
+
+var newsRow = formatRowSelector("news")
+
+// TestPageShowsFaults applies each fault to a cluster in which the stream "news" is on air.
+func TestPageShowsFaults(t *testing.T) {
+	f := startFixture(t)
+	sender, spec := startEncoder(t, harness.FindFreeUDPAddress(t)), newSpec("east", "west")
+	spec.Input, spec.BurstMs = "udp://"+sender.address, new(200.0)
+	spec.Outputs = map[string]api.URLList{"east": {"udp://" + bindUDPPort(t)}, "west": {"udp://" + bindUDPPort(t)}}
+	f.cluster.CreateStream("news", spec)
+	for _, subtest := range []struct {
+		name  string
+		check func(fixture)
+	}{
+		{"EncoderFaults", func(f fixture) { checkEncoderFaults(f, sender) }},
+		{"OutputFaults", checkOutputFaults},
+		{"DeadGateways", checkDeadGateways},
+		{"DeadRelay", checkDeadRelay},
+		{"UnresponsiveManager", checkUnresponsiveManager},
+		{"DeadManagers", checkDeadManagers},
+	} {
+		f.runSubtest(t, subtest.name, func(f fixture) {
+			f.waitForGreen(newsRow)
+			subtest.check(f)
+		})
+	}
+}
+
+func checkEncoderFaults(f fixture, sender *encoder) {
+	defer sender.datagramCount.Store(1)
+	f.setFragment("stream=news&view=timeline")
+	for _, fault := range []struct {
+		datagramCount        int64
+		kind                 string
+		startEvent, endEvent api.EventKind
+	}{
+		{0, "input-lost", api.EventInputLost, api.EventInputRestored},
+		{6, "over-rate", api.EventInputOverRate, api.EventInputOverRateEnded},
+	} {
+		sender.datagramCount.Store(fault.datagramCount)
+		f.waitForText(newsRow, fault.kind)
+		f.requireNoGreen(newsRow)
+		f.waitForText("#alarm-rows tr", fault.kind, "news")
+		f.waitForText("#event-rows tr", string(fault.startEvent)+" news")
+		sender.datagramCount.Store(1)
+		f.waitForText("#event-rows tr", string(fault.endEvent)+" news")
+		f.waitForNoText("#alarm-rows", fault.kind)
+		f.waitForText("#timeline tr", fault.kind, "east", "studio")
+	}
+	sender.datagramCount.Store(0)
+	startEncoder(f.test, sender.address)
+	f.waitForText("#alarm-rows tr", "input-replaced", "news")
+	f.waitForText("#event-rows tr", "input-replaced news")
+	f.waitForText("#timeline tr", "input-replaced")
+	f.saveScreenshot("timeline")
+}
+
+func checkOutputFaults(f fixture) {
+	cases := []struct {
+		id, output, kind, reason string
+	}{
+		{"absent", "", "no-output", "no native receiver"},
+		{"closed", "udp://" + harness.FindFreeUDPAddress(f.test), "output-failed", "refused"},
+		{"taken", "srt://" + bindUDPPort(f.test) + "?mode=listener", "output-failed", "already"},
+		{"idle", "srt://" + harness.FindFreeUDPAddress(f.test) + "?mode=listener", "not-connected", "has no peer"},
+	}
+	for _, c := range cases {
+		spec := newSpec("east")
+		spec.Input, spec.BurstMs = "udp://"+startEncoder(f.test, harness.FindFreeUDPAddress(f.test)).address, new(100.0)
+		if c.output != "" {
+			spec.Outputs = map[string]api.URLList{"east": {c.output}}
+		}
+		f.createStream(c.id, spec)
+	}
+	for _, c := range cases {
+		f.enterText("#search", c.kind+" "+c.reason)
+		f.waitForText("#stream-list", c.id, c.kind, "east: ", c.reason, "1 of 5 streams")
+		f.requireNoGreen("#stream-rows")
+		f.setFragment("stream=" + c.id)
+		f.waitForText("#details [data-key=east]", c.kind, c.reason, c.output)
+		f.requireNoGreen("#details table")
+	}
+	f.enterText("#search", "")
+	f.waitForText("#stream-rows tr:nth-child(5)", "news")
+	f.saveScreenshot("outputs")
+}
+
+func checkDeadGateways(f fixture) {
+	f.cluster.ApplyFault("kill", "east")
+	f.cluster.ApplyFault("kill", "west")
+	f.waitForText(newsRow, "0/2", "gateway-down", "east, west: the gateway is down")
+	f.requireNoGreen(newsRow)
+	f.waitForNoText("#summary", "on air")
+	f.waitForText("#alarm-rows tr", "receivers-down", "news")
+	f.cluster.ApplyFault("restart", "east")
+	f.cluster.ApplyFault("restart", "west")
+	f.waitForGreen(newsRow)
+	f.setFragment("stream=news&view=timeline")
+	f.waitForText("#timeline tr", "gateway-down east east")
+	f.waitForText("#event-rows tr", "node-up east")
+}
+
+func checkDeadRelay(f fixture) {
+	f.waitForNoText(newsRow, "exposed")
+	relay := f.cluster.WaitUntilActive("news").Plan.Primary["east"]
+	f.setFragment("stream=news")
+	f.cluster.ApplyFault("kill", relay)
+	f.waitForText("#summary", "Relays 3/4 up", "1 stream failed over")
+	f.clickElement("#summary [data-search=failover]")
+	f.waitForText(newsRow, "failover", "east", "rerouted around "+relay)
+	f.waitForText("#details [data-key=east]", "on-air", "rerouted around "+relay)
+	f.waitForText("#event-rows tr", "node-down "+relay)
+	f.saveScreenshot("failover")
+	f.cluster.ApplyFault("restart", relay)
+	f.waitForNoText("#summary", "failed over")
+	f.waitForElements("#event-rows tr", "has an up event for each down event", func(rows []string) bool {
+		return countMatches(rows, " link-down ") == countMatches(rows, " link-up ") && countMatches(rows, " node-down ") == countMatches(rows, " node-up ")
+	})
+}
+
+// requireAgeShown must be called as soon as the page's manager has stopped answering.
+func (f fixture) requireAgeShown() {
+	f.test.Helper()
+	// The page's own timer measures the delay, so a slow test process cannot add to it.
+	const waitForBanner = `new Promise((resolve) => {
+		const hasBanner = () => document.getElementById("connection-error").innerText.includes(" s old");
+		setInterval(() => hasBanner() && resolve(true), 50);
+		setTimeout(() => resolve(hasBanner()), %d);
+	})`
+	if !evaluateScript[bool](f.browser, waitForBanner, maxStaleDelay.Milliseconds()) {
+		f.test.Fatalf("the page does not show the age of its data after %v", maxStaleDelay)
+	}
+	f.requireNoGreen("body")
+}
+
+func checkUnresponsiveManager(f fixture) {
+	f.cluster.ApplyFault("pause", f.servingManager)
+	f.requireAgeShown()
+	f.cluster.ApplyFault("resume", f.servingManager)
+	f.waitForGreen(newsRow)
+
+	f.proxy.setDropping(true)
+	f.requireAgeShown()
+	f.saveScreenshot("stale")
+	f.proxy.setDropping(false)
+	f.waitForCount("#connection-error", 0)
+}
+
+func checkDeadManagers(f fixture) {
+	follower := f.findOtherFollower()
+	f.cluster.ApplyFault("kill", follower)
+	f.waitForText("#summary", follower+" unreachable")
+	f.waitForText("#alarm-rows tr", "manager-down", follower)
+	f.waitForText("#event-rows tr", "manager-down "+follower)
+
+	third := slices.DeleteFunc([]string{"manager-1", "manager-2", "manager-3"}, func(id string) bool { return id == follower || id == f.servingManager })[0]
+	f.cluster.ApplyFault("kill", third)
+	f.waitForText("#connection-error", "no quorum")
+	f.waitForNoText("#connection-error", " s old")
+	f.waitForText("#summary", "No leader", "1 stream unknown")
+	f.waitForText(newsRow+" td:nth-child(2)", "unknown")
+	f.waitForNoText("#summary, #stream-rows", "0/")
+	f.requireNoGreen("body")
+	f.saveScreenshot("no-quorum")
+
+	f.cluster.ApplyFault("restart", follower)
+	f.cluster.ApplyFault("restart", third)
+	f.waitForGreen(newsRow)
+	f.waitForNoText("#summary", "unreachable")
+	f.waitForNoText("#summary", "behind")
+	f.cluster.ApplyFault("kill", f.servingManager)
+	f.requireAgeShown()
+	f.runActions(chromedp.Click(chromedp.CSS("[data-manager='" + strings.TrimPrefix(f.cluster.Config.API[third], "https://") + "']")))
+	// The new tab sets this title only after it has read from the API with the token of the first.
+	harness.WaitUntil(f.test, "a tab is signed in at "+third, func() (isSignedIn bool) {
+		tabs, err := chromedp.Targets(f.ctx)
+		requireSuccess(f.test, err)
+		for _, tab := range tabs {
+			isSignedIn = isSignedIn || tab.Title == "Treecast on "+third
+		}
+		return isSignedIn
+	})
+}
