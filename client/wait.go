@@ -72,7 +72,7 @@ func (c *Client) WaitUntilReleased(ctx context.Context, id string) error {
 func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain, error) {
 	var drain api.Drain
 	err := pollUntil(ctx, func() (err error) {
-		if drain, err = c.GetDrain(ctx, target); err == nil && drain.Drained && len(drain.MovingStreams) > 0 {
+		if drain, err = c.GetDrain(ctx, target); err == nil && (drain.Drained || !drain.StartAt.IsZero()) && len(drain.MovingStreams) > 0 {
 			return newPendingError("%d streams are still moving off %s", len(drain.MovingStreams), target)
 		}
 		return err

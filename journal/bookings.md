@@ -23,6 +23,9 @@ highest spare rate would have been simpler, but refuses plans that fit, because 
 Streams without times stay in the ledger's rows, so a network without bookings does no sweep. Their period is all
 time, and that sweep is cached for each arc.
 
+Planning Palomar's peak without times took 4.22, 4.39 and 4.35 s of CPU, against 4.11, 4.03 and 4.20 s before, alternately on a busy
+32-core machine. A profile shows no function of the time axis, and explains one point: `plan` validates each request twice. The other four are unexplained.
+
 In a first profile, 41% of a peak's time went into inserting failures one by one into the rows. They are now merged in one pass.
 
 Removing a stream from a peak ledger is exact only if that stream lasts for the whole period. So defragmentation

@@ -102,9 +102,11 @@ func deleteStreamsByLabel(cmd *cobra.Command, flags *apiFlags, selectors []strin
 	writeText := func(output io.Writer, list api.StreamList) error {
 		table := newTextTable(output)
 		for _, stream := range list.Streams {
-			table.addRow(stream.ID)
+			table.addRow(fmt.Sprintf("Stream %s %s deleted.", stream.ID, flags.getResultVerb()))
 		}
-		table.addRow(fmt.Sprintf("Each of these %d streams %s deleted.", len(list.Streams), flags.getResultVerb()))
+		if len(list.Streams) == 0 {
+			table.addRow("No stream matches.")
+		}
 		return table.flush()
 	}
 	return runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.StreamList, error) {
