@@ -93,7 +93,7 @@ func newOverloadCommand() *cobra.Command {
 			return overload.Run(ctx, options)
 		})
 	addBinaryFlag(cmd, &options.Binary)
-	cmd.Flags().Float64Var(&options.CPUShare, "cpu-share", 0.5, "share of its usual CPU time that the gateway gets")
+	cmd.Flags().Float64Var(&options.CPUShare, "cpu-share", 0.67, "share of its usual CPU time that the gateway gets")
 	return cmd
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"net/netip"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -63,7 +62,7 @@ func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	n.transmitter.selectMode(now)
 	engineDeadline := n.engine.Step(now, n.transmitter)
 	n.engine.RecordSendTime(monotime.Now())
-	n.socket.VisitSendErrors(func(destination netip.AddrPort, err error) { n.engine.RecordSendError(now, destination, err) })
+	n.socket.VisitSendErrors(n.recordSendError)
 	n.recordIteration(startedAt, monotime.Now().Sub(startedAt))
 
 	if !isDrained || gatewayDeadline <= now {

@@ -99,6 +99,8 @@ type Node struct {
 	rates       rateMeter
 	// iteratedAt is the start of the latest iteration.
 	iteratedAt monotime.Time
+	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
+	recordSendError func(netip.AddrPort, error)
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
 }
@@ -139,6 +141,9 @@ func New(options Options) (*Node, error) {
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
 		stopped:  make(chan struct{}),
+	}
+	node.recordSendError = func(destination netip.AddrPort, err error) {
+		node.engine.RecordSendError(monotime.Now(), destination, err)
 	}
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
