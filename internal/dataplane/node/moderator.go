@@ -16,10 +16,8 @@ const (
 	maxRelayInterval   = 2 * time.Millisecond
 	maxGatewayInterval = MaxPeriod
 
-	// A node is short of CPU time if an iteration takes shortageLoadPercent of that limit, and the wait for a core
-	// shortageWaitPercent. A lightly loaded node would have little to save. The shortage starts after
-	// shortageDelay, which outlasts the work of a failover, and ends shortageHoldTime after its last sign.
-	shortageDelay       = 500 * time.Millisecond
+	// A node is short of CPU time for shortageHoldTime after an iteration has taken shortageLoadPercent of
+	// that limit, and the wait for a core shortageWaitPercent. A lightly loaded node would have little to save.
 	shortageLoadPercent = 10
 	shortageWaitPercent = 20
 	shortageHoldTime    = 10 * time.Second
@@ -40,8 +38,8 @@ type moderator struct {
 	iterationTime, wakeLatency time.Duration
 	// nextAt is the earliest start of the next iteration.
 	nextAt monotime.Time
-	// sufficientAt is the latest iteration without the signs of a shortage of CPU time, which lasts until shortageEnd.
-	sufficientAt, shortageEnd monotime.Time
+	// shortageEnd is the time until which the node is short of CPU time.
+	shortageEnd monotime.Time
 }
 
 func newModerator(period time.Duration, isGateway bool) moderator {
@@ -62,9 +60,7 @@ func (m *moderator) recordWakeLatency(latency time.Duration) { updateAverage(&m.
 // recordIteration moves nextAt by one interval. A loop that has been idle has credit for two further iterations.
 func (m *moderator) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	updateAverage(&m.iterationTime, duration)
-	if 100*m.iterationTime < shortageLoadPercent*m.maxInterval || 100*m.wakeLatency < shortageWaitPercent*m.maxInterval {
-		m.sufficientAt = startedAt
-	} else if startedAt < m.shortageEnd || startedAt.Sub(m.sufficientAt) >= shortageDelay {
+	if 100*m.iterationTime >= shortageLoadPercent*m.maxInterval && 100*m.wakeLatency >= shortageWaitPercent*m.maxInterval {
 		m.shortageEnd = startedAt.Add(shortageHoldTime)
 	}
 	interval := m.computeInterval()

@@ -45,7 +45,6 @@ func TestOnlyABusyNodeThatWaitsForACoreIsShortOfCPU(t *testing.T) {
 		"busy":               {long, short, 1000, false},
 		"contended":          {short, long, 1000, false},
 		"one stall":          {time.Second, time.Second, 1, false},
-		"a failover":         {long, long, 300, false},
 		"busy and contended": {long, long, 1000, true},
 	} {
 		limiter, now := newModerator(DefaultRelayPeriod, false), monotime.Now()
