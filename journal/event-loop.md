@@ -54,3 +54,47 @@ The loop reads the clock before it drains the socket. If it is descheduled betwe
 sees more datagrams than its time implies, never fewer, so a late wake-up cannot look like a
 neighbour's silence. The first version measured lateness only around the sleep, and so missed stalls of
 over 100 ms inside an iteration. It now measures from the start of one iteration to the next.
+
+## Events and a batch interval
+
+The tick had two costs that the comparison above did not show. An idle relay woke 2,000 times a second, and 200 emulated nodes needed
+periods of their own, so no figure was that of a real node. The loop now waits for events, and a moderator limits its rate. The
+earlier design for arrivals saved nothing because it had one fixed limit. Single runs on 32 cores, unless a range is given:
+
+| Change | Before | After |
+| --- | --- | --- |
+| Events, with hellos every 24 ms on idle links (not measured apart): an idle relay with 11 links | 0.100 cores, 2,000 iterations a second | 0.027, 584. Beside other benchmarks, 0.080 and 0.036 |
+| The interval follows the wait for a core: the peak at 0.2, without feeds | 22.2 cores with the emulator's periods | 24.6. Every relay reaches 2 ms, and every gateway 4 |
+| The same with a factor of 64, not 8 (not kept) | 24.6 | 25.3 |
+| Gateways batch for up to 2 ms: UDP input | 0.97 Gbit/s a core | 1.47 |
+| The interval is 40 iteration times, not 16: UDP input and output | 1.47, 1.15 | 1.72, 2.78 |
+| The last two together: against SRT | 3.3 times | 4.5 |
+| The SRT proxy reads batches and sends with segmentation offload: a listener's input and output, with the 2 ms | 0.32, 0.32 | 0.44, 0.42 |
+
+A factor of 16 was too low because an iteration does not see the cost of its own wake-up, about 50 µs on these machines. The UDP
+endpoints had seemed to regress since `c0872c7`. They had only lost the emulator's 2 ms period.
+
+I did not build a second socket for control frames, which could wake a loop that is batching. It would save a busy relay at most
+500 µs for each hop of a short detour, and the link's monitors would see the two queues as reordering.
+
+## Standby feeds on a contended host
+
+Feeds added 47% to the link traffic of the peak at a scale of 0.15, and that run collapsed, as did one at 0.2. An overload is declared after
+25 ms of lateness, which is too late. The moderator's two averages show the shortage earlier:
+
+| Palomar's relays, mean | Iteration, µs | Wait for a core, µs | Cores of all nodes |
+| --- | --- | --- | --- |
+| 25 streams, with feeds | 140 | 215 | 15 |
+| The peak at 0.2, without feeds | 360 | 495 | 25 |
+| The peak at 0.15, with feeds | 550 | 720 | 28 |
+
+A relay now drops feeds above 200 and 400 µs. The first run with that had a gap of 435 ms: a relay whose feed had never been sent
+ignored its child's position, so the detour began with the origin's whole log.
+
+With 25 streams, two of three cuts had gaps above 60 ms, and I guessed that the work of the preceding failover had dropped the feeds. "Keep
+standby feeds through a brief shortage of CPU time" waits 500 ms first. The cuts had 28, 56 and 64 ms, against 64, 28 and 71, so the guess was
+wrong, and I have not found the cause. The peak then broke promises in two runs, and a third did not end in time. That machine was
+slower, so the delay may not be at fault, but "Drop standby feeds without a delay again" removes it.
+
+The peak at 0.32 still collapses. Link traffic rose from 59 to 72 Gbit/s while deliveries fell, so detours around late relays
+probably take what shedding frees. I did not try shedding on lateness alone, which would also lose data on a host that is only noisy.

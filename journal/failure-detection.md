@@ -113,3 +113,12 @@ On real processes, with the busiest relay throttled, two runs of each showed no 
 
 The short ones were a defect. A backlog that drains at its guarantee shrinks by about one packet in twelve, and the trial took one in
 sixteen, plus one, as steady. With one in 32 (`756968a`), the gaps of 20 simulated combinations of delay and pause fell from 2 to 38 ms to 2 ms.
+
+## An advertised interval
+
+One hello interval cannot serve both a short gap and a cheap idle relay. Each end now advertises 3, 8 or 24 ms, and the timeout is two
+intervals plus the jitter: 6 ms on a quiet link, down from 12. The small network's gap fell from 77 to 24 ms together with standby feeds
+and new plans, so this accounts for at most 6 of those 53 ms.
+
+I first planned only two intervals. But the reverse direction of a used link would then go down after four lost hellos, or a stall of
+76 ms, and take the streams with it. So 24 ms needs the consent of both ends, which a loss or an overload withdraws.

@@ -45,7 +45,7 @@ for each core of the whole gateway:
 
 The control shows that other changes between the two commits cost 0.2 core-seconds for each gigabit.
 That leaves 0.6 to 1.0 for the proxy and the upgrade together, which were not measured apart: at most
-0.02 cores for a 20 Mbit/s stream. An encoder that cannot connect is worse. The proxy does not batch yet.
+0.02 cores for a 20 Mbit/s stream. An encoder that cannot connect is worse. [Batching](event-loop.md#events-and-a-batch-interval) has since recovered most of that.
 
 ## A message in several packets
 
