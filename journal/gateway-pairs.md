@@ -61,3 +61,21 @@ In virtual time, with packets 4 ms apart (`internal/dataplane/gateway/redundancy
 | `merge`, source gateway fails | 95 ms ahead of the playout buffer, none behind it | 0 | 0 |
 
 On real processes, a clean restart that took 176 ms stalled the output for 180 ms and lost nothing.
+
+## What random schedules found
+
+22 of the first 3,750 schedules on 32 cores failed, and 4 of 130 before them. Every defect was in a
+gateway's return, none in its failure. `TestPairsSurviveSchedulesThatOnceFailed` has a seed for each.
+
+- A gateway that restarts within the 80 ms timeout never looks dead. It inherited its previous run's
+  term, and its partner combined the old clock offset with the new clock.
+- A gateway that returns just after a takeover still claims its old rank, and got the lease back at
+  once. A claim now counts only in the current term.
+- The end of a hold stepped the outputs before the monitor had seen the pause.
+- A gateway's catch-up delayed its partner's live feed on the same access link.
+
+## Backbone
+
+The planner treats a pair as one node with both homes. With a pair at every site and a backup source
+for every stream, Palomar's peak refuses 0.23% of demand at `--backbone-scale 0.80`, the scale that
+single gateways need, and nothing at 0.83. At scale 1 both reserve 61% of the backbone.

@@ -23,8 +23,8 @@ func TestDemoKeepsEveryPromise(t *testing.T) {
 	if verdict := report.DescribeVerdict(); verdict != "Every promise held." {
 		t.Errorf("verdict is %q, expected that every promise was exercised", verdict)
 	}
-	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.44 || report.DeliveredGbps > 0.5 {
-		t.Errorf("expected outside receivers, policer drops and 0.47 Gbit/s: %+v", report)
+	if report.OutsideSubscriptionCount == 0 || report.PolicerDropCount == 0 || report.DeliveredGbps < 0.51 || report.DeliveredGbps > 0.57 {
+		t.Errorf("expected outside receivers, policer drops and 0.54 Gbit/s: %+v", report)
 	}
 }
 
