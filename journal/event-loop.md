@@ -92,8 +92,9 @@ A relay now drops feeds above 200 and 400 µs. The first run with that had a gap
 ignored its child's position, so the detour began with the origin's whole log.
 
 With 25 streams, two of three cuts had gaps above 60 ms, and I guessed that the work of the preceding failover had dropped the feeds. "Keep
-standby feeds through a brief shortage of CPU time" waits 500 ms first. The cuts had 28, 56 and 64 ms, against 64, 28 and 71, so the guess was
-wrong, and I have not found the cause. The peak then broke promises in two runs, and a third did not end in time. That machine was
+standby feeds through a brief shortage of CPU time" waits 500 ms first. The cuts had 28, 56 and 64 ms, against 64, 28 and 71.
+The worst of them has 24 ms in simulation, without the earlier faults, so the first plans are not the cause. The busiest relays may exceed
+the thresholds for longer; I did not record which nodes dropped feeds. With the delay, the peak broke promises in two runs, and a third did not end in time. That machine was
 slower, so the delay may not be at fault, but "Drop standby feeds without a delay again" removes it.
 
 The peak at 0.32 still collapses. Link traffic rose from 59 to 72 Gbit/s while deliveries fell, so detours around late relays
