@@ -24,22 +24,27 @@ const isolationVariable = "TREECAST_TEST_ISOLATED"
 
 var debFile = flag.String("deb", "", "absolute path of a package to install on each host, instead of the files of the checkout")
 
-// runIsolated runs the current test again in new network, mount and PID namespaces, so that it
-// reaches no other network and leaves no process behind. It skips the test if that is impossible.
-func runIsolated(t *testing.T) {
+func newIsolatedCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), "unshare", append([]string{"--net", "--pid", "--mount-proc", "--kill-child"}, arguments...)...)
+}
+
+func skipWithoutIsolation(t *testing.T) {
 	for _, tool := range []string{"ffmpeg", "curl", "ip", "tc", "nsenter", "runuser", "start-stop-daemon"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip(err)
 		}
 	}
-	newIsolatedCommand := func(arguments ...string) *exec.Cmd {
-		return exec.CommandContext(t.Context(), "unshare", append([]string{"--net", "--pid", "--mount-proc", "--kill-child"}, arguments...)...)
-	}
 	probe := "ip link add type bridge && ip link add type veth && grep -q overlay /proc/filesystems"
-	if output, err := newIsolatedCommand("sh", "-c", probe).CombinedOutput(); err != nil {
+	if output, err := newIsolatedCommand(t, "sh", "-c", probe).CombinedOutput(); err != nil {
 		t.Skipf("the test needs root, namespaces, bridges, veth and overlayfs: %v: %s", err, output)
 	}
-	command := newIsolatedCommand(os.Args[0], "-test.v", "-test.timeout=10m", "-test.run=^"+t.Name()+"$", "-deb="+*debFile)
+}
+
+// runIsolated runs the current test again in new network, mount and PID namespaces, so that it
+// reaches no other network and leaves no process behind. It skips the test if that is impossible.
+func runIsolated(t *testing.T) {
+	skipWithoutIsolation(t)
+	command := newIsolatedCommand(t, os.Args[0], "-test.v", "-test.timeout=10m", "-test.run=^"+t.Name()+"$", "-deb="+*debFile)
 	command.Env = append(os.Environ(), isolationVariable+"=1", harness.BinaryVariable+"="+harness.GetBinary(t))
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)

@@ -30,21 +30,37 @@ type videoFlow struct {
 // startVideoFlow passes encoderOptions, which are separated by spaces, to ffmpeg.
 func startVideoFlow(t *testing.T, inputAddress, outputAddress, encoderOptions string) *videoFlow {
 	flow := &videoFlow{t: t, sentFile: filepath.Join(t.TempDir(), "sent.ts")}
-	socket := must.Get(net.ListenUDP("udp", must.Get(net.ResolveUDPAddr("udp", outputAddress))))
+	go flow.recordDatagrams(listenUDP(t, outputAddress))
+	flow.encoder, flow.stdin = startFFmpeg(t, encoderOptions+" -map 0 -f tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)
+	return flow
+}
+
+func listenUDP(t *testing.T, address string) *net.UDPConn {
+	socket := must.Get(net.ListenUDP("udp", must.Get(net.ResolveUDPAddr("udp", address))))
 	t.Cleanup(func() { socket.Close() })
 	if err := socket.SetReadBuffer(4 << 20); err != nil {
 		t.Fatal(err)
 	}
-	go flow.recordDatagrams(socket)
+	return socket
+}
 
-	arguments := strings.Fields("-v error -re -f lavfi -i testsrc2=size=640x360:rate=25 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 " + encoderOptions)
-	flow.encoder = exec.CommandContext(t.Context(), "ffmpeg", append(arguments, "-map", "0", "-f", "tee", "[f=mpegts]"+flow.sentFile+"|[f=mpegts]udp://"+inputAddress)...)
-	flow.encoder.Stderr = os.Stderr
-	flow.stdin = must.Get(flow.encoder.StdinPipe())
-	if err := flow.encoder.Start(); err != nil {
+// startFFmpeg encodes a test picture in real time, until stopFFmpeg.
+func startFFmpeg(t *testing.T, options, output string) (ffmpeg *exec.Cmd, stdin io.Writer) {
+	arguments := strings.Fields("-v error -re -f lavfi -i testsrc2=size=640x360:rate=25 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 " + options)
+	ffmpeg = exec.CommandContext(t.Context(), "ffmpeg", append(arguments, output)...)
+	ffmpeg.Stderr, stdin = os.Stderr, must.Get(ffmpeg.StdinPipe())
+	if err := ffmpeg.Start(); err != nil {
 		t.Fatal(err)
 	}
-	return flow
+	return ffmpeg, stdin
+}
+
+func stopFFmpeg(t *testing.T, ffmpeg *exec.Cmd, stdin io.Writer) {
+	t.Helper()
+	must.Get(io.WriteString(stdin, "q"))
+	if err := ffmpeg.Wait(); err != nil {
+		t.Fatalf("ffmpeg: %v", err)
+	}
 }
 
 func (f *videoFlow) recordDatagrams(socket net.Conn) {
@@ -76,10 +92,7 @@ func (f *videoFlow) waitForDelivery() {
 // stopAndVerify stops the encoder and requires that the receiver has exactly its output.
 func (f *videoFlow) stopAndVerify() {
 	f.t.Helper()
-	must.Get(io.WriteString(f.stdin, "q"))
-	if err := f.encoder.Wait(); err != nil {
-		f.t.Fatalf("ffmpeg: %v", err)
-	}
+	stopFFmpeg(f.t, f.encoder, f.stdin)
 	sent := must.Get(os.ReadFile(f.sentFile))
 	harness.WaitUntil(f.t, "the receiver has all the video or differs from it", func() bool {
 		received := f.getReceived()

@@ -13,10 +13,6 @@ import (
 // to its partner, and powering it off is then a failover that every plan covers.
 func describeGatewayDrain(current *state.State, health *Health, gateway topology.NodeIndex, document *api.Drain) {
 	graph := current.Graph()
-	var leased []uint32
-	if health != nil && !current.Outage().ContainsNode(gateway) {
-		leased = health.GetMeasurements(gateway).LeasedStreams
-	}
 	partner, _ := graph.FindPartner(gateway)
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, document.Target))
 	for _, stream := range current.ListStreams() {
@@ -27,9 +23,21 @@ func describeGatewayDrain(current *state.State, health *Health, gateway topology
 		switch {
 		case len(unreached) > 0 || current.Outage().ContainsNode(partner) || containsEndpoint(graph, graph.NodeFailure(gateway), stream):
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
-		case slices.Contains(leased, stream.Number):
+		case health != nil && mayHoldLease(current, health, gateway, stream):
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
+}
+
+// mayHoldLease reports whether gateway may still act for stream. Its own measurements can be missing, or
+// older than the handover that gave it the lease, so the partner must also report that it holds the lease.
+func mayHoldLease(current *state.State, health *Health, gateway topology.NodeIndex, stream *state.Stream) bool {
+	entry := current.ViewTable(current.Graph().NodeID(gateway)).BuildEntry(stream)
+	if entry.Partner == nil || stream.Phase != state.PhaseStarted || current.Outage().ContainsNode(gateway) {
+		return false
+	}
+	partner, _ := current.Graph().FindNode(entry.Partner.ID)
+	return slices.Contains(health.GetMeasurements(gateway).LeasedStreams, stream.Number) ||
+		!slices.Contains(health.GetMeasurements(partner).LeasedStreams, stream.Number)
 }
