@@ -40,3 +40,13 @@ later timed out with the stream still installing. Both updates had made a genera
 engine, a parent installed the restored table and dropped that generation's subscriptions, while its child went straight to the
 new table and kept its own. A new epoch now skips generation numbers. That is a field of its command and not part of `SkipTo`,
 because the logs of clusters that `c0872c7` restored retire generations by their old numbers.
+
+## Testing an upgrade before there is a next release
+
+A flag that raises the versions would ship a test switch, and would not be another binary. The test instead builds the checkout with `go build -overlay`
+and four patched lines. The new frame precedes each subscription in its datagram, so a node that could not skip it would forward nothing. On its own, a
+dropped frame would go unnoticed. The cost is a second compilation of nearly every package of the project.
+
+Writing the procedure showed a race. It drains one gateway, restarts it and drains its partner, which can all happen within the one second between two
+measurements. The partner's last measurement then listed no lease, and the drain called it safe to power off. The same held for a new leader without
+measurements. A drain now also needs the other gateway's report that it holds the lease.

@@ -61,9 +61,10 @@ func startMergedStream(t *testing.T) *mergedStream {
 func (s *mergedStream) verify(step string, duration, maxSiteRepeat time.Duration) {
 	s.t.Helper()
 	index := s.sender.SentCount.Load() + int64(duration/harness.RTPInterval)
-	for name, maxRepeatCount := range map[string]int64{"site": int64(maxSiteRepeat / harness.RTPInterval), "ST 2022-7": math.MaxInt64, "native": 0} {
-		harness.WaitUntil(s.t, "the "+name+" decoder has the stream after "+step, func() bool { return s.decoders[name].HasReached(index) })
-		got := s.decoders[name].TakeReception()
+	for name, decoder := range s.decoders {
+		maxRepeatCount := map[string]int64{"site": int64(maxSiteRepeat / harness.RTPInterval), "ST 2022-7": math.MaxInt64, "native": 0}[name]
+		harness.WaitUntil(s.t, "the "+name+" decoder has the stream after "+step, func() bool { return decoder.HasReached(index) })
+		got := decoder.TakeReception()
 		if s.t.Logf("%s: %s: %+v", step, name, got); got.LostCount > 0 || got.RepeatCount > maxRepeatCount || got.MaxGap > history.MaxGap {
 			s.t.Errorf("%s: the %s decoder must have no loss, at most %d repeated packets and a gap of at most %v", step, name, maxRepeatCount, history.MaxGap)
 		}

@@ -40,7 +40,7 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags.Float64Var(&f.rateMbps, "rate-mbps", 0, "payload `rate` in Mbit/s, container overhead included")
 	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream) or hitless")
 	flags.StringVar(&f.input, "input", "", "udp:// or srt:// `URL` at the source gateway; without one, use 'treecast send'")
-	flags.StringVar(&f.backupSource, "backup-source", "", "the source's `site` or one of its gateways, for a second input")
+	flags.StringVar(&f.backupSource, "backup-source", "", "`site` or gateway of a second input")
 	flags.StringVar(&f.backupInput, "backup-input", "", "`URL` of the second input; in an update, an empty one removes it")
 	flags.StringVar(&f.sourceMode, "source-mode", "", "`mode` for two inputs: switch (the default), or merge for identical RTP")
 	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving site, or one gateway of a pair, sends; repeatable")

@@ -11,6 +11,7 @@ import (
 
 // The binary format is a version byte, a flags byte, the source, and four fields for each node.
 // Each number is a varint. In version 1 it is a big-endian int16, and a parent is a node index.
+// With flagNextPart, the next part of the plan follows the flags, as its size and then its own binary format.
 const (
 	binaryVersion    = 2
 	binaryHeaderSize = 2
@@ -19,6 +20,7 @@ const (
 	flagHitless      = 1 << 0
 	flagRelaxed      = 1 << 1
 	flagBackupSource = 1 << 2
+	flagNextPart     = 1 << 3
 )
 
 var errNodeParents = errors.New("plan of format version 1 needs ResolveParents")
@@ -28,6 +30,14 @@ func (p *Plan) MarshalBinary() ([]byte, error) {
 	if p.hasNodeParents {
 		return nil, errNodeParents
 	}
+	var data []byte
+	for _, part := range slices.Backward(p.ListParts()) {
+		data = part.encodePart(data)
+	}
+	return data, nil
+}
+
+func (p *Plan) encodePart(nextPart []byte) []byte {
 	var flags byte
 	if p.Hitless {
 		flags |= flagHitless
@@ -39,26 +49,51 @@ func (p *Plan) MarshalBinary() ([]byte, error) {
 		flags |= flagBackupSource
 	}
 	data := append(make([]byte, 0, 2*nodeFieldCount*(len(p.Nodes)+1)), binaryVersion, flags)
+	if len(nextPart) > 0 {
+		data[1] |= flagNextPart
+		data = append(binary.AppendUvarint(data, uint64(len(nextPart))), nextPart...)
+	}
 	data = binary.AppendVarint(data, int64(p.Source))
 	for _, node := range p.Nodes {
 		for _, field := range [nodeFieldCount]int32{int32(node.Index), int32(node.PrimaryArc), int32(node.BackupArc), node.DetourHops} {
 			data = binary.AppendVarint(data, int64(field))
 		}
 	}
-	return data, nil
+	return data
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. The caller must call ResolveParents, and Validate its result.
 func (p *Plan) UnmarshalBinary(data []byte) error {
+	data, err := p.decodePart(data)
+	for _, part := range [...]**Plan{&p.RemoteBackup, &p.Contribution} {
+		if len(data) > 0 {
+			*part = new(Plan)
+			data, err = (*part).decodePart(data)
+		}
+	}
+	if len(data) > 0 {
+		return errors.New("plan has more than three parts")
+	}
+	return err
+}
+
+func (p *Plan) decodePart(data []byte) (nextPart []byte, err error) {
 	switch {
 	case len(data) > 0 && (data[0] < 1 || data[0] > binaryVersion):
-		return fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
-	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource) != 0:
-		return fmt.Errorf("plan has unknown flags %#x", data[1])
+		return nil, fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
+	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource|flagNextPart) != 0:
+		return nil, fmt.Errorf("plan has unknown flags %#x", data[1])
+	case len(data) > 1 && data[1]&flagNextPart != 0:
+		size, sizeLength := binary.Uvarint(data[binaryHeaderSize:])
+		rest := data[binaryHeaderSize+max(sizeLength, 0):]
+		if size == 0 || size > uint64(len(rest)) {
+			return nil, fmt.Errorf("plan of %d bytes has a next part of %d bytes", len(data), size)
+		}
+		nextPart, data = rest[:size], slices.Concat(data[:binaryHeaderSize], rest[size:])
 	}
 	fields := decodeFields(data)
 	if len(fields)%nodeFieldCount != 1 {
-		return fmt.Errorf("plan of %d bytes is truncated", len(data))
+		return nil, fmt.Errorf("plan of %d bytes is truncated", len(data))
 	}
 	*p = Plan{
 		Source: topology.NodeIndex(fields[0]), Nodes: make([]Node, 0, len(fields)/nodeFieldCount),
@@ -70,7 +105,7 @@ func (p *Plan) UnmarshalBinary(data []byte) error {
 			Index: topology.NodeIndex(node[0]), PrimaryArc: topology.ArcIndex(node[1]), BackupArc: topology.ArcIndex(node[2]), DetourHops: node[3],
 		})
 	}
-	return nil
+	return nextPart, nil
 }
 
 // decodeFields returns the numbers that follow the header, or nil if one is incomplete.

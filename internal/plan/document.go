@@ -69,9 +69,12 @@ func resolveArc(graph *topology.Graph, treeName, linkID, parentID, childID strin
 	return arc, nil
 }
 
-// Reindex translates the plan to the indices of another graph. It fails if that
+// Reindex translates the plan, which may be nil, to the indices of another graph. It fails if that
 // graph lacks one of the plan's nodes or links.
 func (p *Plan) Reindex(from, to *topology.Graph) (*Plan, error) {
+	if p == nil {
+		return p, nil
+	}
 	reindexed := new(*p)
 	reindexed.Source, _ = to.FindNode(from.NodeID(p.Source))
 	reindexed.Nodes = slices.Clone(p.Nodes)
@@ -89,5 +92,11 @@ func (p *Plan) Reindex(from, to *topology.Graph) (*Plan, error) {
 		}
 	}
 	slices.SortFunc(reindexed.Nodes, func(a, b Node) int { return cmp.Compare(a.Index, b.Index) })
+	for _, part := range [...]**Plan{&reindexed.RemoteBackup, &reindexed.Contribution} {
+		var err error
+		if *part, err = (*part).Reindex(from, to); err != nil {
+			return nil, err
+		}
+	}
 	return reindexed, nil
 }

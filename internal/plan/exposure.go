@@ -26,6 +26,9 @@ func (t *trees) listExposedFailures() []topology.FailureIndex {
 			}
 		}
 	}
+	if t.RemoteBackup != nil {
+		exposed = append(exposed, t.RemoteBackup.ListExposedFailures(t.graph)...)
+	}
 	slices.Sort(exposed)
 	return slices.Compact(exposed)
 }

@@ -34,6 +34,9 @@ type Plan struct {
 	Relaxed bool
 	// HasBackupSource lets the partner of Source originate the stream in its place.
 	HasBackupSource bool
+	// RemoteBackup is the plan from a backup source at another site, or nil.
+	// Contribution carries that gateway's input to Source, for a merged stream.
+	RemoteBackup, Contribution *Plan
 
 	// hasNodeParents is set while the arcs of Nodes hold the node indices of format version 1. See ResolveParents.
 	hasNodeParents bool
@@ -50,19 +53,23 @@ func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
 	return p.Nodes[offset], true
 }
 
-// ListReceivers returns the plan's gateways outside the source's site, in order of index.
+// ListReceivers returns the plan's gateways outside the sites of its sources, in order of index.
 func (p *Plan) ListReceivers(graph *topology.Graph) []topology.NodeIndex {
 	receivers := make([]topology.NodeIndex, 0, len(p.Nodes))
 	for _, node := range p.Nodes {
-		if !graph.IsRelay(node.Index) && !p.IsAtSource(graph, node.Index) {
+		if !graph.IsRelay(node.Index) && !p.IsAtOrigin(graph, node.Index) {
 			receivers = append(receivers, node.Index)
 		}
 	}
 	return receivers
 }
 
-// Equal reports whether two plans have the same trees, detours and protection.
+// Equal reports whether two plans have the same trees, detours and protection. Either may be nil.
 func (p *Plan) Equal(other *Plan) bool {
+	if p == nil || other == nil {
+		return p == other
+	}
 	return p.Source == other.Source && p.Hitless == other.Hitless && p.Relaxed == other.Relaxed &&
-		p.HasBackupSource == other.HasBackupSource && slices.Equal(p.Nodes, other.Nodes)
+		p.HasBackupSource == other.HasBackupSource && slices.Equal(p.Nodes, other.Nodes) &&
+		p.RemoteBackup.Equal(other.RemoteBackup) && p.Contribution.Equal(other.Contribution)
 }

@@ -78,13 +78,13 @@ func (u arcUse) unpack() (arc topology.ArcIndex, failure topology.FailureIndex, 
 // ComputeReservations returns what a stream with the given generations reserves.
 // A stream is sent once on an arc, so under each failure the arc holds the highest
 // rate among the generations that use it. Generations that each fit a ledger
-// therefore also fit it together.
+// therefore also fit it together, unless they have contributions.
 func ComputeReservations(graph *topology.Graph, generations ...Generation) Reservations {
 	var uses []arcUse
 	for offset, generation := range generations {
 		uses = generation.Plan.expandTrees(graph).appendArcUses(uses, offset)
 	}
-	return sumArcUses(graph, uses, generations)
+	return addContributions(graph, sumArcUses(graph, uses, generations), generations)
 }
 
 func sumArcUses(graph *topology.Graph, uses []arcUse, generations []Generation) Reservations {
@@ -171,7 +171,7 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 			uses = append(uses, packArcUse(arc, topology.NoFailure, generation))
 		}
 	}
-	if uses = t.appendSourcePairUses(uses, generation); t.Hitless {
+	if uses = t.appendSourcePairUses(t.appendRemoteUses(uses, generation), generation); t.Hitless {
 		return uses
 	}
 	for _, detour := range t.detours {
@@ -187,6 +187,10 @@ func (t *trees) appendArcUses(uses []arcUse, generation int) []arcUse {
 // ReservesArc reports whether ComputeReservations gives p a rate on arc under failure, which
 // may be topology.NoFailure. It follows only the detours that failure activates.
 func (p *Plan) ReservesArc(graph *topology.Graph, arc topology.ArcIndex, failure topology.FailureIndex) bool {
+	if p.RemoteBackup != nil {
+		reservation, _ := ComputeReservations(graph, Generation{Plan: p, ReservedBps: 1}).FindArc(arc)
+		return reservation.PrimaryBps+reservation.SpareBps(failure) > 0
+	}
 	head, _ := p.FindForwardingNode(graph, graph.Arc(arc).To)
 	switch {
 	case head.PrimaryArc == arc:

@@ -27,6 +27,9 @@ func (p *Plan) ListOrigins(graph *topology.Graph) []topology.NodeIndex {
 	if partner, _ := graph.FindPartner(p.Source); p.HasBackupSource {
 		return []topology.NodeIndex{p.Source, partner}
 	}
+	if p.RemoteBackup != nil {
+		return []topology.NodeIndex{p.Source, p.RemoteBackup.Source}
+	}
 	return []topology.NodeIndex{p.Source}
 }
 

@@ -73,6 +73,7 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 	}
 	timing.ExpectedGap = t.computeExpectedSwitchover() + ComputePacketSpacing(payloadBps)
 	timing.MaxLatency = t.computeMaxLatency()
+	t.includeRemoteTiming(&timing, payloadBps)
 	return timing
 }
 

@@ -22,11 +22,15 @@ func (g Generation) Analyze(graph *topology.Graph) (Reservations, []topology.Fai
 	if err != nil {
 		return nil, nil, err
 	}
-	return sumArcUses(graph, t.appendArcUses(nil, 0), []Generation{g}), exposed, nil
+	generations := []Generation{g}
+	return addContributions(graph, sumArcUses(graph, t.appendArcUses(nil, 0), generations), generations), exposed, nil
 }
 
 func (p *Plan) expandValidTrees(graph *topology.Graph) (t *trees, exposed []topology.FailureIndex, err error) {
 	if err := p.validateIndices(graph); err != nil {
+		return nil, nil, err
+	}
+	if err := p.validateRemoteParts(graph); err != nil {
 		return nil, nil, err
 	}
 	t = p.expandParents(graph)

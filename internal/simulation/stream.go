@@ -133,7 +133,9 @@ func (n *Network) addStream(committed *state.Stream) *stream {
 func (s *stream) trackChange(committed *state.Stream) {
 	s.committed, s.spec, s.reservations = committed, &committed.Spec, map[string]plan.Reservations{}
 	for _, generation := range committed.Generations {
-		s.generations[generation.Number] = generation
+		for _, routed := range generation.ListRouted() {
+			s.generations[routed.Number] = generation
+		}
 	}
 	// A sender slows down, or leaves its input, before the change. It uses the new settings only after it.
 	s.acknowledgedBps = min(s.acknowledgedBps, committed.Newest().RateBps)

@@ -36,7 +36,15 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 		MaxLatency: stream.GetLatencyBudget(),
 	}
 	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
-	request.Source, request.HasBackupSource = source, backup != topology.NoNode && backup != source
+	switch request.Source = source; {
+	case backup == topology.NoNode:
+	case graph.NodeSite(backup) == graph.NodeSite(source):
+		request.HasBackupSource = backup != source
+	default:
+		request.RemoteBackup = &planner.RemoteBackup{
+			Source: backup, NeedsContribution: stream.Spec.SourceMode == api.SourceModeMerge, Generations: state.ListReservedPlans(stream.Generations),
+		}
+	}
 	for _, id := range stream.Spec.Receivers {
 		if gateways := graph.FindGateways(id); !slices.Contains(gateways, source) { // The source feeds its own outputs.
 			request.Receivers = append(request.Receivers, gateways...)

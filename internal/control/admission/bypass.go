@@ -36,6 +36,9 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)
 	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
+	if request.RemoteBackup != nil && !isReachable[request.RemoteBackup.Source] {
+		request.RemoteBackup = nil
+	}
 	if len(request.Receivers) == 0 {
 		return state.Generation{}, errors.New("no receiver has another path from the source")
 	}

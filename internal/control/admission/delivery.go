@@ -25,12 +25,12 @@ func listDeliveries(graph *topology.Graph, stream *state.Stream) []delivery {
 	deliveries := listScheduleDeliveries(stream)
 	for _, generation := range stream.ListTargets() {
 		if generation.Number > stream.ConfirmedGeneration && !stream.IsDeleted {
-			for _, node := range generation.Plan.Nodes {
+			for _, node := range generation.Plan.ListAllNodes() {
 				deliveries = append(deliveries, delivery{node.Index, generation.CommittedAt, generation.Plan})
 			}
 		}
 	}
-	for _, removed := range listRemovedReceivers(graph, stream) {
+	for _, removed := range listRemovedGateways(graph, stream) {
 		deliveries = append(deliveries, delivery{node: removed, position: stream.Base().CommittedAt})
 	}
 	if stream.EndpointsChangedAt != (nodeapi.Position{}) {
@@ -46,7 +46,7 @@ func listScheduleDeliveries(stream *state.Stream) (deliveries []delivery) {
 		return nil
 	}
 	for _, generation := range stream.Generations {
-		for _, node := range generation.Plan.Nodes {
+		for _, node := range generation.Plan.ListAllNodes() {
 			deliveries = append(deliveries, delivery{node.Index, stream.ScheduleChangedAt, generation.Plan})
 		}
 	}
@@ -57,18 +57,18 @@ func listGateways(graph *topology.Graph, p *plan.Plan) []topology.NodeIndex {
 	return append(p.ListReceivers(graph), p.ListOrigins(graph)...)
 }
 
-// listRemovedReceivers returns the sites that only the older generations of stream deliver to.
-func listRemovedReceivers(graph *topology.Graph, stream *state.Stream) []topology.NodeIndex {
-	var receivers []topology.NodeIndex
+// listRemovedGateways returns the receivers and backup sources that only the older generations of stream have.
+func listRemovedGateways(graph *topology.Graph, stream *state.Stream) []topology.NodeIndex {
+	var gateways []topology.NodeIndex
 	for _, generation := range stream.Generations {
 		if generation.Number < stream.Base().Number {
-			receivers = append(receivers, generation.Plan.ListReceivers(graph)...)
+			gateways = append(gateways, listGateways(graph, generation.Plan)...)
 		}
 	}
-	if len(receivers) == 0 {
+	if len(gateways) == 0 {
 		return nil
 	}
-	return subtractIDs(receivers, stream.Base().Plan.ListReceivers(graph))
+	return subtractIDs(gateways, listGateways(graph, stream.Base().Plan))
 }
 
 // listHolders returns the neighbours that get a copy of the change for d.node.

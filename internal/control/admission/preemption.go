@@ -86,7 +86,7 @@ func (h *Health) listRunningNodes(stream *state.Stream) (running []topology.Node
 	isLagging := func(node topology.NodeIndex) bool { return h.isLagging(node, stream.ScheduleChangedAt) }
 	hasLaggingTail := func(arc topology.ArcIndex) bool { return arc != topology.NoArc && isLagging(h.graph.Arc(arc).From) }
 	for _, generation := range stream.Generations {
-		for _, node := range generation.Plan.Nodes {
+		for _, node := range generation.Plan.ListAllNodes() {
 			if isLagging(node.Index) && (hasLaggingTail(node.PrimaryArc) || hasLaggingTail(node.BackupArc) ||
 				!h.isDelivered(delivery{node.Index, stream.ScheduleChangedAt, generation.Plan})) {
 				running = append(running, node.Index)

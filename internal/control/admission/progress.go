@@ -62,7 +62,7 @@ func (h *Health) ListPendingNodes(stream *state.Stream) []string {
 // listLaggingNodes returns the live nodes of generation, backups included, that have not installed it.
 func (h *Health) listLaggingNodes(generation state.Generation) []topology.NodeIndex {
 	var lagging []topology.NodeIndex
-	for _, node := range generation.Plan.Nodes {
+	for _, node := range generation.Plan.ListAllNodes() {
 		if h.isLagging(node.Index, generation.CommittedAt) {
 			lagging = append(lagging, node.Index)
 		}
@@ -89,7 +89,7 @@ func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex 
 		}
 	}
 	// Only the older generations name a removed receiver, and a repeated request must still find it (I10).
-	for _, removed := range listRemovedReceivers(h.graph, stream) {
+	for _, removed := range listRemovedGateways(h.graph, stream) {
 		if !h.isDelivered(delivery{node: removed, position: stream.Base().CommittedAt}) {
 			pending = append(pending, removed)
 		}
@@ -106,7 +106,10 @@ func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generat
 	report, _ := h.GetReport(receiver)
 	delivers := func(generation state.Generation) bool { return h.outage.Delivers(generation.Plan, receiver) }
 	for _, generation := range targets {
-		isUnconfirmed := slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: generation.Number})
+		isUnconfirmed := slices.ContainsFunc(generation.ListRouted(), func(routed state.Generation) bool {
+			hasLostSource := generation.Plan.RemoteBackup != nil && h.outage.ContainsNode(routed.Plan.Source)
+			return !hasLostSource && slices.Contains(report.Unconfirmed, nodeapi.StreamGeneration{Stream: stream.Number, Generation: routed.Number})
+		})
 		if isUnconfirmed && (!h.isOutageStable || delivers(generation)) {
 			return false
 		}

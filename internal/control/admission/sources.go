@@ -2,11 +2,11 @@ package admission
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // validateBackupSource checks the fields of a normalized spec that describe its second input.
@@ -20,10 +20,8 @@ func validateBackupSource(current *state.State, spec api.StreamSpec) error {
 	if _, err := endpoint.ParseInput(spec.BackupInput); err != nil {
 		return newInvalidProblem("backup_input: %v", err)
 	}
-	graph := current.Graph()
-	source, backup := graph.ResolveSources(spec.Source, spec.BackupSource)
-	if source != topology.NoNode && backup != topology.NoNode && graph.NodeSite(source) != graph.NodeSite(backup) {
-		return newInvalidProblem("backup_source is %q, must be the source's site %s or one of its gateways", spec.BackupSource, graph.Site(graph.NodeSite(source)).ID)
+	if siteID := findSiteID(current.Graph(), spec.BackupSource); slices.Contains(spec.Receivers, siteID) {
+		return newInvalidProblem("receivers: %q is also the backup_source", siteID)
 	}
 	return cmp.Or(
 		ValidateSite(current, "backup_source", spec.BackupSource),

@@ -197,6 +197,9 @@ func describePlanChanges(before, after api.StreamSpec) []string {
 	if before.BackupSource != after.BackupSource {
 		changes = append(changes, fmt.Sprintf("changed the backup source to %q", after.BackupSource))
 	}
+	if before.SourceMode != after.SourceMode && after.SourceMode != "" {
+		changes = append(changes, fmt.Sprintf("changed the source mode to %s", after.SourceMode))
+	}
 	if before.RateMbps != after.RateMbps {
 		changes = append(changes, fmt.Sprintf("changed the rate from %v to %v Mbit/s", before.RateMbps, after.RateMbps))
 	}

@@ -43,7 +43,8 @@ func containsEndpoint(graph *topology.Graph, failure topology.FailureIndex, stre
 		id := graph.NodeID(gateway)
 		return len(stream.Spec.Outputs[id]) > 0 && findSiteID(graph, id) != id
 	}
-	return base.GetRoot(graph).IsFatal(graph, failure) || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+	hasLiveOrigin := slices.ContainsFunc(base.ListOrigins(graph), func(origin topology.NodeIndex) bool { return !graph.ContainsNode(failure, origin) })
+	return !hasLiveOrigin || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
 		if !graph.ContainsNode(failure, receiver) {
 			return false
 		}
@@ -55,11 +56,16 @@ func containsEndpoint(graph *topology.Graph, failure topology.FailureIndex, stre
 	})
 }
 
-// isOnPrimaryTree reports whether failure would start a detour in some generation of stream.
+// isOnPrimaryTree reports whether failure would start a detour, or remove a source, in some generation of stream.
 func isOnPrimaryTree(graph *topology.Graph, stream *state.Stream, failure topology.FailureIndex) bool {
 	for _, generation := range stream.Generations {
-		for range generation.Plan.IterateDetouredNodes(graph, failure) {
-			return true
+		for _, part := range generation.Plan.ListParts() {
+			for range part.IterateDetouredNodes(graph, failure) {
+				return true
+			}
+			if graph.ContainsNode(failure, part.Source) {
+				return true
+			}
 		}
 	}
 	return false

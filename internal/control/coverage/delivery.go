@@ -8,16 +8,36 @@ import (
 )
 
 // Delivers reports whether p carries the stream to receiver during the outage, without
-// a detour over uncoveredArcs, which must be sorted.
+// a detour over uncoveredArcs, which must be sorted. With a remote backup source, that takes a path from each live source.
 func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex, uncoveredArcs ...topology.ArcIndex) bool {
 	t := tracer{outage: o, nextFailure: topology.NoFailure, uncoveredArcs: uncoveredArcs}
-	return t.traceFeed(p, receiver)
+	switch remote := p.RemoteBackup; {
+	case remote == nil || o.ContainsNode(remote.Source):
+		return t.traceFeed(p, receiver)
+	case o.ContainsNode(p.Source):
+		return t.traceFeed(remote, receiver)
+	}
+	return t.traceFeed(p, receiver) && t.traceFeed(p.RemoteBackup, receiver)
 }
 
 // ListExposedFailures returns, in order of index, each further failure that
 // would cut off a receiver that one of plans reaches during the outage. A detour
 // over one of uncoveredArcs, which must be sorted, counts as unavailable.
 func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.NodeIndex, uncoveredArcs []topology.ArcIndex) []topology.FailureIndex {
+	var remotePlans []*plan.Plan
+	for _, p := range plans {
+		remotePlans = append(remotePlans, p.ListStreamParts()[1:]...)
+	}
+	exposed := o.listExposedFromSource(plans, receivers, uncoveredArcs)
+	if len(remotePlans) > 0 {
+		exposed = append(exposed, o.listExposedFromSource(remotePlans, receivers, uncoveredArcs)...)
+	}
+	slices.Sort(exposed)
+	return slices.Compact(exposed)
+}
+
+// listExposedFromSource is ListExposedFailures, unsorted, for the first part of each of plans.
+func (o *Outage) listExposedFromSource(plans []*plan.Plan, receivers []topology.NodeIndex, uncoveredArcs []topology.ArcIndex) []topology.FailureIndex {
 	var exposed []topology.FailureIndex
 	isExposed := make([]bool, o.graph.FailureCount())
 	current := tracer{outage: o, nextFailure: topology.NoFailure}
@@ -35,7 +55,6 @@ func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.No
 			}
 		}
 	}
-	slices.Sort(exposed)
 	return exposed
 }
 

@@ -122,16 +122,17 @@ func (o *Outage) MarkReachable(source topology.NodeIndex) []bool {
 func UsesFailure(graph *topology.Graph, p *plan.Plan, failure topology.FailureIndex) bool {
 	return slices.ContainsFunc(graph.Elements(failure), func(element topology.FailureIndex) bool {
 		if node, isNode := graph.FailedNode(element); isNode {
-			_, found := p.FindNode(node)
-			return found
+			return p.IncludesNode(node)
 		}
 		link, _ := graph.FailedLink(element)
 		return UsesArc(graph, p, link.Arcs()[0]) || UsesArc(graph, p, link.Arcs()[1])
 	})
 }
 
-// UsesArc reports whether arc is on either tree of p.
+// UsesArc reports whether arc is on either tree of any part of p.
 func UsesArc(graph *topology.Graph, p *plan.Plan, arc topology.ArcIndex) bool {
-	node, _ := p.FindNode(graph.Arc(arc).To)
-	return node.PrimaryArc == arc || node.BackupArc == arc
+	return slices.ContainsFunc(p.ListParts(), func(part *plan.Plan) bool {
+		node, _ := part.FindNode(graph.Arc(arc).To)
+		return node.PrimaryArc == arc || node.BackupArc == arc
+	})
 }

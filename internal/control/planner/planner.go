@@ -36,6 +36,8 @@ type Request struct {
 	PayloadBps int64
 	// HasBackupSource asks for a plan that also works when the partner of Source originates the stream.
 	HasBackupSource bool
+	// RemoteBackup is set instead for a backup source at another site.
+	RemoteBackup *RemoteBackup
 	// MTU excludes the links with a smaller MTU.
 	MTU int
 	// Hitless requires a hitless plan. The plan is also hitless where shared protection cannot work.
@@ -71,6 +73,9 @@ func FindPlan(l *ledger.Ledger, request Request, options Options) (*plan.Plan, e
 	request.Receivers = slices.Compact(slices.Sorted(slices.Values(request.Receivers)))
 	if err := validateRequest(l.Graph(), request); err != nil {
 		return nil, err
+	}
+	if request.RemoteBackup != nil {
+		return findRemotePlan(l, request, options)
 	}
 	s, _ := solverPool.Get().(*solver)
 	defer func() {

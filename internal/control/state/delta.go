@@ -44,7 +44,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 			return
 		}
 		for _, generation := range stream.Generations {
-			for _, node := range generation.Plan.Nodes {
+			for _, node := range generation.Plan.ListAllNodes() {
 				if !isListed[node.Index] {
 					isListed[node.Index] = true
 					ids = append(ids, s.graph.NodeID(node.Index))

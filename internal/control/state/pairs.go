@@ -53,8 +53,10 @@ func checkGatewayNames(from, to *topology.Graph, spec api.StreamSpec) error {
 		}
 	}
 	siteIDs := spec.Receivers
-	if source != topology.NoNode && from.HasPartner(source) {
-		siteIDs = append(slices.Clip(siteIDs), from.Site(from.NodeSite(source)).ID)
+	for _, origin := range [...]topology.NodeIndex{source, backup} {
+		if origin != topology.NoNode && from.HasPartner(origin) {
+			siteIDs = append(slices.Clip(siteIDs), from.Site(from.NodeSite(origin)).ID)
+		}
 	}
 	for _, id := range siteIDs {
 		site, isSite := to.FindSite(id)
@@ -80,7 +82,7 @@ func (s *State) listReceivingPairs(stream *Stream) (pairs map[string][]string) {
 	return pairs
 }
 
-// addInputs completes the entry of a gateway at the stream's source.
+// addInputs completes the entry of a gateway at the site of one of the stream's sources.
 func (s *State) addInputs(entry *nodeapi.Stream, stream *Stream, gateway topology.NodeIndex) {
 	base := stream.Base()
 	source, backup := s.graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
@@ -95,6 +97,9 @@ func (s *State) addInputs(entry *nodeapi.Stream, stream *Stream, gateway topolog
 	}
 	if backup != topology.NoNode {
 		entry.Selection = &nodeapi.SourceSelection{Mode: stream.Spec.SourceMode, Revision: stream.SelectionRevision, SelectsBackup: stream.SelectsBackup}
+	}
+	if base.Plan.RemoteBackup != nil {
+		entry.Partner = s.buildRemotePartner(stream, gateway)
 	}
 	if !base.Plan.HasBackupSource {
 		return

@@ -22,7 +22,7 @@ func (s *State) getStandbyRank(stream *Stream, p *plan.Plan, node topology.NodeI
 	cache := &stream.timing.standby
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if cache.graph != s.graph || len(cache.feeds) > len(stream.Generations)+1 {
+	if cache.graph != s.graph || len(cache.feeds) > 2*len(stream.Generations)+1 {
 		cache.graph, cache.feeds = s.graph, map[*plan.Plan]map[topology.NodeIndex]time.Duration{}
 	}
 	if cache.feeds[p] == nil {

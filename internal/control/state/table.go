@@ -29,7 +29,7 @@ func (s *State) CountTableStreams() []int {
 	lastCounted := make([]*Stream, len(counts))
 	for _, stream := range s.streams {
 		for _, generation := range stream.Generations {
-			for _, node := range generation.Plan.Nodes {
+			for _, node := range generation.Plan.ListAllNodes() {
 				if lastCounted[node.Index] != stream && stream.IsInTables() && (len(stream.Generations) == 1 || s.isInTable(stream, node.Index)) {
 					lastCounted[node.Index] = stream
 					counts[node.Index]++
@@ -64,14 +64,11 @@ func (s *State) buildLinks(node topology.NodeIndex) []nodeapi.Link {
 
 // isInTable accepts a nil stream. A removed receiver leaves at once, although older generations still name it.
 func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
-	includesNode := func(generation Generation) bool {
-		_, found := generation.Plan.FindNode(node)
-		return found
-	}
+	includesNode := func(generation Generation) bool { return generation.Plan.IncludesNode(node) }
 	switch {
 	case stream == nil || !stream.IsInTables() || node == topology.NoNode:
 		return false
-	case s.graph.IsRelay(node) || stream.Base().Plan.IsAtSource(s.graph, node):
+	case s.graph.IsRelay(node) || stream.Base().Plan.IsAtOrigin(s.graph, node):
 		return slices.ContainsFunc(stream.Generations, includesNode)
 	}
 	return includesNode(stream.Base())
@@ -84,17 +81,28 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 	}
 	stream.fillSchedule(&entry)
 	for _, generation := range stream.Generations {
-		if planNode, found := generation.Plan.FindForwardingNode(s.graph, node); found {
-			entry.Routes = append(entry.Routes, s.buildRoute(stream, generation, planNode))
+		for _, routed := range generation.ListRouted() {
+			entry.Routes = s.appendRoute(entry.Routes, stream, routed, node)
+		}
+		if generation.Plan = generation.Plan.Contribution; generation.Plan != nil && stream.Base().Plan.Contribution != nil {
+			entry.ContributionRoutes = s.appendRoute(entry.ContributionRoutes, stream, generation, node)
 		}
 	}
-	if stream.Base().Plan.IsAtSource(s.graph, node) {
+	if stream.Base().Plan.IsAtOrigin(s.graph, node) {
 		s.addInputs(&entry, stream, node)
 	} else if !s.graph.IsRelay(node) {
 		s.addOutput(&entry, stream, node)
 	}
 	s.completeOutput(&entry, stream, node)
 	return entry
+}
+
+// appendRoute appends the route of node in generation.Plan, if it has one.
+func (s *State) appendRoute(routes []nodeapi.Route, stream *Stream, generation Generation, node topology.NodeIndex) []nodeapi.Route {
+	if planNode, found := generation.Plan.FindForwardingNode(s.graph, node); found {
+		return append(routes, s.buildRoute(stream, generation, planNode))
+	}
+	return routes
 }
 
 func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node) nodeapi.Route {

@@ -115,7 +115,7 @@ func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
 }
 
 func checkPlanMTU(graph *topology.Graph, p *plan.Plan, streamMTU int) error {
-	for _, node := range p.Nodes {
+	for _, node := range p.ListAllNodes() {
 		for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
 			if arc != topology.NoArc && graph.Arc(arc).MTU < streamMTU {
 				return fmt.Errorf("link %s: mtu is %d, but the stream sends packets of %d bytes; drain the link first",

@@ -131,7 +131,7 @@ func (r *route) update(now monotime.Time) monotime.Time {
 // sumChildDemand reports whether an output or a child relies on this node's own
 // feed, and returns the detours that pass through to the backup parent.
 func (r *route) sumChildDemand() (hasDependents bool, passed wire.Demand) {
-	hasDependents = r.stream.output != nil
+	hasDependents = r.stream.output != nil || r.stream.entry.Selection != nil // a standby source feeds the routes that start at it
 	for index := range r.children {
 		arc := &r.children[index]
 		hasDependents = hasDependents || (arc.demand.Active && arc.tree == wire.PrimaryTree)
