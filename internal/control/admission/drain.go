@@ -58,6 +58,9 @@ func findFailure(current *state.State, id string) (topology.FailureIndex, error)
 		if failure, found := current.Graph().FindFailure(id); found {
 			return failure, nil
 		}
+		if gateways := current.Graph().FindGateways(id); gateways != nil {
+			return topology.NoFailure, newInvalidProblem("%s is a site, must be one of its gateways: %s", id, formatIDs(listNodeIDs(current.Graph(), gateways)))
+		}
 	}
 	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no node, link or risk group %.140q", id)
 }
@@ -116,6 +119,10 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 	before, err := DescribeDrain(in.State, in.Health, request.Target)
 	if err != nil {
 		return api.Drain{}, err
+	}
+	if failure, _ := in.State.Graph().FindFailure(request.Target); in.State.Graph().IsGatewayFailure(failure) {
+		before.SafeToPowerOff = len(before.BlockedStreams) == 0
+		return before, nil
 	}
 	driver := newDriverOnCopy(in)
 	if err := driver.Submit(request); err != nil {

@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -20,24 +22,34 @@ func describeGatewayDrain(current *state.State, health *Health, gateway topology
 			continue
 		}
 		unreached := subtractIDs(current.ListUnreachedReceivers(stream, poweredOff), append(current.ListUnreachedReceivers(stream, current.Outage()), document.Target))
+		isMoving, isBlocked := assessHandover(current, health, gateway, stream)
 		switch {
-		case len(unreached) > 0 || current.Outage().ContainsNode(partner) || containsEndpoint(graph, graph.NodeFailure(gateway), stream):
+		case isBlocked || len(unreached) > 0 || current.Outage().ContainsNode(partner) || containsEndpoint(graph, graph.NodeFailure(gateway), stream):
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
-		case health != nil && mayHoldLease(current, health, gateway, stream):
+		case isMoving:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
 }
 
-// mayHoldLease reports whether gateway may still act for stream. Its own measurements can be missing, or
-// older than the handover that gave it the lease, so the partner must also report that it holds the lease.
-func mayHoldLease(current *state.State, health *Health, gateway topology.NodeIndex, stream *state.Stream) bool {
-	entry := current.ViewTable(current.Graph().NodeID(gateway)).BuildEntry(stream)
-	if entry.Partner == nil || stream.Phase != state.PhaseStarted || current.Outage().ContainsNode(gateway) {
-		return false
+// assessHandover reports whether gateway may still hold the lease of stream, and whether its partner lacks the input to take it. The
+// gateway's own measurements can be missing, or older than the handover that gave it the lease, so the partner must report the lease too.
+func assessHandover(current *state.State, health *Health, gateway topology.NodeIndex, stream *state.Stream) (isMoving, isBlocked bool) {
+	gatewayID := current.Graph().NodeID(gateway)
+	entry := current.ViewTable(gatewayID).BuildEntry(stream)
+	if health == nil || entry.Partner == nil || stream.Phase != state.PhaseStarted || current.Outage().ContainsNode(gateway) {
+		return false, false
 	}
 	partner, _ := current.Graph().FindNode(entry.Partner.ID)
-	return slices.Contains(health.GetMeasurements(gateway).LeasedStreams, stream.Number) ||
-		!slices.Contains(health.GetMeasurements(partner).LeasedStreams, stream.Number)
+	own, other := health.GetMeasurements(gateway), health.GetMeasurements(partner)
+	isMoving = slices.Contains(own.LeasedStreams, stream.Number) || !slices.Contains(other.LeasedStreams, stream.Number)
+
+	getInputState := func(measurements nodeapi.Measurements) api.EndpointState {
+		return cmp.Or(measurements.Inputs[stream.Number].State, measurements.BackupInputs[stream.Number].State)
+	}
+	// A drain in progress waits for the first message at a partner that has just started. A preview does not count on it.
+	standby := getInputState(other)
+	lacksSignal := standby == api.EndpointLost || standby == api.EndpointFailed || (standby == api.EndpointWaiting && !current.IsDrained(gatewayID))
+	return isMoving, lacksSignal && getInputState(own) == api.EndpointOnAir
 }

@@ -84,14 +84,45 @@ func TestRemoteBackupSourceSurvivesChanges(t *testing.T) {
 	}
 }
 
+func (c *cluster) recordMeasurements(nodeID string, measurements nodeapi.Measurements) {
+	report := admission.EncodedReport{Report: nodeapi.Report{Installed: c.Position()}, Measurements: must.Get(json.Marshal(measurements))}
+	c.monitor.RecordEncodedReport(c.now, nodeID, report)
+}
+
+func TestDeadStandbyBlocksAGatewayDrain(t *testing.T) {
+	c := newCluster(t, topology.ConvertToPairs(newRemoteTopology(1)))
+	c.createActiveStream("news", newRemoteSpec(5, api.SourceModeSwitch, "east"))
+	number := c.FindStream("news").Number
+	c.recordMeasurements("west-a", nodeapi.Measurements{Inputs: map[uint32]api.InputStatus{number: {State: api.EndpointOnAir}}})
+	for _, standby := range []api.EndpointState{api.EndpointOnAir, api.EndpointWaiting, api.EndpointLost} {
+		c.recordMeasurements("north-a", nodeapi.Measurements{BackupInputs: map[uint32]api.InputStatus{number: {State: standby}}})
+		preview := must.Get(admission.PreviewDrain(c.newInput(), admission.Drain{Target: "west-a"}))
+		if isExpected := standby == api.EndpointOnAir; preview.SafeToPowerOff != isExpected {
+			t.Errorf("the standby is %s: the preview is %+v, expected safe_to_power_off %v", standby, preview, isExpected)
+		}
+	}
+}
+
+func TestRunningStreamsReachANewlyPairedGateway(t *testing.T) {
+	c := newCluster(t, newTransitTopology(100))
+	c.createActiveStream("news", newSpec(5, "west", "east"))
+	network := newTransitTopology(100)
+	network.Sites[1].Gateways = []api.TopologyNode{{ID: "east"}, {ID: "east-b"}}
+	for _, peer := range []string{"east", "e2"} {
+		network.Links = append(network.Links, api.TopologyLink{A: "east-b", B: peer, CapacityMbps: 1000, DelayMs: 1})
+	}
+	c.mustSubmit(admission.ApplyTopology{Topology: network})
+	expectIDs(t, "warnings", c.getStream("news").Warnings, "the plan does not yet include east-b")
+	c.runUntil(10*time.Second, "the stream at east-b", func() bool { return len(c.BuildTable("east-b").Streams) == 1 && c.FindStream("news").IsActive })
+}
+
 func TestGatewayDrainWaitsUntilThePartnerReportsTheLease(t *testing.T) {
 	for _, holders := range [][]string{nil, {"west-a"}, {"west-a", "north-a"}, {"north-a"}} {
 		c := newCluster(t, topology.ConvertToPairs(newRemoteTopology(1)))
 		c.createActiveStream("news", newRemoteSpec(5, api.SourceModeSwitch, "east"))
 		c.mustSubmit(admission.Drain{Target: "west-a"})
 		for _, id := range holders {
-			measurements := must.Get(json.Marshal(nodeapi.Measurements{LeasedStreams: []uint32{c.FindStream("news").Number}}))
-			c.monitor.RecordEncodedReport(c.now, id, admission.EncodedReport{Report: nodeapi.Report{Installed: c.Position()}, Measurements: measurements})
+			c.recordMeasurements(id, nodeapi.Measurements{LeasedStreams: []uint32{c.FindStream("news").Number}})
 		}
 		drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "west-a"))
 		if isExpected := slices.Equal(holders, []string{"north-a"}); drain.SafeToPowerOff != isExpected {

@@ -114,5 +114,5 @@ func isDeficient(applied *state.State, stream *state.Stream) bool {
 
 // mayImprove reports whether a recovery or a new link could give stream a better plan.
 func mayImprove(applied *state.State, stream *state.Stream) bool {
-	return stream.Base().IsExposed || applied.Unavailable().Intersects(stream.Base().Plan)
+	return stream.Base().IsExposed || applied.Unavailable().Intersects(stream.Base().Plan) || len(applied.ListOmittedGateways(stream.Base().Plan)) > 0
 }

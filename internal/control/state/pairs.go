@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -67,6 +68,16 @@ func checkGatewayNames(from, to *topology.Graph, spec api.StreamSpec) error {
 		}
 	}
 	return nil
+}
+
+// ListOmittedGateways returns the ids of the receivers' gateways that are in service but not in p, such as a newly added partner.
+func (s *State) ListOmittedGateways(p *plan.Plan) (ids []string) {
+	for _, receiver := range p.ListReceivers(s.graph) {
+		if partner, isPaired := s.graph.FindPartner(receiver); isPaired && !p.IncludesNode(partner) && !s.excluded.ContainsNode(partner) {
+			ids = append(ids, s.graph.NodeID(partner))
+		}
+	}
+	return ids
 }
 
 // listReceivingPairs returns api.Stream.Gateways.

@@ -16,6 +16,9 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 	if stream.Spec.MaxLatencyMs != nil {
 		document.CoveredBurstMs = new(stream.computeCoveredBurstMs(s.graph))
 	}
+	if omitted := s.ListOmittedGateways(stream.Base().Plan); len(omitted) > 0 {
+		document.Warnings = append(document.Warnings, "the plan does not yet include "+strings.Join(omitted, ", "))
+	}
 	if excess := stream.ComputeLatencyExcess(s.graph, stream.Newest()); excess > 0 {
 		document.Warnings = append(document.Warnings, fmt.Sprintf(
 			"latency_ms is %v, which is %v too short to hide the worst failover of the current plan",
