@@ -28,23 +28,25 @@ func TestPageShowsFaults(t *testing.T) {
 		name  string
 		check func(fixture)
 	}{
-		{"EncoderFaults", func(f fixture) { checkEncoderFaults(f, sender) }},
 		{"OutputFaults", checkOutputFaults},
 		{"DeadGateways", checkDeadGateways},
 		{"DeadRelay", checkDeadRelay},
 		{"UnresponsiveManager", checkUnresponsiveManager},
-		{"DeadManagers", checkDeadManagers},
+		{"LostQuorum", checkLostQuorum},
+		{"EncoderFaults", func(f fixture) { checkEncoderFaults(f, sender) }},
 	} {
 		f.runSubtest(t, subtest.name, func(f fixture) {
 			f.waitForGreen(newsRow)
 			subtest.check(f)
 		})
 	}
+	f.runSubtest(t, "DeadServingManager", checkDeadServingManager)
 }
 
 func checkEncoderFaults(f fixture, sender *encoder) {
 	defer sender.datagramCount.Store(1)
 	f.setFragment("stream=news&view=timeline")
+	f.enterText("#timeline-minutes", "0")
 	for _, fault := range []struct {
 		datagramCount        int64
 		kind                 string
@@ -66,6 +68,7 @@ func checkEncoderFaults(f fixture, sender *encoder) {
 	sender.datagramCount.Store(0)
 	startEncoder(f.test, sender.address)
 	f.waitForText("#alarm-rows tr", "input-replaced", "news")
+	f.requireNoGreen(newsRow)
 	f.waitForText("#event-rows tr", "input-replaced news")
 	f.waitForText("#timeline tr", "input-replaced")
 	f.saveScreenshot("timeline")
@@ -162,7 +165,7 @@ func checkUnresponsiveManager(f fixture) {
 	f.waitForCount("#connection-error", 0)
 }
 
-func checkDeadManagers(f fixture) {
+func checkLostQuorum(f fixture) {
 	follower := f.findOtherFollower()
 	f.cluster.ApplyFault("kill", follower)
 	f.waitForText("#summary", follower+" unreachable")
@@ -184,15 +187,19 @@ func checkDeadManagers(f fixture) {
 	f.waitForGreen(newsRow)
 	f.waitForNoText("#summary", "unreachable")
 	f.waitForNoText("#summary", "behind")
+}
+
+func checkDeadServingManager(f fixture) {
+	other := f.findOtherFollower()
 	f.cluster.ApplyFault("kill", f.servingManager)
 	f.requireAgeShown()
-	f.runActions(chromedp.Click(chromedp.CSS("[data-manager='" + strings.TrimPrefix(f.cluster.Config.API[third], "https://") + "']")))
+	f.runActions(chromedp.Click(chromedp.CSS("[data-manager='" + strings.TrimPrefix(f.cluster.Config.API[other], "https://") + "']")))
 	// The new tab sets this title only after it has read from the API with the token of the first.
-	harness.WaitUntil(f.test, "a tab is signed in at "+third, func() (isSignedIn bool) {
+	harness.WaitUntil(f.test, "a tab is signed in at "+other, func() (isSignedIn bool) {
 		tabs, err := chromedp.Targets(f.ctx)
 		requireSuccess(f.test, err)
 		for _, tab := range tabs {
-			isSignedIn = isSignedIn || tab.Title == "Treecast on "+third
+			isSignedIn = isSignedIn || tab.Title == "Treecast on "+other
 		}
 		return isSignedIn
 	})

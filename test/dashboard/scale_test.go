@@ -1,6 +1,7 @@
 package dashboard_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -18,6 +19,8 @@ import (
 	"github.com/palomar-broadcast/treecast/test/managertest"
 )
 
+var growthStreamCount = flag.Int("streams", 4000, "number of streams in BenchmarkGrowth")
+
 // Both benchmarks measure the page on a real manager, whose relays and gateways are simulated:
 //
 //	go test ./test/dashboard -run '^$' -bench . -benchtime 1x
@@ -31,7 +34,7 @@ func BenchmarkPalomar(b *testing.B) {
 }
 
 func BenchmarkGrowth(b *testing.B) {
-	traffic := generate.Traffic{StreamCount: 4000, MinReceiverCount: 10, MaxReceiverCount: 999}
+	traffic := generate.Traffic{StreamCount: *growthStreamCount, MinReceiverCount: 10, MaxReceiverCount: 999}
 	network, err := generate.BuildTopology(generate.TopologyOptions{
 		Seed: 1, Shape: generate.ShapeMesh, RelayCount: 300, LinkCount: 900, SiteCount: 1000, HomeCounts: []int{2}, Traffic: traffic,
 	})
@@ -125,7 +128,7 @@ func measurePage(b *testing.B, network api.Topology, events []workload.Event) {
 // reportRefreshCost observes the page for 10 s without input. The browser reports only the tasks that take at least 50 ms.
 func reportRefreshCost(b *testing.B, page browser, phase string) {
 	for unit, value := range evaluateScript[map[string]float64](page, `new Promise((resolve) => {
-		const result = {"task-ms": 0, "overview-ms": 0, "alarms-ms": 0, "stale-ms": 0};
+		const result = {"task-ms": 0, "overview-ms": 0, "stale-ms": 0};
 		new PerformanceObserver((list) => list.getEntries().forEach(({entryType, name, duration}) => {
 			const unit = (entryType === "longtask" ? "task" : new URL(name).pathname.split("/").at(-1)) + "-ms";
 			if (unit in result) {

@@ -244,6 +244,7 @@ interface Overview {
   token: { name: string; role: string };
   status: ClusterStatus;
   drains: Drain[];
+  alarms: { rows: Alarm[]; count: number; critical_count: number };
   streams: {
     rows: StreamRow[];
     match_count: number;

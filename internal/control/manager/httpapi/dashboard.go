@@ -44,6 +44,25 @@ type overview struct {
 	Status  api.Status      `json:"status"`
 	Drains  []api.Drain     `json:"drains"`
 	Streams view.StreamPage `json:"streams"`
+	Alarms  alarmPage       `json:"alarms"`
+}
+
+// alarmPage holds the most severe of Count active alarms.
+type alarmPage struct {
+	Rows          []api.Alarm `json:"rows"`
+	Count         int         `json:"count"`
+	CriticalCount int         `json:"critical_count"`
+}
+
+func newAlarmPage(alarms []api.Alarm) alarmPage {
+	const maxRowCount = 200
+	page := alarmPage{Rows: alarms[:min(len(alarms), maxRowCount)], Count: len(alarms)}
+	for _, alarm := range alarms {
+		if alarm.Severity == api.SeverityCritical {
+			page.CriticalCount++
+		}
+	}
+	return page
 }
 
 // assessment is the part of an overview that visits every stream, and is the same for all users. It is immutable.
@@ -52,12 +71,13 @@ type assessment struct {
 	status    api.Status
 	drains    []api.Drain
 	rows      []view.StreamRow
+	alarms    alarmPage
 }
 
 // overviewHandler builds overviews.
 type overviewHandler struct {
 	server *Server
-	// mutex guards latest. It is held during an assessment, so any number of pages use at most one core for those.
+	// mutex guards latest. It is held during an assessment, so that only one runs at a time.
 	mutex  sync.Mutex
 	latest assessment
 }
@@ -92,7 +112,7 @@ func (h *overviewHandler) getOverview(cluster view.View, token state.Token, inpu
 		rows = convertItems(rows, redactRow)
 	}
 	return overview{
-		Time: time.Now(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains,
+		Time: time.Now(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains, Alarms: shared.alarms,
 		Streams: view.SelectPage(rows, input.Search, input.Offset, input.Limit),
 	}, err
 }
@@ -103,6 +123,7 @@ func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
 	if time.Since(h.latest.createdAt) < maxAssessmentAge && h.latest.status.AppliedIndex >= cluster.State.Position().Index {
 		return h.latest, nil
 	}
+	rows := cluster.AssessStreams() // This fills the streams' caches in parallel, so it precedes their other uses.
 	status, err := h.server.getStatus(cluster, nil)
 	if err != nil {
 		return assessment{}, err
@@ -113,7 +134,7 @@ func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
 			return assessment{}, err
 		}
 	}
-	h.latest = assessment{status: status, drains: drains, rows: cluster.AssessStreams(), createdAt: time.Now()}
+	h.latest = assessment{status: status, drains: drains, rows: rows, alarms: newAlarmPage(cluster.ListAlarms(status.ManagerStates)), createdAt: time.Now()}
 	return h.latest, nil
 }
 

@@ -3,11 +3,13 @@ package view
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -26,8 +28,15 @@ func (l alarmList) add(alarm api.Alarm) {
 // ListAlarms returns every fault that lasts now, critical ones first.
 func (v View) ListAlarms(managers []api.ManagerStatus) []api.Alarm {
 	alarms := alarmList{}
-	for _, stream := range v.State.ListStreams() {
-		v.addStreamAlarms(alarms, stream)
+	listStreamAlarms := func(stream *state.Stream) alarmList {
+		streamAlarms := alarmList{}
+		if stream.Phase != state.PhaseDeferred {
+			v.addStreamAlarms(streamAlarms, stream)
+		}
+		return streamAlarms
+	}
+	for _, streamAlarms := range convertInParallel(v.State.ListStreams(), listStreamAlarms) {
+		maps.Copy(alarms, streamAlarms)
 	}
 	v.addNodeAlarms(alarms)
 	v.addLinkAlarms(alarms)

@@ -108,11 +108,8 @@ func (v View) AssessStream(stream *state.Stream) StreamAssessment {
 
 // AssessStreams returns a row for every stream, in order of severity and then of id.
 func (v View) AssessStreams() []StreamRow {
-	var rows []StreamRow
 	assessor := v.newAssessor()
-	for _, stream := range v.State.ListStreams() {
-		rows = append(rows, assessor.assessStream(stream, nil))
-	}
+	rows := convertInParallel(v.State.ListStreams(), func(stream *state.Stream) StreamRow { return assessor.assessStream(stream, nil) })
 	slices.SortFunc(rows, func(a, b StreamRow) int {
 		return cmp.Or(compareConditions(a.Conditions[0], b.Conditions[0]), compareNumberedIDs(a.ID, b.ID))
 	})
@@ -143,7 +140,14 @@ func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condi
 		fallthrough
 	case api.StreamActive:
 		a.addInputStatuses(&document, stream)
-		a.assessDelivery(&row, stream, assessInput(&document), receivers)
+		input := assessInput(&document)
+		for _, fault := range a.health.ListInputFaults(stream) {
+			// A silent input of a stream that is on air is its standby, for which document has a warning.
+			if input.Verdict == verdictOnAir && fault.Kind != api.AlarmInputLost {
+				input = Verdict{string(fault.Kind), SeverityCritical}.withReason(fault.Message)
+			}
+		}
+		a.assessDelivery(&row, stream, input, receivers)
 	}
 	if len(document.ExposedFailures) > 0 {
 		row.addCondition(verdictExposed.withReason(""), "")

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -31,18 +32,19 @@ var pairPrecedence = []Verdict{
 // assessor holds what the assessments of all streams in one view share.
 type assessor struct {
 	View
-	// receiverStatuses is indexed by node, and then keyed by stream number.
-	receiverStatuses []map[uint32]api.ReceiverStatus
+	// measurements is indexed by node.
+	measurements []nodeapi.Measurements
 	// linkFailures is the result of listLinkFailures.
 	linkFailures []string
 }
 
 func (v View) newAssessor() *assessor {
-	a := &assessor{View: v, linkFailures: v.listLinkFailures()}
+	var nodes []topology.NodeIndex
 	for node := range topology.NodeIndex(v.State.Graph().NodeCount()) {
-		a.receiverStatuses = append(a.receiverStatuses, v.getMeasurements(node).Receivers)
+		nodes = append(nodes, node)
 	}
-	return a
+	// A report's measurements are decoded at their first use.
+	return &assessor{View: v, measurements: convertInParallel(nodes, v.getMeasurements), linkFailures: v.listLinkFailures()}
 }
 
 // assessSite returns the condition of a receiver and, at a pair, that of the gateway that does not represent it.
@@ -70,7 +72,7 @@ func (a *assessor) assessGateway(stream *state.Stream, gateway topology.NodeInde
 	if a.health.GetNodeHealth(gateway) == api.HealthDown {
 		return verdictGatewayDown.withReason(gatewayDownError)
 	}
-	if status, isReported := a.receiverStatuses[gateway][stream.Number]; isReported {
+	if status, isReported := a.measurements[gateway].Receivers[stream.Number]; isReported {
 		return assessReceiverStatus(&status)
 	}
 	return verdictUnknown.withReason("no recent report")

@@ -1,11 +1,11 @@
 // Connects the documents that the page polls, the user's input and the modules that render.
 
 import { openActionForm } from "./actions.js";
-import { readDocument, readOverview } from "./api.js";
+import { hasQuorum, readDocument, readOverview } from "./api.js";
 import { readDetails, renderDetails } from "./details.js";
 import { changeEventType } from "./dialog.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { maxRowCount, renderAlarms, renderEvents } from "./events.js";
+import { renderAlarms, renderEvents } from "./events.js";
 import { attachKeyboard } from "./keyboard.js";
 import { NetworkMap } from "./map.js";
 import { renderNetworkTables } from "./network-tables.js";
@@ -19,6 +19,7 @@ import { readHistory, renderTimeline } from "./timeline.js";
 import { openManager, signOut } from "./token.js";
 
 const tickIntervalMs = 100;
+const maxEventCount = 200;
 
 export class Dashboard {
   #map = new NetworkMap();
@@ -28,6 +29,7 @@ export class Dashboard {
   #suggestionsKey = "";
   /** The health counts in the latest overview. When they change, the network is read at once. */
   #healthKey = "";
+  #hadQuorum = true;
 
   /** @type {Poller<Overview>} */
   #overview = new Poller({
@@ -38,16 +40,10 @@ export class Dashboard {
   #network = new Poller({ elementId: "network-views", isShared: true, intervalMs: 2000, readValue: readNetwork, renderValue: () => this.#renderNetwork() });
   /** @type {Poller<Details>} */
   #details = new Poller({ elementId: "details", intervalMs: 1000, readValue: readDetails, renderValue: () => this.#renderSelection() });
-  /** @type {Poller<{alarms: Alarm[]}>} */
-  #alarms = new Poller({
-    elementId: "alarms", intervalMs: 1000,
-    readValue: (signal) => readDocument("/v1/alarms", {}, signal),
-    renderValue: () => renderAlarms(this.#alarms.value?.alarms ?? [], this.#network.value),
-  });
   /** @type {Poller<{events: ClusterEvent[]}>} */
   #events = new Poller({
     elementId: "event-log", intervalMs: 1000,
-    readValue: (signal) => readDocument("/v1/events", { limit: maxRowCount }, signal),
+    readValue: (signal) => readDocument("/v1/events", { limit: maxEventCount }, signal),
     renderValue: () => renderEvents(this.#events.value?.events ?? [], this.#network.value),
   });
   /** @type {Poller<Schedule>} */
@@ -59,7 +55,7 @@ export class Dashboard {
   #history = new Poller({
     elementId: "timeline-view", intervalMs: 2000, readValue: readHistory, renderValue: () => renderTimeline(this.#history.value, this.#network.value),
   });
-  #pollers = [this.#overview, this.#network, this.#details, this.#alarms, this.#events, this.#schedule, this.#history];
+  #pollers = [this.#overview, this.#network, this.#details, this.#events, this.#schedule, this.#history];
 
   constructor() {
     /** @type {[ids: string[], eventType: string, handleEvent: (value: string) => void][]} */
@@ -142,7 +138,13 @@ export class Dashboard {
       return;
     }
     renderSummary(overview, this.#network.value);
+    renderAlarms(overview.alarms, this.#network.value);
     renderStreams(overview, this.#pageOffset);
+    if (hasQuorum !== this.#hadQuorum) {
+      // The other reads may still be waiting for a leader.
+      this.#hadQuorum = hasQuorum;
+      [this.#network, this.#details, this.#events].forEach((poller) => poller.refreshValue());
+    }
     const healthKey = JSON.stringify([overview.status.relays, overview.status.gateways, overview.status.links]);
     if (healthKey !== this.#healthKey) {
       this.#healthKey = healthKey;

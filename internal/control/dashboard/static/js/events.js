@@ -5,24 +5,21 @@ import { createBadge, createElement, createReference, createRow, createTime, get
 import { joinParts } from "./format.js";
 import { createElementReference } from "./network-tables.js";
 
-export const maxRowCount = 200;
-
 const criticalEventKind = /-(down|lost|over-rate|errors|preempted|expired|abandoned|overbooked)$/;
 const warningEventKind = /^(failover|shedding-started)$|-(refused|degraded|replaced|expiring|mismatch|ending)$/;
 const streamEventKind = /^(stream|input|change)-/;
 
 /**
- * @param {Alarm[]} alarms in order of severity
+ * @param {Overview["alarms"]} alarms
  * @param {Network | null} network
  */
-export function renderAlarms(alarms, network) {
-  const criticalCount = alarms.filter(({ severity }) => severity === "critical").length;
+export function renderAlarms({ rows, count, critical_count }, network) {
   getElement("alarm-count").textContent = joinParts([
-    hasQuorum ? `Active alarms: ${alarms.length}` : "Alarms are incomplete without a quorum",
-    criticalCount && `${criticalCount} critical`,
-    alarms.length > maxRowCount && `showing the first ${maxRowCount}`,
+    hasQuorum ? `Active alarms: ${count}` : "Alarms are incomplete without a quorum",
+    critical_count && `${critical_count} critical`,
+    count > rows.length && `showing the first ${rows.length}`,
   ]);
-  updateChildren("alarm-rows", alarms.slice(0, maxRowCount).map(({ kind, severity, stream, target, message, since }) => {
+  updateChildren("alarm-rows", rows.map(({ kind, severity, stream, target, message, since }) => {
     const subjects = [stream ? createReference("stream", stream) : "", " ", createElementReference(network, target ?? "")];
     const description = createElement("div", [createBadge(severity, kind), " ", ...subjects, " ", message]);
     return createRow([createTime(since), description], [kind, stream, target].join());

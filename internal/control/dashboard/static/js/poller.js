@@ -4,8 +4,9 @@ import { ApiError, hasStatus, readTimeoutMs } from "./api.js";
 import { getElement } from "./dom.js";
 import { signOut } from "./token.js";
 
-/** How much older than its interval a document may be before it is out of date. */
-const maxDelayMs = 1500;
+/** A document is out of date when the time since its arrival, or since its request, exceeds the interval by this much. */
+const maxArrivalDelayMs = 1500;
+const maxRequestDelayMs = 4000;
 
 /** @template T */
 export class Poller {
@@ -16,6 +17,7 @@ export class Poller {
   #options;
   /** When the request that returned value was sent. The document is at most that old. */
   #valueRequestedAt = Date.now();
+  #valueReceivedAt = Date.now();
   #nextRequestAt = 0;
   /** @type {AbortController | null} */
   #pending = null;
@@ -34,7 +36,7 @@ export class Poller {
 
   /** @returns {boolean} */
   isStale() {
-    return Date.now() - this.#valueRequestedAt > this.#options.intervalMs + maxDelayMs;
+    return Date.now() - this.#options.intervalMs > Math.min(this.#valueReceivedAt + maxArrivalDelayMs, this.#valueRequestedAt + maxRequestDelayMs);
   }
 
   /** @returns {string} a sentence with the age of the document */
@@ -64,7 +66,7 @@ export class Poller {
     this.#pending?.abort();
     this.#pending = this.value = null;
     this.problem = "";
-    this.#valueRequestedAt = Date.now();
+    this.#valueRequestedAt = this.#valueReceivedAt = Date.now();
     this.advanceNextRead();
     this.#options.renderValue();
     this.handleTick();
@@ -85,6 +87,7 @@ export class Poller {
       this.value = value;
       this.#options.renderValue();
       this.#valueRequestedAt = requestedAt;
+      this.#valueReceivedAt = Date.now();
       this.problem = "";
     } catch (error) {
       if (hasStatus(error, 401)) {

@@ -22,9 +22,11 @@ export async function readHistory(signal) {
     return null;
   }
   const to = Date.parse(getElement("timeline-to", HTMLInputElement).value);
-  const from = (to || getManagerTime()) - 60_000 * Number(getElement("timeline-minutes", HTMLSelectElement).value);
+  const minutes = Number(getElement("timeline-minutes", HTMLSelectElement).value);
   return readDocument(`/v1/${target.kind}s/${encodeURIComponent(target.id)}/history`, {
-    from: new Date(from).toISOString(), to: to ? new Date(to).toISOString() : undefined, limit: target.kind === "stream" ? maxIncidentCount : undefined,
+    from: minutes ? new Date((to || getManagerTime()) - 60_000 * minutes).toISOString() : undefined,
+    to: to ? new Date(to).toISOString() : undefined,
+    limit: target.kind === "stream" ? maxIncidentCount : undefined,
   }, signal);
 }
 
