@@ -112,6 +112,7 @@ func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatc
 	if both := intersectIDs(patch.SuspendReceivers, patch.ResumeReceivers); len(both) > 0 {
 		return patch, newInvalidProblem("receiver %.80q is in both suspend_receivers and resume_receivers", both[0])
 	}
+	members = slices.Concat(spec.Receivers, patch.AddReceivers) // with the sites that selectors add
 	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
 	receivers := patch.AddReceivers
 	if len(receivers) == 0 {
