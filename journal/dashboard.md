@@ -22,4 +22,24 @@ Screenshots of Palomar with 400 streams and simulated nodes, inspected by the mo
 | A backbone at 60 to 70% was all bright yellow-green, and the fullest links did not stand out | The scale stays dark up to 60% |
 | The what-if listed `s1 s10 s100` | Numeric order |
 
-Not done: the page has not been looked at with 300 relays, and its render time has not been measured.
+## A page for an operations room
+
+Problem: the page stayed green through real outages. It showed the input's state as the stream's, counted a receiver
+without a report as off air, and noticed a silent manager only when a request timed out after 35 s.
+
+- **The manager now assesses, searches and pages the streams,** which reverses the second decision above. The summary list
+  names every receiver, so its size grows with streams times receivers, and it still lacks the outputs' errors. The overview has
+  at most 100 rows and 200 alarms. All open pages share one assessment for 500 ms. Sending the full list was not built.
+- **Staleness comes from the page's clock, not from a failed request.** The first rule was "2.5 s since the request was sent". On
+  an overloaded two-core machine, with answers of up to 760 ms, it showed a live manager as silent for 0.4 s of 10. The rule is now
+  2.5 s since the last answer, or 5 s since its request.
+- **A receiver's `path` cannot show a failover,** because a detour upstream leaves it `primary`. The mark follows the base plan instead.
+- **A closed UDP port was invisible to the gateway too.** The guess was that only the page hid it, and the browser test disproved that.
+  The output's socket was unconnected, so that an ICMP error could not fail a send. It now uses the links' error queue, with which a send is repeated.
+- **Another manager is another origin.** Reading from it in the same tab would need CORS and a wider content security policy, and a
+  token in a link would stay in the history. The page opens a tab and passes the token with `postMessage`, to that origin only.
+- **Each change has its own dialog element.** A late answer then has no way to reach the next form.
+- **morphdom** replaced the comparison of whole rows, which dropped the keyboard focus whenever a counter changed.
+
+Screenshots showed three faults that the tests had passed: the map lagged the header by up to 2 s after a failure, a stream was
+green beside its critical `input-replaced` alarm, and the alarms still looked complete just after the quorum was lost.
