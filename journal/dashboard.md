@@ -43,3 +43,6 @@ without a report as off air, and noticed a silent manager only when a request ti
 
 Screenshots showed three faults that the tests had passed: the map lagged the header by up to 2 s after a failure, a stream was
 green beside its critical `input-replaced` alarm, and the alarms still looked complete just after the quorum was lost.
+A scale without green turned Palomar's whole backbone yellow again, so it now stays blue up to 85%.
+
+Not done: `BenchmarkGrowth` needs a large machine. On two busy cores it failed while creating the streams, before it opened the page.
