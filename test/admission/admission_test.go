@@ -76,9 +76,10 @@ func BenchmarkGrowth(b *testing.B) {
 	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *seed, Traffic: traffic, RequestRate: 500})
 	requireSuccess(b, err)
 	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
-	before := cluster.readUsage()
+	before, waitForProfiles := cluster.readUsage(), cluster.startProfiles()
 	cluster.measureCreates(events, 0, *clientCount)
 	cluster.reportUsage("create", before)
+	requireSuccess(b, waitForProfiles())
 	cluster.measureMemory()
 	cluster.measureRestarts()
 }
