@@ -3,7 +3,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -42,15 +41,19 @@ type Plan struct {
 	hasNodeParents bool
 }
 
-// FindNode returns the plan's entry for a node.
+// FindNode returns the plan's entry for a node. The tables of one large stream need tens of thousands
+// of calls, so this binary search has no branch that a processor could mispredict.
 func (p *Plan) FindNode(index topology.NodeIndex) (Node, bool) {
-	offset, found := slices.BinarySearchFunc(p.Nodes, index, func(node Node, index topology.NodeIndex) int {
-		return cmp.Compare(node.Index, index)
-	})
-	if !found {
+	nodes, offset := p.Nodes, 0
+	for count := len(nodes); count > 1; count -= count / 2 {
+		// The shift gives all ones if index is in the lower half, and otherwise zero.
+		lowerHalfMask := int((int64(index) - int64(nodes[offset+count/2].Index)) >> 63)
+		offset += (count / 2) &^ lowerHalfMask
+	}
+	if len(nodes) == 0 || nodes[offset].Index != index {
 		return Node{Index: index, PrimaryArc: topology.NoArc, BackupArc: topology.NoArc}, false
 	}
-	return p.Nodes[offset], true
+	return nodes[offset], true
 }
 
 // ListReceivers returns the plan's gateways outside the sites of its sources, in order of index.

@@ -2,8 +2,9 @@ package state
 
 import (
 	"math"
+	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -11,26 +12,45 @@ import (
 
 // standbyCache holds the standby feeds of a stream's plans, because the entry of each
 // node needs them. They depend on this build's budgets, so they are not replicated.
-type standbyCache struct {
-	mutex sync.Mutex
+// Every watch reads it at the same moment, so it has no lock, and a list is immutable once stored.
+type standbyCache = atomic.Pointer[[]standbyRanks]
+
+type standbyRanks struct {
 	graph *topology.Graph
-	feeds map[*plan.Plan]map[topology.NodeIndex]time.Duration
+	plan  *plan.Plan
+	// getRanks returns the result of computeStandbyRanks, which it calls once.
+	getRanks func() []uint8
 }
 
 // getStandbyRank returns nodeapi.Route.StandbyRank for a node of one of stream's plans.
 func (s *State) getStandbyRank(stream *Stream, p *plan.Plan, node topology.NodeIndex) uint8 {
-	cache := &stream.timing.standby
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cache.graph != s.graph || len(cache.feeds) > 2*len(stream.Generations)+1 {
-		cache.graph, cache.feeds = s.graph, map[*plan.Plan]map[topology.NodeIndex]time.Duration{}
+	for graph := s.graph; ; {
+		var cached []standbyRanks
+		loaded := stream.timing.standby.Load()
+		if loaded != nil {
+			cached = *loaded
+		}
+		for _, ranks := range cached {
+			if ranks.graph == graph && ranks.plan == p {
+				return ranks.getRanks()[node]
+			}
+		}
+		if len(cached) > 2*len(stream.Generations)+1 || (len(cached) > 0 && cached[0].graph != graph) {
+			cached = nil
+		}
+		stream.timing.standby.CompareAndSwap(loaded, new(append(slices.Clip(cached), newStandbyRanks(graph, p))))
 	}
-	if cache.feeds[p] == nil {
-		cache.feeds[p] = p.ComputeStandbyFeeds(s.graph)
+}
+
+func newStandbyRanks(graph *topology.Graph, p *plan.Plan) standbyRanks {
+	return standbyRanks{graph, p, sync.OnceValue(func() []uint8 { return computeStandbyRanks(graph, p) })}
+}
+
+// computeStandbyRanks returns the ranks by node index.
+func computeStandbyRanks(graph *topology.Graph, p *plan.Plan) []uint8 {
+	ranks := make([]uint8, graph.NodeCount())
+	for node, roundTrip := range p.ComputeStandbyFeeds(graph) {
+		ranks[node] = uint8(min(1+roundTrip.Milliseconds(), math.MaxUint8))
 	}
-	roundTrip, hasFeed := cache.feeds[p][node]
-	if !hasFeed {
-		return 0
-	}
-	return uint8(min(1+roundTrip.Milliseconds(), math.MaxUint8))
+	return ranks
 }
