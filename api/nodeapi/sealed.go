@@ -1,5 +1,7 @@
 package nodeapi
 
+import "cmp"
+
 // SettingsNumber is the number of the record that holds a node's Update without its
 // position and streams. Every other record holds the Stream with that number.
 const SettingsNumber = 0
@@ -29,6 +31,11 @@ type RecordVersion struct {
 	_        struct{} `cbor:",toarray"`
 	Number   uint32
 	Revision uint64
+}
+
+// CompareNumber orders the versions of a manifest.
+func (v RecordVersion) CompareNumber(other RecordVersion) int {
+	return cmp.Compare(v.Number, other.Number)
 }
 
 // Record is one sealed entry of a table.

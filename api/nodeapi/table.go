@@ -48,37 +48,38 @@ func SplitLinkKey(key string) (peer, linkID string) {
 }
 
 // Stream is one node's slice of an admitted stream. It is immutable once built.
+// Its CBOR keys are numbers, because names would be most of each sealed copy. Never reuse a number.
 type Stream struct {
 	// Number identifies the stream on the wire. A cluster never reuses one.
-	Number uint32 `json:"number"`
-	ID     string `json:"id"`
+	Number uint32 `json:"number" cbor:"1,keyasint"`
+	ID     string `json:"id" cbor:"2,keyasint"`
 	// RateBps and Burst are the token bucket that the source gateway polices. A new rate applies at
 	// once, so during a change some of Routes are reserved for a higher or a lower rate.
-	RateBps int64         `json:"rate_bps"`
-	Burst   time.Duration `json:"burst_ns"`
+	RateBps int64         `json:"rate_bps" cbor:"3,keyasint"`
+	Burst   time.Duration `json:"burst_ns" cbor:"4,keyasint"`
 	// MTU is the largest IP packet that the stream may put on a link.
-	MTU int `json:"mtu"`
+	MTU int `json:"mtu" cbor:"5,keyasint"`
 	// Priority orders shedding: an overloaded node stops carrying the lowest first, and the newest among equals.
-	Priority int `json:"priority,omitempty"`
+	Priority int `json:"priority,omitempty" cbor:"6,keyasint,omitempty"`
 	// Routes has one element for each generation that includes this node, oldest first.
-	Routes []Route `json:"routes"`
+	Routes []Route `json:"routes" cbor:"7,keyasint"`
 	// Input is set at the source and Output at each receiver, with or without URLs.
-	Input  *Input  `json:"input,omitempty"`
-	Output *Output `json:"output,omitempty"`
+	Input  *Input  `json:"input,omitempty" cbor:"8,keyasint,omitempty"`
+	Output *Output `json:"output,omitempty" cbor:"9,keyasint,omitempty"`
 	// BackupInput is set at the backup source, which may be the same gateway as the source.
 	// Selection is set at both, if the stream has a backup input.
-	BackupInput *Input           `json:"backup_input,omitempty"`
-	Selection   *SourceSelection `json:"selection,omitempty"`
+	BackupInput *Input           `json:"backup_input,omitempty" cbor:"10,keyasint,omitempty"`
+	Selection   *SourceSelection `json:"selection,omitempty" cbor:"11,keyasint,omitempty"`
 	// Partner is set if another gateway has the stream's other input, and if Output has SiteURLs.
-	Partner *Partner `json:"partner,omitempty"`
+	Partner *Partner `json:"partner,omitempty" cbor:"12,keyasint,omitempty"`
 	// ContributionRoutes carry the backup input of a merged stream from its gateway to the source.
-	ContributionRoutes []Route `json:"contribution_routes,omitempty"`
+	ContributionRoutes []Route `json:"contribution_routes,omitempty" cbor:"13,keyasint,omitempty"`
 	// IsDeleted is true while a deleted stream delivers what its source has already accepted.
 	// The source accepts no more input, and ID may belong to a newer stream.
-	IsDeleted bool `json:"deleted,omitempty"`
+	IsDeleted bool `json:"deleted,omitempty" cbor:"14,keyasint,omitempty"`
 	// StartAt and EndAt, unless zero, are when the node starts and ends the stream by itself, in the managers' time.
-	StartAt time.Time `json:"start_at,omitzero"`
-	EndAt   time.Time `json:"end_at,omitzero"`
+	StartAt time.Time `json:"start_at,omitzero" cbor:"15,keyasint,omitzero"`
+	EndAt   time.Time `json:"end_at,omitzero" cbor:"16,keyasint,omitzero"`
 	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
 	IsScheduled bool `json:"-"`
 }
@@ -97,20 +98,20 @@ func (s *Stream) HasNeighbor(peer string) bool {
 
 // Route is one node's slice of one plan generation. It names each parent and child by the key of the link to it.
 type Route struct {
-	Generation  uint32 `json:"generation"`
-	ReservedBps int64  `json:"reserved_bps"`
+	Generation  uint32 `json:"generation" cbor:"1,keyasint"`
+	ReservedBps int64  `json:"reserved_bps" cbor:"2,keyasint"`
 	// Hitless keeps the backup parent subscribed at all times.
-	Hitless         bool     `json:"hitless,omitempty"`
-	PrimaryParent   string   `json:"primary_parent,omitempty"`
-	BackupParent    string   `json:"backup_parent,omitempty"`
-	DetourHops      int      `json:"detour_hops,omitempty"`
-	PrimaryChildren []string `json:"primary_children,omitempty"`
-	BackupChildren  []string `json:"backup_children,omitempty"`
+	Hitless         bool     `json:"hitless,omitempty" cbor:"3,keyasint,omitempty"`
+	PrimaryParent   string   `json:"primary_parent,omitempty" cbor:"4,keyasint,omitempty"`
+	BackupParent    string   `json:"backup_parent,omitempty" cbor:"5,keyasint,omitempty"`
+	DetourHops      int      `json:"detour_hops,omitempty" cbor:"6,keyasint,omitempty"`
+	PrimaryChildren []string `json:"primary_children,omitempty" cbor:"7,keyasint,omitempty"`
+	BackupChildren  []string `json:"backup_children,omitempty" cbor:"8,keyasint,omitempty"`
 	// StandbyRank, if not zero, keeps the backup parent subscribed on idle capacity. Where
 	// a link lacks that, it serves the standby feeds with the highest ranks.
-	StandbyRank uint8 `json:"standby_rank,omitempty"`
+	StandbyRank uint8 `json:"standby_rank,omitempty" cbor:"9,keyasint,omitempty"`
 	// UncoveredChildren is the subset of BackupChildren that gets idle capacity only.
-	UncoveredChildren []string `json:"uncovered_children,omitempty"`
+	UncoveredChildren []string `json:"uncovered_children,omitempty" cbor:"10,keyasint,omitempty"`
 }
 
 // Input tells the source gateway where messages come from. An empty URL selects the native protocol.
@@ -122,14 +123,14 @@ type Input struct {
 
 // Output tells a receiving gateway how to release messages.
 type Output struct {
-	Mode api.Mode `json:"mode"`
-	URLs []string `json:"urls,omitempty"`
+	Mode api.Mode `json:"mode" cbor:"1,keyasint"`
+	URLs []string `json:"urls,omitempty" cbor:"2,keyasint,omitempty"`
 	// SiteURLs are the outputs of a site with two gateways. Only the holder of the lease sends to them.
-	SiteURLs []string `json:"site_urls,omitempty"`
+	SiteURLs []string `json:"site_urls,omitempty" cbor:"3,keyasint,omitempty"`
 	// Latency is the playout latency from ingest to release. Zero releases at once.
-	Latency time.Duration `json:"latency_ns,omitempty"`
+	Latency time.Duration `json:"latency_ns,omitempty" cbor:"4,keyasint,omitempty"`
 	// PathDelay is the planned one-way delay from the source on the primary tree.
-	PathDelay time.Duration `json:"path_delay_ns,omitempty"`
+	PathDelay time.Duration `json:"path_delay_ns,omitempty" cbor:"5,keyasint,omitempty"`
 	// IsSuspended keeps the outputs open, but gives them no message.
-	IsSuspended bool `json:"suspended,omitempty"`
+	IsSuspended bool `json:"suspended,omitempty" cbor:"6,keyasint,omitempty"`
 }

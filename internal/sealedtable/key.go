@@ -27,6 +27,8 @@ import (
 const (
 	keyLabel      = "treecast table 1 "
 	digestKeySize = 16
+	positionSize  = 3 * 8
+	versionSize   = 4 + 8
 )
 
 // Identity is the key of a manager or a node, which may change at any time. *pki.Credentials implements it.
@@ -39,7 +41,9 @@ type Identity interface {
 type Key struct {
 	aead        cipher.AEAD
 	digestBlock cipher.Block
-	block       Digest
+	// block and additionalData are buffers that save an allocation in each call.
+	block          Digest
+	additionalData [positionSize + versionSize]byte
 }
 
 // DeriveKey returns the key for the table of owner, from one party's X25519 private key
@@ -88,12 +92,12 @@ func (k *Key) ToggleVersion(digest *Digest, version nodeapi.RecordVersion) {
 
 // SealDigest returns the SealedDigest of a table at position. random supplies the nonce.
 func (k *Key) SealDigest(random io.Reader, position nodeapi.Position, digest Digest) ([]byte, error) {
-	return k.seal(random, digest[:], encodePosition(position))
+	return k.seal(random, digest[:], k.encodePosition(position))
 }
 
 // SealRecord returns a record for a table at position. plaintext is a result of Encode.
 func (k *Key) SealRecord(random io.Reader, position nodeapi.Position, version nodeapi.RecordVersion, plaintext []byte) (nodeapi.Record, error) {
-	ciphertext, err := k.seal(random, plaintext, appendVersion(encodePosition(position), version))
+	ciphertext, err := k.seal(random, plaintext, appendVersion(k.encodePosition(position), version))
 	return nodeapi.Record{Version: version, Ciphertext: ciphertext}, err
 }
 
@@ -115,9 +119,9 @@ func (k *Key) open(sealed, additionalData []byte) ([]byte, error) {
 	return k.aead.Open(nil, sealed[:nonceSize], sealed[nonceSize:], additionalData)
 }
 
-func encodePosition(position nodeapi.Position) []byte {
-	const sizeWithVersion = 3*8 + 4 + 8
-	encoded := make([]byte, 0, sizeWithVersion)
+// encodePosition returns a slice that is valid until the next call.
+func (k *Key) encodePosition(position nodeapi.Position) []byte {
+	encoded := k.additionalData[:0]
 	for _, field := range [...]uint64{position.Epoch, position.Term, position.Index} {
 		encoded = binary.BigEndian.AppendUint64(encoded, field)
 	}

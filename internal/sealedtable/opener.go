@@ -35,7 +35,7 @@ func (o *Opener) VerifyTable(table *Table) error {
 	if err := o.VerifyManifest(table); err != nil {
 		return err
 	}
-	for _, record := range table.records {
+	for record := range table.iterateRecords() {
 		if _, err := o.decryptRecord(record); err != nil {
 			return err
 		}
@@ -50,8 +50,8 @@ func (o *Opener) VerifyManifest(table *Table) error {
 		return err
 	}
 	var digest Digest
-	for number, revision := range table.manifest {
-		key.ToggleVersion(&digest, nodeapi.RecordVersion{Number: number, Revision: revision})
+	for _, entry := range table.manifest {
+		key.ToggleVersion(&digest, entry.version)
 	}
 	if subtle.ConstantTimeCompare(digest[:], expected) != 1 {
 		return fmt.Errorf("the manifest at %+v does not match its digest", table.position)
@@ -70,7 +70,7 @@ func (o *Opener) openDigest(certificate, sealedDigest []byte, position nodeapi.P
 	if key, err = o.getKey(certificate); err != nil {
 		return nil, nil, err
 	}
-	if digest, err = key.open(sealedDigest, encodePosition(position)); err != nil {
+	if digest, err = key.open(sealedDigest, key.encodePosition(position)); err != nil {
 		return nil, nil, fmt.Errorf("digest at %+v: %w", position, err)
 	}
 	return key, digest, nil
@@ -93,7 +93,7 @@ func (o *Opener) decryptRecord(record Record) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	plaintext, err := key.open(record.Ciphertext, appendVersion(encodePosition(record.SealedAt), record.Version))
+	plaintext, err := key.open(record.Ciphertext, appendVersion(key.encodePosition(record.SealedAt), record.Version))
 	if err != nil {
 		return nil, fmt.Errorf("record %d: %w", record.Version.Number, err)
 	}

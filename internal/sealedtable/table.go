@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -25,10 +24,37 @@ type Table struct {
 	sealedDigest []byte
 	// certificate is that of the manager that sealed the digest.
 	certificate []byte
-	// manifest maps the number of each record to its revision.
-	manifest map[uint32]uint64
-	// records has only numbers of the manifest. After Merge, a record may be older than the manifest.
-	records map[uint32]Record
+	// manifest is in order of number. A new stream has the highest number, so most changes append.
+	manifest []manifestEntry
+}
+
+type manifestEntry struct {
+	version nodeapi.RecordVersion
+	// record is nil if the table lacks it. After Merge, it may be older than version.
+	record *storedRecord
+}
+
+// storedRecord is an immutable Record in compact form, because a relay holds tens of thousands.
+type storedRecord struct {
+	revision   uint64
+	ciphertext []byte
+	origin     *recordOrigin
+}
+
+// recordOrigin is shared by the records that one manager sealed at one position.
+type recordOrigin struct {
+	sealedAt    nodeapi.Position
+	certificate []byte
+}
+
+// getRecord requires that e.record is not nil.
+func (e manifestEntry) getRecord() Record {
+	version := nodeapi.RecordVersion{Number: e.version.Number, Revision: e.record.revision}
+	return Record{nodeapi.Record{Version: version, SealedAt: e.record.origin.sealedAt, Ciphertext: e.record.ciphertext}, e.record.origin.certificate}
+}
+
+func (e manifestEntry) isCurrent(epoch uint64) bool {
+	return e.record != nil && e.record.revision == e.version.Revision && e.record.origin.sealedAt.Epoch == epoch
 }
 
 // NewTable returns the table that snapshot describes. It does not authenticate it.
@@ -36,7 +62,7 @@ func NewTable(snapshot *nodeapi.SealedTable) (*Table, error) {
 	if snapshot.IsDelta {
 		return nil, fmt.Errorf("the table of %.80q is a delta, expected a snapshot", snapshot.Owner)
 	}
-	table := &Table{owner: snapshot.Owner, manifest: map[uint32]uint64{}, records: map[uint32]Record{}}
+	table := &Table{owner: snapshot.Owner, manifest: make([]manifestEntry, 0, len(snapshot.Manifest))}
 	if err := table.ApplyDelta(snapshot); err != nil {
 		return nil, err
 	}
@@ -49,20 +75,43 @@ func (t *Table) ApplyDelta(delta *nodeapi.SealedTable) error {
 	if slices.ContainsFunc(delta.Records, func(record nodeapi.Record) bool { return record.CertificateIndex >= uint(len(certificates)) }) {
 		return errors.New("a record refers to a certificate that the table lacks")
 	}
+	// In any other order, a neighbour's snapshot could take quadratic time.
+	if !slices.IsSortedFunc(delta.Manifest, nodeapi.RecordVersion.CompareNumber) {
+		return errors.New("the manifest is not in order of number")
+	}
 	t.position, t.sealedDigest, t.certificate = delta.Position, delta.SealedDigest, certificates[0]
 	for _, number := range delta.Removed {
-		delete(t.manifest, number)
-		delete(t.records, number)
+		if index, found := t.findIndex(number); found {
+			t.manifest = slices.Delete(t.manifest, index, index+1)
+		}
 	}
 	for _, version := range delta.Manifest {
-		t.manifest[version.Number] = version.Revision
-		delete(t.records, version.Number)
+		if index, found := t.findIndex(version.Number); found {
+			t.manifest[index] = manifestEntry{version: version}
+		} else {
+			t.manifest = slices.Insert(t.manifest, index, manifestEntry{version: version})
+		}
 	}
+	origins := make([]*recordOrigin, len(certificates))
 	for _, record := range delta.Records {
-		record.SealedAt = cmp.Or(record.SealedAt, delta.Position)
-		t.addRecord(Record{record, certificates[record.CertificateIndex]})
+		sealedAt, origin := cmp.Or(record.SealedAt, delta.Position), origins[record.CertificateIndex]
+		if origin == nil || origin.sealedAt != sealedAt {
+			origin = &recordOrigin{sealedAt, certificates[record.CertificateIndex]}
+			origins[record.CertificateIndex] = origin
+		}
+		t.addRecord(record.Version.Number, &storedRecord{record.Version.Revision, record.Ciphertext, origin})
 	}
 	return nil
+}
+
+// findIndex returns the index that number has or would have in the manifest.
+func (t *Table) findIndex(number uint32) (index int, found bool) {
+	if count := len(t.manifest); count == 0 || t.manifest[count-1].version.Number < number {
+		return count, false
+	}
+	return slices.BinarySearchFunc(t.manifest, number, func(entry manifestEntry, number uint32) int {
+		return cmp.Compare(entry.version.Number, number)
+	})
 }
 
 // selectCertificates returns the certificates that the records of next refer to. t may be nil.
@@ -78,13 +127,13 @@ func (t *Table) selectCertificates(next *nodeapi.SealedTable) [][]byte {
 
 // addRecord ignores a record that the manifest does not list, that is newer than
 // the manifest, or of which the table has a newer copy.
-func (t *Table) addRecord(record Record) {
-	number := record.Version.Number
-	if _, isListed := t.manifest[number]; !isListed || record.SealedAt.Compare(t.position) > 0 {
+func (t *Table) addRecord(number uint32, record *storedRecord) {
+	index, isListed := t.findIndex(number)
+	if !isListed || record.origin.sealedAt.Compare(t.position) > 0 {
 		return
 	}
-	if existing, exists := t.records[number]; !exists || existing.SealedAt.Compare(record.SealedAt) < 0 {
-		t.records[number] = record
+	if entry := &t.manifest[index]; entry.record == nil || entry.record.origin.sealedAt.Compare(record.origin.sealedAt) < 0 {
+		entry.record = record
 	}
 }
 
@@ -98,10 +147,15 @@ func (t *Table) Merge(other *Table) *Table {
 	if other.position.Compare(t.position) > 0 {
 		merged = *other
 	}
-	merged.manifest, merged.records = maps.Clone(merged.manifest), make(map[uint32]Record, len(t.records))
+	merged.manifest = slices.Clone(merged.manifest)
+	for index := range merged.manifest {
+		merged.manifest[index].record = nil
+	}
 	for _, source := range [...]*Table{t, other} {
-		for _, record := range source.records {
-			merged.addRecord(record)
+		for _, entry := range source.manifest {
+			if entry.record != nil {
+				merged.addRecord(entry.version.Number, entry.record)
+			}
 		}
 	}
 	return &merged
@@ -117,32 +171,44 @@ func (t *Table) Position() nodeapi.Position {
 
 // FindRecord returns the table's copy of a record.
 func (t *Table) FindRecord(number uint32) (Record, bool) {
-	record, found := t.records[number]
-	return record, found
+	if index, found := t.findIndex(number); found && t.manifest[index].record != nil {
+		return t.manifest[index].getRecord(), true
+	}
+	return Record{}, false
 }
 
-// Numbers yields the number of each record, in no particular order.
-func (t *Table) Numbers() iter.Seq[uint32] { return maps.Keys(t.records) }
+func (t *Table) iterateRecords() iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		for _, entry := range t.manifest {
+			if entry.record != nil && !yield(entry.getRecord()) {
+				return
+			}
+		}
+	}
+}
+
+// ListNumbers returns the number of each record that the table has, in order.
+func (t *Table) ListNumbers() (numbers []uint32) {
+	for record := range t.iterateRecords() {
+		numbers = append(numbers, record.Version.Number)
+	}
+	return numbers
+}
 
 // HasCurrentRecord reports whether the table has the version of a record that the manifest lists.
 func (t *Table) HasCurrentRecord(number uint32) bool {
-	record, found := t.records[number]
-	return found && record.Version.Revision == t.manifest[number] && record.SealedAt.Epoch == t.position.Epoch
+	index, found := t.findIndex(number)
+	return found && t.manifest[index].isCurrent(t.position.Epoch)
 }
 
 // IsComplete reports whether HasCurrentRecord holds for the whole manifest.
 func (t *Table) IsComplete() bool {
-	for number := range t.manifest {
-		if !t.HasCurrentRecord(number) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(t.manifest, func(entry manifestEntry) bool { return !entry.isCurrent(t.position.Epoch) })
 }
 
 // ComputeSize returns an upper bound on the bytes that the records refer to.
 func (t *Table) ComputeSize() (size int) {
-	for _, record := range t.records {
+	for record := range t.iterateRecords() {
 		size += len(record.Ciphertext) + len(record.certificate)
 	}
 	return size
@@ -152,12 +218,16 @@ func (t *Table) ComputeSize() (size int) {
 func (t *Table) BuildSnapshot(isIncluded func(nodeapi.Record) bool) nodeapi.SealedTable {
 	snapshot := nodeapi.SealedTable{Owner: t.owner, Position: t.position, SealedDigest: t.sealedDigest, Certificates: [][]byte{t.certificate}}
 	certificateIndices := map[string]uint{string(t.certificate): 0}
-	for _, number := range slices.Sorted(maps.Keys(t.manifest)) {
-		snapshot.Manifest = append(snapshot.Manifest, nodeapi.RecordVersion{Number: number, Revision: t.manifest[number]})
-		record, found := t.records[number]
-		if !found || !isIncluded(record.Record) {
+	for _, entry := range t.manifest {
+		snapshot.Manifest = append(snapshot.Manifest, entry.version)
+		if entry.record == nil {
 			continue
 		}
+		record := entry.getRecord()
+		if !isIncluded(record.Record) {
+			continue
+		}
+		var found bool
 		if record.CertificateIndex, found = certificateIndices[string(record.certificate)]; !found {
 			record.CertificateIndex = uint(len(snapshot.Certificates))
 			certificateIndices[string(record.certificate)] = record.CertificateIndex

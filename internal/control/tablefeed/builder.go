@@ -1,7 +1,6 @@
 package tablefeed
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -30,23 +29,25 @@ type tableBuilder struct {
 	table                 nodeapi.SealedTable
 }
 
-// build returns a snapshot, or if isDelta is true, the delta that diffs cause.
-func (b *tableBuilder) build(publicKey []byte, isDelta bool, diffs []state.StreamDiff) (_ nodeapi.SealedTable, err error) {
+// start adds a snapshot, or the first delta of a resumed watch. For any other
+// delta it returns needsChanges, and the caller passes each of diffs to addChange.
+func (b *tableBuilder) start(publicKey []byte, isDelta bool, diffs []state.StreamDiff) (needsChanges bool, err error) {
 	b.ownerView, b.holderView = b.current.ViewTable(b.cursor.owner), b.current.ViewTable(b.feed.nodeID)
 	b.table = nodeapi.SealedTable{Owner: b.cursor.owner, Position: b.current.Position(), IsDelta: isDelta}
 	switch {
 	case !isDelta:
-		err = b.addWholeTable(publicKey)
+		return false, b.addWholeTable(publicKey)
 	case b.cursor.key == nil:
-		err = b.addChangesSinceCheckpoint(publicKey, diffs)
-	default:
-		err = b.addChanges(diffs)
+		return false, b.addChangesSinceCheckpoint(publicKey, diffs)
 	}
-	if err == nil {
-		b.table.SealedDigest, err = b.cursor.key.SealDigest(b.feed.random, b.table.Position, b.cursor.digest)
-	}
-	slices.SortFunc(b.table.Manifest, func(a, b nodeapi.RecordVersion) int { return cmp.Compare(a.Number, b.Number) })
-	return b.table, err
+	return true, nil
+}
+
+// finish sorts and seals the manifest.
+func (b *tableBuilder) finish() (err error) {
+	slices.SortFunc(b.table.Manifest, nodeapi.RecordVersion.CompareNumber)
+	b.table.SealedDigest, err = b.cursor.key.SealDigest(b.feed.random, b.table.Position, b.cursor.digest)
+	return err
 }
 
 func (b *tableBuilder) addWholeTable(publicKey []byte) error {
@@ -62,20 +63,17 @@ func (b *tableBuilder) addWholeTable(publicKey []byte) error {
 	return nil
 }
 
-func (b *tableBuilder) addChanges(diffs []state.StreamDiff) error {
-	for _, diff := range diffs {
-		hadEntry, hasEntry := b.ownerView.HasEntry(diff.Before), b.ownerView.HasEntry(diff.After)
-		if hadEntry {
-			b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.Before))
-		}
-		if hasEntry {
-			b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.After))
-			if err := b.addStream(diff.After); err != nil {
-				return err
-			}
-		} else if hadEntry {
-			b.table.Removed = append(b.table.Removed, diff.Before.Number)
-		}
+func (b *tableBuilder) addChange(diff state.StreamDiff) error {
+	hadEntry := b.ownerView.HasEntry(diff.Before)
+	if hadEntry {
+		b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.Before))
+	}
+	if b.ownerView.HasEntry(diff.After) {
+		b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.After))
+		return b.addStream(diff.After)
+	}
+	if hadEntry {
+		b.table.Removed = append(b.table.Removed, diff.Before.Number)
 	}
 	return nil
 }
@@ -133,11 +131,12 @@ func (b *tableBuilder) addStream(stream *state.Stream) error {
 	if !holdsAll && !b.holderView.HasEntry(stream) {
 		return nil
 	}
-	entry := b.ownerView.BuildEntry(stream)
+	entry := &b.feed.entry
+	*entry = b.ownerView.BuildEntry(stream)
 	if !holdsAll && !entry.HasNeighbor(b.feed.nodeID) {
 		return nil
 	}
-	plaintext, err := sealedtable.Encode(&entry)
+	plaintext, err := sealedtable.EncodeInBuffer(&b.feed.plaintext, entry)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,10 @@ type Feed struct {
 	certificate []byte
 	// cursors has the node's own table first, and then one for each neighbour.
 	cursors []*cursor
+
+	// entry and plaintext are buffers for the record that is being sealed.
+	entry     nodeapi.Stream
+	plaintext bytes.Buffer
 }
 
 // New returns the feed of the node nodeID, whose own table is sealed for publicKey. random supplies the nonces.
@@ -61,20 +65,46 @@ func (f *Feed) BuildUpdate(current *state.State) (*nodeapi.WatchUpdate, error) {
 	if isDelta {
 		diffs = current.ListStreamDiffs(f.sent)
 	}
+	var err error
+	if update.Tables, err = f.buildTables(current, privateKey, isDelta, diffs); err != nil {
+		return nil, fmt.Errorf("tables for %s: %w", f.nodeID, err)
+	}
+	f.position, f.sent = current.Position(), current.CloneTables()
+	return update, nil
+}
+
+func (f *Feed) buildTables(current *state.State, privateKey []byte, isDelta bool, diffs []state.StreamDiff) ([]nodeapi.SealedTable, error) {
+	var builders, deltaBuilders []*tableBuilder
 	for _, cursor := range f.cursors {
 		publicKey := f.getPublicKey(current, cursor.owner)
 		if publicKey == nil {
 			continue
 		}
-		builder := tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, current: current}
-		table, err := builder.build(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
+		builder := &tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, current: current}
+		needsChanges, err := builder.start(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
 		if err != nil {
-			return nil, fmt.Errorf("table of %s: %w", cursor.owner, err)
+			return nil, err
 		}
-		update.Tables = append(update.Tables, table)
+		if builders = append(builders, builder); needsChanges {
+			deltaBuilders = append(deltaBuilders, builder)
+		}
 	}
-	f.position, f.sent = current.Position(), current.CloneTables()
-	return update, nil
+	// The streams are the outer loop, so that a plan stays in the processor's cache for all tables.
+	for _, diff := range diffs {
+		for _, builder := range deltaBuilders {
+			if err := builder.addChange(diff); err != nil {
+				return nil, err
+			}
+		}
+	}
+	tables := make([]nodeapi.SealedTable, len(builders))
+	for index, builder := range builders {
+		if err := builder.finish(); err != nil {
+			return nil, err
+		}
+		tables[index] = builder.table
+	}
+	return tables, nil
 }
 
 func (f *Feed) resetCursors(current *state.State) {

@@ -51,6 +51,12 @@ func (a *Agent) watchTable(ctx context.Context) {
 	}
 }
 
+// embeddedUpdate decodes the content of a CBOR byte string without first copying it.
+type embeddedUpdate struct{ update *nodeapi.WatchUpdate }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (e *embeddedUpdate) UnmarshalBinary(data []byte) error { return cbor.Unmarshal(data, e.update) }
+
 // followReplica installs the updates of one watch, and returns why it ended.
 func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error {
 	watchCtx, cancel := context.WithCancelCause(ctx)
@@ -75,13 +81,9 @@ func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error 
 	}
 	defer body.Close()
 	for decoder := cbor.NewDecoder(timedReader{body, silence}); ; {
-		var encoded []byte
-		if err := decoder.Decode(&encoded); err != nil {
-			return fmt.Errorf("read update: %w", cmp.Or(context.Cause(watchCtx), err))
-		}
 		update := &nodeapi.WatchUpdate{}
-		if err := cbor.Unmarshal(encoded, update); err != nil {
-			return fmt.Errorf("decode update: %w", err)
+		if err := decoder.Decode(&embeddedUpdate{update}); err != nil {
+			return fmt.Errorf("read update: %w", cmp.Or(context.Cause(watchCtx), err))
 		}
 		if err := a.updateReplica(ctx, func(now monotime.Time) error { return a.replica.ApplyWatchUpdate(now, update) }); err != nil {
 			return err

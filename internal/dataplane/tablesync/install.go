@@ -48,7 +48,7 @@ func (t *installedTable) markDelta(delta *nodeapi.SealedTable) {
 }
 
 func (t *installedTable) markTable(table *sealedtable.Table) {
-	t.isOutdated, t.marked = true, slices.AppendSeq(slices.AppendSeq(t.marked, maps.Keys(t.entries)), table.Numbers())
+	t.isOutdated, t.marked = true, append(slices.AppendSeq(t.marked, maps.Keys(t.entries)), table.ListNumbers()...)
 }
 
 // CountStreams returns the number of streams in the node's sealed table.
@@ -103,6 +103,7 @@ func (t *installedTable) updateEntries(opener *sealedtable.Opener, table *sealed
 	marked := t.marked
 	slices.Sort(marked)
 	t.marked = nil
+	var opened []*installedEntry
 	for _, number := range slices.Compact(marked) {
 		record, found := table.FindRecord(number)
 		previous := t.entries[number]
@@ -118,14 +119,18 @@ func (t *installedTable) updateEntries(opener *sealedtable.Opener, table *sealed
 			t.marked, err = append(t.marked, number), openErr
 			continue
 		}
-		t.entries[number], delta.Streams = entry, append(delta.Streams, entry.stream)
+		t.entries[number], opened = entry, append(opened, entry)
+	}
+	delta.Streams = slices.Grow(delta.Streams, len(opened))
+	for _, entry := range opened {
+		delta.Streams = append(delta.Streams, entry.stream)
 	}
 	return delta, err
 }
 
 func (t *installedTable) buildSnapshot() *nodeapi.Update {
 	snapshot := t.settings
-	snapshot.Snapshot = true
+	snapshot.Snapshot, snapshot.Streams = true, slices.Grow(snapshot.Streams, len(t.entries))
 	for _, number := range slices.Sorted(maps.Keys(t.entries)) {
 		snapshot.Streams = append(snapshot.Streams, t.entries[number].stream)
 	}

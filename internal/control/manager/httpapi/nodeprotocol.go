@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,6 +23,8 @@ const (
 	// watchWriteTimeout ends the watch of a node that has stopped reading, which would keep an old state in memory.
 	watchWriteTimeout = 10 * time.Second
 )
+
+var updateBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (s *Server) registerNodeProtocol() {
 	s.addRoute(http.MethodPost, nodeapi.WatchPath, handlerFunc(s.serveWatch))
@@ -58,11 +62,13 @@ func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request)
 			return err
 		}
 		// The length of the byte string saves the node from parsing a large update again after each read.
-		encoded, err := cbor.Marshal(update)
-		if err != nil {
+		encoded, _ := updateBuffers.Get().(*bytes.Buffer)
+		defer updateBuffers.Put(encoded)
+		encoded.Reset()
+		if err := cbor.MarshalToBuffer(update, encoded); err != nil {
 			return err
 		}
-		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(encoded), controller.Flush())
+		return errors.Join(controller.SetWriteDeadline(time.Now().Add(watchWriteTimeout)), encoder.Encode(encoded.Bytes()), controller.Flush())
 	})
 	if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
 		return err

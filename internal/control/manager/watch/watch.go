@@ -8,6 +8,7 @@
 package watch
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -34,6 +35,8 @@ const (
 	delayPerWakeup = 500 * time.Microsecond
 	// maxWakeupDelay is below the 500 ms for which a node waits for its parent to accept a subscription.
 	maxWakeupDelay = 200 * time.Millisecond
+	// nonceBufferBytes lets one read from the kernel serve about 40 records.
+	nonceBufferBytes = 1024
 )
 
 var (
@@ -94,7 +97,7 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 	if err := sealedtable.ValidatePublicKey(request.PublicKey); err != nil {
 		return api.NewProblem(api.ProblemInvalid, "%v", err)
 	}
-	feed := tablefeed.New(h.identity, rand.Reader, nodeID, request.PublicKey)
+	feed := tablefeed.New(h.identity, bufio.NewReaderSize(rand.Reader, nonceBufferBytes), nodeID, request.PublicKey)
 	if request.Resume {
 		feed.Resume(request.Position, h.findCheckpoint(current, request.Position))
 	}
