@@ -26,6 +26,8 @@ type Installation struct {
 	graph    *topology.Graph
 	pending  []delivery
 	deadline time.Time
+	// awaitedReport is the result of GetAwaitedReport.
+	awaitedReport <-chan struct{}
 }
 
 // NewInstallation returns the Installation of a request that applied already includes. It reads what is
@@ -65,6 +67,10 @@ func (i *Installation) addStream(stream *state.Stream) {
 // IsOverdue reports whether InstallationTimeout has passed.
 func (i *Installation) IsOverdue(now time.Time) bool { return !now.Before(i.deadline) }
 
+// GetAwaitedReport returns a channel that is closed by the next report of the node at which the last
+// Check stopped. A failure or the timeout closes no channel, so the caller must also Check periodically.
+func (i *Installation) GetAwaitedReport() <-chan struct{} { return i.awaitedReport }
+
 // Check returns true once the answer is known, which is after InstallationTimeout at the
 // latest. The error is then nil for a success, or a problem that names the late nodes.
 func (i *Installation) Check(now time.Time, applied *state.State, monitor *Monitor) (isDone bool, err error) {
@@ -90,7 +96,9 @@ func (i *Installation) isComplete(d delivery, monitor *Monitor, health *Health) 
 		index, found := health.graph.FindNode(i.graph.NodeID(node))
 		return !found || health.isKnownDown(index)
 	}
-	isInstalled := monitor.getReport(i.graph.NodeID(d.node)).Installed.Compare(d.position) >= 0
+	record := monitor.getRecord(i.graph.NodeID(d.node))
+	isInstalled := record.report.Installed.Compare(d.position) >= 0
+	i.awaitedReport = record.replaced
 	switch {
 	case isInstalled && d.plan != nil:
 		return true // Its neighbours in the plan have deliveries of their own.
@@ -99,9 +107,13 @@ func (i *Installation) isComplete(d delivery, monitor *Monitor, health *Health) 
 	}
 	var hasCopy, lacksCopy bool
 	for _, holder := range d.listHolders(i.graph) {
-		if !isDown(holder.Node) {
-			holdsCopy := monitor.getReport(i.graph.NodeID(holder.Node)).NeighborCopies.Compare(d.position) >= 0
-			hasCopy, lacksCopy = hasCopy || holdsCopy, lacksCopy || !holdsCopy
+		if isDown(holder.Node) {
+			continue
+		}
+		if record = monitor.getRecord(i.graph.NodeID(holder.Node)); record.report.NeighborCopies.Compare(d.position) >= 0 {
+			hasCopy = true
+		} else {
+			lacksCopy, i.awaitedReport = true, record.replaced
 		}
 	}
 	return !lacksCopy || (isInstalled && hasCopy)

@@ -56,6 +56,8 @@ type nodeRecord struct {
 	getMeasurements func() nodeapi.Measurements
 	// startingSince holds, for the key of each link that has never been up, when that was first reported.
 	startingSince map[string]time.Time
+	// replaced is closed when the node reports again.
+	replaced chan struct{}
 }
 
 // EncodedReport is a report whose measurements are still JSON. They are most of
@@ -81,8 +83,13 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 	previous := m.records[nodeID]
 	if previous == nil {
 		previous = &nodeRecord{}
+	} else {
+		close(previous.replaced)
 	}
-	record := &nodeRecord{report: report.Report, receivedAt: now, getMeasurements: previous.getMeasurements, startingSince: map[string]time.Time{}}
+	record := &nodeRecord{
+		report: report.Report, receivedAt: now, getMeasurements: previous.getMeasurements,
+		startingSince: map[string]time.Time{}, replaced: make(chan struct{}),
+	}
 	if encoded := report.Measurements; encoded != nil {
 		record.getMeasurements = sync.OnceValue(func() (measurements nodeapi.Measurements) {
 			_ = json.Unmarshal(encoded, &measurements) // A field of the wrong type stays zero.
@@ -103,14 +110,14 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 	}
 }
 
-// getReport returns the latest report of a node, or an empty one.
-func (m *Monitor) getReport(nodeID string) *nodeapi.Report {
+// getRecord returns the latest record of a node, or an empty one.
+func (m *Monitor) getRecord(nodeID string) *nodeRecord {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if record := m.records[nodeID]; record != nil {
-		return &record.report
+		return record
 	}
-	return &nodeapi.Report{}
+	return &nodeRecord{}
 }
 
 // markOverdue makes a relay count as stalled until it installs position.

@@ -14,8 +14,8 @@ import (
 const (
 	// maxConflictCount bounds how often a request is decided again because another one took its capacity.
 	maxConflictCount = 16
-	// installationPollInterval adds at most this much to an answer.
-	installationPollInterval = 4 * time.Millisecond
+	// installationPollInterval adds at most this much to an answer that waits for a node that has failed or never reported.
+	installationPollInterval = 50 * time.Millisecond
 )
 
 // Change is an operator's request.
@@ -81,6 +81,7 @@ func (s *Session) waitForInstallation(ctx context.Context, request admission.Req
 			return err
 		}
 		select {
+		case <-installation.GetAwaitedReport():
 		case <-ticker.C:
 		case <-s.lifetime.Done():
 			return newUnknownOutcomeProblem(errors.New("the leadership ended before the nodes had installed it"))
