@@ -12,7 +12,7 @@ const WatchPath = "/node/v2/watch"
 
 // HeartbeatInterval is the longest time between two WatchUpdates from a replica that
 // is in contact with a leader.
-const HeartbeatInterval = 500 * time.Millisecond
+const HeartbeatInterval = 250 * time.Millisecond
 
 // Position identifies a committed log entry.
 type Position struct {

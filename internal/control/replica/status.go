@@ -56,7 +56,7 @@ func (r *Replica) GetLeader() (api.TopologyManager, bool) {
 	return api.TopologyManager{}, false
 }
 
-// IsCurrent reports whether this replica is the leader, or is in contact with one and
+// IsCurrent reports whether this replica is a leader in contact with a majority, or is in contact with a leader and
 // keeps up with it. Only then may it answer from its state. A stalled disk makes it false.
 func (r *Replica) IsCurrent() bool { return r.node.getSenderState().IsCurrent }
 
@@ -81,13 +81,25 @@ func (n *node) buildSenderState() senderState {
 	return senderState{
 		CommitIndex:   n.log.committed.Index,
 		AppliedIndex:  applied.Position.Index,
-		IsCurrent:     n.isReadyLeader() || isCurrentFollower,
+		IsCurrent:     (n.isReadyLeader() && n.hasContactWithMajority()) || isCurrentFollower,
 		IsDiskStalled: n.disk.isStalled(),
 	}
 }
 
 func (n *node) isReadyLeader() bool {
 	return n.leadership != nil && n.leadership.isReady && n.lifetime.Err() == nil
+}
+
+// hasContactWithMajority turns false after contactTimeout. Raft takes up to twice as long to depose
+// a leader that is cut off, and its successor's answers wait for the nodes that still watch it.
+func (n *node) hasContactWithMajority() bool {
+	voterIDs, contactCount := n.log.committed.Members.buildConfState().GetVoters(), 0
+	for _, id := range voterIDs {
+		if id == n.raftID || time.Since(n.getPeer(id).receivedAt) < contactTimeout {
+			contactCount++
+		}
+	}
+	return 2*contactCount > len(voterIDs)
 }
 
 func (n *node) describeMember(id string) api.ManagerStatus {

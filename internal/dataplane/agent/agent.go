@@ -26,6 +26,8 @@ import (
 const (
 	maxErrorBodySize = 512
 	handshakeTimeout = 5 * time.Second
+	// dialTimeout allows one retransmission of the SYN.
+	dialTimeout = 1500 * time.Millisecond
 	// maxConnectionCount is one each for the watch, reports, registrations and history. Without this limit,
 	// each retry starts another TLS handshake on a replica that is already overloaded.
 	maxConnectionCount = 4
@@ -62,7 +64,7 @@ type Options struct {
 
 // NewClient returns the HTTP client of an Agent. credentials authenticates the node to the managers and them to it.
 func NewClient(credentials *pki.Credentials) *http.Client {
-	transport := credentials.NewTransport(pki.AnyManager, watchTimeout, handshakeTimeout)
+	transport := credentials.NewTransport(pki.AnyManager, dialTimeout, handshakeTimeout)
 	transport.MaxConnsPerHost = maxConnectionCount
 	return &http.Client{Transport: transport}
 }

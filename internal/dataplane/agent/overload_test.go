@@ -22,7 +22,7 @@ func (w *openWatch) sendHeartbeats(count int, interval time.Duration) bool {
 
 func TestWatchSettlesOnOverloadedReplicasAndThenFailsOverPromptly(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
-		const overloadedInterval, maxWatchCount = 4 * time.Second, 7
+		const overloadedInterval, maxWatchCount = watchTimeout * 8 / 3, 7
 		for watchCount := 1; !watch.sendHeartbeats(20, overloadedInterval); watchCount++ {
 			if watchCount == maxWatchCount {
 				t.Fatalf("%d watches timed out on replicas that send every %v", watchCount, overloadedInterval)
@@ -67,7 +67,7 @@ func TestOnlyATableFromAManagerIsResumed(t *testing.T) {
 func TestSlowReportEndsOnlyWithItsWatch(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
 		f.reportDelay.Store(int64(8 * time.Second))
-		watch.sendHeartbeats(20, nodeapi.HeartbeatInterval)
+		watch.sendHeartbeats(int(10*time.Second/nodeapi.HeartbeatInterval), nodeapi.HeartbeatInterval)
 		if count := len(f.listReports()); count != 1 {
 			t.Fatalf("the slow manager accepted %d reports, expected 1", count)
 		}

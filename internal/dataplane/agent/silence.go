@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// watchTimeout is the silence after which the agent tries another replica.
-	watchTimeout = 3 * nodeapi.HeartbeatInterval
+	// watchTimeout is the silence after which the agent tries another replica. Answers wait for
+	// the nodes (I10), so it is also how long a paused replica delays every request.
+	watchTimeout = 4 * nodeapi.HeartbeatInterval
 	// The timeout doubles, up to maxWatchTimeout, each time that as many watches have timed out as there are replicas.
-	maxDoublingCount = 3
+	maxDoublingCount = 4
 	maxWatchTimeout  = watchTimeout << maxDoublingCount
 	// timeoutResetTime without a silence of watchTimeout restores the initial timeout.
 	timeoutResetTime = 5 * time.Second

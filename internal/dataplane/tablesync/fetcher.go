@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxWatchLag is how long a node leaves it to its own watch to deliver what a neighbour already has.
-	maxWatchLag = nodeapi.HeartbeatInterval
+	maxWatchLag = 2 * nodeapi.HeartbeatInterval
 	// rejectionDelay is the time until a node again asks a neighbour whose table it has rejected.
 	rejectionDelay = 5 * time.Second
 )

@@ -29,7 +29,7 @@ const (
 	// heartbeatPeriod leaves a margin for scheduling within nodeapi.HeartbeatInterval.
 	heartbeatPeriod = nodeapi.HeartbeatInterval * 9 / 10
 	// catchUpTimeout is how long a new watch waits for a replica that is behind the node.
-	catchUpTimeout = nodeapi.HeartbeatInterval
+	catchUpTimeout = 2 * nodeapi.HeartbeatInterval
 	// After it has woken watches, the hub waits delayPerWakeup for each of them. That bounds the updates
 	// and reports of a burst, and delays no change in a small cluster. See journal/table-copies.md.
 	delayPerWakeup = 500 * time.Microsecond
