@@ -11,15 +11,17 @@ var getEncoder = sync.OnceValues(cbor.EncOptions{Sort: cbor.SortCoreDeterministi
 
 // Encode returns the plaintext of a record: value in deterministic CBOR.
 // Opener.OpenRecord ignores the fields that a newer version has added.
-func Encode(value any) ([]byte, error) { return EncodeInBuffer(new(bytes.Buffer), value) }
+func Encode(value any) ([]byte, error) {
+	var buffer bytes.Buffer
+	err := AppendEncoded(&buffer, value)
+	return buffer.Bytes(), err
+}
 
-// EncodeInBuffer is Encode that overwrites buffer. The result is valid until the next use of buffer.
-func EncodeInBuffer(buffer *bytes.Buffer, value any) ([]byte, error) {
+// AppendEncoded appends the result of Encode to buffer.
+func AppendEncoded(buffer *bytes.Buffer, value any) error {
 	encoder, err := getEncoder()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	buffer.Reset()
-	err = encoder.MarshalToBuffer(value, buffer)
-	return buffer.Bytes(), err
+	return encoder.MarshalToBuffer(value, buffer)
 }

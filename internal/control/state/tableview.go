@@ -20,6 +20,9 @@ func (s *State) ViewTable(nodeID string) TableView {
 // ListTableStreams returns every stream that has entries in tables.
 func (s *State) ListTableStreams() []*Stream { return s.streams }
 
+// GetNode returns the index of the node, or topology.NoNode if it is unknown or revoked.
+func (v TableView) GetNode() topology.NodeIndex { return v.node }
+
 // IsRelay reports whether the table is that of a relay.
 func (v TableView) IsRelay() bool { return v.node != topology.NoNode && v.state.graph.IsRelay(v.node) }
 

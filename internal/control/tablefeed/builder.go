@@ -8,14 +8,27 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
+
+// typicalDiffCount is the size of a list that needs no allocation.
+const typicalDiffCount = 128
 
 // cursor is what a feed remembers of one table that it has sent.
 type cursor struct {
 	owner string
+	// node is the index of owner. holderArc leads from there to the watching node, unless that is the owner.
+	node      topology.NodeIndex
+	holderArc topology.ArcIndex
 	// key is nil until the feed has sent the table.
 	key    *sealedtable.Key
 	digest sealedtable.Digest
+}
+
+// streamDiff is a changed stream. encoded has the entries of After, or is nil if no Batch has them.
+type streamDiff struct {
+	state.StreamDiff
+	encoded *encodedStream
 }
 
 // tableBuilder builds one table of one update.
@@ -29,25 +42,23 @@ type tableBuilder struct {
 	table                 nodeapi.SealedTable
 }
 
-// start adds a snapshot, or the first delta of a resumed watch. For any other
-// delta it returns needsChanges, and the caller passes each of diffs to addChange.
-func (b *tableBuilder) start(publicKey []byte, isDelta bool, diffs []state.StreamDiff) (needsChanges bool, err error) {
+// build returns a snapshot, or if isDelta is true, the delta that diffs cause.
+func (b *tableBuilder) build(publicKey []byte, isDelta bool, diffs []streamDiff) (_ nodeapi.SealedTable, err error) {
 	b.ownerView, b.holderView = b.current.ViewTable(b.cursor.owner), b.current.ViewTable(b.feed.nodeID)
 	b.table = nodeapi.SealedTable{Owner: b.cursor.owner, Position: b.current.Position(), IsDelta: isDelta}
 	switch {
 	case !isDelta:
-		return false, b.addWholeTable(publicKey)
+		err = b.addWholeTable(publicKey)
 	case b.cursor.key == nil:
-		return false, b.addChangesSinceCheckpoint(publicKey, diffs)
+		err = b.addChangesSinceCheckpoint(publicKey, diffs)
+	default:
+		err = b.addChanges(diffs)
 	}
-	return true, nil
-}
-
-// finish sorts and seals the manifest.
-func (b *tableBuilder) finish() (err error) {
+	if err == nil {
+		b.table.SealedDigest, err = b.cursor.key.SealDigest(b.feed.random, b.table.Position, b.cursor.digest)
+	}
 	slices.SortFunc(b.table.Manifest, nodeapi.RecordVersion.CompareNumber)
-	b.table.SealedDigest, err = b.cursor.key.SealDigest(b.feed.random, b.table.Position, b.cursor.digest)
-	return err
+	return b.table, err
 }
 
 func (b *tableBuilder) addWholeTable(publicKey []byte) error {
@@ -63,24 +74,51 @@ func (b *tableBuilder) addWholeTable(publicKey []byte) error {
 	return nil
 }
 
-func (b *tableBuilder) addChange(diff state.StreamDiff) error {
-	hadEntry := b.ownerView.HasEntry(diff.Before)
-	if hadEntry {
-		b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.Before))
+func (b *tableBuilder) addChanges(diffs []streamDiff) error {
+	added := make([]streamDiff, 0, typicalDiffCount)
+	for _, diff := range diffs {
+		hadEntry := b.ownerView.HasEntry(diff.Before)
+		if hadEntry {
+			b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.Before))
+		}
+		if b.hasEntryAfter(diff) {
+			b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.After))
+			added = append(added, diff)
+		} else if hadEntry {
+			b.table.Removed = append(b.table.Removed, diff.Before.Number)
+		}
 	}
-	if b.ownerView.HasEntry(diff.After) {
-		b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.After))
-		return b.addStream(diff.After)
-	}
-	if hadEntry {
-		b.table.Removed = append(b.table.Removed, diff.Before.Number)
+	b.table.Manifest, b.table.Records = slices.Grow(b.table.Manifest, len(added)), slices.Grow(b.table.Records, len(added))
+	for _, diff := range added {
+		if err := b.addChangedStream(diff); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
+func (b *tableBuilder) hasEntryAfter(diff streamDiff) bool {
+	if diff.encoded == nil {
+		return b.ownerView.HasEntry(diff.After)
+	}
+	return len(diff.encoded.getPlaintext(b.cursor.node)) > 0
+}
+
+// addChangedStream is addStream with the entry of a Batch, if there is one.
+func (b *tableBuilder) addChangedStream(diff streamDiff) error {
+	if diff.encoded == nil {
+		return b.addStream(diff.After)
+	}
+	b.table.Manifest = append(b.table.Manifest, getVersion(diff.After))
+	if !b.holdsAllRecords() && !diff.encoded.isShared[b.cursor.holderArc] {
+		return nil
+	}
+	return b.addRecord(getVersion(diff.After), diff.encoded.getPlaintext(b.cursor.node))
+}
+
 // addChangesSinceCheckpoint builds the first delta of a resumed watch. The node's tables are
 // newer than the checkpoint, so they may have any stream that has changed or was created since.
-func (b *tableBuilder) addChangesSinceCheckpoint(publicKey []byte, diffs []state.StreamDiff) error {
+func (b *tableBuilder) addChangesSinceCheckpoint(publicKey []byte, diffs []streamDiff) error {
 	if _, err := b.resetCursor(publicKey); err != nil {
 		return err
 	}
@@ -124,23 +162,26 @@ func (b *tableBuilder) resetCursor(publicKey []byte) (streams []*state.Stream, e
 }
 
 // addStream lists stream in the manifest, and adds its record if the watching node holds it.
-// A node holds all of its own table and of a gateway's, and of a relay's the streams on their link.
 func (b *tableBuilder) addStream(stream *state.Stream) error {
 	b.table.Manifest = append(b.table.Manifest, getVersion(stream))
-	holdsAll := b.cursor.owner == b.feed.nodeID || !b.ownerView.IsRelay()
+	holdsAll := b.holdsAllRecords()
 	if !holdsAll && !b.holderView.HasEntry(stream) {
 		return nil
 	}
-	entry := &b.feed.entry
-	*entry = b.ownerView.BuildEntry(stream)
+	entry := b.ownerView.BuildEntry(stream)
 	if !holdsAll && !entry.HasNeighbor(b.feed.nodeID) {
 		return nil
 	}
-	plaintext, err := sealedtable.EncodeInBuffer(&b.feed.plaintext, entry)
+	plaintext, err := sealedtable.Encode(&entry)
 	if err != nil {
 		return err
 	}
 	return b.addRecord(getVersion(stream), plaintext)
+}
+
+// holdsAllRecords is true for the node's own table and a gateway's. Of a relay's, it holds the streams on their link.
+func (b *tableBuilder) holdsAllRecords() bool {
+	return b.cursor.owner == b.feed.nodeID || !b.ownerView.IsRelay()
 }
 
 func (b *tableBuilder) addRecord(version nodeapi.RecordVersion, plaintext []byte) error {

@@ -29,10 +29,6 @@ type Feed struct {
 	certificate []byte
 	// cursors has the node's own table first, and then one for each neighbour.
 	cursors []*cursor
-
-	// entry and plaintext are buffers for the record that is being sealed.
-	entry     nodeapi.Stream
-	plaintext bytes.Buffer
 }
 
 // New returns the feed of the node nodeID, whose own table is sealed for publicKey. random supplies the nonces.
@@ -49,6 +45,12 @@ func (f *Feed) Resume(position nodeapi.Position, checkpoint *state.State) {
 
 // BuildUpdate returns the update that brings the node to current. After an error the feed is unusable.
 func (f *Feed) BuildUpdate(current *state.State) (*nodeapi.WatchUpdate, error) {
+	return f.BuildBatchUpdate(&Batch{State: current})
+}
+
+// BuildBatchUpdate is BuildUpdate for batch.State, with the entries that batch has already encoded.
+func (f *Feed) BuildBatchUpdate(batch *Batch) (*nodeapi.WatchUpdate, error) {
+	current := batch.State
 	update := &nodeapi.WatchUpdate{Position: current.Position(), Previous: f.position}
 	privateKey, certificate := f.identity.GetLinkIdentity()
 	if !bytes.Equal(certificate, f.certificate) {
@@ -61,58 +63,37 @@ func (f *Feed) BuildUpdate(current *state.State) (*nodeapi.WatchUpdate, error) {
 	if !isDelta || f.cursors == nil {
 		f.resetCursors(current)
 	}
-	var diffs []state.StreamDiff
+	var diffs []streamDiff
 	if isDelta {
-		diffs = current.ListStreamDiffs(f.sent)
+		for _, diff := range current.ListStreamDiffs(f.sent) {
+			diffs = append(diffs, streamDiff{diff, batch.streams[diff.After]})
+		}
 	}
-	var err error
-	if update.Tables, err = f.buildTables(current, privateKey, isDelta, diffs); err != nil {
-		return nil, fmt.Errorf("tables for %s: %w", f.nodeID, err)
-	}
-	f.position, f.sent = current.Position(), current.CloneTables()
-	return update, nil
-}
-
-func (f *Feed) buildTables(current *state.State, privateKey []byte, isDelta bool, diffs []state.StreamDiff) ([]nodeapi.SealedTable, error) {
-	var builders, deltaBuilders []*tableBuilder
 	for _, cursor := range f.cursors {
 		publicKey := f.getPublicKey(current, cursor.owner)
 		if publicKey == nil {
 			continue
 		}
-		builder := &tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, current: current}
-		needsChanges, err := builder.start(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
+		builder := tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, current: current}
+		table, err := builder.build(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("table of %s: %w", cursor.owner, err)
 		}
-		if builders = append(builders, builder); needsChanges {
-			deltaBuilders = append(deltaBuilders, builder)
-		}
+		update.Tables = append(update.Tables, table)
 	}
-	// The streams are the outer loop, so that a plan stays in the processor's cache for all tables.
-	for _, diff := range diffs {
-		for _, builder := range deltaBuilders {
-			if err := builder.addChange(diff); err != nil {
-				return nil, err
-			}
-		}
-	}
-	tables := make([]nodeapi.SealedTable, len(builders))
-	for index, builder := range builders {
-		if err := builder.finish(); err != nil {
-			return nil, err
-		}
-		tables[index] = builder.table
-	}
-	return tables, nil
+	f.position, f.sent = current.Position(), current.CloneTables()
+	return update, nil
 }
 
 func (f *Feed) resetCursors(current *state.State) {
-	f.cursors = []*cursor{{owner: f.nodeID}}
+	holder := current.ViewTable(f.nodeID).GetNode()
+	f.cursors = []*cursor{{owner: f.nodeID, node: holder}}
 	for _, link := range current.ViewTable(f.nodeID).BuildSettings().Links {
 		// Parallel links share one copy.
 		if !slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.owner == link.Peer }) {
-			f.cursors = append(f.cursors, &cursor{owner: link.Peer})
+			owner := current.ViewTable(link.Peer).GetNode()
+			arc, _ := current.Graph().FindArc(owner, holder)
+			f.cursors = append(f.cursors, &cursor{owner: link.Peer, node: owner, holderArc: arc})
 		}
 	}
 }

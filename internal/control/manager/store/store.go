@@ -80,7 +80,7 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 		s.publishState(next)
 		return nil, nil
 	}
-	runInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
+	RunInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
 	var rejections []error
 	// One call copies far less of the ledger, but one rejected command must not reject the others.
 	if next.Apply(position, commands...) != nil {
@@ -101,7 +101,7 @@ func (s *Store) Snapshot() (func(io.Writer) error, error) { return s.Load().Writ
 
 // Restore replaces the state with a snapshot that was taken at position.
 func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
-	restored, err := state.ReadSnapshotInParallel(snapshot, runInParallel)
+	restored, err := state.ReadSnapshotInParallel(snapshot, RunInParallel)
 	if err != nil {
 		return err
 	}
@@ -126,8 +126,8 @@ func (s *Store) publishState(next *state.State) {
 	close(s.current.Swap(&version{next, make(chan struct{})}).replaced)
 }
 
-// runInParallel is a state.TaskRunner.
-func runInParallel(count int, task func(index int)) {
+// RunInParallel is a state.TaskRunner.
+func RunInParallel(count int, task func(index int)) {
 	var tasks sync.WaitGroup
 	for index := range count {
 		tasks.Go(func() { task(index) })

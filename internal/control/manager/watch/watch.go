@@ -14,6 +14,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -50,6 +51,8 @@ type Hub struct {
 	identity  sealedtable.Identity
 	isCurrent func() bool
 	history   history
+	// batch is what the hub last woke watches for.
+	batch atomic.Pointer[tablefeed.Batch]
 
 	mutex   sync.Mutex
 	watches watchSet
@@ -72,6 +75,11 @@ func (h *Hub) Run(ctx context.Context) {
 	for previous := state.New(); ctx.Err() == nil; {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
 		affected := h.listAffectedWatches(previous, current)
+		if len(affected) > 0 {
+			h.batch.Store(tablefeed.NewBatch(previous, current, store.RunInParallel))
+		} else {
+			h.batch.Store(&tablefeed.Batch{State: current}) // This frees the previous state.
+		}
 		wakeWatches(affected)
 		previous = current
 		_ = ctxtime.Sleep(ctx, min(time.Duration(len(affected))*delayPerWakeup, maxWakeupDelay)) // The loop checks ctx.
@@ -101,9 +109,9 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 	if request.Resume {
 		feed.Resume(request.Position, h.findCheckpoint(current, request.Position))
 	}
-	for ; ; current = h.store.Load() {
-		isRevoked := current.IsRevoked(nodeID)
-		update, err := feed.BuildUpdate(current)
+	for batch := (&tablefeed.Batch{State: current}); ; {
+		isRevoked, position := batch.State.IsRevoked(nodeID), batch.State.Position()
+		update, err := feed.BuildBatchUpdate(batch)
 		if err != nil {
 			return err
 		}
@@ -114,7 +122,7 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 		if isRevoked {
 			return errRevoked
 		}
-		if err := h.waitUntilDue(ctx, wakeups); err != nil {
+		if batch, err = h.waitUntilDue(ctx, wakeups, position); err != nil {
 			return err
 		}
 	}
@@ -142,20 +150,22 @@ func (h *Hub) waitForPosition(ctx context.Context, position nodeapi.Position) (*
 	return current, nil
 }
 
-// waitUntilDue returns when the table has changed or a heartbeat is due. A replica without a leader
-// ends the watch in place of a heartbeat, because another leader's answers may be waiting for the node.
-func (h *Hub) waitUntilDue(ctx context.Context, wakeups <-chan struct{}) error {
+// waitUntilDue returns a batch at or after minPosition when the table has changed or a heartbeat is due. A replica without
+// a leader ends the watch in place of a heartbeat, because another leader's answers may be waiting for the node.
+func (h *Hub) waitUntilDue(ctx context.Context, wakeups <-chan struct{}, minPosition nodeapi.Position) (*tablefeed.Batch, error) {
 	select {
 	case <-wakeups:
-		return nil
 	case <-time.After(heartbeatPeriod):
 		if !h.isCurrent() {
-			return errNoLeader
+			return nil, errNoLeader
 		}
-		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
+	if batch := h.batch.Load(); batch != nil && batch.State.Position().Compare(minPosition) >= 0 {
+		return batch, nil
+	}
+	return &tablefeed.Batch{State: h.store.Load()}, nil // A new watch can be ahead of the hub.
 }
 
 func (h *Hub) addWatch(nodeID string) chan struct{} {

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"io"
+	"math/rand/v2"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/tablefeed"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/sealedtable"
@@ -74,6 +77,7 @@ func TestSlowNodeGetsOneDeltaForManyCommits(t *testing.T) {
 			f.commitRequest(admission.CreateStream{ID: id, Spec: f.spec})
 		}
 		f.commitRequest(admission.DeleteStream{ID: "b"})
+		time.Sleep(maxWakeupDelay)
 		start := time.Now()
 		snapshot, delta := <-f.updates, <-f.updates
 		if snapshot.Tables[0].IsDelta || delta.Previous != snapshot.Position || len(delta.Tables[0].Records) != 3 || len(delta.Tables[0].Removed) != 0 {
@@ -128,4 +132,37 @@ func TestResumedWatchStartsWithADelta(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBatchDoesNotChangeAnyUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatch(t)
+		graph, wide := f.store.Load().Graph(), f.spec
+		nodeIDs := []string{"unknown-node"}
+		for node := range topology.NodeIndex(graph.NodeCount()) {
+			id := graph.NodeID(node)
+			f.commitRequest(admission.RegisterNodeKey{NodeID: id, PublicKey: nodeKey})
+			if nodeIDs = append(nodeIDs, id); !graph.IsRelay(node) && id != wide.Source && id != wide.Receivers[0] {
+				wide.Receivers = append(wide.Receivers, id)
+			}
+		}
+		batches := []*tablefeed.Batch{{State: f.store.Load()}}
+		for _, request := range []admission.Request{
+			admission.CreateStream{ID: "narrow", Spec: f.spec}, admission.CreateStream{ID: "wide", Spec: wide}, admission.DeleteStream{ID: "narrow"},
+		} {
+			previous := f.store.Load()
+			f.commitRequest(request)
+			batches = append(batches, tablefeed.NewBatch(previous, f.store.Load(), store.RunInParallel))
+		}
+		for _, id := range nodeIDs {
+			newFeed := func() *tablefeed.Feed { return tablefeed.New(f.hub.identity, rand.NewChaCha8([32]byte{}), id, nodeKey) }
+			batched, direct := newFeed(), newFeed()
+			for index, batch := range batches {
+				actual, expected := must.Get(batched.BuildBatchUpdate(batch)), must.Get(direct.BuildUpdate(batch.State))
+				if !reflect.DeepEqual(actual, expected) {
+					t.Fatalf("update %d of %s is %+v, expected %+v", index, id, actual, expected)
+				}
+			}
+		}
+	})
 }

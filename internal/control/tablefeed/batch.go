@@ -1,0 +1,80 @@
+package tablefeed
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/sealedtable"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// Batch holds every node's entry for the streams that have changed on the way to one state. Without it,
+// the feeds of a node and of each neighbour build the same entry, each from a plan that is not in its
+// processor's cache. A Batch never changes what a feed sends. It is immutable.
+type Batch struct {
+	State   *state.State
+	streams map[*state.Stream]*encodedStream
+}
+
+// encodedStream holds the entries of one stream.
+type encodedStream struct {
+	// The entry of node n is plaintexts[offsets[n]:offsets[n+1]], which is empty if it has none.
+	plaintexts []byte
+	offsets    []int32
+	// isShared tells, for each arc from a relay, whether the relay's entry names the node at the other end.
+	isShared []bool
+}
+
+var plaintextBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// NewBatch encodes the streams that differ between previous and current, unless the nodes need snapshots.
+func NewBatch(previous, current *state.State, runTasks state.TaskRunner) *Batch {
+	batch := &Batch{State: current, streams: map[*state.Stream]*encodedStream{}}
+	if !current.HasTopology() || !current.CanDiffTables(previous) {
+		return batch
+	}
+	views := make([]state.TableView, current.Graph().NodeCount())
+	for node := range topology.NodeIndex(len(views)) {
+		views[node] = current.ViewTable(current.Graph().NodeID(node))
+	}
+	diffs := slices.DeleteFunc(current.ListStreamDiffs(previous), func(diff state.StreamDiff) bool { return diff.After == nil })
+	encoded := make([]*encodedStream, len(diffs))
+	runTasks(len(diffs), func(index int) { encoded[index] = encodeStream(current.Graph(), views, diffs[index].After) })
+	for index, diff := range diffs {
+		batch.streams[diff.After] = encoded[index]
+	}
+	return batch
+}
+
+// encodeStream returns nil after an error. A feed then builds the entry itself, and reports the error.
+func encodeStream(graph *topology.Graph, views []state.TableView, stream *state.Stream) *encodedStream {
+	encoded := &encodedStream{offsets: make([]int32, len(views)+1), isShared: make([]bool, graph.ArcCount())}
+	plaintexts, _ := plaintextBuffers.Get().(*bytes.Buffer)
+	defer plaintextBuffers.Put(plaintexts)
+	plaintexts.Reset()
+	var entry nodeapi.Stream
+	for node := range topology.NodeIndex(len(views)) {
+		if view := views[node]; view.HasEntry(stream) {
+			if entry = view.BuildEntry(stream); sealedtable.AppendEncoded(plaintexts, &entry) != nil {
+				return nil
+			}
+			for _, neighbor := range graph.Neighbors(node) {
+				encoded.isShared[neighbor.Arc] = view.IsRelay() && entry.HasNeighbor(graph.NodeID(neighbor.Node))
+			}
+		}
+		encoded.offsets[node+1] = int32(plaintexts.Len())
+	}
+	encoded.plaintexts = bytes.Clone(plaintexts.Bytes())
+	return encoded
+}
+
+// getPlaintext returns an empty slice if node has no entry.
+func (e *encodedStream) getPlaintext(node topology.NodeIndex) []byte {
+	if node == topology.NoNode {
+		return nil
+	}
+	return e.plaintexts[e.offsets[node]:e.offsets[node+1]]
+}
