@@ -123,13 +123,8 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 			chunk[index].line, chunk[index].err = readNonblankLine(reader)
 		}
 		runTasks(len(chunk), func(index int) {
-			stored := &chunk[index]
-			if stored.err == nil {
+			if stored := &chunk[index]; stored.err == nil {
 				stored.err = stored.decodeLine(s.graph)
-			}
-			if stored.err == nil {
-				// This fills the cache. The first status request would do that for one stream after another.
-				s.CheckTiming(stored.stream, stored.stream.Newest())
 			}
 		})
 		reservations := make([]plan.Reservations, len(chunk))

@@ -83,6 +83,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.committer.forwardBackgroundWakeups(ctx) })
 	tasks.Go(func() error {
 		s.submitOwnRequest(ctx, admission.RecordEvent{Kind: api.EventLeaderElected, Subject: s.config.ID, Message: "is the leader"}, nil)
+		store.FillTimingCaches(s.config.Store.Load())
 		s.runReconciler(ctx)
 		return nil
 	})

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -106,8 +107,16 @@ func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
 		return err
 	}
 	restored.SkipTo(position)
+	FillTimingCaches(restored)
 	s.publishState(restored)
 	return nil
+}
+
+// FillTimingCaches checks the timing of all streams in parallel. The first status request,
+// or a new leader's first reconciliation, would otherwise do that for one after another.
+func FillTimingCaches(current *state.State) {
+	streams := current.ListStreams()
+	RunInParallel(len(streams), func(index int) { current.CheckTiming(streams[index], streams[index].Newest()) })
 }
 
 // ListRelays returns the relays that are not revoked.
@@ -126,11 +135,16 @@ func (s *Store) publishState(next *state.State) {
 	close(s.current.Swap(&version{next, make(chan struct{})}).replaced)
 }
 
-// RunInParallel is a state.TaskRunner.
+// RunInParallel is a state.TaskRunner. It starts one goroutine for each processor, so that other work waits behind few tasks.
 func RunInParallel(count int, task func(index int)) {
-	var tasks sync.WaitGroup
-	for index := range count {
-		tasks.Go(func() { task(index) })
+	var workers sync.WaitGroup
+	var startedCount atomic.Int64
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for number := startedCount.Add(1); number <= int64(count); number = startedCount.Add(1) {
+				task(int(number - 1))
+			}
+		})
 	}
-	tasks.Wait()
+	workers.Wait()
 }
