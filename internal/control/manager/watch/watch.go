@@ -33,9 +33,9 @@ const (
 	catchUpTimeout = 2 * nodeapi.HeartbeatInterval
 	// After it has woken watches, the hub waits delayPerWakeup for each of them. That bounds the updates
 	// and reports of a burst, and delays no change in a small cluster. See journal/table-copies.md.
-	delayPerWakeup = 500 * time.Microsecond
+	delayPerWakeup = 700 * time.Microsecond
 	// maxWakeupDelay is below the 500 ms for which a node waits for its parent to accept a subscription.
-	maxWakeupDelay = 200 * time.Millisecond
+	maxWakeupDelay = 300 * time.Millisecond
 	// nonceBufferBytes lets one read from the kernel serve about 40 records.
 	nonceBufferBytes = 1024
 )
