@@ -27,18 +27,28 @@ func (p *Plan) ListDetours(graph *topology.Graph) []Detour {
 }
 
 func (t *trees) traceDetours() []Detour {
+	detours := t.traceDetourPaths()
+	// All detours share one backing array.
+	failures := make([]topology.FailureIndex, 2*len(detours))
+	for offset := range detours {
+		detours[offset].Failures = t.appendProtectedFailures(failures[2*offset:][:0:2], &detours[offset])
+	}
+	return detours
+}
+
+// traceDetourPaths omits Detour.Failures, which takes most of the time.
+func (t *trees) traceDetourPaths() []Detour {
 	arcCount := 0
 	for _, node := range t.Nodes {
 		arcCount += int(node.DetourHops)
 	}
-	// All detours share two backing arrays.
+	// All detours share one backing array.
 	arcs := make([]topology.ArcIndex, arcCount)
-	failures := make([]topology.FailureIndex, 2*len(t.Nodes))
 	detours := make([]Detour, 0, len(t.Nodes))
 	for _, node := range t.Nodes {
 		if node.DetourHops > 0 {
-			detour := Detour{Node: node.Index, Arcs: arcs[:0:node.DetourHops], Failures: failures[:0:2]}
-			arcs, failures = arcs[node.DetourHops:], failures[2:]
+			detour := Detour{Node: node.Index, Arcs: arcs[:0:node.DetourHops]}
+			arcs = arcs[node.DetourHops:]
 			t.traceDetour(node, &detour)
 			detours = append(detours, detour)
 		}
@@ -55,12 +65,17 @@ func (t *trees) traceDetour(node Node, detour *Detour) {
 			break
 		}
 	}
+}
+
+// appendProtectedFailures appends the value of detour.Failures to failures.
+func (t *trees) appendProtectedFailures(failures []topology.FailureIndex, detour *Detour) []topology.FailureIndex {
 	needsElement := func(element topology.FailureIndex) bool { return t.needsElement(detour, element) }
-	for _, failure := range t.root.ListTriggers(t.graph, node.PrimaryArc) {
+	for _, failure := range t.root.ListTriggers(t.graph, t.primary[detour.Node]) {
 		if !slices.ContainsFunc(t.graph.Elements(failure), needsElement) {
-			detour.Failures = append(detour.Failures, failure)
+			failures = append(failures, failure)
 		}
 	}
+	return failures
 }
 
 // needsElement reports whether a node or link is on detour, or on the primary path to its origin.

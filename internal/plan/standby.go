@@ -35,7 +35,7 @@ func (p *Plan) ComputeStandbyFeeds(graph *topology.Graph) map[topology.NodeIndex
 	if p.Hitless {
 		return feeds
 	}
-	for _, detour := range p.ListDetours(graph) {
+	for _, detour := range p.expandParents(graph).traceDetourPaths() {
 		_, arcs := detour.SplitAtFeed(graph)
 		for _, arc := range arcs {
 			node := graph.Arc(arc).To

@@ -46,15 +46,16 @@ type Timing struct {
 
 // ComputeTiming returns the plan's delays, and its predicted gap at the given payload rate.
 func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
-	t := p.expandTrees(graph)
+	t := &timedTrees{p.expandParents(graph), make([]pathTime, graph.NodeCount())}
+	t.detours = t.traceDetourPaths()
 	timing := Timing{PathDelays: make([]time.Duration, len(p.Nodes))}
 	for offset, node := range p.Nodes {
-		timing.PathDelays[offset] = t.computePathDelay(node.Index)
+		timing.PathDelays[offset] = t.getPrimaryTime(node.Index).delay
 		timing.MaxPathDelay = max(timing.MaxPathDelay, timing.PathDelays[offset])
 	}
 	timing.PredictedGap = ComputeGapOverhead(payloadBps)
 	for _, detour := range t.detours {
-		increase := t.computePathDelay(detour.Origin) + detour.Delay - t.computePathDelay(detour.Node)
+		increase := t.getPrimaryTime(detour.Origin).delay + detour.Delay - t.getPrimaryTime(detour.Node).delay
 		timing.MaxDetourDelay = max(timing.MaxDetourDelay, detour.Delay)
 		timing.MaxDelayIncrease = max(timing.MaxDelayIncrease, increase)
 		// A detour that is faster than the primary leaves a gap when its node goes back to the primary.
@@ -65,7 +66,7 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 		gap := switchover + ComputeGapOverhead(payloadBps)
 		timing.PredictedGap = max(timing.PredictedGap, gap)
 		if gap > MaxGap {
-			timing.LateFailures = append(timing.LateFailures, detour.Failures...)
+			timing.LateFailures = t.appendProtectedFailures(timing.LateFailures, &detour)
 		}
 	}
 	if !p.Hitless {
@@ -86,13 +87,13 @@ func (t *trees) computeTransitTime(tree []topology.ArcIndex, node topology.NodeI
 }
 
 // computeAddedTime returns how much later the stream reaches a detour's node on it. It can be negative.
-func (t *trees) computeAddedTime(detour *Detour) time.Duration {
-	return t.computeTransitTime(t.primary, detour.Origin) + detour.getTransitTime() - t.computeTransitTime(t.primary, detour.Node)
+func (t *timedTrees) computeAddedTime(detour *Detour) time.Duration {
+	return t.getPrimaryTime(detour.Origin).transit + detour.getTransitTime() - t.getPrimaryTime(detour.Node).transit
 }
 
 func (d *Detour) getTransitTime() time.Duration { return d.Delay + time.Duration(len(d.Arcs))*HopTime }
 
-func (t *trees) computeExpectedSwitchover() (longest time.Duration) {
+func (t *timedTrees) computeExpectedSwitchover() (longest time.Duration) {
 	for _, detour := range t.detours {
 		longest = max(longest, t.computeAddedTime(&detour).Abs())
 		if pullTime, _ := detour.SplitAtFeed(t.graph); pullTime > 0 && !t.Hitless {
@@ -102,13 +103,13 @@ func (t *trees) computeExpectedSwitchover() (longest time.Duration) {
 	return longest
 }
 
-func (t *trees) computeMaxLatency() (longest time.Duration) {
+func (t *timedTrees) computeMaxLatency() (longest time.Duration) {
 	failoverTimes := make([]time.Duration, t.graph.NodeCount())
 	for _, detour := range t.detours {
 		failoverTimes[detour.Node] = max(t.computeAddedTime(&detour), MaxSuspicionTime+2*detour.getTransitTime())
 	}
 	for _, receiver := range t.ListReceivers(t.graph) {
-		primaryTime := t.computeTransitTime(t.primary, receiver)
+		primaryTime := t.getPrimaryTime(receiver).transit
 		if t.Hitless {
 			longest = max(longest, primaryTime, t.computeTransitTime(t.backup, receiver))
 			continue
@@ -138,10 +139,21 @@ func ComputePacketSpacing(payloadBps int64) time.Duration {
 	return min(nominalPacketBits*time.Second/time.Duration(max(payloadBps, 1)), maxPacketSpacing)
 }
 
-func (t *trees) computePathDelay(node topology.NodeIndex) time.Duration {
-	var delay time.Duration
-	for arc := range t.walkPath(t.primary, node) {
-		delay += t.graph.Arc(arc).Delay
+// timedTrees adds the times of the primary paths. Its detours lack their Failures.
+type timedTrees struct {
+	*trees
+	// primaryTimes is indexed by node, and is zero until getPrimaryTime has computed it.
+	primaryTimes []pathTime
+}
+
+// pathTime holds the delay of a path's links, and its transit time, which adds HopTime for each.
+type pathTime struct{ delay, transit time.Duration }
+
+func (t *timedTrees) getPrimaryTime(node topology.NodeIndex) pathTime {
+	if t.primaryTimes[node].transit == 0 && t.primary[node] != topology.NoArc {
+		arc := t.graph.Arc(t.primary[node])
+		parent := t.getPrimaryTime(arc.From)
+		t.primaryTimes[node] = pathTime{parent.delay + arc.Delay, parent.transit + arc.Delay + HopTime}
 	}
-	return delay
+	return t.primaryTimes[node]
 }
