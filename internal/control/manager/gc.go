@@ -7,13 +7,14 @@ import (
 	"runtime/metrics"
 )
 
-// The heap grows by heapHeadroomBytes between collections, within these percentages of
-// its live size. The default of 100% collects a small heap too often, on every idle
+// The heap grows by its live size between collections, within these limits in bytes and
+// then in percent. The default of 100% collects a small heap too often, on every idle
 // core, and doubles a large one. See journal/control-plane-cpu.md.
 const (
-	heapHeadroomBytes = 128 << 20
-	minGCPercent      = 50
-	maxGCPercent      = 800
+	minHeadroomBytes = 128 << 20
+	maxHeadroomBytes = 256 << 20
+	minGCPercent     = 50
+	maxGCPercent     = 800
 )
 
 // TuneRuntime adapts the garbage collector to the live heap after each collection, unless
@@ -28,7 +29,8 @@ func adjustGCPercent(struct{}) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	metrics.Read(samples)
 	liveBytes := max(1, samples[0].Value.Uint64()+samples[1].Value.Uint64())
-	debug.SetGCPercent(int(min(max(100*heapHeadroomBytes/liveBytes, minGCPercent), maxGCPercent)))
+	headroomBytes := min(max(liveBytes, minHeadroomBytes), maxHeadroomBytes)
+	debug.SetGCPercent(int(min(max(100*headroomBytes/liveBytes, minGCPercent), maxGCPercent)))
 	// The next collection frees this object.
 	runtime.AddCleanup(new(*byte), adjustGCPercent, struct{}{})
 }
