@@ -87,8 +87,8 @@ type Stream struct {
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.
 func (s *Stream) HasNeighbor(peer string) bool {
 	leadsToPeer := func(key string) bool {
-		keyPeer, _ := SplitLinkKey(key)
-		return keyPeer == peer
+		suffix, hasPrefix := strings.CutPrefix(key, peer)
+		return hasPrefix && (suffix == "" || suffix[0] == '/')
 	}
 	return slices.ContainsFunc(append(slices.Clip(s.Routes), s.ContributionRoutes...), func(route Route) bool {
 		return leadsToPeer(route.PrimaryParent) || leadsToPeer(route.BackupParent) ||

@@ -170,7 +170,7 @@ func (r *ArcReservation) addRates(other ArcReservation) {
 }
 
 // includeRemoteTiming raises timing to that of RemoteBackup, and to the gap of a change of the source.
-func (t *trees) includeRemoteTiming(timing *Timing, payloadBps int64) {
+func (t *timedTrees) includeRemoteTiming(timing *Timing, payloadBps int64) {
 	if t.RemoteBackup == nil {
 		return
 	}
@@ -185,15 +185,15 @@ func (t *trees) includeRemoteTiming(timing *Timing, payloadBps int64) {
 }
 
 // computeTakeoverTime returns how long the standby source takes to notice a loss, plus how much farther it can be from a receiver.
-func (t *trees) computeTakeoverTime() time.Duration {
+func (t *timedTrees) computeTakeoverTime() time.Duration {
 	var detection, skew time.Duration
 	if paths := t.ListLeasePaths(t.graph); len(paths) > 0 {
 		first, last := paths[0].Delay, paths[len(paths)-1].Delay
 		detection = max(min(first, last)+sourceLossTime, max(first, last)+leaseRerouteTime)
 	}
-	remote := t.RemoteBackup.expandParents(t.graph)
+	remote := t.RemoteBackup.expandTimedTrees(t.graph)
 	for _, receiver := range t.ListReceivers(t.graph) {
-		skew = max(skew, (t.computePathDelay(receiver) - remote.computePathDelay(receiver)).Abs())
+		skew = max(skew, (t.getPrimaryTime(receiver).delay - remote.getPrimaryTime(receiver).delay).Abs())
 	}
 	return detection + skew
 }

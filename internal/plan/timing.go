@@ -46,7 +46,7 @@ type Timing struct {
 
 // ComputeTiming returns the plan's delays, and its predicted gap at the given payload rate.
 func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
-	t := &timedTrees{p.expandParents(graph), make([]pathTime, graph.NodeCount())}
+	t := p.expandTimedTrees(graph)
 	t.detours = t.traceDetourPaths()
 	timing := Timing{PathDelays: make([]time.Duration, len(p.Nodes))}
 	for offset, node := range p.Nodes {
@@ -144,6 +144,10 @@ type timedTrees struct {
 	*trees
 	// primaryTimes is indexed by node, and is zero until getPrimaryTime has computed it.
 	primaryTimes []pathTime
+}
+
+func (p *Plan) expandTimedTrees(graph *topology.Graph) *timedTrees {
+	return &timedTrees{p.expandParents(graph), make([]pathTime, graph.NodeCount())}
 }
 
 // pathTime holds the delay of a path's links, and its transit time, which adds HopTime for each.
