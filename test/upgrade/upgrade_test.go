@@ -73,11 +73,12 @@ func (f fixture) expectRecordedState() *client.Client {
 	streams := must.Get(admin.ListStreams(ctx, client.StreamFilter{}))
 	expectEqual(f, "streams", streams, readExpected[api.StreamList](f, "stream.json")[0].Streams, func(stream api.Stream) any {
 		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount = nil, nil, 0
-		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks = nil, nil // The released build lacks them.
+		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks, stream.ETag = nil, nil, "" // The released build lacks them.
 		return stream
 	})
 	expectEqual(f, "links", must.Get(admin.ListLinks(ctx)), readExpected[api.LinkList](f, "link.json")[0].Links, func(link api.Link) any {
 		link.AToB.MeasuredBps, link.BToA.MeasuredBps = 0, 0
+		link.AToB.UsableBps, link.BToA.UsableBps = 0, 0 // The released build lacks it.
 		return []any{link.TopologyLink, link.Drained, link.AToB, link.BToA}
 	})
 	expectEqual(f, "nodes", must.Get(admin.ListNodes(ctx)), readExpected[api.NodeList](f, "node.json")[0].Nodes, func(node api.Node) any {
