@@ -70,6 +70,7 @@ The shared entries ("Share encoded entries between the watches of a manager") ga
 
 The target of 300 requests a second is not met on one machine, whose CPUs are then saturated. Building and sealing the copies is 19% of the
 managers' time, and the cipher 1%. What I would try next is to keep a relay's entry at three of its neighbours in a plan and not at all of them.
+[Later work](growth-rate.md) raised the rate by a third in other ways.
 
 The hub used to send one batch every 200 ms during a burst. It now waits 500 µs for each watch that it woke, up to 200 ms. At Palomar's size
 and 50 requests a second, the 99th percentile to an answer that waits for the nodes is 48 to 67 ms. It was 22 to 23 ms without that wait.
