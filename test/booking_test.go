@@ -105,6 +105,8 @@ func TestPreemptionAndSuspensionLeaveOtherStreamsIntact(t *testing.T) {
 	news := cluster.StartFlow("news", spec)
 	t.Logf("the pre-empting stream was on air after %v", time.Since(requestedAt))
 	expectFiller(false)
+	waitForAlarm(t, cluster, api.AlarmPreempted, "filler")
+	waitForIncident(t, cluster, "filler", api.CausePreempted)
 	news.StopAndVerify()
 	cluster.RunCommand("stream", "delete", "--label", "desk=news")
 	expectFiller(true)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -20,6 +21,15 @@ func waitForAlarm(t *testing.T, cluster *harness.Cluster, kind api.AlarmKind, su
 			return alarm.Kind == kind && cmp.Or(alarm.Stream, alarm.Target) == subject
 		})
 	})
+}
+
+func waitForIncident(t *testing.T, cluster *harness.Cluster, id string, cause api.Cause) (report api.StreamHistory) {
+	t.Helper()
+	harness.WaitUntil(t, fmt.Sprintf("stream %s has an incident with the cause %s", id, cause), func() bool {
+		report = must.Get(cluster.Client.GetStreamHistory(t.Context(), id, client.HistoryFilter{}))
+		return slices.ContainsFunc(report.Incidents, func(incident api.Incident) bool { return incident.Cause == cause })
+	})
+	return report
 }
 
 func waitForEvents(t *testing.T, cluster *harness.Cluster, filter api.EventFilter, kinds ...api.EventKind) {
@@ -56,7 +66,7 @@ func TestEncoderFaultsHaveEventsAlarmsAndIncidents(t *testing.T) {
 
 	cluster.RunCommand("stream", "update", "match", "--output", "east=udp://"+harness.FindFreeUDPAddress(t))
 	waitForAlarm(t, cluster, api.AlarmOutputFailed, "match")
-	harness.WaitUntil(t, "the report has the closed port", func() bool { return strings.Contains(cluster.RunCommand("stream", "report", "match"), "output-failed") })
+	waitForIncident(t, cluster, "match", api.CauseOutputFailed)
 
 	cluster.RunCommand("stream", "delete", "match", "--wait")
 	for arguments, fragments := range map[string][]string{
@@ -82,7 +92,7 @@ func TestGatewayOutageOutlastsALostQuorumAndAManagersDisk(t *testing.T) {
 	waitForAlarm(t, cluster, api.AlarmManagerDown, follower)
 	waitForAlarm(t, cluster, api.AlarmReceiversDown, "match")
 	waitForEvents(t, cluster, api.EventFilter{Target: follower}, api.EventManagerDown)
-	harness.WaitUntil(t, "the report has the ongoing outage", func() bool { return strings.Contains(cluster.RunCommand("stream", "report", "match"), "gateway-down") })
+	waitForIncident(t, cluster, "match", api.CauseGatewayDown)
 
 	leader := cluster.ApplyFault("kill", "leader")
 	cluster.ApplyFault("restart", "east")

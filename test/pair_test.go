@@ -120,6 +120,7 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 		"--receivers", "east", "--rate-mbps", "3", "--wait")
 	harness.StartRTPSender(t, input)
 	harness.WaitUntil(t, "stream show warns of the standby", func() bool { return strings.Contains(cluster.RunCommand("stream", "show", "final"), "has no standby") })
+	waitForAlarm(t, cluster, api.AlarmStandbyLost, "final")
 
 	harness.StartRTPSender(t, backupInput)
 	cluster.RunCommand("stream", "switch", "final", "backup")
@@ -127,5 +128,8 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 		stream := must.Get(cluster.Client.GetStream(t.Context(), "final"))
 		return len(stream.Warnings) == 0 && stream.InputStatus.IsStandby && !stream.BackupInputStatus.IsStandby && stream.ReceiverStatus["east"].DiscontinuityCount == 1
 	})
+	if incidents := waitForIncident(t, cluster, "final", api.CauseSourceSwitch).Incidents; incidents[0].Site != "east" {
+		t.Errorf("the incidents are %+v, expected them under the pair's site", incidents)
+	}
 	t.Log(cluster.RunCommand("stream", "show", "final"))
 }

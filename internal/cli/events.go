@@ -114,7 +114,9 @@ func (w *eventWriter) writeEvents(events []api.Event) error {
 		if w.lastSequence != 0 && event.Sequence > w.lastSequence+1 && event.Kind != api.EventClusterRestored {
 			w.cmd.PrintErrf("%d events were dropped from the log before they were read\n", event.Sequence-w.lastSequence-1)
 		}
-		w.lastSequence = event.Sequence
+		if w.lastSequence = event.Sequence; !w.filter.Matches(event) {
+			continue
+		}
 		if err := w.writeEvent(event); err != nil {
 			return err
 		}
@@ -123,9 +125,6 @@ func (w *eventWriter) writeEvents(events []api.Event) error {
 }
 
 func (w *eventWriter) writeEvent(event api.Event) error {
-	if !w.filter.Matches(event) {
-		return nil
-	}
 	if w.isJSON {
 		return json.NewEncoder(w.cmd.OutOrStdout()).Encode(event)
 	}

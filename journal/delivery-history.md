@@ -1,0 +1,47 @@
+# Delivery history
+
+## Problem
+
+A 4 s stall of an encoder left no event. A gateway's counters started again at zero, so a restart erased its own
+outage: after 5 s dead, `max_gap_ms` was 33. Restarting each relay in turn wrote 28 `link-down` events and 6 `link-up`.
+The options below were compared by calculation, and only the chosen ones were built.
+
+## What to store
+
+| Option | Volume at Palomar's peak (about 26,000 stream-receivers) | Verdict |
+| --- | --- | --- |
+| Totals for each receiver and 10 s | 225 million records a day | Far too many, and a dead gateway is located only to 10 s |
+| One open span for each receiver, ended by the node's run, with message counts in each run | 140 runs a second of 3 KB each: about 50 GB of page writes a day on each manager | Buys only the exact loss of a dead gateway, which may be off by 1 s anyway |
+| The same without counts (chosen) | One record for each receiver's life, and 60 bytes a second for each gateway | A dead gateway's loss is the message rate times the outage |
+
+A run is uploaded only with or after the other records of its time. So time that a run covers and no incident touches is
+proven good, and everything else is unknown.
+
+## Exact loss
+
+The engine knows lost packets, but users count datagrams, and the packer joins and splits them. A counter in the header
+costs 4 bytes of a reservation that may not grow. A periodic record breaks the equal packet sizes that segmentation offload needs.
+The first record of a packet always had a time offset of zero, so those 16 bits now hold the message number, at no cost. The
+count of lost packets selects the multiple of 65,536.
+
+## Who names the cause
+
+My first plan let the source record an encoder's stall once, and copied it to each receiver in the report, which is 120 times
+fewer records. It is wrong with two inputs, and a receiver must record a silence anyway before it can know the cause. So each receiver records
+what its outputs saw. The ingest timestamps tell a pause of the encoder from one of the network without any other node's record.
+
+A receiver cannot see a failover upstream: the gap is about 25 ms, like the jitter of a busy host, so a threshold would invent incidents.
+The report derives failovers instead, from the links' records and the primary tree of that moment. They need no record at the receivers.
+
+## Replication
+
+Gateways that upload to two managers themselves would need a current list of members, and nothing would refill a replaced
+disk: after two replacements within 90 days, records would be gone. The archive is therefore a map in which the highest revision wins, with
+a push for the acknowledgement and a pull of each peer's change log for repair. A read sends digests, so equal replicas send no data.
+bbolt was already a dependency.
+
+## Events
+
+A link left the recorded outage without an event when its node joined it, and joined it again with a second `link-down`. The open
+pairs are now read from the replicated event log, which also lets a new leader end its predecessor's alarms without new state.
+Input faults travel as a small field of the report, because decoding all measurements each second would cost the leader too much at growth size.
