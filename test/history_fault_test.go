@@ -71,7 +71,8 @@ func (c *outsideClient) applyFault(kind int, site string, duration time.Duration
 		fault.sites, fault.targets, fault.causes = allSites, []string{"studio"}, gatewayDown
 		applyAndUndo("pause", "resume")
 	case 7:
-		fault.targets, fault.causes = []string{site + ":r3", site + ":r4"}, []api.Cause{api.CauseLate, api.CauseNetworkLoss}
+		// Until the second cut, the first one is a failover.
+		fault.targets, fault.causes = []string{site + ":r3", site + ":r4"}, []api.Cause{api.CauseFailover, api.CauseLate, api.CauseNetworkLoss}
 		applyAndUndo("cut", "heal")
 	case 8:
 		fault.targets, fault.causes = []string{site + ":" + relay}, failover

@@ -38,6 +38,15 @@ type RecordID struct {
 	Sequence uint64 `json:"sequence" cbor:"2,keyasint"`
 }
 
+// IngestTime holds a stream's epoch in its upper half, and the source gateway's clock in microseconds in its lower half.
+type IngestTime uint64
+
+// ComputeAddedDelay returns how much more a message was delayed than an earlier one, which it followed after elapsed.
+// The result is small, so it is right even if the clock has wrapped in between. Only times of one epoch are comparable.
+func (t IngestTime) ComputeAddedDelay(earlier IngestTime, elapsed time.Duration) (addedDelay time.Duration, isComparable bool) {
+	return time.Duration(int32(uint32(elapsed.Microseconds())-uint32(t-earlier))) * time.Microsecond, t>>32 == earlier>>32
+}
+
 // HistoryRecord is a period that a node has observed. Its times are Unix times in nanoseconds, on the node's clock.
 type HistoryRecord struct {
 	RecordID
@@ -61,6 +70,11 @@ type HistoryRecord struct {
 	SilentSince int64 `json:"silent_since,omitempty" cbor:"13,keyasint,omitempty"`
 	// MessageRate is the span's average number of messages a second, without its interruptions.
 	MessageRate float32 `json:"message_rate,omitempty" cbor:"14,keyasint,omitempty"`
+	// FirstIngest is the timestamp of the span's first message. A later message with MarkIngest left at MarkAt,
+	// and those since then have had the same delay. Two spans thus tell how much of the stream lies between them.
+	FirstIngest IngestTime `json:"first_ingest,omitempty" cbor:"21,keyasint,omitempty"`
+	MarkIngest  IngestTime `json:"mark_ingest,omitempty" cbor:"22,keyasint,omitempty"`
+	MarkAt      int64      `json:"mark_at,omitempty" cbor:"23,keyasint,omitempty"`
 	// IsResumed is set for a span that continues, without loss, from the checkpoint of the previous process.
 	IsResumed bool `json:"resumed,omitempty" cbor:"15,keyasint,omitempty"`
 

@@ -88,31 +88,54 @@ func (g *gatewayHistory) addSpans() intervalSet {
 func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 	var offAir, known []interval
 	for _, outage := range g.builder.listOutages(g.id) {
-		template := incident{cause: api.CauseGatewayDown, target: g.id, isOngoing: outage.isOngoing}
-		messageRate := g.builder.source.messageRate
-		if outage.isStall {
-			messageRate, template.detail = 0, "the gateway was stalled" // The receiver has counted the loss itself.
-		} else if index := g.countSpansBefore(outage.end); index < len(g.spans) && g.spans[index].StartAt < outage.end+restartAllowance {
-			// The outputs are silent until the new process has filled its playout buffer.
-			next := g.spans[index]
-			if outage.end = next.StartAt; next.OnAirAt != 0 && next.OnAirAt-int64(next.PlayoutDelay) < next.StartAt+restartAllowance {
-				outage.end = next.OnAirAt
-			}
-			if messageRate = cmp.Or(messageRate, next.MessageRate); next.IsResumed {
-				messageRate, template.detail = 0, "the gateway was restarted, and continued from its checkpoint"
-			}
+		effect := outageEffect{end: outage.end, detail: "the gateway was stalled"} // The receiver has counted a stall's loss itself.
+		if !outage.isStall {
+			effect = g.assessRestart(outage.end)
 		}
-		periods := expected.clip(outage.interval)
+		template := incident{cause: api.CauseGatewayDown, target: g.id, detail: effect.detail, isOngoing: outage.isOngoing}
+		periods := expected.clip(interval{outage.start, effect.end})
 		if known = append(known, periods...); !g.onAir.overlaps(interval{outage.start - 2*second, outage.start}) {
 			periods = periods.intersect(g.builder.source.flowing)
 		}
 		for _, period := range periods {
-			template.interval, template.lostCount = period, estimateLoss(messageRate, period)
+			template.interval, template.lostCount = period, estimateLoss(effect.messageRate, interval{period.start, period.end - int64(effect.recovered)})
 			g.incidents, offAir = append(g.incidents, template), append(offAir, period)
 		}
 	}
 	g.known = g.known.union(known)
 	return newIntervalSet(offAir...)
+}
+
+// outageEffect is what an outage of the gateway did to the stream.
+type outageEffect struct {
+	// end is when the outputs resumed.
+	end         int64
+	messageRate float32
+	// recovered is the part of the outage whose messages the new process still got.
+	recovered time.Duration
+	detail    string
+}
+
+// assessRestart compares the spans before and after the start of a new process.
+func (g *gatewayHistory) assessRestart(startedAt int64) outageEffect {
+	effect, index := outageEffect{end: startedAt, messageRate: g.builder.source.messageRate}, g.countSpansBefore(startedAt)
+	if index == len(g.spans) || g.spans[index].StartAt >= startedAt+restartAllowance {
+		return effect
+	}
+	// The outputs are silent until the new process has filled its playout buffer.
+	next := g.spans[index]
+	if effect.end = next.StartAt; next.OnAirAt != 0 && next.OnAirAt-int64(next.PlayoutDelay) < next.StartAt+restartAllowance {
+		effect.end = next.OnAirAt
+	}
+	if previous := g.spans[max(index-1, 0)]; index > 0 && previous.MarkAt != 0 && previous.SilentSince == 0 && effect.end == next.OnAirAt {
+		if addedDelay, isComparable := next.FirstIngest.ComputeAddedDelay(previous.MarkIngest, time.Duration(next.OnAirAt-previous.MarkAt)); isComparable {
+			effect.recovered = addedDelay
+		}
+	}
+	if effect.messageRate = cmp.Or(effect.messageRate, next.MessageRate); next.IsResumed {
+		effect.messageRate, effect.detail = 0, "the gateway was restarted, and continued from its checkpoint"
+	}
+	return effect
 }
 
 func (g *gatewayHistory) addMeasuredIncident(fault incident) {
@@ -152,8 +175,24 @@ func (g *gatewayHistory) attributeNetworkFaults(outages intervalSet) {
 			fault.cause, fault.target = api.CauseGatewayDown, g.id
 		} else if failure := findLatest(g.pathFaults, fault.end); failure.touches(origin) {
 			fault.target, fault.detail = failure.target, failure.detail
+		} else {
+			fault.target = g.findFailedLink(origin)
 		}
 	}
+}
+
+// findFailedLink returns the gateway's own link that failed last, among those that were faulty during period, or "".
+func (g *gatewayHistory) findFailedLink(period interval) (linkID string) {
+	var failedAt int64
+	for neighbor, records := range g.builder.nodes.getNode(g.id).neighborFaults {
+		for _, stored := range records {
+			if faulty, _ := g.builder.nodes.getPeriod(stored); faulty.touches(period) && faulty.start > failedAt {
+				_, explicitID := nodeapi.SplitLinkKey(stored.Link)
+				failedAt, linkID = faulty.start, cmp.Or(explicitID, g.builder.formatLinkID(g.id, neighbor))
+			}
+		}
+	}
+	return linkID
 }
 
 // addFailovers adds each failure on the path that did not reach the outputs.

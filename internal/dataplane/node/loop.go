@@ -65,10 +65,11 @@ func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	n.socket.VisitSendErrors(n.recordSendError)
 	n.recordIteration(startedAt, monotime.Now().Sub(startedAt))
 
-	if !isDrained || gatewayDeadline <= now {
-		return now, true
+	if deadline, hasBacklog = now, !isDrained || gatewayDeadline <= now; !hasBacklog {
+		deadline = max(now, min(gatewayDeadline, engineDeadline, n.socket.GetDeadline()))
 	}
-	return max(now, min(gatewayDeadline, engineDeadline, n.socket.GetDeadline())), false
+	n.detectStall(startedAt, deadline.Sub(now))
+	return deadline, hasBacklog
 }
 
 // stepGateway returns when the gateway has work again. One step gives each stream

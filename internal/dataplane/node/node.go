@@ -57,7 +57,7 @@ type Options struct {
 	Listen udpbatch.ListenFunc
 	// OnEvent, if set, gets each event of the engine.
 	OnEvent func(forwarding.Event)
-	// OnStall, if set, gets each period of more than plan.MaxGap in which no iteration of the event loop started.
+	// OnStall, if set, gets each period of more than plan.DetectionTime by which an iteration of the event loop was late.
 	OnStall func(start, end monotime.Time)
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
@@ -97,10 +97,10 @@ type Node struct {
 	moderator   moderator
 	counters    LoopCounters
 	rates       rateMeter
-	// iteratedAt is the start of the latest iteration.
-	iteratedAt monotime.Time
 	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
 	recordSendError func(netip.AddrPort, error)
+	// dueAt is the latest time for the start of the next iteration.
+	dueAt monotime.Time
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
 }

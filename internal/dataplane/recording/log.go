@@ -89,7 +89,7 @@ func (l *Log) TakeRecords(now monotime.Time, wallTime time.Time) []nodeapi.Histo
 		}
 		record := &records[index]
 		*record, changed.isChanged = changed.HistoryRecord, false
-		for _, field := range [...]*int64{&record.StartAt, &record.EndAt, &record.OnAirAt, &record.SilentSince} {
+		for _, field := range [...]*int64{&record.StartAt, &record.EndAt, &record.OnAirAt, &record.SilentSince, &record.MarkAt} {
 			if *field != 0 {
 				*field += wallTime.UnixNano() - int64(now)
 			}

@@ -15,6 +15,8 @@ import (
 const (
 	// latenessTolerance is the stall that any decoder's input buffer absorbs.
 	latenessTolerance = 20 * time.Millisecond
+	// A span gets a new mark when its delay has changed by markTolerance.
+	markTolerance = 200 * time.Millisecond
 	// maxPacketDistance exceeds the number of packets that the largest message needs.
 	maxPacketDistance = 256
 )
@@ -27,6 +29,10 @@ type Message struct {
 	// Ingest is the source gateway's clock in microseconds, and Number its count of messages. Both wrap.
 	Ingest uint32
 	Number uint16
+}
+
+func (m Message) getIngestTime() nodeapi.IngestTime {
+	return nodeapi.IngestTime(m.Position.Epoch)<<32 | nodeapi.IngestTime(m.Ingest)
 }
 
 // Receiver records one stream as the outputs of a gateway get it. Call Configure before any other method.
@@ -66,11 +72,7 @@ func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
 	departure := max(now, message.PlayoutAt)
 	switch {
 	case !r.isOnAir:
-		if r.current != nil && r.current.IsResumed && departure > now {
-			r.current.OnAirAt = r.current.StartAt
-		}
-		r.recordFirstMessage(now, departure)
-		r.pendingCause, r.lateness, r.baseline, r.baselineCount = "", 0, message.Position, r.totals.MessageCount
+		r.startPlaying(now, departure, message)
 	case r.pendingCause != "" || message.Number != r.latest.Number+1 || message.Position.Epoch != r.latest.Position.Epoch:
 		r.recordInterruption(now, departure, message)
 	case now.Sub(r.lastArrival) >= negligiblePause || message.Ingest-r.latest.Ingest >= uint32(negligiblePause/time.Microsecond):
@@ -86,14 +88,41 @@ func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
 	r.totals.MessageCount++
 }
 
+func (r *Receiver) startPlaying(now, departure monotime.Time, message Message) {
+	if r.current == nil {
+		return
+	}
+	if r.current.FirstIngest = message.getIngestTime(); r.current.IsResumed && departure > now {
+		r.current.OnAirAt = r.current.StartAt
+	}
+	r.recordFirstMessage(now, departure)
+	r.pendingCause, r.lateness, r.baseline, r.baselineCount = "", 0, message.Position, r.totals.MessageCount
+}
+
+// Sample records a silence that has not ended yet, and a change of the delay. Call it several times a second.
+func (r *Receiver) Sample(now monotime.Time) {
+	if r.span.Sample(now); !r.isOnAir {
+		return
+	}
+	span, ingest := r.current, r.latest.getIngestTime()
+	// A stream that starts with a backlog shows only later that its first message is already due.
+	if int64(r.lastArrival) < span.OnAirAt {
+		firstDeparture := r.lastDeparture.Add(-time.Duration(int32(ingest-span.FirstIngest)) * time.Microsecond)
+		span.OnAirAt = min(span.OnAirAt, int64(max(firstDeparture, r.lastArrival)))
+	}
+	if change, isComparable := ingest.ComputeAddedDelay(span.MarkIngest, r.lastDeparture.Sub(monotime.Time(span.MarkAt))); !isComparable || change.Abs() > markTolerance {
+		span.MarkIngest, span.MarkAt = ingest, int64(r.lastDeparture)
+		r.log.markChanged(span)
+	}
+}
+
 // recordPause handles a message that follows the latest one, but not soon. Their timestamps tell whether the encoder or the network paused.
 func (r *Receiver) recordPause(now monotime.Time, message Message) {
 	r.setSilentSince(0)
-	// The change of the transit time is small, so this also works for a pause in which the timestamps wrap.
 	elapsed := now.Sub(r.lastArrival)
-	addedDelay := time.Duration(int32(uint32(elapsed.Microseconds())-(message.Ingest-r.latest.Ingest))) * time.Microsecond
+	addedDelay, _ := message.getIngestTime().ComputeAddedDelay(r.latest.getIngestTime(), elapsed)
 	if pause := elapsed - addedDelay; pause >= negligiblePause && r.assessPause(pause) {
-		r.addOccurrence(occurrence{cause: api.CauseInputLost, start: r.lastDeparture, end: r.lastDeparture.Add(pause)})
+		r.addOccurrence(occurrence{cause: api.CauseInputLost, start: r.lastDeparture, end: min(r.lastDeparture.Add(pause), max(now, message.PlayoutAt, r.lastDeparture))})
 	}
 	if message.PlayoutAt == 0 && addedDelay > plan.MaxGap {
 		r.addOccurrence(occurrence{cause: api.CauseLate, start: now.Add(-addedDelay), end: now})
