@@ -173,7 +173,7 @@ func (g *gatewayHistory) attributeNetworkFaults(outages intervalSet) {
 		origin := interval{fault.start - int64(g.getDelay(fault.start)) - deathTolerance, fault.end}
 		if outages.overlaps(interval{fault.start - deathTolerance, fault.start + deathTolerance}) {
 			fault.cause, fault.target = api.CauseGatewayDown, g.id
-		} else if failure := findLatest(g.pathFaults, fault.end); failure.touches(origin) {
+		} else if failure := findLatest(g.pathFaults, fault.start+deathTolerance); failure.touches(origin) {
 			fault.target, fault.detail = failure.target, failure.detail
 		} else {
 			fault.target = g.findFailedLink(origin)

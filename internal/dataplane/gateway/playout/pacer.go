@@ -9,6 +9,8 @@ import (
 const (
 	// catchUpSpeed is how much faster than its ingest a backlog is released.
 	catchUpSpeed = 2
+	// maxCatchUpSpacing keeps a backlog from reproducing the gap of a loss, which would stall the decoder again.
+	maxCatchUpSpacing = 40 * time.Millisecond
 	// peakRateFactor and minPeakBps limit the rate at which the sender's own bursts are reproduced.
 	peakRateFactor = 4
 	minPeakBps     = 80_000_000
@@ -40,7 +42,7 @@ func (p *pacer) computeMinSpacing(size int) time.Duration {
 
 // computeReleaseTime returns the earliest release of a message that was ingested spacing after the previous one.
 func (p *pacer) computeReleaseTime(spacing, minSpacing time.Duration) monotime.Time {
-	return p.position.Add(max(spacing/catchUpSpeed, minSpacing))
+	return p.position.Add(max(min(spacing/catchUpSpeed, maxCatchUpSpacing), minSpacing))
 }
 
 func (p *pacer) recordRelease(now, releaseAt monotime.Time) {
