@@ -45,3 +45,19 @@ bbolt was already a dependency.
 A link left the recorded outage without an event when its node joined it, and joined it again with a second `link-down`. The open
 pairs are now read from the replicated event log, which also lets a new leader end its predecessor's alarms without new state.
 Input faults travel as a small field of the report, because decoding all measurements each second would cost the leader too much at growth size.
+
+## What the outside client found
+
+Six faults on one cluster agreed at once. Then 104 faults, on four clusters at a time on an overloaded two-core machine, found:
+
+- Gateways that the host stalled for 100 to 300 ms caused gaps without an incident. The threshold is now 100 ms, counted from when an iteration was due.
+- I had assumed that a restarted gateway joins at the live position. It sometimes gets a backlog: the decoder lost 241 messages, and rate times outage
+  gave 874. Spans now hold ingest timestamps, and the estimate uses the ingest time between two of them.
+- After a pause of 5 s the decoder had 6.0 s of gaps. The pacer reproduced half of the lost interval within the overdue backlog. That spacing is now limited to 40 ms.
+- A loss was blamed on a link that failed seconds after it began.
+
+## Cost
+
+Both gateways of 120 streams (925 Mbit/s), in the busiest 3 s of alternating runs on a 32-core machine, used 0.526, 0.526 and 0.542 cores before,
+and 0.499, 0.494 and 0.432 with recording. The relays, which do nothing new for a message, moved by as much, so the cost is below this
+method's noise. The change also doubled the prefetched part of a receiver, which was not measured by itself. That traffic is not MPEG-TS.
