@@ -56,8 +56,14 @@ Six faults on one cluster agreed at once. Then 104 faults, on four clusters at a
 - After a pause of 5 s the decoder had 6.0 s of gaps. The pacer reproduced half of the lost interval within the overdue backlog. That spacing is now limited to 40 ms.
 - A loss was blamed on a link that failed seconds after it began.
 
+With those fixed, 3 of 52 faults were dated up to 0.3 s early, because I preferred a dead gateway's last upload to its neighbours' records. Two were 230 to 250 ms
+too long, probably because they began while an earlier backlog was still being paced; an incident now starts at the real last release.
+
 ## Cost
 
 Both gateways of 120 streams (925 Mbit/s), in the busiest 3 s of alternating runs on a 32-core machine, used 0.526, 0.526 and 0.542 cores before,
 and 0.499, 0.494 and 0.432 with recording. The relays, which do nothing new for a message, moved by as much, so the cost is below this
 method's noise. The change also doubled the prefetched part of a receiver, which was not measured by itself. That traffic is not MPEG-TS.
+A message costs 10 ns to record and 56 to 70 ns to inspect as MPEG-TS, against about 3 µs for its whole way through one gateway.
+
+Filling a database with 4,800 streams a day did not finish in 170 s, so the report was timed with 96 a day.

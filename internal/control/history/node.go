@@ -104,7 +104,7 @@ func (n network) listOutages(id string, now int64, isDownNow bool) (outages []no
 		}
 		if !outage.isStall {
 			switch diedAt := n.findLinkFailure(node, outage); {
-			case diedAt > outage.start+deathTolerance:
+			case diedAt > outage.start:
 				outage.start = diedAt
 			case outage.isOngoing && diedAt < outage.start-deathTolerance: // It still runs, but is cut off from its neighbours.
 				continue

@@ -128,7 +128,7 @@ func TestStreamHistoryNamesTheCause(t *testing.T) {
 		"receiving gateway": {"east", func(f *fixture) {
 			restart(f, "east", 10, 15)
 			f.addLinkFailure("r1", "east", 10.25, 15.25)
-		}, "100 5 0, gateway-down east 5000 500"},
+		}, "100 5 0, gateway-down east 4750 475"},
 		"gateway that lost its spool": {"east", func(f *fixture) {
 			restart(f, "east", 10, 60)
 			f.addLinkFailure("r1", "east", 50, 60)

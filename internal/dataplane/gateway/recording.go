@@ -130,7 +130,9 @@ func (s *source) sample(now monotime.Time) {
 func (r *receiver) recordMessage(now monotime.Time, ingest framing.Timestamp) {
 	message := recording.Message{Position: r.position, Ingest: uint32(ingest), Number: r.unpacker.GetMessageNumber()}
 	if r.hasPlayout() {
-		message.PlayoutAt = r.playout.GetLatestPlayoutTime()
+		if message.PlayoutAt = r.playout.GetLatestPlayoutTime(); r.playout.Len() == 1 {
+			r.recorder.RecordRelease(r.playout.GetLatestReleaseTime())
+		}
 	}
 	r.recorder.RecordMessage(now, message)
 }

@@ -67,6 +67,9 @@ func (r *Receiver) RecordDiscontinuity(cause api.Cause) {
 	}
 }
 
+// RecordRelease notes when the latest message really left. In a paced backlog that is after its playout time.
+func (r *Receiver) RecordRelease(at monotime.Time) { r.lastDeparture = max(r.lastDeparture, at) }
+
 // RecordMessage notes a message that arrives now.
 func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
 	departure := max(now, message.PlayoutAt)

@@ -103,6 +103,9 @@ func (b *Buffer) GetLatestPlayoutTime() monotime.Time {
 	return b.latestPlayoutAt
 }
 
+// GetLatestReleaseTime returns when the latest message left, to within pacerCredit.
+func (b *Buffer) GetLatestReleaseTime() monotime.Time { return b.pacer.position }
+
 // Len returns the number of stored messages.
 func (b *Buffer) Len() int { return b.queue.Len() }
 
