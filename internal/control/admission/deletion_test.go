@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 // deleteWithBacklog deletes a stream whose receiver east needs drainTime for its last message.
@@ -133,4 +134,18 @@ func TestMoveWaitsForAMarkerBehindALongBurst(t *testing.T) {
 	c.mustSubmit(admission.Drain{Target: c.getPrimaryTransit("s")})
 	c.runFor(10 * time.Second)
 	c.expectGenerations("s", api.StreamInstalling, 1, 2)
+}
+
+func TestDrainIsNotBlockedByADeletedStream(t *testing.T) {
+	c := newCluster(t, parseTopology(t, []byte(topologytest.NarrowYAML)))
+	c.createActiveStream("wide", newSpec(9, "west", "east"))
+	c.createActiveStream("s", newSpec(4, "west", "east"))
+
+	c.deleteWithBacklog("wide", time.Second)
+	c.mustSubmit(admission.Drain{Target: "t3"})
+	c.runUntil(time.Minute, "no stream is moving", func() bool { return len(c.getDrain("t3").MovingStreams) == 0 })
+
+	if drain := c.getDrain("t3"); !drain.SafeToPowerOff {
+		t.Errorf("the drain ended as %+v, expected it to wait for the capacity of the deleted stream", drain)
+	}
 }

@@ -39,12 +39,23 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if len(generations) > 0 {
 		return commitChanges(change), nil
 	}
-	// While other streams are moving, the capacity that they release may yet be enough.
-	if err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving) {
+	// While other streams are moving or draining, the capacity that they release may yet be enough.
+	if err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in) {
 		change.ReplanRefusal = err.Error()
 		return commitChanges(change), nil
 	}
 	return Decision{}, nil
+}
+
+// succeedsAfterDeletions reports whether only the reservations of deleted streams cause a refusal.
+func (r ReplanStream) succeedsAfterDeletions(in Input) bool {
+	if in = in.selectAllTime(); len(in.State.ListDeletedStreams()) == 0 {
+		return false
+	}
+	in.State = buildDrainedState(in.State)
+	decision, err := r.decide(in)
+	isRefusal := func(change state.StreamChange) bool { return change.ReplanRefusal != "" }
+	return err == nil && (decision.Command == nil || !slices.ContainsFunc(decision.Command.Streams, isRefusal))
 }
 
 // addBypass appends a bypass to the result of planMove if stream needs one. The error explains a missing one.
