@@ -77,9 +77,13 @@ func (r *Receiver) RecordMessage(now monotime.Time, message Message) {
 	case !r.isOnAir:
 		r.startPlaying(now, departure, message)
 	case r.pendingCause != "" || message.Number != r.latest.Number+1 || message.Position.Epoch != r.latest.Position.Epoch:
-		r.recordInterruption(now, departure, message)
-	case now.Sub(r.lastArrival) >= negligiblePause || message.Ingest-r.latest.Ingest >= uint32(negligiblePause/time.Microsecond):
-		r.recordPause(now, message)
+		r.recordInterruption(departure, message)
+	default:
+		arrivalInterval, ingestInterval := now.Sub(r.lastArrival), time.Duration(int32(message.Ingest-r.latest.Ingest))*time.Microsecond
+		r.excludedTime += arrivalInterval - ingestInterval
+		if max(arrivalInterval, ingestInterval) >= negligiblePause {
+			r.recordPause(now, message)
+		}
 	}
 	if message.PlayoutAt >= now {
 		r.lateness = 0
@@ -133,7 +137,7 @@ func (r *Receiver) recordPause(now monotime.Time, message Message) {
 }
 
 // recordInterruption handles a message that may not follow the latest one.
-func (r *Receiver) recordInterruption(now, departure monotime.Time, message Message) {
+func (r *Receiver) recordInterruption(departure monotime.Time, message Message) {
 	r.setSilentSince(0)
 	fault := occurrence{cause: r.pendingCause, start: r.lastDeparture, end: max(departure, r.lastDeparture)}
 	duration := fault.end.Sub(fault.start)
@@ -148,7 +152,7 @@ func (r *Receiver) recordInterruption(now, departure monotime.Time, message Mess
 		fault.cause = cmp.Or(fault.cause, api.CauseSourceSwitch)
 	}
 	if fault.cause != "" {
-		r.outageTime += duration
+		r.excludedTime += duration
 		if r.addOccurrence(fault); message.PlayoutAt != 0 {
 			r.lateness = departure.Sub(message.PlayoutAt)
 		}

@@ -122,3 +122,12 @@ func BenchmarkRecordMessage(b *testing.B) {
 		s.deliver(1)
 	}
 }
+
+func TestBacklogDoesNotRaiseTheMessageRate(t *testing.T) {
+	s := newTestStream()
+	s.stallNetwork(3 * time.Second)
+	s.deliver(1250)
+	if rate, expected := s.computeMessageRate(), float32(time.Second/messageInterval); rate < 0.99*expected || rate > 1.01*expected {
+		t.Errorf("the message rate is %v, expected %v", rate, expected)
+	}
+}

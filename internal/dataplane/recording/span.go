@@ -44,9 +44,11 @@ type span struct {
 	incidentKind nodeapi.RecordKind
 	incidents    map[api.Cause]*incidentSeries
 
-	firstArrival   monotime.Time
-	firstCount     uint64
-	outageTime     time.Duration
+	firstArrival monotime.Time
+	firstCount   uint64
+	// excludedTime is the time since firstArrival minus the time in which the source ingested the messages.
+	// It grows in an outage, and is negative after a backlog.
+	excludedTime   time.Duration
 	nextRateTime   time.Duration
 	longestPause   time.Duration
 	longestPauseAt monotime.Time
@@ -91,7 +93,7 @@ func (s *span) recordFirstMessage(arrival, departure monotime.Time) {
 	if s.current == nil {
 		return
 	}
-	s.isOnAir, s.firstArrival, s.firstCount, s.outageTime, s.nextRateTime = true, arrival, s.totals.MessageCount, 0, firstRateTime
+	s.isOnAir, s.firstArrival, s.firstCount, s.excludedTime, s.nextRateTime = true, arrival, s.totals.MessageCount, 0, firstRateTime
 	s.current.OnAirAt, s.current.PlayoutDelay = cmp.Or(s.current.OnAirAt, int64(departure)), departure.Sub(arrival)
 	s.log.markChanged(s.current)
 }
@@ -118,7 +120,7 @@ func (s *span) setSilentSince(start monotime.Time) {
 }
 
 func (s *span) computeMessageRate() float32 {
-	flowingTime := s.lastArrival.Sub(s.firstArrival) - s.outageTime
+	flowingTime := s.lastArrival.Sub(s.firstArrival) - s.excludedTime
 	if !s.isOnAir || flowingTime <= 0 {
 		return 0
 	}
@@ -133,7 +135,7 @@ func (s *span) assessPause(pause time.Duration) bool {
 	}
 	hasBaseline := s.lastArrival.Sub(s.firstArrival) >= maxPauseLimit
 	if pause >= maxPauseLimit || (hasBaseline && pause >= max(minPauseLimit, pauseFactor*s.longestPause)) {
-		s.outageTime += pause
+		s.excludedTime += pause
 		return true
 	}
 	if pauseFactor*pause > s.longestPause {
