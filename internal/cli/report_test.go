@@ -12,8 +12,9 @@ import (
 
 func TestTextStaysTextInCSV(t *testing.T) {
 	for text, isEscaped := range map[string]bool{
-		"=1+1": true, "+a": true, "-a": true, "@SUM(A1)": true, " =a": true, "\ta": true, "'a": true, "007": true, "1e5": true, "3-1": true, "TRUE": true, "mar-1": true,
-		"": false, "lax-1": false, "e1": false, "a,\"b\"\nc": false, "2027-03-06T15:42:00.000Z": false,
+		"=1+1": true, "+a": true, "-a": true, "@SUM(A1)": true, "\ta": true, "'a": true, "007": true, "1e5": true, "3-1": true, "TRUE": true, "mar-1": true,
+		" =a": true, //nolint:gocritic // A spreadsheet ignores the leading space.
+		"":    false, "lax-1": false, "e1": false, "a,\"b\"\nc": false, "2027-03-06T15:42:00.000Z": false,
 	} {
 		var output bytes.Buffer
 		if err := newCSVTable(&output, text, -1).flush(); err != nil {

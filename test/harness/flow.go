@@ -194,7 +194,7 @@ func (f *Flow) sendDatagrams(ctx context.Context, connection net.Conn) {
 // startReceiver returns the address on which the receiver for site listens.
 func (f *Flow) startReceiver(site string) string {
 	f.t.Helper()
-	socket, err := udpbatch.Listen("127.0.0.1:0", udpbatch.Options{ReceiveBufferSize: receiveBufferSize, Timestamps: true})
+	socket, err := udpbatch.Listen(FindFreeUDPAddress(f.t), udpbatch.Options{ReceiveBufferSize: receiveBufferSize, Timestamps: true})
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// RTPInterval is the time between two packets of an RTPSender, and RTPRateMbps exceeds their rate.
+	// RTPInterval is the time between two packets of an RTPSender.
 	RTPInterval = 5 * time.Millisecond
+	// RTPRateMbps exceeds the rate of an RTPSender.
 	RTPRateMbps = 2.2
 
 	rtpPacketSize = 1328

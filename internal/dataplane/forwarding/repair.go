@@ -131,11 +131,12 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 		}
 	}
 	wait := preferred.peer.session.RoundTrip()
-	if current.attemptCount > fastRetryCount {
+	switch {
+	case current.attemptCount > fastRetryCount:
 		wait += slowRetryMargin
-	} else if current.attemptCount > 0 && missingCount <= smallHoleSize {
+	case current.attemptCount > 0 && missingCount <= smallHoleSize:
 		wait /= fastRetryCount
-	} else if missingCount <= smallHoleSize && preferred.peer.health != link.Degraded {
+	case missingCount <= smallHoleSize && preferred.peer.health != link.Degraded:
 		// On a long link, few attempts would fit the repair time. The duplicates cost little, because more loss degrades it.
 		wait = min(wait, plan.RepairTime/fastRetryCount)
 	}

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// HeartbeatInterval and MaxHeartbeatInterval bound the time between two heartbeats.
-	HeartbeatInterval    = 4 * time.Millisecond
+	// HeartbeatInterval is the shortest time between two heartbeats.
+	HeartbeatInterval = 4 * time.Millisecond
+	// MaxHeartbeatInterval is the longest time between two heartbeats.
 	MaxHeartbeatInterval = 20 * time.Millisecond
 	// ContactTimeout is the silence of all neighbours after which a gateway is isolated. It exceeds
 	// their hello interval. With HeartbeatInterval, it bounds what a takeover repeats.
