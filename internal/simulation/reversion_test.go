@@ -9,8 +9,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
-// startDiamond returns a network whose one stream crosses the relay near, and has its detour, without a standby feed, through far.
-func startDiamond(t *testing.T) *Network {
+// startDiamond returns a network whose one stream crosses the relay near, and has its detour through far.
+func startDiamond(t *testing.T, hasStandbyFeed bool) *Network {
 	t.Helper()
 	network := startNetwork(t, api.Topology{
 		Relays: []api.TopologyNode{{ID: "near"}, {ID: "far"}}, Sites: []api.TopologyNode{{ID: "source"}, {ID: "receiver"}},
@@ -18,7 +18,7 @@ func startDiamond(t *testing.T) *Network {
 			{A: "source", B: "near", CapacityMbps: 100, DelayMs: 1},
 			{A: "near", B: "receiver", CapacityMbps: 100, DelayMs: 1},
 			{A: "near", B: "far", CapacityMbps: 100, DelayMs: 10},
-			{A: "source", B: "far", CapacityMbps: 100, DelayMs: 10, StandbyFeeds: new(false)},
+			{A: "source", B: "far", CapacityMbps: 100, DelayMs: 10, StandbyFeeds: &hasStandbyFeed},
 			{A: "far", B: "receiver", CapacityMbps: 100, DelayMs: 10},
 		},
 	}, 1)
@@ -30,7 +30,7 @@ func startDiamond(t *testing.T) *Network {
 
 func TestAFalseSuspicionEndsItsDetourBeforeItDelivers(t *testing.T) {
 	t.Parallel()
-	network := startDiamond(t)
+	network := startDiamond(t, false) // A standby feed would deliver before the suspicion ends.
 	receiver := network.getNode("receiver").engine
 	before := receiver.Counters()
 	network.SetPaused("near", true)
@@ -80,30 +80,35 @@ func TestAnOverloadedRelayReleasesSharedSpareCapacity(t *testing.T) {
 func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
 	t.Parallel()
 	for _, lossPercent := range []float64{1, 4, 7} {
-		network := startDiamond(t)
-		network.getNode("near").engine.SetUnreadDatagrams(true)
-		network.SetConditions("near", "receiver", wan.Conditions{LossPercent: lossPercent})
-		network.Run(15 * time.Second)
-		network.getNode("near").engine.SetUnreadDatagrams(false)
-		checkPromises(t, network)
+		for _, hasStandbyFeed := range []bool{false, true} {
+			network := startDiamond(t, hasStandbyFeed)
+			network.getNode("near").engine.SetUnreadDatagrams(true)
+			network.SetConditions("near", "receiver", wan.Conditions{LossPercent: lossPercent})
+			network.Run(15 * time.Second)
+			network.getNode("near").engine.SetUnreadDatagrams(false)
+			checkPromises(t, network)
+		}
 	}
 }
 
 func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 	t.Parallel()
 	const maxGap = 10 * time.Millisecond
-	network := startDiamond(t)
-	receiver := network.getNode("receiver").engine
-	network.SetPaused("near", true)
-	network.Run(80 * time.Millisecond)
-	// Limited to its guarantee, the relay needs most of a second for its backlog.
-	network.getNode("near").engine.SetUnreadDatagrams(true)
-	network.SetPaused("near", false)
-	network.TakeExtremes()
-	network.Run(200 * time.Millisecond)
-	if gap := network.TakeExtremes().Gap; gap > maxGap || receiver.Counters().DuplicateCount == 0 {
-		t.Errorf("the gap after the pause is %v with counters %+v, expected at most %v and duplicates", gap, receiver.Counters(), maxGap)
+	for _, hasStandbyFeed := range []bool{false, true} {
+		network := startDiamond(t, hasStandbyFeed)
+		receiver := network.getNode("receiver").engine
+		network.SetPaused("near", true)
+		network.Run(80 * time.Millisecond)
+		// Limited to its guarantee, the relay needs most of a second for its backlog.
+		network.getNode("near").engine.SetUnreadDatagrams(true)
+		network.SetPaused("near", false)
+		network.TakeExtremes()
+		network.Run(200 * time.Millisecond)
+		if gap := network.TakeExtremes().Gap; gap > maxGap || receiver.Counters().DuplicateCount == 0 {
+			t.Errorf("hasStandbyFeed=%v: the gap after the pause is %v with counters %+v, expected at most %v and duplicates",
+				hasStandbyFeed, gap, receiver.Counters(), maxGap)
+		}
+		network.getNode("near").engine.SetUnreadDatagrams(false)
+		checkPromises(t, network)
 	}
-	network.getNode("near").engine.SetUnreadDatagrams(false)
-	checkPromises(t, network)
 }

@@ -14,6 +14,8 @@ const (
 	capacityMbps = 100
 	// deepBucketBytes is more than the pacer ever uses.
 	deepBucketBytes = 1 << 20
+	// defaultBucketBytes is 5 ms of the capacity, as on a link without burst_bytes.
+	defaultBucketBytes = capacityMbps * 1_000_000 / 8 / 200
 )
 
 type flowSpec struct {
@@ -37,10 +39,10 @@ func (s *testSender) SendNext(monotime.Time) (int, bool) {
 	return datagramSize, s.backlogBytes >= datagramSize
 }
 
-func measureRates(specs []flowSpec, period time.Duration) []float64 {
+func measureRates(specs []flowSpec, period time.Duration, depthBytes int) []float64 {
 	const duration = 5 * time.Second
 	var scheduler Scheduler
-	scheduler.SetCapacity(capacityMbps*1e6, deepBucketBytes)
+	scheduler.SetCapacity(capacityMbps*1e6, depthBytes)
 	senders := make([]testSender, len(specs))
 	for index, spec := range specs {
 		senders[index].flow.Sender, senders[index].flow.Rank = &senders[index], uint8(index)
@@ -71,8 +73,11 @@ func TestShares(t *testing.T) {
 		"standby feeds yield to all, the lowest rank first": {{Standby, 30, 30, 18}, {Standby, 30, 30, 30}, {Opportunistic, 1, 50, 50}},
 		"control is first but capped":                       {{Control, 2, 500, 2}, {Primary, 98, 98, 98}},
 	} {
-		for _, period := range []time.Duration{250 * time.Microsecond, 4 * time.Millisecond, 20 * time.Millisecond} {
-			for index, actual := range measureRates(specs, period) {
+		// A loop can use a link's capacity only if the bucket outlasts its period.
+		for period, depthBytes := range map[time.Duration]int{
+			250 * time.Microsecond: defaultBucketBytes, 4 * time.Millisecond: defaultBucketBytes, 20 * time.Millisecond: deepBucketBytes,
+		} {
+			for index, actual := range measureRates(specs, period, depthBytes) {
 				if expected := specs[index].expectedMbps; math.Abs(actual-expected) > 0.01*expected {
 					t.Errorf("%s, period %v: flow %d got %.2f Mbit/s, expected %.2f", name, period, index, actual, expected)
 				}
