@@ -10,7 +10,9 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // startTwoPaths returns a network whose stream "video" has the primary path a1-a2, with the
@@ -95,6 +97,19 @@ func TestASlowRelayOrLinkIsAFailure(t *testing.T) {
 	}
 }
 
+func TestALinkFailureDoesNotDegradeARelayThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, 5)
+	network.Restart("a1", true)
+	network.Run(time.Second)
+	events := recordLinkEvents(network)
+	network.SetConditions("a1", "b1", wan.Conditions{Cut: true})
+	if network.Run(time.Second); len(*events) > 0 {
+		t.Errorf("events are %q, expected none", *events)
+	}
+	checkPromises(t, network)
+}
+
 func TestAnUnstableRelayStillServesAsTheLastPath(t *testing.T) {
 	t.Parallel()
 	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, 5)
@@ -125,6 +140,38 @@ func TestABurstPutsNoReceiverFarAheadOfItsBackup(t *testing.T) {
 	}
 }
 
+// The backup relay b has its own receiver, so it cannot skip ahead to the position of out.
+func TestABurstPutsNoReceiverFarAheadOfABackupRelayWithAFullFeed(t *testing.T) {
+	t.Parallel()
+	network := startNetworkWithOptions(t, api.Topology{
+		Relays: []api.TopologyNode{{ID: "a"}, {ID: "b"}}, Sites: []api.TopologyNode{{ID: "in"}, {ID: "out"}, {ID: "other"}},
+		Links: []api.TopologyLink{
+			{A: "in", B: "a", CapacityMbps: 100, DelayMs: 1},
+			{A: "in", B: "b", CapacityMbps: 100, DelayMs: 1},
+			{A: "a", B: "b", CapacityMbps: 100, DelayMs: 1},
+			{A: "a", B: "out", CapacityMbps: 100, DelayMs: 1},
+			{A: "b", B: "out", CapacityMbps: 100, DelayMs: 20},
+			{A: "b", B: "other", CapacityMbps: 100, DelayMs: 1},
+		},
+	}, Options{Seed: 1})
+	spec := api.StreamSpec{Source: "in", Receivers: []string{"out", "other"}, RateMbps: 2, MaxDelayMs: new(10.0), AllowExposed: true}
+	submitRequest(t, network, admission.CreateStream{ID: "video", Spec: spec})
+	waitUntilActive(t, network)
+	if err := network.FillLinks("in:b", "a:b"); err != nil {
+		t.Fatal(err)
+	}
+	network.Run(3 * time.Second)
+	network.SendBurst("video", time.Second)
+	network.Run(500 * time.Millisecond)
+	video := network.getStream("video")
+	if lead := time.Duration(video.receivers["out"].nextIndex-video.receivers["other"].nextIndex) * video.maxSpacing; lead > plan.MaxGap {
+		t.Errorf("out is %v ahead of its backup relay, expected at most %v", lead, plan.MaxGap)
+	}
+	network.SetFailed("a:out", true)
+	network.Run(2 * time.Second)
+	checkPromises(t, network)
+}
+
 func TestALowerRateDrainsTheBurstBeforeIt(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second} {
@@ -152,7 +199,18 @@ func TestADetourIsGuaranteedJustAfterTheChildsOwnStall(t *testing.T) {
 		network.SetPaused("a2", false)
 		network.Run(400 * time.Millisecond)
 		network.Kill("a1")
-		network.Run(4 * time.Second)
+		network.Run(plan.MaxGap)
+		var classes []scheduler.Class
+		parent := network.getNode("b2")
+		parent.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+			if network.describeArc(parent.outgoingArcs[branch.Peer]) == "b2->a2" {
+				classes = append(classes, branch.Class)
+			}
+		})
+		if expected := []scheduler.Class{scheduler.Backup}; !slices.Equal(classes, expected) {
+			t.Errorf("after a stall of %v, the detour has the classes %v, expected %v", stall, classes, expected)
+		}
+		network.Run(4*time.Second - plan.MaxGap)
 		checkPromises(t, network)
 	}
 }

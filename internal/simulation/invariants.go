@@ -41,7 +41,7 @@ func (n *node) checkBranches() {
 	n.checkedInputs = inputs
 	clear(n.claimedBps)
 	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
-		if branch.Class > scheduler.Backup {
+		if branch.Class > scheduler.Degraded {
 			return
 		}
 		n.claimedBps[branch.Peer] += branch.RateBps
@@ -60,7 +60,7 @@ func (n *node) checkBranches() {
 func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
 	reservation, _ := n.reservations[branch.Stream].FindArc(n.outgoingArcs[branch.Peer])
 	var spareBps int64
-	if branch.Class == scheduler.Backup || branch.RateBps > reservation.PrimaryBps {
+	if branch.Class != scheduler.Primary || branch.RateBps > reservation.PrimaryBps {
 		for _, spare := range reservation.Spare {
 			if n.network.isFailureActive(spare.Failure) {
 				spareBps = max(spareBps, spare.Bps)

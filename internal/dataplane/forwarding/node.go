@@ -17,7 +17,7 @@ const rejoinTime = 2 * time.Second
 // nodeMonitor derives the inputs of the node's two state machines.
 type nodeMonitor struct {
 	state protection.NodeState
-	// rejoinEnd is when state leaves protection.Rejoining.
+	// rejoinEnd is when state leaves protection.Rejoining or protection.Stalled.
 	rejoinEnd monotime.Time
 
 	load               protection.LoadState
@@ -58,7 +58,7 @@ func (e *Engine) updateNode(now monotime.Time) (stall time.Duration) {
 	if stall = now.Sub(e.steppedAt) - link.HelloInterval; stall >= plan.MaxLateness || e.node.load == protection.Saturated {
 		e.node.rejoinEnd = now.Add(rejoinTime)
 		e.applyNodeInput(now, protection.Stall)
-	} else if e.node.state == protection.Rejoining && now >= e.node.rejoinEnd {
+	} else if now >= e.node.rejoinEnd {
 		e.applyNodeInput(now, protection.RejoinTimeout)
 	}
 	return max(stall, 0)
@@ -68,7 +68,7 @@ func (e *Engine) updateNode(now monotime.Time) (stall time.Duration) {
 // it cannot keep up with its socket, it sheds streams, or its own stall has cost it some of its links.
 func (e *Engine) isRelayDegraded() bool {
 	return !e.config.IsGateway && (e.node.load == protection.Saturated || e.shedder.isShedding ||
-		(e.node.state == protection.Rejoining && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() })))
+		(e.node.state == protection.Stalled && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() })))
 }
 
 func (m *nodeMonitor) measureLoad(now monotime.Time) protection.LoadInput {

@@ -48,8 +48,10 @@ type NodeState uint8
 const (
 	// Isolated means that every link is down, as at the start.
 	Isolated NodeState = iota
-	// Rejoining follows the node's own failure, while its links come up one by one.
+	// Rejoining follows the node's start or isolation, while its links come up one by one.
 	Rejoining
+	// Stalled is Rejoining after a stall, which is then the likely cause if a neighbour declares a link down.
+	Stalled
 	// Joined is the normal state.
 	Joined
 )
@@ -70,8 +72,9 @@ const (
 
 var nodeTransitions = transitions[NodeState, NodeInput]{
 	Isolated:  {LinkUp: Rejoining},
-	Rejoining: {LastLinkDown: Isolated, RejoinTimeout: Joined},
-	Joined:    {LastLinkDown: Isolated, Stall: Rejoining},
+	Rejoining: {LastLinkDown: Isolated, RejoinTimeout: Joined, Stall: Stalled},
+	Stalled:   {LastLinkDown: Isolated, RejoinTimeout: Joined},
+	Joined:    {LastLinkDown: Isolated, Stall: Stalled},
 }
 
 // Next returns the state that follows input.

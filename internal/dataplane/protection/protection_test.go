@@ -47,7 +47,7 @@ func TestLoad(t *testing.T) {
 }
 
 func TestNode(t *testing.T) {
-	runScript(t, nodeTransitions, "Isolated Rejoining Joined", "LastLinkDown LinkUp Stall RejoinTimeout")
+	runScript(t, nodeTransitions, "Isolated Rejoining Stalled Joined", "LastLinkDown LinkUp Stall RejoinTimeout")
 }
 
 func TestSubscription(t *testing.T) {
