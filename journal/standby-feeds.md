@@ -26,6 +26,6 @@ With 12 ms left to pull, feeds add 48% to the traffic of Palomar's peak, and 91%
 The bound is the path, 24 ms to suspect, the detour's round trip, one packet and a burst of 20 ms, with 1 ms for each hop.
 With the 100 ms after which a link is down, nyc-1 to lax-1 would need over 220 ms. That is a promise for hosts that stall, which P3 already makes.
 
-From nyc-1 to lax-1 the best shared plan found takes 123.7 ms through a failure, so about 145 ms fits. The goal of 100 ms is out of reach
+From nyc-1 to lax-1 the best shared plan found takes 123.7 ms through a failure, so 150 ms just fits. The goal of 100 ms is out of reach
 for shared protection: that network has no plan whose detours take under 26 ms one way. A hitless plan takes 37.4 ms.
 Palomar's peak is admitted whole at 200 ms with no hitless stream, and at 130 ms with four.

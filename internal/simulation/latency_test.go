@@ -44,7 +44,7 @@ func TestMaxLatencyHoldsThroughEachRelaysDeathWithoutStandbyFeeds(t *testing.T) 
 	submitRequest(t, network, newInterview(new(150.0)))
 	waitUntilActive(t, network)
 	document := network.State().DescribeStream(network.State().FindStream("interview"))
-	if *document.LatencyMs > 150 || document.Protection != api.ProtectionShared || *document.CoveredBurstMs < 20 {
+	if *document.LatencyMs > 147 || document.Protection != api.ProtectionShared || *document.CoveredBurstMs < 20 {
 		t.Fatalf("latency_ms is %v, protection %s and covered_burst_ms %v", *document.LatencyMs, document.Protection, *document.CoveredBurstMs)
 	}
 	network.SetBurstInterval("interview", 20*time.Millisecond)

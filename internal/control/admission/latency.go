@@ -33,11 +33,11 @@ func computeLatencyParts(graph *topology.Graph, generation state.Generation, spe
 		BurstMs:    math.Ceil(*spec.BurstMs * generation.ComputeBurstDelayFactor()),
 		SlackMs:    latencySlackMs,
 	}
-	if spec.MaxLatencyMs == nil || parts.Sum() <= *spec.MaxLatencyMs {
+	if spec.MaxLatencyMs == nil || parts.Sum() <= *spec.MaxLatencyMs-state.ReleaseMarginMs {
 		return parts
 	}
 	parts.FailoverMs = roundUpToMs(timing.MaxLatency+plan.ComputePacketSpacing(generation.RateBps)) - parts.PathMs
-	remainingMs := *spec.MaxLatencyMs - parts.PathMs - parts.FailoverMs
+	remainingMs := *spec.MaxLatencyMs - state.ReleaseMarginMs - parts.PathMs - parts.FailoverMs
 	parts.BurstMs = min(parts.BurstMs, remainingMs)
 	parts.SlackMs = remainingMs - parts.BurstMs
 	return parts
@@ -47,8 +47,8 @@ func validateLatency(spec api.StreamSpec) error {
 	if err := validateRange("max_latency_ms", spec.MaxLatencyMs, 1, MaxLatencyMs); err != nil {
 		return err
 	}
-	if spec.MaxLatencyMs != nil && spec.LatencyMs != nil && *spec.LatencyMs > *spec.MaxLatencyMs {
-		return newInvalidProblem("latency_ms is %v, must be at most max_latency_ms %v", *spec.LatencyMs, *spec.MaxLatencyMs)
+	if spec.MaxLatencyMs != nil && spec.LatencyMs != nil && *spec.LatencyMs > max(0, *spec.MaxLatencyMs-state.ReleaseMarginMs) {
+		return newInvalidProblem("latency_ms is %v, must be at most max_latency_ms %v less %d ms for the gateways", *spec.LatencyMs, *spec.MaxLatencyMs, state.ReleaseMarginMs)
 	}
 	return validateRange("latency_ms", spec.LatencyMs, 0, MaxLatencyMs)
 }
@@ -56,7 +56,7 @@ func validateLatency(spec api.StreamSpec) error {
 // findLowestLatency returns the lowest max_latency_ms at which the planner does not refuse request for its
 // latency. The planner's search depends on the limit, so the refusal's own value needs a trial.
 func (in Input) findLowestLatency(request planner.Request, refusal *planner.Refusal) (latencyMs float64) {
-	overhead := plan.ComputeLatencyOverhead(request.PayloadBps)
+	overhead := plan.ComputeLatencyOverhead(request.PayloadBps) + state.ReleaseMarginMs*time.Millisecond
 	for range maxLatencyProbeCount {
 		latencyMs = roundUpToMs(refusal.MinLatency + overhead)
 		request.MaxLatency = state.ConvertMsToDuration(latencyMs) - overhead

@@ -11,6 +11,10 @@ import (
 // maxWireFactor bounds the wire bytes for each payload byte of a burst.
 const maxWireFactor = 1.1
 
+// ReleaseMarginMs is the part of max_latency_ms that the playout latency leaves to the gateways,
+// which need time to read a message, to wake up for its release and to send it.
+const ReleaseMarginMs = 3
+
 // ComputeBurstDelayFactor returns the time that each unit of a burst's duration takes at the reserved rate.
 func (g Generation) ComputeBurstDelayFactor() float64 {
 	return maxWireFactor * float64(g.RateBps) / float64(g.ReservedBps())
@@ -30,7 +34,7 @@ func (d *Definition) GetLatencyBudget() time.Duration {
 	if d.Spec.MaxLatencyMs == nil {
 		return 0
 	}
-	limitMs := *d.Spec.MaxLatencyMs
+	limitMs := *d.Spec.MaxLatencyMs - ReleaseMarginMs
 	if d.Spec.LatencyMs != nil && *d.Spec.LatencyMs > 0 {
 		limitMs = *d.Spec.LatencyMs
 	}
@@ -40,7 +44,7 @@ func (d *Definition) GetLatencyBudget() time.Duration {
 // ComputeLatencyExcess returns by how much the path delay and the predicted gap
 // of generation exceed what the automatic latency allows, or zero.
 func (d *Definition) ComputeLatencyExcess(graph *topology.Graph, generation Generation) time.Duration {
-	if limitMs := d.Spec.MaxLatencyMs; d.Spec.LatencyMs != nil || (limitMs != nil && d.LatencyMs() >= *limitMs) {
+	if limitMs := d.Spec.MaxLatencyMs; d.Spec.LatencyMs != nil || (limitMs != nil && d.LatencyMs() >= *limitMs-ReleaseMarginMs) {
 		return 0
 	}
 	timing := generation.Plan.ComputeTiming(graph, generation.RateBps)
