@@ -44,7 +44,9 @@ func (n *node) checkBranches() {
 		if branch.Class > scheduler.Degraded {
 			return
 		}
-		n.claimedBps[branch.Peer] += branch.RateBps
+		if branch.Class <= scheduler.Backup { // The Degraded class yields to these, so it cannot overbook an arc.
+			n.claimedBps[branch.Peer] += branch.RateBps
+		}
 		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {
 			network.recordViolation("unreserved", "stream %s claims %d bit/s in class %d on %s and has %d",
 				network.streams[branch.Stream].id, branch.RateBps, branch.Class, network.describeArc(n.outgoingArcs[branch.Peer]), reservedBps)
@@ -61,8 +63,10 @@ func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
 	reservation, _ := n.reservations[branch.Stream].FindArc(n.outgoingArcs[branch.Peer])
 	var spareBps int64
 	if branch.Class != scheduler.Primary || branch.RateBps > reservation.PrimaryBps {
+		// The replay after any failure can make a full link elsewhere late, which starts that link's detours.
+		followsFailure := branch.Class == scheduler.Degraded && n.network.activeFailureCount > 0
 		for _, spare := range reservation.Spare {
-			if n.network.isFailureActive(spare.Failure) {
+			if followsFailure || n.network.isFailureActive(spare.Failure) {
 				spareBps = max(spareBps, spare.Bps)
 			}
 		}
