@@ -44,13 +44,31 @@ func (s *Stream) checkPayload(now monotime.Time, from *upstream, packet *receive
 	return payload, isAuthentic
 }
 
+// checkDuplicate authenticates a duplicate from a peer that has recently passed an altered payload.
+// Otherwise a standby feed that arrives first would hide that the primary link can repair nothing.
+func (s *Stream) checkDuplicate(now monotime.Time, from *peer, packet *receivedPacket) {
+	if now >= from.verificationEnd || s.keys.FindKey(packet.sealed) == nil {
+		return
+	}
+	if _, isAuthentic := s.openPayload(packet.Sequence, packet.sealed); !isAuthentic {
+		from.session.RejectPayload(now, packet.datagram)
+		s.requestVerification(now, from, packet)
+	}
+}
+
 // reportUnreadable makes the parent of a standby feed verify its copies and send its key
 // again. Any other parent learns of the packet when the node asks it for the hole.
 func (s *Stream) reportUnreadable(now monotime.Time, from *upstream, packet *receivedPacket) {
-	if s.repair.requests.Refill(now, requestBurst); !from.isReliedOn && s.repair.requests.Tokens > 0 {
+	if !from.isReliedOn {
+		s.requestVerification(now, from.peer, packet)
+	}
+}
+
+func (s *Stream) requestVerification(now monotime.Time, parent *peer, packet *receivedPacket) {
+	if s.repair.requests.Refill(now, requestBurst); s.repair.requests.Tokens > 0 {
 		s.repair.requests.Tokens--
 		request := wire.RepairRequest{From: packet.PacketID, Count: 1, WasUnreadable: true}
-		from.peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
+		parent.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }
 

@@ -130,6 +130,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	upstream.next = max(upstream.next, sequence+1)
 	if sequence < s.log.Base() || s.log.Get(sequence) != nil {
 		s.engine.counters.DuplicateCount++
+		s.checkDuplicate(now, peer, packet)
 		return
 	}
 	payload, isAccepted := s.checkPayload(now, upstream, packet)
