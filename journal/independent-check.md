@@ -170,3 +170,52 @@ A second reviewer found no defect in the data plane's changes, in 448 simulated 
 
 Its outside client adds 3 to 5% loss and a pause across a key rotation. After the fixes it passed with 433,640 messages and 3,221 requests,
 and detected 12 of 12 edits of its record. A directory and a backup from `16a84f0` opened whole.
+
+## Fifth check
+
+A reviewer that had written none of the code compared the tests and checkers of `932b809` with `c0872c7`, and combined the new features on real processes.
+
+### Tests
+
+| Change | Finding |
+| --- | --- |
+| No test reloaded an expired, truncated or mismatched certificate | Restored as `TestFailedReloadKeepsTheCertificate` |
+| `TestShares` declared a deep bucket | It has the default bucket again, except at a period of 20 ms, which 5 ms of bucket cannot fill |
+| `startDiamond` had no standby feed | Two of its three tests now run with and without one |
+| The simulation did not check the Degraded class | Such a detour must be reserved, and needs a failure in progress. It need not be its own: on a full backbone, degrades follow a relay's death. Uncovered was never checked |
+| The test of a burst's lead passed without the shaper | A new one gives the backup relay its own receiver. Without the shaper it measures a lead of 948 ms |
+| The test of a child's own stall | It does fail with its fix undone, and now also asserts the class |
+| Palomar's longest detour may take 28 ms, not 26 | Weaker, and left: it is 26.4 ms, [in exchange](short-detours.md) for a new limit on the gap |
+| A native receiver may see no `join` after `reconnect` | Weaker for that receiver, which has had a discontinuity already. A second one must see it |
+| A policed sender causes discontinuities | Stricter: that loss used to be silent |
+| `Apply` is not tested to reject an address in use | Left. Admission has a test for that refusal |
+| The three corrections in [the wide schedules](wide-schedules.md#mistakes-in-the-checks) | They concern gateways, which were not simulated before. A required message that a new output skips is still lost |
+
+The wording of P1 to P4 in the manual is as wide as before. Its exceptions for pairs concern failures that were not covered at all.
+
+### From outside
+
+Fifteen scenarios of 10 to 45 s ran on four relays and three sites, with streams of 0.5 Mbit/s, on two busy cores. The client states for which
+send times each output must, and must not, get a message. It also checks order, repeats and gaps, and detects three edits of each record.
+
+| Promise | Combined with |
+| --- | --- |
+| A booking starts, hands over and ends on time without managers | An empty disk at the source, a death in a pair, a dead source with a backup, a derating, a new leader, a cut duct, and changes that a paused source missed |
+| A victim stops and returns, and no other stream notices | A suspended receiver, a dead relay, a leader killed during the request, and a pre-empting booking that runs without managers or is cancelled |
+| A suspended receiver gets nothing | No quorum, a paused gateway of a pair, and stale disks |
+| A site's output and a merged source lose nothing | Kills, pauses, duty cycles, one-way cuts, updates while a gateway is dead, a rolling drain, and a backup at another site |
+| A delete delivers what was accepted | A burst on full links, and then the death of a relay, a gateway, the leader or all managers |
+| The history agrees with the decoder | Two gateways and the leader dead at once. It reported 5.50 s and 563 messages; the client saw 5.39 s and 549 |
+| `max_latency_ms` | A cut duct, a paused relay, a derating and a kill |
+
+All but the last held. Not checked: SRT, native clients, multicast, concurrent requests, and high rates.
+
+### Defects
+
+- **Every message exceeded `max_latency_ms`**, by a median of 0.6 ms, or 1.5 ms at a pair, because the playout latency equalled the limit.
+  It now ends 3 ms earlier. With 5 ms, 150 ms from nyc-1 to lax-1 would need a hitless plan. That does not suffice on two busy cores:
+  two later runs had 1% and 28% of their messages late, by up to 12 and 7 ms.
+- **Within 2 s of its start, a relay took a failed link for its own stall**, and sent all its children to their detours. The check of the
+  Degraded class failed in 17 of the default schedules. `Stalled` is now a state apart from `Rejoining`.
+- **A standby feed hid a link that alters payloads.** The feed arrived first, and duplicates were not verified, so the link was not suspected. One best-effort packet
+  that the feed missed was lost. An existing test showed it once the previous fix had changed its timing. A link that is under verification now has its duplicates verified too.
