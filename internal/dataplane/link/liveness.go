@@ -109,7 +109,7 @@ func (s *Session) UpdateHealth(now monotime.Time) monotime.Time {
 	if s.health == Down {
 		return monotime.Never
 	}
-	s.suspicion.observeArrival(now, s.receivedAt)
+	s.suspicion.observeArrival(now, s.receivedAt, s.loss.lostAt)
 	suspicionTime := s.suspicion.getTimeout(now)
 	suspicionReason := s.detectFailure(now, suspicionTime, s.loss.isElevated())
 	if suspicionReason == "" && s.reason == ReasonTimeout {

@@ -93,15 +93,14 @@ func TestFlappingLinkIsDamped(t *testing.T) {
 	}
 }
 
-func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
+func TestSuspicionAdaptsToRecurringStalls(t *testing.T) {
 	l := newTestLink(t)
 	suspicionCount := 0
 	for range 50 {
-		l.filter = dropRandomly(1)
+		l.inFlight[1][0].arrival = l.now.Add(33 * time.Millisecond) // The later datagrams wait behind it.
 		if l.run(32 * time.Millisecond); l.ends[1].Health() == Suspected {
 			suspicionCount++
 		}
-		l.filter = nil
 		l.run(200 * time.Millisecond)
 	}
 	if suspicionCount != 1 || len(l.downReasons[1]) > 0 {
@@ -114,6 +113,18 @@ func TestSuspicionAdaptsToRecurringSilence(t *testing.T) {
 		if l.run(test.timeout); l.ends[1].Health() != Suspected {
 			t.Errorf("after %v without a silence, one of %v caused no suspicion", test.quietTime, test.timeout)
 		}
+	}
+}
+
+func TestShortCutDoesNotCountAsAStall(t *testing.T) {
+	l := newTestLink(t)
+	l.filter = dropRandomly(1)
+	l.run(60 * time.Millisecond)
+	l.filter = nil
+	l.run(150 * time.Millisecond)
+	l.filter = dropRandomly(1)
+	if l.run(plan.MaxSuspicionTime); l.ends[1].Health() != Suspected {
+		t.Errorf("health is %d after a second cut of %v, expected a suspicion", l.ends[1].Health(), plan.MaxSuspicionTime)
 	}
 }
 

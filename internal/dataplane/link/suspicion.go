@@ -46,13 +46,16 @@ type suspicionTimer struct {
 }
 
 // observeArrival takes the time of the peer's latest sign of life. Only a silence that has ended affects the timeout.
-func (t *suspicionTimer) observeArrival(now, receivedAt monotime.Time) {
+// A stall delays datagrams and loses none, so a silence that ended with a loss, at lostAt, was an interruption of the link.
+func (t *suspicionTimer) observeArrival(now, receivedAt, lostAt monotime.Time) {
 	if receivedAt == t.receivedAt {
 		return
 	}
 	if jitter := receivedAt.Sub(t.expectedAt); jitter > 0 && t.receivedAt != 0 {
 		t.jitterEnd = max(t.jitterEnd, jitterDecay.getEnd(now, min(jitter, maxJitterMargin)))
-		t.recordStall(now, jitter)
+		if lostAt <= t.receivedAt {
+			t.recordStall(now, jitter)
+		}
 	}
 	t.receivedAt, t.expectedAt = receivedAt, receivedAt.Add(t.interval)
 }
