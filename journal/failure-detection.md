@@ -78,6 +78,11 @@ one had gaps of 26 to 46 ms without a fault.
 
 None is best everywhere, so the timeout has two time scales. Three times the jitter of the last seconds, from 14 to 24 ms, makes a
 quiet link fast. Twice a stall, forgotten within a second, stops the suspicions in an overload without lengthening a later gap.
+
+At first every silence counted as a stall. In wide schedule 4067, a cut of 58 ms raised the timeout to 100 ms, and the next cut, 166 ms later,
+caused a gap of 306 ms on a long detour over full links. A stall loses no datagram and a cut does, so the peer's counter tells them apart.
+The predicted gap allows for those 100 ms, so it was too low for that plan. It counts neither the nodes' own time nor their queues on a detour.
+A real stall just before such a cut could therefore still exceed 300 ms. No schedule has shown that.
 With it and the new plans, the small network has 84 to 88 ms, where `baseline` has 94 to 96 on the same machine. The goal of 80
 is missed: the shortest detours that the topology allows have a round trip of 53 ms, and each hop waits for a 2 ms tick.
 

@@ -87,3 +87,13 @@ Two alternating runs each, on Zen 5. The last three rows take the parts of `a573
 So only the request for a lost key matters much. With the busiest relay throttled for 1.5 s at 0.4, the 16 tokens also lengthened the
 gap: 1.5, 2.5 and 1.3 s against 1.3, 1.4 and 1.3. They stay as a bound on the requests, because the 15 s overload above has not
 been reproduced, and every one of these runs breaks the promises either way.
+
+## Shedding
+
+A node that lacks the CPU time for its guarantees now stops carrying its newest streams, so that the others keep their promises.
+The signal is a standing queue in its socket, because a single stall also makes a node late but leaves no lasting queue.
+
+The first version restored a stream after twice the last queue delay. A relay that had been slow for seconds thus kept its streams shed when
+the queue was long gone, and 20 of 10,000 wide schedules lost messages through that or a related state of backup relays. Streams now return once the queue has drained.
+
+Shedding helps when one node is short of CPU time, and not when all are ([event-loop.md](event-loop.md#standby-feeds-on-a-contended-host)).

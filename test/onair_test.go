@@ -39,7 +39,7 @@ func TestPlayoutHidesKillPauseAndCut(t *testing.T) {
 		}
 		flow.StopAndVerify()
 		status := waitForStream(t, cluster, name, "reports the failover", func(s api.Stream) bool {
-			return s.ReceiverStatus["lax-1"].MaxGapMs > 20
+			return s.ReceiverStatus["lax-1"].MaxGapMs > 6 // No link is suspected sooner than after two hello intervals of 3 ms.
 		}).ReceiverStatus["lax-1"]
 		if t.Logf("latency %s: the longest gap ahead of the playout buffer is %v ms", name, status.MaxGapMs); status.LateCount > 0 {
 			t.Errorf("%d messages missed their playout time", status.LateCount)
