@@ -11,12 +11,17 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Batch holds every node's entry for the streams that have changed on the way to one state. Without it,
+// Batch holds the nodes' entries for the streams that have changed on the way to one state. Without it,
 // the feeds of a node and of each neighbour build the same entry, each from a plan that is not in its
 // processor's cache. A Batch never changes what a feed sends. It is immutable.
 type Batch struct {
 	State   *state.State
 	streams map[*state.Stream]*encodedStream
+	// isWatcher has the nodes whose own and neighbours' entries are in streams.
+	isWatcher map[string]bool
+	// diffs holds the changes since the position previous.
+	previous nodeapi.Position
+	diffs    []streamDiff
 }
 
 // encodedStream holds the entries of one stream.
@@ -31,33 +36,65 @@ type encodedStream struct {
 var plaintextBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // NewBatch encodes the streams that differ between previous and current, unless the nodes need snapshots.
-func NewBatch(previous, current *state.State, runTasks state.TaskRunner) *Batch {
-	batch := &Batch{State: current, streams: map[*state.Stream]*encodedStream{}}
+// It omits the entries that no feed of watcherIDs sends.
+func NewBatch(previous, current *state.State, watcherIDs []string, runTasks state.TaskRunner) *Batch {
+	batch := &Batch{State: current, streams: map[*state.Stream]*encodedStream{}, isWatcher: map[string]bool{}, previous: previous.Position()}
 	if !current.HasTopology() || !current.CanDiffTables(previous) {
 		return batch
 	}
-	views := make([]state.TableView, current.Graph().NodeCount())
-	for node := range topology.NodeIndex(len(views)) {
-		views[node] = current.ViewTable(current.Graph().NodeID(node))
+	views := make([]*state.TableView, current.Graph().NodeCount())
+	for _, id := range watcherIDs {
+		view := current.ViewTable(id)
+		if view.GetNode() == topology.NoNode {
+			continue
+		}
+		batch.isWatcher[id], views[view.GetNode()] = true, &view
+		for _, neighbor := range current.Graph().Neighbors(view.GetNode()) {
+			if views[neighbor.Node] == nil {
+				views[neighbor.Node] = new(current.ViewTable(current.Graph().NodeID(neighbor.Node)))
+			}
+		}
 	}
-	diffs := slices.DeleteFunc(current.ListStreamDiffs(previous), func(diff state.StreamDiff) bool { return diff.After == nil })
+	allDiffs := current.ListStreamDiffs(previous)
+	diffs := slices.DeleteFunc(slices.Clone(allDiffs), func(diff state.StreamDiff) bool { return diff.After == nil })
 	encoded := make([]*encodedStream, len(diffs))
 	runTasks(len(diffs), func(index int) { encoded[index] = encodeStream(current.Graph(), views, diffs[index].After) })
 	for index, diff := range diffs {
 		batch.streams[diff.After] = encoded[index]
 	}
+	batch.diffs = attachEntries(allDiffs, batch.streams)
 	return batch
 }
 
-// encodeStream returns nil after an error. A feed then builds the entry itself, and reports the error.
-func encodeStream(graph *topology.Graph, views []state.TableView, stream *state.Stream) *encodedStream {
+// listDiffs returns the changes since sent for the feed of nodeID, which must not modify them.
+func (b *Batch) listDiffs(nodeID string, sent *state.State) []streamDiff {
+	switch {
+	case !b.isWatcher[nodeID]:
+		return attachEntries(b.State.ListStreamDiffs(sent), nil)
+	case sent.Position() == b.previous:
+		return b.diffs
+	}
+	return attachEntries(b.State.ListStreamDiffs(sent), b.streams)
+}
+
+func attachEntries(diffs []state.StreamDiff, streams map[*state.Stream]*encodedStream) []streamDiff {
+	result := make([]streamDiff, len(diffs))
+	for index, diff := range diffs {
+		result[index] = streamDiff{diff, streams[diff.After]}
+	}
+	return result
+}
+
+// encodeStream skips the nodes whose view is nil.
+// It returns nil after an error. A feed then builds the entry itself, and reports the error.
+func encodeStream(graph *topology.Graph, views []*state.TableView, stream *state.Stream) *encodedStream {
 	encoded := &encodedStream{offsets: make([]int32, len(views)+1), isShared: make([]bool, graph.ArcCount())}
 	plaintexts, _ := plaintextBuffers.Get().(*bytes.Buffer)
 	defer plaintextBuffers.Put(plaintexts)
 	plaintexts.Reset()
 	var entry nodeapi.Stream
 	for node := range topology.NodeIndex(len(views)) {
-		if view := views[node]; view.HasEntry(stream) {
+		if view := views[node]; view != nil && view.HasEntry(stream) {
 			if entry = view.BuildEntry(stream); sealedtable.AppendEncoded(plaintexts, &entry) != nil {
 				return nil
 			}

@@ -75,7 +75,7 @@ func (b *tableBuilder) addWholeTable(publicKey []byte) error {
 }
 
 func (b *tableBuilder) addChanges(diffs []streamDiff) error {
-	added := make([]streamDiff, 0, typicalDiffCount)
+	added, recordCount := make([]streamDiff, 0, typicalDiffCount), 0
 	for _, diff := range diffs {
 		hadEntry := b.ownerView.HasEntry(diff.Before)
 		if hadEntry {
@@ -84,11 +84,14 @@ func (b *tableBuilder) addChanges(diffs []streamDiff) error {
 		if b.hasEntryAfter(diff) {
 			b.cursor.key.ToggleVersion(&b.cursor.digest, getVersion(diff.After))
 			added = append(added, diff)
+			if diff.encoded != nil && b.holdsRecord(diff.encoded) {
+				recordCount++
+			}
 		} else if hadEntry {
 			b.table.Removed = append(b.table.Removed, diff.Before.Number)
 		}
 	}
-	b.table.Manifest, b.table.Records = slices.Grow(b.table.Manifest, len(added)), slices.Grow(b.table.Records, len(added))
+	b.table.Manifest, b.table.Records = slices.Grow(b.table.Manifest, len(added)), slices.Grow(b.table.Records, recordCount)
 	for _, diff := range added {
 		if err := b.addChangedStream(diff); err != nil {
 			return err
@@ -110,7 +113,7 @@ func (b *tableBuilder) addChangedStream(diff streamDiff) error {
 		return b.addStream(diff.After)
 	}
 	b.table.Manifest = append(b.table.Manifest, getVersion(diff.After))
-	if !b.holdsAllRecords() && !diff.encoded.isShared[b.cursor.holderArc] {
+	if !b.holdsRecord(diff.encoded) {
 		return nil
 	}
 	return b.addRecord(getVersion(diff.After), diff.encoded.getPlaintext(b.cursor.node))
@@ -182,6 +185,11 @@ func (b *tableBuilder) addStream(stream *state.Stream) error {
 // holdsAllRecords is true for the node's own table and a gateway's. Of a relay's, it holds the streams on their link.
 func (b *tableBuilder) holdsAllRecords() bool {
 	return b.cursor.owner == b.feed.nodeID || !b.ownerView.IsRelay()
+}
+
+// holdsRecord reports whether the watching node holds the owner's entry of a stream.
+func (b *tableBuilder) holdsRecord(stream *encodedStream) bool {
+	return b.holdsAllRecords() || stream.isShared[b.cursor.holderArc]
 }
 
 func (b *tableBuilder) addRecord(version nodeapi.RecordVersion, plaintext []byte) error {

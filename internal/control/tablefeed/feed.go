@@ -65,9 +65,7 @@ func (f *Feed) BuildBatchUpdate(batch *Batch) (*nodeapi.WatchUpdate, error) {
 	}
 	var diffs []streamDiff
 	if isDelta {
-		for _, diff := range current.ListStreamDiffs(f.sent) {
-			diffs = append(diffs, streamDiff{diff, batch.streams[diff.After]})
-		}
+		diffs = batch.listDiffs(f.nodeID, f.sent)
 	}
 	for _, cursor := range f.cursors {
 		publicKey := f.getPublicKey(current, cursor.owner)

@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +77,7 @@ func (h *Hub) Run(ctx context.Context) {
 		current, _ := h.store.WaitUntil(ctx, func(current *state.State) bool { return current != previous })
 		affected := h.listAffectedWatches(previous, current)
 		if len(affected) > 0 {
-			h.batch.Store(tablefeed.NewBatch(previous, current, store.RunInParallel))
+			h.batch.Store(tablefeed.NewBatch(previous, current, h.listWatcherIDs(), store.RunInParallel))
 		} else {
 			h.batch.Store(&tablefeed.Batch{State: current}) // This frees the previous state.
 		}
@@ -180,6 +181,12 @@ func (h *Hub) removeWatch(wakeups chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.watches, wakeups)
+}
+
+func (h *Hub) listWatcherIDs() []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Values(h.watches))
 }
 
 func (h *Hub) listAffectedWatches(previous, current *state.State) watchSet {

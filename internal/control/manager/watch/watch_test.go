@@ -146,21 +146,30 @@ func TestBatchDoesNotChangeAnyUpdate(t *testing.T) {
 				wide.Receivers = append(wide.Receivers, id)
 			}
 		}
-		batches := []*tablefeed.Batch{{State: f.store.Load()}}
+		states := []*state.State{f.store.Load()}
 		for _, request := range []admission.Request{
 			admission.CreateStream{ID: "narrow", Spec: f.spec}, admission.CreateStream{ID: "wide", Spec: wide}, admission.DeleteStream{ID: "narrow"},
 		} {
-			previous := f.store.Load()
 			f.commitRequest(request)
-			batches = append(batches, tablefeed.NewBatch(previous, f.store.Load(), store.RunInParallel))
+			states = append(states, f.store.Load())
 		}
 		for _, id := range nodeIDs {
 			newFeed := func() *tablefeed.Feed { return tablefeed.New(f.hub.identity, rand.NewChaCha8([32]byte{}), id, nodeKey) }
-			batched, direct := newFeed(), newFeed()
-			for index, batch := range batches {
-				actual, expected := must.Get(batched.BuildBatchUpdate(batch)), must.Get(direct.BuildUpdate(batch.State))
-				if !reflect.DeepEqual(actual, expected) {
-					t.Fatalf("update %d of %s is %+v, expected %+v", index, id, actual, expected)
+			for name, test := range map[string]struct {
+				watcherID    string
+				stateIndices []int
+			}{
+				"every batch":             {id, []int{0, 1, 2, 3}},
+				"a skipped batch":         {id, []int{0, 2, 3}},
+				"another watcher's batch": {wide.Source, []int{0, 1, 2, 3}},
+			} {
+				batched, direct := newFeed(), newFeed()
+				for _, index := range test.stateIndices {
+					batch := tablefeed.NewBatch(states[max(0, index-1)], states[index], []string{test.watcherID}, store.RunInParallel)
+					actual, expected := must.Get(batched.BuildBatchUpdate(batch)), must.Get(direct.BuildUpdate(batch.State))
+					if !reflect.DeepEqual(actual, expected) {
+						t.Fatalf("%s: update %d of %s is %+v, expected %+v", name, index, id, actual, expected)
+					}
 				}
 			}
 		}
