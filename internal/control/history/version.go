@@ -49,9 +49,22 @@ type Catalog struct {
 	streams map[uint32]catalogEntry
 }
 
+// catalogEntry keeps the inputs of a version's Hops, which the state holds anyway, and not the Hops, which are large.
 type catalogEntry struct {
-	stream  *state.Stream
-	version version
+	graph  *topology.Graph
+	stream *state.Stream
+	// at is the At of the latest version.
+	at int64
+}
+
+// hasSameVersion reports whether newVersion gives equal results for e and other.
+func (e catalogEntry) hasSameVersion(other catalogEntry) bool {
+	buildVersion := newVersion
+	if e.graph == other.graph && e.stream.Newest().Plan == other.stream.Newest().Plan &&
+		slices.Equal(e.stream.Spec.Receivers, other.stream.Spec.Receivers) && slices.Equal(e.stream.SuspendedReceivers, other.stream.SuspendedReceivers) {
+		buildVersion = newVersionWithoutHops
+	}
+	return reflect.DeepEqual(buildVersion(e.graph, e.stream), buildVersion(other.graph, other.stream))
 }
 
 // Update returns the archive's entries for the streams that have changed since the previous call.
@@ -62,20 +75,21 @@ func (c *Catalog) Update(now time.Time, current *state.State) (entries []archive
 		if stream.Phase == state.PhaseDeferred {
 			continue
 		}
-		entry := previous[stream.Number]
-		if isExpiring := now.UnixNano()-entry.version.At > int64(versionLifetime-time.Hour); stream != entry.stream || isExpiring {
-			next := newVersion(current.Graph(), stream)
-			if next.At = entry.version.At; isExpiring || !reflect.DeepEqual(next, entry.version) {
-				next.At = now.UnixNano()
-				entries = next.appendTo(entries)
+		entry, isKnown := previous[stream.Number]
+		if isExpiring := now.UnixNano()-entry.at > int64(versionLifetime-time.Hour); stream != entry.stream || isExpiring {
+			next := catalogEntry{current.Graph(), stream, entry.at}
+			if !isKnown || isExpiring || !next.hasSameVersion(entry) {
+				changed := newVersion(next.graph, stream)
+				changed.At, next.at = now.UnixNano(), now.UnixNano()
+				entries = changed.appendTo(entries)
 			}
-			entry = catalogEntry{stream, next}
+			entry = next
 		}
 		c.streams[stream.Number] = entry
 	}
 	for number, entry := range previous {
 		if _, isPresent := c.streams[number]; !isPresent {
-			entries = version{ID: entry.version.ID, Number: number, At: now.UnixNano()}.appendTo(entries)
+			entries = version{ID: entry.stream.ID, Number: number, At: now.UnixNano()}.appendTo(entries)
 		}
 	}
 	return entries
@@ -86,7 +100,7 @@ func (v version) appendTo(entries []archive.Entry) []archive.Entry {
 	return appendEntry(entries, archive.Entry{Key: key, Revision: 1, EndAt: v.At + int64(versionLifetime)}, v)
 }
 
-func newVersion(graph *topology.Graph, stream *state.Stream) version {
+func newVersionWithoutHops(graph *topology.Graph, stream *state.Stream) version {
 	tree := stream.Newest().Plan
 	v := version{
 		ID: stream.ID, Number: stream.Number, Labels: stream.Spec.Labels,
@@ -96,7 +110,13 @@ func newVersion(graph *topology.Graph, stream *state.Stream) version {
 	if stream.IsPreempted() {
 		v.PreemptedBy, v.EndAt = stream.PreemptedBy, convertToNanoseconds(stream.Spec.EndAt)
 	}
-	indices := map[topology.NodeIndex]int{}
+	return v
+}
+
+func newVersion(graph *topology.Graph, stream *state.Stream) version {
+	v, tree := newVersionWithoutHops(graph, stream), stream.Newest().Plan
+	v.Hops = make([]hop, 0, len(tree.Nodes))
+	indices := make(map[topology.NodeIndex]int, len(tree.Nodes))
 	findOrAddHop := func(node topology.NodeIndex) int {
 		if _, found := indices[node]; !found {
 			indices[node], v.Hops = len(v.Hops), append(v.Hops, hop{Node: graph.NodeID(node), Parent: noParent})
