@@ -111,12 +111,18 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 }
 
 func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error {
-	for ctxtime.Sleep(ctx, leaderPollInterval) == nil {
+	ticker := time.NewTicker(leaderPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 		if leader, found := s.config.Replica.GetLeader(); found && leader.ID != leaderID {
 			return errLeaderChanged
 		}
 	}
-	return context.Cause(ctx)
 }
 
 // isFromReplica reports whether the client's certificate is that of a current member.
