@@ -64,16 +64,11 @@ func (ev *evaluator) chargeDetour(s *solution, v vertex, order relayOrder) bool 
 func (ev *evaluator) completeDetour(s *solution, v vertex, order relayOrder) bool {
 	protected, bypassed := s.primary.parents[v], ev.findBypassed(s, v)
 	computeWeight := func(e edgeIndex) float64 {
-		edge, fixed := &ev.edges[e], s.backup.parents[ev.edges[e].to]
-		if edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
+		edge := &ev.edges[e]
+		if fixed := s.backup.parents[edge.to]; edge.from == bypassed || (fixed != e && (fixed != noEdge || !ev.allowsNewBackup(s, e, order))) {
 			return infinity
 		}
-		readAheadCount := maxReadAheadCount
-		if fixed == e {
-			readAheadCount = 0
-		}
-		price := ev.lookUpSparePrice(e, protected, readAheadCount)
-		return max(0, price-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs + ev.weighSharedRisk(e, protected)
+		return max(0, ev.getSparePrice(e, protected)-s.backupUses[edge.to].price) + ev.delayWeight*edge.delayMs + ev.weighSharedRisk(e, protected)
 	}
 	origin := ev.search.searchUpstream(v, computeWeight, func(u vertex) bool { return u != v && ev.isOrigin(s, u, bypassed) })
 	if origin != noVertex {

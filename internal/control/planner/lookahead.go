@@ -20,7 +20,7 @@ func (p *pricer) computeLookahead(search *pathSearch) {
 				return infinity
 			}
 			if p.tailPrices[e] == 0 {
-				p.tailPrices[e] = float32(p.computeSparePrice(e, failures, p.findSpareBps(e, failures)))
+				p.tailPrices[e] = float32(p.computeSparePrice(e, failures))
 			}
 			return float64(p.tailPrices[e])
 		}

@@ -28,7 +28,6 @@ const (
 
 	sparePriceCacheEntriesPerEdge = 4
 	recentPriceCount              = 16
-	maxReadAheadCount             = 8
 )
 
 // pricer prices the edges of a network for one stream.
@@ -58,19 +57,11 @@ type pricer struct {
 	tailPrices []float32
 
 	utilizations []float64 // a buffer of priceLoads
-	// sparePriceCache is direct-mapped by a hash of the protected edge plus the backup
-	// edge, so the edges into one vertex share a line of the processor's cache.
+	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
 	sparePriceCache []cachedPrice
 	// recentPrices holds the prices along each vertex's last detour, by hop. Most detours
 	// are the same in the next evaluation, which then reads adjacent entries.
 	recentPrices [][recentPriceCount]cachedPrice
-	readAhead    spareReadAhead
-}
-
-// spareReadAhead holds results of findSpareBps for the triggers of protected: ratesBps[i] is that of edge first+i.
-type spareReadAhead struct {
-	protected, first edgeIndex
-	ratesBps         []int64
 }
 
 // cachedPrice is empty at its zero value, because no edge is its own backup.
@@ -92,7 +83,6 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	p.primaryRiskWeights = resetSlice(p.primaryRiskWeights, len(p.edges), 0)
 	p.sparePriceCache = resetSlice(p.sparePriceCache, sparePriceCacheEntriesPerEdge*len(p.edges), cachedPrice{})
 	p.recentPrices = resetSlice(p.recentPrices, len(p.nodes), [recentPriceCount]cachedPrice{})
-	p.readAhead.ratesBps = p.readAhead.ratesBps[:0]
 	p.priceLoads()
 	for e, edge := range p.edges {
 		price := 1.0 // MethodGreedy counts hops
@@ -125,51 +115,21 @@ func (p *pricer) computeTreeWeight(e edgeIndex) float64 {
 }
 
 // getSparePrice returns the price of backup as part of the detour around the primary edge protected.
-// It suits a search, which goes on to the other edges into the same vertex.
 func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
-	return p.lookUpSparePrice(backup, protected, maxReadAheadCount)
-}
-
-// lookUpSparePrice is getSparePrice. On a cache miss, it reads the ledger for up to readAheadCount further edges.
-func (p *pricer) lookUpSparePrice(backup, protected edgeIndex, readAheadCount int) float64 {
 	if p.isHitless {
 		return p.primaryPrice[backup]
 	}
-	hash := uint32(protected) * fibonacciMultiplier
-	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache)-len(p.edges))>>32+uint64(backup)]
+	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
+	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache))>>32]
 	if cached.backup != backup || cached.protected != protected {
-		price := p.computeSparePrice(backup, p.triggers[protected], p.readSpareBps(backup, protected, readAheadCount))
-		*cached = cachedPrice{backup: backup, protected: protected, price: float32(price)}
+		*cached = cachedPrice{backup: backup, protected: protected, price: float32(p.computeSparePrice(backup, p.triggers[protected]))}
 	}
 	return float64(cached.price)
 }
 
-// readSpareBps is findSpareBps for the triggers of protected. Most reads of a large ledger miss
-// the processor's cache. In one short loop, the processor waits for those misses in parallel.
-func (p *pricer) readSpareBps(backup, protected edgeIndex, readAheadCount int) int64 {
-	buffer := &p.readAhead
-	if offset := int(backup - buffer.first); buffer.protected == protected && offset >= 0 && offset < len(buffer.ratesBps) {
-		return buffer.ratesBps[offset]
-	}
-	buffer.protected, buffer.first, buffer.ratesBps = protected, backup, buffer.ratesBps[:0]
-	last := edgeIndex(min(int(backup)+readAheadCount, len(p.edges)-1))
-	for e := backup; e <= last && p.edges[e].to == p.edges[backup].to; e++ {
-		buffer.ratesBps = append(buffer.ratesBps, p.findSpareBps(e, p.triggers[protected]))
-	}
-	return buffer.ratesBps[0]
-}
-
-// findSpareBps returns the highest spare rate on backup under any of failures.
-func (p *pricer) findSpareBps(backup edgeIndex, failures []topology.FailureIndex) (spareBps int64) {
-	for _, failure := range failures {
-		spareBps = max(spareBps, p.ledger.SpareBps(p.edges[backup].arc, failure))
-	}
-	return spareBps
-}
-
 // refreshPrice is getSparePrice that also stores a shared plan's price in recent.
 func (p *pricer) refreshPrice(recent *cachedPrice, backup, protected edgeIndex) float64 {
-	price := p.lookUpSparePrice(backup, protected, 0)
+	price := p.getSparePrice(backup, protected)
 	if !p.isHitless {
 		*recent = cachedPrice{backup: backup, protected: protected, price: float32(price)}
 	}
@@ -178,13 +138,15 @@ func (p *pricer) refreshPrice(recent *cachedPrice, backup, protected edgeIndex) 
 
 // computeSparePrice prices an edge of a detour that each of failures activates. It charges for the part of the
 // rate that raises the edge's highest spare, and for how close the spare under those failures comes to that.
-// spareBps is the result of findSpareBps.
-func (p *pricer) computeSparePrice(backup edgeIndex, failures []topology.FailureIndex, spareBps int64) float64 {
+func (p *pricer) computeSparePrice(backup edgeIndex, failures []topology.FailureIndex) float64 {
 	edge, load := &p.edges[backup], &p.loads[backup]
+	var spareBps, heldBps int64
+	for _, failure := range failures {
+		spareBps = max(spareBps, p.ledger.SpareBps(edge.arc, failure))
+	}
 	slackBps := float64(p.ledger.MaxSpareBps(edge.arc) - spareBps)
 	price := load.price * (max(0, 1-slackBps/p.reservedBps) + math.Exp(-loadExponent*slackBps/load.capacityBps)) / 2
 	if len(p.held) > 0 {
-		var heldBps int64
 		held, _ := p.held.FindArc(edge.arc)
 		for _, failure := range failures {
 			heldBps = max(heldBps, held.SpareBps(failure))
