@@ -29,7 +29,7 @@ Each row includes those above it. Each group ran on one machine, and other work 
 | All of the above | 231 | 389 | 116 |
 | Cheaper plan timing, and up to 256 MiB of heap headroom | 236, 250, 257 | 344 to 368 | 102 to 123 |
 
-**The target is not met.** On a fourth machine, whose host withheld 16 to 300 s of CPU time in each run, the last row gave 247, 247 and 248. The row
+Those machines missed the target. On a fourth machine, whose host withheld 16 to 300 s of CPU time in each run, the last row gave 247, 247 and 248. The row
 before it gave 237, 255 and one run over its limit of 40 s. So the last row's gain is within the noise, and machines differ by a fifth.
 
 A request now costs about 115 ms: the planner 30, encoding 8, sealing and sending 9, and the agents 27. In the third group a manager's peak
@@ -42,10 +42,30 @@ read each plan from another core's cache. The earlier lazy cache of entries had 
 
 Much of the agents' time was spent where new memory is first written, so smaller records saved more than their decoding.
 
+## Less repeated work
+
+Every replica encoded all 1,300 nodes' entries, although the leader held few of the watches, and every watch compared all 4,000 streams again.
+A batch now has only the entries that its replica sends, and the list of changes. A follower's heap has twice its live size as headroom, within the same limits.
+The history's catalog kept each primary tree, which was 44 MiB of the leader's heap after half of the streams. It now keeps only pointers into the state.
+
+Runs before and after these changes alternated on two more machines. Brackets give the seconds of CPU time that the host withheld, if more than 3.
+
+| Machine | Build | Requests/s | Managers' CPU seconds | Peak MiB |
+| --- | --- | --- | --- | --- |
+| Busy host | Before | 125 (252), 296 (79), 331 | 254 to 459 | 808 to 830 |
+| | After | 311, 321, 256 (79) | 254 to 288 | 719 to 751 |
+| Idle host | Before | 270 (6), 351, 334, 326, 331 | 245 to 308 | 775 to 842 |
+| | After | 347, 349, 349, 365, 345 | 234 to 246 | 667 to 788 |
+
+**The target is met on these machines while the host withholds nothing, but mostly because they are faster.** The median rose by 5% on each, which is
+within the range of the earlier build, and would not lift the machines above to 300. Palomar's 99th percentile was 73 ms before and 64 ms after, in one run each.
+
 ## Not kept
 
 - **No extra planner work for long detours.** It gave 261 requests a second against 247. But for the first 150 streams, the mean expected gap rose
   from 44 to 49 ms and its 90th percentile from 62 to 73 ms. A plan lasts far longer than its request.
+- **"Read the ledger ahead in the planner's searches".** Cache misses in the ledger are a fifth of the planner's time, and I expected a short loop to overlap them.
+  Spare prices took 30% of the planner's time with it and 22% without, in one profile each. That host withheld 238 to 681 s in each of six runs: five exceeded 55 s, and one gave 163 requests a second.
 - **Fewer holders of a relay's entry** was not built, because I11 promises a copy at each neighbour that shares the stream.
 - One set of six runs lost 211 to 723 s of CPU time each to its host. Three gave 104 to 157 requests a second, and three exceeded 60 s.
 
