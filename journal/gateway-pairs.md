@@ -74,6 +74,9 @@ gateway's return, none in its failure. `TestPairsSurviveSchedulesThatOnceFailed`
 - The end of a hold stepped the outputs before the monitor had seen the pause.
 - A gateway's catch-up delayed its partner's live feed on the same access link.
 
+A later run of 10,000 had one failure, in a cut-off: the datagrams in flight on an access link counted as contact, so the repeat grew
+by that link's delay. Stopping at the link's suspicion was not enough. A datagram now counts only if it was sent after the partner fell silent.
+
 ## Backbone
 
 The planner treats a pair as one node with both homes. With a pair at every site and a backup source

@@ -141,6 +141,7 @@ func TestPairsSurviveSchedulesThatOnceFailed(t *testing.T) {
 	runPairSchedule(t, 89, false)   // the merge gateway does, with another clock
 	runPairSchedule(t, 1845, false) // the merge gateway returns just after the takeover
 	runPairSchedule(t, 2271, false) // a gateway catches up while it feeds its partner
+	runPairSchedule(t, 8885, false) // a gateway that is cut off still hears a long access link
 	runPairSchedule(t, 784, true)   // a paused holder's hold ends before its first Step
 }
 

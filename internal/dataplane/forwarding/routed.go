@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,9 +35,19 @@ func (e *Engine) SendRouted(now monotime.Time, firstHopID string, path, body []b
 	return time.Duration(float64(bitCount) / (routedShare * float64(peer.control.rateBps)) * float64(time.Second))
 }
 
-// HasContact reports whether a datagram has arrived within timeout on a link that is up.
-func (e *Engine) HasContact(now monotime.Time, timeout time.Duration) bool {
-	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.health != link.Down && p.session.GetSilence(now) <= timeout })
+// HasContact reports whether a datagram has arrived within timeout on a link that is up. A long link still
+// delivers datagrams after the node is cut off, so one counts only if it was sent after partnerID fell silent.
+func (e *Engine) HasContact(now monotime.Time, partnerID string, timeout time.Duration) bool {
+	partnerSilence := time.Duration(math.MaxInt64)
+	for _, p := range e.peers {
+		if p.id == partnerID && p.health != link.Down {
+			partnerSilence = min(partnerSilence, p.session.GetSilence(now))
+		}
+	}
+	return partnerSilence <= timeout || slices.ContainsFunc(e.peers, func(p *peer) bool {
+		silence := p.session.GetSilence(now)
+		return p.health != link.Down && silence <= timeout && silence+p.session.RoundTrip()/2 < partnerSilence-link.HelloInterval
+	})
 }
 
 // receiveRouted checks the previous hop, so only the nodes on a path can send a frame with that path.

@@ -142,7 +142,7 @@ func (g *Gateway) receiveHeartbeat(now monotime.Time, incoming, body []byte) {
 // updatePartners precedes every use of a lease in a Step.
 func (g *Gateway) updatePartners(now monotime.Time) {
 	g.partners = slices.DeleteFunc(g.partners, func(p *partner) bool {
-		if p.monitor.Update(now, g.engine.HasContact(now, lease.ContactTimeout)); len(p.leases) > 0 {
+		if p.monitor.Update(now, g.engine.HasContact(now, p.id, lease.ContactTimeout)); len(p.leases) > 0 {
 			p.usedAt = now
 		}
 		return now.Sub(p.usedAt) > lingerTime
