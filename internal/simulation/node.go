@@ -131,7 +131,7 @@ func (n *node) install(update *nodeapi.Update) {
 		}
 	}
 	for _, entry := range update.Streams {
-		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry.Routes)
+		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry)
 	}
 	if n.gateway != nil {
 		n.gateway.Apply(n.readClock(), update)

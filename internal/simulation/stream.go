@@ -190,12 +190,17 @@ func (s *stream) step() {
 	}
 }
 
-// getReservations returns what the generations of routes reserve.
-func (s *stream) getReservations(routes []nodeapi.Route) plan.Reservations {
+// getReservations returns what the generations in a node's entry reserve. The node may carry only their contributions.
+func (s *stream) getReservations(entry nodeapi.Stream) plan.Reservations {
+	var numbers []uint32
+	for _, route := range slices.Concat(entry.Routes, entry.ContributionRoutes) {
+		numbers = append(numbers, route.Generation)
+	}
+	slices.Sort(numbers)
 	var key string
 	var generations []state.Generation
-	for _, route := range routes {
-		key, generations = fmt.Sprint(key, " ", route.Generation), append(generations, s.generations[route.Generation])
+	for _, number := range slices.Compact(numbers) {
+		key, generations = fmt.Sprint(key, " ", number), append(generations, s.generations[number])
 	}
 	if _, isCached := s.reservations[key]; !isCached {
 		s.reservations[key] = plan.ComputeReservations(s.network.graph, state.ListReservedPlans(generations)...)
