@@ -45,7 +45,7 @@ run_command stream create deleted --source west --receivers east --rate-mbps 3 -
 "$treecast" token create revoked --role operator > expected/revoked.token
 # A manager takes a snapshot after 1 MiB of log entries.
 padding=$(printf '%0256d' 0)
-run_command stream update deleted $(for index in {10..40}; do echo "--label=$index${padding:2}=$padding"; done)
+run_command stream update deleted --label={10..40}"${padding:2}=$padding"
 for index in {1..70}; do run_command stream update deleted --label "count=$index"; done
 sleep 3
 
@@ -62,9 +62,10 @@ run_command link drain studio:r1 --wait
 sleep 8 # Nodes save their tables within 7.5 s.
 
 for command in "stream list" "node list" "link list" "token list" "topology export" "events --limit 1000"; do
-  "$treecast" $command --json > "expected/${command%% *}.json"
+  read -ra arguments <<< "$command"
+  "$treecast" "${arguments[@]}" --json > "expected/${arguments[0]}.json"
 done
 run_command backup treecast.backup
-kill -KILL $(jobs -p)
+for pid in $(jobs -p); do kill -KILL "$pid"; done
 wait || true
 tar --owner=0 --group=0 -czf "$archive" cluster expected treecast.backup
