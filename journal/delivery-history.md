@@ -59,6 +59,9 @@ Six faults on one cluster agreed at once. Then 104 faults, on four clusters at a
 With those fixed, 3 of 52 faults were dated up to 0.3 s early, because I preferred a dead gateway's last upload to its neighbours' records. Two were 230 to 250 ms
 too long, probably because they began while an earlier backlog was still being paced; an incident now starts at the real last release.
 
+The latest run had 104 faults on a machine with twice as many runnable threads as cores, and 9 disagreed. Five failovers that cost the decoder nothing had no incident.
+Three dead gateways had a loss estimate a third too high, perhaps because an earlier overload had raised the mean message rate. One pause was 273 ms too long.
+
 ## Cost
 
 Both gateways of 120 streams (925 Mbit/s), in the busiest 3 s of alternating runs on a 32-core machine, used 0.526, 0.526 and 0.542 cores before,

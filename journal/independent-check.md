@@ -224,3 +224,6 @@ The check's rule that a detour in the Degraded class needs a failure in progress
 nothing else. Of the seven that I traced, three followed a rate change, which made a link 50 ms late, and three came shortly after the
 end of a fault. That class yields to every guarantee, so the check now requires only that the detour has a reservation.
 The lateness after a change is real, and I did not find its cause.
+
+After the last fix, the same 14 scenarios passed on 32 cores. `max_latency_ms` held in two runs on the idle machine. Beside the other 14 clusters,
+4% of one output's messages were late, by up to 3.7 ms.
