@@ -63,9 +63,10 @@ func (n *node) getReservedBps(branch forwarding.BranchStatus) int64 {
 	reservation, _ := n.reservations[branch.Stream].FindArc(n.outgoingArcs[branch.Peer])
 	var spareBps int64
 	if branch.Class != scheduler.Primary || branch.RateBps > reservation.PrimaryBps {
+		// The replay after any failure can make a full link elsewhere late, which starts that link's detours.
+		followsFailure := branch.Class == scheduler.Degraded && n.network.activeFailureCount > 0
 		for _, spare := range reservation.Spare {
-			// A replay or a change of generation can make a full link late without a failure, which starts its detours.
-			if branch.Class == scheduler.Degraded || n.network.isFailureActive(spare.Failure) {
+			if followsFailure || n.network.isFailureActive(spare.Failure) {
 				spareBps = max(spareBps, spare.Bps)
 			}
 		}
