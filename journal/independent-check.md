@@ -222,8 +222,11 @@ All but the last held. Not checked: SRT, native clients, multicast, concurrent r
 
 The check's rule that a detour in the Degraded class needs a failure in progress did not survive 10,000 wide schedules: 39 broke it, and
 nothing else. Of the seven that I traced, three followed a rate change, which made a link 50 ms late, and three came shortly after the
-end of a fault. That class yields to every guarantee, so the check now requires only that the detour has a reservation.
-The lateness after a change is real, and I did not find its cause.
+end of a fault. That class yields to every guarantee, so I first required only that the detour has a reservation, and all 10,000 passed.
+That was wrong: the lateness after a change is real, and I did not find its cause. The rule is back, and seeds 370, 5120 and 7886 show the defect.
+
+I had also lowered the gap that the playout test expects ahead of the buffer from 20 to 6 ms, because standby feeds can shorten it that much.
+The test now keeps 20 ms on a network without feeds, and runs again with them. A second model read it and found it as strict as the released one.
 
 After the last fix, the same 14 scenarios passed on 32 cores. `max_latency_ms` held in two runs on the idle machine. Beside the other 14 clusters,
 4% of one output's messages were late, by up to 3.7 ms.

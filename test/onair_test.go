@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"flag"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -17,7 +21,18 @@ var maxOutputGap = flag.Duration("max-output-gap", 0,
 	"longest gap that an outside receiver may see behind the playout buffer; needs an idle host, so 0 only reports it")
 
 func TestPlayoutHidesKillPauseAndCut(t *testing.T) {
-	cluster, latencies := harness.StartCluster(t, ""), map[string]*float64{"400": new(400.0)}
+	network := must.Get(topology.Parse("topology", workload.SmallTopology))
+	for index := range network.Links {
+		network.Links[index].StandbyFeeds = new(false)
+	}
+	t.Run("without standby feeds", func(t *testing.T) { checkPlayoutHidesFaults(t, string(must.Get(json.Marshal(network))), 20) })
+	// No link is suspected sooner than after two hello intervals of 3 ms.
+	t.Run("with standby feeds", func(t *testing.T) { checkPlayoutHidesFaults(t, "", 6) })
+}
+
+// checkPlayoutHidesFaults expects no late message, although the gap ahead of the playout buffer exceeds minGapMs.
+func checkPlayoutHidesFaults(t *testing.T, topologyText string, minGapMs float64) {
+	cluster, latencies := harness.StartCluster(t, topologyText), map[string]*float64{"400": new(400.0)}
 	if *maxOutputGap > 0 {
 		latencies["automatic"] = nil // it is longer, so the quick run leaves it out
 	}
@@ -39,7 +54,7 @@ func TestPlayoutHidesKillPauseAndCut(t *testing.T) {
 		}
 		flow.StopAndVerify()
 		status := waitForStream(t, cluster, name, "reports the failover", func(s api.Stream) bool {
-			return s.ReceiverStatus["lax-1"].MaxGapMs > 6 // No link is suspected sooner than after two hello intervals of 3 ms.
+			return s.ReceiverStatus["lax-1"].MaxGapMs > minGapMs
 		}).ReceiverStatus["lax-1"]
 		if t.Logf("latency %s: the longest gap ahead of the playout buffer is %v ms", name, status.MaxGapMs); status.LateCount > 0 {
 			t.Errorf("%d messages missed their playout time", status.LateCount)
