@@ -53,3 +53,8 @@ stays alive, so its sites do not switch, and it must pull their streams over tha
 The alternative was a forward defect indication: a relay without a feed tells its children to switch. It would keep those plans
 shared. But it needs a new reliable frame, and the failures that start a detour would depend on the rest of the plan, which
 breaks the planner's price cache. It was not built. The hitless retry takes 20 lines.
+
+## Planning time with the later features
+
+`treecast plan` on Palomar's peak, alternating with `c0872c7` on a 32-core machine, took 14% longer in three pairs of runs (medians of 2.58 and 2.29 s)
+and 21% longer in the next eight (3.77 and 3.12 s). The limit is 20%. This times the whole command, with bookings and the report of delays; I did not divide it among them.
