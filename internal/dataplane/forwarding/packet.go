@@ -1,6 +1,8 @@
 package forwarding
 
 import (
+	"slices"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -130,6 +132,9 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	upstream.next = max(upstream.next, sequence+1)
 	if sequence < s.log.Base() || s.log.Get(sequence) != nil {
 		s.engine.counters.DuplicateCount++
+		if !s.hasFeedPassed(sequence) {
+			s.engine.counters.DuplicateBytes += uint64(len(packet.sealed) - wire.SealOverhead)
+		}
 		s.checkDuplicate(now, peer, packet)
 		return
 	}
@@ -154,6 +159,11 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 		s.storePacket(now, sequence, packet.sealed)
 		s.output.release(now)
 	}
+}
+
+// hasFeedPassed reports whether a standby feed has brought the packet sequence, or a later one.
+func (s *Stream) hasFeedPassed(sequence uint64) bool {
+	return slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed && !u.isReliedOn && u.next > sequence })
 }
 
 // storePacket puts a new packet in the log and offers it to every branch.
@@ -182,11 +192,15 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 	}
 	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
 		counters.ResentCount++
+		counters.ResentBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed)
 	} else if b.hasMarker && b.isMarkerDue(now) {
 		size = b.queueMarkers(now)
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
-		counters.SentPayloadBytes += uint64(len(sealed) - wire.SealOverhead)
+		payloadBytes := uint64(len(sealed) - wire.SealOverhead)
+		if counters.SentPayloadBytes += payloadBytes; b.flow.Class() == scheduler.Standby {
+			counters.SentFeedBytes += payloadBytes
+		}
 		size = b.sendPacket(now, sequence, sealed)
 	}
 	return size, b.cursor.HasBacklog(log) || (b.hasMarker && b.isMarkerDue(now))

@@ -59,7 +59,9 @@ type Counters struct {
 	// UnknownSessionCount counts the datagrams that name no open session, as after a restart of this node.
 	UnknownSessionCount uint64
 	// DuplicateCount counts packets that the log already had, which is normal with two upstreams.
-	DuplicateCount   uint64
+	DuplicateCount uint64
+	// DuplicateBytes counts the payload of those duplicates that no standby feed has caused.
+	DuplicateBytes   uint64
 	ControlDropCount uint64
 	DetourCount      uint64
 	// OverloadTime is how long the node has lacked CPU time.
@@ -75,11 +77,13 @@ type LinkCounters struct {
 	SentBytes, ReceivedBytes uint64
 	// SentPayloadBytes counts the payload of packets that were sent in order.
 	SentPayloadBytes uint64
-	// ResentCount counts the packets that were sent again or to fill a hole.
-	ResentCount    uint64
-	DownCount      uint64
-	SuspicionCount uint64
-	DegradeCount   uint64
+	// SentFeedBytes is the part of SentPayloadBytes that standby feeds have sent.
+	SentFeedBytes uint64
+	// ResentCount counts the packets that were sent again or to fill a hole, and ResentBytes their payload.
+	ResentCount, ResentBytes uint64
+	DownCount                uint64
+	SuspicionCount           uint64
+	DegradeCount             uint64
 }
 
 // LinkStatus is the local view of one link.
@@ -157,6 +161,23 @@ func (e *Engine) ListDetouredStreams() []uint32 {
 	}
 	slices.Sort(numbers)
 	return numbers
+}
+
+// CountFeeds returns how many standby feeds to this node the table plans, and how many of them flow.
+// It leaves out the streams that have had no recent packet.
+func (e *Engine) CountFeeds(now monotime.Time) (plannedCount, flowingCount int) {
+	const maxSilence = 100 * time.Millisecond
+	for _, stream := range e.timers {
+		for _, route := range stream.routes {
+			if route.entry.StandbyRank == 0 || route.backup.upstream == nil || now.Sub(stream.receivedAt) > maxSilence {
+				continue
+			}
+			if plannedCount++; stream.receivedAt.Sub(route.backup.upstream.receivedAt) <= maxSilence {
+				flowingCount++
+			}
+		}
+	}
+	return plannedCount, flowingCount
 }
 
 // StreamStatus is the local view of one stream.

@@ -44,19 +44,22 @@ type Status struct {
 	IsHeld bool
 	// DetouredStreamCount is the number of streams that bypass a link that is down.
 	DetouredStreamCount int
-	Engine              forwarding.Counters
-	Socket              udpbatch.Counters
-	Loop                LoopCounters
+	// PlannedFeedCount and FlowingFeedCount are the results of Engine.CountFeeds.
+	PlannedFeedCount, FlowingFeedCount int
+	Engine                             forwarding.Counters
+	Socket                             udpbatch.Counters
+	Loop                               LoopCounters
 }
 
 // GetStatus returns the node's status.
 func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	var status Status
-	err := n.Execute(ctx, func(monotime.Time) {
+	err := n.Execute(ctx, func(now monotime.Time) {
 		status = Status{
 			Installed: n.GetInstalledPosition(), Links: n.engine.ListLinks(), DetouredStreamCount: len(n.engine.ListDetouredStreams()),
 			Engine: n.engine.Counters(), Socket: n.socket.Counters(), Loop: n.counters, IsHeld: n.tables.isGatewayHeld,
 		}
+		status.PlannedFeedCount, status.FlowingFeedCount = n.engine.CountFeeds(now)
 	})
 	return status, err
 }

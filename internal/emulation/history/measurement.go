@@ -30,6 +30,12 @@ type NodeSample struct {
 	// SentBytes is the wire traffic on each link, by its key.
 	SentBytes        map[string]uint64
 	SentPayloadBytes uint64
+	// SentFeedBytes is the standby feeds' part of SentPayloadBytes. ResentBytes is the payload of repairs, which is no part of it.
+	SentFeedBytes, ResentBytes uint64
+	// DuplicateBytes is the payload that arrived a second time, except through standby feeds.
+	DuplicateBytes uint64
+	// PlannedFeedCount and FlowingFeedCount describe the standby feeds to the node at the time At.
+	PlannedFeedCount, FlowingFeedCount int
 	// LinkDropCount counts the overflows of the emulated queues that lead to the node.
 	LinkDropCount       uint64
 	SocketOverflowCount uint64

@@ -47,10 +47,13 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 	measurement.Sample = history.NodeSample{
 		ID: s.id, StartedAt: s.startedAt, At: s.clock.Now(), SentBytes: map[string]uint64{},
 		LinkDropCount: s.network.Counters().QueueDropCount, SocketOverflowCount: status.Socket.OverflowCount, MaxLateness: status.Loop.MaxLateness,
+		DuplicateBytes: status.Engine.DuplicateBytes, PlannedFeedCount: status.PlannedFeedCount, FlowingFeedCount: status.FlowingFeedCount,
 	}
 	for _, linkStatus := range status.Links {
 		measurement.Sample.SentBytes[nodeapi.FormatLinkKey(linkStatus.Peer, linkStatus.LinkID)] = linkStatus.SentBytes
 		measurement.Sample.SentPayloadBytes += linkStatus.SentPayloadBytes
+		measurement.Sample.SentFeedBytes += linkStatus.SentFeedBytes
+		measurement.Sample.ResentBytes += linkStatus.ResentBytes
 	}
 	return measureProcess(&measurement.Sample)
 }
