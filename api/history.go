@@ -55,6 +55,8 @@ type InputErrorCounts struct {
 	// SyncErrorCount and ContinuityErrorCount are for MPEG-TS (ETSI TR 101 290, indicators 1.2 and 1.4).
 	SyncErrorCount       uint64 `json:"sync_error_count,omitempty"`
 	ContinuityErrorCount uint64 `json:"continuity_error_count,omitempty"`
+	// TransportErrorCount counts the MPEG-TS packets whose transport_error_indicator is set (indicator 2.1).
+	TransportErrorCount uint64 `json:"transport_error_count,omitempty"`
 	// SequenceErrorCount counts the RTP packets that do not follow the previous one.
 	SequenceErrorCount uint64 `json:"sequence_error_count,omitempty"`
 }
@@ -63,6 +65,7 @@ type InputErrorCounts struct {
 func (c *InputErrorCounts) Add(other InputErrorCounts) {
 	c.SyncErrorCount += other.SyncErrorCount
 	c.ContinuityErrorCount += other.ContinuityErrorCount
+	c.TransportErrorCount += other.TransportErrorCount
 	c.SequenceErrorCount += other.SequenceErrorCount
 }
 

@@ -14,10 +14,29 @@ const (
 	EndpointFailed  EndpointState = "failed" // Error gives the cause
 )
 
+// InputHealth grades an input by its programme, its errors and its pauses. A switched stream uses the input with the better one.
+type InputHealth string
+
+// Values of InputHealth.
+const (
+	InputHealthGood     InputHealth = "good"
+	InputHealthDegraded InputHealth = "degraded" // persistent errors, or an abnormal pause in the last 5 s
+	InputHealthLost     InputHealth = "lost"     // no programme for 1 s, although padding or tables may arrive
+)
+
 // InputStatus is what the source gateway measures for one stream.
 type InputStatus struct {
 	State EndpointState `json:"state"`
 	Error string        `json:"error,omitempty"`
+	// Health is empty in the states EndpointWaiting and EndpointFailed.
+	Health InputHealth `json:"health,omitempty"`
+	// HealthCause, which is CauseInputLost or CauseInputErrors, and HealthDetail explain a Health that is not good.
+	HealthCause  Cause  `json:"health_cause,omitempty"`
+	HealthDetail string `json:"health_detail,omitempty"`
+	// SkewMs is the time between the two copies of a merged stream's packets. The gateway that merges them reports it.
+	SkewMs float64 `json:"skew_ms,omitempty"`
+	// MergeError tells why one input of a merged stream cannot fill the holes of the other, although both send.
+	MergeError string `json:"merge_error,omitempty"`
 	// Warning describes a condition that loses messages or may do so, such as a sender above its rate.
 	Warning string `json:"warning,omitempty"`
 	// IsStandby is set if the stream has two inputs and does not use this one now.
