@@ -1,5 +1,9 @@
 package nodeapi
 
-// MaxClusterVersion is the highest cluster version that this build supports. A build that adds a command, a
-// table field or a frame that older ones would misread raises it, and uses that only once the cluster has the new version.
-const MaxClusterVersion = 1
+// A cluster version enables the commands, stored fields, table fields and frames that older builds would misread.
+const (
+	// ClusterVersion2 enables what the build 79b422b does not support.
+	ClusterVersion2 = 2
+	// MaxClusterVersion is the highest cluster version that this build supports. A new cluster starts with it.
+	MaxClusterVersion = ClusterVersion2
+)

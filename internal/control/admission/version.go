@@ -33,6 +33,15 @@ func (r RaiseClusterVersion) decide(in Input) (Decision, error) {
 	return commitWithEvent(state.Command{ClusterVersion: r.Version}, in.newEvent(api.EventClusterVersionRaised, "", "cluster version %d", r.Version)), nil
 }
 
+// RequireClusterVersion refuses a request that uses feature while the cluster version is below version.
+func (in Input) RequireClusterVersion(version uint32, feature string) error {
+	if in.State.HasClusterVersion(version) {
+		return nil
+	}
+	return api.NewProblem(api.ProblemRefused, "%s needs cluster version %d, but the cluster has version %d; complete the upgrade with `treecast cluster raise-version`",
+		feature, version, in.State.ClusterVersion())
+}
+
 // CollectBuilds returns the build of each relay and gateway that is not revoked, by id. It is zero for a node without a report.
 func (h *Health) CollectBuilds(current *state.State) map[string]api.Build {
 	builds := map[string]api.Build{}

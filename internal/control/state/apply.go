@@ -73,13 +73,17 @@ func (s *State) SkipTo(position nodeapi.Position) {
 }
 
 func (s *State) skipGenerationsTo(number uint32) {
-	if number == 0 {
-		return
+	if number != 0 {
+		s.editStreams(func(stream *Stream) { stream.LastGeneration = max(stream.LastGeneration, number) })
 	}
+}
+
+// editStreams replaces each stream by a copy that edit has modified.
+func (s *State) editStreams(edit func(*Stream)) {
 	s.streams = slices.Clone(s.streams)
 	for offset, previous := range s.streams {
 		s.streams[offset] = new(*previous)
-		s.streams[offset].LastGeneration = max(previous.LastGeneration, number)
+		edit(s.streams[offset])
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 // hasOtherLinks reports whether the links or the revocations of some node may differ from those in previous.
 func (s *State) hasOtherLinks(previous *State) bool {
 	return s.metadata.Applied.Epoch != previous.metadata.Applied.Epoch || s.TopologyVersion() != previous.TopologyVersion() ||
-		s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings) ||
+		s.ClusterVersion() != previous.ClusterVersion() || s.HasOtherRevocations(previous) || !slices.Equal(s.metadata.Deratings, previous.metadata.Deratings) ||
 		!slices.Equal(s.listDrainedGateways(), previous.listDrainedGateways())
 }
 

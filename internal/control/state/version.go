@@ -46,8 +46,18 @@ func decodeStrictly(data []byte, destination any) error {
 // ClusterVersion returns the version whose behaviour every node supports. It is zero for a cluster that was founded before there was one.
 func (s *State) ClusterVersion() uint32 { return s.metadata.ClusterVersion }
 
+// HasClusterVersion reports whether the cluster version is at least version.
+func (s *State) HasClusterVersion(version uint32) bool { return s.ClusterVersion() >= version }
+
 func (s *State) applyClusterVersion(command *Command) error {
-	s.metadata.ClusterVersion = max(s.metadata.ClusterVersion, command.ClusterVersion)
+	if s.HasClusterVersion(command.ClusterVersion) {
+		return nil
+	}
+	s.metadata.ClusterVersion = command.ClusterVersion
+	if s.HasClusterVersion(nodeapi.ClusterVersion2) {
+		// Table entries may depend on the cluster version, so the nodes must install each one again.
+		s.editStreams(func(stream *Stream) { stream.TableRevision++ })
+	}
 	return s.checkClusterVersion()
 }
 
