@@ -22,6 +22,8 @@ const (
 const (
 	// QueryPreempt, when "true", lets a create or an update displace preemptible streams of lower priority.
 	QueryPreempt = "preempt"
+	// QueryTakeOutputs, when "true", lets a create or an update take its output addresses from the streams that have them.
+	QueryTakeOutputs = "take_outputs"
 	// QueryAt selects the time whose reservations a link list shows.
 	QueryAt = "at"
 	// QueryStartAt and QueryEndAt limit a drain to a maintenance window.

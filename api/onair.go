@@ -87,6 +87,8 @@ type OutputStatus struct {
 	Error string `json:"error,omitempty"`
 	// IsStandby is set for an output of the site while the site's other gateway sends it.
 	IsStandby bool `json:"standby,omitempty"`
+	// TakenBy is the id of the stream that has taken the output's address for now.
+	TakenBy string `json:"taken_by,omitempty"`
 	// ConnectionCount is the number of connected SRT or native peers.
 	ConnectionCount int `json:"connection_count,omitempty"`
 	// DropCount counts the messages that a slow or unreachable peer did not get.

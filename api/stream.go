@@ -158,6 +158,8 @@ type Stream struct {
 	PreemptAt   time.Time `json:"preempt_at,omitzero" required:"false"`
 	// PreemptedStreams lists the streams that this one displaces. Only the answer to a request with QueryPreempt has it.
 	PreemptedStreams []string `json:"preempted_streams,omitempty"`
+	// TakenFrom lists the streams whose output addresses this one takes. Only the answer to a request with QueryTakeOutputs has it.
+	TakenFrom []string `json:"taken_from,omitempty"`
 	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver.
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`

@@ -15,11 +15,22 @@ func (c *Client) WithPreemption() *Client {
 	return &derived
 }
 
-func (c *Client) buildPreemptionQuery() url.Values {
-	if !c.mayPreempt {
-		return nil
+// WithTakeOutputs returns a copy of c whose creates and updates take their output addresses from the streams that have them.
+func (c *Client) WithTakeOutputs() *Client {
+	derived := *c
+	derived.takesOutputs = true
+	return &derived
+}
+
+func (c *Client) buildDisplacementQuery() url.Values {
+	query := url.Values{}
+	if c.mayPreempt {
+		query.Set(api.QueryPreempt, "true")
 	}
-	return url.Values{api.QueryPreempt: {"true"}}
+	if c.takesOutputs {
+		query.Set(api.QueryTakeOutputs, "true")
+	}
+	return query
 }
 
 // UpdateStreamIfMatch is UpdateStream that fails with api.ProblemPrecondition unless the stream has the given ETag. An empty etag matches any.

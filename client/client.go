@@ -46,6 +46,7 @@ type Client struct {
 	isDryRun     bool
 	isStale      bool
 	mayPreempt   bool
+	takesOutputs bool
 	ifMatch      string
 }
 

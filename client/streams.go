@@ -21,7 +21,7 @@ type StreamFilter struct {
 
 // CreateStream admits a stream. Repeating the call with the same id and spec succeeds.
 func (c *Client) CreateStream(ctx context.Context, id string, spec api.StreamSpec) (api.Stream, error) {
-	return callJSON[api.Stream](ctx, c, request{route: api.RouteCreateStream, id: id, body: spec, query: c.buildPreemptionQuery()})
+	return callJSON[api.Stream](ctx, c, request{route: api.RouteCreateStream, id: id, body: spec, query: c.buildDisplacementQuery()})
 }
 
 // GetStream returns one stream.
@@ -31,7 +31,7 @@ func (c *Client) GetStream(ctx context.Context, id string) (api.Stream, error) {
 
 // UpdateStream changes a stream. A refused change leaves the stream as it was.
 func (c *Client) UpdateStream(ctx context.Context, id string, patch api.StreamPatch) (api.Stream, error) {
-	return callJSON[api.Stream](ctx, c, request{route: api.RouteUpdateStream, id: id, body: patch, query: c.buildPreemptionQuery()})
+	return callJSON[api.Stream](ctx, c, request{route: api.RouteUpdateStream, id: id, body: patch, query: c.buildDisplacementQuery()})
 }
 
 // DeleteStream deletes a stream and returns it. If the response to the attempt that

@@ -80,6 +80,8 @@ type Stream struct {
 	// StartAt and EndAt, unless zero, are when the node starts and ends the stream by itself, in the managers' time.
 	StartAt time.Time `json:"start_at,omitzero" cbor:"15,keyasint,omitzero"`
 	EndAt   time.Time `json:"end_at,omitzero" cbor:"16,keyasint,omitzero"`
+	// LatestStart is set with an input. It is the highest Output.Start or OutputInterval.Start at any receiver.
+	LatestStart Mark `json:"latest_start,omitempty" cbor:"20,keyasint,omitempty"`
 	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
 	IsScheduled bool `json:"-"`
 }
@@ -133,4 +135,8 @@ type Output struct {
 	PathDelay time.Duration `json:"path_delay_ns,omitempty" cbor:"5,keyasint,omitempty"`
 	// IsSuspended keeps the outputs open, but gives them no message.
 	IsSuspended bool `json:"suspended,omitempty" cbor:"6,keyasint,omitempty"`
+	// Start is when the receiver was last added or resumed. No output gets a message that was ingested before it.
+	Start Mark `json:"start,omitempty" cbor:"7,keyasint,omitempty"`
+	// Intervals is keyed by the elements of URLs and SiteURLs, and omits zero values.
+	Intervals map[string]OutputInterval `json:"intervals,omitempty" cbor:"8,keyasint,omitempty"`
 }

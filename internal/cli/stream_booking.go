@@ -15,8 +15,8 @@ import (
 
 // bookingFlags holds the flags of stream create and stream update that concern time and priority.
 type bookingFlags struct {
-	priority                  int
-	isPreemptible, mayPreempt bool
+	priority                                int
+	isPreemptible, mayPreempt, takesOutputs bool
 }
 
 func (f *bookingFlags) addRequestFlags(cmd *cobra.Command) {
@@ -67,6 +67,7 @@ func addBookingFields(table textTable, stream api.Stream) {
 	addField("Pre-empted by:", stream.PreemptedBy)
 	addField("Pre-empted from:", formatLocalTime(stream.PreemptAt, timeLayout))
 	addField("Pre-empts:", strings.Join(stream.PreemptedStreams, ", "))
+	addField("Takes outputs from:", strings.Join(stream.TakenFrom, ", "))
 	addField("Suspended:", formatIDList(stream.SuspendedReceivers))
 }
 

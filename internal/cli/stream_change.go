@@ -60,8 +60,9 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 		cmd.MarkFlagsMutuallyExclusive("file", name)
 	}
 	flags.BoolVar(&f.booking.mayPreempt, "preempt", false, "displace preemptible streams of lower priority if nothing else makes room")
+	flags.BoolVar(&f.booking.takesOutputs, "take-outputs", false, "take the output addresses from the streams that have them, until this stream releases them")
 	f.addChangeFlags(cmd, "the stream is active, unless it is scheduled or pre-empted")
-	return append(requestFlagNames, "file")
+	return append(requestFlagNames, "file", "take-outputs")
 }
 
 // parseOutputs adds the --output flags to outputs.
@@ -97,6 +98,9 @@ func (f *streamFlags) runChange(cmd *cobra.Command, submit func(context.Context,
 	return runAPICall(cmd, &f.apiFlags, writeStream, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
 		if f.booking.mayPreempt {
 			apiClient = apiClient.WithPreemption()
+		}
+		if f.booking.takesOutputs {
+			apiClient = apiClient.WithTakeOutputs()
 		}
 		stream, err := submit(ctx, apiClient)
 		if err != nil || !f.isWaiting() || stream.State == api.StreamScheduled || stream.State == api.StreamPreempted {

@@ -2,6 +2,8 @@ package admission
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -14,6 +16,8 @@ type CreateStream struct {
 	Spec api.StreamSpec
 	// Preempt lets the stream displace preemptible streams of lower priority.
 	Preempt bool
+	// TakeOutputs lets the stream take its output addresses from the streams that have them.
+	TakeOutputs bool
 }
 
 func (r CreateStream) decide(in Input) (Decision, error) {
@@ -27,15 +31,19 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		}
 		return Decision{}, nil
 	}
-	if err := cmp.Or(in.validateTimes(spec.StartAt, spec.EndAt), checkNewStream(in.State, r.ID, spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
+	if err := cmp.Or(in.validateTimes(spec.StartAt, spec.EndAt), checkNewStream(in.State, spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
 		return Decision{}, err
-	}
-	if holders := in.State.ListOutputHolders(spec); len(holders) > 0 {
-		return in.awaitDeletions(r, holders)
 	}
 
 	graph := in.State.Graph()
 	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
+	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs)
+	if err != nil {
+		return Decision{}, err
+	}
+	if len(draining) > 0 {
+		return in.awaitDeletions(r, draining)
+	}
 	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
 	in.mayPreempt = r.Preempt
 	in = in.selectStream(stream)
@@ -44,29 +52,19 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		return in.defragmentOrRefuse(r, refused)
 	}
 	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
+	description := fmt.Sprintf("%v Mbit/s from %s to %s%s", spec.RateMbps, spec.Source, formatIDs(spec.Receivers), describeTimes(spec.StartAt, spec.EndAt))
 	return commitWithEvent(
 		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Schedule: &stream.Schedule, Add: generations}}},
-		in.newEvent(api.EventStreamCreated, r.ID, "%v Mbit/s from %s to %s%s",
-			spec.RateMbps, spec.Source, formatIDs(spec.Receivers), describeTimes(spec.StartAt, spec.EndAt)),
+		in.newEvent(api.EventStreamCreated, r.ID, "%s", strings.Join(append([]string{description}, describeTakes(displacedIDs)...), "; ")),
 	), nil
 }
 
-func checkNewStream(current *state.State, id string, spec api.StreamSpec) error {
+func checkNewStream(current *state.State, spec api.StreamSpec) error {
 	if len(current.ListStreams()) >= MaxStreamCount {
 		return api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d streams", MaxStreamCount)
 	}
 	source, _ := current.Graph().ResolveSources(spec.Source, spec.BackupSource)
-	if err := validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...); err != nil {
-		return err
-	}
-	return checkListeners(current, id, spec)
-}
-
-func checkListeners(current *state.State, id string, spec api.StreamSpec) error {
-	if err := current.CheckListeners(id, spec); err != nil {
-		return api.NewProblem(api.ProblemAddressInUse, "%v", err)
-	}
-	return nil
+	return validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...)
 }
 
 // computeStreamMTU returns a packet size that every link carries, so that any later plan can use any link.

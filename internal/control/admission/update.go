@@ -22,8 +22,8 @@ const maxGenerationCount = 8
 type UpdateStream struct {
 	ID    string
 	Patch api.StreamPatch
-	// Preempt is as in CreateStream.
-	Preempt bool
+	// Preempt and TakeOutputs are as in CreateStream.
+	Preempt, TakeOutputs bool
 	// IfMatch, unless empty, is the value of an If-Match header.
 	IfMatch string
 }
@@ -49,15 +49,21 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
 	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
-	if changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), updateSuspensions(stream, r.Patch)); len(changes) == 0 {
+	changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), updateSuspensions(stream, r.Patch))
+	in.startIntervals(previous, stream)
+	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs)
+	if err != nil {
+		return Decision{}, err
+	}
+	if changes = append(changes, describeTakes(displacedIDs)...); len(changes) == 0 {
 		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
 	if r.IfMatch != "" && r.IfMatch != "*" && !slices.Contains(strings.Fields(strings.ReplaceAll(r.IfMatch, ",", " ")), previous.FormatETag()) {
 		return Decision{}, api.NewProblem(api.ProblemPrecondition, "If-Match is %.80s, but stream %s has the ETag %s; read it again", r.IfMatch, r.ID, previous.FormatETag())
 	}
 	stream.UpdateCount++
-	if holders := in.State.ListOutputHolders(stream.Spec); len(holders) > 0 {
-		return in.awaitDeletions(r, holders)
+	if len(draining) > 0 {
+		return in.awaitDeletions(r, draining)
 	}
 	if stream.Spec.Input != previous.Spec.Input {
 		stream.InputRevision++
@@ -136,11 +142,8 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 	if moved, _ := graph.ResolveSources(patched.Source, patched.BackupSource); moved != source {
 		patched.Source = graph.NodeID(source) // another backup source must not move the input
 	}
-	if err := cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
-		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...)); err != nil {
-		return spec, err
-	}
-	return patched, checkListeners(current, r.ID, patched)
+	return patched, cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
+		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...))
 }
 
 // applyPatch merges outputs by site and labels by key. An empty list or a nil value removes that entry.

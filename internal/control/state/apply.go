@@ -202,6 +202,7 @@ func (s *Stream) updateProgress(previous *Stream, change StreamChange, position 
 		s.IsActive, s.ReplanRefusal = false, ""
 	}
 	hasNewEndpoints := s.Spec.Input != previous.Spec.Input || !maps.EqualFunc(s.Spec.Outputs, previous.Spec.Outputs, slices.Equal) ||
+		!maps.EqualFunc(s.OutputIntervals, previous.OutputIntervals, maps.Equal) ||
 		s.BackupInputRevision != previous.BackupInputRevision || s.SelectionRevision != previous.SelectionRevision ||
 		(previous.Number != 0 && (s.LatencyMs() != previous.LatencyMs() || s.Burst() != previous.Burst()))
 	s.IsDeleted = s.IsDeleted || change.MarkDeleted
@@ -246,5 +247,5 @@ func (s *Stream) setDefinition(graph *topology.Graph, definition Definition) {
 			s.Spec.Receivers[offset] = graph.Site(site).ID
 		}
 	}
-	s.listeners, s.exposure, s.timing = collectListeners(graph, s.Spec), new(exposureCache), new(timingCache)
+	s.addresses, s.exposure, s.timing = collectAddresses(graph, s.Spec), new(exposureCache), new(timingCache)
 }

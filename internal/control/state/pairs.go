@@ -17,12 +17,14 @@ type PlacedURL struct {
 	Gateway   topology.NodeIndex
 	URL       string
 	Direction endpoint.Direction
+	// OutputKey is the key of an output in api.StreamSpec.Outputs.
+	OutputKey string
 }
 
 // ListInputURLs returns the input and the backup input of spec, if they have URLs.
 func ListInputURLs(graph *topology.Graph, spec api.StreamSpec) []PlacedURL {
 	source, backup := graph.ResolveSources(spec.Source, spec.BackupSource)
-	return slices.DeleteFunc([]PlacedURL{{source, spec.Input, endpoint.Input}, {backup, spec.BackupInput, endpoint.Input}}, func(input PlacedURL) bool {
+	return slices.DeleteFunc([]PlacedURL{{source, spec.Input, endpoint.Input, ""}, {backup, spec.BackupInput, endpoint.Input, ""}}, func(input PlacedURL) bool {
 		return input.URL == "" || input.Gateway == topology.NoNode
 	})
 }
@@ -32,7 +34,7 @@ func ListOutputURLs(graph *topology.Graph, spec api.StreamSpec) (outputs []Place
 	for _, id := range slices.Sorted(maps.Keys(spec.Outputs)) {
 		for _, gateway := range graph.FindGateways(id) {
 			for _, url := range spec.Outputs[id] {
-				outputs = append(outputs, PlacedURL{gateway, url, endpoint.Output})
+				outputs = append(outputs, PlacedURL{gateway, url, endpoint.Output, id})
 			}
 		}
 	}

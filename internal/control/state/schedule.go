@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -139,7 +140,7 @@ func (s *State) checkCapacity() error {
 	return errors.New(description)
 }
 
-// completeOutput gives a source that receives its own stream an output, and marks that of a suspended receiver.
+// completeOutput gives a source that receives its own stream an output, and sets the intervals of a gateway's entry.
 func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topology.NodeIndex) {
 	if s.graph.IsRelay(node) {
 		return
@@ -148,7 +149,16 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 	if entry.Input != nil && slices.Contains(stream.Spec.Receivers, siteID) {
 		s.addOutput(entry, stream, node)
 	}
-	if entry.Output != nil {
-		entry.Output.IsSuspended = slices.Contains(stream.SuspendedReceivers, siteID)
+	if entry.Input != nil || entry.BackupInput != nil {
+		entry.LatestStart = stream.LatestStart
+	}
+	output := entry.Output
+	if output == nil {
+		return
+	}
+	output.IsSuspended, output.Start = slices.Contains(stream.SuspendedReceivers, siteID), stream.ReceiverStarts[siteID]
+	if ofSite, ofGateway := stream.OutputIntervals[siteID], stream.OutputIntervals[s.graph.NodeID(node)]; len(ofSite)+len(ofGateway) > 0 {
+		output.Intervals = maps.Collect(maps.All(ofSite))
+		maps.Copy(output.Intervals, ofGateway)
 	}
 }

@@ -1,14 +1,13 @@
 package state
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 )
 
-// Stage is the Apply of a leader that has not proposed commands yet. It also rejects two streams that listen on
+// Stage is the Apply of a leader that has not proposed commands yet. It also rejects two streams that have
 // one address. That check depends on this build's URL parser, so the replicas must not repeat it.
 func (s *State) Stage(commands ...*Command) error {
 	next := s.Clone()
@@ -16,12 +15,8 @@ func (s *State) Stage(commands ...*Command) error {
 		return err
 	}
 	for _, command := range commands {
-		for _, change := range command.Streams {
-			if stream := next.FindStream(change.ID); stream != nil && change.Definition != nil {
-				if err := next.checkListenerSet(stream.ID, &stream.Spec, stream.listeners); err != nil {
-					return fmt.Errorf("stream %s: %w: %w", stream.ID, ErrConflict, err)
-				}
-			}
+		if err := s.checkAddresses(next, command); err != nil {
+			return err
 		}
 	}
 	*s = *next

@@ -72,6 +72,28 @@ type Definition struct {
 	// UpdateCount counts the operators' updates.
 	UpdateCount        uint64   `json:"update_count,omitempty"`
 	SuspendedReceivers []string `json:"suspended_receivers,omitempty"`
+	// ReceiverStarts holds nodeapi.Output.Start by site id, and LatestStart is nodeapi.Stream.LatestStart.
+	// These three fields are empty below cluster version 2.
+	ReceiverStarts  map[string]nodeapi.Mark `json:"receiver_starts,omitempty"`
+	LatestStart     nodeapi.Mark            `json:"latest_start,omitempty"`
+	OutputIntervals OutputIntervals         `json:"output_intervals,omitempty"`
+}
+
+// OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.
+type OutputIntervals map[string]map[string]nodeapi.OutputInterval
+
+// Set stores interval unless it is zero. It must not be called on the value of a stored stream.
+func (o *OutputIntervals) Set(key, url string, interval nodeapi.OutputInterval) {
+	if interval == (nodeapi.OutputInterval{}) {
+		return
+	}
+	if *o == nil {
+		*o = OutputIntervals{}
+	}
+	if (*o)[key] == nil {
+		(*o)[key] = map[string]nodeapi.OutputInterval{}
+	}
+	(*o)[key][url] = interval
 }
 
 // Burst returns the depth of the source's token bucket.
@@ -116,7 +138,7 @@ type Stream struct {
 	// IsDeleted is true from a deletion until the stream has drained. It keeps its reservations and outputs, but not its id or its input.
 	IsDeleted bool `json:"deleted,omitempty"`
 
-	listeners listenerSet
+	addresses addressSet
 	exposure  *exposureCache
 	timing    *timingCache
 }

@@ -65,7 +65,7 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	if err := checkGatewayNames(from, to, s.Spec); err != nil {
 		return nil, err
 	}
-	stream.listeners, stream.UncoveredArcs = collectListeners(to, s.Spec), nil
+	stream.addresses, stream.UncoveredArcs = collectAddresses(to, s.Spec), nil
 	for _, previous := range s.UncoveredArcs {
 		if arc, found := to.TranslateArc(from, previous); found {
 			stream.UncoveredArcs = append(stream.UncoveredArcs, arc)

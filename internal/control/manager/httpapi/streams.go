@@ -21,14 +21,14 @@ type listStreamsInput struct {
 type createStreamInput struct {
 	IDParameter
 	ChangeParameters
-	PreemptParameter
+	DisplacementParameters
 	Body api.StreamSpec
 }
 
 type updateStreamInput struct {
 	IDParameter
 	ChangeParameters
-	PreemptParameter
+	DisplacementParameters
 	IfMatch string `header:"If-Match" doc:"Change the stream only if this is its ETag."`
 	Body    api.StreamPatch
 }
@@ -38,9 +38,10 @@ type deleteStreamsInput struct {
 	Labels []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. At least one selector is needed, and all must match."`
 }
 
-// PreemptParameter is embedded in the input of each change that may need capacity.
-type PreemptParameter struct {
-	Preempt bool `query:"preempt" doc:"Displace preemptible streams of lower priority if nothing else makes room."`
+// DisplacementParameters is embedded in the input of each change that may need capacity or an output address.
+type DisplacementParameters struct {
+	Preempt     bool `query:"preempt" doc:"Displace preemptible streams of lower priority if nothing else makes room."`
+	TakeOutputs bool `query:"take_outputs" doc:"Take the output addresses from the streams that have them, until this stream releases them."`
 }
 
 type streamOutput struct {
@@ -53,10 +54,13 @@ func newStreamOutput(stream api.Stream) *streamOutput {
 	return &streamOutput{Status: http.StatusOK, ETag: stream.ETag, Body: stream}
 }
 
-func (p PreemptParameter) describeChangedStream(outcome leader.Outcome, id string) *streamOutput {
+func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id string) *streamOutput {
 	stream := outcome.After.DescribeStream(outcome.After.FindStream(id))
 	if p.Preempt {
 		stream.PreemptedStreams = admission.ListVictimIDs(outcome.After, id)
+	}
+	if p.TakeOutputs {
+		stream.TakenFrom = admission.ListDisplacedIDs(outcome.After, id)
 	}
 	return newStreamOutput(stream)
 }
@@ -94,7 +98,7 @@ func (s *Server) getStream(ctx context.Context, input *objectRead) (*streamOutpu
 }
 
 func createStream(ctx context.Context, input *createStreamInput) (*streamOutput, error) {
-	request := admission.CreateStream{ID: input.ID, Spec: input.Body, Preempt: input.Preempt}
+	request := admission.CreateStream{ID: input.ID, Spec: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs}
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
 		result := input.describeChangedStream(outcome, input.ID)
 		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun {
@@ -105,7 +109,7 @@ func createStream(ctx context.Context, input *createStreamInput) (*streamOutput,
 }
 
 func updateStream(ctx context.Context, input *updateStreamInput) (*streamOutput, error) {
-	request := admission.UpdateStream{ID: input.ID, Patch: input.Body, Preempt: input.Preempt, IfMatch: input.IfMatch}
+	request := admission.UpdateStream{ID: input.ID, Patch: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs, IfMatch: input.IfMatch}
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
 		return input.describeChangedStream(outcome, input.ID)
 	})

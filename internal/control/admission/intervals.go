@@ -1,0 +1,119 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+// intervalsClusterVersion is the first cluster version whose state has output intervals.
+const intervalsClusterVersion = 2
+
+// startIntervals starts an interval at each receiver and each output that stream, the next version of previous, adds or resumes.
+func (in Input) startIntervals(previous, stream *state.Stream) {
+	if in.State.ClusterVersion() < intervalsClusterVersion {
+		return
+	}
+	start := max(nodeapi.Mark(in.Now.UnixNano()), previous.LatestStart+1) // it rises even if the managers' time steps back
+	stream.ReceiverStarts, stream.OutputIntervals = map[string]nodeapi.Mark{}, nil
+	for _, site := range stream.Spec.Receivers {
+		if earlier, found := previous.ReceiverStarts[site]; found {
+			stream.ReceiverStarts[site] = earlier
+		}
+	}
+	for _, site := range subtractIDs(listServedSites(stream), listServedSites(previous)) {
+		stream.ReceiverStarts[site], stream.LatestStart = start, start
+	}
+	for key, urls := range stream.Spec.Outputs {
+		removed := subtractIDs(previous.Spec.Outputs[key], urls)
+		for _, url := range urls {
+			interval := previous.OutputIntervals[key][url]
+			switch {
+			case slices.Contains(previous.Spec.Outputs[key], url):
+			case len(removed) == 0:
+				interval.Start, stream.LatestStart = start, start
+			default:
+				interval = continueIntervals(url, removed, previous.OutputIntervals[key])
+			}
+			stream.OutputIntervals.Set(key, url, interval)
+		}
+	}
+}
+
+func listServedSites(stream *state.Stream) []string {
+	return subtractIDs(stream.Spec.Receivers, stream.SuspendedReceivers)
+}
+
+// continueIntervals returns the interval of an output that replaces removedURLs. It starts where they stop, so the change loses nothing (I4).
+func continueIntervals(url string, removedURLs []string, intervals map[string]nodeapi.OutputInterval) (continued nodeapi.OutputInterval) {
+	added, _ := endpoint.ParseOutput(url)
+	for _, removedURL := range removedURLs {
+		continued.Start = max(continued.Start, intervals[removedURL].Start)
+		if removed, _ := endpoint.ParseOutput(removedURL); removed.SharesAddress(added) {
+			continued.TakeRank = intervals[removedURL].TakeRank
+		}
+	}
+	return continued
+}
+
+// claimAddresses refuses stream if it would share an address with another stream (I15), unless mayTake lets it take that
+// output. It returns the ids of the streams that lose an address by this request, and the deleted streams that must drain first.
+func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs []string, draining []*state.Stream, err error) {
+	canTake := in.State.ClusterVersion() >= intervalsClusterVersion
+	if mayTake && canTake {
+		displacedIDs = in.takeOutputs(stream)
+	}
+	for _, c := range in.State.ListNewCollisions(in.Now, stream) {
+		remedy := ""
+		switch {
+		case c.IsTake() && mayTake:
+			continue
+		case c.Other.IsDeleted:
+			draining = append(draining, c.Other)
+			continue
+		case c.IsTakeable() && canTake:
+			remedy = "; take_outputs takes it from that stream"
+		case mayTake && !canTake:
+			remedy = "; take_outputs needs 'treecast cluster raise-version'"
+		case mayTake && c.Stream != c.Other && c.Address.OutputKey != "" && c.OtherAddress.OutputKey != "":
+			remedy = "; take_outputs needs the output under the same key in outputs, which is " + c.OtherAddress.OutputKey
+		}
+		return nil, nil, api.NewProblem(api.ProblemAddressInUse, "%s%s%s", c.Describe(), describeTimes(c.Other.Spec.StartAt, c.Other.Spec.EndAt), remedy)
+	}
+	return displacedIDs, slices.Compact(draining), nil
+}
+
+// takeOutputs ranks stream above each stream that has one of its output addresses while it is on air.
+func (in Input) takeOutputs(stream *state.Stream) (displacedIDs []string) {
+	for _, c := range in.State.ListCollisions(stream) {
+		isDraining := c.Other.IsDeleted && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
+		if own, other := c.GetTakeRanks(); own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {
+			interval := stream.OutputIntervals[c.Address.OutputKey][c.Address.URL]
+			interval.TakeRank = max(interval.TakeRank, other+1)
+			stream.OutputIntervals.Set(c.Address.OutputKey, c.Address.URL, interval)
+			displacedIDs = append(displacedIDs, c.Other.ID)
+		}
+	}
+	return slices.Compact(displacedIDs)
+}
+
+func describeTakes(displacedIDs []string) []string {
+	if len(displacedIDs) == 0 {
+		return nil
+	}
+	return []string{"took outputs from " + formatIDs(displacedIDs)}
+}
+
+// ListDisplacedIDs returns the ids of the streams from which the stream takerID takes an output address.
+func ListDisplacedIDs(current *state.State, takerID string) (ids []string) {
+	for _, c := range current.ListCollisions(current.FindStream(takerID)) {
+		if c.IsTake() && c.IsConcurrent(time.Time{}) {
+			ids = append(ids, c.Other.ID)
+		}
+	}
+	return slices.Compact(ids)
+}
