@@ -58,6 +58,8 @@ type Update struct {
 	Revocations Revocations `json:"revocations,omitzero"`
 	// IsDrained, in a snapshot, tells a gateway to hand its leases over to its partners.
 	IsDrained bool `json:"drained,omitempty"`
+	// HeartbeatBypasses, in a snapshot, adds paths to the other gateway of a pair, while one in the entries of the streams is out of service.
+	HeartbeatBypasses Partner `json:"heartbeat_bypasses,omitzero"`
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`

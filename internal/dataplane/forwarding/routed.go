@@ -1,8 +1,7 @@
 package forwarding
 
 import (
-	"math"
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -35,25 +34,21 @@ func (e *Engine) SendRouted(now monotime.Time, firstHopID string, path, body []b
 	return time.Duration(float64(bitCount) / (routedShare * float64(peer.control.rateBps)) * float64(time.Second))
 }
 
-// HasContact reports whether a datagram has arrived within timeout on a link that is up. A long link still
-// delivers datagrams after the node is cut off, so one counts only if it was sent after partnerID fell silent.
-func (e *Engine) HasContact(now monotime.Time, partnerID string, timeout time.Duration) bool {
-	partnerSilence := time.Duration(math.MaxInt64)
-	for _, p := range e.peers {
-		if p.id == partnerID && p.health != link.Down {
-			partnerSilence = min(partnerSilence, p.session.GetSilence(now))
+// IterateNeighbors yields each neighbour that SendRouted can reach, with the round-trip time of the link that it would use.
+func (e *Engine) IterateNeighbors() iter.Seq2[string, time.Duration] {
+	return func(yield func(string, time.Duration) bool) {
+		for _, peer := range e.peers {
+			if peer == e.findBestLink(peer.id) && !yield(peer.id, peer.session.RoundTrip()) {
+				return
+			}
 		}
 	}
-	return partnerSilence <= timeout || slices.ContainsFunc(e.peers, func(p *peer) bool {
-		silence := p.session.GetSilence(now)
-		return p.health != link.Down && silence <= timeout && silence+p.session.RoundTrip()/2 < partnerSilence-link.HelloInterval
-	})
 }
 
 // receiveRouted checks the previous hop, so only the nodes on a path can send a frame with that path.
 func (e *Engine) receiveRouted(now monotime.Time, from *peer, frame wire.Routed) {
 	switch previous, next := frame.FindNeighbors(); {
-	case string(previous) != from.session.Name().PeerID:
+	case string(previous) != from.id:
 		e.counters.MalformedCount++
 	case len(next) > 0:
 		if peer := e.findBestLink(string(next)); peer != nil {
@@ -68,7 +63,7 @@ func (e *Engine) receiveRouted(now monotime.Time, from *peer, frame wire.Routed)
 // findBestLink returns the healthiest of the links to a neighbour that are not down, or nil.
 func (e *Engine) findBestLink(nodeID string) (best *peer) {
 	for _, peer := range e.peers {
-		if peer.health != link.Down && peer.session.Name().PeerID == nodeID && (best == nil || peer.health > best.health) {
+		if peer.health != link.Down && peer.id == nodeID && (best == nil || peer.health > best.health) {
 			best = peer
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -51,7 +52,7 @@ type Gateway struct {
 	streams   []*stream
 	sources   []*source
 	selectors []*selector
-	partners  []*partner
+	partners  *lease.Set
 	// activeReceivers holds the receivers that the next Step must serve. Most of a
 	// site's receivers have no work in a given Step, and visiting one misses the cache.
 	activeReceivers []*receiver
@@ -88,9 +89,9 @@ type stream struct {
 // New returns a gateway without streams.
 func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	created := &Gateway{engine: engine, options: options}
+	created := &Gateway{engine: engine, options: options, partners: lease.NewSet(engine)}
 	engine.SetInputDelayMeter(created.measureInputDelay)
-	engine.SetRoutedHandler(created.receiveHeartbeat)
+	engine.SetRoutedHandler(created.partners.Receive)
 	return created
 }
 
@@ -117,7 +118,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		g.markWaitingEndpoints()
 	}
 	g.collectSources()
-	g.collectPartners()
+	g.collectPartners(now, update)
 	// Endpoints open only now, because the update may move an address between streams.
 	if len(update.Streams) > 0 {
 		g.Step(now)

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -117,11 +115,11 @@ func (m *mergePoint) step(now monotime.Time) monotime.Time {
 	if shared := m.selector.lease; shared != nil {
 		m.advanceSafe(now)
 		m.trimHistory(now)
-		if shared.claim.Progress = (streampos.Position{}); m.safe.IsValid {
-			shared.claim.Progress = streampos.Position{Epoch: m.safe.SSRC, Offset: validSequenceBit | uint64(m.safe.Sequence)}
+		if shared.Progress = (streampos.Position{}); m.safe.IsValid {
+			shared.Progress = streampos.Position{Epoch: m.safe.SSRC, Offset: validSequenceBit | uint64(m.safe.Sequence)}
 		}
 		if m.hasStreamClock {
-			shared.claim.ClockOffset = uint32(m.selector.local.clockOffset) | 1 // zero means none
+			shared.ClockOffset = uint32(m.selector.local.clockOffset) | 1 // zero means none
 		}
 	}
 	return deadline
@@ -134,7 +132,7 @@ func (m *mergePoint) followPartner(now monotime.Time) {
 	if m.merger != nil || claim.ClockOffset == 0 {
 		return
 	}
-	m.selector.local.clockOffset, m.hasStreamClock = framing.Timestamp(claim.ClockOffset+shared.partner.monitor.GetClockOffset()), true
+	m.selector.local.clockOffset, m.hasStreamClock = framing.Timestamp(claim.ClockOffset+shared.GetPartnerClockOffset()), true
 	id := rtp.ID{SSRC: claim.Progress.Epoch, Sequence: uint16(claim.Progress.Offset), IsValid: claim.Progress.Offset&validSequenceBit != 0}
 	// A claim from before a handover can be behind. Sequence numbers wrap, so only a recent packet shows that.
 	if isBehind := m.safe.IsAfter(id) && now.Sub(m.safeAt) < plan.MaxGap; id.IsValid && !isBehind {
@@ -154,11 +152,7 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 	if last := m.merger.GetLast(); last != newest {
 		m.marks = append(m.marks, publicationMark{last: last, publishedAt: now})
 	}
-	var partnerDelay time.Duration
-	if paths := m.selector.lease.partner.paths; len(paths) > 0 {
-		partnerDelay = paths[0].delay
-	}
-	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.stream.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*partnerDelay
+	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.stream.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*m.selector.lease.GetPartnerDelay()
 	for len(m.marks) > 0 && now.Sub(m.marks[0].publishedAt) >= margin {
 		m.safe, m.safeAt, m.marks = m.marks[0].last, now, m.marks[1:]
 	}

@@ -55,7 +55,7 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 	switch isFirst := s.stream.source != nil; {
 	case entry.Partner == nil:
 		s.lease = nil
-	case s.lease == nil || s.lease.partner.id != entry.Partner.ID:
+	case s.lease == nil || s.lease.entry.ID != entry.Partner.ID:
 		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
 		if s.publishedTerm = 0; isFirst && s.stream.forwarder.IsPublishing() {
 			s.publishedTerm = s.stream.forwarder.GetEpoch().GetTerm() | 1
@@ -152,7 +152,7 @@ func (s *selector) updateLease(now monotime.Time) {
 		if s.lease.GetPartnerClaim().Progress.Offset == s.entry.Revision {
 			s.followedRevision = s.entry.Revision
 		}
-		s.lease.claim.Progress.Offset, s.lease.claim.ClockOffset = s.followedRevision, 0
+		s.lease.Progress.Offset, s.lease.ClockOffset = s.followedRevision, 0
 	}
 	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
 	switch {
@@ -171,7 +171,7 @@ func (s *selector) updateLease(now monotime.Time) {
 		if s.merge != nil {
 			s.merge.start(now)
 		}
-		s.stream.logger.Info("gateway now originates the stream", "partner", s.lease.partner.id, "term", term)
+		s.stream.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", term)
 	}
 }
 

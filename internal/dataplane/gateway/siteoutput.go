@@ -38,7 +38,7 @@ type siteOutputs struct {
 
 func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeapi.Partner) {
 	hasSite := len(urls) > 0 && entry != nil
-	if r.site != nil && (!hasSite || entry.ID != r.site.lease.partner.id) {
+	if r.site != nil && (!hasSite || entry.ID != r.site.lease.entry.ID) {
 		r.site.setOutputs(nil)
 		r.site = nil
 	}
@@ -105,7 +105,7 @@ func (s *siteOutputs) step(now monotime.Time, messages [][]byte, positions []str
 			deadline = min(deadline, r.writeBatch(now, output, s.batch))
 		}
 	}
-	s.lease.claim.Progress = s.sentThrough
+	s.lease.Progress = s.sentThrough
 	return deadline
 }
 
@@ -170,7 +170,7 @@ func (s *siteOutputs) startSending(now monotime.Time) {
 	for _, output := range s.outputs {
 		awaitPeer(now, output)
 	}
-	s.receiver.stream.logger.Info("gateway now sends the site's outputs", "partner", s.lease.partner.id, "is_exact", isExact)
+	s.receiver.stream.logger.Info("gateway now sends the site's outputs", "partner", s.lease.entry.ID, "is_exact", isExact)
 }
 
 func (s *siteOutputs) stopSending() {

@@ -10,11 +10,15 @@ import (
 // A heartbeat is the size of its header (1) and of each claim (1), the header, and the claims.
 // A later version may append fields to either.
 const (
-	headerSize = 2 + 8 + 8 + 4 + 1
-	claimSize  = 4 + 4 + 1 + 4 + streampos.Size
+	minHeaderSize = 2 + 8 + 8 + 4 + 1
+	headerSize    = minHeaderSize + 1
+	claimSize     = 4 + 4 + 1 + 4 + streampos.Size
 
 	flagHearsDirectly = 1 << 0
 	flagNeedsClaims   = 1 << 1
+
+	// defaultRerouteTimeMs applies to a header of minHeaderSize.
+	defaultRerouteTimeMs = 64
 )
 
 // Heartbeat is the message between two partners.
@@ -29,10 +33,12 @@ type Header struct {
 	Serial, Echo uint64
 	// Timestamp is the sender's clock in microseconds.
 	Timestamp uint32
-	// HearsDirectly is set while the sender gets heartbeats over the pair's link.
+	// HearsDirectly is set while the pair's link works for the sender.
 	HearsDirectly bool
 	// NeedsClaims asks for a Claim for every stream.
 	NeedsClaims bool
+	// RerouteTimeMs bounds the time from the last heartbeat that a failing path delivers to the next on another path.
+	RerouteTimeMs uint8
 }
 
 // Claim is a gateway's state of one stream's lease.
@@ -55,7 +61,7 @@ func (h *Heartbeat) Append(buffer []byte) []byte {
 	}
 	order := binary.BigEndian
 	buffer = order.AppendUint64(order.AppendUint64(append(buffer, headerSize, claimSize), h.Serial), h.Echo)
-	buffer = append(order.AppendUint32(buffer, h.Timestamp), flags)
+	buffer = append(order.AppendUint32(buffer, h.Timestamp), flags, h.RerouteTimeMs)
 	for _, claim := range h.Claims {
 		buffer = append(order.AppendUint32(order.AppendUint32(buffer, claim.Stream), claim.Term), byte(claim.Rank))
 		buffer = claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset))
@@ -65,13 +71,16 @@ func (h *Heartbeat) Append(buffer []byte) []byte {
 
 // Parse replaces h with the heartbeat in data, and reuses the memory of its Claims. It reports whether data is valid.
 func (h *Heartbeat) Parse(data []byte) bool {
-	if len(data) < headerSize || data[0] < headerSize || data[1] < claimSize || len(data) < int(data[0]) || (len(data)-int(data[0]))%int(data[1]) != 0 {
+	if len(data) < minHeaderSize || data[0] < minHeaderSize || data[1] < claimSize || len(data) < int(data[0]) || (len(data)-int(data[0]))%int(data[1]) != 0 {
 		return false
 	}
 	order, flags := binary.BigEndian, data[22]
 	h.Header = Header{
 		Serial: order.Uint64(data[2:]), Echo: order.Uint64(data[10:]), Timestamp: order.Uint32(data[18:]),
-		HearsDirectly: flags&flagHearsDirectly != 0, NeedsClaims: flags&flagNeedsClaims != 0,
+		HearsDirectly: flags&flagHearsDirectly != 0, NeedsClaims: flags&flagNeedsClaims != 0, RerouteTimeMs: defaultRerouteTimeMs,
+	}
+	if data[0] >= headerSize {
+		h.RerouteTimeMs = data[minHeaderSize]
 	}
 	h.Claims = h.Claims[:0]
 	for fields := range slices.Chunk(data[data[0]:], int(data[1])) {

@@ -1,87 +1,121 @@
 package lease
 
 import (
-	"reflect"
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/streampos"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// end is one of two partners. Its heartbeats wait in the other's inbox, as in a socket.
-type end struct {
-	monitor *Monitor
-	lease   Lease
-	rank    Rank
-	inbox   [][]byte
+const maxRepeat = 20 * time.Millisecond
 
-	isPaused, isIsolated, isExclusive bool
+// faults each start or end a fault of the first holder.
+var faults = map[string]func(n *network, isSet bool){
+	"pause":      func(n *network, isSet bool) { n.a.isPaused = isSet },
+	"isolation":  func(n *network, isSet bool) { n.setCut("a>b a>ra b>a ra>a", isSet) },
+	"no send":    func(n *network, isSet bool) { n.setCut("a>b a>ra", isSet) },
+	"no receive": func(n *network, isSet bool) { n.setCut("b>a ra>a", isSet) },
+	"restart": func(n *network, isSet bool) {
+		if n.a.isPaused = isSet; !isSet {
+			n.a.restart()
+		}
+	},
 }
 
-func (e *end) step(now monotime.Time, other *end) {
-	if e.isExclusive = false; e.isPaused {
-		return
-	}
-	for _, data := range e.inbox {
-		if heartbeat := new(Heartbeat); heartbeat.Parse(data) && e.monitor.Receive(now, heartbeat.Header, true) {
-			e.lease.Receive(now, heartbeat.Claims[0])
+// runWithEachAccessDelay also varies the phase of the heartbeats.
+func runWithEachAccessDelay(t *testing.T, name string, run func(n *network)) {
+	for _, delaysMs := range [][2]int{{1, 1}, {8, 2}, {1, 60}, {60, 1}, {40, 40}} {
+		for phase := time.Duration(0); phase < heartbeatInterval; phase += tick {
+			t.Run(fmt.Sprint(name, delaysMs, phase), func(t *testing.T) {
+				n := newNetwork(t, time.Duration(delaysMs[0])*time.Millisecond, time.Duration(delaysMs[1])*time.Millisecond)
+				n.advance(phase)
+				run(n)
+			})
 		}
-	}
-	e.monitor.Update(now, !e.isIsolated)
-	e.inbox, e.isExclusive = nil, e.lease.Update(now, e.rank)
-	// The inbox overflows, so an end that resumes reads only heartbeats from before a takeover.
-	if !e.isIsolated && !other.isIsolated && len(other.inbox) < 3 {
-		heartbeat := Heartbeat{Header: e.monitor.BuildHeader(now), Claims: []Claim{{Term: e.lease.GetTerm(), Rank: e.lease.GetRank()}}}
-		other.inbox = append(other.inbox, heartbeat.Append(nil))
 	}
 }
 
-func TestAtMostOneEndIsExclusive(t *testing.T) {
-	for name, test := range map[string]struct {
-		setFault     func(first *end, isSet bool)
-		duration     time.Duration
-		expectedTerm uint32
-	}{
-		"a short pause":     {func(first *end, isSet bool) { first.isPaused = isSet }, 60 * time.Millisecond, 1},
-		"a long pause":      {func(first *end, isSet bool) { first.isPaused = isSet }, 200 * time.Millisecond, 2},
-		"a short isolation": {func(first *end, isSet bool) { first.isIsolated = isSet }, 60 * time.Millisecond, 1},
-		"a long isolation":  {func(first *end, isSet bool) { first.isIsolated = isSet }, 3 * time.Second, 2},
-		"a lower rank":      {func(first *end, isSet bool) { first.rank = map[bool]Rank{true: 1, false: 2}[isSet] }, 20 * time.Millisecond, 2},
-	} {
-		now := monotime.Time(time.Hour)
-		var ends [2]*end
-		for index := range ends {
-			monitor := NewMonitor(uint32(index + 1))
-			ends[index] = &end{monitor: monitor, lease: New(now, monitor, index == 0, 0), rank: 2}
-		}
-		for phase, duration := range []time.Duration{100 * time.Millisecond, test.duration, 100 * time.Millisecond} {
-			test.setFault(ends[0], phase == 1)
-			for deadline := now.Add(duration); now < deadline; now = now.Add(HeartbeatInterval) {
-				ends[0].step(now, ends[1])
-				if ends[1].step(now, ends[0]); ends[0].isExclusive && ends[1].isExclusive {
-					t.Fatalf("%s: both ends are exclusive in phase %d", name, phase)
+func TestFaultOfAnyDurationMovesTheLeaseAtMostOnce(t *testing.T) {
+	for name, setFault := range faults {
+		for duration := 5 * time.Millisecond; duration < 2*time.Second; duration += duration / 3 {
+			runWithEachAccessDelay(t, fmt.Sprint(name, "/", duration), func(n *network) {
+				setFault(n, true)
+				n.advance(duration)
+				setFault(n, false)
+				n.advance(500 * time.Millisecond)
+				expectedTerm := min(n.a.lease.GetTerm(), 2)
+				if name == "restart" || duration > plan.MaxGap {
+					expectedTerm = 2
+				} else if duration <= 60*time.Millisecond {
+					expectedTerm = 1
 				}
-			}
-		}
-		for index, got := range ends {
-			if got.lease.GetTerm() != test.expectedTerm || got.isExclusive != (uint32(index+1) == test.expectedTerm) {
-				t.Errorf("%s: end %d has term %d and isExclusive %v, expected term %d", name, index, got.lease.GetTerm(), got.isExclusive, test.expectedTerm)
-			}
+				n.expectOutcome(expectedTerm, plan.MaxGap, maxRepeat)
+			})
 		}
 	}
 }
 
-func FuzzHeartbeatRoundTrip(f *testing.F) {
-	sample := Heartbeat{Header{1, 2, 3, true, true}, []Claim{{4, 5, 6, 7, streampos.New(8, 9)}}}
-	f.Add(sample.Append(nil))
-	if parsed := new(Heartbeat); !parsed.Parse(sample.Append(nil)) || !reflect.DeepEqual(*parsed, sample) {
-		f.Fatalf("%+v is parsed as %+v", sample, parsed)
+func TestFaultOfThePairsLinkMovesNoLease(t *testing.T) {
+	for _, arcIDs := range []string{"a>b", "b>a", "a>b b>a"} {
+		runWithEachAccessDelay(t, arcIDs, func(n *network) {
+			for _, isCut := range []bool{true, false} {
+				n.setCut(arcIDs, isCut)
+				n.advance(2 * time.Second)
+			}
+			n.expectOutcome(1, 2*n.arcs[0].delay+2*tick, 0)
+		})
 	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var first, second Heartbeat
-		if first.Parse(data) && (!second.Parse(first.Append(nil)) || !reflect.DeepEqual(first, second)) {
-			t.Errorf("%+v is parsed again as %+v", first, second)
-		}
-	})
+	for _, jitter := range []time.Duration{20 * time.Millisecond, 90 * time.Millisecond, 150 * time.Millisecond} {
+		runWithEachAccessDelay(t, fmt.Sprint("jitter ", jitter), func(n *network) {
+			n.arcs[6].jitter, n.arcs[7].jitter = jitter, jitter
+			n.advance(5 * time.Second)
+			n.expectOutcome(1, plan.MaxGap, 0)
+		})
+	}
+}
+
+func TestHigherRankGetsTheLeaseWithoutARepeat(t *testing.T) {
+	n := newNetwork(t, tick, tick)
+	for _, n.a.rank = range []Rank{1, 2} {
+		n.advance(20 * time.Millisecond)
+	}
+	n.expectOutcome(2, 2*tick, 0)
+}
+
+func TestLaggingHolderHandsOverToAHealthyPartnerOnly(t *testing.T) {
+	for _, test := range []struct {
+		stopMs, runMs int
+		areBothSlow   bool
+		expectedTerm  uint32
+	}{{60, 10, false, 2}, {60, 1, false, 2}, {20, 20, false, 2}, {30, 60, false, 2}, {60, 1000, false, 1}, {60, 10, true, 1}, {30, 1, true, 1}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := newNetwork(t, tick, tick)
+			for range 30 {
+				n.a.isPaused, n.b.isPaused = true, test.areBothSlow
+				n.advance(time.Duration(test.stopMs) * time.Millisecond)
+				n.a.isPaused, n.b.isPaused = false, false
+				n.advance(time.Duration(test.runMs) * time.Millisecond)
+			}
+			n.advance(3 * time.Second)
+			n.expectOutcome(test.expectedTerm, plan.MaxGap, 0)
+		})
+	}
+	n := newNetwork(t, tick, tick)
+	n.a.lag = 2 * plan.MaxLateness
+	n.advance(plan.MaxGap)
+	n.expectOutcome(2, 2*tick, 0)
+}
+
+func TestRemovedPathLastsUntilThePartnerHasItsTable(t *testing.T) {
+	n := newNetwork(t, tick, tick)
+	n.setCut("a>b b>a", true)
+	n.a.partner.Paths = n.a.partner.Paths[:1]
+	n.a.applyPaths()
+	n.advance(lingerTime - tick)
+	n.setCut("a>b b>a", false)
+	if n.advance(time.Second); len(n.a.lease.session.paths.entries) != 1 {
+		t.Errorf("paths are %+v, expected only the pair's link", n.a.lease.session.paths.entries)
+	}
+	n.expectOutcome(1, 2*tick, 0)
 }

@@ -22,6 +22,17 @@ type Routed struct {
 // FormatPath encodes the ids of the nodes from a message's origin to its destination.
 func FormatPath(nodeIDs []string) []byte { return []byte(strings.Join(nodeIDs, pathSeparator)) }
 
+// FormatEchoPath returns the path from a node to a neighbour and back.
+func FormatEchoPath(nodeID, neighborID string) []byte {
+	return FormatPath([]string{nodeID, neighborID, nodeID})
+}
+
+// IsEchoPath reports whether path, which ends at nodeID, is a result of FormatEchoPath.
+func IsEchoPath(path []byte, nodeID string) bool {
+	origin, rest, _ := bytes.Cut(path, []byte(pathSeparator))
+	return string(origin) == nodeID && bytes.Count(rest, []byte(pathSeparator)) == 1
+}
+
 // FindNeighbors returns the ids before and after the frame's receiver. next is empty at the destination.
 func (r Routed) FindNeighbors() (previous, next []byte) {
 	index := 0
