@@ -17,6 +17,12 @@ const (
 	EventInputReplacedEnded EventKind = "input-replaced-ended"
 	EventManagerDown        EventKind = "manager-down"
 	EventManagerUp          EventKind = "manager-up"
+
+	// The alarms without events of their own share these. Each message starts with the AlarmKind and a colon.
+	EventAlarmRaised        EventKind = "alarm-raised"
+	EventAlarmCleared       EventKind = "alarm-cleared"
+	EventStreamAlarmRaised  EventKind = "stream-alarm-raised"
+	EventStreamAlarmCleared EventKind = "stream-alarm-cleared"
 )
 
 // AlarmKind classifies an Alarm.
@@ -46,6 +52,8 @@ const (
 	AlarmLinkWarning         AlarmKind = "link-warning"
 	AlarmManagerDown         AlarmKind = "manager-down"
 	AlarmCertificateExpiring AlarmKind = "certificate-expiring"
+	// AlarmHistoryFailed means that a manager cannot write its history, for example because the disk is full.
+	AlarmHistoryFailed AlarmKind = "history-failed"
 	// AlarmNoReport means that the replica has no recent report of a node, whose streams may therefore have further faults.
 	AlarmNoReport AlarmKind = "no-report"
 )

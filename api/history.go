@@ -165,7 +165,12 @@ type EventFilter struct {
 
 // Matches reports whether the filter selects event.
 func (f EventFilter) Matches(event Event) bool {
-	isStreamEvent := slices.ContainsFunc([]string{"stream-", "input-", "change-"}, func(prefix string) bool { return strings.HasPrefix(string(event.Kind), prefix) })
+	isStreamEvent := event.IsAboutStream()
 	return (f.Stream == "" || (isStreamEvent && event.Subject == f.Stream)) && (f.Target == "" || (!isStreamEvent && event.Subject == f.Target)) &&
 		!event.Time.Before(f.Since) && (f.Until.IsZero() || event.Time.Before(f.Until))
+}
+
+// IsAboutStream reports whether the event's Subject is a stream.
+func (e Event) IsAboutStream() bool {
+	return slices.ContainsFunc([]string{"stream-", "input-", "change-"}, func(prefix string) bool { return strings.HasPrefix(string(e.Kind), prefix) })
 }

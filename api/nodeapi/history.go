@@ -91,4 +91,6 @@ type InputFault struct {
 	Stream uint32    `json:"stream"`
 	Cause  api.Cause `json:"cause"`
 	Detail string    `json:"detail"`
+	// IsRedundant is set if the receivers did not depend on the input. The alarm is then a warning.
+	IsRedundant bool `json:"redundant,omitempty"`
 }

@@ -27,6 +27,8 @@ type Report struct {
 	ShedStreams []uint32 `json:"shed_streams,omitempty"`
 	// InputFaults is added by the process that runs the node.
 	InputFaults []InputFault `json:"input_faults,omitempty"`
+	// Alarms holds the other faults that only this node can observe. The leader sets each Target to the node.
+	Alarms []api.Alarm `json:"alarms,omitempty"`
 	// Build is the program that the node runs.
 	Build api.Build `json:"build,omitzero"`
 	// DetouredStreams lists the streams for which this node uses its own detour.

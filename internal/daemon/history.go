@@ -40,8 +40,8 @@ type historyRecorder struct {
 	*node.Node
 	agent *agent.Agent
 	spool *spool.Spool
-	// inputFaults is from the latest sample.
-	inputFaults atomic.Pointer[[]nodeapi.InputFault]
+	// faults holds the InputFaults and the Alarms of the latest sample.
+	faults atomic.Pointer[nodeapi.Report]
 
 	// Only the event loop uses the remaining fields. gateway is nil for a relay.
 	log           *recording.Log
@@ -140,7 +140,7 @@ func (h *historyRecorder) sampleUntilStopped(ctx context.Context) {
 func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration) []nodeapi.HistoryRecord {
 	if h.gateway != nil {
 		h.gateway.SampleStreams(now)
-		h.inputFaults.Store(new(h.gateway.ListInputFaults(now)))
+		h.faults.Store(&nodeapi.Report{InputFaults: h.gateway.ListInputFaults(now)})
 	}
 	if now.Sub(h.linksPolledAt) >= linkPollInterval {
 		h.pollLinks(now)
@@ -151,8 +151,8 @@ func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration
 // BuildReport implements agent.Node.
 func (h *historyRecorder) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
 	report, err := h.Node.BuildReport(ctx, hasMeasurements)
-	if faults := h.inputFaults.Load(); faults != nil {
-		report.InputFaults = *faults
+	if faults := h.faults.Load(); faults != nil {
+		report.InputFaults, report.Alarms = faults.InputFaults, append(report.Alarms, faults.Alarms...)
 	}
 	return report, err
 }

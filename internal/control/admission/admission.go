@@ -123,6 +123,11 @@ func (r retriedRequest) decide(in Input) (Decision, error) {
 	return r.request.decide(in)
 }
 
+// CommandFunc is a request that another package decides. It returns nil if there is nothing to change.
+type CommandFunc func(Input) *state.Command
+
+func (f CommandFunc) decide(in Input) (Decision, error) { return Decision{Command: f(in)}, nil }
+
 // RecordEvent appends to the event log.
 type RecordEvent struct {
 	Kind             api.EventKind

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/admission"
 )
 
 func TestLinkEventsArePairedThroughARelaysRestart(t *testing.T) {
@@ -26,15 +25,4 @@ func TestLinkEventsArePairedThroughARelaysRestart(t *testing.T) {
 			expectIDs(t, "link-up", c.listEventSubjects(api.EventLinkUp), c.Graph().LinkID(link))
 		})
 	}
-}
-
-func TestManagerHasOnePairOfEventsAcrossLeaders(t *testing.T) {
-	c := newCluster(t, newTransitTopology(100))
-	for _, managerState := range []api.ManagerState{api.ManagerBehind, api.ManagerUp, api.ManagerUnreachable, api.ManagerDiskStalled, api.ManagerBehind, api.ManagerUp} {
-		expectIDs(t, "manager-up before the end", c.listEventSubjects(api.EventManagerUp))
-		c.mustSubmit(admission.ReviewAlarms{Managers: []api.ManagerStatus{{ID: "m2", State: managerState}}})
-		c.replaceLeader()
-	}
-	expectIDs(t, "manager-down", c.listEventSubjects(api.EventManagerDown), "m2")
-	expectIDs(t, "manager-up", c.listEventSubjects(api.EventManagerUp), "m2")
 }

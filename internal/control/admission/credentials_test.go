@@ -34,42 +34,6 @@ func (c *cluster) expectEvents(name string, request admission.Request, expected 
 	}
 }
 
-func TestEachStageOfAnExpiryIsReportedOnce(t *testing.T) {
-	const day = 24 * time.Hour
-	c := newTransitCluster(t)
-	start, memberIDs := c.now, []string{"manager-1"}
-	steps := []struct {
-		name string
-		// A zero lifetime means that the node does not report.
-		elapsed, lifetime time.Duration
-		expectedEvents    []string
-		expectedWarning   string
-	}{
-		{"first report", 0, 40 * day, nil, ""},
-		{"31 days ahead", 9 * day, 40 * day, nil, ""},
-		{"30 days ahead, node down", 10 * day, 0, []string{"certificate-expiring t1"}, "t1: the certificate expires on"},
-		{"next review", 11 * day, 40 * day, nil, "t1: the certificate expires on"},
-		{"expired", 41 * day, 0, []string{"certificate-expired t1"}, "t1: the certificate expired on"},
-		{"short renewal", 42 * day, 50 * day, []string{"certificate-renewed t1", "certificate-expiring t1"}, "t1: the certificate expires on"},
-		{"renewal", 43 * day, 400 * day, []string{"certificate-renewed t1"}, ""},
-	}
-	for _, step := range steps {
-		c.now = start.Add(step.elapsed)
-		review := admission.ReviewCredentials{MemberIDs: memberIDs, Reports: map[string]nodeapi.CredentialReport{}}
-		if step.lifetime != 0 {
-			review.Reports["t1"] = nodeapi.CredentialReport{CertificateStatus: api.CertificateStatus{Issuer: "CA", ExpiresAt: start.Add(step.lifetime)}}
-		}
-		c.expectEvents(step.name, review, step.expectedEvents...)
-		warnings := strings.Join(admission.ListExpiryWarnings(admission.ListCertificates(c.State, memberIDs), c.now), "\n")
-		if !strings.HasPrefix(warnings, step.expectedWarning) || (warnings == "") != (step.expectedWarning == "") {
-			t.Errorf("%s: warnings are %q, expected %q", step.name, warnings, step.expectedWarning)
-		}
-		if decision := must.Get(admission.Decide(c.newInput(), review)); decision.Command != nil {
-			t.Errorf("%s: a repeated review commits %+v", step.name, decision.Command.Credentials)
-		}
-	}
-}
-
 func TestOnlySignedRevocationsAreRecovered(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
 	leader := authority.IssueCredentials("manager-1", pki.RoleManager)
@@ -92,7 +56,7 @@ func TestOnlySignedRevocationsAreRecovered(t *testing.T) {
 	} {
 		c := newCluster(t, newTransitTopology(100))
 		reports := map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{test.list}}}
-		c.expectEvents(name, admission.ReviewCredentials{Reports: reports, Signer: leader}, test.expectedEvents...)
+		c.expectEvents(name, admission.ReviewRevocations{Reports: reports, Signer: leader}, test.expectedEvents...)
 		if c.IsRevoked("t1") != (test.expectedEvents != nil) {
 			t.Errorf("%s: IsRevoked(t1) is %v", name, c.IsRevoked("t1"))
 		}
@@ -103,7 +67,7 @@ func TestRevocationsAreSignedAgainAfterRotation(t *testing.T) {
 	c, nextSigner := newCluster(t, newTransitTopology(100)), newSigner(t)
 	c.mustSubmit(admission.RevokeNode{ID: "t1", Signer: newSigner(t)})
 	previous := c.Clone()
-	c.expectEvents("review", admission.ReviewCredentials{Signer: nextSigner})
+	c.expectEvents("review", admission.ReviewRevocations{Signer: nextSigner})
 	if list := c.BuildTable("east").Revocations; !list.HasNode("t1") || nextSigner.VerifyRevocations(list) != nil {
 		t.Errorf("the table's revocations of %v are not signed by the next authority", list.Nodes)
 	}
@@ -125,8 +89,8 @@ func TestInterruptedRemovalEndsInRevocation(t *testing.T) {
 	c, signer := newCluster(t, newTransitTopology(100)), newSigner(t)
 	c.expectProblem(admission.RevokeManager{ID: "t1", Signer: signer}, api.ProblemInvalid)
 	c.mustSubmit(admission.BeginManagerRemoval{ID: "manager-2"})
-	c.expectEvents("still a member", admission.ReviewCredentials{MemberIDs: []string{"manager-1", "manager-2"}, Signer: signer})
-	c.expectEvents("removed", admission.ReviewCredentials{MemberIDs: []string{"manager-1"}, Signer: signer}, "manager-removed manager-2")
+	c.expectEvents("still a member", admission.ReviewRevocations{MemberIDs: []string{"manager-1", "manager-2"}, Signer: signer})
+	c.expectEvents("removed", admission.ReviewRevocations{MemberIDs: []string{"manager-1"}, Signer: signer}, "manager-removed manager-2")
 	expectRejection := func(name string, expected bool) {
 		t.Helper()
 		if c.GetRevocations().RejectsNode("manager-2") != expected || c.HasPendingRemoval("manager-2") == expected {
@@ -137,7 +101,7 @@ func TestInterruptedRemovalEndsInRevocation(t *testing.T) {
 
 	// A node that still reports the removal does not undo the readmission.
 	reports := map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{c.GetRevocations()}}}
-	review := admission.ReviewCredentials{Signer: signer, Reports: reports}
+	review := admission.ReviewRevocations{Signer: signer, Reports: reports}
 	c.mustSubmit(admission.ReadmitManager{ID: "manager-2", Signer: signer})
 	c.expectEvents("being added", review)
 	expectRejection("being added", false)

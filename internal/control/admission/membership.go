@@ -11,7 +11,7 @@ import (
 // readmissionTimeout is how long a removed manager is accepted without being a member, if the request that adds it is interrupted.
 const readmissionTimeout = time.Minute
 
-// BeginManagerRemoval precedes the removal of a member. If no RevokeManager follows that, ReviewCredentials revokes it.
+// BeginManagerRemoval precedes the removal of a member. If no RevokeManager follows that, ReviewRevocations revokes it.
 type BeginManagerRemoval struct {
 	ID          string
 	IsPermanent bool

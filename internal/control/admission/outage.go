@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -32,7 +33,7 @@ func (r recordOutage) decide(in Input) (Decision, error) {
 // node at its end is in it, so the event log tells which links still need the end of their pair of events.
 func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events []api.Event) {
 	graph, announced := in.State.Graph(), slices.Clone(in.State.Outage().IDs())
-	for key := range ListOpenAlarms(in.State) {
+	for key := range alarm.ListOpenEvents(in.State) {
 		if _, isLink := graph.FindLink(key.Subject); isLink && key.Kind == api.AlarmLinkDown && !slices.Contains(announced, key.Subject) {
 			announced = append(announced, key.Subject)
 		}

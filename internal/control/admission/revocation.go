@@ -65,6 +65,29 @@ func (r RevokeNode) decide(in Input) (Decision, error) {
 	return in.commitRevocations(r.Signer, nodeapi.Revocations{Nodes: []string{r.ID}}, in.newEvent(api.EventNodeRevoked, r.ID, "credentials revoked"))
 }
 
+// ReviewRevocations is the leader's periodic request. It adopts the revocations that a restore has missed, revokes
+// the managers whose removal was interrupted, and signs the revocations again if their signer is no longer trusted.
+type ReviewRevocations struct {
+	MemberIDs []string
+	// Reports is keyed by the id of a manager, relay or gateway.
+	Reports map[string]nodeapi.CredentialReport
+	Signer  RevocationSigner
+}
+
+func (r ReviewRevocations) decide(in Input) (Decision, error) {
+	added, events := in.findLostRevocations(r.Signer, r.Reports)
+	for _, removal := range in.State.ListPendingRemovals() {
+		if !slices.Contains(r.MemberIDs, removal.ID) && !in.Now.Before(removal.NotBefore) {
+			entry, event := in.describeRemoval(removal)
+			added, events = added.Union(entry), append(events, event)
+		}
+	}
+	if current := in.State.GetRevocations(); !added.IsEmpty() || (!current.IsEmpty() && r.Signer.VerifyRevocations(current) != nil) {
+		return in.commitRevocations(r.Signer, added, events...)
+	}
+	return Decision{}, nil
+}
+
 // findLostRevocations returns what the nodes know to be revoked and the state does not, and an event for
 // each node and each existing token in that. It ignores lists that no manager has signed.
 func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]nodeapi.CredentialReport) (nodeapi.Revocations, []api.Event) {

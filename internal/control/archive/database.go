@@ -71,6 +71,7 @@ type Database struct {
 	limits Limits
 	// writer admits one Put at a time, so a stalled disk holds the memory of only that one.
 	writer *semaphore.Weighted
+	writes writeMonitor
 	// id is random. It tells the peers that an empty disk has restarted the change numbers.
 	id uint64
 	// sizeHorizon is the time before which MaxSize has deleted entries.
@@ -132,7 +133,9 @@ func recoverCorruption(operation func() error) (err error) {
 }
 
 func (d *Database) update(operation func(*bbolt.Tx) error) error {
-	return recoverCorruption(func() error { return d.bolt.Update(operation) })
+	return d.writes.observeWrite(func() error {
+		return recoverCorruption(func() error { return d.bolt.Update(operation) })
+	})
 }
 
 func (d *Database) view(operation func(*bbolt.Tx) error) error {

@@ -19,6 +19,7 @@ func (m *manager) compareReplicas(ctx context.Context) error {
 	defer fetcher.client.CloseIdleConnections()
 	var loggedWarnings []string
 	for {
+		m.consistency.SetAlarms(m.listOwnAlarms())
 		own, err := m.consistency.GetSummary()
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/certificate"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
@@ -24,17 +25,20 @@ func (m *manager) followRevocations(ctx context.Context) {
 	}
 }
 
-// reviewCredentials submits admission.ReviewCredentials at once and then periodically, until ctx ends.
+// reviewCredentials reviews the revocations and the certificates at once and then periodically, until ctx ends.
 func (m *manager) reviewCredentials(ctx context.Context, session *leader.Session) {
 	fetcher := newReportFetcher[nodeapi.CredentialReport](m.Credentials, pki.AnyManager, nodeapi.CredentialsPath, reviewInterval)
 	defer fetcher.client.CloseIdleConnections()
 	for ctx.Err() == nil {
-		review := admission.ReviewCredentials{Reports: session.CollectCredentialReports(), Signer: m.Credentials}
+		review := admission.ReviewRevocations{Reports: session.CollectCredentialReports(), Signer: m.Credentials}
 		maps.Copy(review.Reports, fetcher.fetchReports(ctx, m.listOtherAddresses()))
 		review.Reports[m.Node.ID] = m.Credentials.BuildReport()
 		// The membership may have changed during the fetch.
 		review.MemberIDs = m.listMemberIDs()
 		session.SubmitPeriodicRequest(ctx, review)
+		session.SubmitPeriodicRequest(ctx, admission.CommandFunc(func(in admission.Input) *state.Command {
+			return certificate.Review(in.Now, in.State, review.MemberIDs, review.Reports)
+		}))
 		_ = ctxtime.Sleep(ctx, reviewInterval) // The loop checks ctx.
 	}
 }

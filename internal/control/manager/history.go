@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/history"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -25,8 +23,6 @@ const (
 	// archiveInterval lets a burst of changes share one comparison of the streams.
 	archiveInterval = 100 * time.Millisecond
 	peerTimeout     = time.Second
-
-	alarmReviewInterval = 500 * time.Millisecond
 )
 
 func (m *manager) openArchive() (err error) {
@@ -83,12 +79,5 @@ func (m *manager) archiveStreams(ctx context.Context) {
 		waitContext, cancel := context.WithTimeout(ctx, time.Minute)
 		m.store.WaitUntil(waitContext, func(current *state.State) bool { return current != applied })
 		cancel()
-	}
-}
-
-// reviewAlarms submits admission.ReviewAlarms periodically, from when a new leader has every report until ctx ends.
-func (m *manager) reviewAlarms(ctx context.Context, session *leader.Session) {
-	for delay := admission.InstallationTimeout; ctxtime.Sleep(ctx, delay) == nil; delay = alarmReviewInterval {
-		session.SubmitPeriodicRequest(ctx, admission.ReviewAlarms{Managers: m.replica.GetStatus().Members})
 	}
 }

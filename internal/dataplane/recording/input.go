@@ -94,14 +94,14 @@ func (i *Input) AppendFaults(faults []nodeapi.InputFault, now monotime.Time, nam
 		return faults
 	}
 	for _, kind := range faultHoldTimes {
-		detail := ""
+		fault := nodeapi.InputFault{Stream: i.template.StreamNumber, Cause: kind.cause}
 		if series := i.incidents[kind.cause]; kind.cause == api.CauseInputLost && i.current.SilentSince != 0 {
-			detail = silenceDetail
+			fault.Detail, fault.IsRedundant = name+": "+silenceDetail, i.IsRedundant
 		} else if series != nil && int64(now) < max(series.latest.StartAt+int64(minFaultTime), series.latest.EndAt+int64(kind.holdTime)) {
-			detail = series.latest.Detail
+			fault.Detail, fault.IsRedundant = name+": "+series.latest.Detail, series.latest.IsRedundant
 		}
-		if detail != "" {
-			faults = append(faults, nodeapi.InputFault{Stream: i.template.StreamNumber, Cause: kind.cause, Detail: name + ": " + detail})
+		if fault.Detail != "" {
+			faults = append(faults, fault)
 		}
 	}
 	return faults

@@ -25,6 +25,8 @@ type Summary struct {
 	// Hash is the result of State.ComputeHash at Position.
 	Position nodeapi.Position `json:"position"`
 	Hash     string           `json:"hash"`
+	// Alarms holds the faults that only this replica can observe.
+	Alarms []api.Alarm `json:"alarms,omitempty"`
 }
 
 // Checker holds one replica's summary and its knowledge of the others. It is safe for concurrent use.
@@ -36,8 +38,9 @@ type Checker struct {
 	summary      Summary
 	reusedUntil  time.Time
 
-	mutex  sync.Mutex
-	builds map[string]api.Build
+	mutex                  sync.Mutex
+	builds                 map[string]api.Build
+	ownAlarms, otherAlarms []api.Alarm
 	// divergedAt maps each manager whose last comparison failed to the log index of that comparison.
 	divergedAt map[string]uint64
 }
@@ -56,9 +59,26 @@ func (c *Checker) GetSummary() (Summary, error) {
 		if err != nil {
 			return Summary{}, fmt.Errorf("hash the state: %w", err)
 		}
-		c.summary, c.reusedUntil = Summary{buildinfo.GetBuild(), applied.Position(), hash}, start.Add(hashReuseFactor*time.Since(start))
+		c.summary, c.reusedUntil = Summary{buildinfo.GetBuild(), applied.Position(), hash, nil}, start.Add(hashReuseFactor*time.Since(start))
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.summary.Alarms = c.ownAlarms
 	return c.summary, nil
+}
+
+// SetAlarms replaces the alarms in this replica's summary.
+func (c *Checker) SetAlarms(alarms []api.Alarm) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ownAlarms = alarms
+}
+
+// ListAlarms returns the alarms of this replica, and of each other one that answered the last time.
+func (c *Checker) ListAlarms() []api.Alarm {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Concat(c.ownAlarms, c.otherAlarms)
 }
 
 // Compare records the summaries of the other managers that have answered, by id. It returns an
@@ -66,11 +86,11 @@ func (c *Checker) GetSummary() (Summary, error) {
 func (c *Checker) Compare(own Summary, others map[string]Summary, memberCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.builds = map[string]api.Build{c.id: own.Build}
+	c.builds, c.otherAlarms = map[string]api.Build{c.id: own.Build}, nil
 	idsByHash := map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(others)) {
 		other := others[id]
-		c.builds[id] = other.Build
+		c.builds[id], c.otherAlarms = other.Build, append(c.otherAlarms, other.Alarms...)
 		switch {
 		case other.Position != own.Position:
 		case other.Hash == own.Hash:

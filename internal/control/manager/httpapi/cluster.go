@@ -9,7 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
-	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/certificate"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
@@ -30,7 +30,7 @@ func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, er
 	leader, _ := s.config.Replica.GetLeader()
 	status.Leader, status.Replica, status.Managers = leader.ID, s.config.Credentials.ID, s.config.Replica.ListMembers()
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
-	status.Warnings = append(status.Warnings, admission.ListExpiryWarnings(admission.ListCertificates(cluster.State, s.listMemberIDs()), time.Now())...)
+	status.Warnings = append(status.Warnings, certificate.ListExpiryWarnings(certificate.List(cluster.State, s.listMemberIDs()), time.Now())...)
 	status.ManagerStates = local.Members
 	status.Warnings = append(status.Warnings, s.config.Consistency.ListWarnings(s.listMemberIDs())...)
 	status.Builds = cluster.CountBuilds(s.config.Consistency.CollectBuilds(s.listMemberIDs()))
@@ -45,5 +45,5 @@ func (s *Server) getBackup(ctx context.Context, _ *struct{}) (*backupOutput, err
 }
 
 func (s *Server) listCertificates(cluster view.View, _ *ReadParameters) (api.CertificateList, error) {
-	return api.CertificateList{Certificates: admission.ListCertificates(cluster.State, s.listMemberIDs())}, nil
+	return api.CertificateList{Certificates: certificate.List(cluster.State, s.listMemberIDs())}, nil
 }

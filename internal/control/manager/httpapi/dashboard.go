@@ -134,7 +134,7 @@ func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
 			return assessment{}, err
 		}
 	}
-	h.latest = assessment{status: status, drains: drains, rows: rows, alarms: newAlarmPage(cluster.ListAlarms(status.ManagerStates)), createdAt: time.Now()}
+	h.latest = assessment{status: status, drains: drains, rows: rows, alarms: newAlarmPage(cluster.ListAlarms(h.server.describeManagers())), createdAt: time.Now()}
 	return h.latest, nil
 }
 

@@ -59,7 +59,11 @@ func (s *Server) registerHistoryRoutes() {
 }
 
 func (s *Server) listAlarms(cluster view.View, _ *ReadParameters) (api.AlarmList, error) {
-	return api.AlarmList{Alarms: cluster.ListAlarms(s.config.Replica.GetStatus().Members)}, nil
+	return api.AlarmList{Alarms: cluster.ListAlarms(s.describeManagers())}, nil
+}
+
+func (s *Server) describeManagers() view.Managers {
+	return view.Managers{Statuses: s.config.Replica.GetStatus().Members, Alarms: s.config.Consistency.ListAlarms()}
 }
 
 func (p *PeriodParameters) buildQuery() (history.Query, error) {

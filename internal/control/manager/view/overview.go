@@ -141,9 +141,9 @@ func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condi
 	case api.StreamActive:
 		a.addInputStatuses(&document, stream)
 		input := assessInput(&document)
-		for _, fault := range a.health.ListInputFaults(stream) {
+		for _, fault := range a.listInputFaults(stream) {
 			// A silent input of a stream that is on air is its standby, for which document has a warning.
-			if input.Verdict == verdictOnAir && fault.Kind != api.AlarmInputLost {
+			if input.Verdict == verdictOnAir && fault.Kind != api.AlarmInputLost && fault.Severity == api.SeverityCritical {
 				input = Verdict{string(fault.Kind), SeverityCritical}.withReason(fault.Message)
 			}
 		}

@@ -6,18 +6,20 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-func (v View) addStreamAlarms(alarms alarmList, stream *state.Stream) {
+func (v View) addStreamAlarms(alarms alarm.Set, stream *state.Stream) {
 	document := v.State.SummarizeStream(stream)
 	if document.State == api.StreamPreempted {
-		alarms.add(api.Alarm{Kind: api.AlarmPreempted, Severity: api.SeverityCritical, Stream: stream.ID, Message: "stream " + document.PreemptedBy + " has displaced it"})
+		alarms.Add(api.Alarm{Kind: api.AlarmPreempted, Severity: api.SeverityCritical, Stream: stream.ID, Message: "stream " + document.PreemptedBy + " has displaced it"})
 		return
 	}
 	if len(document.ExposedFailures) > 0 {
-		alarms.add(api.Alarm{Kind: api.AlarmExposed, Stream: stream.ID, Message: "it has no backup for a failure of " + formatIDs(document.ExposedFailures)})
+		alarms.Add(api.Alarm{Kind: api.AlarmExposed, Stream: stream.ID, Message: "it has no backup for a failure of " + idlist.Format(document.ExposedFailures)})
 	}
 	if document.State != api.StreamScheduled {
 		v.addInputStatuses(&document, stream)
@@ -26,12 +28,12 @@ func (v View) addStreamAlarms(alarms alarmList, stream *state.Stream) {
 	}
 }
 
-func (v View) addInputAlarms(alarms alarmList, stream *state.Stream, document *api.Stream) {
+func (v View) addInputAlarms(alarms alarm.Set, stream *state.Stream, document *api.Stream) {
 	graph, live := v.State.Graph(), document.GetLiveInputStatus()
 	isCovered := stream.Spec.BackupSource != "" && live != nil && live.State == api.EndpointOnAir
-	for _, fault := range v.health.ListInputFaults(stream) {
+	for _, fault := range v.listInputFaults(stream) {
 		if fault.Kind != api.AlarmInputLost || !isCovered {
-			alarms.add(api.Alarm{Kind: fault.Kind, Severity: api.SeverityCritical, Stream: stream.ID, Target: fault.Gateway, Message: fault.Message})
+			alarms.Add(fault)
 		}
 	}
 	addStatus := func(gateway topology.NodeIndex, name string, status *api.InputStatus) {
@@ -49,7 +51,7 @@ func (v View) addInputAlarms(alarms alarmList, stream *state.Stream, document *a
 		default:
 			return
 		}
-		alarms.add(alarm)
+		alarms.Add(alarm)
 	}
 	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
 	addStatus(source, "input", document.InputStatus)
@@ -57,7 +59,7 @@ func (v View) addInputAlarms(alarms alarmList, stream *state.Stream, document *a
 }
 
 // addReceiverAlarms omits a receiver that is silent only because the input is.
-func (v View) addReceiverAlarms(alarms alarmList, stream *state.Stream, input *api.InputStatus) {
+func (v View) addReceiverAlarms(alarms alarm.Set, stream *state.Stream, input *api.InputStatus) {
 	var downSites []string
 	statuses := map[string]api.ReceiverStatus{}
 	for _, site := range stream.Spec.Receivers {
@@ -69,13 +71,13 @@ func (v View) addReceiverAlarms(alarms alarmList, stream *state.Stream, input *a
 		}
 		for _, gatewayStatus := range statuses {
 			if message := findOutputError(gatewayStatus); message != "" {
-				alarms.add(api.Alarm{Kind: api.AlarmOutputFailed, Severity: api.SeverityCritical, Stream: stream.ID, Target: site, Message: message})
+				alarms.Add(api.Alarm{Kind: api.AlarmOutputFailed, Severity: api.SeverityCritical, Stream: stream.ID, Target: site, Message: message})
 			}
 		}
 	}
 	if len(downSites) > 0 {
-		message := fmt.Sprintf("%d of %d receivers get nothing: %s", len(downSites), len(stream.Spec.Receivers), formatIDs(downSites))
-		alarms.add(api.Alarm{Kind: api.AlarmReceiversDown, Severity: api.SeverityCritical, Stream: stream.ID, Sites: downSites, Message: message})
+		message := fmt.Sprintf("%d of %d receivers get nothing: %s", len(downSites), len(stream.Spec.Receivers), idlist.Format(downSites))
+		alarms.Add(api.Alarm{Kind: api.AlarmReceiversDown, Severity: api.SeverityCritical, Stream: stream.ID, Sites: downSites, Message: message})
 	}
 }
 

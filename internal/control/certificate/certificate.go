@@ -1,4 +1,5 @@
-package admission
+// Package certificate records the certificate that each node reports, and warns of its expiry. It does no I/O and reads no clock.
+package certificate
 
 import (
 	"fmt"
@@ -10,14 +11,15 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // maxCertificateTextSize bounds the names that one node's report can put into the replicated state.
 const maxCertificateTextSize = 1 << 10
 
-// ListCertificates returns the recorded certificates of the managers memberIDs, and of each relay and gateway that is not revoked.
-func ListCertificates(current *state.State, memberIDs []string) []api.Certificate {
+// List returns the recorded certificates of the managers memberIDs, and of each relay and gateway that is not revoked.
+func List(current *state.State, memberIDs []string) []api.Certificate {
 	var certificates []api.Certificate
 	addNode := func(id, role string) {
 		certificate := api.Certificate{ID: id, Role: role}
@@ -54,7 +56,7 @@ func ListExpiryWarnings(certificates []api.Certificate, now time.Time) []string 
 	}
 	var warnings []string
 	for _, predicate := range slices.Sorted(maps.Keys(idsByPredicate)) {
-		warnings = append(warnings, fmt.Sprintf("%s: the certificate %s; run 'treecast renew'", formatIDs(idsByPredicate[predicate]), predicate))
+		warnings = append(warnings, fmt.Sprintf("%s: the certificate %s; run 'treecast renew'", idlist.Format(idsByPredicate[predicate]), predicate))
 	}
 	return warnings
 }
@@ -70,53 +72,31 @@ func classifyExpiry(expiresAt, now time.Time) (kind api.EventKind, verb string) 
 	return api.EventCertificateExpiring, "expires"
 }
 
-// ReviewCredentials is the leader's periodic request. It records the nodes' certificates and warns
-// of their expiry, adopts the revocations that a restore has missed, revokes the managers
-// whose removal was interrupted, and signs the revocations again if their signer is no longer trusted.
-type ReviewCredentials struct {
-	MemberIDs []string
-	// Reports is keyed by the id of a manager, relay or gateway.
-	Reports map[string]nodeapi.CredentialReport
-	Signer  RevocationSigner
-}
-
-func (r ReviewCredentials) decide(in Input) (Decision, error) {
-	added, events := in.findLostRevocations(r.Signer, r.Reports)
-	for _, removal := range in.State.ListPendingRemovals() {
-		if !slices.Contains(r.MemberIDs, removal.ID) && !in.Now.Before(removal.NotBefore) {
-			entry, event := in.describeRemoval(removal)
-			added, events = added.Union(entry), append(events, event)
-		}
-	}
-	if current := in.State.GetRevocations(); !added.IsEmpty() || (!current.IsEmpty() && r.Signer.VerifyRevocations(current) != nil) {
-		return in.commitRevocations(r.Signer, added, events...)
-	}
-	return r.reviewCertificates(in), nil
-}
-
-func (r ReviewCredentials) reviewCertificates(in Input) Decision {
+// Review returns the command that records the changed certificates and their events, or nil.
+// reports is keyed by the id of a manager, relay or gateway.
+func Review(now time.Time, current *state.State, memberIDs []string, reports map[string]nodeapi.CredentialReport) *state.Command {
 	// Each record is deleted unless the second loop finds its node.
 	changed := map[string]*state.CertificateRecord{}
-	for id := range in.State.GetCertificates() {
+	for id := range current.GetCertificates() {
 		changed[id] = nil
 	}
 	var events []api.Event
-	for _, certificate := range ListCertificates(in.State, r.MemberIDs) {
+	for _, certificate := range List(current, memberIDs) {
 		delete(changed, certificate.ID)
-		if record, nodeEvents := in.reviewCertificate(certificate.ID, r.Reports[certificate.ID].CertificateStatus); record != nil {
+		if record, nodeEvents := reviewNode(now, current, certificate.ID, reports[certificate.ID].CertificateStatus); record != nil {
 			changed[certificate.ID], events = record, append(events, nodeEvents...)
 		}
 	}
 	if len(changed) == 0 {
-		return Decision{}
+		return nil
 	}
-	return Decision{Command: &state.Command{Credentials: &state.CredentialChange{Certificates: changed}, Events: events}}
+	return &state.Command{Credentials: &state.CredentialChange{Certificates: changed}, Events: events}
 }
 
-// reviewCertificate returns the new record of node id, or nil if it stays. reported is zero without a report.
-func (in Input) reviewCertificate(id string, reported api.CertificateStatus) (*state.CertificateRecord, []api.Event) {
+// reviewNode returns the new record of node id, or nil if it stays. reported is zero without a report.
+func reviewNode(now time.Time, current *state.State, id string, reported api.CertificateStatus) (*state.CertificateRecord, []api.Event) {
 	var previous state.CertificateRecord
-	if stored := in.State.GetCertificates()[id]; stored != nil {
+	if stored := current.GetCertificates()[id]; stored != nil {
 		previous = *stored
 	}
 	next := previous
@@ -124,14 +104,17 @@ func (in Input) reviewCertificate(id string, reported api.CertificateStatus) (*s
 		next.CertificateStatus = reported
 	}
 	var events []api.Event
+	addEvent := func(kind api.EventKind, format string, arguments ...any) {
+		events = append(events, api.Event{Time: now.UTC(), Kind: kind, Subject: id, Message: fmt.Sprintf(format, arguments...)})
+	}
 	expiry := next.ExpiresAt.Format(time.RFC3339)
 	isReplaced := next.Issuer != previous.Issuer || !next.ExpiresAt.Equal(previous.ExpiresAt)
 	if isReplaced && previous.Issuer != "" {
-		events = append(events, in.newEvent(api.EventCertificateRenewed, id, "valid until %s, issued by %s", expiry, next.Issuer))
+		addEvent(api.EventCertificateRenewed, "valid until %s, issued by %s", expiry, next.Issuer)
 	}
-	kind, verb := classifyExpiry(next.ExpiresAt, in.Now)
+	kind, verb := classifyExpiry(next.ExpiresAt, now)
 	if next.ExpiryEvent = kind; kind != "" && (isReplaced || kind != previous.ExpiryEvent) {
-		events = append(events, in.newEvent(kind, id, "the certificate %s at %s; run 'treecast renew'", verb, expiry))
+		addEvent(kind, "the certificate %s at %s; run 'treecast renew'", verb, expiry)
 	}
 	if !isReplaced && kind == previous.ExpiryEvent && slices.Equal(next.TrustedAuthorities, previous.TrustedAuthorities) {
 		return nil, nil

@@ -1,0 +1,38 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+)
+
+const alarmReviewInterval = 500 * time.Millisecond
+
+// listOwnAlarms returns the faults that only this manager can observe. The others fetch them with its summary.
+func (m *manager) listOwnAlarms() (alarms []api.Alarm) {
+	if err := m.database.GetWriteError(); err != nil {
+		alarms = append(alarms, api.Alarm{Kind: api.AlarmHistoryFailed, Target: m.Node.ID, Message: "it cannot store the history: " + err.Error()})
+	}
+	return alarms
+}
+
+// reviewAlarms commits the events that start and end alarms, from when a new leader has every report until ctx ends.
+func (m *manager) reviewAlarms(ctx context.Context, session *leader.Session) {
+	review := admission.CommandFunc(func(in admission.Input) *state.Command {
+		managers := view.Managers{Statuses: m.replica.GetStatus().Members, Alarms: m.consistency.ListAlarms()}
+		if events := alarm.DiffEvents(in.Now, in.State, session.BuildView(in.State).ListLoggedAlarms(managers)); len(events) > 0 {
+			return &state.Command{Events: events}
+		}
+		return nil
+	})
+	for delay := admission.InstallationTimeout; ctxtime.Sleep(ctx, delay) == nil; delay = alarmReviewInterval {
+		session.SubmitPeriodicRequest(ctx, review)
+	}
+}

@@ -1,0 +1,65 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// listReportedAlarms returns the alarms and the input faults in the latest report of each node that is not down.
+func (v View) listReportedAlarms() (alarms []api.Alarm) {
+	graph := v.State.Graph()
+	for node := range topology.NodeIndex(graph.NodeCount()) {
+		if report, receivedAt := v.health.GetReport(node); v.health.GetNodeHealth(node) != api.HealthDown || v.now.Sub(receivedAt) < admission.ReportTimeout {
+			for _, reported := range report.Alarms {
+				if reported.Stream == "" || v.State.FindStream(reported.Stream) != nil {
+					alarms = append(alarms, sanitizeAlarm(reported, graph.NodeID(node)))
+				}
+			}
+		}
+	}
+	for _, stream := range v.State.ListStreams() {
+		if stream.Phase == state.PhaseStarted {
+			alarms = append(alarms, v.listInputFaults(stream)...)
+		}
+	}
+	return alarms
+}
+
+// listInputFaults returns the faults of the stream's inputs, from each source gateway's latest report.
+func (v View) listInputFaults(stream *state.Stream) (alarms []api.Alarm) {
+	source, backup := v.State.Graph().ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
+	for _, gateway := range slices.Compact([]topology.NodeIndex{source, backup}) {
+		if gateway == topology.NoNode {
+			continue
+		}
+		report, _ := v.health.GetReport(gateway)
+		for _, fault := range report.InputFaults {
+			if fault.Stream != stream.Number {
+				continue
+			}
+			reported := api.Alarm{Kind: api.AlarmKind(fault.Cause), Stream: stream.ID, Message: fault.Detail}
+			if !fault.IsRedundant {
+				reported.Severity = api.SeverityCritical
+			}
+			alarms = append(alarms, sanitizeAlarm(reported, v.State.Graph().NodeID(gateway)))
+		}
+	}
+	return alarms
+}
+
+// sanitizeAlarm bounds the text that a node can put into the replicated event log, and makes that node the target.
+func sanitizeAlarm(reported api.Alarm, nodeID string) api.Alarm {
+	kind, _, _ := strings.Cut(fmt.Sprintf("%.40s", reported.Kind), ":")
+	reported.Kind, reported.Target, reported.Message = api.AlarmKind(kind), nodeID, fmt.Sprintf("%.200s", endpoint.RedactStreamIDs(reported.Message))
+	if reported.Severity != api.SeverityCritical {
+		reported.Severity = api.SeverityWarning
+	}
+	return reported
+}
