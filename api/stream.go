@@ -23,6 +23,12 @@ const (
 	SourceModeMerge SourceMode = "merge"
 )
 
+// The default of a merged stream's max_skew_ms is class C of ST 2022-7.
+const (
+	DefaultMaxSkewMs = 150
+	HighestMaxSkewMs = 500
+)
+
 // InputName names one of the two inputs of a stream.
 type InputName string
 

@@ -24,6 +24,8 @@ type PartnerPath struct {
 // SourceSelection tells the gateways of a stream's two inputs how to combine them.
 type SourceSelection struct {
 	Mode api.SourceMode `json:"mode"`
+	// MaxSkew is for api.SourceModeMerge. Zero means api.DefaultMaxSkewMs.
+	MaxSkew time.Duration `json:"max_skew_ns,omitempty"`
 	// Revision rises with each manual selection, and SelectsBackup tells which input the latest one
 	// named. The gateways follow a selection once, as soon as that input has a signal.
 	Revision      uint64 `json:"revision,omitempty"`

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -15,7 +16,7 @@ type contribution struct {
 	forwarder *forwarding.Stream
 
 	unpacker framing.Unpacker
-	signal   signalMonitor
+	health   health.Monitor
 	// received holds messages and their arrivals until the next step, because a Sink must not publish.
 	received holdQueue[monotime.Time]
 }
@@ -44,8 +45,8 @@ func (c *contribution) send(now monotime.Time, message []byte) {
 
 func (c *contribution) step(now monotime.Time) monotime.Time {
 	for c.received.Len() > 0 {
-		if arrival, message := c.received.Pop(); !c.merge.selector.stream.isDeleted && !c.merge.acceptPacket(now, arrival, message) {
-			c.merge.selector.local.mismatchedAt = now
+		if arrival, message := c.received.Pop(); !c.merge.selector.stream.isDeleted {
+			c.merge.acceptPacket(now, backupIndex, arrival, message)
 		}
 	}
 	if c.packer == nil {
@@ -69,7 +70,7 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
-	c.signal.record(now)
+	c.health.Record(now, message)
 	c.received.add(&c.merge.selector.stream.info, now, message)
 }
 

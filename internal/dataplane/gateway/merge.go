@@ -1,7 +1,13 @@
 package gateway
 
 import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -10,6 +16,14 @@ import (
 
 // validSequenceBit marks a claim's Progress.Offset that holds an RTP sequence number.
 const validSequenceBit = 1 << 63
+
+const highestMaxSkew = api.HighestMaxSkewMs * time.Millisecond
+
+// The indices of a stream's inputs in an rtp.Merger.
+const (
+	primaryIndex = iota
+	backupIndex
+)
 
 // mergePoint merges the two identical inputs of a stream, while this gateway originates it. It implements rtp.Sink.
 //
@@ -21,15 +35,23 @@ type mergePoint struct {
 	// merger is nil while the partner originates the stream.
 	merger       *rtp.Merger
 	contribution contribution
+	inputs       [rtp.InputCount]mergeInput
 
-	// safe is the latest packet that needs no replay, as of safeAt. history holds the later ones with their arrivals.
+	// safe is the latest packet that needs no replay, as of safeAt. history holds the later ones.
 	safe    rtp.ID
 	safeAt  monotime.Time
-	history holdQueue[monotime.Time]
+	history holdQueue[rtp.Origin]
 	// marks holds when the packets after safe were published.
 	marks []publicationMark
 	// hasStreamClock is set once the local input's clockOffset gives the timestamps that the receivers know.
 	hasStreamClock bool
+}
+
+type mergeInput struct {
+	classifier    rtp.Classifier
+	rejectedCount uint64
+	// notRTPAt is the arrival of the latest message, unless that was RTP or RTCP.
+	notRTPAt monotime.Time
 }
 
 type publicationMark struct {
@@ -42,24 +64,60 @@ func (m *mergePoint) configure(now monotime.Time, mtu int) {
 	if m.merger == nil && m.selector.stream.forwarder.IsPublishing() {
 		m.hasStreamClock = false
 		m.start(now)
+	} else if m.merger != nil {
+		m.merger.MaxSkew = m.getMaxSkew()
 	}
+}
+
+func (m *mergePoint) getMaxSkew() time.Duration {
+	if m.selector.stream.source == nil {
+		return plan.RetryMargin // the backup source has only its own input, which may be reordered
+	}
+	return cmp.Or(m.selector.entry.MaxSkew, api.DefaultMaxSkewMs*time.Millisecond)
+}
+
+func (m *mergePoint) getInputIndex(input *source) int {
+	if input == m.selector.stream.backup {
+		return backupIndex
+	}
+	return primaryIndex
+}
+
+// getHealth returns the monitor of an input. That of a primary input at another gateway has no messages.
+func (m *mergePoint) getHealth(inputIndex int) *health.Monitor {
+	if input := [...]*source{m.selector.stream.source, m.selector.stream.backup}[inputIndex]; input != nil {
+		return &input.health
+	}
+	return &m.contribution.health
 }
 
 // acceptInput takes a message of one of this gateway's inputs.
 func (m *mergePoint) acceptInput(from *source, arrival monotime.Time, message []byte) {
-	if !rtp.ParseID(message).IsValid || !m.acceptPacket(from.now, arrival, message) {
-		from.mismatchCount++
-		from.mismatchedAt = from.now
-	} else if m.merger == nil {
+	if m.acceptPacket(from.now, m.getInputIndex(from), arrival, message) && m.merger == nil {
 		m.contribution.send(from.now, message)
 	}
 }
 
-func (m *mergePoint) acceptPacket(now, arrival monotime.Time, packet []byte) bool {
-	if m.selector.lease != nil {
-		m.history.add(&m.selector.stream.info, arrival, packet)
+// acceptPacket returns false unless packet is RTP or RTCP.
+func (m *mergePoint) acceptPacket(now monotime.Time, inputIndex int, arrival monotime.Time, packet []byte) bool {
+	input := &m.inputs[inputIndex]
+	origin := rtp.Origin{Class: input.classifier.Classify(packet), InputIndex: inputIndex, Arrival: arrival}
+	if input.notRTPAt = 0; origin.Kind == rtp.KindOther {
+		input.notRTPAt = arrival
+		input.rejectedCount++
+		return false
 	}
-	return m.merger == nil || m.merger.Push(now, arrival, packet)
+	// Padding may have the sequence numbers of the other input's programme.
+	if m.getHealth(inputIndex).HasOnlyPadding() && m.getHealth(1-inputIndex).GetScore(now, true) != health.ScoreFailed {
+		return true
+	}
+	if m.selector.lease != nil {
+		m.history.add(&m.selector.stream.info, origin, packet)
+	}
+	if m.merger != nil {
+		m.merger.Push(now, rtp.Packet{Origin: origin, Data: packet})
+	}
+	return true
 }
 
 // WritePacket implements rtp.Sink.
@@ -72,6 +130,26 @@ func (m *mergePoint) SkipPackets() {
 	local := m.selector.local
 	local.recorder.RecordMergeLoss(local.now)
 	m.appendSignal(framing.SignalInputLoss)
+}
+
+// RejectPacket implements rtp.Sink.
+func (m *mergePoint) RejectPacket(inputIndex int) { m.inputs[inputIndex].rejectedCount++ }
+
+func (m *mergePoint) fillStatus(now monotime.Time, input *source, status *api.InputStatus) {
+	own := &m.inputs[m.getInputIndex(input)]
+	status.RejectedCount += own.rejectedCount
+	if m.merger != nil && input == m.selector.local {
+		skew := m.merger.GetSkew(now).Round(time.Millisecond)
+		if status.SkewMs = float64(skew.Milliseconds()); skew > m.merger.MaxSkew {
+			status.MergeError = fmt.Sprintf("the two inputs are %d ms apart and max_skew_ms is %d, so the later one fills no hole", skew.Milliseconds(), m.merger.MaxSkew.Milliseconds())
+		} else if m.merger.IsMismatched(now, primaryIndex) || m.merger.IsMismatched(now, backupIndex) {
+			status.MergeError = "source_mode is merge, but the two inputs are not RTP with the same SSRC and sequence numbers, or their skew is many seconds"
+		}
+	}
+	if own.notRTPAt != 0 && now.Sub(own.notRTPAt) < health.LossTimeout {
+		status.MergeError = "source_mode is merge, but the input is not RTP"
+	}
+	status.Warning = cmp.Or(status.MergeError, status.Warning)
 }
 
 func (m *mergePoint) appendSignal(signal framing.Signal) {
@@ -88,13 +166,10 @@ func (m *mergePoint) start(now monotime.Time) {
 		m.safe, m.hasStreamClock = rtp.ID{}, true
 		m.history.discard(0)
 	}
-	maxWait := rtp.MaxSkew
-	if m.selector.stream.source == nil {
-		maxWait = plan.RetryMargin // the backup source has only its own input, which may be reordered
-	}
-	m.merger, m.marks = rtp.NewMerger(now, m, m.safe, maxWait), nil
-	for arrival, packet := range m.history.All() {
-		m.merger.Push(now, arrival, packet)
+	m.merger, m.marks = &rtp.Merger{Sink: m, MaxSkew: m.getMaxSkew()}, nil
+	m.merger.Resume(now, m.safe, highestMaxSkew)
+	for origin, packet := range m.history.All() {
+		m.merger.Push(now, rtp.Packet{Origin: origin, Data: packet})
 	}
 }
 
@@ -160,9 +235,11 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 
 func (m *mergePoint) trimHistory(now monotime.Time) {
 	for m.history.Len() > 0 {
-		arrival, packet := m.history.Peek()
-		// No packet of a flow that has just started is safe yet.
-		if id := rtp.ParseID(packet); id.IsAfter(m.safe) || (!id.IsSameFlow(m.safe) && now.Sub(arrival) < plan.MaxGap) {
+		origin, _ := m.history.Peek()
+		isNext := origin.ID.Follows(m.safe) || (origin.Kind == rtp.KindAuxiliary && origin.ID == m.safe)
+		// Any other packet ahead of safe follows a hole or starts a flow. If safe does not reach it in time, it is an outlier or precedes a restart.
+		isAhead := origin.ID.IsAfter(m.safe) || !origin.ID.IsSameFlow(m.safe)
+		if isNext || (isAhead && now.Sub(origin.Arrival) < highestMaxSkew+plan.MaxGap) {
 			return
 		}
 		m.history.Pop()

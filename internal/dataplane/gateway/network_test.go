@@ -68,6 +68,8 @@ type encoder struct {
 	lagCount       int
 	isStopped      bool
 	dropsPacket    func(index int) bool
+	// replacePacket, if set, returns the messages to send in place of packet.
+	replacePacket func(index int, packet []byte) [][]byte
 }
 
 type networkNode struct {
@@ -246,7 +248,11 @@ func (n *network) sendPacket(sender encoder, index int) {
 	}
 	packet := binary.BigEndian.AppendUint16([]byte{0x80, 33}, uint16(firstSequence+index))
 	packet = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(packet, uint32(index)), sender.ssrc)
-	input.messages = append(input.messages, append(packet, bytes.Repeat([]byte{byte(index)}, packetSize-len(packet))...))
+	messages := [][]byte{append(packet, bytes.Repeat([]byte{byte(index)}, packetSize-len(packet))...)}
+	if sender.replacePacket != nil {
+		messages = sender.replacePacket(index, messages[0])
+	}
+	input.messages = append(input.messages, messages...)
 }
 
 // finish stops the encoders, lets the buffers drain, and returns the number of packets sent.

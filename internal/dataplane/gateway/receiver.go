@@ -191,7 +191,7 @@ func (r *receiver) skipTo(now monotime.Time, position streampos.Position, discon
 
 // HandleMessage implements framing.Handler.
 func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
-	if r.completeSourceChange(now, false); !r.filterReplay(now, message) || r.isSuspended {
+	if r.completeSourceChange(now, false); !r.filterReplay(now, ingest, message) || r.isSuspended {
 		return
 	}
 	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
@@ -225,7 +225,7 @@ func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
 	case framing.SignalSenderAborted:
 		r.notifyOutputs(now, EventSenderAbort)
 	case framing.SignalInputLoss:
-		if r.change.replayEnd == 0 { // the first new message shows whether a replay lacks any
+		if !r.change.replay.IsReplaying() { // the first new message shows whether a replay lacks any
 			r.notifyOutputs(now, EventInputLoss)
 		}
 	case framing.SignalStreamEnded:

@@ -6,7 +6,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/inspection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -19,7 +18,6 @@ var discontinuityCauses = map[Event]api.Cause{
 
 // inputRecorder is the part of a source that writes the delivery history.
 type inputRecorder struct {
-	inspector inspection.Inspector
 	recording.Input
 	errors api.InputErrorCounts
 	// sampledDiscardCount is the source's discardCount at the latest sample.
@@ -104,8 +102,11 @@ func (s *source) getRole() string {
 }
 
 func (s *source) recordMessage(arrival monotime.Time, message []byte) {
-	s.recorder.RecordMessage(arrival)
-	if errors := s.recorder.inspector.Inspect(message); errors != (api.InputErrorCounts{}) {
+	result := s.health.Record(arrival, message)
+	if result.HasProgramme {
+		s.recorder.RecordMessage(arrival)
+	}
+	if errors := result.Errors; errors != (api.InputErrorCounts{}) {
 		s.recorder.errors.Add(errors)
 		s.recorder.RecordErrors(errors)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -33,6 +34,8 @@ type selector struct {
 	stoppedAt     monotime.Time
 	// followedRevision is the latest manual selection that has taken effect.
 	followedRevision uint64
+	// isForced is set while the stream uses a degraded input because an operator has selected it.
+	isForced bool
 }
 
 func (s *stream) configureSelector(now monotime.Time, entry *nodeapi.Stream) {
@@ -103,8 +106,9 @@ func (s *selector) step(now monotime.Time) monotime.Time {
 		return min(s.merge.step(now), s.local.packer.Flush(now))
 	}
 	if s.isInUse(s.selected) && s.rankInput(now, s.selected) == rankPreferred {
-		s.followedRevision = s.entry.Revision
+		s.followedRevision, s.isForced = s.entry.Revision, true
 	}
+	s.isForced = s.isForced && s.isInUse(s.selected) && s.selected.health.GetScore(now, false) != health.ScoreGood
 	return s.local.packer.Flush(now)
 }
 
@@ -121,26 +125,32 @@ func (s *selector) isInUse(input *source) bool {
 	return s.stream.forwarder.IsPublishing() && (s.merge != nil || input == s.selected)
 }
 
-// isStandby reports whether the receivers get nothing from input.
-func (s *selector) isStandby(input *source) bool {
-	return !s.isInUse(input) && (s.merge == nil || input != s.stream.backup)
+func (s *selector) fillStatus(now monotime.Time, input *source, status *api.InputStatus) {
+	// The backup source of a merged stream contributes its input while the source publishes.
+	if status.IsStandby = !s.isInUse(input) && (s.merge == nil || input != s.stream.backup); s.merge != nil {
+		s.merge.fillStatus(now, input, status)
+	}
 }
 
 func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 	isInUse, isBackup := s.isInUse(input), input == s.stream.backup
-	hasSignal := input.signal.hasSignal(now, isInUse)
+	score := input.health.GetScore(now, isInUse)
 	isPreferred := s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == isBackup
 	if s.merge != nil {
-		hasSignal = hasSignal || (isInUse && s.merge.contribution.signal.hasSignal(now, true))
+		if isInUse {
+			score = max(score, s.merge.contribution.health.GetScore(now, true))
+		}
 		isPreferred = !isBackup && (isInUse || now.Sub(s.stoppedAt) >= waitToRestoreTime)
 	}
 	switch {
-	case !hasSignal:
+	case score == health.ScoreFailed:
 		return rankUnready
 	case isPreferred:
 		return rankPreferred
+	case score == health.ScoreGood, isInUse && s.isForced:
+		return rankReady
 	}
-	return rankReady
+	return rankImpaired
 }
 
 // updateLease starts and stops publishing. A holder need not know that it is the only one, because no node takes a lower term.

@@ -5,6 +5,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -45,10 +46,7 @@ type source struct {
 	recorder    inputRecorder
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
 	clockOffset framing.Timestamp
-	// signal and the count of the messages that cannot be merged are for a stream with two inputs.
-	signal        signalMonitor
-	mismatchCount uint64
-	mismatchedAt  monotime.Time
+	health      health.Monitor
 
 	// predecessor is the booking that has handed its input over, until its shaper is empty.
 	predecessor *source
@@ -168,9 +166,6 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
 	s.recordMessage(arrival, message)
-	if s.stream.selector != nil {
-		s.signal.record(arrival)
-	}
 	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
@@ -199,7 +194,7 @@ func (s *source) ComputeAdmissionTime(size int) monotime.Time {
 
 // ReportLoss implements Ingress.
 func (s *source) ReportLoss() {
-	s.recorder.inspector.Restart()
+	s.health.RecordLoss()
 	s.signalLoss()
 }
 
@@ -214,7 +209,7 @@ func (s *source) signalLoss() {
 func (s *source) EndTransmission(isComplete bool) {
 	signal := framing.SignalSenderAborted
 	if isComplete {
-		signal, s.offered.isActive = framing.SignalSenderFinished, false
+		signal, s.offered.isActive, s.health = framing.SignalSenderFinished, false, health.Monitor{}
 	}
 	s.isTransmitting = false
 	s.acceptRecord(inputRecord{arrival: s.now, signal: signal}, nil)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -10,18 +11,15 @@ import (
 type sourceChange struct {
 	// isPending is set until that record.
 	isPending bool
-	// last identifies the latest message, if it is RTP.
-	last rtp.ID
-	// replayEnd is set during a replay. It bounds the wait for a packet that follows last.
-	replayEnd monotime.Time
+	replay    rtp.ReplayFilter
 }
 
 // completeSourceChange runs before each record. isReplay is set for framing.SignalReplayStarted.
 func (r *receiver) completeSourceChange(now monotime.Time, isReplay bool) {
 	switch {
-	case isReplay && r.change.last.IsValid:
-		r.change.replayEnd = now.Add(r.stream.info.peakBurst + maxHoldTime)
-	case !isReplay && r.change.isPending:
+	case isReplay:
+		r.change.replay.StartReplay()
+	case r.change.isPending:
 		r.playout.ResetClock()
 		r.notifySourceSwitch(now)
 	}
@@ -29,23 +27,17 @@ func (r *receiver) completeSourceChange(now monotime.Time, isReplay bool) {
 }
 
 func (r *receiver) notifySourceSwitch(now monotime.Time) {
-	if r.change.replayEnd = 0; r.delivered.isActive {
+	if r.change.replay.EndReplay(); r.delivered.isActive {
 		r.notifyOutputs(now, EventSourceSwitch)
 	}
 }
 
 // filterReplay reports whether message is new to this receiver.
-func (r *receiver) filterReplay(now monotime.Time, message []byte) bool {
-	change, id := &r.change, rtp.ParseID(message)
-	if change.replayEnd != 0 {
-		if now < change.replayEnd && id.IsSameFlow(change.last) && !id.IsAfter(change.last) {
-			return false
-		}
-		if change.replayEnd = 0; !id.Follows(change.last) {
-			r.playout.ResetClock() // what is missing may include a change of the clock
-			r.notifyOutputs(now, EventLoss)
-		}
+func (r *receiver) filterReplay(now monotime.Time, ingest framing.Timestamp, message []byte) bool {
+	isNew, followsGap := r.change.replay.FilterMessage(uint32(ingest), message)
+	if followsGap {
+		r.playout.ResetClock() // what is missing may include a change of the clock
+		r.notifyOutputs(now, EventLoss)
 	}
-	change.last = id
-	return true
+	return isNew
 }

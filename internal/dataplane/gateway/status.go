@@ -28,9 +28,8 @@ func (s *source) measure(now monotime.Time) api.InputStatus {
 	} else if s.input.openErr != nil {
 		status.State, status.Error = api.EndpointFailed, s.input.openErr.Error()
 	}
-	status.IsStandby = s.stream.selector != nil && s.stream.selector.isStandby(s)
-	if status.RejectedCount += s.mismatchCount; s.mismatchedAt != 0 && now.Sub(s.mismatchedAt) < dropWarningTime {
-		status.Warning = "source_mode is merge, but the two inputs are not RTP with the same SSRC"
+	if s.health.FillStatus(now, &status); s.stream.selector != nil {
+		s.stream.selector.fillStatus(now, s, &status)
 	}
 	s.reportExcess(now, &status)
 	return status

@@ -1,76 +1,90 @@
 // Package inspection counts the MPEG-TS and RTP errors in an input, so that a fault upstream of the
-// gateway can be told from one in the network. It detects both formats by itself, reads only their
-// headers, and finds no error in any other payload. It does no I/O and reads no clock.
+// gateway can be told from one in the network, and tells a programme from padding. It detects both
+// formats by itself, and finds no error in any other payload. It does no I/O and reads no clock.
 package inspection
 
 import (
-	"encoding/binary"
-
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 )
 
+// An input is RTP after rtpDetectionCount packets that each follow the previous one within maxDetectionDistance.
 const (
-	// An input is RTP after rtpDetectionCount packets in sequence.
-	rtpDetectionCount = 8
-
-	// The fields of the first byte of an RTP header (RFC 3550, section 5.1).
-	rtpPaddingBit      = 0x20
-	rtpExtensionBit    = 0x10
-	rtpSourceCountMask = 0x0f
-	rtpHeaderSize      = 12
-	rtpWordSize        = 4
+	rtpDetectionCount    = 8
+	maxDetectionDistance = 100
 )
+
+// Result describes one message.
+type Result struct {
+	// HasProgramme is false for FEC and RTCP, and for MPEG-TS with only null packets, tables,
+	// clock references and damaged packets. Any other format counts as a programme.
+	HasProgramme bool
+	Errors       api.InputErrorCounts
+}
 
 // Inspector checks the messages of one input. The zero value is ready to use.
 type Inspector struct {
-	latestID rtp.ID
-	// sequentialCount counts the RTP packets in sequence, up to rtpDetectionCount.
-	sequentialCount int
-	isRestarting    bool
-	transport       transportChecker
+	// isRTP is set when rtpVoteCount reaches rtpDetectionCount, and cleared when it returns to zero.
+	isRTP        bool
+	rtpVoteCount int
+	latestID     rtp.ID
+	// sequenceErrorCount holds the errors that are not reported yet, because the input may not be RTP.
+	sequenceErrorCount uint64
+
+	isRestarting, mayChangeFormat bool
+	transport                     transportChecker
+	classifier                    rtp.Classifier
 }
 
 // Restart declares that the next message does not follow the previous one, for a reason that is already counted.
 func (i *Inspector) Restart() { i.isRestarting = true }
 
-// Inspect returns the errors in the input's next message.
-func (i *Inspector) Inspect(message []byte) (errors api.InputErrorCounts) {
-	id, wasRTP := rtp.ParseID(message), i.sequentialCount == rtpDetectionCount
-	switch {
-	case id.Follows(i.latestID):
-		i.sequentialCount = min(i.sequentialCount+1, rtpDetectionCount)
-	case !wasRTP || !id.IsSameFlow(i.latestID):
-		i.sequentialCount = 0
-	case !i.isRestarting:
-		errors.SequenceErrorCount++
+// AllowFormatChange declares that the next message may be the first of a sender with another format.
+func (i *Inspector) AllowFormatChange() { i.mayChangeFormat = true }
+
+// Inspect checks the input's next message.
+func (i *Inspector) Inspect(message []byte) Result {
+	class := i.classifier.Classify(message)
+	if i.isRTP && class.Kind == rtp.KindAuxiliary {
+		return Result{}
 	}
-	isRTP := i.sequentialCount == rtpDetectionCount
-	if isRTP != wasRTP {
-		i.transport = transportChecker{}
-	} else if i.isRestarting {
+	if class.Kind != rtp.KindAuxiliary {
+		i.checkSequence(class.ID)
+	}
+	if i.isRTP {
+		if class.Kind == rtp.KindOther {
+			return Result{HasProgramme: true}
+		}
+		message = rtp.ParsePayload(message)
+	}
+	if i.isRestarting {
 		i.transport.restart()
 	}
-	if i.latestID, i.isRestarting = id, false; isRTP {
-		message = getRTPPayload(message)
+	result := i.transport.check(message)
+	if i.mayChangeFormat && result.Errors.SyncErrorCount > 0 {
+		i.transport = transportChecker{}
+		result = i.transport.check(message)
 	}
-	i.transport.check(message, &errors)
-	return errors
+	if i.isRestarting, i.mayChangeFormat = false, false; i.isRTP {
+		result.Errors.SequenceErrorCount, i.sequenceErrorCount = i.sequenceErrorCount, 0
+	}
+	return result
 }
 
-// getRTPPayload returns nil if the header of packet exceeds its size.
-func getRTPPayload(packet []byte) []byte {
-	start, end := rtpHeaderSize+rtpWordSize*int(packet[0]&rtpSourceCountMask), len(packet)
-	if packet[0]&rtpExtensionBit != 0 {
-		if start += rtpWordSize; start <= end {
-			start += rtpWordSize * int(binary.BigEndian.Uint16(packet[start-2:]))
-		}
+// checkSequence counts a sequence error, and updates whether the input is RTP.
+func (i *Inspector) checkSequence(id rtp.ID) {
+	if id.IsSameFlow(i.latestID) && !id.Follows(i.latestID) && !i.isRestarting {
+		i.sequenceErrorCount++
 	}
-	if packet[0]&rtpPaddingBit != 0 {
-		end -= int(packet[end-1])
+	if id.FollowsWithin(i.latestID, maxDetectionDistance) {
+		i.rtpVoteCount = min(i.rtpVoteCount+1, rtpDetectionCount)
+	} else if i.rtpVoteCount = max(i.rtpVoteCount-1, 0); i.rtpVoteCount == 0 {
+		i.sequenceErrorCount = 0
 	}
-	if start > end {
-		return nil
+	if id.IsValid {
+		i.latestID = id
 	}
-	return packet[start:end]
+	if isRTP := i.rtpVoteCount == rtpDetectionCount || (i.isRTP && i.rtpVoteCount > 0); isRTP != i.isRTP {
+		i.isRTP, i.transport = isRTP, transportChecker{}
+	}
 }

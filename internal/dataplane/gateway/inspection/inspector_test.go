@@ -22,10 +22,65 @@ func buildTransportStream(packetCount int) (stream []byte) {
 
 func addRTPHeaders(messages [][]byte) [][]byte {
 	for index, message := range messages {
-		header := binary.BigEndian.AppendUint16([]byte{0x80 | rtpExtensionBit, 33}, uint16(65500+index))
+		header := binary.BigEndian.AppendUint16([]byte{0x90, 33}, uint16(65500+index))
 		messages[index] = slices.Concat(header, make([]byte, 8), []byte{0, 0, 0, 1, 9, 9, 9, 9}, message)
 	}
 	return messages
+}
+
+// buildVideoPackets returns one message for each packet. Its last byte is its index.
+func buildVideoPackets(packetCount int, editPacket func(index int, packet []byte)) (packets [][]byte) {
+	for index := range packetCount {
+		packet := &transportPacket{syncByte, 1, 0, payloadBit | byte(index)&counterMask, packetSize - 1: byte(index)}
+		if packets = append(packets, packet[:]); editPacket != nil {
+			editPacket(index, packet[:])
+		}
+	}
+	return packets
+}
+
+func addParityBytes(stream []byte) (result []byte) {
+	for packet := range slices.Chunk(stream, packetSize) {
+		result = append(append(result, packet...), make([]byte, 16)...)
+	}
+	return result
+}
+
+// addAuxiliaryPackets adds an FEC and an RTCP packet after every four messages.
+func addAuxiliaryPackets(messages [][]byte) (result [][]byte) {
+	for index, group := range slices.Collect(slices.Chunk(messages, 4)) {
+		result = append(append(result, group...), append([]byte{0x80, 96, 0, byte(index)}, make([]byte, 1340)...), append([]byte{0x80, 200, 0, 6}, make([]byte, 24)...))
+	}
+	return result
+}
+
+func TestOnlyElementaryStreamsAreAProgramme(t *testing.T) {
+	for name, test := range map[string]struct {
+		packet       transportPacket
+		hasProgramme bool
+	}{
+		"null packet":             {transportPacket{syncByte, 0x1f, 0xff, payloadBit}, false},
+		"PAT":                     {transportPacket{syncByte, unitStartBit, 0, payloadBit, 0, 0, 0xb0}, false},
+		"PMT":                     {transportPacket{syncByte, unitStartBit | 0x10, 0, payloadBit, 0, programMapTableID, 0xb0}, false},
+		"SDT":                     {transportPacket{syncByte, unitStartBit, 0x11, payloadBit, 0, 0x42}, false},
+		"PCR without payload":     {transportPacket{syncByte, 1, 0, adaptationBit, 183, 0x10}, false},
+		"damaged video":           {transportPacket{syncByte, transportErrorBit | 1, 0, payloadBit}, false},
+		"video":                   {transportPacket{syncByte, 1, 0, payloadBit}, true},
+		"video on a reserved PID": {transportPacket{syncByte, unitStartBit, 0x11, payloadBit, 0, 0, 1, 0xe0}, true},
+		"other data":              {transportPacket{1, 2, 3}, true},
+	} {
+		messages := slices.Repeat([][]byte{bytes.Repeat(test.packet[:], 7)}, 20)
+		for _, variant := range [][][]byte{messages, addRTPHeaders(slices.Clone(messages))} {
+			var inspector Inspector
+			var result Result
+			for _, message := range variant {
+				result = inspector.Inspect(message)
+			}
+			if result.HasProgramme != test.hasProgramme {
+				t.Errorf("%s in messages of %d bytes: HasProgramme is %v", name, len(variant[0]), result.HasProgramme)
+			}
+		}
+	}
 }
 
 func TestInspectorCountsExactlyTheErrors(t *testing.T) {
@@ -57,6 +112,21 @@ func TestInspectorCountsExactlyTheErrors(t *testing.T) {
 		},
 		"wrong sync byte of a null packet": {build(1316, setBytes(packet+3*packetSize, 0)), api.InputErrorCounts{SyncErrorCount: 1}},
 		"missing unaligned message":        {slices.Delete(build(1472, slices.Clone), message, message+1), api.InputErrorCounts{SyncErrorCount: 2}},
+		"packet that occurs three times": {
+			build(1316, func(s []byte) []byte {
+				return slices.Insert(s, packet, bytes.Repeat(s[packet:packet+packetSize], 2)...)
+			}), api.InputErrorCounts{ContinuityErrorCount: 1},
+		},
+		"stuck counter":             {buildVideoPackets(200, func(index int, p []byte) { p[3] = payloadBit | byte(min(index, 99))&counterMask }), api.InputErrorCounts{ContinuityErrorCount: 100}},
+		"15 missing packets":        {slices.Delete(buildVideoPackets(200, nil), 100, 115), api.InputErrorCounts{ContinuityErrorCount: 1}},
+		"transport error indicator": {build(1316, setBytes(packet+1, transportErrorBit, 0, payloadBit|9)), api.InputErrorCounts{TransportErrorCount: 1}},
+		"204-byte packets":          {messages: build(1472, addParityBytes)},
+		"missing 204-byte packets":  {slices.Delete(build(7*204, addParityBytes), message, message+1), api.InputErrorCounts{ContinuityErrorCount: 3}},
+		"one 204-byte packet each":  {slices.Delete(build(204, addParityBytes), message, message+1), api.InputErrorCounts{ContinuityErrorCount: 1}},
+		"FEC and RTCP":              {messages: addAuxiliaryPackets(addRTPHeaders(build(1316, slices.Clone)))},
+		"RTP that loses 1 in 7": {
+			slices.DeleteFunc(addRTPHeaders(buildVideoPackets(30, nil)), func(p []byte) bool { return p[len(p)-1]%7 == 3 }), api.InputErrorCounts{SequenceErrorCount: 4},
+		},
 		"missing RTP packet": {
 			slices.Delete(addRTPHeaders(build(1316, slices.Clone)), message, message+1), api.InputErrorCounts{SequenceErrorCount: 1, ContinuityErrorCount: 3},
 		},
@@ -64,7 +134,7 @@ func TestInspectorCountsExactlyTheErrors(t *testing.T) {
 		var inspector Inspector
 		var actual api.InputErrorCounts
 		for _, message := range test.messages {
-			actual.Add(inspector.Inspect(message))
+			actual.Add(inspector.Inspect(message).Errors)
 		}
 		if actual != test.expected {
 			t.Errorf("%s: got %+v, expected %+v", name, actual, test.expected)
@@ -80,7 +150,7 @@ func FuzzInspect(f *testing.F) {
 		for _, message := range messages {
 			inspector.Inspect(message)
 		}
-		inspector.Inspect(slices.Concat([]byte{firstByte}, messages[0][1:rtpHeaderSize], payload))
+		inspector.Inspect(slices.Concat([]byte{firstByte}, messages[0][1:12], payload))
 	})
 }
 

@@ -1,125 +1,136 @@
 package inspection
 
-import (
-	"encoding/binary"
+// An input is MPEG-TS after transportDetectionCount valid packets in a row.
+const transportDetectionCount = 32
 
-	"github.com/palomar-broadcast/treecast/api"
-)
+// packetStrides holds the distances between two sync bytes. DVB may add 16 Reed-Solomon bytes to each packet.
+var packetStrides = [...]int{packetSize, packetSize + 16}
 
-// The layout of a transport stream packet (ISO/IEC 13818-1, section 2.4.3).
-const (
-	packetSize = 188
-	// headerSize includes the length and the flags of an adaptation field.
-	headerSize       = 6
-	syncByte         = 0x47
-	nullPID          = 0x1fff
-	adaptationBit    = 0x20
-	payloadBit       = 0x10
-	counterMask      = 0x0f
-	discontinuityBit = 0x80
-)
-
-const (
-	// An input is MPEG-TS after transportDetectionCount valid packets in a row.
-	transportDetectionCount = 32
-	// knownCounterBit marks an element of transportChecker.counters that holds a value.
-	knownCounterBit = 0x80
-)
-
-// transportChecker follows an MPEG-TS byte stream, whose packets may span messages.
+// transportChecker finds the packets of an MPEG-TS byte stream, which may span messages.
 type transportChecker struct {
+	// stride is one of packetStrides, or zero while the checker is not synchronized.
+	stride int
 	// offset is the number of bytes of the current packet that earlier messages held.
 	offset int
-	header [headerSize]byte
 	// validCount counts the valid packets in a row, until it reaches transportDetectionCount.
 	validCount int
-	// hasSyncError is set after one wrong sync byte, and isSynchronized is cleared after the second.
-	hasSyncError, isSynchronized bool
-	// counters holds the latest continuity counter of each PID. It is nil until MPEG-TS is detected.
-	counters *[nullPID]uint8
+	// hasSyncError is set after one wrong sync byte. A second one ends the synchronization.
+	hasSyncError bool
+	// pids is nil until MPEG-TS is detected.
+	pids *[nullPID]pidState
+	// partial assembles a packet that spans messages.
+	partial *transportPacket
 }
 
 func (c *transportChecker) restart() {
-	if c.isSynchronized && c.counters != nil {
-		clear(c.counters[:])
+	if c.stride != 0 && c.pids != nil {
+		for pid := range c.pids {
+			c.pids[pid].occurrenceCount = 0
+		}
 	}
-	c.offset, c.hasSyncError, c.isSynchronized = 0, false, false
+	c.stride, c.offset, c.hasSyncError = 0, 0, false
 }
 
-func (c *transportChecker) check(data []byte, errors *api.InputErrorCounts) {
-	if !c.isSynchronized {
-		if data = c.skipToPacketStart(data); len(data) == 0 && c.counters != nil {
-			errors.SyncErrorCount++
+func (c *transportChecker) check(data []byte) (result Result) {
+	if c.stride == 0 {
+		if data, c.stride = c.findPacketStart(data); c.stride == 0 && c.pids != nil {
+			result.Errors.SyncErrorCount++
 		}
-		c.isSynchronized = len(data) > 0
 	}
-	for len(data) > 0 && c.isSynchronized {
-		offset, size := c.offset, min(packetSize-c.offset, len(data))
-		if c.offset += size; c.offset == packetSize {
+	for len(data) > 0 && c.stride != 0 {
+		offset, size := c.offset, min(c.stride-c.offset, len(data))
+		if c.offset += size; c.offset == c.stride {
 			c.offset = 0
 		}
-		if offset == 0 && size >= headerSize {
-			c.checkHeader((*[headerSize]byte)(data), errors)
-		} else if offset < headerSize && offset+copy(c.header[offset:], data) == headerSize {
-			c.checkHeader(&c.header, errors)
+		if packet := c.assemblePacket(offset, data[:size]); packet != nil {
+			c.checkPacket(packet, &result)
 		}
 		data = data[size:]
 	}
+	result.HasProgramme = result.HasProgramme || c.validCount == 0
+	return result
 }
 
-// skipToPacketStart returns data from its first packet on, or nil. Until MPEG-TS is detected, it reads only the first byte.
-func (c *transportChecker) skipToPacketStart(data []byte) []byte {
-	for start := range min(len(data), packetSize) {
-		hasNext := start+packetSize < len(data)
-		if data[start] == syncByte && ((hasNext && data[start+packetSize] == syncByte) || (!hasNext && start == 0)) {
-			return data[start:]
-		}
-		if c.counters == nil {
-			break
-		}
+// assemblePacket takes the bytes of a packet from offset on. It returns the packet if they complete it.
+func (c *transportChecker) assemblePacket(offset int, data []byte) *transportPacket {
+	if offset == 0 && len(data) >= packetSize {
+		return (*transportPacket)(data)
+	}
+	if c.partial == nil {
+		c.partial = new(transportPacket)
+	}
+	if offset < packetSize && offset+copy(c.partial[offset:], data) == packetSize {
+		return c.partial
 	}
 	return nil
 }
 
-func (c *transportChecker) checkHeader(header *[headerSize]byte, errors *api.InputErrorCounts) {
+// findPacketStart returns data from its first packet on, and the stride, which is zero if data has
+// no packet. Until MPEG-TS is detected, data must start with a packet.
+func (c *transportChecker) findPacketStart(data []byte) ([]byte, int) {
+	for start := range min(len(data), packetStrides[len(packetStrides)-1]) {
+		for _, stride := range packetStrides {
+			if (start == 0 || start+stride < len(data)) && hasSyncBytes(data[start:], stride) {
+				return data[start:], stride
+			}
+		}
+		if c.pids == nil {
+			break
+		}
+	}
+	return nil, 0
+}
+
+// hasSyncBytes checks up to the five packets that TR 101 290 proposes for synchronization.
+func hasSyncBytes(data []byte, stride int) bool {
+	const packetCount = 5
+	for offset := 0; offset < min(len(data), packetCount*stride); offset += stride {
+		if data[offset] != syncByte {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *transportChecker) checkPacket(packet *transportPacket, result *Result) {
 	switch {
-	case c.counters == nil:
-		c.detectFormat(header)
-	case header[0] == syncByte:
+	case c.pids == nil:
+		c.detectFormat(packet, result)
+	case packet[0] == syncByte:
 		c.hasSyncError = false
-		c.checkContinuity(header, errors)
+		c.checkHeader(packet, result)
 	case c.hasSyncError:
-		errors.SyncErrorCount++
+		result.Errors.SyncErrorCount++
 		c.restart()
 	default:
-		errors.SyncErrorCount++
+		result.Errors.SyncErrorCount++
 		c.hasSyncError = true
 	}
 }
 
-func (c *transportChecker) detectFormat(header *[headerSize]byte) {
-	if header[0] != syncByte || header[3]&(adaptationBit|payloadBit) == 0 {
-		*c = transportChecker{}
-	} else if c.validCount++; c.validCount == transportDetectionCount {
-		c.counters = new([nullPID]uint8)
+func (c *transportChecker) detectFormat(packet *transportPacket, result *Result) {
+	if packet[0] != syncByte || packet[3]&(adaptationBit|payloadBit) == 0 {
+		*c = transportChecker{partial: c.partial}
+		return
+	}
+	result.HasProgramme = result.HasProgramme || (packet.getPID() != nullPID && new(pidState).detectProgramme(packet))
+	if c.validCount++; c.validCount == transportDetectionCount {
+		c.pids = new([nullPID]pidState)
 	}
 }
 
-// checkContinuity allows a repeated packet, and any counter after a signalled discontinuity.
-func (c *transportChecker) checkContinuity(header *[headerSize]byte, errors *api.InputErrorCounts) {
-	pid := binary.BigEndian.Uint16(header[1:]) & nullPID
-	if pid == nullPID {
-		return
+func (c *transportChecker) checkHeader(packet *transportPacket, result *Result) {
+	pid := packet.getPID()
+	switch {
+	case packet[1]&transportErrorBit != 0:
+		// TR 101 290 derives no further error from such a packet.
+		if result.Errors.TransportErrorCount++; pid != nullPID {
+			c.pids[pid].occurrenceCount = 0
+		}
+	case pid != nullPID:
+		if !c.pids[pid].checkContinuity(packet) {
+			result.Errors.ContinuityErrorCount++
+		}
+		result.HasProgramme = c.pids[pid].detectProgramme(packet) || result.HasProgramme
 	}
-	previous := &c.counters[pid]
-	if header[3]&adaptationBit != 0 && header[4] > 0 && header[5]&discontinuityBit != 0 {
-		*previous = 0
-	}
-	if header[3]&payloadBit == 0 {
-		return
-	}
-	if *previous != 0 && (header[3]-*previous)&counterMask > 1 {
-		errors.ContinuityErrorCount++
-	}
-	*previous = knownCounterBit | header[3]&counterMask
 }

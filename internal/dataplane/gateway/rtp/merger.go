@@ -2,130 +2,216 @@ package rtp
 
 import (
 	"bytes"
-	"hash/crc32"
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
-	// MaxSkew is how far one flow may lag behind the other and still fill its holes: class C of ST 2022-7.
-	MaxSkew = 150 * time.Millisecond
-	// restartTimeout is the silence of a flow after which the Merger follows another SSRC or sequence.
-	restartTimeout = MaxSkew
+	// InputCount is the number of flows that a Merger combines.
+	InputCount = 2
 
-	skippedDigest = 1
+	// restartTimeout is the silence of a flow after which the Merger follows another SSRC or sequence.
+	restartTimeout = 150 * time.Millisecond
+	// A packet more than maxMisorder ahead of all others is an outlier, unless its input's next packet follows it within maxDropout.
+	maxMisorder = 16
+	maxDropout  = 3000
+	// mismatchTime outlasts a restart that reaches the inputs at different times.
+	mismatchTime = time.Second
 )
+
+// Origin tells where and when a packet was received, and its Class there.
+type Origin struct {
+	Class
+	InputIndex int
+	Arrival    monotime.Time
+}
+
+// Packet is a media or auxiliary packet of one input.
+type Packet struct {
+	Origin
+	Data []byte
+}
 
 // Sink takes the result of a Merger.
 type Sink interface {
 	// WritePacket takes the next packet, which is valid only during the call.
 	WritePacket(arrival monotime.Time, packet []byte)
-	// SkipPackets announces that the next packet does not follow the previous one.
+	// SkipPackets announces that the next media packet does not follow the previous one.
 	SkipPackets()
+	// RejectPacket counts a packet that does not belong to the flow.
+	RejectPacket(inputIndex int)
 }
 
-// Merger passes on each packet of any number of identical flows once, and in order.
-// A packet waits only while an earlier one is missing.
+// Merger passes on each packet of two identical flows once, and in order. A packet waits only
+// while an earlier one is missing.
+//
+// A packet that does not fit the flow is on probation, as in RFC 3550, appendix A.1. Its input's next
+// packets show whether it is an outlier, the end of a long hole, or the start of a restarted sender.
+//
+// Set Sink and MaxSkew before the first call. Both may change between calls.
 type Merger struct {
-	sink    Sink
-	maxWait time.Duration
-	// last is the latest packet passed on, and lastArrival the arrival that the sink got for it.
-	last        ID
-	lastArrival monotime.Time
-	acceptedAt  monotime.Time
-	// waiting is in order of sequence.
-	waiting []waitingPacket
-	// digests holds, by sequence number, a checksum of the header that was passed on, or
-	// skippedDigest. It tells a late copy from the packet of a sender that has restarted.
-	digests [1 << 16]uint16
+	Sink Sink
+	// MaxSkew is how long the packets behind a hole wait for it.
+	MaxSkew time.Duration
+
+	buffer     reorderBuffer
+	duplicates duplicateDetector
+	inputs     [InputCount]mergerInput
+	// acceptedAt is when the latest of acceptedCount media packets joined the flow.
+	acceptedAt    monotime.Time
+	acceptedCount uint64
+	// Until resumeDeadline, earlier packets of the flow are copies of what another Merger has passed on.
+	resumeDeadline monotime.Time
 }
 
-type waitingPacket struct {
-	id      ID
-	arrival monotime.Time
-	// deadline is the earliest timeout of this packet and those behind it.
-	deadline monotime.Time
-	data     []byte
+type mergerInput struct {
+	// probation holds an ascending run of packets that do not fit the flow.
+	probation []Packet
+	// unmatchedSince is the arrival since which no packet has fitted the flow, or zero.
+	unmatchedSince monotime.Time
+	// highest is the input's latest packet in the flow.
+	highest ID
 }
 
-// NewMerger returns a Merger that starts after last, or at the first packet if last is not
-// valid. It waits for a missing packet for maxWait.
-func NewMerger(now monotime.Time, sink Sink, last ID, maxWait time.Duration) *Merger {
-	return &Merger{sink: sink, last: last, maxWait: maxWait, acceptedAt: now}
+func (i *mergerInput) addToProbation(packet Packet) {
+	packet.Data = bytes.Clone(packet.Data)
+	i.probation, i.unmatchedSince = append(i.probation, packet), cmp.Or(i.unmatchedSince, packet.Arrival)
 }
 
-// GetLast returns the latest packet that the sink has got.
-func (m *Merger) GetLast() ID { return m.last }
-
-// Push takes a packet of any of the flows. It returns false if that is not RTP, or has another SSRC than the flow on air.
-func (m *Merger) Push(now, arrival monotime.Time, packet []byte) bool {
-	id := ParseID(packet)
-	switch {
-	case !id.IsValid:
-		return false
-	case !m.last.IsValid || id.Follows(m.last):
-		m.writePacket(id, arrival, packet)
-		m.Release(now)
-	case id.IsAfter(m.last):
-		m.holdPacket(waitingPacket{id: id, arrival: arrival, deadline: now.Add(m.maxWait), data: packet})
-	case now.Sub(m.acceptedAt) < restartTimeout || m.isLateCopy(id, packet):
-		return id.IsSameFlow(m.last)
-	default:
-		m.Release(monotime.Never)
-		m.sink.SkipPackets()
-		m.writePacket(id, arrival, packet)
+func (i *mergerInput) raiseHighest(id ID) {
+	if !i.highest.IsAfter(id) {
+		i.highest = id
 	}
-	m.acceptedAt = now
-	return true
+}
+
+// Resume continues a flow that another Merger has passed on up to last. An input may lag behind that by maxLag.
+func (m *Merger) Resume(now monotime.Time, last ID, maxLag time.Duration) {
+	m.buffer.last, m.acceptedAt, m.resumeDeadline = last, now, now.Add(maxLag)
+	if last.IsValid {
+		m.acceptedCount = maxMediaVoteCount
+	}
+}
+
+// GetLast returns the latest media packet that the sink has got.
+func (m *Merger) GetLast() ID { return m.buffer.last }
+
+// GetSkew returns the time between the two copies of a packet, or zero unless both inputs have had the flow for a second.
+func (m *Merger) GetSkew(now monotime.Time) time.Duration { return m.duplicates.getSkew(now) }
+
+// IsMismatched reports whether an input keeps receiving another flow than the one that the sink gets.
+func (m *Merger) IsMismatched(now monotime.Time, inputIndex int) bool {
+	input := &m.inputs[inputIndex]
+	if len(input.probation) == 0 {
+		return false
+	}
+	latestArrival := input.probation[len(input.probation)-1].Arrival
+	return latestArrival.Sub(input.unmatchedSince) >= mismatchTime && now.Sub(latestArrival) < mismatchTime
 }
 
 // Release gives up the holes that have timed out, and returns when the next one does.
-func (m *Merger) Release(now monotime.Time) monotime.Time {
-	for len(m.waiting) > 0 {
-		next := m.waiting[0]
-		if !next.id.Follows(m.last) {
-			if now < next.deadline {
-				return next.deadline
-			}
-			for sequence := m.last.Sequence + 1; sequence != next.id.Sequence; sequence++ {
-				m.digests[sequence] = skippedDigest
-			}
-			m.sink.SkipPackets()
-		}
-		m.waiting = m.waiting[1:]
-		m.writePacket(next.id, next.arrival, next.data)
-	}
-	return monotime.Never
+func (m *Merger) Release(now monotime.Time) monotime.Time { return m.buffer.release(now, m.Sink) }
+
+// Push takes an input's next packet. It does not retain packet.Data.
+func (m *Merger) Push(now monotime.Time, packet Packet) {
+	m.dispatchPacket(now, packet)
+	m.Release(now)
 }
 
-func (m *Merger) holdPacket(packet waitingPacket) {
-	index, isDuplicate := slices.BinarySearchFunc(m.waiting, packet.id, func(other waitingPacket, id ID) int {
-		return int(int16(other.id.Sequence - id.Sequence))
-	})
-	if isDuplicate {
+// dispatchPacket accepts packet, drops it as a copy, or puts it on probation.
+func (m *Merger) dispatchPacket(now monotime.Time, packet Packet) {
+	input := &m.inputs[packet.InputIndex]
+	if packet.Kind == KindAuxiliary {
+		if len(input.probation) > 0 && packet.Arrival.Sub(input.probation[0].Arrival) < mismatchTime {
+			input.addToProbation(packet)
+		} else {
+			m.acceptAuxiliary(now, packet)
+		}
 		return
 	}
-	if index < len(m.waiting) {
-		packet.deadline = m.waiting[index].deadline
+	if count := len(input.probation); count > 0 && !packet.ID.FollowsWithin(input.probation[0].ID, maxDropout+count) {
+		m.trimProbation(now, packet.InputIndex, 0)
 	}
-	packet.data = bytes.Clone(packet.data)
-	m.waiting = slices.Insert(m.waiting, index, packet)
-}
-
-func (m *Merger) writePacket(id ID, arrival monotime.Time, packet []byte) {
-	// A packet from the later flow gets the time of its neighbours, so that it does not delay their playout.
-	if len(m.waiting) > 0 {
-		arrival = min(arrival, m.waiting[0].arrival)
+	lead, isMissing := m.buffer.locatePacket(packet.ID)
+	switch {
+	case m.duplicates.matchMedia(now, packet, m.MaxSkew):
+		m.endProbation(now, input)
+		input.raiseHighest(packet.ID)
+	case packet.HasNewMediaType && m.acceptedCount < maxMediaVoteCount:
+		// The Classifier took the first packets for media, and they were auxiliary.
+		m.buffer.reset(m.Sink)
+		m.acceptMedia(now, packet)
+	case isMissing && (lead <= maxMisorder || len(input.probation) > 0):
+		m.endProbation(now, input)
+		m.acceptMedia(now, packet)
+	case !isMissing && packet.ID.IsSameFlow(m.buffer.last) && (packet.ID.FollowsWithin(input.highest, maxMisorder) || now < m.resumeDeadline):
+		input.raiseHighest(packet.ID) // The packet is late.
+	default:
+		input.addToProbation(packet)
+		if len(input.probation) > 1 && now.Sub(m.acceptedAt) >= restartTimeout {
+			m.restartFlow(now, packet.InputIndex)
+		}
 	}
-	m.last, m.lastArrival, m.digests[id.Sequence] = id, max(m.lastArrival, arrival), computeDigest(packet)
-	m.sink.WritePacket(m.lastArrival, packet)
 }
 
-func (m *Merger) isLateCopy(id ID, packet []byte) bool {
-	digest := m.digests[id.Sequence]
-	return id.IsSameFlow(m.last) && (digest == skippedDigest || digest == computeDigest(packet))
+// acceptMedia adds packet to the flow, if that still lacks it.
+func (m *Merger) acceptMedia(now monotime.Time, packet Packet) {
+	lead, isMissing := m.buffer.locatePacket(packet.ID)
+	if !isMissing {
+		return
+	}
+	if lead > 0 { // The sender has not restarted before this packet.
+		m.trimProbation(now, 1-packet.InputIndex, 1)
+	}
+	m.acceptedAt = now
+	m.acceptedCount++
+	m.inputs[packet.InputIndex].raiseHighest(packet.ID)
+	m.duplicates.addMedia(now, packet)
+	m.buffer.addMedia(packet, now.Add(m.MaxSkew), m.Sink)
 }
 
-func computeDigest(packet []byte) uint16 { return uint16(crc32.ChecksumIEEE(packet[:headerSize])) }
+func (m *Merger) acceptAuxiliary(now monotime.Time, packet Packet) {
+	if m.IsMismatched(now, packet.InputIndex) {
+		m.Sink.RejectPacket(packet.InputIndex)
+	} else if !m.duplicates.matchAuxiliary(now, packet) {
+		m.buffer.addAuxiliary(packet, m.Sink)
+	}
+}
+
+// endProbation runs when a packet that continues the input's probation fits the flow.
+func (m *Merger) endProbation(now monotime.Time, input *mergerInput) {
+	packets := input.probation
+	input.probation, input.unmatchedSince = nil, 0
+	for _, packet := range packets {
+		if packet.Kind == KindAuxiliary {
+			m.acceptAuxiliary(now, packet)
+		} else {
+			m.acceptMedia(now, packet)
+		}
+	}
+}
+
+// trimProbation rejects the media among all but the newest keepCount packets on an input's probation.
+func (m *Merger) trimProbation(now monotime.Time, inputIndex, keepCount int) {
+	for input := &m.inputs[inputIndex]; len(input.probation) > keepCount; input.probation = input.probation[1:] {
+		if packet := input.probation[0]; packet.Kind == KindAuxiliary {
+			m.acceptAuxiliary(now, packet)
+		} else {
+			m.Sink.RejectPacket(inputIndex)
+		}
+	}
+}
+
+// restartFlow replaces the flow with the one on an input's probation.
+func (m *Merger) restartFlow(now monotime.Time, inputIndex int) {
+	m.buffer.reset(m.Sink)
+	m.Sink.SkipPackets()
+	m.duplicates.epoch++
+	other := m.inputs[1-inputIndex]
+	m.inputs[inputIndex].highest, m.inputs[1-inputIndex] = ID{}, mergerInput{}
+	m.endProbation(now, &m.inputs[inputIndex])
+	for _, packet := range other.probation {
+		m.dispatchPacket(now, packet)
+	}
+}
