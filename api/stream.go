@@ -75,6 +75,8 @@ type StreamSpec struct {
 	BackupSource string     `json:"backup_source,omitempty"`
 	BackupInput  string     `json:"backup_input,omitempty"`
 	SourceMode   SourceMode `json:"source_mode,omitempty"`
+	// MaxSkewMs is how far one input of a merged stream may lag behind the other and still fill its holes.
+	MaxSkewMs *float64 `json:"max_skew_ms,omitempty"`
 	// MaxLatencyMs bounds the time from input to output, through any one kill, pause or cut.
 	MaxLatencyMs *float64 `json:"max_latency_ms,omitempty"`
 
@@ -106,6 +108,7 @@ type StreamPatch struct {
 	BackupSource *string     `json:"backup_source,omitempty"`
 	BackupInput  *string     `json:"backup_input,omitempty"`
 	SourceMode   *SourceMode `json:"source_mode,omitempty"`
+	MaxSkewMs    *float64    `json:"max_skew_ms,omitempty"`
 	// SelectInput changes a switched stream to that input, as soon as it has a signal.
 	SelectInput InputName `json:"select_input,omitempty"`
 	// AutomaticLatency removes LatencyMs.
@@ -146,10 +149,14 @@ type LatencyParts struct {
 	BurstMs float64 `json:"burst_ms"`
 	// SlackMs is the allowance for later plans.
 	SlackMs float64 `json:"slack_ms"`
+	// SkewMs is the part of max_skew_ms above DefaultMaxSkewMs.
+	SkewMs float64 `json:"skew_ms,omitempty"`
 }
 
 // Sum returns the automatic playout latency.
-func (p LatencyParts) Sum() float64 { return p.PathMs + p.FailoverMs + p.BurstMs + p.SlackMs }
+func (p LatencyParts) Sum() float64 {
+	return p.PathMs + p.FailoverMs + p.BurstMs + p.SlackMs + p.SkewMs
+}
 
 // Stream is an admitted stream: its specification with defaults, and its plan.
 type Stream struct {

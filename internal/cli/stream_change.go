@@ -28,6 +28,7 @@ type streamFlags struct {
 	labels         []string
 
 	backupSource, backupInput, sourceMode string
+	maxSkewMs                             float64
 
 	allowExposed                     bool
 	burstMs, latencyMs, maxLatencyMs float64
@@ -43,6 +44,7 @@ func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags.StringVar(&f.backupSource, "backup-source", "", "`site` or gateway of a second input")
 	flags.StringVar(&f.backupInput, "backup-input", "", "`URL` of the second input; in an update, an empty one removes it")
 	flags.StringVar(&f.sourceMode, "source-mode", "", "`mode` for two inputs: switch (the default), or merge for identical RTP")
+	flags.Float64Var(&f.maxSkewMs, "max-skew-ms", api.DefaultMaxSkewMs, "how far one merged input may lag behind the other, at most 500")
 	flags.StringArrayVar(&f.outputs, "output", nil, "`SITE=URL` to which a receiving site, or one gateway of a pair, sends; repeatable")
 	flags.StringArrayVar(&f.labels, "label", nil, "`KEY=VALUE`; repeatable")
 	flags.BoolVar(&f.allowExposed, "allow-exposed", false, "admit the stream even if a receiver has no two disjoint paths")
@@ -169,6 +171,7 @@ func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
 	spec.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
 	spec.MaxDelayMs = getIfSet(cmd, "max-delay-ms", f.maxDelayMs)
 	spec.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
+	spec.MaxSkewMs = getIfSet(cmd, "max-skew-ms", f.maxSkewMs)
 	spec.MaxLatencyMs, spec.AllowExposed = getIfSet(cmd, "max-latency-ms", f.maxLatencyMs), f.allowExposed
 	if spec.Labels, err = f.parseLabels(); err != nil {
 		return err
@@ -244,6 +247,7 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	patch.AllowExposed = getIfSet(cmd, "allow-exposed", f.allowExposed)
 	patch.BurstMs = getIfSet(cmd, "burst-ms", f.burstMs)
 	patch.LatencyMs = getIfSet(cmd, "latency-ms", f.latencyMs)
+	patch.MaxSkewMs = getIfSet(cmd, "max-skew-ms", f.maxSkewMs)
 	patch.MaxLatencyMs = getIfSet(cmd, "max-latency-ms", f.maxLatencyMs)
 	labels, err := f.parseLabels()
 	if err != nil {

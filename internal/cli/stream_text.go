@@ -58,6 +58,9 @@ func addStreamFields(table textTable, stream api.Stream) {
 	table.addRow("Exposed to:", formatIDList(stream.ExposedFailures))
 	parts := stream.LatencyParts
 	latency := fmt.Sprintf("automatic: path %.0f + failover %.0f + burst %.0f + slack %.0f ms", parts.PathMs, parts.FailoverMs, parts.BurstMs, parts.SlackMs)
+	if parts.SkewMs > 0 {
+		latency += fmt.Sprintf(" + skew %.0f ms", parts.SkewMs)
+	}
 	if stream.LatencyMs != nil {
 		latency = fmt.Sprintf("%.0f ms (%s)", *stream.LatencyMs, latency)
 	}
@@ -81,6 +84,9 @@ func addInputFields(table textTable, stream api.Stream) {
 		table.addRow("Backup input:", fmt.Sprintf("%s at %s (%s)", stream.BackupInput, stream.BackupSource, stream.SourceMode))
 		addInputStatus(table, "Backup", stream.BackupInputStatus)
 	}
+	if stream.MaxSkewMs != nil && stream.InputStatus != nil {
+		table.addRow("Skew:", fmt.Sprintf("%.0f ms, max_skew_ms is %g", stream.InputStatus.SkewMs, *stream.MaxSkewMs))
+	}
 }
 
 func addInputStatus(table textTable, name string, status *api.InputStatus) {
@@ -95,6 +101,9 @@ func addInputStatus(table textTable, name string, status *api.InputStatus) {
 		state += ", standby"
 	}
 	table.addRow(name+" state:", state)
+	if status.Health != "" {
+		table.addRow(name+" health:", appendCause(string(status.Health), status.HealthDetail))
+	}
 	table.addRow(name+" drops:", fmt.Sprintf("%d by the policer, %d by the socket, %d rejected, %d discarded",
 		status.PolicerDropCount, status.SocketDropCount, status.RejectedCount, status.DiscardCount))
 }

@@ -64,7 +64,7 @@ func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
 		"send-error":      status.Socket.SendDropCount,
 	} {
 		samples := sampleWriter{metrics: metrics, labels: prometheus.Labels{"reason": reason}}
-		samples.writeCounter("node_dropped_datagrams_total", "Overlay datagrams that the node dropped.", float64(count))
+		samples.writeCounter("node_dropped_datagrams_total", "Lower bound of the overlay datagrams that the node dropped.", float64(count))
 	}
 }
 

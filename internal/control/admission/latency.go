@@ -33,13 +33,17 @@ func computeLatencyParts(graph *topology.Graph, generation state.Generation, spe
 		BurstMs:    math.Ceil(*spec.BurstMs * generation.ComputeBurstDelayFactor()),
 		SlackMs:    latencySlackMs,
 	}
+	if spec.MaxSkewMs != nil {
+		parts.SkewMs = math.Ceil(max(*spec.MaxSkewMs-api.DefaultMaxSkewMs, 0))
+	}
 	if spec.MaxLatencyMs == nil || parts.Sum() <= *spec.MaxLatencyMs-state.ReleaseMarginMs {
 		return parts
 	}
 	parts.FailoverMs = roundUpToMs(timing.MaxLatency+plan.ComputePacketSpacing(generation.RateBps)) - parts.PathMs
 	remainingMs := *spec.MaxLatencyMs - state.ReleaseMarginMs - parts.PathMs - parts.FailoverMs
 	parts.BurstMs = min(parts.BurstMs, remainingMs)
-	parts.SlackMs = remainingMs - parts.BurstMs
+	parts.SkewMs = min(parts.SkewMs, remainingMs-parts.BurstMs)
+	parts.SlackMs = remainingMs - parts.BurstMs - parts.SkewMs
 	return parts
 }
 
@@ -78,6 +82,9 @@ func describeLatencyChanges(before, after api.StreamSpec) (changes []string) {
 	}
 	if !arePointeesEqual(before.MaxLatencyMs, after.MaxLatencyMs) {
 		changes = append(changes, "changed max_latency_ms")
+	}
+	if !arePointeesEqual(before.MaxSkewMs, after.MaxSkewMs) {
+		changes = append(changes, "changed max_skew_ms")
 	}
 	return changes
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
@@ -12,6 +13,8 @@ import (
 // validateBackupSource checks the fields of a normalized spec that describe its second input.
 func validateBackupSource(current *state.State, spec api.StreamSpec) error {
 	switch {
+	case spec.MaxSkewMs != nil && spec.SourceMode != api.SourceModeMerge:
+		return newInvalidProblem("max_skew_ms needs a stream with a backup input and the source_mode %q", api.SourceModeMerge)
 	case spec.BackupSource == "" && spec.BackupInput == "" && spec.SourceMode == "":
 		return nil
 	case spec.BackupSource == "" || spec.BackupInput == "" || spec.Input == "":
@@ -26,7 +29,16 @@ func validateBackupSource(current *state.State, spec api.StreamSpec) error {
 	return cmp.Or(
 		ValidateSite(current, "backup_source", spec.BackupSource),
 		validateChoice("source_mode", spec.SourceMode, api.SourceModeSwitch, api.SourceModeMerge),
+		validateRange("max_skew_ms", spec.MaxSkewMs, 0, api.HighestMaxSkewMs),
 	)
+}
+
+// checkMaxSkewVersion refuses a max_skew_ms that an earlier build could not store or apply.
+func (in Input) checkMaxSkewVersion(spec api.StreamSpec) error {
+	if spec.MaxSkewMs == nil {
+		return nil
+	}
+	return in.RequireClusterVersion(nodeapi.ClusterVersion2, "max_skew_ms")
 }
 
 // applySourcePatch removes the backup input altogether if patch empties backup_source or backup_input.
@@ -39,6 +51,10 @@ func applySourcePatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec
 	spec.BackupSource = *cmp.Or(patch.BackupSource, &spec.BackupSource)
 	spec.BackupInput = *cmp.Or(patch.BackupInput, &spec.BackupInput)
 	spec.SourceMode = *cmp.Or(patch.SourceMode, &spec.SourceMode)
+	if spec.SourceMode != api.SourceModeMerge {
+		spec.MaxSkewMs = nil
+	}
+	spec.MaxSkewMs = cmp.Or(patch.MaxSkewMs, spec.MaxSkewMs)
 	return spec
 }
 

@@ -47,6 +47,9 @@ func normalizeSpec(spec api.StreamSpec) api.StreamSpec {
 	if spec.BackupSource != "" {
 		spec.SourceMode = cmp.Or(spec.SourceMode, api.SourceModeSwitch)
 	}
+	if spec.MaxSkewMs != nil && *spec.MaxSkewMs == api.DefaultMaxSkewMs {
+		spec.MaxSkewMs = nil // Cluster version 1 cannot store the field.
+	}
 	spec.BurstMs = cmp.Or(spec.BurstMs, new(float64(DefaultBurstMs)))
 	spec.StartAt, spec.EndAt = normalizeTime(spec.StartAt), normalizeTime(spec.EndAt)
 	spec.Outputs, spec.Labels = maps.Clone(spec.Outputs), maps.Clone(spec.Labels)

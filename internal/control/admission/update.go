@@ -40,7 +40,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
 		return Decision{}, err
 	}
-	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
+	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkMaxSkewVersion(stream.Spec), in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
 		return Decision{}, err
 	}
 	selection, err := selectInput(stream, r.Patch.SelectInput)
@@ -102,7 +102,8 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 			})
 		}
 	}
-	if *stream.Spec.BurstMs != *previous.Spec.BurstMs || !arePointeesEqual(stream.Spec.MaxLatencyMs, previous.Spec.MaxLatencyMs) {
+	if *stream.Spec.BurstMs != *previous.Spec.BurstMs || !arePointeesEqual(stream.Spec.MaxLatencyMs, previous.Spec.MaxLatencyMs) ||
+		!arePointeesEqual(stream.Spec.MaxSkewMs, previous.Spec.MaxSkewMs) {
 		stream.LatencyParts = computeLatencyParts(in.State.Graph(), append(slices.Clip(change.Add), previous.Base())[0], stream.Spec)
 	}
 	return commitWithEvent(

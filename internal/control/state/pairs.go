@@ -110,6 +110,9 @@ func (s *State) addInputs(entry *nodeapi.Stream, stream *Stream, gateway topolog
 	}
 	if backup != topology.NoNode {
 		entry.Selection = &nodeapi.SourceSelection{Mode: stream.Spec.SourceMode, Revision: stream.SelectionRevision, SelectsBackup: stream.SelectsBackup}
+		if maxSkewMs := stream.Spec.MaxSkewMs; maxSkewMs != nil {
+			entry.Selection.MaxSkew = max(ConvertMsToDuration(*maxSkewMs), 1) // zero would mean the default
+		}
 	}
 	if base.Plan.RemoteBackup != nil {
 		entry.Partner = s.buildRemotePartner(stream, gateway)

@@ -37,6 +37,9 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 		ETag: stream.FormatETag(), SuspendedReceivers: stream.SuspendedReceivers, PreemptedBy: stream.PreemptedBy, PreemptAt: stream.PreemptAt,
 	}
 	document.LatencyMs = new(stream.LatencyMs())
+	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
+		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))
+	}
 	if stream.Base().Plan.Hitless {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
 	}

@@ -1,0 +1,25 @@
+package admission_test
+
+import (
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+)
+
+func TestMaxSkewIsOnlyForMergeAndRaisesTheLatency(t *testing.T) {
+	c := newCluster(t, newRemoteTopology(1))
+	c.createActiveStream("news", newRemoteSpec(5, api.SourceModeMerge, "east"))
+	before := c.getStream("news")
+	c.mustSubmit(admission.CreateStream{ID: "news", Spec: before.StreamSpec})
+	c.expectProblem(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{MaxSkewMs: new(501.0)}}, api.ProblemInvalid)
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{MaxSkewMs: new(400.0)}})
+	if after := c.getStream("news"); *before.MaxSkewMs != 150 || *after.MaxSkewMs != 400 || *after.LatencyMs != *before.LatencyMs+250 {
+		t.Errorf("max_skew_ms went from %v to %v, and latency_ms from %v to %v", *before.MaxSkewMs, *after.MaxSkewMs, *before.LatencyMs, *after.LatencyMs)
+	}
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{SourceMode: new(api.SourceModeSwitch)}})
+	if switched := c.getStream("news"); switched.MaxSkewMs != nil || switched.LatencyParts.SkewMs != 0 {
+		t.Errorf("a switched stream has kept max_skew_ms or its latency %+v", switched.LatencyParts)
+	}
+	c.expectProblem(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{MaxSkewMs: new(400.0)}}, api.ProblemInvalid)
+}
