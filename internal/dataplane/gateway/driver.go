@@ -55,6 +55,10 @@ func computeByteCount(rateBps int64, duration time.Duration) int {
 	return int(float64(rateBps) / 8 * duration.Seconds())
 }
 
+// MaxInputStallTime is how long the event loop may stall, on top of a full burst, before an Input loses messages.
+// It equals the retention of the stream logs.
+const MaxInputStallTime = 2 * time.Second
+
 // Input is a source of messages.
 type Input interface {
 	// Poll passes the messages that are ready to ingress. The gateway calls it in

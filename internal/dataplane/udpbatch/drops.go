@@ -11,10 +11,10 @@ import (
 // maxFailedDestinationCount bounds the send errors that a Socket keeps.
 const maxFailedDestinationCount = 256
 
-// Counters counts the datagrams that a Socket lost.
+// Counters counts the datagrams that a Socket lost. Without Options.DisableOffload the counts are lower
+// bounds: the kernel counts a GRO batch as one drop, and hides the drop of a part of a GSO batch.
 type Counters struct {
-	// OverflowCount counts the kernel's drops on a full receive buffer, where one
-	// GRO batch is one drop. The next datagram that arrives updates it.
+	// OverflowCount counts the kernel's drops on a full receive buffer. The next datagram that arrives updates it.
 	OverflowCount uint64
 	// QueueDropCount counts the datagrams that the outgoing interface's queue refused. It needs Options.CountQueueDrops.
 	QueueDropCount uint64
@@ -34,8 +34,6 @@ type dropLog struct {
 	// socket's next call with it. hasFailedCall tells the Reader to empty that queue.
 	hasErrorQueue bool
 	hasFailedCall atomic.Bool
-	// unreachableErrno is the next result of TakeUnreachableError.
-	unreachableErrno atomic.Uintptr
 }
 
 // Counters returns the socket's counters.
@@ -55,13 +53,32 @@ func (l *dropLog) TakeSendError() (cause error) {
 	return cause
 }
 
-// TakeUnreachableError returns the cause of an ICMP Destination Unreachable that a send
-// has noticed since the previous call, or nil. It needs Options.CountQueueDrops.
-func (l *dropLog) TakeUnreachableError() error {
-	if errno := unix.Errno(l.unreachableErrno.Swap(0)); errno != 0 {
-		return errno
+// TakeUnreachableError returns the cause of an ICMP error that a send has noticed since the previous
+// call, or nil. It needs Options.CountQueueDrops, and a socket that no Reader reads.
+//
+// It reads the error queue, because sendmmsg discards an error that fails any but its first message.
+func (s *Socket) TakeUnreachableError() (cause error) {
+	if !s.hasFailedCall.Swap(false) {
+		return nil
 	}
-	return nil
+	control := make([]byte, controlSize)
+	for range writeBatchSize {
+		_, size, _, _, err := unix.Recvmsg(s.descriptor, nil, control, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
+		if err != nil {
+			break
+		}
+		messages, _ := unix.ParseSocketControlMessage(control[:size])
+		for _, message := range messages {
+			if message.Header.Level == unix.SOL_SOCKET {
+				continue
+			}
+			// After EMSGSIZE the kernel fragments the next datagrams.
+			if errno := unix.Errno(viewAs[unix.SockExtendedErr](message.Data).Errno); errno != unix.EMSGSIZE {
+				cause = errno
+			}
+		}
+	}
+	return cause
 }
 
 func (l *dropLog) countSendDrops(destination netip.AddrPort, datagramCount int, errno unix.Errno) {

@@ -31,6 +31,9 @@ type Options struct {
 	Destinations bool
 	// CountQueueDrops enables Counters.QueueDropCount and TakeUnreachableError. An ICMP error then fails no send.
 	CountQueueDrops bool
+	// DisableOffload turns off GSO and GRO. Use it where no peer can confirm that the host's
+	// GSO works, and where Counters must count datagrams instead of batches.
+	DisableOffload bool
 }
 
 // Socket is a non-blocking UDP socket for a Reader and a Writer.
@@ -38,6 +41,7 @@ type Socket struct {
 	descriptor        int
 	localAddress      netip.AddrPort
 	receiveBufferSize int
+	usesOffload       bool
 	dropLog
 }
 
@@ -81,7 +85,9 @@ func (s *Socket) configure(options Options) error {
 	setOption := func(level, name, value int) {
 		err = errors.Join(err, unix.SetsockoptInt(s.descriptor, level, name, value))
 	}
-	setOption(unix.SOL_UDP, unix.UDP_GRO, 1)
+	if s.usesOffload = !options.DisableOffload; s.usesOffload {
+		setOption(unix.SOL_UDP, unix.UDP_GRO, 1)
+	}
 	setOption(unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 	if options.Timestamps {
 		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)

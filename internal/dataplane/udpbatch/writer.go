@@ -59,7 +59,7 @@ func NewWriter() *Writer {
 // because any call may send what is queued. The destination is the zero address
 // for a connected socket. An IPv6 zone must be an interface index.
 func (w *Writer) Allocate(socket *Socket, destination netip.AddrPort, size int) []byte {
-	return w.allocate(socket, &Route{Destination: destination, MaySegment: true}, size)
+	return w.allocate(socket, &Route{Destination: destination, MaySegment: socket.usesOffload}, size)
 }
 
 func (w *Writer) allocate(socket *Socket, route *Route, size int) []byte {
@@ -138,9 +138,6 @@ func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
 		}
 		if errno == 0 || isCongestion(errno) || !s.hasErrorQueue {
 			break
-		}
-		if errno == unix.ECONNREFUSED || errno == unix.EHOSTUNREACH {
-			s.unreachableErrno.Store(uintptr(errno))
 		}
 	}
 	return count, errno

@@ -35,6 +35,7 @@ type input struct {
 func (i *input) shareStreamInfo() {
 	if shared := i.sharedStream.Load(); shared == nil || *shared != *i.stream {
 		i.sharedStream.Store(new(*i.stream))
+		i.inbox.SetWindow(minBufferLimit + i.stream.ComputeQueueLimit(gateway.MaxInputStallTime))
 	}
 }
 

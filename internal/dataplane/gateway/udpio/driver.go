@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// stallTime is how long the event loop may stall, on top of a full burst, before an input loses datagrams.
-	stallTime = 250 * time.Millisecond
 	// A socket buffer takes memory only while datagrams wait in it.
 	minBufferSize = 2 << 20
 	maxBufferSize = 256 << 20

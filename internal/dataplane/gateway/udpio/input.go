@@ -42,7 +42,7 @@ func (i *input) openSocket() error {
 		return err
 	}
 	i.requestedBufferSize = i.computeBufferSize()
-	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{ReceiveBufferSize: i.requestedBufferSize, Timestamps: true})
+	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{ReceiveBufferSize: i.requestedBufferSize, Timestamps: true, DisableOffload: true})
 	if err != nil {
 		return err
 	}
@@ -60,19 +60,23 @@ func (i *input) SetPoller(poller gateway.Poller) error {
 	return poller.AddSocket(i.socket.Descriptor())
 }
 
-// reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket that still receives.
-func (i *input) reopenIfStale(now monotime.Time) {
-	if i.watcher == nil || now < i.nextCheckAt || now.Sub(i.selector.latest.arrival) < reopenInterval {
-		return
+// reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket
+// that still receives. It returns the time of its next check.
+func (i *input) reopenIfStale(now monotime.Time) monotime.Time {
+	if i.watcher == nil {
+		return monotime.Never
 	}
-	i.nextCheckAt = now.Add(reopenInterval)
-	if i.watcher.takeChanges() || i.reopenErr != nil {
+	if i.nextCheckAt = max(i.nextCheckAt, i.selector.latest.arrival.Add(reopenInterval)); now < i.nextCheckAt {
+		return i.nextCheckAt
+	}
+	if i.nextCheckAt = now.Add(reopenInterval); i.watcher.takeChanges() || i.reopenErr != nil {
 		i.reopenErr = i.openSocket()
 	}
+	return i.nextCheckAt
 }
 
 func (i *input) computeBufferSize() int {
-	return cmp.Or(i.address.BufferSize, min(max(i.stream.ComputeBufferSize(stallTime), minBufferSize), maxBufferSize))
+	return cmp.Or(i.address.BufferSize, min(max(i.stream.ComputeBufferSize(gateway.MaxInputStallTime), minBufferSize), maxBufferSize))
 }
 
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
@@ -87,9 +91,8 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 			datagramCount += max(i.receive(&batch[index], ingress), 1)
 		}
 		if len(batch) < udpbatch.ReadBatchSize {
-			i.reopenIfStale(now)
 			// The sender's deadline is compared with now only on a drained socket.
-			return i.selector.switchIfSilent(now, ingress)
+			return min(i.reopenIfStale(now), i.selector.switchIfSilent(now, ingress))
 		}
 	}
 	return now

@@ -29,10 +29,12 @@ type output struct {
 	remote  netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
 	earlierDropCount uint64
-	nextCheckAt      monotime.Time
-	reopenErr        error
-	unreachableErr   error
-	unreachableAt    monotime.Time
+	// isBatchOpen is set from a Write to the next Flush.
+	isBatchOpen    bool
+	nextReopenAt   monotime.Time
+	reopenErr      error
+	unreachableErr error
+	unreachableAt  monotime.Time
 }
 
 // openSocket replaces the output's socket. After an error the socket is closed, and counts each message as dropped.
@@ -47,8 +49,7 @@ func (o *output) openSocket() error {
 		return err
 	}
 	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{
-		SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize), CountQueueDrops: true,
-		ReceiveBufferSize: 1, // The kernel's minimum bounds the queue of ICMP errors, which nothing reads.
+		SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize), CountQueueDrops: true, DisableOffload: true,
 	})
 	if err != nil {
 		return err
@@ -60,27 +61,36 @@ func (o *output) openSocket() error {
 	return nil
 }
 
-// reopenAfterDrops finds the interface again if a send on the socket has failed.
-func (o *output) reopenAfterDrops() {
-	if dependsOnInterface(o.remote.Addr()) && o.socket.Counters().SendDropCount > 0 {
-		o.reopenErr = o.openSocket()
+func (o *output) Write(now monotime.Time, message []byte) {
+	if !o.isBatchOpen && dependsOnInterface(o.remote.Addr()) && now >= o.nextReopenAt {
+		o.sendOrReopen(now, message)
+	} else {
+		o.writer.Write(o.socket, o.destination, message)
 	}
+	o.isBatchOpen = true
 }
 
-func (o *output) Write(_ monotime.Time, message []byte) {
+// sendOrReopen sends message at once, and if that fails, again on a new socket.
+// Only a send reveals that the socket's interface has been deleted.
+func (o *output) sendOrReopen(now monotime.Time, message []byte) {
+	previousDropCount := o.socket.Counters().SendDropCount
 	o.writer.Write(o.socket, o.destination, message)
+	if o.writer.Flush(); o.socket.Counters().SendDropCount == previousDropCount {
+		return
+	}
+	if o.nextReopenAt, o.reopenErr = now.Add(reopenInterval), o.openSocket(); o.reopenErr == nil {
+		o.earlierDropCount--
+		o.writer.Write(o.socket, o.destination, message)
+	}
 }
 
 func (o *output) Notify(monotime.Time, gateway.Event) {}
 
-func (o *output) Flush(now monotime.Time) {
+func (o *output) Flush(monotime.Time) {
+	o.isBatchOpen = false
 	o.writer.Flush()
 	if err := o.socket.TakeUnreachableError(); err != nil {
 		o.unreachableErr, o.unreachableAt = err, monotime.Now()
-	}
-	if now >= o.nextCheckAt {
-		o.nextCheckAt = now.Add(reopenInterval)
-		o.reopenAfterDrops()
 	}
 }
 
