@@ -60,6 +60,8 @@ type Update struct {
 	IsDrained bool `json:"drained,omitempty"`
 	// HeartbeatBypasses, in a snapshot, adds paths to the other gateway of a pair, while one in the entries of the streams is out of service.
 	HeartbeatBypasses Partner `json:"heartbeat_bypasses,omitzero"`
+	// ClusterVersion, in a snapshot, is the cluster version, or zero if that is below ClusterVersion2.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`

@@ -32,6 +32,15 @@ func (c *Command) Analyze(current *State) {
 	}
 }
 
+// CopyAnalyses gives c the results of Analyze for original, whose encoding c was decoded from.
+func (c *Command) CopyAnalyses(original *Command) {
+	for index, change := range original.Streams {
+		for offset, generation := range change.Add {
+			c.Streams[index].Add[offset].analysis = generation.analysis
+		}
+	}
+}
+
 func (g Generation) getAnalysis(graph *topology.Graph) *analysis {
 	if g.analysis != nil && g.analysis.graph == graph {
 		return g.analysis

@@ -31,6 +31,22 @@ func (s *State) Apply(position nodeapi.Position, commands ...*Command) error {
 	return nil
 }
 
+// Stage is the Apply of a leader that has not proposed commands yet. It also rejects two streams that have
+// one address. That check depends on this build's URL parser, so the replicas must not repeat it.
+func (s *State) Stage(commands ...*Command) error {
+	next := s.Clone()
+	if err := next.Apply(PendingPosition, commands...); err != nil {
+		return err
+	}
+	for _, command := range commands {
+		if err := s.checkAddresses(next, command); err != nil {
+			return err
+		}
+	}
+	*s = *next
+	return nil
+}
+
 func (s *State) applyCommand(command *Command) error {
 	if command.TopologyVersion != s.TopologyVersion() {
 		return fmt.Errorf("%w: topology version is %d, expected %d", ErrConflict, s.TopologyVersion(), command.TopologyVersion)
@@ -122,7 +138,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if previous.Version != change.Expected {
 		return newVersionConflict(previous, change)
 	}
-	editsLedger := change.changesReservations() && !s.isLedgerFinal
+	editsLedger := change.changesReservations()
 	var held ledger.Holding
 	if exists && editsLedger {
 		held = previous.ComputeHolding(s.graph)

@@ -55,6 +55,11 @@ type credentialMetadata struct {
 	PendingRemovals []ManagerRemoval              `json:"pending_removals,omitempty"`
 }
 
+// IsZero makes a snapshot omit m whether its collections are nil or empty, because a restore cannot tell which.
+func (m credentialMetadata) IsZero() bool {
+	return len(m.RevokedTokens)+len(m.MembershipChanges)+len(m.Signature)+len(m.Signer)+len(m.Certificates)+len(m.PendingRemovals) == 0
+}
+
 // GetRevocations returns the list that every node's table holds.
 func (s *State) GetRevocations() nodeapi.Revocations {
 	stored := s.metadata.Credentials

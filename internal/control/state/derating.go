@@ -88,22 +88,33 @@ func (s *State) applyDerating(command *Command) error {
 	}
 	others := slices.DeleteFunc(slices.Clone(s.metadata.Deratings), func(derating Derating) bool { return derating.Link == change.Link })
 	s.metadata.Deratings = slices.Concat(others, change.Deratings)
-	if s.indexDeratings(); change.Link != "" {
+	if s.updateDeratings(); change.Link != "" {
 		s.metadata.ReleaseCount++
 		s.clearReplanRefusals()
 	}
 	return nil
 }
 
-// indexDeratings applies the deratings to the ledger. It ends those whose link the topology lacks, or gives no higher capacity.
-func (s *State) indexDeratings() {
+// updateDeratings sets each PacedBps, and ends the deratings whose link the topology lacks, or gives no higher capacity.
+func (s *State) updateDeratings() {
 	var deratings []Derating
-	capacitiesBps := map[topology.ArcIndex]int64{}
 	for _, derating := range s.metadata.Deratings {
 		if arc, found := derating.FindArc(s.graph); found && derating.CapacityBps < s.graph.Arc(arc).CapacityBps {
 			derating.Link, derating.PacedBps = s.graph.LinkID(arc.Link()), s.computePacedBps(derating)
-			deratings, capacitiesBps[arc] = append(deratings, derating), derating.CapacityBps
+			deratings = append(deratings, derating)
 		}
 	}
-	s.metadata.Deratings, s.ledger = deratings, s.ledger.Derate(capacitiesBps)
+	s.metadata.Deratings = deratings
+	s.derateLedger()
+}
+
+// derateLedger gives the ledger the capacities of the deratings.
+func (s *State) derateLedger() {
+	capacitiesBps := map[topology.ArcIndex]int64{}
+	for _, derating := range s.metadata.Deratings {
+		if arc, found := derating.FindArc(s.graph); found {
+			capacitiesBps[arc] = derating.CapacityBps
+		}
+	}
+	s.ledger = s.ledger.Derate(capacitiesBps)
 }

@@ -87,7 +87,7 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, erro
 	if err := s.checkCapacity(); err != nil {
 		return nil, fmt.Errorf("snapshot is overbooked: %w", err)
 	}
-	s.indexDeratings()
+	s.derateLedger()
 	return s, nil
 }
 

@@ -34,8 +34,6 @@ type State struct {
 	ledger   *ledger.Ledger
 	// ledgerEditor is nil except during Apply.
 	ledgerEditor *ledger.Editor
-	// isLedgerFinal is false except during TryApplyStaged.
-	isLedgerFinal bool
 	// streams includes the deleted streams that still drain. It is sorted by id and then by number.
 	streams []*Stream
 	events  eventLog

@@ -15,6 +15,9 @@ func (s *State) BuildTable(nodeID string) nodeapi.Update {
 	node := s.findServedNode(nodeID)
 	update := nodeapi.Update{Position: s.metadata.Applied, Snapshot: true, Links: s.buildLinks(node), Revocations: s.GetRevocations()}
 	update.IsDrained = slices.Contains(s.listDrainedGateways(), nodeID)
+	if s.HasClusterVersion(nodeapi.ClusterVersion2) {
+		update.ClusterVersion = s.ClusterVersion()
+	}
 	for _, stream := range s.streams {
 		if s.isInTable(stream, node) {
 			update.Streams = append(update.Streams, s.buildTableEntry(stream, node))

@@ -43,7 +43,7 @@ func (s *State) applyTopology(command *Command) error {
 	s.graph = graph
 	s.metadata.TopologyVersion++
 	s.reindexDrains()
-	s.indexDeratings()
+	s.updateDeratings()
 	s.indexOutages()
 	return nil
 }

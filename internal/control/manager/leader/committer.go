@@ -23,7 +23,7 @@ const maxStagingGroupSize = 64
 
 // batch is the commands of one log entry.
 type batch struct {
-	state.StagedBatch
+	commands []*state.Command
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -32,7 +32,7 @@ type batch struct {
 func newBatch() *batch { return &batch{done: make(chan struct{})} }
 
 func (b *batch) finish(err error) {
-	b.StagedBatch, b.err = state.StagedBatch{}, err
+	b.commands, b.err = nil, err
 	close(b.done)
 }
 
@@ -130,10 +130,7 @@ func (c *committer) stageRequests(requests ...*stagingRequest) {
 	outcome := Outcome{Before: before, After: before.Clone()}
 	switch err := outcome.After.Stage(commands...); {
 	case err == nil:
-		if len(c.open.Commands) == 0 {
-			c.open.Before = outcome.Before.Ledger()
-		}
-		c.open.Commands, c.open.After = append(c.open.Commands, commands...), outcome.After.Ledger()
+		c.open.commands = append(c.open.commands, commands...)
 		c.staged.Store(&stagedState{outcome.After, c.open})
 		for _, request := range requests {
 			request.outcome, request.batch = outcome, c.open
@@ -190,7 +187,7 @@ func (c *committer) commitOpenBatch(ctx context.Context) error {
 	if closed == nil {
 		return nil
 	}
-	err := c.proposeBatch(ctx, closed.StagedBatch)
+	err := c.proposeBatch(ctx, closed.commands)
 	if err == nil {
 		c.shareAppliedState()
 	}
@@ -202,7 +199,7 @@ func (c *committer) commitOpenBatch(ctx context.Context) error {
 func (c *committer) shareAppliedState() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.open.Commands) == 0 {
+	if len(c.open.commands) == 0 {
 		c.staged.Store(&stagedState{c.store.Load(), c.staged.Load().last})
 	}
 }
@@ -211,7 +208,7 @@ func (c *committer) shareAppliedState() {
 func (c *committer) closeBatch() *batch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.open.Commands) == 0 {
+	if len(c.open.commands) == 0 {
 		return nil
 	}
 	closed := c.open
@@ -219,8 +216,8 @@ func (c *committer) closeBatch() *batch {
 	return closed
 }
 
-func (c *committer) proposeBatch(ctx context.Context, staged state.StagedBatch) error {
-	entry, err := c.store.PrepareEntry(staged)
+func (c *committer) proposeBatch(ctx context.Context, commands []*state.Command) error {
+	entry, err := c.store.PrepareEntry(commands)
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,8 @@ type Store struct {
 }
 
 type proposal struct {
-	entry  []byte
-	staged state.StagedBatch
+	entry    []byte
+	commands []*state.Command
 }
 
 type version struct {
@@ -61,10 +61,10 @@ func (s *Store) WaitUntil(ctx context.Context, condition func(*state.State) bool
 	}
 }
 
-// PrepareEntry returns the log entry of staged. If that is the next one to be applied, Apply reuses the work of staging.
-func (s *Store) PrepareEntry(staged state.StagedBatch) ([]byte, error) {
-	entry, err := state.EncodeCommands(staged.Commands)
-	s.proposed.Store(&proposal{entry, staged})
+// PrepareEntry returns the log entry of commands. If that is the next one to be applied, Apply does not analyze their plans again.
+func (s *Store) PrepareEntry(commands []*state.Command) ([]byte, error) {
+	entry, err := state.EncodeCommands(commands)
+	s.proposed.Store(&proposal{entry, commands})
 	return entry, err
 }
 
@@ -77,9 +77,10 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 		return nil, err
 	}
 	next := s.Load().Clone()
-	if own := s.proposed.Swap(nil); own != nil && bytes.Equal(own.entry, entry) && next.TryApplyStaged(position, own.staged, commands) {
-		s.publishState(next)
-		return nil, nil
+	if own := s.proposed.Swap(nil); own != nil && bytes.Equal(own.entry, entry) {
+		for index, command := range commands {
+			command.CopyAnalyses(own.commands[index])
+		}
 	}
 	RunInParallel(len(commands), func(index int) { commands[index].Analyze(next) })
 	var rejections []error

@@ -85,48 +85,13 @@ func TestEntryOfANewerBuildStopsTheReplica(t *testing.T) {
 	}
 }
 
-func prepareEntry(t *testing.T, s *Store, commands []*state.Command) (entry []byte, staged *state.State) {
-	t.Helper()
-	staged = s.Load().Clone()
-	if err := staged.Apply(state.PendingPosition, commands...); err != nil {
-		t.Fatal(err)
-	}
-	return must.Get(s.PrepareEntry(state.StagedBatch{Commands: commands, Before: s.Load().Ledger(), After: staged.Ledger()})), staged
-}
-
-func TestLeaderThatReusesItsStagedLedgerEqualsAFollower(t *testing.T) {
-	commands, final := buildCommands(16, 24, generate.Traffic{StreamCount: 60, MaxReceiverCount: 6})
-	for _, stream := range final.ListStreams()[:20] {
-		commands = append(commands, must.Get(admission.Execute(admission.Input{State: final}, admission.DeleteStream{ID: stream.ID})).Command)
-	}
-	leader, follower := New(), New()
-	for batch := range slices.Chunk(commands, 7) {
-		entry, staged := prepareEntry(t, leader, batch)
-		var snapshots [2]bytes.Buffer
-		for index, s := range []*Store{leader, follower} {
-			rejection, err := s.Apply(nodeapi.Position{Index: s.Load().Position().Index + 1}, entry)
-			if err = errors.Join(err, s.Load().WriteSnapshot(&snapshots[index])); rejection != nil || err != nil {
-				t.Fatal(rejection, err)
-			}
-		}
-		if snapshots[0].String() != snapshots[1].String() || !reflect.DeepEqual(leader.Load().Ledger(), follower.Load().Ledger()) {
-			t.Fatalf("the states differ at %+v", leader.Load().Position())
-		}
-		if isReused, expected := leader.Load().Ledger() == staged.Ledger(), batch[0].Topology == nil; isReused != expected {
-			t.Errorf("isReused is %v at %+v, expected %v", isReused, leader.Load().Position(), expected)
-		}
-	}
-}
-
-func TestStagedLedgerIsNotReusedForAnotherEntryOrLedger(t *testing.T) {
+func TestAnalysesAreNotReusedForAnotherEntry(t *testing.T) {
 	commands, expected := buildCommands(16, 24, generate.Traffic{StreamCount: 10, MaxReceiverCount: 6})
 	s := New()
 	bootstrapErr := applyCommands(s, commands[:1])
-	before := s.Load().Ledger()
-	_, staged := prepareEntry(t, s, commands[2:])
-	otherErr := applyCommands(s, commands[1:2])
-	must.Get(s.PrepareEntry(state.StagedBatch{Commands: commands[2:], Before: before, After: staged.Ledger()}))
-	if err := errors.Join(bootstrapErr, otherErr, applyCommands(s, commands[2:])); err != nil {
+	commands[2].Analyze(s.Load())
+	must.Get(s.PrepareEntry(commands[2:3]))
+	if err := errors.Join(bootstrapErr, applyCommands(s, commands[1:2]), applyCommands(s, commands[2:])); err != nil {
 		t.Fatal(err)
 	}
 	if !reflect.DeepEqual(s.Load().Ledger(), expected.Ledger()) {
