@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/benchmark/comparison"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/failover"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/overload"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/peak"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/relayload"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/soak"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
@@ -30,6 +31,13 @@ func main() {
 			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
 		},
 	})
+	root.AddCommand(
+		newPeakCommand("full-rate", "Kill the busiest relay under the first 100 streams of Palomar's peak", peak.Load{StreamCount: 100, RateScale: 1, HasFeeds: true}),
+		newPeakCommand("peak", "Kill the busiest relay under Palomar's peak, at a fifth of its rates", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true}),
+		newPeakCommand("peak-without-feeds", "Run peak without standby feeds", peak.Load{StreamCount: 400, RateScale: 0.2}),
+		newPeakCommand("silent", "Measure the CPU time of the peak's streams without data", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, IsSilent: true}),
+		newPeakCommand("cpu-loss", "Run peak, and take half of the cores for 1 s before the kill", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, CPULossPercent: 50}),
+	)
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -56,6 +64,31 @@ func newBenchmarkCommand(name, summary string, duration time.Duration, run bench
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 0, "seed of the traffic (default a fresh one)")
 	cmd.Flags().DurationVar(&duration, "duration", duration, "length of the measurement")
+	return cmd
+}
+
+func newPeakCommand(name, summary string, load peak.Load) *cobra.Command {
+	options, hasTimeline := peak.Options{Load: load}, false
+	cmd := &cobra.Command{
+		Use: name, Short: summary, Example: "  treecast-bench " + name + " --treecast ./treecast", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			result, err := peak.Run(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			if !hasTimeline {
+				result.Timeline = nil
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+		},
+	}
+	addBinaryFlag(cmd, &options.Binary)
+	cmd.Flags().IntVar(&options.StreamCount, "streams", load.StreamCount, "number of streams")
+	cmd.Flags().Float64Var(&options.RateScale, "rate-scale", load.RateScale, "factor for all rates and capacities")
+	cmd.Flags().DurationVar(&options.Duration, "duration", 10*time.Second, "time from the end of the 15 s warm-up to the kill")
+	cmd.Flags().Float64Var(&options.CPULossPercent, "cpu-loss-percent", load.CPULossPercent, "percentage of the cores to take at the end of the warm-up")
+	cmd.Flags().DurationVar(&options.CPULossDuration, "cpu-loss-duration", time.Second, "how long to take them")
+	cmd.Flags().BoolVar(&hasTimeline, "timeline", false, "also print the figures of each second")
 	return cmd
 }
 

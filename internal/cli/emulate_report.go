@@ -48,8 +48,12 @@ func writeRunText(output io.Writer, result *report.Report) error {
 		writeSection(output, result.Violations, []any{"AT", "PROMISE", "STREAM", "RECEIVER", "VIOLATION"}, func(violation checker.Violation) []any {
 			return []any{formatSeconds(violation.AtSeconds), violation.Promise, violation.Stream, violation.Receiver, violation.Message}
 		}),
-		writeSection(output, result.Promises, []any{"PROMISE", "STATUS", "EXERCISED WHEN"}, func(verdict checker.PromiseVerdict) []any {
-			return []any{verdict.Promise, verdict.Status, verdict.ExercisedBy}
+		writeSection(output, result.Promises, []any{"PROMISE", "WHAT IT PROMISES", "STATUS"}, func(verdict checker.PromiseVerdict) []any {
+			status := string(verdict.Status)
+			if verdict.Status == checker.NotExercised {
+				status += " (exercised when " + verdict.ExercisedBy + ")"
+			}
+			return []any{verdict.Promise, verdict.Statement, status}
 		}),
 	)
 	fmt.Fprintf(output, "\n%s\n", result.DescribeVerdict())

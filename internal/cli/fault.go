@@ -18,12 +18,13 @@ type faultFlags struct {
 func newFaultCommand() *cobra.Command {
 	var flags faultFlags
 	cmd := &cobra.Command{
-		Use:   "fault OP TARGET --dir DIRECTORY",
+		Use:   "fault OP [TARGET] --dir DIRECTORY",
 		Short: "Apply one fault to a cluster that 'up' runs",
 		Long: `Apply one fault, and print the node, link or risk group that it hit.
 
   kill, pause, slow, resume, restart   TARGET is a node id, busiest-relay, leader, follower, managers or last
   cut, heal                            TARGET is a link, a risk group, busiest-link or last
+  cpu-loss                             takes cores from all nodes at once, and needs root or CAP_SYS_NICE
 
 A slow node stops and runs in turn until it is resumed. A cut drops every packet, unless
 a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU.`,
@@ -31,11 +32,14 @@ a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU
   treecast fault restart last --disk empty --dir /tmp/cluster
   treecast fault slow chi --stop-ms 40 --run-ms 40 --dir /tmp/cluster
   treecast fault cut duct-7 --dir /tmp/cluster
-  treecast fault cut chi:nyc --loss-percent 2 --jitter-ms 5 --dir /tmp/cluster`,
-		Args:      cobra.ExactArgs(2),
-		ValidArgs: []string{"kill", "pause", "slow", "resume", "restart", "cut", "heal"},
+  treecast fault cut chi:nyc --loss-percent 2 --jitter-ms 5 --dir /tmp/cluster
+  treecast fault cpu-loss --cpu-percent 50 --duration-ms 1000 --dir /tmp/cluster`,
+		Args:      cobra.RangeArgs(1, 2),
+		ValidArgs: []string{"kill", "pause", "slow", "resume", "restart", "cut", "heal", "cpu-loss"},
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			flags.fault.Target = arguments[1]
+			if len(arguments) > 1 {
+				flags.fault.Target = arguments[1]
+			}
 			return runFault(cmd, workload.Op(arguments[0]), flags)
 		},
 	}
@@ -43,6 +47,8 @@ a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU
 	cmd.Flags().StringVar((*string)(&flags.fault.Disk), "disk", "", "`data` that a restarted node finds: keep, empty or stale (default keep)")
 	cmd.Flags().Float64Var(&flags.fault.StopMs, "stop-ms", 0, "`milliseconds` for which a slow node stops")
 	cmd.Flags().Float64Var(&flags.fault.RunMs, "run-ms", 0, "`milliseconds` for which a slow node runs")
+	cmd.Flags().Float64Var(&flags.fault.CPUPercent, "cpu-percent", 0, "`percentage` of the cores that a cpu-loss takes")
+	cmd.Flags().Float64Var(&flags.fault.DurationMs, "duration-ms", 0, "`milliseconds` that a cpu-loss lasts")
 	cmd.Flags().BoolVar(&flags.fault.OneWay, "one-way", false, "cut only the direction from a to b")
 	cmd.Flags().Float64Var(&flags.fault.LossPercent, "loss-percent", 0, "`percentage` of packets to drop")
 	cmd.Flags().Float64Var(&flags.fault.JitterMs, "jitter-ms", 0, "highest random extra delay in `milliseconds`")

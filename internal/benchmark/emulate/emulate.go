@@ -8,14 +8,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
@@ -30,23 +34,26 @@ type Options struct {
 	Events   []workload.Event
 	// OnStart, if set, gets the process id of the launcher.
 	OnStart func(pid int)
+	// OnProgress, if set, gets the workload's time whenever the launcher logs its progress, which is every 5 s.
+	OnProgress func(offset time.Duration)
 }
 
 // Report is the part of the command's report that benchmarks use.
 type Report struct {
-	AdmittedCount        int               `json:"admitted_count"`
-	RefusedCount         int               `json:"refused_count"`
-	MaxGapMs             float64           `json:"max_gap_ms"`
-	MaxGapWithoutFaultMs float64           `json:"max_gap_without_fault_ms"`
-	MaxLatencyMs         float64           `json:"max_latency_ms"`
-	FalseFailoverCount   int               `json:"false_failover_count"`
-	LinkGbps             float64           `json:"link_gbps"`
-	CPUCores             float64           `json:"cpu_cores"`
-	Faults               []json.RawMessage `json:"faults"`
-	Violations           []json.RawMessage `json:"violations"`
-	Timeline             []struct {
-		DeliveredGbps float64 `json:"delivered_gbps"`
-	} `json:"timeline"`
+	AdmittedCount        int     `json:"admitted_count"`
+	RefusedCount         int     `json:"refused_count"`
+	MaxGapMs             float64 `json:"max_gap_ms"`
+	MaxGapWithoutFaultMs float64 `json:"max_gap_without_fault_ms"`
+	MaxLatencyMs         float64 `json:"max_latency_ms"`
+	ReliableLostCount    uint64  `json:"reliable_lost_count"`
+	// RedundancyShares is nil if the program does not measure them.
+	*report.RedundancyShares
+	FalseFailoverCount int               `json:"false_failover_count"`
+	LinkGbps           float64           `json:"link_gbps"`
+	CPUCores           float64           `json:"cpu_cores"`
+	Faults             []json.RawMessage `json:"faults"`
+	Violations         []json.RawMessage `json:"violations"`
+	Timeline           []report.Period   `json:"timeline"`
 }
 
 // Run plays a workload. It returns the report together with an error if the run
@@ -65,6 +72,9 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	var output bytes.Buffer
 	command := exec.CommandContext(ctx, options.Binary, "emulate", "--topology", topologyPath, "--workload", workloadPath, "--json")
 	command.Stdout, command.Stderr = &output, os.Stderr
+	if options.OnProgress != nil {
+		command.Stderr = io.MultiWriter(os.Stderr, progressWriter(options.OnProgress))
+	}
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	if err := command.Start(); err != nil {
 		return Report{}, err
@@ -72,12 +82,26 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if options.OnStart != nil {
 		options.OnStart(command.Process.Pid)
 	}
-	var report Report
-	err = errors.Join(command.Wait(), json.Unmarshal(output.Bytes(), &report))
-	if len(report.Violations) > 0 || report.FalseFailoverCount > 0 {
-		err = fmt.Errorf("%w: %d false failovers and %d violations", ErrBrokenPromise, report.FalseFailoverCount, len(report.Violations))
+	var result Report
+	err = errors.Join(command.Wait(), json.Unmarshal(output.Bytes(), &result))
+	if len(result.Violations) > 0 || result.FalseFailoverCount > 0 {
+		err = fmt.Errorf("%w: %d false failovers and %d violations", ErrBrokenPromise, result.FalseFailoverCount, len(result.Violations))
 	}
-	return report, err
+	return result, err
+}
+
+var progressLine = regexp.MustCompile(`delivering .* at=(\S+)\n`)
+
+// progressWriter takes the launcher's log, and passes on the time of each progress line.
+type progressWriter func(offset time.Duration)
+
+func (w progressWriter) Write(lines []byte) (int, error) {
+	for _, match := range progressLine.FindAllSubmatch(lines, -1) {
+		if offset, err := time.ParseDuration(string(match[1])); err == nil {
+			w(offset)
+		}
+	}
+	return len(lines), nil
 }
 
 // FindNodeProcesses returns the children of a launcher whose command line contains text.

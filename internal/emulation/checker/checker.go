@@ -59,7 +59,9 @@ type Result struct {
 	// ReliableLostCount and BestEffortLostCount leave out ExemptLostCount.
 	ReliableLostCount, BestEffortLostCount uint64
 	// ExemptLostCount counts the losses while no promise applied to the receiver.
-	ExemptLostCount                uint64
+	ExemptLostCount uint64
+	// ExemptLostCounts divides it by the reason that no promise applied.
+	ExemptLostCounts               map[string]uint64
 	DuplicateCount, ReorderedCount uint64
 }
 
@@ -74,7 +76,7 @@ type checker struct {
 
 // CheckPromises returns the violations in a history.
 func CheckPromises(h *history.History) Result {
-	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}}, isExercised: map[string]bool{}}
+	c := &checker{History: h, timeline: h.BuildTimeline(), result: Result{Violations: []Violation{}, ExemptLostCounts: map[string]uint64{}}, isExercised: map[string]bool{}}
 	c.checkReservations()
 	c.checkRequests()
 	c.trackReservationExercise()

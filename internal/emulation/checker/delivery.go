@@ -17,6 +17,10 @@ type receiverChecker struct {
 	receptions   []history.Reception
 	// No promise applies in exemptions, and no limit on latency in overloads.
 	exemptions, overloads intervalSet
+	// exemptionsByReason holds the parts of exemptions.
+	exemptionsByReason []exemption
+	// A CPU loss may interrupt delivery in cpuInterruptions, and add latency in cpuBacklogs.
+	cpuInterruptions, cpuBacklogs intervalSet
 	// bursts holds the times in which the sender's bursts may add to the latency.
 	bursts                        intervalSet
 	switchovers, lossySwitchovers intervalSet
@@ -34,18 +38,18 @@ func (c *checker) checkDeliveries() {
 			checker: c, stream: stream, sent: transmissions[stream.Key],
 			overloads: listBacklogTimes(stream, stream.Overloads), bursts: listBacklogTimes(stream, stream.Bursts),
 			switchovers: listSwitchovers(failures), primaryFailureTimes: listPrimaryFailureTimes(failures, listings[stream.ID]),
+			cpuInterruptions: c.listCPULossEffects(history.CPURecoveryTime), cpuBacklogs: c.listCPULossEffects(cpuLossDrainTime),
 		}
-		exemptions := append(c.listUncoveredTimes(stream, failures, listings[stream.ID]), c.listGatewayOutages(stream.Spec.Source)...)
-		exemptions = append(exemptions, c.checkPreemptions(stream, listings[stream.ID])...)
-		if c.IsPolicerDisabled {
-			exemptions = append(exemptions, r.overloads...)
-		}
+		exemptions := c.listExemptions(stream, failures, listings[stream.ID])
 		if count := r.sent.CompliantDropCount; count > 0 {
 			c.addViolation(Violation{Promise: "P2", Kind: Policed, Stream: stream.ID}, c.Run.End, "the policer dropped %d messages that were within the rate", count)
 		}
 		for _, subscription := range stream.Subscriptions {
 			r.subscription, r.receptions = subscription, receptions[subscription.Key]
-			r.exemptions = slices.Concat(exemptions, c.listGatewayOutages(subscription.Site))
+			r.exemptions, r.exemptionsByReason = nil, append([]exemption{{"the receiver's gateway had failed", c.listGatewayOutages(subscription.Site)}}, exemptions...)
+			for _, exempt := range r.exemptionsByReason {
+				r.exemptions = append(r.exemptions, exempt.times...)
+			}
 			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
 			r.checkReceiver()
 			r.trackDeliveryExercise()
@@ -150,7 +154,7 @@ func (r *receiverChecker) checkTiming(reception history.Reception) {
 		if r.bursts.contains(delay.Start) {
 			limit += r.stream.GetBurst()
 		}
-		if delay.MaxExtraLatency > limit && !r.overloads.contains(delay.Start) && !r.exemptions.contains(delay.Start) {
+		if delay.MaxExtraLatency > limit && !r.overloads.contains(delay.Start) && !r.exemptions.contains(delay.Start) && !r.cpuBacklogs.covers(delay.Interval) {
 			r.reportViolation(Starved, delay.Interval, "delivery fell %d ms behind the sender", delay.MaxExtraLatency.Milliseconds())
 		}
 	}
@@ -162,7 +166,7 @@ func (r *receiverChecker) getGapLimit() time.Duration {
 }
 
 func (r *receiverChecker) checkGap(gap history.Interval, allowance time.Duration) {
-	if gap.Duration() > r.getGapLimit()+allowance && !r.exemptions.covers(gap) && gap.Start < r.subscription.Active.End {
+	if gap.Duration() > r.getGapLimit()+allowance && !slices.Concat(r.exemptions, r.cpuInterruptions).covers(gap) && gap.Start < r.subscription.Active.End {
 		r.reportViolation(LongGap, gap, "no message arrived for %d ms", gap.Duration().Milliseconds())
 	}
 }
@@ -171,12 +175,14 @@ func (r *receiverChecker) checkLoss(count uint64, sent history.Interval) {
 	switch {
 	case count == 0:
 	case r.exemptions.covers(sent):
+		index := slices.IndexFunc(r.exemptionsByReason, func(exempt exemption) bool { return slices.ContainsFunc(exempt.times, sent.Overlaps) })
 		r.result.ExemptLostCount += count
+		r.result.ExemptLostCounts[r.exemptionsByReason[index].reason] += count
 	case r.stream.Spec.Mode != api.ModeBestEffort:
 		r.result.ReliableLostCount += count
 		r.addViolation(r.newViolation("P3", Lost), sent.Start, "%d reliable messages never arrived", count)
 	default:
-		if r.result.BestEffortLostCount += count; !r.lossySwitchovers.covers(sent) {
+		if r.result.BestEffortLostCount += count; !slices.Concat(r.lossySwitchovers, r.cpuInterruptions).covers(sent) {
 			r.reportViolation(Lost, sent, "%d best-effort messages were lost outside a switchover", count)
 		}
 	}

@@ -165,3 +165,32 @@ func TestExemptionsApplyOnlyUnderTheirConditions(t *testing.T) {
 		})
 	}
 }
+
+func TestCPULossMayDelayMessagesButNotLoseThem(t *testing.T) {
+	const lossAt = 5 * time.Second
+	loss := history.Fault{At: lossAt, Op: workload.OpCPULoss, Fault: workload.Fault{CPUPercent: 50, DurationMs: 1000}}
+	drainBacklogIn := func(duration time.Duration) historytest.Path {
+		return func(sentAt time.Duration, _ []byte) []time.Duration {
+			if sentAt >= lossAt {
+				sentAt += max(0, time.Second-time.Duration(float64(sentAt-lossAt)/duration.Seconds()))
+			}
+			return historytest.DeliverAll(sentAt, nil)
+		}
+	}
+	for _, test := range []struct {
+		name     string
+		path     historytest.Path
+		expected string
+	}{
+		{"gap that ends within 1 s after it", historytest.HoldMessages(lossAt, 1900*ms), ""},
+		{"gap that ends later", historytest.HoldMessages(lossAt, 2100*ms), "P2 long-gap"},
+		{"new gap after that second", historytest.HoldMessages(lossAt+2*time.Second, 400*ms), "P2 long-gap"},
+		{"loss", historytest.DropMessages(lossAt, ms), "P3 lost, P3 unannounced-loss"},
+		{"backlog that drains within 20 s", drainBacklogIn(20 * time.Second), ""},
+		{"backlog that stays", drainBacklogIn(time.Minute), "P2 starved"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			requireViolations(t, CheckPromises(historytest.RecordHistory(t, test.path, loss)), test.expected)
+		})
+	}
+}

@@ -17,7 +17,38 @@ const (
 	reprotectionTime = 9900 * time.Millisecond
 	// drainTimePerBurst is how many times its own length a burst needs to drain on the repair headroom alone.
 	drainTimePerBurst = 20
+	// cpuLossDrainTime is how long after a CPU loss its backlog may remain on a full link.
+	cpuLossDrainTime = 20 * time.Second
 )
+
+// exemption holds the times in which no promise applies to a receiver, for one reason.
+type exemption struct {
+	reason string
+	times  intervalSet
+}
+
+// listExemptions returns the exemptions of all receivers of stream.
+func (c *checker) listExemptions(stream *history.Stream, failures []history.Failure, listings []listing) []exemption {
+	exposed, overlapping := c.listUncoveredTimes(stream, failures, listings)
+	exemptions := []exemption{
+		{"the source's gateway had failed", c.listGatewayOutages(stream.Spec.Source)},
+		{"the stream was pre-empted", c.checkPreemptions(stream, listings)},
+		{"the stream was admitted as exposed to the failure", exposed},
+		{"two failures on the stream's paths overlapped", overlapping},
+	}
+	if c.IsPolicerDisabled {
+		exemptions = append(exemptions, exemption{"the sender exceeded its rate without a policer", listBacklogTimes(stream, stream.Overloads)})
+	}
+	return exemptions
+}
+
+// listCPULossEffects returns the times in which a CPU loss affects messages, if its effect outlasts it by duration.
+func (c *checker) listCPULossEffects(duration time.Duration) (effects intervalSet) {
+	for _, loss := range c.timeline.CPULosses {
+		effects = append(effects, loss.Extend(transitTime, duration))
+	}
+	return effects
+}
 
 // intervalSet is a union of intervals.
 type intervalSet []history.Interval
@@ -90,23 +121,22 @@ func (c *checker) hasPartner(gatewayID string) bool {
 
 // listUncoveredTimes returns the times in which a stream's failures exceed what
 // P3 covers: one that it was admitted as exposed to, or two at once without re-protection.
-func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.Failure, listings []listing) intervalSet {
-	var uncovered intervalSet
+func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.Failure, listings []listing) (exposed, overlapping intervalSet) {
 	for index, failure := range failures {
 		isCovered := wasListedAsCovered(listings, failure)
 		if stream.Spec.AllowExposed && !isCovered {
-			uncovered = append(uncovered, failure.Extent().Extend(transitTime, transitTime))
+			exposed = append(exposed, failure.Extent().Extend(transitTime, transitTime))
 		}
 		for _, earlier := range failures[:index] {
 			between := history.Interval{Start: earlier.Start, End: failure.Start}
 			isReprotected := isCovered && between.Duration() >= reprotectionTime && c.timeline.HasQuorum(between)
 			if earlier.ID != failure.ID && earlier.RecoveredAt >= failure.Start && !isReprotected {
 				overlap := history.Interval{Start: failure.Start, End: min(earlier.RecoveredAt, failure.RecoveredAt)}
-				uncovered = append(uncovered, overlap.Extend(transitTime, transitTime))
+				overlapping = append(overlapping, overlap.Extend(transitTime, transitTime))
 			}
 		}
 	}
-	return uncovered
+	return exposed, overlapping
 }
 
 // wasListedAsCovered reports whether the last listing before failure shows the stream without it in exposed_failures.

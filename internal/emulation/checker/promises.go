@@ -21,17 +21,19 @@ const (
 // PromiseVerdict tells whether one promise held.
 type PromiseVerdict struct {
 	Promise string `json:"promise"`
-	Status  Status `json:"status"`
+	// Statement tells in a few words what is promised.
+	Statement string `json:"statement"`
+	Status    Status `json:"status"`
 	// ExercisedBy describes what a run needs to exercise the promise.
 	ExercisedBy string `json:"exercised_by"`
 }
 
 func (c *checker) listPromiseVerdicts() []PromiseVerdict {
 	verdicts := []PromiseVerdict{
-		{Promise: "P1", ExercisedBy: "a manager fails after an admission, and a quorum lists the streams afterwards"},
-		{Promise: "P2", ExercisedBy: "a stream overloads while another is delivered"},
-		{Promise: "P3", ExercisedBy: "a relay or link fails on the primary tree of a stream that is delivered and covered"},
-		{Promise: "P4", ExercisedBy: "the managers have no quorum while a stream is delivered"},
+		{Promise: "P1", Statement: "reservations survive a manager crash and never overbook a link", ExercisedBy: "a manager fails after an admission, and a quorum lists the streams afterwards"},
+		{Promise: "P2", Statement: "each stream gets its rate, however hard others overload", ExercisedBy: "a stream overloads while another is delivered"},
+		{Promise: "P3", Statement: "one failure costs at most 300 ms, and no reliable message", ExercisedBy: "a relay or link fails on the primary tree of a stream that is delivered and covered"},
+		{Promise: "P4", Statement: "streams keep flowing without a manager quorum", ExercisedBy: "the managers have no quorum while a stream is delivered"},
 	}
 	for index, verdict := range verdicts {
 		switch {

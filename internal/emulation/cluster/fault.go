@@ -45,8 +45,10 @@ func (c *Cluster) ApplyFault(ctx context.Context, op workload.Op, fault workload
 }
 
 func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault, waitForTrigger func() error) (applied []history.Fault, err error) {
-	if fault.Target, err = c.resolveTarget(ctx, fault.Op, fault.Target); err != nil {
-		return nil, err
+	if fault.Op != workload.OpCPULoss {
+		if fault.Target, err = c.resolveTarget(ctx, fault.Op, fault.Target); err != nil {
+			return nil, err
+		}
 	}
 	if fault.StartsFailure() {
 		fault.StreamCount = countCarriedStreams(workload.FindScope(c.faults.network, fault.Target), c.faults.snapshot.Streams)
@@ -55,6 +57,8 @@ func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault,
 		return nil, err
 	}
 	switch {
+	case fault.Op == workload.OpCPULoss:
+		return c.applyCPULoss(ctx, fault)
 	case fault.Target == workload.TargetManagers:
 		return c.applyNodeFaults(ctx, fault, slices.Sorted(maps.Keys(c.managers))...)
 	case fault.Op.IsNodeFault():
@@ -87,6 +91,23 @@ func (c *Cluster) applyNodeFaults(ctx context.Context, fault history.Fault, node
 	}
 	slices.SortFunc(applied, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
 	return applied, errors.Join(errs...)
+}
+
+// applyCPULoss starts fault on all hosts at once. Its time is that of the last host.
+func (c *Cluster) applyCPULoss(ctx context.Context, fault history.Fault) ([]history.Fault, error) {
+	times := make([]time.Duration, len(c.hosts))
+	var group errgroup.Group
+	for index, connection := range c.hosts {
+		group.Go(func() (err error) {
+			times[index], err = host.ApplyCPULoss.Call(ctx, connection, host.CPULoss{Percent: fault.CPUPercent, Duration: convertMs(fault.DurationMs)})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	fault.At = slices.Max(times)
+	return []history.Fault{fault}, nil
 }
 
 // applyLinkFault also takes a risk group. Its nodes keep running, but lose all their links.

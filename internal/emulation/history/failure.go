@@ -14,6 +14,8 @@ const (
 	reversionTime = 2 * time.Second
 	// maxHoldDown is how long after a repair flap damping may keep a link down.
 	maxHoldDown = 10 * time.Second
+	// CPURecoveryTime is how long after a CPU loss delivery may still be interrupted.
+	CPURecoveryTime = time.Second
 )
 
 // Component is the kind of a failure's target.
@@ -56,6 +58,8 @@ type Timeline struct {
 	ManagerFailures []Failure
 	// QuorumLosses holds the times in which at most half of the managers ran.
 	QuorumLosses []Interval
+	// CPULosses holds the times in which all hosts lacked some of their cores.
+	CPULosses []Interval
 }
 
 // BuildTimeline derives the failures from the faults.
@@ -69,13 +73,23 @@ func (h *History) BuildTimeline() Timeline {
 			timeline.ManagerFailures = append(timeline.ManagerFailures, failure)
 		}
 	}
+	for _, fault := range h.Faults {
+		if fault.Op == workload.OpCPULoss {
+			timeline.CPULosses = append(timeline.CPULosses, Interval{Start: fault.At, End: fault.At + time.Duration(fault.DurationMs*float64(time.Millisecond))})
+		}
+	}
 	timeline.QuorumLosses = listQuorumLosses(timeline.ManagerFailures, len(h.Topology.Managers))
 	return timeline
 }
 
-// HasFailure reports whether the extent of a failure overlaps interval.
+// HasCPULoss reports whether a CPU loss, or the recovery from it, overlaps interval.
+func (t Timeline) HasCPULoss(interval Interval) bool {
+	return slices.ContainsFunc(t.CPULosses, interval.Extend(CPURecoveryTime, 0).Overlaps)
+}
+
+// HasFailure reports whether the extent of a failure or of a CPU loss overlaps interval.
 func (t Timeline) HasFailure(interval Interval) bool {
-	return slices.ContainsFunc(t.Failures, func(failure Failure) bool { return failure.Extent().Overlaps(interval) })
+	return t.HasCPULoss(interval) || slices.ContainsFunc(t.Failures, func(failure Failure) bool { return failure.Extent().Overlaps(interval) })
 }
 
 // HasQuorum reports whether most managers ran throughout interval.
@@ -87,6 +101,9 @@ func (h *History) listFailures() []Failure {
 	var failures []Failure
 	openIndices := map[string]int{}
 	for _, fault := range h.Faults {
+		if fault.Op == workload.OpCPULoss {
+			continue
+		}
 		failure := Failure{Cause: fault, Interval: Interval{Start: fault.At, End: Never}}
 		failure.Scope = workload.FindScope(h.Topology, fault.Target)
 		failure.Component, failure.ID = h.classifyTarget(fault.Target, failure.Scope)

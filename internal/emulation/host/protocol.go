@@ -16,7 +16,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // The methods that a launcher calls on a host.
 const (
@@ -30,6 +30,8 @@ const (
 	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
 	// ApplyNodeFault kills, pauses, slows, resumes or restarts a node, and returns when it began to.
 	ApplyNodeFault procedure.Method[NodeFault, time.Duration] = "ApplyNodeFault"
+	// ApplyCPULoss takes cores from all processes of the host, and returns when it began to.
+	ApplyCPULoss procedure.Method[CPULoss, time.Duration] = "ApplyCPULoss"
 	// SetLinks replaces the emulated links, also for nodes that start later.
 	SetLinks procedure.Method[IncomingLinks, procedure.None] = "SetLinks"
 	// SetConditions replaces the faults of one direction of a link. They outlast restarts.
@@ -72,6 +74,12 @@ type NodeFault struct {
 	Disk workload.Disk
 	// StopTime and RunTime are the duty cycle of a slow node.
 	StopTime, RunTime time.Duration
+}
+
+// CPULoss is the request of ApplyCPULoss: the arguments of cpuloss.HoldCores.
+type CPULoss struct {
+	Percent  float64
+	Duration time.Duration
 }
 
 // IncomingLinks is the request of SetLinks: by node id, the links that lead to that node.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/emulation/cpuloss"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
@@ -161,6 +162,12 @@ func (s *service) ApplyNodeFault(fault NodeFault, at *time.Duration) error {
 	if err == nil {
 		*at, err = target.applyFault(fault, s.clock)
 	}
+	return err
+}
+
+func (s *service) ApplyCPULoss(loss CPULoss, at *time.Duration) error {
+	err := cpuloss.HoldCores(loss.Percent, loss.Duration)
+	*at = s.clock.Now()
 	return err
 }
 

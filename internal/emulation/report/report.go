@@ -25,14 +25,16 @@ type Report struct {
 	AdmissionP99Ms  float64 `json:"admission_p99_ms"`
 
 	Delivery
-	ReliableLostCount   uint64 `json:"reliable_lost_count"`
-	BestEffortLostCount uint64 `json:"best_effort_lost_count"`
-	ExemptLostCount     uint64 `json:"exempt_lost_count"`
-	DuplicateCount      uint64 `json:"duplicate_count"`
-	ReorderedCount      uint64 `json:"reordered_count"`
-	FalseFailoverCount  int    `json:"false_failover_count"`
-	FalseSuspicionCount int    `json:"false_suspicion_count"`
+	ReliableLostCount   uint64            `json:"reliable_lost_count"`
+	BestEffortLostCount uint64            `json:"best_effort_lost_count"`
+	ExemptLostCount     uint64            `json:"exempt_lost_count"`
+	ExemptLostCounts    map[string]uint64 `json:"exempt_lost_counts"`
+	DuplicateCount      uint64            `json:"duplicate_count"`
+	ReorderedCount      uint64            `json:"reordered_count"`
+	FalseFailoverCount  int               `json:"false_failover_count"`
+	FalseSuspicionCount int               `json:"false_suspicion_count"`
 	Load
+	RedundancyShares
 
 	Faults     []FaultEffect            `json:"faults"`
 	WorstGaps  []Gap                    `json:"worst_gaps"`
@@ -61,8 +63,8 @@ func BuildReport(h *history.History) *Report {
 		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
-		DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
-		Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
+		ExemptLostCounts: verdict.ExemptLostCounts, DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
+		RedundancyShares: summarizeRedundancy(periods), Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
 	}
 	for _, fault := range r.Faults {
 		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)
@@ -108,7 +110,7 @@ func (r *Report) summarizeRequests(requests []history.Request) {
 // countFalseDetections counts the links that were suspected or went down without a fault on them or their ends.
 func (r *Report) countFalseDetections(b builder) {
 	for _, event := range b.LinkEvents {
-		isExplained := slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
+		isExplained := b.timeline.HasCPULoss(history.Interval{Start: event.At, End: event.At}) || slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
 			return failure.Extent().Contains(event.At) && failure.AffectsLink(event.Node, event.Peer)
 		})
 		switch {

@@ -114,3 +114,22 @@ func TestPageKeepsUserTextAsTextAndHasFiniteCoordinates(t *testing.T) {
 		}
 	}
 }
+
+func TestSharesOfDuplicatesAndRepairsLeaveOutTheFeeds(t *testing.T) {
+	h := recordFailover(t)
+	h.Samples = []history.Sample{{Nodes: []history.NodeSample{{}}}, {At: time.Second, Nodes: []history.NodeSample{{
+		At: time.Second, SentPayloadBytes: 130e6, SentFeedBytes: 40e6, ResentBytes: 10e6, DuplicateBytes: 25e6, PlannedFeedCount: 4, FlowingFeedCount: 3,
+	}}}}
+	expected := RedundancyShares{MaxDuplicateShare: 0.25, MaxRepairShare: 0.1, FlowingFeedShare: 0.75}
+	if r := BuildReport(h); r.RedundancyShares != expected || r.Timeline[0].DuplicateGbps != 0.2 {
+		t.Errorf("shares are %+v from %+v, expected %+v", r.RedundancyShares, r.Timeline, expected)
+	}
+}
+
+func TestSummaryTellsWhyNoPromiseApplied(t *testing.T) {
+	h := historytest.RecordHistory(t, historytest.DropMessages(killedAt, 50*time.Millisecond), historytest.NewFault(killedAt, workload.OpRestart, "studio"))
+	expected := SummaryRow{"Lost", "0 reliable, 0 best-effort, 5 while no promise applied (5 because the source's gateway had failed)"}
+	if rows := BuildReport(h).ListSummaryRows(); !slices.Contains(rows, expected) {
+		t.Errorf("summary is %q, expected the row %q", rows, expected)
+	}
+}

@@ -2,6 +2,8 @@ package report
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
@@ -44,9 +46,23 @@ func (r *Report) ListSummaryRows() []SummaryRow {
 		{"Latency", fmt.Sprintf("at most %.1f ms, back to normal within %.0f ms of each fault", r.MaxLatencyMs, r.MaxRecoveryMs)},
 		{"Messages", fmt.Sprintf("%d verified at %d receivers, %d duplicated, %d reordered, %d dropped by the policer",
 			r.VerifiedMessageCount, r.SubscriptionCount, r.DuplicateCount, r.ReorderedCount, r.PolicerDropCount)},
-		{"Lost", fmt.Sprintf("%d reliable, %d best-effort, %d while no promise applied", r.ReliableLostCount, r.BestEffortLostCount, r.ExemptLostCount)},
+		{"Lost", fmt.Sprintf("%d reliable, %d best-effort, %d while no promise applied%s", r.ReliableLostCount, r.BestEffortLostCount, r.ExemptLostCount, r.describeExemptions())},
 		{"Links", fmt.Sprintf("%d queue drops, %d false failovers, %d false suspicions", r.LinkDropCount, r.FalseFailoverCount, r.FalseSuspicionCount)},
+		{"Protection", fmt.Sprintf("%.0f%% of the standby feeds flowed; duplicates were at most %.1f%% of a second's other traffic, and repairs %.1f%%",
+			100*r.FlowingFeedShare, 100*r.MaxDuplicateShare, 100*r.MaxRepairShare)},
 		{"At peak", fmt.Sprintf("%.3g Gbit/s delivered, %.3g Gbit/s over all links, %.2f cores, at most %d MiB a node",
 			r.DeliveredGbps, r.LinkGbps, r.CPUCores, r.MaxNodeMemoryMiB)},
 	}
+}
+
+// describeExemptions returns why no promise applied to the lost messages, in parentheses, or nothing if there are none.
+func (r *Report) describeExemptions() string {
+	var causes []string
+	for _, reason := range slices.Sorted(maps.Keys(r.ExemptLostCounts)) {
+		causes = append(causes, fmt.Sprintf("%d because %s", r.ExemptLostCounts[reason], reason))
+	}
+	if len(causes) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(causes, ", ") + ")"
 }

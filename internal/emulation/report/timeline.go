@@ -4,9 +4,10 @@ import "github.com/palomar-broadcast/treecast/internal/emulation/history"
 
 // Period holds the figures of the time between two samples, which is about a second.
 type Period struct {
-	AtSeconds         float64 `json:"at_s"`
-	DeliveredGbps     float64 `json:"delivered_gbps"`
-	LinkGbps          float64 `json:"link_gbps"`
+	AtSeconds     float64 `json:"at_s"`
+	DeliveredGbps float64 `json:"delivered_gbps"`
+	LinkGbps      float64 `json:"link_gbps"`
+	Redundancy
 	CPUCores          float64 `json:"cpu_cores"`
 	HostCPUPercent    float64 `json:"host_cpu_percent"`
 	MaxGapMs          float64 `json:"max_gap_ms"`
@@ -33,6 +34,7 @@ func (b builder) summarizePeriod(before, after history.Sample, buckets []history
 		AtSeconds: b.ConvertToSeconds(before.At), DeliveredGbps: computeDeliveredGbps(buckets),
 		MaxExtraLatencyMs: convertToMs(findMaxExtraLatency(buckets)), demandBps: min(before.DemandBps, after.DemandBps),
 	}
+	period.Redundancy = measureRedundancy(before, after)
 	for _, bucket := range buckets {
 		period.MaxGapMs = max(period.MaxGapMs, convertToMs(bucket.MaxGap.Duration()))
 	}

@@ -27,6 +27,8 @@ const (
 	OpRestart  Op = "restart"
 	OpCut      Op = "cut"
 	OpHeal     Op = "heal"
+	// OpCPULoss takes CPU time from all nodes at once.
+	OpCPULoss Op = "cpu-loss"
 )
 
 const (
@@ -48,7 +50,7 @@ func (op Op) IsNodeFault() bool {
 func (op Op) IsLinkFault() bool { return op == OpCut || op == OpHeal }
 
 // IsFault reports whether the operation starts or ends a failure.
-func (op Op) IsFault() bool { return op.IsNodeFault() || op.IsLinkFault() }
+func (op Op) IsFault() bool { return op.IsNodeFault() || op.IsLinkFault() || op == OpCPULoss }
 
 // Event is one line of a workload. Op selects the fields that are set.
 type Event struct {

@@ -30,16 +30,20 @@ const (
 const (
 	maxJitterMs    = 1000
 	maxDutyCycleMs = 60_000
+	maxCPULossMs   = 60_000
 	maxMTU         = 65535
 )
 
 // Fault holds the target and the options of a fault operation.
 type Fault struct {
-	Target string `json:"target"`
+	Target string `json:"target,omitempty"`
 	Disk   Disk   `json:"disk,omitempty"`
 	// A slow node alternates between stopping for StopMs and running for RunMs.
 	StopMs float64 `json:"stop_ms,omitempty"`
 	RunMs  float64 `json:"run_ms,omitempty"`
+	// A cpu-loss takes CPUPercent of each host's cores for DurationMs. It has no Target.
+	CPUPercent float64 `json:"cpu_percent,omitempty"`
+	DurationMs float64 `json:"duration_ms,omitempty"`
 	// OneWay limits a cut to the packets from a to b.
 	OneWay bool `json:"one_way,omitempty"`
 	Impairment
@@ -63,8 +67,10 @@ func (f Fault) Validate(op Op) error {
 	namesNode := slices.Contains([]string{TargetBusiestRelay, TargetLeader, TargetFollower, TargetManagers}, f.Target)
 	switch {
 	case !op.IsFault():
-		return fmt.Errorf("op is %q, must be kill, pause, slow, resume, restart, cut or heal", op)
-	case f.Target == "":
+		return fmt.Errorf("op is %q, must be kill, pause, slow, resume, restart, cut, heal or cpu-loss", op)
+	case op == OpCPULoss && f.Target != "":
+		return fmt.Errorf("target is %q, but cpu-loss applies to all nodes and takes no target", f.Target)
+	case op != OpCPULoss && f.Target == "":
 		return errors.New("target is missing")
 	case op.IsNodeFault() && namesLink:
 		return fmt.Errorf("target of %s is %q, must be a node id, busiest-relay, leader, follower, managers or last", op, f.Target)
@@ -88,6 +94,8 @@ func (f Fault) validateOptions(op Op) error {
 		return fmt.Errorf("one_way is set for %s, but only cut takes it", op)
 	case op == OpSlow && (f.StopMs < 1 || f.RunMs < 1):
 		return fmt.Errorf("stop_ms is %v and run_ms is %v, but slow needs at least 1 for both", f.StopMs, f.RunMs)
+	case op == OpCPULoss && (f.CPUPercent < 1 || f.DurationMs < 1):
+		return fmt.Errorf("cpu_percent is %v and duration_ms is %v, but cpu-loss needs at least 1 for both", f.CPUPercent, f.DurationMs)
 	}
 	for _, option := range f.listOptions() {
 		if option.value != 0 && op != option.op {
@@ -102,7 +110,10 @@ func (f Fault) validateOptions(op Op) error {
 
 // Describe returns the fault as one line, such as "cut chi:nyc one_way".
 func (f Fault) Describe(op Op) string {
-	words := []string{string(op), f.Target}
+	words := []string{string(op)}
+	if f.Target != "" {
+		words = append(words, f.Target)
+	}
 	if f.Disk != "" {
 		words = append(words, "disk="+string(f.Disk))
 	}
@@ -131,6 +142,8 @@ func (f Fault) listOptions() []numericOption {
 	return []numericOption{
 		{OpSlow, "stop_ms", f.StopMs, maxDutyCycleMs},
 		{OpSlow, "run_ms", f.RunMs, maxDutyCycleMs},
+		{OpCPULoss, "cpu_percent", f.CPUPercent, 100},
+		{OpCPULoss, "duration_ms", f.DurationMs, maxCPULossMs},
 		{OpCut, "loss_percent", f.LossPercent, 100},
 		{OpCut, "jitter_ms", f.JitterMs, maxJitterMs},
 		{OpCut, "reorder_percent", f.ReorderPercent, 100},

@@ -141,12 +141,12 @@ func bindDocument(event *Event) (any, error) {
 			streamHeader
 			IntervalSeconds *float64 `json:"interval_s"`
 		}{header, &event.IntervalSeconds}, nil
-	case OpKill, OpPause, OpSlow, OpResume, OpRestart, OpCut, OpHeal:
+	case OpKill, OpPause, OpSlow, OpResume, OpRestart, OpCut, OpHeal, OpCPULoss:
 		return &struct {
 			eventHeader
 			*Fault
 			After *optionalID `json:"after,omitzero"`
 		}{header.eventHeader, &event.Fault, (*optionalID)(&event.After)}, nil
 	}
-	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, burst, kill, pause, slow, resume, restart, cut or heal", event.Op)
+	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, burst, kill, pause, slow, resume, restart, cut, heal or cpu-loss", event.Op)
 }

@@ -73,6 +73,8 @@ func (k knownIDs) checkFault(event Event) error {
 	switch target := event.Fault.Target; {
 	case event.After != "" && !k.streams[event.After]:
 		return fmt.Errorf("after is %q, but no earlier event creates that stream", event.After)
+	case event.Op == OpCPULoss:
+		return nil
 	case event.Op.IsLinkFault() && k.targets[target] && target != TargetBusiestLink && target != TargetLast:
 		return newCutTargetError(event.Op, target)
 	case event.Op.IsNodeFault() && IsCutTarget(k.network, target):
