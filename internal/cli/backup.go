@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 type backupResult struct {
@@ -51,7 +51,7 @@ func saveBackup(ctx context.Context, apiClient *client.Client, path string) (bac
 	if err != nil {
 		return backupResult{}, err
 	}
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithStaticPermissions(0o600)); err != nil {
+	if err := durable.WriteFile(path, data, 0o600); err != nil {
 		return backupResult{}, fmt.Errorf("write %s: %w", path, err)
 	}
 	return backupResult{File: path, Position: position, StreamCount: len(restored.Load().ListStreams())}, nil

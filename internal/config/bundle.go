@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -132,9 +133,9 @@ func createFiles(directory string, contents []fileContent) error {
 			return err
 		}
 		_, err = file.Write(content.data)
-		if err := errors.Join(err, file.Close()); err != nil {
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
 		}
 	}
-	return nil
+	return errors.Join(durable.SyncDirectory(directory), durable.SyncDirectory(filepath.Dir(directory)))
 }

@@ -6,9 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/palomar-broadcast/treecast/internal/document"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 // FormatVersion is the version of node.json and bootstrap.json.
@@ -75,7 +74,7 @@ func replaceJSON(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, data, publicFileMode)
+	return durable.WriteFile(path, data, publicFileMode)
 }
 
 // resolvePaths makes each non-empty path absolute, relative to the directory of configFile.

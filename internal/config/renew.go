@@ -6,8 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -51,7 +50,7 @@ func (w *bundleWriter) renewCertificate(bundleDirectory string, validity time.Du
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, renewed, publicFileMode)
+	return durable.WriteFile(path, renewed, publicFileMode)
 }
 
 func listBundleIDs(directory string) ([]string, error) {

@@ -8,8 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -35,7 +34,7 @@ func AddAuthority(directory string) ([]BundleSummary, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := renameio.WriteFile(nextFile, slices.Concat(pair.PrivateKey, pair.Certificate), secretFileMode); err != nil {
+		if err := durable.WriteFile(nextFile, slices.Concat(pair.PrivateKey, pair.Certificate), secretFileMode); err != nil {
 			return nil, err
 		}
 	}
@@ -63,7 +62,7 @@ func SwitchAuthority(directory string, checkTrusted ReadinessCheck) ([]BundleSum
 		if err := checkTrusted(writer.authority.Name()); err != nil {
 			return nil, err
 		}
-		if err := os.Rename(nextFile, filepath.Join(directory, CAKeyFileName)); err != nil {
+		if err := durable.Rename(nextFile, filepath.Join(directory, CAKeyFileName)); err != nil {
 			return nil, err
 		}
 	}
@@ -118,15 +117,15 @@ func (w *bundleWriter) replaceKeys(bundleDirectory string) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(bundleDirectory, KeyFileName), pair.PrivateKey, secretFileMode); err != nil {
+	if err := durable.WriteFile(filepath.Join(bundleDirectory, KeyFileName), pair.PrivateKey, secretFileMode); err != nil {
 		return err
 	}
-	return renameio.WriteFile(certificateFile, pair.Certificate, publicFileMode)
+	return durable.WriteFile(certificateFile, pair.Certificate, publicFileMode)
 }
 
 func replaceCAFiles(directory string, certificates []byte) ([]BundleSummary, error) {
 	writeCAFile := func(parentDirectory string) error {
-		return renameio.WriteFile(filepath.Join(parentDirectory, CAFileName), certificates, publicFileMode)
+		return durable.WriteFile(filepath.Join(parentDirectory, CAFileName), certificates, publicFileMode)
 	}
 	summaries, err := updateBundles(directory, nil, false, writeCAFile)
 	if err != nil {

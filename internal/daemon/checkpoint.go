@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -31,6 +33,16 @@ type storedCheckpoint struct {
 	Streams []gateway.StreamCheckpoint
 }
 
+func (c *storedCheckpoint) decode(data []byte) error {
+	reader := bytes.NewReader(data)
+	// A checkpoint of the build 79b422b ends without a checksum.
+	if err := gob.NewDecoder(reader).Decode(c); err != nil || reader.Len() == 0 {
+		return err
+	}
+	_, err := durable.VerifyChecksum(data)
+	return err
+}
+
 // save does not sync the file, because a checkpoint is obsolete before a host can reboot.
 func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
 	if len(checkpoint.Streams) == 0 {
@@ -38,11 +50,11 @@ func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
 	}
 	stored := storedCheckpoint{TakenAt: time.Now().Add(checkpoint.TakenAt.Sub(monotime.Now())), Streams: checkpoint.Streams}
 	f.runWithTimeout("cannot save the playout buffers", func() error {
-		file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-		if err != nil {
+		var encoded bytes.Buffer
+		if err := gob.NewEncoder(&encoded).Encode(stored); err != nil {
 			return err
 		}
-		return errors.Join(gob.NewEncoder(file).Encode(stored), file.Close())
+		return os.WriteFile(f.path, durable.AppendChecksum(encoded.Bytes()), 0o600)
 	})
 }
 
@@ -50,11 +62,11 @@ func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
 func (f checkpointFile) load() gateway.Checkpoint {
 	var stored storedCheckpoint
 	isLoaded := f.runWithTimeout("cannot load the playout buffers", func() error {
-		file, err := os.Open(f.path)
+		data, err := os.ReadFile(f.path)
 		if err != nil {
 			return err
 		}
-		return errors.Join(os.Remove(f.path), gob.NewDecoder(file).Decode(&stored), file.Close())
+		return errors.Join(os.Remove(f.path), stored.decode(data))
 	})
 	if !isLoaded {
 		return gateway.Checkpoint{}

@@ -9,37 +9,37 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
-	"slices"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 const (
 	lockTimeout = time.Second
 	fileMode    = 0o600
-	// A stored value starts with its Revision, its EndAt and its change number.
-	numberSize = 8
-	headerSize = 3 * numberSize
 )
 
 var (
 	entriesBucket = []byte("entries")
 	// changesBucket maps the number of each entry's latest change to its EndAt and its key.
 	changesBucket = []byte("changes")
-	// metadataBucket holds the two keys below, and the cursor of each peer under cursorKeyPrefix.
-	metadataBucket            = []byte("metadata")
-	databaseIDKey, horizonKey = []byte("id"), []byte("horizon")
+	// metadataBucket holds the keys below, and the cursor of each peer under cursorKeyPrefix.
+	// Its sequence is the last change number with a checksum.
+	metadataBucket                              = []byte("metadata")
+	databaseIDKey, horizonKey, lastUncheckedKey = []byte("id"), []byte("horizon"), []byte("last-unchecked")
 
 	errCorrupt = errors.New("the file is corrupt")
 )
@@ -67,26 +67,34 @@ type Limits struct {
 
 // Database is one replica's copy of the map. It is safe for concurrent use.
 type Database struct {
-	bolt   *bbolt.DB
+	path   string
 	limits Limits
+	logger *slog.Logger
 	// writer admits one Put at a time, so a stalled disk holds the memory of only that one.
 	writer *semaphore.Weighted
 	writes writeMonitor
-	// id is random. It tells the peers that an empty disk has restarted the change numbers.
-	id uint64
 	// sizeHorizon is the time before which MaxSize has deleted entries.
 	sizeHorizon atomic.Int64
+	// corruptKeys and hasCorruptPage hold what transactions have detected since the last repair.
+	corruptKeys    sync.Map
+	hasCorruptPage atomic.Bool
+
+	// fileMutex guards the following fields. Each transaction holds it for reading.
+	fileMutex sync.RWMutex
+	bolt      *bbolt.DB
+	// id is random. It tells the peers that an empty disk has restarted the change numbers.
+	id uint64
+	// lastUncheckedNumber is the number of the last change by a build without checksums.
+	lastUncheckedNumber uint64
 }
 
 // OpenDatabase opens or creates the file at path. It renames a corrupt file and starts empty, because the peers have its entries.
 func OpenDatabase(path string, limits Limits, logger *slog.Logger) (*Database, error) {
-	d := &Database{limits: limits, writer: semaphore.NewWeighted(1)}
-	err := d.open(path)
-	if slices.ContainsFunc([]error{errCorrupt, bolterrors.ErrInvalid, bolterrors.ErrChecksum}, func(cause error) bool { return errors.Is(err, cause) }) {
-		logger.Error("the history database is corrupt, and will be copied from the other managers", "path", path, "error", err)
-		if err = os.Rename(path, path+".corrupt"); err == nil {
-			err = d.open(path)
-		}
+	d := &Database{path: path, limits: limits, logger: logger, writer: semaphore.NewWeighted(1)}
+	err := d.openFile()
+	// Every failure is caused by the content, except that of a system call or of the lock.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && !isSystemError && !errors.Is(err, bolterrors.ErrTimeout) {
+		err = d.replaceFile(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
@@ -94,11 +102,13 @@ func OpenDatabase(path string, limits Limits, logger *slog.Logger) (*Database, e
 	return d, nil
 }
 
-func (d *Database) open(path string) error {
-	return recoverCorruption(func() (err error) {
-		if d.bolt, err = bbolt.Open(path, fileMode, &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType}); err != nil {
+func (d *Database) openFile() error {
+	return recoverCorruption(func() error {
+		opened, err := bbolt.Open(d.path, fileMode, &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType})
+		if err != nil {
 			return err
 		}
+		d.bolt = opened
 		if err := d.bolt.Update(d.loadMetadata); err != nil {
 			return errors.Join(err, d.bolt.Close())
 		}
@@ -106,7 +116,19 @@ func (d *Database) open(path string) error {
 	})
 }
 
+// replaceFile renames the closed file, and opens an empty one.
+func (d *Database) replaceFile(cause error) error {
+	d.logger.Error("the history database is corrupt, and will be copied from the other managers", "path", d.path, "error", cause)
+	if err := durable.Rename(d.path, d.path+".corrupt"); err != nil {
+		return err
+	}
+	return d.openFile()
+}
+
 func (d *Database) loadMetadata(transaction *bbolt.Tx) error {
+	if file, err := os.Stat(d.path); err != nil || file.Size() < transaction.Size() {
+		return cmp.Or(err, fmt.Errorf("the file has fewer than the %d bytes of its pages", transaction.Size()))
+	}
 	for _, name := range [][]byte{entriesBucket, changesBucket, metadataBucket} {
 		if _, err := transaction.CreateBucketIfNotExists(name); err != nil {
 			return err
@@ -115,11 +137,19 @@ func (d *Database) loadMetadata(transaction *bbolt.Tx) error {
 	metadata := transaction.Bucket(metadataBucket)
 	d.id = cmp.Or(decodeNumber(metadata.Get(databaseIDKey), 0), rand.Uint64())
 	d.sizeHorizon.Store(int64(decodeNumber(metadata.Get(horizonKey), 0)))
-	return metadata.Put(databaseIDKey, encodeNumbers(d.id))
+	d.lastUncheckedNumber = decodeNumber(metadata.Get(lastUncheckedKey), 0)
+	if lastNumber := transaction.Bucket(changesBucket).Sequence(); lastNumber != metadata.Sequence() {
+		d.lastUncheckedNumber = lastNumber
+	}
+	return errors.Join(metadata.Put(databaseIDKey, encodeNumbers(d.id)), metadata.Put(lastUncheckedKey, encodeNumbers(d.lastUncheckedNumber)))
 }
 
 // Close waits for the open transactions.
-func (d *Database) Close() error { return d.bolt.Close() }
+func (d *Database) Close() error {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	return d.bolt.Close()
+}
 
 // recoverCorruption converts the panic or the memory fault with which bbolt reports a corrupt page.
 func recoverCorruption(operation func() error) (err error) {
@@ -133,13 +163,21 @@ func recoverCorruption(operation func() error) (err error) {
 }
 
 func (d *Database) update(operation func(*bbolt.Tx) error) error {
-	return d.writes.observeWrite(func() error {
-		return recoverCorruption(func() error { return d.bolt.Update(operation) })
-	})
+	return d.writes.observeWrite(func() error { return d.runTransaction((*bbolt.DB).Update, operation) })
 }
 
 func (d *Database) view(operation func(*bbolt.Tx) error) error {
-	return recoverCorruption(func() error { return d.bolt.View(operation) })
+	return d.runTransaction((*bbolt.DB).View, operation)
+}
+
+func (d *Database) runTransaction(run func(*bbolt.DB, func(*bbolt.Tx) error) error, operation func(*bbolt.Tx) error) error {
+	d.fileMutex.RLock()
+	defer d.fileMutex.RUnlock()
+	err := recoverCorruption(func() error { return run(d.bolt, operation) })
+	if errors.Is(err, errCorrupt) {
+		d.hasCorruptPage.Store(true)
+	}
+	return err
 }
 
 // Put durably stores each of entries that supersedes the stored one and has not expired.
@@ -162,44 +200,16 @@ func (d *Database) Put(ctx context.Context, entries []Entry) error {
 }
 
 func (d *Database) putEntries(transaction *bbolt.Tx, entries []Entry) error {
-	stored, changes, horizon := transaction.Bucket(entriesBucket), transaction.Bucket(changesBucket), d.GetHorizon()
-	changes.FillPercent = 1 // Its keys only rise.
+	stored, horizon := transaction.Bucket(entriesBucket), d.GetHorizon()
 	for _, entry := range entries {
 		key := []byte(entry.Key)
-		previous := stored.Get(key)
+		previous := d.verifyValue(key, stored.Get(key))
 		if entry.EndAt < horizon || (previous != nil && !entry.supersedes(decodeEntry("", previous))) {
 			continue
 		}
-		number, err := changes.NextSequence()
-		if previous != nil {
-			err = errors.Join(err, changes.Delete(previous[2*numberSize:headerSize]))
-		}
-		err = errors.Join(err,
-			stored.Put(key, append(encodeNumbers(entry.Revision, uint64(entry.EndAt), number), entry.Data...)),
-			changes.Put(encodeNumbers(number), append(encodeNumbers(uint64(entry.EndAt)), key...)))
-		if err != nil {
+		if err := storeEntry(transaction, entry, previous); err != nil {
 			return fmt.Errorf("store key %q: %w", entry.Key, err)
 		}
 	}
 	return nil
-}
-
-// decodeEntry returns an entry that shares its Data with value.
-func decodeEntry(key string, value []byte) Entry {
-	return Entry{Key: key, Revision: decodeNumber(value, 0), EndAt: int64(decodeNumber(value, 1)), Data: value[headerSize:]}
-}
-
-func encodeNumbers(numbers ...uint64) (encoded []byte) {
-	for _, number := range numbers {
-		encoded = binary.BigEndian.AppendUint64(encoded, number)
-	}
-	return encoded
-}
-
-// decodeNumber returns zero for a missing value.
-func decodeNumber(encoded []byte, index int) uint64 {
-	if encoded == nil {
-		return 0
-	}
-	return binary.BigEndian.Uint64(encoded[index*numberSize:])
 }

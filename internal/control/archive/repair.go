@@ -32,22 +32,38 @@ func (d *Database) listChanges(after changeCursor) (entries []Entry, last change
 		cursor := changes.Cursor()
 		for number, value := cursor.Seek(encodeNumbers(last.Number + 1)); number != nil && len(entries) < repairPageSize; number, value = cursor.Next() {
 			key := value[numberSize:]
-			entries, last.Number = append(entries, decodeEntry(string(key), bytes.Clone(stored.Get(key)))), decodeNumber(number, 0)
+			if intact := d.verifyValue(key, stored.Get(key)); intact != nil && getChangeNumber(intact) == decodeNumber(number, 0) {
+				entries, last.Number = append(entries, decodeEntry(string(key), bytes.Clone(intact))), decodeNumber(number, 0)
+			}
 		}
 		return nil
 	})
 	return entries, last, err
 }
 
-// repairPeriodically pulls the changes of each peer at once and then periodically, until ctx ends.
+// repairPeriodically calls repair at once and then periodically, until ctx ends.
 func (a *Archive) repairPeriodically(ctx context.Context) {
 	for ctx.Err() == nil {
-		for _, peer := range a.config.ListPeers() {
-			if err := a.pullChanges(ctx, peer); err != nil {
-				a.config.Logger.Debug("cannot copy the history of a peer", "peer", peer.ID, "error", err)
-			}
-		}
+		a.repair(ctx)
 		_ = ctxtime.Sleep(ctx, repairInterval) // The loop checks ctx.
+	}
+}
+
+// repair discards what is corrupt, and pulls the changes of each peer.
+func (a *Archive) repair(ctx context.Context) {
+	database, peers := a.config.Database, a.config.ListPeers()
+	err := database.discardCorruptEntries(peers)
+	// The only replica keeps its file, because nothing can replace the intact pages.
+	if len(peers) > 0 && database.hasCorruptPage.Load() {
+		err = database.discardFile()
+	}
+	if err = errors.Join(err, database.addChecksums()); err != nil {
+		a.config.Logger.Error("cannot repair the history database", "error", err)
+	}
+	for _, peer := range peers {
+		if err := a.pullChanges(ctx, peer); err != nil {
+			a.config.Logger.Debug("cannot copy the history of a peer", "peer", peer.ID, "error", err)
+		}
 	}
 }
 

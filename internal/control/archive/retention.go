@@ -31,12 +31,16 @@ func (d *Database) GetHorizon() int64 {
 
 // MeasureSize returns the bytes in use. The file does not shrink, but reuses its free pages.
 func (d *Database) MeasureSize() (size int64, err error) {
+	var file *bbolt.DB
 	// A write transaction releases the pages that the previous one has freed.
 	err = d.update(func(transaction *bbolt.Tx) error {
-		size = transaction.Size()
+		file, size = transaction.DB(), transaction.Size()
 		return nil
 	})
-	return size - int64(d.bolt.Stats().FreeAlloc), err
+	if err != nil {
+		return 0, err
+	}
+	return size - int64(file.Stats().FreeAlloc), nil
 }
 
 // EnforceLimits deletes old entries periodically, until ctx ends.

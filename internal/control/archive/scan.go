@@ -27,15 +27,21 @@ func (d *Database) Scan(ranges []Range) ([][]Entry, error) {
 	return results, d.view(func(transaction *bbolt.Tx) error {
 		cursor := transaction.Bucket(entriesBucket).Cursor()
 		for index, selected := range ranges {
-			results[index] = selected.collectEntries(cursor)
+			results[index] = d.collectEntries(cursor, selected)
 		}
 		return nil
 	})
 }
 
-func (r Range) collectEntries(cursor *bbolt.Cursor) (entries []Entry) {
+func (d *Database) collectEntries(cursor *bbolt.Cursor, r Range) (entries []Entry) {
 	prefix, limit := []byte(r.Prefix), cmp.Or(r.Limit, math.MaxInt)
-	for key, value := cursor.Seek([]byte(max(r.Prefix, r.Start))); key != nil && bytes.HasPrefix(key, prefix) && len(entries) < limit; key, value = cursor.Next() {
+	for key, value := cursor.Seek([]byte(max(r.Prefix, r.Start))); key != nil && len(entries) < limit; key, value = cursor.Next() {
+		if d.verifyValue(key, value) == nil {
+			continue // The key may be corrupt, so it does not end the range.
+		}
+		if !bytes.HasPrefix(key, prefix) {
+			break
+		}
 		if entry := decodeEntry("", value); entry.EndAt >= r.MinEndAt && entry.EndAt <= cmp.Or(r.MaxEndAt, math.MaxInt64) {
 			entries = append(entries, decodeEntry(string(key), bytes.Clone(value)))
 		}

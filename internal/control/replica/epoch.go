@@ -14,6 +14,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
 
@@ -132,10 +133,7 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 	if err := os.Rename(r.getStorageDirectory(), result.ArchiveDirectory); err != nil {
 		return RecoveryResult{}, err
 	}
-	if err := os.Rename(staging, r.getStorageDirectory()); err != nil {
-		return RecoveryResult{}, err
-	}
-	return result, syncDirectory(r.DataDirectory)
+	return result, durable.Rename(staging, r.getStorageDirectory())
 }
 
 // selectEpoch asks the other nodes too, because the same backup may have been restored before.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -14,6 +13,8 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 const (
@@ -104,7 +105,7 @@ func (s *storage) prepareFormat() error {
 	switch {
 	case err != nil:
 	case version == 0:
-		err = errors.Join(s.database.Update(createBuckets), syncDirectory(s.directory), syncDirectory(filepath.Dir(s.directory)))
+		err = errors.Join(s.database.Update(createBuckets), durable.SyncDirectory(s.directory), durable.SyncDirectory(filepath.Dir(s.directory)))
 	case version == 1:
 		err = s.migrateVersion1()
 	case version != storageVersion:
@@ -138,38 +139,16 @@ func decodeUint64(data []byte) uint64 {
 	return binary.BigEndian.Uint64(data)
 }
 
-var (
-	checksumTable       = crc32.MakeTable(crc32.Castagnoli)
-	errChecksumMismatch = errors.New("checksum mismatch")
-)
-
 // encodeRecord appends a checksum to message, because bbolt checksums only its meta pages.
 func encodeRecord(message proto.Message) ([]byte, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(message)+crc32.Size), message)
-	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, checksumTable)), err
+	data, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(message)+durable.ChecksumSize), message)
+	return durable.AppendChecksum(data), err
 }
 
 func decodeRecord(record []byte, message proto.Message) error {
-	data, err := verifyChecksum(record)
+	data, err := durable.VerifyChecksum(record)
 	if err != nil {
 		return err
 	}
 	return proto.Unmarshal(data, message)
-}
-
-// verifyChecksum returns record without the checksum at its end.
-func verifyChecksum(record []byte) ([]byte, error) {
-	length := len(record) - crc32.Size
-	if length < 0 || binary.BigEndian.Uint32(record[length:]) != crc32.Checksum(record[:length], checksumTable) {
-		return nil, errChecksumMismatch
-	}
-	return record[:length], nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"hash/crc64"
 	"io"
 	"io/fs"
@@ -20,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 // Storage version 1 has the layout of hashicorp/raft with its bbolt and file stores.
@@ -114,13 +114,13 @@ func convertVersion1Entry(record []byte) (*raftpb.Entry, error) {
 	if err := codec.NewDecoderBytes(record, &codec.MsgpackHandle{}).Decode(&old); err != nil {
 		return nil, err
 	}
-	if len(old.Extensions) < crc32.Size {
-		return nil, errChecksumMismatch
+	if len(old.Extensions) < durable.ChecksumSize {
+		return nil, durable.ErrChecksumMismatch
 	}
-	header := old.Extensions[:len(old.Extensions)-crc32.Size]
+	header := old.Extensions[:len(old.Extensions)-durable.ChecksumSize]
 	content := slices.Concat([]byte{old.Type}, encodeUint64(old.Term), encodeUint64(old.Index), header, old.Data)
-	if crc32.Checksum(content, checksumTable) != binary.BigEndian.Uint32(old.Extensions[len(header):]) {
-		return nil, errChecksumMismatch
+	if durable.ComputeChecksum(content) != binary.BigEndian.Uint32(old.Extensions[len(header):]) {
+		return nil, durable.ErrChecksumMismatch
 	}
 	entry := &raftpb.Entry{Term: new(old.Term), Index: new(old.Index)}
 	switch old.Type {
@@ -164,7 +164,7 @@ func readVersion1Snapshot(directory string) (*raftpb.Snapshot, error) {
 		return nil, err
 	}
 	if !bytes.Equal(metadata.CRC, encodeUint64(crc64.Checksum(data, crc64.MakeTable(crc64.ECMA)))) {
-		return nil, fmt.Errorf("snapshot %s is corrupt: %w", metadata.ID, errChecksumMismatch)
+		return nil, fmt.Errorf("snapshot %s is corrupt: %w", metadata.ID, durable.ErrChecksumMismatch)
 	}
 	summary, state, err := readSnapshotHeader(bytes.NewReader(data))
 	if err != nil {

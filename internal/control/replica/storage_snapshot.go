@@ -1,24 +1,22 @@
 package replica
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 // The snapshot file holds an encoded snapshot and its checksum.
 const (
-	snapshotFileName    = "snapshot"
-	snapshotBufferBytes = 256 << 10
+	snapshotFileName = "snapshot"
 )
 
 func (s *storage) saveSnapshot(snapshot *raftpb.Snapshot) error {
@@ -37,27 +35,18 @@ func (s *storage) writeSnapshot(index uint64, encode func(io.Writer) error) erro
 		return nil
 	}
 	return s.runOperation("write a snapshot", func() error {
-		file, err := renameio.NewPendingFile(filepath.Join(s.directory, snapshotFileName), renameio.WithTempDir(s.directory), renameio.WithPermissions(0o600))
-		if err != nil {
+		err := durable.WriteStream(filepath.Join(s.directory, snapshotFileName), 0o600, func(file io.Writer) error {
+			checksum := durable.NewChecksum()
+			if err := encode(io.MultiWriter(file, checksum)); err != nil {
+				return err
+			}
+			_, err := file.Write(checksum.Sum(nil))
 			return err
+		})
+		if err == nil {
+			s.snapshotIndex = index
 		}
-		defer func() { _ = file.Cleanup() }() // The next start deletes a file that remains.
-		buffered, checksum := bufio.NewWriterSize(file, snapshotBufferBytes), crc32.New(checksumTable)
-		if err := encode(io.MultiWriter(buffered, checksum)); err != nil {
-			return err
-		}
-		_, _ = buffered.Write(checksum.Sum(nil)) // Flush returns the same error.
-		if err := buffered.Flush(); err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return err
-		}
-		if err := syncDirectory(s.directory); err != nil {
-			return err
-		}
-		s.snapshotIndex = index
-		return nil
+		return err
 	})
 }
 
@@ -76,7 +65,7 @@ func (s *storage) loadSnapshot() (*raftpb.Snapshot, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := verifyChecksum(record)
+	data, err := durable.VerifyChecksum(record)
 	if err != nil {
 		return nil, fmt.Errorf("the snapshot is corrupt: %w", err)
 	}

@@ -11,7 +11,9 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,18 +81,18 @@ type Agent struct {
 	// linkTests is the latest argument of Options.SetLinkTests. Only sendReports uses it.
 	linkTests []nodeapi.LinkTestRequest
 	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
-	cancelReport                                      atomic.Pointer[context.CancelFunc]
-	saveRequests, registrationRequests, installations chan struct{}
-	stepTimer                                         *time.Timer
-	addresses                                         addressCache
-	rejectionLog                                      rate.Sometimes
+	cancelReport                       atomic.Pointer[context.CancelFunc]
+	saveRequests, registrationRequests chan struct{}
+	resolveRequests, installations     chan struct{}
+	stepTimer                          *time.Timer
+	lookupHost                         func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	rejectionLog                       rate.Sometimes
 
 	// mutex guards the following fields and orders the calls of Node.Apply.
 	mutex             sync.Mutex
 	replica           *tablesync.Replica
 	installedPosition nodeapi.Position
-	// links has the addresses as the table names them.
-	links []nodeapi.Link
+	addresses         linkAddresses
 }
 
 // New returns an Agent that starts at a random replica, which spreads the watches.
@@ -101,7 +103,8 @@ func New(options Options) *Agent {
 	agent := &Agent{
 		options: options, replica: tablesync.NewReplica(options.Replica), stepTimer: time.NewTimer(0),
 		saveRequests: make(chan struct{}, 1), registrationRequests: make(chan struct{}, 1), installations: make(chan struct{}, 1),
-		addresses: addressCache{logger: options.Logger}, rejectionLog: rate.Sometimes{Interval: time.Second},
+		resolveRequests: make(chan struct{}, 1), lookupHost: net.DefaultResolver.LookupNetIP, addresses: linkAddresses{resolved: map[string]string{}},
+		rejectionLog: rate.Sometimes{Interval: time.Second},
 	}
 	agent.managerIndex.Store(rand.Uint32())
 	agent.watchPosition.Store(&nodeapi.Position{})

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"context"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,20 +142,33 @@ func TestLeaderAnswersTheQueryAfterAnInterruption(t *testing.T) {
 	})
 }
 
-func TestHostNamesAreResolvedForTheNodeOnly(t *testing.T) {
+func TestHostNamesAreResolvedWithoutDelayingAnUpdate(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
-		watch.sendUpdate(sealSnapshot(newPosition(11), "localhost:7000"))
-		links := f.listApplied()[1].Links
-		if installed, named := links[0].Address, f.agent.links[0].Address; installed != "127.0.0.1:7000" || named != "localhost:7000" {
-			t.Fatalf("the node got %s and the table has %s, expected the address and the name", installed, named)
+		answers := make(chan string)
+		f.agent.lookupHost = func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+			select {
+			case address := <-answers:
+				return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr(address)}, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		expectAddress := func(expected string) {
+			t.Helper()
+			synctest.Wait()
+			applied := f.listApplied()
+			if last := applied[len(applied)-1]; last.Position != newPosition(11) || last.Links[0].Address != expected {
+				t.Fatalf("the node's last update is %+v, expected index 11 and the address %s", last, expected)
+			}
 		}
 
-		f.agent.addresses.resolved.Store("localhost:7000", "127.0.0.2:7000")
-		if err := f.agent.reinstallLinks(t.Context(), links); err != nil {
-			t.Fatal(err)
-		}
-		if installed := f.listApplied()[2].Links[0].Address; installed != "127.0.0.2:7000" {
-			t.Errorf("after a DNS change the node has %s, expected 127.0.0.2:7000", installed)
-		}
+		watch.sendUpdate(sealSnapshot(newPosition(11), "relay.example:7000"))
+		expectAddress("127.0.0.1:7000")
+		answers <- "127.0.0.2"
+		expectAddress("127.0.0.2:7000")
+		time.Sleep(2 * resolveInterval)
+		expectAddress("127.0.0.2:7000")
+		answers <- "127.0.0.3"
+		expectAddress("127.0.0.3:7000")
 	})
 }

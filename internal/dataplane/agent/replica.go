@@ -49,8 +49,9 @@ func (a *Agent) updateReplica(ctx context.Context, change func(now monotime.Time
 func (a *Agent) passOutput(ctx context.Context, output *tablesync.Output) error {
 	if update := output.Update; update != nil {
 		if update.Snapshot {
-			a.links = update.Links
-			update.Links = a.addresses.resolveNewNames(ctx, update.Links)
+			a.addresses.named = update.Links
+			update.Links = a.addresses.updateInstalled()
+			trySend(a.resolveRequests)
 		}
 		if err := a.options.Node.Apply(ctx, update); err != nil {
 			return fmt.Errorf("install update at %+v: %w", update.Position, err)

@@ -9,9 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -81,9 +80,7 @@ func (a *Agent) saveChanges(ctx context.Context) {
 			// A delta reaches all nodes at once, and those that share a host would stall it if they saved together.
 			_ = ctxtime.Sleep(ctx, rand.N(a.getSaveInterval()))
 			tryReceive(a.saveRequests)
-			if err := a.saveTables(); err != nil {
-				a.options.Logger.Error("cannot save the table", "path", a.getPath(TableFileName), "error", err)
-			}
+			durable.SaveWithRetries(ctx, a.options.Logger, a.getPath(TableFileName), a.saveTables)
 			_ = ctxtime.Sleep(ctx, a.getSaveInterval()/2) // The loop checks ctx.
 		case <-ctx.Done():
 		}
@@ -107,7 +104,7 @@ func (a *Agent) saveTables() error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(a.getPath(TableFileName), data, tableFileMode, renameio.WithTempDir(a.options.DataDirectory)); err != nil {
+	if err := durable.WriteFile(a.getPath(TableFileName), data, tableFileMode); err != nil {
 		return err
 	}
 	return os.RemoveAll(a.getPath(unsealedFileName))

@@ -41,6 +41,24 @@ func TestRestartWithoutManagersUsesTheSavedTable(t *testing.T) {
 	})
 }
 
+func TestFailedSaveIsRetried(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		if err := os.RemoveAll(f.directory); err != nil {
+			t.Fatal(err)
+		}
+		watch.sendUpdate(newSnapshot(11))
+		time.Sleep(time.Minute)
+		if err := os.Mkdir(f.directory, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(maxSaveDelay)
+		data, err := os.ReadFile(f.agent.getPath(TableFileName))
+		if err != nil || must.Get(DecodeTableFile(data))[0].Position != newPosition(11) {
+			t.Errorf("the table at index 11 was not saved: %v", err)
+		}
+	})
+}
+
 func TestCorruptSavedTableWaitsForAManager(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, _ *openWatch) {
 		f.stop()

@@ -1,32 +1,26 @@
 package spool
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-	"github.com/google/renameio/v2"
-
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 const (
 	// The file is rewritten once it has compactionMargin more records than twice the pending ones.
 	compactionMargin = 4096
 	// syncDelay is how long a record may be only in the page cache. By then the managers normally have it, and it needs no sync.
-	syncDelay      = 2 * time.Second
-	saveRetryDelay = 5 * time.Second
-	fileMode       = 0o600
+	syncDelay = 2 * time.Second
+	fileMode  = 0o600
 )
 
-// spoolFile is a CBOR sequence (RFC 8742) of records. A crash may truncate it at any byte.
+// spoolFile is the open file, to which records are appended. A crash may truncate it at any byte.
 type spoolFile struct {
 	// file is nil until the first rewrite, and after an error.
 	file        *os.File
@@ -41,34 +35,33 @@ func (s *Spool) saveRecords(ctx context.Context) {
 	s.loadRecords()
 	var output spoolFile
 	defer output.close()
-	for isLast, hasFailed := false, false; !isLast; {
+	for isLast := false; !isLast; {
 		select {
 		case <-s.saveRequests:
 		case <-ctx.Done():
 			isLast = true
 		}
-		err := s.saveChanges(&output)
-		if err != nil && !hasFailed {
-			s.options.Logger.Warn("cannot save the history spool", "path", s.options.Path, "error", err)
-		}
-		if hasFailed = err != nil; hasFailed {
-			output.close()
-			_ = ctxtime.Sleep(ctx, saveRetryDelay) // The loop checks ctx.
-		}
+		durable.SaveWithRetries(ctx, s.options.Logger, s.options.Path, func() error {
+			err := s.saveChanges(&output)
+			if err != nil {
+				output.close()
+			}
+			return err
+		})
 	}
 }
 
 func (s *Spool) loadRecords() {
 	data, err := os.ReadFile(s.options.Path)
+	records, decodeErr := decodeRecords(data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for err == nil && len(data) > 0 {
-		var record nodeapi.HistoryRecord
-		if data, err = cbor.UnmarshalFirst(data, &record); err == nil && record.Revision > s.pending[record.RecordID].Revision {
+	for _, record := range records {
+		if record.Revision > s.pending[record.RecordID].Revision {
 			s.pending[record.RecordID] = record
 		}
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err = errors.Join(err, decodeErr); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.options.Logger.Warn("cannot load the whole history spool", "path", s.options.Path, "error", err)
 	}
 	s.RequestUpload()
@@ -88,17 +81,15 @@ func (s *Spool) saveChanges(output *spoolFile) error {
 	}
 	s.mutex.Unlock()
 
-	var encoded bytes.Buffer
-	for _, record := range records {
-		if err := cbor.MarshalToBuffer(record, &encoded); err != nil {
-			return err
-		}
+	encoded, err := encodeRecords(records)
+	if err != nil {
+		return err
 	}
 	if needsRewrite {
-		return output.rewrite(s.options.Path, encoded.Bytes(), len(records))
+		return output.rewrite(s.options.Path, encoded, len(records))
 	}
 	output.countAppended(records)
-	if _, err := output.file.Write(encoded.Bytes()); err != nil || !needsSync {
+	if _, err := output.file.Write(encoded); err != nil || !needsSync {
 		return err
 	}
 	return output.file.Sync()
@@ -117,7 +108,7 @@ func (f *spoolFile) countAppended(records []nodeapi.HistoryRecord) {
 
 func (f *spoolFile) rewrite(path string, data []byte, recordCount int) (err error) {
 	f.close()
-	if err = renameio.WriteFile(path, data, fileMode, renameio.WithTempDir(filepath.Dir(path))); err == nil {
+	if err = durable.WriteFile(path, data, fileMode); err == nil {
 		f.recordCount = recordCount
 		f.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, fileMode)
 	}

@@ -7,10 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -70,6 +73,26 @@ func TestRecordsOutlastARestartAndATornWrite(t *testing.T) {
 	manager.waitForRecord(t, newIncident(1, 2))
 	manager.waitForRecord(t, newIncident(2, 1))
 	testwait.PollUntil(t, 10*time.Second, time.Millisecond, "the spool is empty", func() bool { return s.CountRecords() == 0 })
+}
+
+func TestFlippedBitAltersNoRecord(t *testing.T) {
+	records := []nodeapi.HistoryRecord{newIncident(1, 1), newIncident(2, 1), newIncident(3, 1)}
+	data := must.Get(encodeRecords(records))
+	for bit := range 8 * len(data) {
+		corrupt := slices.Clone(data)
+		corrupt[bit/8] ^= 1 << (bit % 8)
+		if decoded, _ := decodeRecords(corrupt); !slices.Equal(decoded, records[:len(decoded)]) {
+			t.Errorf("with bit %d flipped, the records are %+v", bit, decoded)
+		}
+	}
+}
+
+func TestRecordsWithoutChecksumsAreCompatible(t *testing.T) {
+	var withoutChecksum nodeapi.HistoryRecord
+	err := cbor.Unmarshal(must.Get(encodeRecords([]nodeapi.HistoryRecord{newIncident(1, 1)})), &withoutChecksum)
+	if decoded := must.Get(decodeRecords(must.Get(cbor.Marshal(withoutChecksum)))); err != nil || decoded[0] != newIncident(1, 1) {
+		t.Errorf("got %+v and %v after a rollback and an upgrade", decoded, err)
+	}
 }
 
 func TestStalledDiskDelaysNeitherUploadsNorTheExit(t *testing.T) {

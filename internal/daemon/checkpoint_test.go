@@ -1,0 +1,39 @@
+package daemon
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/durable"
+	"github.com/palomar-broadcast/treecast/internal/must"
+)
+
+func TestCorruptCheckpointIsDiscarded(t *testing.T) {
+	file := checkpointFile{path: filepath.Join(t.TempDir(), checkpointFileName), logger: slog.New(slog.DiscardHandler)}
+	streams := []gateway.StreamCheckpoint{{Number: 7}, {Number: 9000}}
+	file.save(gateway.Checkpoint{Streams: streams})
+	data := must.Get(os.ReadFile(file.path))
+	loadStreams := func(content []byte) []gateway.StreamCheckpoint {
+		if err := os.WriteFile(file.path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return file.load().Streams
+	}
+	for _, intact := range [][]byte{data, data[:len(data)-durable.ChecksumSize]} {
+		if loaded := loadStreams(intact); !reflect.DeepEqual(loaded, streams) {
+			t.Errorf("an intact file of %d bytes has the streams %+v, expected %+v", len(intact), loaded, streams)
+		}
+	}
+	for bit := range 8 * len(data) {
+		corrupt := slices.Clone(data)
+		corrupt[bit/8] ^= 1 << (bit % 8)
+		if loaded := loadStreams(corrupt); loaded != nil && !reflect.DeepEqual(loaded, streams) {
+			t.Fatalf("with bit %d flipped, the streams are %+v", bit, loaded)
+		}
+	}
+}
