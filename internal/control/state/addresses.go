@@ -69,7 +69,9 @@ func appendCollisions(collisions []Collision, stream, other *Stream) []Collision
 			first++
 		}
 		for match := first; match < len(others.hashes) && others.hashes[match] == hash; match++ {
-			if (stream != other || match < index) && own.addresses[index].collidesWith(others.addresses[match]) {
+			// Both gateways of a pair may send one stream to one address.
+			isEligible := stream != other || (match < index && own.addresses[index].Gateway == own.addresses[match].Gateway)
+			if isEligible && own.addresses[index].collidesWith(others.addresses[match]) {
 				collisions = append(collisions, Collision{stream, other, own.addresses[index], others.addresses[match]})
 			}
 		}
