@@ -84,6 +84,8 @@ type Stream struct {
 	LatestStart Mark `json:"latest_start,omitempty" cbor:"20,keyasint,omitempty"`
 	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
 	IsScheduled bool `json:"-"`
+	// IsBookedEnd is set by the node if it has set IsDeleted itself, at EndAt.
+	IsBookedEnd bool `json:"-"`
 }
 
 // HasNeighbor reports whether peer is a parent or a child of the node in any generation.

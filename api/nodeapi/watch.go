@@ -65,4 +65,6 @@ type Update struct {
 	// Streams are added or replaced, and RemovedStreams are deleted, by number.
 	Streams        []Stream `json:"streams,omitempty"`
 	RemovedStreams []uint32 `json:"removed_streams,omitempty"`
+	// ManagerClockOrigin is set by the node. It is the managers' time at the origin of its monotonic clock, or zero while that is unknown.
+	ManagerClockOrigin time.Time `json:"-"`
 }

@@ -10,12 +10,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
-// intervalsClusterVersion is the first cluster version whose state has output intervals.
-const intervalsClusterVersion = 2
-
 // startIntervals starts an interval at each receiver and each output that stream, the next version of previous, adds or resumes.
 func (in Input) startIntervals(previous, stream *state.Stream) {
-	if in.State.ClusterVersion() < intervalsClusterVersion {
+	if !in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
 		return
 	}
 	start := max(nodeapi.Mark(in.Now.UnixNano()), previous.LatestStart+1) // it rises even if the managers' time steps back
@@ -63,8 +60,10 @@ func continueIntervals(url string, removedURLs []string, intervals map[string]no
 // claimAddresses refuses stream if it would share an address with another stream (I15), unless mayTake lets it take that
 // output. It returns the ids of the streams that lose an address by this request, and the deleted streams that must drain first.
 func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs []string, draining []*state.Stream, err error) {
-	canTake := in.State.ClusterVersion() >= intervalsClusterVersion
-	if mayTake && canTake {
+	if mayTake {
+		if err := in.RequireClusterVersion(nodeapi.ClusterVersion2, api.QueryTakeOutputs); err != nil {
+			return nil, nil, err
+		}
 		displacedIDs = in.takeOutputs(stream)
 	}
 	for _, c := range in.State.ListNewCollisions(in.Now, stream) {
@@ -75,10 +74,8 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 		case c.Other.IsDeleted:
 			draining = append(draining, c.Other)
 			continue
-		case c.IsTakeable() && canTake:
+		case c.IsTakeable():
 			remedy = "; take_outputs takes it from that stream"
-		case mayTake && !canTake:
-			remedy = "; take_outputs needs 'treecast cluster raise-version'"
 		case mayTake && c.Stream != c.Other && c.Address.OutputKey != "" && c.OtherAddress.OutputKey != "":
 			remedy = "; take_outputs needs the output under the same key in outputs, which is " + c.OtherAddress.OutputKey
 		}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -15,12 +14,31 @@ const (
 	pendingRetryInterval = 5 * time.Millisecond
 )
 
-// binding ties a URL to its Input or Output, and retries opening it until that succeeds.
-type binding[T interface{ Close() }] struct {
-	// handle and isOpen share a cache line, because each message reads them.
+type closer interface{ Close() }
+
+// openEndpoint is an Input or an Output. It outlives its stream if another one needs the same URL.
+type openEndpoint[T closer] struct {
 	handle T
 	isOpen bool
+	// info is the handle's copy of its current stream's.
+	info *StreamInfo
+}
 
+// binding is one stream's interval in the schedule of an address. It has the endpoint while its access is granted.
+type binding[T closer] struct {
+	openEndpoint[T]
+	// access and holder are the results of decideAccess at the latest reconcile.
+	access access
+	holder *binding[T]
+	// isOver is set while the stream has no more use for the address, and isRemoved if it never will.
+	isOver, isRemoved bool
+	// isStandby keeps the endpoint closed, because the site's other gateway has its connection.
+	isStandby bool
+	outputState
+
+	stream *stream
+	// rivals holds the other intervals of the schedule.
+	rivals   []*binding[T]
 	url      string
 	address  endpoint.Endpoint
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
@@ -28,46 +46,32 @@ type binding[T interface{ Close() }] struct {
 	redactedURL string
 	openErr     error
 	retryAt     monotime.Time
-	// dropCount counts the messages for an output that never reached its handle.
-	dropCount uint64
 	// sampledDropCount is the endpoint's count of drops at the history's latest sample. An output
 	// reports a send error only once, so unreportedError keeps that sample's for the next measurement.
 	sampledDropCount uint64
 	unreportedError  string
 	// refusedAt is the latest refusal of a RefusableOutput that the history has.
 	refusedAt monotime.Time
-	// backlog is set while an output waits for its peer.
-	backlog *outputBacklog
-	// isWaiting is set while an earlier booking needs the address.
-	isWaiting bool
-	// info is the handle's copy of the stream's, so that the handle can pass to another stream.
-	info *StreamInfo
 }
 
-func newInputBinding(url string) *binding[Input] {
+func newInputBinding(owner *stream, url string) *binding[Input] {
 	address, err := endpoint.ParseInput(url)
-	return &binding[Input]{url: url, address: address, openWith: Driver.OpenInput, openErr: err}
+	return &binding[Input]{stream: owner, url: url, address: address, openWith: Driver.OpenInput, openErr: err}
 }
 
-func newOutputBinding(url string) *binding[Output] {
-	address, err := endpoint.ParseOutput(url)
-	return &binding[Output]{url: url, address: address, openWith: Driver.OpenOutput, openErr: err}
+// newOutputBinding takes the empty URL for the native protocol.
+func newOutputBinding(owner *stream, url string) *binding[Output] {
+	created := &binding[Output]{stream: owner, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput}
+	if url != "" {
+		created.address, created.openErr = endpoint.ParseOutput(url)
+	}
+	return created
 }
 
-func hasOutput(outputs []*binding[Output], url string) bool {
-	return slices.ContainsFunc(outputs, func(output *binding[Output]) bool { return output.url == url })
-}
+// remove takes b out of its schedule at the next reconcile.
+func (b *binding[T]) remove() { b.isOver, b.isRemoved = true, true }
 
-// closeRemovedOutputs returns the outputs that are native or among urls, and closes the others.
-func closeRemovedOutputs(outputs []*binding[Output], urls []string) []*binding[Output] {
-	return slices.DeleteFunc(outputs, func(output *binding[Output]) bool {
-		isRemoved := output.address.Scheme != endpoint.SchemeNative && !slices.Contains(urls, output.url)
-		if isRemoved {
-			output.close()
-		}
-		return isRemoved
-	})
-}
+func (b *binding[T]) needsEndpoint() bool { return b.access == accessGranted && !b.isStandby }
 
 // getRedactedURL caches its result, because redaction is too slow for each measurement on the event loop.
 func (b *binding[T]) getRedactedURL() string {
@@ -78,25 +82,22 @@ func (b *binding[T]) getRedactedURL() string {
 }
 
 // ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.
-func (b *binding[T]) ensureOpen(now monotime.Time, owner *stream) monotime.Time {
+func (b *binding[T]) ensureOpen(now monotime.Time) monotime.Time {
 	// A URL without a scheme did not parse: it comes from a newer manager.
-	if b.isOpen || b.address.Scheme == "" || owner.gateway.isHeld || owner.isDeleted {
-		return monotime.Never
-	}
-	if b.isWaiting {
+	if b.isOpen || b.address.Scheme == "" || !b.needsEndpoint() || b.stream.gateway.isHeld {
 		return monotime.Never
 	}
 	if now >= b.retryAt {
-		b.retryAt = b.attemptOpen(now, owner)
+		b.retryAt = b.attemptOpen(now)
 	}
 	return b.retryAt
 }
 
-func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt monotime.Time) {
-	switch err := b.openHandle(now, owner); {
+func (b *binding[T]) attemptOpen(now monotime.Time) (retryAt monotime.Time) {
+	switch err := b.openHandle(now); {
 	case err == nil:
 		if b.openErr != nil {
-			owner.logger.Info("endpoint is open", "url", b.address.String())
+			b.stream.logger.Info("endpoint is open", "url", b.address.String())
 		}
 		b.isOpen, b.openErr = true, nil
 		return monotime.Never
@@ -104,20 +105,20 @@ func (b *binding[T]) attemptOpen(now monotime.Time, owner *stream) (retryAt mono
 		return now.Add(pendingRetryInterval)
 	default:
 		if b.openErr == nil {
-			owner.logger.Warn("cannot open endpoint, retrying", "url", b.address.String(), "error", err)
+			b.stream.logger.Warn("cannot open endpoint, retrying", "url", b.address.String(), "error", err)
 		}
 		b.openErr = fmt.Errorf("open %s: %w", b.address, err)
 		return now.Add(openRetryInterval)
 	}
 }
 
-func (b *binding[T]) openHandle(now monotime.Time, owner *stream) (err error) {
-	options := &owner.gateway.options
+func (b *binding[T]) openHandle(now monotime.Time) (err error) {
+	options := &b.stream.gateway.options
 	driver := options.Drivers[b.address.Scheme]
 	if driver == nil {
 		return fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
 	}
-	b.info = new(owner.info)
+	b.info = new(b.stream.info)
 	if b.handle, err = b.openWith(driver, now, b.info, b.address); err != nil {
 		return err
 	}
@@ -131,7 +132,8 @@ func (b *binding[T]) openHandle(now monotime.Time, owner *stream) (err error) {
 
 func (b *binding[T]) close() {
 	if b.isOpen {
+		b.dropCount += countDrops(b.handle)
 		b.handle.Close()
-		b.isOpen = false
 	}
+	b.openEndpoint, b.openErr, b.retryAt = openEndpoint[T]{}, nil, 0
 }

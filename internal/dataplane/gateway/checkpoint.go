@@ -31,7 +31,8 @@ type StreamCheckpoint struct {
 func (g *Gateway) takeCheckpoint() Checkpoint {
 	checkpoint := Checkpoint{TakenAt: g.playedAt}
 	for _, s := range g.streams {
-		if r := s.receiver; r != nil && len(r.timedOutputs) > 0 && r.position.Epoch != 0 {
+		// Any other receiver joins at the live edge, with a counted discontinuity.
+		if r := s.receiver; r != nil && len(r.timedOutputs) > 0 && r.position.Epoch != 0 && !r.isSuspended && !r.hasOutputBacklog() {
 			checkpoint.Streams = append(checkpoint.Streams, StreamCheckpoint{
 				Number: s.info.Number, ID: s.info.ID, Messages: r.playout.TakeMessages(checkpoint.TakenAt),
 				Fragments: r.unpacker.GetFragments(), Next: r.position,
@@ -58,6 +59,6 @@ func (r *receiver) restoreCheckpoint(now monotime.Time) {
 	r.playout.RestoreMessages(now, checkpoint.TakenAt, saved.Messages)
 	r.forwarder.ResumeOutput(now, wire.PacketID{Epoch: wire.Epoch(saved.Next.Epoch), Sequence: saved.Next.GetSequence()})
 	for _, output := range r.timedOutputs {
-		awaitPeer(now, output)
+		output.awaitPeer(now)
 	}
 }

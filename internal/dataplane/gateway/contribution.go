@@ -44,8 +44,9 @@ func (c *contribution) send(now monotime.Time, message []byte) {
 }
 
 func (c *contribution) step(now monotime.Time) monotime.Time {
-	for c.received.Len() > 0 {
-		if arrival, message := c.received.Pop(); !c.merge.selector.stream.isDeleted {
+	// The backup source can start a booking slightly earlier or later than this gateway.
+	for owner := c.merge.selector.stream; c.received.Len() > 0 && !owner.isScheduled && !owner.awaitsPredecessor(now); {
+		if arrival, message := c.received.Pop(); !owner.hasEnded {
 			c.merge.acceptPacket(now, backupIndex, arrival, message)
 		}
 	}
@@ -70,6 +71,9 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
+	if next := c.merge.selector.stream.successor.findMergePoint(); next != nil {
+		c = &next.contribution
+	}
 	c.health.Record(now, message)
 	c.received.add(&c.merge.selector.stream.info, now, message)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,9 +8,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// A deleted stream drains without a manager. Its source closes the input and sends
-// SignalStreamEnded behind the last message. Each receiver plays out all that precedes
-// the signal, and then closes its outputs.
+// A stream that has ended drains without a manager. Its source sends SignalStreamEnded behind the last
+// message. The intervals of a receiver's outputs are over when it has sent all that precedes the signal.
 const (
 	// endSignalInterval repeats the signal for a receiver that skipped it or joined after it.
 	endSignalInterval = 250 * time.Millisecond
@@ -20,47 +18,79 @@ const (
 	drainTimeout = 2 * time.Second
 )
 
-// ListDrainingStreams returns the numbers of the deleted streams that may still send
+// ListDrainingStreams returns the numbers of the ended streams that may still send
 // to their outputs. The result is valid until the next Apply or Step.
 func (g *Gateway) ListDrainingStreams() []uint32 { return g.drainingStreams }
 
-func (s *source) signalStreamEnd() {
-	s.packRecord(inputRecord{arrival: s.now, signal: framing.SignalStreamEnded}, nil)
-	s.endSignalAt = s.now.Add(endSignalInterval)
+func (g *Gateway) collectDrainingStreams() {
+	g.drainingStreams = nil
+	for _, s := range g.streams {
+		if s.isDraining() {
+			g.drainingStreams = append(g.drainingStreams, s.info.Number)
+		}
+	}
+}
+
+func (s *stream) isDraining() bool {
+	return s.hasEnded && s.receiver != nil && !s.receiver.drain.isComplete
+}
+
+// signalStreamEnd returns when it has work again.
+func (s *source) signalStreamEnd(now monotime.Time) monotime.Time {
+	if !s.stream.hasEnded || s.held.Len() > 0 {
+		return monotime.Never
+	}
+	if now >= s.endSignalAt {
+		s.endSender()
+		s.packRecord(inputRecord{arrival: now, signal: framing.SignalStreamEnded}, nil)
+		s.endSignalAt = now.Add(endSignalInterval)
+	}
+	return s.endSignalAt
 }
 
 // drainState is a receiver's progress through the end of its stream.
 type drainState struct {
-	// isActive is set from the stream's deletion until its outputs close.
-	isActive  bool
-	startedAt monotime.Time
-	// hasEndSignal is set while SignalStreamEnded is the latest record. It can precede the deletion in the table.
+	// hasEndSignal is set while SignalStreamEnded is the latest record. It can precede the end in the table.
 	hasEndSignal bool
+	isComplete   bool
+	// startedAt is when the receiver began to wait for the signal. It is zero unless the stream has ended.
+	startedAt monotime.Time
 }
 
-func (r *receiver) startDrain(now monotime.Time) {
-	if !r.drain.isActive {
-		r.drain.isActive, r.drain.startedAt = true, cmp.Or(r.drain.startedAt, now)
-		r.gateway.drainingStreams = append(r.gateway.drainingStreams, r.stream.info.Number)
+func (d *drainState) update(now monotime.Time, hasEnded bool) {
+	if hasEnded && d.startedAt == 0 {
+		d.startedAt = now
+	} else if !hasEnded && d.startedAt != 0 {
+		*d = drainState{}
 	}
 }
 
-func (r *receiver) stopDrain() {
-	r.drain.isActive = false
-	r.gateway.drainingStreams = slices.DeleteFunc(r.gateway.drainingStreams, func(number uint32) bool { return number == r.stream.info.Number })
+// hasMessages reports whether the receiver stores a message that an output may still get.
+func (r *receiver) hasMessages() bool {
+	return r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0) || r.hasOutputBacklog()
 }
 
-// closeIfDrained closes the outputs once they have had the last message. It returns when to check again.
-func (r *receiver) closeIfDrained(now monotime.Time) monotime.Time {
-	if !r.drain.isActive || r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0) {
+func (r *receiver) hasOutputBacklog() bool {
+	return slices.ContainsFunc(r.listOutputs(), func(output *binding[Output]) bool { return output.backlog.Len() > 0 })
+}
+
+// completeDrain ends the intervals of the outputs once they have had the last message. It returns when to check again.
+func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
+	if r.drain.startedAt == 0 || r.drain.isComplete || r.hasMessages() {
 		return monotime.Never
+	}
+	if r.gateway.isHeld { // the silence is then not the source's
+		r.drain.startedAt = now
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.lastMessageAt).Add(r.stream.info.peakBurst + drainTimeout)
 	if !r.drain.hasEndSignal && now < timeoutAt {
 		return timeoutAt
 	}
-	r.stopDrain()
-	r.handOverOutputs()
-	r.closeOutputs()
-	return monotime.Never
+	r.drain.isComplete = true
+	for _, output := range r.listOutputs() {
+		output.isOver = true
+	}
+	r.gateway.reconcileOutputs()
+	r.gateway.collectDrainingStreams()
+	return now // the next interval may belong to a receiver that has had its step
 }

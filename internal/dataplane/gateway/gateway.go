@@ -1,7 +1,10 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
 //
-//	source:   Input -> policer -> hold queue -> selector (with two inputs) -> framing.Packer -> engine
-//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> Output
+//	source:   Input -> health -> policer -> hold queue -> selector (with two inputs) -> framing.Packer -> engine
+//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> schedule -> Output
+//
+// An address belongs to one stream at a time (I15). A start, an end, an extension, a handover, a pre-emption
+// and a take only edit its schedule (schedule.go), and one reconciler moves or closes the endpoints to match.
 //
 // Each queue is bounded, and each drop is counted and is a discontinuity at the
 // receivers that miss the message (I9). A change of settings drops nothing that
@@ -53,6 +56,9 @@ type Gateway struct {
 	sources   []*source
 	selectors []*selector
 	partners  *lease.Set
+	inputs    bindingSet[Input]
+	outputs   bindingSet[Output]
+	clock     managerClock
 	// activeReceivers holds the receivers that the next Step must serve. Most of a
 	// site's receivers have no work in a given Step, and visiting one misses the cache.
 	activeReceivers []*receiver
@@ -63,27 +69,10 @@ type Gateway struct {
 	inputDelays []time.Duration
 
 	isHeld, isDrained bool
-	// hasReleasedOutputs is set when a booking has drained, until the next markWaitingEndpoints.
-	hasReleasedOutputs bool
 	// unheldAt is the latest time at which the gateway was not held.
 	unheldAt monotime.Time
 	// playedAt is the time of the latest Step in which the playout buffers ran.
 	playedAt monotime.Time
-}
-
-// stream is the gateway's state for one stream. It has one or both inputs, a receiver, or neither.
-type stream struct {
-	info           StreamInfo
-	gateway        *Gateway
-	logger         *slog.Logger
-	forwarder      *forwarding.Stream
-	source, backup *source
-	selector       *selector
-	receiver       *receiver
-	isDeleted      bool
-	// isScheduled is set until the start of a booking. The times, which are the managers', only order bookings.
-	isScheduled    bool
-	startAt, endAt time.Time
 }
 
 // New returns a gateway without streams.
@@ -101,22 +90,22 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	if update.Snapshot {
 		g.isDrained = update.IsDrained
 	}
+	g.clock.origin = cmp.Or(update.ManagerClockOrigin, g.clock.origin)
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
-		isRemoved := g.engine.FindStream(s.info.Number) != s.forwarder
+		// A short booking can leave the table while its messages still wait behind those of an earlier one.
+		forwarder := g.engine.FindStream(s.info.Number)
+		isRemoved := forwarder != s.forwarder && (forwarder != nil || g.isHeld || !s.isDraining() || !s.receiver.drain.hasEndSignal)
 		if isRemoved {
 			s.remove(now)
 		}
 		return isRemoved
 	})
-	// A booking starts before its predecessor ends, so that it accepts the first message of the input that it takes over.
-	for _, isDeleted := range [...]bool{false, true} {
-		for index := range update.Streams {
-			if entry := &update.Streams[index]; entry.IsDeleted == isDeleted {
-				g.findOrAddStream(entry).configure(now, entry)
-			}
-		}
-		g.markWaitingEndpoints()
+	for index := range update.Streams {
+		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index])
 	}
+	g.reconcileInputs()
+	g.reconcileOutputs()
+	g.collectDrainingStreams()
 	g.collectSources()
 	g.collectPartners(now, update)
 	// Endpoints open only now, because the update may move an address between streams.
@@ -132,15 +121,6 @@ func (g *Gateway) collectSources() {
 			g.selectors = append(g.selectors, s.selector)
 		}
 	}
-}
-
-func (s *stream) appendInputs(inputs []*source) []*source {
-	for _, input := range [...]*source{s.source, s.backup} {
-		if input != nil {
-			inputs = append(inputs, input)
-		}
-	}
-	return inputs
 }
 
 func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
@@ -174,10 +154,6 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 		r.isActive = !r.onlyFlushes
 		return !r.isActive
 	})
-	if g.hasReleasedOutputs {
-		g.markWaitingEndpoints()
-		deadline = now
-	}
 	return min(deadline, g.sendHeartbeats(now))
 }
 
@@ -215,87 +191,12 @@ func (g *Gateway) Close() {
 		s.close()
 	}
 	g.streams = nil
+	g.reconcileInputs()
+	g.reconcileOutputs()
 	for _, driver := range g.options.Drivers {
 		// Such a driver has connections that outlast their outputs.
 		if closer, canClose := driver.(interface{ Close() }); canClose {
 			closer.Close()
 		}
 	}
-}
-
-func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
-	for _, input := range s.appendInputs(nil) {
-		input.readBacklog(now) // what has already arrived is policed under the old settings
-	}
-	s.info = StreamInfo{
-		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
-		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
-	}
-	s.isDeleted, s.isScheduled, s.endAt = entry.IsDeleted, entry.IsScheduled, entry.EndAt
-	if !entry.StartAt.IsZero() { // The managers clear it once it has passed.
-		s.startAt = entry.StartAt
-	}
-	if (entry.Input == nil) != (s.source == nil) {
-		s.remove(now)
-	} else if entry.Output == nil && s.receiver != nil {
-		s.receiver.recorder.Stop(now)
-		s.receiver.close()
-		s.receiver = nil
-	}
-	if entry.Input != nil {
-		if s.source == nil {
-			s.source = newSource(s, entry.MTU)
-		}
-		s.source.configure(now, entry.Input)
-	}
-	s.configureBackup(now, entry)
-	s.configureSelector(now, entry)
-	if entry.Output != nil {
-		if s.receiver == nil {
-			s.receiver = newReceiver(s)
-		}
-		s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
-		s.receiver.configure(now, entry.Output, entry.Partner)
-	}
-	s.configureRecorders(now, entry)
-}
-
-func (s *stream) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
-	if entry.BackupInput != nil {
-		if s.backup == nil {
-			s.backup = newSource(s, entry.MTU)
-		}
-		s.backup.configure(now, entry.BackupInput)
-	} else if s.backup != nil {
-		s.backup.recorder.Stop(now)
-		s.backup.input.close()
-		s.backup = nil
-	}
-}
-
-// remove stops the stream at once. It has no status afterwards, so only the log can count what it discards.
-func (s *stream) remove(now monotime.Time) {
-	var discardCount int
-	for _, input := range s.appendInputs(nil) {
-		input.readBacklog(now)
-		discardCount += input.held.discard(0)
-	}
-	if s.receiver != nil {
-		discardCount = s.receiver.playout.Len()
-	}
-	if discardCount > 0 {
-		s.logger.Info("stream was removed with undelivered messages", "discard_count", discardCount)
-	}
-	s.stopRecorders(now)
-	s.close()
-}
-
-func (s *stream) close() {
-	for _, source := range s.appendInputs(nil) {
-		source.input.close()
-	}
-	if s.receiver != nil {
-		s.receiver.close()
-	}
-	s.source, s.backup, s.selector, s.receiver = nil, nil, nil, nil
 }

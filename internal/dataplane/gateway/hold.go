@@ -76,20 +76,38 @@ func (q *holdQueue[T]) discard(maxSize int) (discardCount int) {
 	return discardCount
 }
 
+// keepIf drops the records that do not belong to the stream. A gap ahead of such a record is no loss.
+func (q *holdQueue[T]) keepIf(belongs func(T) bool) {
+	var kept holdQueue[T]
+	for isOldest := true; q.Len() > 0; isOldest = false {
+		if metadata, data := q.Pop(); belongs(metadata) {
+			kept.Push(metadata, data)
+		} else if isOldest {
+			q.hasGap = false
+		}
+	}
+	q.Queue = kept.Queue
+}
+
 // acceptRecord packs a record or holds it. The table is known to be current only as of
 // s.now, and the process may have been paused since, so a later arrival waits for the next step.
 func (s *source) acceptRecord(record inputRecord, message []byte) {
-	if s.stream.isScheduled {
-		return
-	}
-	if s.isBlocked() || record.arrival > s.now || s.held.Len() > 0 {
+	switch {
+	case s.stream.isScheduled:
+		if s.gateway.isHeld { // the start may have passed
+			s.held.add(&s.stream.info, record, message)
+		}
+	case s.isBlocked || record.arrival > s.now || s.held.Len() > 0:
 		s.discardCount += uint64(s.held.add(&s.stream.info, record, message))
-	} else {
+	default:
 		s.packRecord(record, message)
 	}
 }
 
 func (s *source) releaseHeld() {
+	if !s.stream.isOnAir() {
+		s.held.keepIf(func(record inputRecord) bool { return !s.stream.isScheduled && record.arrival < s.stream.endedAt })
+	}
 	if s.held.hasGap {
 		s.held.hasGap = false
 		s.packRecord(inputRecord{arrival: s.now, signal: framing.SignalInputLoss}, nil)

@@ -173,6 +173,17 @@ func (m *mergePoint) start(now monotime.Time) {
 	}
 }
 
+// takeWindow continues the merge of the previous booking, whose packets the lagging input has yet to repeat.
+func (m *mergePoint) takeWindow(previous *mergePoint) {
+	for index := range m.inputs {
+		m.inputs[index].classifier = previous.inputs[index].classifier
+	}
+	if m.merger != nil && previous.merger != nil {
+		m.merger, previous.merger = previous.merger, m.merger
+		m.merger.Sink, m.merger.MaxSkew, previous.merger.Sink = m, m.getMaxSkew(), previous
+	}
+}
+
 // stop runs when the partner has the lease. Its replay may need what only this gateway has received.
 func (m *mergePoint) stop(now monotime.Time) {
 	m.merger = nil

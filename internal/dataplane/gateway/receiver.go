@@ -31,6 +31,10 @@ type receiver struct {
 	// isActive is set while the receiver is among the gateway's activeReceivers.
 	isActive    bool
 	isSuspended bool
+	// The outputs get no message that was ingested before start, or that would have arrived before resumedAt.
+	start     nodeapi.Mark
+	resumedAt monotime.Time
+	marks     markReader
 	// onlyFlushes is set while a step has no playout to release and no output to open.
 	onlyFlushes bool
 	// openOutputs holds the handles of the open directOutputs. It starts in
@@ -58,14 +62,11 @@ type receiver struct {
 
 	held    holdQueue[heldRecord]
 	playout playout.Buffer
-	batch   [][]byte
+	batch   []playout.Message
 }
 
 func newReceiver(owner *stream) *receiver {
 	r := &receiver{stream: owner, gateway: owner.gateway, forwarder: owner.forwarder}
-	if owner.gateway.options.Drivers[endpoint.SchemeNative] != nil {
-		r.directOutputs = []*binding[Output]{{address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput}}
-	}
 	owner.forwarder.SetSink(r)
 	return r
 }
@@ -78,25 +79,55 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 	})
 	r.restoreCheckpoint(now)
 	r.configureSite(now, entry.SiteURLs, partner)
-	r.setSuspended(now, entry.IsSuspended)
-	for _, output := range r.listOutputs() {
-		output.updateInfo(r.stream)
-	}
-	if r.stream.isDeleted {
-		r.startDrain(now)
-	} else {
-		r.stopDrain() // a restored backup can undo a deletion
-	}
+	r.configureIntervals(now, entry)
 	r.onlyFlushes = false
 	r.activate()
 }
 
-func (r *receiver) setOutputs(urls []string) {
-	r.timedOutputs, r.directOutputs = closeRemovedOutputs(r.timedOutputs, urls), closeRemovedOutputs(r.directOutputs, urls)
-	for _, url := range urls {
-		if !hasOutput(r.timedOutputs, url) && !hasOutput(r.directOutputs, url) {
-			r.addOutput(newOutputBinding(url))
+// configureIntervals edits the schedules of the receiver's outputs. A suspended receiver keeps its subscription and its addresses.
+func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) {
+	hasNewStart := entry.Start != r.start
+	switch {
+	case entry.IsSuspended:
+		r.discardMessages()
+	case r.isSuspended || (hasNewStart && r.delivered.isActive): // a gateway can miss a whole suspension
+		r.discardMessages()
+		r.recorder.Stop(now)
+		if !hasNewStart { // Below cluster version 2 the managers do not record the time.
+			r.resumedAt = now.Add(entry.PathDelay)
 		}
+		for _, output := range r.openOutputs {
+			output.Notify(now, EventJoin)
+		}
+	}
+	r.isSuspended, r.start, r.marks.latestStart = entry.IsSuspended, entry.Start, entry.Start
+	r.drain.update(now, r.stream.hasEnded)
+	for _, output := range r.listOutputs() {
+		interval := entry.Intervals[output.url]
+		output.start, output.isOver = max(entry.Start, interval.Start), r.drain.isComplete
+		r.marks.latestStart = max(r.marks.latestStart, output.start)
+		r.configureTake(now, &output.take, interval.TakeRank, entry.Latency)
+	}
+}
+
+func (r *receiver) discardMessages() {
+	r.delivered.isActive = false
+	if r.playout.Clear(); r.site != nil {
+		r.site.queue.Clear()
+	}
+	for _, output := range r.listOutputs() {
+		output.backlog.Clear()
+	}
+}
+
+func (r *receiver) setOutputs(urls []string) {
+	if r.gateway.options.Drivers[endpoint.SchemeNative] != nil {
+		urls = append([]string{""}, urls...)
+	}
+	outputs := r.bindOutputs(slices.Concat(r.timedOutputs, r.directOutputs), urls)
+	r.timedOutputs, r.directOutputs = nil, nil
+	for _, output := range outputs {
+		r.addOutput(output)
 	}
 	r.collectOpenOutputs()
 }
@@ -191,23 +222,32 @@ func (r *receiver) skipTo(now monotime.Time, position streampos.Position, discon
 
 // HandleMessage implements framing.Handler.
 func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
-	if r.completeSourceChange(now, false); !r.filterReplay(now, ingest, message) || r.isSuspended {
+	if r.completeSourceChange(now, false); !r.filterReplay(now, ingest, message) {
+		return
+	}
+	r.drain.hasEndSignal = false
+	r.marks.observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.gateway.clock, &r.stream.info)
+	if r.isSuspended || r.marks.mark < r.start || r.precedesResumption(now) {
 		return
 	}
 	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
 	r.maxGap = max(r.maxGap, r.delivered.record(now, len(message)))
-	r.drain.hasEndSignal = false
 	if r.site != nil {
 		r.site.recordArrival(r.position)
 	}
 	if r.hasPlayout() {
-		r.playoutDrops.record(!r.playout.Push(now, ingest, r.position, message))
+		r.playoutDrops.record(!r.playout.Push(now, ingest, playout.Header{Position: r.position, Mark: r.marks.mark}, message))
 	}
 	r.recordMessage(now, ingest)
 	for _, output := range r.openOutputs {
 		output.Write(now, message)
 	}
 	r.position = r.position.SelectRecord(0)
+}
+
+// precedesResumption judges the latest message by the source's timestamps, for as long as it could be that old.
+func (r *receiver) precedesResumption(now monotime.Time) bool {
+	return r.marks.undelayedArrival < r.resumedAt && now.Sub(r.resumedAt) < computeMaxAge(&r.stream.info)
 }
 
 func (r *receiver) hasPlayout() bool { return len(r.timedOutputs) > 0 || r.site != nil }
@@ -256,48 +296,25 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
 	}
 	if r.site != nil {
-		deadline = min(deadline, r.site.step(now, r.batch, r.playout.ListReleasedPositions()))
+		deadline = min(deadline, r.site.step(now, r.batch))
 	}
+	deadline = min(deadline, r.cutTakes(now, r.timedOutputs, len(r.batch) > 0))
 	for _, output := range r.timedOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, r.batch))
 	}
 	for _, output := range r.directOutputs {
 		deadline = min(deadline, r.writeBatch(now, output, nil))
 	}
-	deadline = min(deadline, r.closeIfDrained(now))
+	deadline = min(deadline, r.completeDrain(now))
 	r.onlyFlushes = deadline == monotime.Never && !r.hasPlayout()
 	r.collectOpenOutputs()
 	return deadline
 }
 
-func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], batch [][]byte) (retryAt monotime.Time) {
-	retryAt = output.ensureOpen(now, r.stream)
-	if output.isWaiting && output.backlog == nil && len(batch) > 0 {
-		awaitPeer(now, output)
-	}
-	if output.backlog != nil {
-		batch, retryAt = r.serveBacklog(now, output, batch), min(retryAt, now.Add(pendingRetryInterval))
-	}
-	if !output.isOpen {
-		output.dropCount += uint64(len(batch))
-		return retryAt
-	}
-	for _, message := range batch {
-		output.handle.Write(now, message)
-	}
-	output.handle.Flush(now)
-	return retryAt
-}
-
 func (r *receiver) close() {
 	r.stream.forwarder.SetSink(nil)
 	r.gateway.activeReceivers = slices.DeleteFunc(r.gateway.activeReceivers, func(other *receiver) bool { return other == r })
-	r.stopDrain()
-	r.closeOutputs()
-}
-
-func (r *receiver) closeOutputs() {
 	for _, output := range r.listOutputs() {
-		output.close()
+		output.remove()
 	}
 }

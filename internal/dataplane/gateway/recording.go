@@ -63,7 +63,7 @@ func (g *Gateway) ListInputFaults(now monotime.Time) (faults []nodeapi.InputFaul
 // ListStreamTotals returns the counters of the streams that are not deleted, oldest stream first.
 func (g *Gateway) ListStreamTotals() (totals []StreamTotals) {
 	for _, s := range g.streams {
-		if s.isDeleted {
+		if s.hasEnded {
 			continue
 		}
 		for _, input := range s.appendInputs(nil) {
@@ -148,7 +148,7 @@ func (r *receiver) recordEvent(now monotime.Time, event Event) {
 
 func (r *receiver) sample(now monotime.Time) {
 	recorder := &r.recorder
-	if r.drain.hasEndSignal {
+	if r.drain.hasEndSignal && r.stream.hasEnded {
 		recorder.Drain(now)
 	}
 	recorder.Sample(now)
@@ -172,7 +172,7 @@ func (r *receiver) sample(now monotime.Time) {
 		case dropCount > 0:
 			isAccountedFor = true
 			recorder.RecordOutputFailure(start, now, dropCount, endpoint.RedactStreamIDs(cmp.Or(status.Error, status.URL+" dropped messages")))
-		case scheme == endpoint.SchemeSRT && output.isOpen && output.backlog == nil && status.ConnectionCount == 0:
+		case scheme == endpoint.SchemeSRT && output.isOpen && now >= output.peerDeadline && status.ConnectionCount == 0:
 			unconnectedURL = status.URL
 		case scheme != endpoint.SchemeNative || status.ConnectionCount > 0:
 			isAccountedFor = true

@@ -142,6 +142,11 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 		}
 		isPreferred = !isBackup && (isInUse || now.Sub(s.stoppedAt) >= waitToRestoreTime)
 	}
+	if input.input.access == accessQueued { // the next booking starts with the input that is on air
+		if score, isPreferred = health.ScoreFailed, false; input.isUsedByHolder() {
+			score = health.ScoreGood
+		}
+	}
 	switch {
 	case score == health.ScoreFailed:
 		return rankUnready
@@ -166,7 +171,7 @@ func (s *selector) updateLease(now monotime.Time) {
 	}
 	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
 	switch {
-	case !s.stream.isDeleted:
+	case !s.stream.hasEnded:
 		s.lease.update(now, s.rankInput(now, s.local))
 	case forwarder.IsPublishing():
 		s.lease.Update(now, math.MaxUint8) // a new epoch would cut off the end of the stream

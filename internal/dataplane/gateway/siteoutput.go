@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -25,10 +24,11 @@ type siteOutputs struct {
 	receiver *receiver
 	lease    *streamLease
 	outputs  []*binding[Output]
-	// queue adds no latency. It paces the backlog after a takeover.
-	queue    playout.Buffer
-	batch    [][]byte
-	timeline streampos.Timeline
+	// queue adds no latency. It paces the backlog after a takeover or a handover.
+	queue playout.Backlog
+	// handoverDelay is how much of the queue's delay comes from waiting for an earlier booking.
+	handoverDelay time.Duration
+	timeline      streampos.Timeline
 	// sentThrough is how far either gateway has sent, and missedThrough how far this one may lack messages.
 	sentThrough, missedThrough streampos.Position
 	// hasGap is set from a discontinuity at this gateway to the next message.
@@ -39,7 +39,7 @@ type siteOutputs struct {
 func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeapi.Partner) {
 	hasSite := len(urls) > 0 && entry != nil
 	if r.site != nil && (!hasSite || entry.ID != r.site.lease.entry.ID) {
-		r.site.setOutputs(nil)
+		r.bindOutputs(r.site.outputs, nil)
 		r.site = nil
 	}
 	if !hasSite {
@@ -52,15 +52,16 @@ func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeap
 		}
 	}
 	r.site.lease.entry = entry
-	r.site.setOutputs(urls)
-	r.site.queue.Configure(playout.Config{RateBps: r.stream.info.RateBps, Burst: r.stream.info.Burst, OutputCount: len(urls)})
+	r.site.outputs = r.bindOutputs(r.site.outputs, urls)
+	r.site.setSending(r.site.isSending)
 }
 
-func (s *siteOutputs) setOutputs(urls []string) {
-	s.outputs = closeRemovedOutputs(s.outputs, urls)
-	for _, url := range urls {
-		if !hasOutput(s.outputs, url) {
-			s.outputs = append(s.outputs, newOutputBinding(url))
+// setSending keeps the standby's SRT outputs closed, because an SRT peer connects to one gateway only.
+func (s *siteOutputs) setSending(isSending bool) {
+	s.isSending = isSending
+	for _, output := range s.outputs {
+		if output.isStandby = !isSending && output.address.Scheme == endpoint.SchemeSRT; !isSending {
+			output.backlog.Clear()
 		}
 	}
 }
@@ -80,30 +81,37 @@ func (s *siteOutputs) recordArrival(position streampos.Position) {
 }
 
 // step takes the messages that the playout buffer has just released, and sends what this gateway must.
-func (s *siteOutputs) step(now monotime.Time, messages [][]byte, positions []streampos.Position) monotime.Time {
+func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monotime.Time {
 	r := s.receiver
-	for index, message := range messages {
-		r.playoutDrops.record(!s.queue.Push(now, framing.NewTimestamp(now), positions[index], message))
+	if len(messages) > 0 {
+		r.playoutDrops.record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
 	s.followPartner()
 	isExclusive := s.lease.update(now, s.getRank()) && r.gateway.canPlay(now)
 	if isExclusive && !s.isSending {
 		s.startSending(now)
 	} else if s.isSending && !s.lease.IsHolder() {
-		s.stopSending()
+		s.setSending(false)
+		r.gateway.reconcileOutputs()
+	}
+	// A take cuts only where it has the lease of the stream that it displaces, so the two gateways never send one each.
+	leader := s.findLeader()
+	deadline := r.cutTakes(now, s.outputs, s.queue.Len() > 0 && (leader == nil || leader.isSending == s.isSending))
+
+	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
+	isQueued := slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool { return output.access == accessQueued })
+	if delay := s.queue.GetDelay(now); isQueued || delay < s.handoverDelay {
+		s.handoverDelay = delay
 	}
 	s.discardSent(now)
-
-	deadline := monotime.Never
-	if s.batch = s.batch[:0]; isExclusive {
-		s.batch, deadline = s.queue.Release(now, s.batch)
-		s.recordProgress()
+	if messages = nil; isExclusive && !isQueued {
+		var releaseAt monotime.Time
+		messages, releaseAt = s.queue.Release(now)
+		deadline = min(deadline, releaseAt)
+		s.recordProgress(messages)
 	}
 	for _, output := range s.outputs {
-		// An SRT peer connects to one gateway only, so the standby opens just the connectionless outputs.
-		if s.isSending || output.address.Scheme != endpoint.SchemeSRT {
-			deadline = min(deadline, r.writeBatch(now, output, s.batch))
-		}
+		deadline = min(deadline, r.writeBatch(now, output, messages))
 	}
 	s.lease.Progress = s.sentThrough
 	return deadline
@@ -117,9 +125,9 @@ func (s *siteOutputs) followPartner() {
 	}
 }
 
-func (s *siteOutputs) recordProgress() {
-	if positions := s.queue.ListReleasedPositions(); len(positions) > 0 {
-		s.sentThrough = positions[len(positions)-1]
+func (s *siteOutputs) recordProgress(sent []playout.Message) {
+	if len(sent) > 0 {
+		s.sentThrough = sent[len(sent)-1].Position
 	}
 	// This lets a partner that joined an idle stream see that it lacks nothing.
 	if r := s.receiver; r.playout.Len()+s.queue.Len() == 0 && s.timeline.Covers(r.position, s.sentThrough) {
@@ -128,11 +136,11 @@ func (s *siteOutputs) recordProgress() {
 }
 
 func (s *siteOutputs) discardSent(now monotime.Time) {
-	s.queue.DiscardWhile(func(position streampos.Position, arrival monotime.Time) bool {
+	s.queue.DiscardWhile(func(position streampos.Position, dueAt monotime.Time) bool {
 		if s.timeline.Covers(s.sentThrough, position) {
 			return true
 		}
-		isExpired := !s.isSending && now.Sub(arrival) > maxStandbyTime
+		isExpired := !s.isSending && now.Sub(dueAt) > maxStandbyTime+s.handoverDelay
 		if isExpired && !s.timeline.Covers(s.missedThrough, position) {
 			s.missedThrough = position
 		}
@@ -146,10 +154,32 @@ func (s *siteOutputs) isComplete() bool {
 	return hasJoined && s.timeline.Covers(s.sentThrough, s.missedThrough)
 }
 
+// findHolder returns the site outputs of a stream that has one of the addresses of s, or nil.
+func (s *siteOutputs) findHolder() *siteOutputs {
+	for _, output := range s.outputs {
+		if output.holder != nil {
+			return output.holder.stream.receiver.site
+		}
+	}
+	return nil
+}
+
+// findLeader returns the site outputs whose lease that of s follows, or nil. One gateway then sends both
+// streams, and an SRT peer stays connected. Of two streams that have each other's addresses, the older one leads.
+func (s *siteOutputs) findLeader() *siteOutputs {
+	holder := s.findHolder()
+	if holder != nil && holder.findHolder() == s && s.receiver.stream.info.Number < holder.receiver.stream.info.Number {
+		return nil
+	}
+	return holder
+}
+
 func (s *siteOutputs) getRank() lease.Rank {
-	switch {
+	switch leader := s.findLeader(); {
 	case !s.isSending && !s.isComplete():
 		return rankUnready
+	case leader != nil && !leader.isSending:
+		return rankImpaired
 	case slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool {
 		return output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT
 	}):
@@ -159,7 +189,7 @@ func (s *siteOutputs) getRank() lease.Rank {
 }
 
 func (s *siteOutputs) startSending(now monotime.Time) {
-	s.isSending = true
+	s.setSending(true)
 	if s.sentThrough.Offset == 0 {
 		return
 	}
@@ -168,17 +198,7 @@ func (s *siteOutputs) startSending(now monotime.Time) {
 		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
 	}
 	for _, output := range s.outputs {
-		awaitPeer(now, output)
+		output.awaitPeer(now)
 	}
 	s.receiver.stream.logger.Info("gateway now sends the site's outputs", "partner", s.lease.entry.ID, "is_exact", isExact)
-}
-
-func (s *siteOutputs) stopSending() {
-	s.isSending = false
-	for _, output := range s.outputs {
-		if output.backlog = nil; output.address.Scheme == endpoint.SchemeSRT {
-			output.close()
-			output.openErr, output.retryAt = nil, 0
-		}
-	}
 }

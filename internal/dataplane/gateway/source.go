@@ -34,11 +34,13 @@ type source struct {
 	packer             *framing.Packer
 	// now is the time of the current step.
 	now monotime.Time
+	// isBlocked is set while records must wait in held.
+	isBlocked bool
 	// isTransmitting is set from a sender's first message to its EndTransmission.
 	isTransmitting bool
 	// isLossReported is set while no message has followed the latest SignalInputLoss.
 	isLossReported bool
-	// endSignalAt is when a deleted stream repeats its SignalStreamEnded. It is monotime.Never for any other.
+	// endSignalAt is when a stream that has ended repeats its SignalStreamEnded.
 	endSignalAt monotime.Time
 	offered     meter
 	held        holdQueue[inputRecord]
@@ -47,9 +49,6 @@ type source struct {
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
 	clockOffset framing.Timestamp
 	health      health.Monitor
-
-	// predecessor is the booking that has handed its input over, until its shaper is empty.
-	predecessor *source
 
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
@@ -63,7 +62,7 @@ type inputRecord struct {
 }
 
 func newSource(owner *stream, mtu int) *source {
-	s := &source{gateway: owner.gateway, stream: owner, forwarder: owner.forwarder, input: newInputBinding("")}
+	s := &source{gateway: owner.gateway, stream: owner, forwarder: owner.forwarder}
 	s.packer = framing.NewPacker(s, mtu, owner.info.RateBps)
 	return s
 }
@@ -73,30 +72,33 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 	s.policer.configure(rateBps, burst)
 	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
 	s.packer.SetRate(rateBps)
-	s.now, s.endSignalAt = now, monotime.Never
-	if s.input.updateInfo(s.stream); s.stream.isDeleted {
-		s.handOverInput()
+	if s.now = now; s.input != nil && *entry != s.entry {
+		s.discardHeld()
+		s.endSender()
+		s.input.remove()
+		s.input = nil
 	}
-	if *entry != s.entry || s.stream.isDeleted {
-		s.closeInput()
-		s.entry, s.input = *entry, newInputBinding(entry.URL)
+	if s.input == nil {
+		s.entry, s.input = *entry, s.gateway.inputs.add(newInputBinding(s.stream, entry.URL))
 	}
-	if s.stream.isDeleted {
-		s.endSignalAt = now
-	}
+	s.input.isOver = s.stream.hasEnded
+	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.stream.startedAt })
 }
 
-// closeInput discards the held messages, because their sender may have meant them
-// for the stream that has the input's address now.
-func (s *source) closeInput() {
-	s.input.close()
+// discardHeld runs when the input changes or the stream is deleted, because the sender may
+// have meant the held messages for the stream that has the input's address now.
+func (s *source) discardHeld() {
 	if discardCount := s.held.discard(0); discardCount > 0 {
 		s.discardCount += uint64(discardCount)
 		s.stream.logger.Warn("input changed while its messages were held", "discard_count", discardCount)
 	}
 	s.releaseHeld()
+}
+
+// endSender follows the last message of an input.
+func (s *source) endSender() {
 	if s.isTransmitting && s.input.address.Scheme == endpoint.SchemeNative {
-		s.EndTransmission(false)
+		s.packRecord(inputRecord{arrival: s.now, signal: framing.SignalSenderAborted}, nil)
 	}
 	// A sender without backpressure can run up any debt, which the next one must not inherit.
 	s.isTransmitting, s.wireMeter.fullAt = false, min(s.wireMeter.fullAt, s.now.Add(s.wireMeter.burst))
@@ -117,35 +119,34 @@ func prefetchSources(next []*source) {
 }
 
 func (s *source) step(now monotime.Time) monotime.Time {
-	retryAt := s.input.ensureOpen(now, s.stream)
-	pollAt := s.pollInput(now)
-	if now >= s.endSignalAt {
-		s.signalStreamEnd()
+	if s.now = now; s.stream.hasEnded && !s.stream.isBookedEnd {
+		s.discardHeld()
 	}
-	return min(retryAt, pollAt, s.endSignalAt, s.packer.Flush(now))
+	return min(s.input.ensureOpen(now), s.pollInput(now), s.signalStreamEnd(now), s.packer.Flush(now))
 }
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
 	s.now = now
-	if !s.input.isOpen {
-		return monotime.Never
-	}
-	if !s.isBlocked() {
+	if s.isBlocked = s.gateway.isHeld || s.stream.awaitsPredecessor(now); !s.isBlocked {
 		s.releaseHeld()
 	}
-	pollAt := s.input.handle.Poll(now, s)
+	pollAt := monotime.Never
+	if s.input.isOpen {
+		pollAt = s.input.handle.Poll(now, s)
+	}
 	if pollAt > now {
 		s.delay.record(0)
 	} else {
 		s.delay.record(now.Sub(s.offered.lastMessageAt))
 	}
-	if s.predecessor != nil {
-		pollAt = min(pollAt, now.Add(pendingRetryInterval))
-	} else if s.held.Len() > 0 && !s.gateway.isHeld {
-		next, _ := s.held.Peek()
-		pollAt = min(pollAt, next.arrival)
+	switch {
+	case s.held.Len() == 0:
+		return pollAt
+	case s.isBlocked:
+		return min(pollAt, now.Add(pendingRetryInterval))
 	}
-	return pollAt
+	next, _ := s.held.Peek()
+	return min(pollAt, next.arrival)
 }
 
 // readBacklog takes all that the input has received, which can be more than one Poll returns.
@@ -160,7 +161,9 @@ func (s *source) readBacklog(now monotime.Time) {
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	if s.stream.isScheduled {
-		return false
+		s.health.Record(arrival, message) // so that the stream starts with the input that has a signal
+		s.acceptRecord(inputRecord{arrival: arrival}, message)
+		return s.gateway.isHeld
 	}
 	// The kernel stamps datagrams with the wall clock, which can step.
 	arrival = max(arrival, s.offered.lastMessageAt)
@@ -224,6 +227,7 @@ func (s *source) packRecord(record inputRecord, message []byte) {
 }
 
 func (s *source) appendRecord(record inputRecord, message []byte) {
+	s.packer.SetMark(s.now, s.stream.marks.getMark(record.arrival, s.gateway.clock, &s.stream.info))
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
 		s.packer.Append(s.now, ingest, message)
 	} else {

@@ -95,7 +95,7 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 }
 
 func measureOutput(output *binding[Output]) api.OutputStatus {
-	status := api.OutputStatus{URL: output.getRedactedURL()}
+	status := api.OutputStatus{URL: output.getRedactedURL(), TakenBy: output.getTakerID()}
 	if output.isOpen {
 		output.handle.FillStatus(&status)
 	} else if output.openErr != nil {

@@ -46,10 +46,14 @@ func (r *Replica) applyTimetable(now monotime.Time) {
 	hasClockStepped := managerTime.Before(t.checkedAt) || managerTime.IsZero() != t.checkedAt.IsZero()
 	isDue := !t.nextChangeAt.IsZero() && !managerTime.Before(t.nextChangeAt)
 	if t.takeBookings(r.output.Update) || hasClockStepped || isDue {
+		needsClock := hasClockStepped && r.config.IsGateway && r.CountStreams() > 0
 		update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
-		if t.addTransitions(update, managerTime, r.config.IsGateway); len(update.Streams)+len(update.RemovedStreams) > 0 {
+		if t.addTransitions(update, managerTime, r.config.IsGateway); len(update.Streams)+len(update.RemovedStreams) > 0 || needsClock {
 			r.output.Update = update
 		}
+	}
+	if r.output.Update != nil && !managerTime.IsZero() {
+		r.output.Update.ManagerClockOrigin = managerTime.Add(-time.Duration(now))
 	}
 	if !t.nextChangeAt.IsZero() {
 		r.output.Deadline = min(r.output.Deadline, now.Add(min(t.nextChangeAt.Sub(managerTime), statusInterval)))
@@ -95,7 +99,8 @@ func (t *timetable) addTransitions(update *nodeapi.Update, managerTime time.Time
 		case phase == phaseAbsent:
 			update.RemovedStreams = append(update.RemovedStreams, number)
 		default:
-			entry.IsScheduled, entry.IsDeleted = phase == phaseSetup, entry.IsDeleted || phase == phaseDraining
+			entry.IsScheduled, entry.IsBookedEnd = phase == phaseSetup, phase == phaseDraining && !entry.IsDeleted
+			entry.IsDeleted = entry.IsDeleted || entry.IsBookedEnd
 			update.Streams = append(update.Streams, entry)
 		}
 		b.phase, b.isInstalled = phase, true

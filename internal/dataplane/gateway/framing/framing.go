@@ -25,6 +25,7 @@ const (
 	version          = 2
 	packetHeaderSize = 5
 	recordHeaderSize = 4
+	markSize         = 8
 
 	sizeBitCount      = 13
 	maxRecordSize     = 1<<sizeBitCount - 1
@@ -38,8 +39,10 @@ const (
 	kindFirstFragment
 	kindMiddleFragment
 	kindLastFragment
-	// kindSignal holds one Signal. An Unpacker skips the kinds above it, so that a later version can add some.
+	// kindSignal holds one Signal.
 	kindSignal
+	// kindMark holds the nodeapi.Mark of the packet's messages. An Unpacker skips the kinds above it, so that a later version can add some.
+	kindMark
 )
 
 // Signal is something that happened at the source, at one position in the sequence of

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -38,6 +39,7 @@ type Packer struct {
 	// packet is the open packet, or empty. Its capacity is the largest payload.
 	packet        []byte
 	base          Timestamp
+	mark          nodeapi.Mark
 	messageCount  uint16
 	openedAt      monotime.Time
 	overheadSize  int
@@ -53,6 +55,14 @@ func NewPacker(publisher Publisher, mtu int, rateBps int64) *Packer {
 
 // SetRate changes the stream's payload rate.
 func (p *Packer) SetRate(rateBps int64) { p.overheadLimit.Rate = float64(rateBps) / 8 * overheadShare }
+
+// SetMark sets the mark of the later messages. Unless it is zero, each packet starts with it.
+func (p *Packer) SetMark(now monotime.Time, mark nodeapi.Mark) {
+	if mark != p.mark && len(p.packet) > 0 {
+		p.publish(now)
+	}
+	p.mark = mark
+}
 
 // Append adds a message of 1 to api.MaxMessageSize bytes, and publishes the packets that it fills.
 func (p *Packer) Append(now monotime.Time, ingest Timestamp, message []byte) {
@@ -122,6 +132,9 @@ func (p *Packer) openPacket(now monotime.Time, ingest Timestamp) {
 	if len(p.packet) == 0 {
 		p.base, p.openedAt, p.overheadSize = ingest, now, wire.PacketOverhead+packetHeaderSize
 		p.packet = binary.BigEndian.AppendUint32(append(p.packet, version), uint32(ingest))
+		if p.mark != 0 {
+			p.appendRecord(kindMark, ingest, binary.BigEndian.AppendUint64(make([]byte, 0, markSize), uint64(p.mark)))
+		}
 	}
 }
 

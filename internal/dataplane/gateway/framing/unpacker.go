@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -25,7 +26,11 @@ type Unpacker struct {
 	fragments     []byte
 	recordNumber  int
 	messageNumber uint16
+	mark          nodeapi.Mark
 }
+
+// GetMark tells a Handler the mark of the packet, or zero if that has none.
+func (u *Unpacker) GetMark() nodeapi.Mark { return u.mark }
 
 // GetMessageNumber tells a Handler how many messages precede the one that it has, modulo 65,536.
 func (u *Unpacker) GetMessageNumber() uint16 { return u.messageNumber }
@@ -54,7 +59,7 @@ func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) err
 		return fmt.Errorf("the source gateway sends message format version %d, this gateway supports version %d", packet[0], version)
 	}
 	base := Timestamp(binary.BigEndian.Uint32(packet[1:]))
-	u.recordNumber = 0
+	u.recordNumber, u.mark = 0, 0
 	for rest := packet[packetHeaderSize:]; len(rest) > 0; {
 		u.recordNumber++
 		if len(rest) < recordHeaderSize {
@@ -82,7 +87,9 @@ func (u *Unpacker) Unpack(now monotime.Time, packet []byte, handler Handler) err
 
 func (u *Unpacker) handleRecord(now monotime.Time, kind recordKind, ingest Timestamp, data []byte, handler Handler) error {
 	switch {
-	case kind > kindSignal:
+	case kind == kindMark && len(data) == markSize:
+		u.mark = nodeapi.Mark(binary.BigEndian.Uint64(data))
+	case kind >= kindMark:
 		// The record is for a newer gateway.
 	case len(data) == 0:
 		return fmt.Errorf("stream packet has a record of kind %d and size 0", kind)

@@ -6,6 +6,7 @@ package playout
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -48,9 +49,21 @@ type Counters struct {
 	MaxTransitTime time.Duration
 }
 
+// Header is what accompanies a message to the outputs.
+type Header struct {
+	Position streampos.Position
+	Mark     nodeapi.Mark
+}
+
+// Message is a released message.
+type Message struct {
+	Header
+	Data []byte
+}
+
 type timing struct {
-	clock    *sourceClock
-	position streampos.Position
+	clock  *sourceClock
+	header Header
 	// ingestedAt is on the source's clock.
 	ingestedAt, arrivedAt monotime.Time
 	// minSpacing is the message's duration at the pacer's peak rate. It is fixed on arrival, so a later change of rate does not affect it.
@@ -71,9 +84,8 @@ type Buffer struct {
 	clock           *sourceClock
 	pacer           pacer
 	// released is the timing of the latest message that left the buffer.
-	released          timing
-	counters          Counters
-	releasedPositions []streampos.Position
+	released timing
+	counters Counters
 }
 
 // Configure sets or changes the stream's parameters. The size limit never falls, because
@@ -110,7 +122,7 @@ func (b *Buffer) GetLatestReleaseTime() monotime.Time { return b.pacer.position 
 func (b *Buffer) Len() int { return b.queue.Len() }
 
 // Push stores a copy of a message that arrives now. It returns false if the buffer is full.
-func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, position streampos.Position, message []byte) bool {
+func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, header Header, message []byte) bool {
 	if b.queue.Size() >= b.capacity {
 		b.counters.DropCount++
 		return false
@@ -120,7 +132,7 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, position stre
 	}
 	b.slewLatency(now)
 	entry := timing{
-		clock: b.clock, position: position,
+		clock: b.clock, header: header,
 		ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message)),
 	}
 	b.counters.MaxTransitTime = max(b.counters.MaxTransitTime, now.Sub(entry.ingestedAt)-b.clock.offset)
@@ -141,8 +153,7 @@ func (b *Buffer) slewLatency(now monotime.Time) {
 
 // Release appends the messages that are due to batch. They are valid until the
 // next Push. It also returns when the next message is due, or monotime.Never.
-func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.Time) {
-	b.releasedPositions = b.releasedPositions[:0]
+func (b *Buffer) Release(now monotime.Time, batch []Message) ([]Message, monotime.Time) {
 	for b.queue.Len() > 0 {
 		entry, message := b.queue.Peek()
 		var spacing time.Duration
@@ -157,23 +168,13 @@ func (b *Buffer) Release(now monotime.Time, batch [][]byte) ([][]byte, monotime.
 		b.queue.Pop()
 		b.pacer.recordRelease(now, pacedAt)
 		b.released, entry.clock.isLocked = entry, true
-		batch, b.releasedPositions = append(batch, message), append(b.releasedPositions, entry.position)
+		batch = append(batch, Message{entry.header, message})
 	}
 	return batch, monotime.Never
 }
 
-// ListReleasedPositions returns the positions of the messages that the latest Release appended.
-func (b *Buffer) ListReleasedPositions() []streampos.Position { return b.releasedPositions }
-
-// DiscardWhile drops the oldest messages for as long as isObsolete holds.
-func (b *Buffer) DiscardWhile(isObsolete func(position streampos.Position, arrival monotime.Time) bool) {
-	for b.queue.Len() > 0 {
-		if entry, _ := b.queue.Peek(); !isObsolete(entry.position, entry.arrivedAt) {
-			return
-		}
-		b.queue.Pop()
-	}
-}
+// Clear discards every message.
+func (b *Buffer) Clear() { b.queue = messagequeue.Queue[timing]{} }
 
 // computePlayoutTime limits the wait to twice the latency, whatever the timestamp says.
 func (b *Buffer) computePlayoutTime(entry timing) monotime.Time {

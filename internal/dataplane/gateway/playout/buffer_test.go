@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -51,7 +50,7 @@ func (s scenario) run(buffer *Buffer) (latencies []time.Duration) {
 			sourceTime += s.getClockError(ingest)
 		}
 		releaseUntil(arrival)
-		buffer.Push(now, framing.NewTimestamp(monotime.Time(sourceTime)), streampos.Position{}, message)
+		buffer.Push(now, framing.NewTimestamp(monotime.Time(sourceTime)), Header{}, message)
 	}
 	releaseUntil(monotime.Never)
 	return latencies
@@ -128,13 +127,13 @@ func TestBacklogIsReleasedAtCatchUpSpeed(t *testing.T) {
 func TestStoredMessagesKeepTheirTimesAcrossSourceRestart(t *testing.T) {
 	var buffer Buffer
 	buffer.Configure(Config{Latency: latency, RateBps: 8e6})
-	buffer.Push(startTime, 5_000_000, streampos.Position{}, []byte("old"))
+	buffer.Push(startTime, 5_000_000, Header{}, []byte("old"))
 	buffer.ResetClock()
-	buffer.Push(startTime.Add(100*time.Millisecond), 900_000_000, streampos.Position{}, []byte("new"))
+	buffer.Push(startTime.Add(100*time.Millisecond), 900_000_000, Header{}, []byte("new"))
 	for _, expected := range []monotime.Time{startTime.Add(latency), startTime.Add(100*time.Millisecond + latency)} {
 		_, dueAt := buffer.Release(expected-1, nil)
 		if batch, _ := buffer.Release(expected, nil); dueAt != expected || len(batch) != 1 {
-			t.Errorf("got %q at %d, expected one message at %d", batch, dueAt, expected)
+			t.Errorf("got %v at %d, expected one message at %d", batch, dueAt, expected)
 		}
 	}
 }
@@ -143,7 +142,7 @@ func TestBufferIsBounded(t *testing.T) {
 	var buffer Buffer
 	buffer.Configure(Config{Latency: latency, RateBps: 1e5})
 	for range 100 {
-		buffer.Push(startTime, 0, streampos.Position{}, make([]byte, 60000))
+		buffer.Push(startTime, 0, Header{}, make([]byte, 60000))
 	}
 	if size := buffer.queue.Size(); size > 5e6 || buffer.Counters().DropCount != uint64(100-buffer.queue.Len()) {
 		t.Errorf("the buffer holds %d bytes, counters are %+v", size, buffer.Counters())

@@ -3,6 +3,7 @@ package playout
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
@@ -12,6 +13,7 @@ type SavedMessage struct {
 	// DueIn is its playout time, relative to when it was saved.
 	DueIn    time.Duration
 	Position streampos.Position
+	Mark     nodeapi.Mark
 	Data     []byte
 }
 
@@ -20,7 +22,7 @@ func (b *Buffer) TakeMessages(now monotime.Time) []SavedMessage {
 	saved := make([]SavedMessage, 0, b.queue.Len())
 	for b.queue.Len() > 0 {
 		entry, message := b.queue.Pop()
-		saved = append(saved, SavedMessage{DueIn: b.computePlayoutTime(entry).Sub(now), Position: entry.position, Data: message})
+		saved = append(saved, SavedMessage{DueIn: b.computePlayoutTime(entry).Sub(now), Position: entry.header.Position, Mark: entry.header.Mark, Data: message})
 	}
 	return saved
 }
@@ -30,7 +32,7 @@ func (b *Buffer) RestoreMessages(now, savedAt monotime.Time, messages []SavedMes
 	localClock := &sourceClock{}
 	for _, saved := range messages {
 		b.queue.Push(timing{
-			clock: localClock, position: saved.Position,
+			clock: localClock, header: Header{saved.Position, saved.Mark},
 			ingestedAt: savedAt.Add(saved.DueIn - b.latency), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(saved.Data)),
 		}, saved.Data)
 	}

@@ -1,0 +1,51 @@
+package gateway
+
+import "slices"
+
+// bindingSet holds the schedules of all the input addresses, or all the output addresses, of a gateway.
+type bindingSet[T closer] struct {
+	bindings []*binding[T]
+}
+
+// add inserts b into the schedule of its address. It has no access until the next reconcile.
+func (s *bindingSet[T]) add(b *binding[T]) *binding[T] {
+	for _, other := range s.bindings {
+		hasSamePort := b.address.Port != 0 && b.address.Port == other.address.Port
+		if hasSamePort && (b.url == other.url || b.address.SharesAddress(other.address)) {
+			b.rivals, other.rivals = append(b.rivals, other), append(other.rivals, b)
+		}
+	}
+	s.bindings = append(s.bindings, b)
+	return b
+}
+
+// reconcile makes the open endpoints match the schedules. It depends on no event, so it may run at any time.
+//
+// An endpoint whose binding must not have it passes to one that needs it, if handOver agrees. No datagram
+// is then lost and an SRT peer stays connected. Otherwise it closes. binding.ensureOpen opens those that are missing.
+func (s *bindingSet[T]) reconcile(handOver func(from, to *binding[T]) bool) {
+	for _, b := range s.bindings {
+		b.access, b.holder = b.decideAccess()
+	}
+	for _, b := range s.bindings {
+		if b.needsEndpoint() {
+			continue
+		}
+		for _, rival := range b.rivals {
+			if b.isOpen && !rival.isOpen && rival.needsEndpoint() && rival.address.Equal(b.address) && handOver(b, rival) {
+				rival.openEndpoint, b.openEndpoint, rival.openErr = b.openEndpoint, openEndpoint[T]{}, nil
+			}
+		}
+		b.close()
+	}
+	isRemoved := func(b *binding[T]) bool { return b.isRemoved }
+	s.bindings = slices.DeleteFunc(s.bindings, isRemoved)
+	for _, b := range s.bindings {
+		if b.rivals = slices.DeleteFunc(b.rivals, isRemoved); b.isOpen {
+			*b.info = b.stream.info
+		}
+	}
+}
+
+func (g *Gateway) reconcileInputs()  { g.inputs.reconcile(handOverInput) }
+func (g *Gateway) reconcileOutputs() { g.outputs.reconcile(handOverOutput) }
