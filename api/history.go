@@ -98,12 +98,26 @@ type ReceiverHistory struct {
 	Availability float64 `json:"availability"`
 }
 
+// Add returns the totals of both h and other.
+func (h ReceiverHistory) Add(other ReceiverHistory) ReceiverHistory {
+	h.OnAirSeconds += other.OnAirSeconds
+	h.ErroredSeconds += other.ErroredSeconds
+	h.UnknownSeconds += other.UnknownSeconds
+	if totalSeconds := h.OnAirSeconds + h.UnknownSeconds; totalSeconds > 0 {
+		h.Availability = float64(h.OnAirSeconds-h.ErroredSeconds) / float64(totalSeconds)
+	}
+	return h
+}
+
 // StreamHistory is the delivery history of one stream between From and To.
 type StreamHistory struct {
 	ID     string            `json:"id"`
 	Labels map[string]string `json:"labels,omitempty"`
 	From   time.Time         `json:"from"`
 	To     time.Time         `json:"to"`
+	// StartAt and EndAt bound the time between From and To in which a receiver was to get the stream. Both are zero if there is none.
+	StartAt time.Time `json:"start_at,omitzero" required:"false"`
+	EndAt   time.Time `json:"end_at,omitzero" required:"false"`
 	// Incidents is in order of StartAt. It lacks the oldest OmittedIncidentCount, which exceed QueryLimit. The totals include those.
 	Incidents            []Incident `json:"incidents"`
 	OmittedIncidentCount int        `json:"omitted_incident_count,omitempty"`
@@ -114,6 +128,26 @@ type StreamHistory struct {
 // StreamHistoryList is the response that lists the histories of several streams, ordered by id.
 type StreamHistoryList struct {
 	Streams []StreamHistory `json:"streams"`
+	// Total sums all receivers of Streams. SiteTotals divides it by site, and LabelTotals by "key=value" of the streams' labels.
+	Total       ReceiverHistory            `json:"total"`
+	SiteTotals  map[string]ReceiverHistory `json:"site_totals"`
+	LabelTotals map[string]ReceiverHistory `json:"label_totals"`
+}
+
+// NewStreamHistoryList returns streams with their totals.
+func NewStreamHistoryList(streams []StreamHistory) StreamHistoryList {
+	list := StreamHistoryList{Streams: streams, SiteTotals: map[string]ReceiverHistory{}, LabelTotals: map[string]ReceiverHistory{}}
+	for _, stream := range streams {
+		var streamTotal ReceiverHistory
+		for site, totals := range stream.Receivers {
+			streamTotal, list.SiteTotals[site] = streamTotal.Add(totals), list.SiteTotals[site].Add(totals)
+		}
+		for key, value := range stream.Labels {
+			list.LabelTotals[key+"="+value] = list.LabelTotals[key+"="+value].Add(streamTotal)
+		}
+		list.Total = list.Total.Add(streamTotal)
+	}
+	return list
 }
 
 // OutageCause classifies a LinkOutage.
@@ -127,6 +161,8 @@ const (
 	OutageDegraded OutageCause = "degraded"
 	// OutageNodeDown means that the link was down while one of its nodes was not known to be running.
 	OutageNodeDown OutageCause = "node-down"
+	// OutageMaintenance means that the link failed or degraded while it, one of its nodes or a risk group of theirs was drained.
+	OutageMaintenance OutageCause = "maintenance"
 )
 
 // LinkOutage is one period in which a link did not work.
@@ -151,6 +187,8 @@ type LinkHistory struct {
 	// DownSeconds sums the outages with OutageCircuitDown, and DegradedSeconds those with OutageDegraded.
 	DownSeconds     float64 `json:"down_s"`
 	DegradedSeconds float64 `json:"degraded_s"`
+	// MaintenanceSeconds sums the outages with OutageMaintenance.
+	MaintenanceSeconds float64 `json:"maintenance_s"`
 	// Availability is 1 - down_s / monitored_s, or zero if the divisor is zero.
 	Availability float64 `json:"availability"`
 }

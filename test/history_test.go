@@ -71,7 +71,7 @@ func TestEncoderFaultsHaveEventsAlarmsAndIncidents(t *testing.T) {
 	cluster.RunCommand("stream", "delete", "match", "--wait")
 	for arguments, fragments := range map[string][]string{
 		"stream report match --site east":                 {"input-replaced", "over-rate", "input-lost", "studio"},
-		"stream report --label @customer --from 1h --csv": {"\nreceiver,match,west,", ",input-lost,studio,0,", ",'@customer=league\n"},
+		"stream report --label @customer --from 1h --csv": {"\nreceiver,match,west,", ",input-lost,studio,0,", ",'@customer=league,", "\r\nsite,,west,"},
 		"stream report --site west --json":                {`"errored_s"`, `"unknown_s": 0`},
 		"events --stream match --since 1h":                {"stream-created", "input-restored", "stream-deleted"},
 	} {

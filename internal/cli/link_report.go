@@ -16,7 +16,7 @@ func newLinkReportCommand() *cobra.Command {
 	var flags reportFlags
 	cmd := &cobra.Command{
 		Use:               "report LINK",
-		Short:             "Report a circuit's downtime, apart from that of its nodes",
+		Short:             "Report a circuit's downtime, apart from maintenance and that of its nodes",
 		Example:           "  treecast link report nyc:chi --from 2027-03-01 --to 2027-04-01 --csv",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: flags.completeArgument(listLinkIDs),
@@ -37,9 +37,10 @@ func newLinkReportCommand() *cobra.Command {
 func writeLinkReportTable(output io.Writer, report api.LinkHistory) error {
 	fmt.Fprintf(output, "Link %s from %s to %s\n\n", escapeText(report.ID), formatReportTime(report.From), formatReportTime(report.To))
 	formatSeconds := func(seconds float64) string { return strconv.FormatFloat(seconds, 'f', 3, 64) }
-	table := newTextTable(output, "AVAILABILITY", "MONITORED S", "DOWN S", "DEGRADED S", "UNKNOWN S")
+	table := newTextTable(output, "AVAILABILITY", "MONITORED S", "DOWN S", "DEGRADED S", "MAINTENANCE S", "UNKNOWN S")
 	table.addRow(formatAvailability(report.Availability),
-		formatSeconds(report.MonitoredSeconds), formatSeconds(report.DownSeconds), formatSeconds(report.DegradedSeconds), formatSeconds(report.UnknownSeconds))
+		formatSeconds(report.MonitoredSeconds), formatSeconds(report.DownSeconds), formatSeconds(report.DegradedSeconds),
+		formatSeconds(report.MaintenanceSeconds), formatSeconds(report.UnknownSeconds))
 	if len(report.Outages) > 0 {
 		table.startSection("START", "DURATION", "CAUSE", "REASON")
 	}
@@ -50,9 +51,9 @@ func writeLinkReportTable(output io.Writer, report api.LinkHistory) error {
 }
 
 func writeLinkReportCSV(output io.Writer, report api.LinkHistory) error {
-	table := newCSVTable(output, "link", "start_at", "duration_ms", "cause", "reason", "ongoing")
+	table := newCSVTable(output, "link", "start_at", "duration_ms", "cause", "reason", "ongoing", "start_utc")
 	for _, outage := range report.Outages {
-		table.addRow(report.ID, formatReportTime(outage.StartAt), outage.DurationMs, outage.Cause, outage.Reason, outage.IsOngoing)
+		table.addRow(report.ID, formatReportTime(outage.StartAt), outage.DurationMs, outage.Cause, outage.Reason, outage.IsOngoing, outage.StartAt)
 	}
 	return table.flush()
 }

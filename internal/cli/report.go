@@ -1,11 +1,8 @@
 package cli
 
 import (
-	"encoding/csv"
 	"fmt"
-	"io"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -51,36 +48,6 @@ func (f *reportFlags) addReportFlags(cmd *cobra.Command) {
 	addPastTimeFlag(cmd, &f.to, "to", "`time` at which the report ends (default now)")
 	cmd.Flags().BoolVar(&f.isCSV, "csv", false, "write CSV to standard output")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
-}
-
-// csvTable writes rows as RFC 4180 CSV.
-type csvTable struct{ writer *csv.Writer }
-
-func newCSVTable(output io.Writer, headers ...any) csvTable {
-	table := csvTable{csv.NewWriter(output)}
-	table.addRow(headers...)
-	return table
-}
-
-// convertibleTextPattern matches the text that a spreadsheet would run as a formula, or convert to a number, a date or a truth value.
-// It also matches text that starts with an apostrophe, so removing one leading apostrophe always restores the original.
-var convertibleTextPattern = regexp.MustCompile(`(?i)^(['\t\r]|\s*[=+\-@]|\s*\.?\d[\d\s.,:/%e+-]*$|(true|false)$|(\d+-?)?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(-?\d+)?$)`)
-
-// addRow formats each cell with fmt.Sprint. An apostrophe keeps a spreadsheet from interpreting a cell of type string.
-func (t csvTable) addRow(cells ...any) {
-	texts := make([]string, len(cells))
-	for index, cell := range cells {
-		texts[index] = fmt.Sprint(cell)
-		if text, isText := cell.(string); isText && convertibleTextPattern.MatchString(text) {
-			texts[index] = "'" + text
-		}
-	}
-	_ = t.writer.Write(texts) // flush returns the error.
-}
-
-func (t csvTable) flush() error {
-	t.writer.Flush()
-	return t.writer.Error()
 }
 
 func formatReportTime(t time.Time) string { return t.UTC().Format(eventTimeLayout) }

@@ -19,9 +19,13 @@ const (
 )
 
 // BuildLinkHistory returns the downtime of link. Without query.From it starts at the first record of both nodes.
-func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, query Query) (api.LinkHistory, error) {
+func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, query Query, nodeRiskGroups ...string) (api.LinkHistory, error) {
 	window, nodeIDs := query.getWindow(store), []string{link.A, link.B}
 	results, err := store.Scan(ctx, listNetworkRanges(nodeIDs, window.start))
+	if err != nil {
+		return api.LinkHistory{}, err
+	}
+	drains, err := readDrainTimes(ctx, store, slices.Concat([]string{topology.FormatLinkID(link)}, nodeIDs, link.RiskGroups, nodeRiskGroups))
 	if err != nil {
 		return api.LinkHistory{}, err
 	}
@@ -58,8 +62,12 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 		return roundToSeconds(periods.sumDurations())
 	}
 	addOutages(api.OutageNodeDown, down.subtract(circuitDown), downReasons)
-	report.DownSeconds = addOutages(api.OutageCircuitDown, circuitDown, downReasons)
-	report.DegradedSeconds = addOutages(api.OutageDegraded, degraded.subtract(down), degradeReasons)
+	degraded = degraded.subtract(down)
+	planned := selectPlannedOutages(circuitDown.union(degraded), drains)
+	report.DownSeconds = addOutages(api.OutageCircuitDown, circuitDown.subtract(planned), downReasons)
+	report.DegradedSeconds = addOutages(api.OutageDegraded, degraded.subtract(planned), degradeReasons)
+	report.MaintenanceSeconds = addOutages(api.OutageMaintenance, circuitDown.intersect(planned), downReasons) +
+		addOutages(api.OutageMaintenance, degraded.intersect(planned), degradeReasons)
 	slices.SortFunc(report.Outages, func(a, b api.LinkOutage) int { return a.StartAt.Compare(b.StartAt) })
 
 	monitoredTime := monitored.clip(window).sumDurations()

@@ -39,6 +39,16 @@ type streamReport struct {
 	incidents []siteIncident
 }
 
+// includeTimes widens StartAt and EndAt to cover times.
+func (r *streamReport) includeTimes(times intervalSet) {
+	if !r.StartAt.IsZero() {
+		times = times.union(intervalSet{{r.StartAt.UnixNano(), r.EndAt.UnixNano()}})
+	}
+	if len(times) > 0 {
+		r.StartAt, r.EndAt = convertToTime(times[0].start), convertToTime(times[len(times)-1].end)
+	}
+}
+
 // addIncarnation adds the incidents and the totals of versions to report. entries holds its gateways' records.
 func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnation, sites map[string]string, entries []archive.Entry) {
 	b := &streamBuilder{reportBuilder: r, versions: versions, sites: sites, records: decodeRecords(entries)}
@@ -143,6 +153,7 @@ func (b *streamBuilder) addSite(report *streamReport, site string, gatewayIDs []
 	}
 	if totals != (api.ReceiverHistory{}) || expected.overlaps(b.window) {
 		report.Receivers[site] = totals
+		report.includeTimes(expected.union(onAir).clip(b.window))
 	}
 }
 

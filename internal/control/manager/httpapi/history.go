@@ -12,6 +12,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/history"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // defaultListPeriod is the period of a report on several streams, unless the request sets its start.
@@ -96,7 +97,7 @@ func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInpu
 	if query.Site, query.Labels, query.MaxIncidentCount = input.Site, input.Labels, input.Limit; err == nil {
 		list.Streams, err = history.ListStreamHistories(ctx, s.config.Archive, s.config.Store.Load(), query)
 	}
-	return list, cmp.Or(err, s.checkReportedSite(input.Site, len(list.Streams) > 0))
+	return api.NewStreamHistoryList(list.Streams), cmp.Or(err, s.checkReportedSite(input.Site, len(list.Streams) > 0))
 }
 
 func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (api.LinkHistory, error) {
@@ -109,7 +110,15 @@ func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (a
 	if !found {
 		return api.LinkHistory{}, api.NewProblem(api.ProblemNotFound, "link %.80q does not exist", input.ID)
 	}
-	return history.BuildLinkHistory(ctx, s.config.Archive, graph.Link(link), query)
+	return history.BuildLinkHistory(ctx, s.config.Archive, graph.Link(link), query, listEndRiskGroups(graph, graph.Link(link))...)
+}
+
+func listEndRiskGroups(graph *topology.Graph, link api.TopologyLink) (groups []string) {
+	for _, id := range []string{link.A, link.B} {
+		node, _ := graph.FindNode(id)
+		groups = append(groups, graph.Node(node).RiskGroups...)
+	}
+	return groups
 }
 
 func (s *Server) storeRecords(response http.ResponseWriter, request *http.Request) error {
