@@ -1,131 +1,134 @@
 package cli
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
+	"bufio"
+	"bytes"
 	"fmt"
+	"io"
+	"math"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/manager"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 func newRestoreCommand() *cobra.Command {
 	var flags recoveryFlags
+	var isDryRun bool
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Restore the managers' state from a backup",
 		Long: `Start a new cluster epoch with the state in a backup. Changes made after the
 backup are lost, except the revocations that any running node knows. Stop every
 manager, run this on one of them, and then start all the managers that its node.json
-lists. Relays and gateways keep running.`,
+lists. Relays and gateways keep running.
+
+It asks the gateways what is on air, and lists what changes when the managers start.
+With --dry-run it does only that, whether or not the managers run.`,
 		Example: "  treecast restore --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager treecast.backup",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
-			backup, err := os.Open(arguments[0])
+			file, err := os.Open(arguments[0])
 			if err != nil {
 				return wrapUsageError(err)
 			}
-			defer backup.Close()
-			err = flags.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
-				return recovery.RestoreBackup(cmd.Context(), backup)
-			})
-			if errors.Is(err, replica.ErrInvalidBackup) {
+			defer file.Close()
+			backup, err := verifyBackup(cmd, file)
+			if err != nil {
 				return newUsageError("%s: %w", arguments[0], err)
 			}
-			return err
+			if isDryRun {
+				return flags.previewBackup(cmd, backup)
+			}
+			return flags.restoreBackup(cmd, backup, file)
 		},
 	}
 	flags.addTo(cmd)
+	cmd.Flags().BoolVar(&isDryRun, "dry-run", false, "list what would change on air, and change nothing")
 	return cmd
 }
 
-func newManagerNewEpochCommand() *cobra.Command {
-	var flags recoveryFlags
-	cmd := &cobra.Command{
-		Use:   "new-epoch",
-		Short: "Recover a cluster from the disk of one manager",
-		Long: `Start a new cluster epoch with this manager's stored state, after most managers or
-most witnesses are permanently lost. Changes that this manager has not stored are lost.
-Stop every manager, run this on one of them, and then start all the managers that
-its node.json lists.`,
-		Example: "  treecast manager new-epoch --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return flags.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
-				return recovery.RecoverLog(cmd.Context())
-			})
-		},
+// verifiedBackup is a backup file that has been read once.
+type verifiedBackup struct {
+	state *state.State
+	// encodedState is the start of the file. The pages of the history follow it.
+	encodedState []byte
+	// historyRecordCount is zero unless the file has a complete history.
+	historyRecordCount int
+}
+
+// verifyBackup only warns of a damaged history, which must not keep the cluster from being restored.
+// It then leaves out the whole history, because a part would show the missing outages as good time.
+func verifyBackup(cmd *cobra.Command, file io.Reader) (verifiedBackup, error) {
+	var start bytes.Buffer
+	restored, reader := store.New(), bufio.NewReader(io.TeeReader(file, &start))
+	if _, err := replica.ReadBackup(reader, restored); err != nil {
+		return verifiedBackup{}, err
 	}
-	flags.addTo(cmd)
-	return cmd
-}
-
-// recoveryFlags holds the flags of the commands that start a cluster epoch.
-type recoveryFlags struct {
-	node     nodeFlags
-	minEpoch uint64
-	isJSON   bool
-}
-
-type recoveryResult struct {
-	replica.RecoveryResult
-	manager.EpochSummary
-	StreamCount int      `json:"stream_count"`
-	Managers    []string `json:"managers"`
-}
-
-func (f *recoveryFlags) addTo(cmd *cobra.Command) {
-	f.node.addTo(cmd)
-	cmd.Flags().Uint64Var(&f.minEpoch, "min-epoch", 0, "lowest `number` for the new epoch, if no relay can report the last one")
-	addJSONFlag(cmd, &f.isJSON)
-}
-
-// startEpoch calls start for the manager that the flags select, and writes the result.
-func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recovery) (replica.RecoveryResult, error)) error {
-	node, credentials, err := f.node.loadNode(pki.RoleManager)
-	if err != nil {
-		return err
+	backup := verifiedBackup{state: restored.Load(), encodedState: start.Next(start.Len() - reader.Buffered())}
+	if recordCount, err := archive.ReadPages(io.MultiReader(&start, file), func([]archive.Entry) error { return nil }); err == nil {
+		backup.historyRecordCount = recordCount
+	} else {
+		cmd.PrintErrf("Warning: the backup's history cannot be restored: %v\n", err)
 	}
-	recovered := store.New()
-	var summary manager.EpochSummary
-	epoch, err := start(replica.Recovery{
-		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch,
-		ClientTLS: func(peerID string) *tls.Config { return credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
-		Prepare: func(ctx context.Context, epoch uint64) (err error) {
-			summary, err = manager.PrepareEpoch(ctx, recovered, credentials, node.Managers, epoch)
-			return err
-		},
+	return backup, nil
+}
+
+func (f *recoveryFlags) restoreBackup(cmd *cobra.Command, backup verifiedBackup, file io.ReaderAt) error {
+	result, err := f.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
+		if backup.historyRecordCount > 0 {
+			pages := io.NewSectionReader(file, int64(len(backup.encodedState)), math.MaxInt64)
+			if err := manager.ImportHistory(cmd.Context(), recovery.DataDirectory, pages, f.node.newLogger(cmd)); err != nil {
+				return replica.RecoveryResult{}, fmt.Errorf("restore the history, for which the manager must be stopped: %w", err)
+			}
+		}
+		return recovery.RestoreBackup(cmd.Context(), bytes.NewReader(backup.encodedState))
 	})
 	if err != nil {
 		return err
 	}
-	if epoch.RespondingRelayCount == 0 && f.minEpoch == 0 {
-		cmd.PrintErrf("Warning: no relay responded. If the cluster has reached epoch %d before, repeat with a higher --min-epoch.\n", epoch.Epoch)
-	}
-	result := recoveryResult{
-		RecoveryResult: epoch,
-		EpochSummary:   summary,
-		StreamCount:    len(recovered.Load().ListStreams()),
-		Managers:       collectManagerIDs(node.Managers),
-	}
-	if f.isJSON {
-		return writeJSON(cmd.OutOrStdout(), result)
-	}
-	_, err = fmt.Fprint(cmd.OutOrStdout(), result.formatText())
-	return err
+	result.HistoryRecordCount = backup.historyRecordCount
+	return f.writeResult(cmd, result)
 }
 
-func (r recoveryResult) formatText() string {
-	text := fmt.Sprintf("Epoch %d starts with %d streams. The previous storage is in %s.\n%d nodes responded, and added %d revocations.\n",
-		r.Epoch, r.StreamCount, r.ArchiveDirectory, r.RespondingNodeCount, r.RecoveredRevocationCount)
-	if r.AdminToken != "" {
-		text += "Each admin token is revoked or expires. Save this new one, which cannot be read again: " + r.AdminToken + "\n"
+type backupPreview struct {
+	manager.RestorePreview
+	StreamCount        int `json:"stream_count"`
+	HistoryRecordCount int `json:"history_record_count,omitempty"`
+}
+
+func (f *recoveryFlags) previewBackup(cmd *cobra.Command, backup verifiedBackup) error {
+	_, credentials, err := f.node.loadNode(pki.RoleManager)
+	if err != nil {
+		return err
 	}
-	return text + "Now start " + formatIDList(r.Managers) + ".\n"
+	cmd.PrintErrln("Dry run: nothing was changed.")
+	return f.writeResult(cmd, backupPreview{manager.PreviewRestore(cmd.Context(), backup.state, credentials), len(backup.state.ListStreams()), backup.historyRecordCount})
+}
+
+func (p backupPreview) formatText() string {
+	return fmt.Sprintf("The backup has %d streams and %d history records.\n", p.StreamCount, p.HistoryRecordCount) + formatRestorePreview(p.RestorePreview)
+}
+
+func formatRestorePreview(preview manager.RestorePreview) string {
+	var text strings.Builder
+	if len(preview.Changes) > 0 {
+		text.WriteString("Changes on air when the managers start with this state:\n")
+	} else if len(preview.UnansweredGateways) == 0 {
+		text.WriteString("Nothing on air changes.\n")
+	}
+	for _, change := range preview.Changes {
+		fmt.Fprintf(&text, "  %s, at %s\n", escapeText(change.Stream+" "+change.Effect), formatIDList(change.Gateways))
+	}
+	if len(preview.UnansweredGateways) > 0 {
+		fmt.Fprintf(&text, "The changes at these gateways are unknown, because they did not answer: %s\n", formatIDList(preview.UnansweredGateways))
+	}
+	return text.String()
 }

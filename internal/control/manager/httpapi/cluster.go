@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"net/http"
 	"time"
 
@@ -18,9 +19,14 @@ type backupOutput struct {
 	Body        []byte `contentType:"application/octet-stream"`
 }
 
+type historyBackupInput struct {
+	After string `query:"after" doc:"The hexadecimal key with which the previous page ends."`
+}
+
 func (s *Server) registerClusterRoutes() {
 	registerRead(s, api.RouteGetStatus, "Get status", s.getStatus)
 	registerOperation(s, api.RouteGetBackup, s.describeOperation(api.RouteGetBackup, "Get backup"), s.getBackup)
+	registerOperation(s, api.RouteGetHistoryBackup, s.describeOperation(api.RouteGetHistoryBackup, "Get history backup"), s.getHistoryBackup)
 	registerRead(s, api.RouteListCertificates, "List certificates", s.listCertificates)
 	s.addRoute(http.MethodGet, nodeapi.CredentialsPath, s.config.Credentials.NewReportHandler())
 }
@@ -42,6 +48,15 @@ func (s *Server) getBackup(ctx context.Context, _ *struct{}) (*backupOutput, err
 	var backup bytes.Buffer
 	err := s.config.Replica.Backup(ctx, &backup)
 	return &backupOutput{ContentType: "application/octet-stream", Body: backup.Bytes()}, err
+}
+
+func (s *Server) getHistoryBackup(ctx context.Context, input *historyBackupInput) (*backupOutput, error) {
+	afterKey, err := hex.DecodeString(input.After)
+	if err != nil {
+		return nil, api.NewProblem(api.ProblemInvalid, "query.after is %.80q, must be hexadecimal", input.After)
+	}
+	page, err := s.config.Archive.ExportPage(ctx, string(afterKey))
+	return &backupOutput{ContentType: "application/octet-stream", Body: page}, err
 }
 
 func (s *Server) listCertificates(cluster view.View, _ *ReadParameters) (api.CertificateList, error) {

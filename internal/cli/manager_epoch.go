@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palomar-broadcast/treecast/internal/control/manager"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
+	"github.com/palomar-broadcast/treecast/internal/pki"
+)
+
+func newManagerNewEpochCommand() *cobra.Command {
+	var flags recoveryFlags
+	cmd := &cobra.Command{
+		Use:   "new-epoch",
+		Short: "Recover a cluster from the disk of one manager",
+		Long: `Start a new cluster epoch with this manager's stored state, after most managers or
+most witnesses are permanently lost. Changes that this manager has not stored are lost.
+Stop every manager, run this on one of them, and then start all the managers that
+its node.json lists.`,
+		Example: "  treecast manager new-epoch --config /etc/treecast/manager/node.json --data-dir /var/lib/treecast/manager",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			result, err := flags.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
+				return recovery.RecoverLog(cmd.Context())
+			})
+			if err != nil {
+				return err
+			}
+			return flags.writeResult(cmd, result)
+		},
+	}
+	flags.addTo(cmd)
+	return cmd
+}
+
+// recoveryFlags holds the flags of the commands that start a cluster epoch.
+type recoveryFlags struct {
+	node     nodeFlags
+	minEpoch uint64
+	isJSON   bool
+}
+
+type recoveryResult struct {
+	replica.RecoveryResult
+	manager.EpochSummary
+	manager.RestorePreview
+	StreamCount        int      `json:"stream_count"`
+	Managers           []string `json:"managers"`
+	HistoryRecordCount int      `json:"history_record_count,omitempty"`
+}
+
+func (f *recoveryFlags) addTo(cmd *cobra.Command) {
+	f.node.addTo(cmd)
+	cmd.Flags().Uint64Var(&f.minEpoch, "min-epoch", 0, "lowest `number` for the new epoch, if no relay can report the last one")
+	addJSONFlag(cmd, &f.isJSON)
+}
+
+// startEpoch calls start for the manager that the flags select.
+func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recovery) (replica.RecoveryResult, error)) (recoveryResult, error) {
+	node, credentials, err := f.node.loadNode(pki.RoleManager)
+	if err != nil {
+		return recoveryResult{}, err
+	}
+	recovered := store.New()
+	var summary manager.EpochSummary
+	epoch, err := start(replica.Recovery{
+		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch,
+		ClientTLS: func(peerID string) *tls.Config { return credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		Prepare: func(ctx context.Context, epoch uint64) (err error) {
+			summary, err = manager.PrepareEpoch(ctx, recovered, credentials, node.Managers, epoch)
+			return err
+		},
+	})
+	if err != nil {
+		return recoveryResult{}, err
+	}
+	if epoch.RespondingRelayCount == 0 && f.minEpoch == 0 {
+		cmd.PrintErrf("Warning: no relay responded. If the cluster has reached epoch %d before, repeat with a higher --min-epoch.\n", epoch.Epoch)
+	}
+	return recoveryResult{
+		RestorePreview: manager.PreviewRestore(cmd.Context(), recovered.Load(), credentials),
+		RecoveryResult: epoch,
+		EpochSummary:   summary,
+		StreamCount:    len(recovered.Load().ListStreams()),
+		Managers:       collectManagerIDs(node.Managers),
+	}, nil
+}
+
+func (f *recoveryFlags) writeResult(cmd *cobra.Command, result interface{ formatText() string }) error {
+	if f.isJSON {
+		return writeJSON(cmd.OutOrStdout(), result)
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), result.formatText())
+	return err
+}
+
+func (r recoveryResult) formatText() string {
+	text := fmt.Sprintf("Epoch %d starts with %d streams. The previous storage is in %s.\n%d nodes responded, and added %d revocations.\n",
+		r.Epoch, r.StreamCount, r.ArchiveDirectory, r.RespondingNodeCount, r.RecoveredRevocationCount)
+	if r.AdminToken != "" {
+		text += "Each admin token is revoked or expires. Save this new one, which cannot be read again: " + r.AdminToken + "\n"
+	}
+	if r.HistoryRecordCount > 0 {
+		text += fmt.Sprintf("The history now includes the backup's %d records.\n", r.HistoryRecordCount)
+	}
+	return text + formatRestorePreview(r.RestorePreview) + "Now start " + formatIDList(r.Managers) + ".\n"
+}
