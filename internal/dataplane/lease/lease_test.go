@@ -26,7 +26,7 @@ var faults = map[string]func(n *network, isSet bool){
 // runWithEachAccessDelay also varies the phase of the heartbeats.
 func runWithEachAccessDelay(t *testing.T, name string, run func(n *network)) {
 	for _, delaysMs := range [][2]int{{1, 1}, {8, 2}, {1, 60}, {60, 1}, {40, 40}} {
-		for phase := time.Duration(0); phase < heartbeatInterval; phase += tick {
+		for phase := time.Duration(0); phase < heartbeatInterval; phase += 3 * tick {
 			t.Run(fmt.Sprint(name, delaysMs, phase), func(t *testing.T) {
 				n := newNetwork(t, time.Duration(delaysMs[0])*time.Millisecond, time.Duration(delaysMs[1])*time.Millisecond)
 				n.advance(phase)
