@@ -72,10 +72,8 @@ func (p *Plan) ListLeasePaths(graph *topology.Graph) (paths []topology.RelayPath
 	for _, parents := range [...]tree{t.primary, t.backup} {
 		var path topology.RelayPath
 		for arc, upstream := range t.walkPath(parents, p.RemoteBackup.Source) {
-			if path.Delay += graph.Arc(arc).Delay; upstream == p.Source {
+			if path.AppendArc(graph, arc.Reverse()); upstream == p.Source {
 				paths = append(paths, path)
-			} else {
-				path.RelayIDs = append(path.RelayIDs, graph.NodeID(upstream))
 			}
 		}
 	}
@@ -169,7 +167,7 @@ func (r *ArcReservation) addRates(other ArcReservation) {
 	}
 }
 
-// includeRemoteTiming raises timing to that of RemoteBackup, and to the gap of a change of the source.
+// includeRemoteTiming raises timing to that of RemoteBackup.
 func (t *timedTrees) includeRemoteTiming(timing *Timing, payloadBps int64) {
 	if t.RemoteBackup == nil {
 		return
@@ -178,14 +176,11 @@ func (t *timedTrees) includeRemoteTiming(timing *Timing, payloadBps int64) {
 	timing.MaxPathDelay, timing.MaxLatency = max(timing.MaxPathDelay, other.MaxPathDelay), max(timing.MaxLatency, other.MaxLatency)
 	timing.MaxDetourDelay, timing.MaxDelayIncrease = max(timing.MaxDetourDelay, other.MaxDetourDelay), max(timing.MaxDelayIncrease, other.MaxDelayIncrease)
 	timing.ExpectedGap, timing.LateFailures = max(timing.ExpectedGap, other.ExpectedGap), append(timing.LateFailures, other.LateFailures...)
-	takeoverGap := t.computeTakeoverTime() + ComputeGapOverhead(payloadBps)
-	if timing.PredictedGap = max(timing.PredictedGap, other.PredictedGap, takeoverGap); takeoverGap > MaxGap {
-		timing.LateFailures = append(timing.LateFailures, t.graph.NodeFailure(t.Source), t.graph.NodeFailure(t.RemoteBackup.Source))
-	}
+	timing.PredictedGap = max(timing.PredictedGap, other.PredictedGap)
 }
 
-// computeTakeoverTime returns how long the standby source takes to notice a loss, plus how much farther it can be from a receiver.
-func (t *timedTrees) computeTakeoverTime() time.Duration {
+// computeRemoteTakeoverTime returns how long the standby source takes to notice a loss, plus how much farther it can be from a receiver.
+func (t *timedTrees) computeRemoteTakeoverTime() time.Duration {
 	var detection, skew time.Duration
 	if paths := t.ListLeasePaths(t.graph); len(paths) > 0 {
 		first, last := paths[0].Delay, paths[len(paths)-1].Delay

@@ -36,6 +36,8 @@ type Timing struct {
 	MaxDelayIncrease time.Duration
 	// PredictedGap is the longest delivery gap expected from a single failure (I2).
 	PredictedGap time.Duration
+	// TakeoverGap is the predicted gap when the gateway that originates the stream fails, or zero if no other takes over.
+	TakeoverGap time.Duration
 	// ExpectedGap is the longest gap from a kill, pause or cut while the standby feeds flow and the hosts are quiet.
 	ExpectedGap time.Duration
 	// MaxLatency is the longest that a packet takes to a receiver through a kill, pause or cut, without standby feeds.
@@ -75,6 +77,7 @@ func (p *Plan) ComputeTiming(graph *topology.Graph, payloadBps int64) Timing {
 	timing.ExpectedGap = t.computeExpectedSwitchover() + ComputePacketSpacing(payloadBps)
 	timing.MaxLatency = t.computeMaxLatency()
 	t.includeRemoteTiming(&timing, payloadBps)
+	t.includeTakeover(&timing, payloadBps)
 	return timing
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -15,7 +14,7 @@ func (g *Graph) indexPairs() {
 		if len(gateways) < 2 {
 			continue
 		}
-		g.getRelayPaths[site] = sync.OnceValue(func() RelayPath { return g.searchRelayPath(gateways[0], gateways[1]) })
+		g.getRelayPaths[site] = sync.OnceValue(func() RelayPath { return g.searchDisjointRelayPath(SiteIndex(site)) })
 		for _, gateway := range gateways {
 			homes := slices.DeleteFunc(slices.Clone(g.neighbors[gateway]), func(neighbor Neighbor) bool { return !g.IsRelay(neighbor.Node) })
 			g.hasMultihomedPair = g.hasMultihomedPair || len(homes) > 1
@@ -91,47 +90,3 @@ func (g *Graph) IsOnlyGateway(failure FailureIndex) bool {
 
 // HasMultihomedPair reports whether some gateway with a partner has several links to relays.
 func (g *Graph) HasMultihomedPair() bool { return g.hasMultihomedPair }
-
-// RelayPath is a way between the gateways of a pair that does not use their own link.
-type RelayPath struct {
-	// RelayIDs is empty if there is no such path.
-	RelayIDs []string
-	Delay    time.Duration
-}
-
-// FindRelayPath returns the shortest RelayPath from gateway to its partner. That of the partner is its reverse.
-func (g *Graph) FindRelayPath(gateway NodeIndex) RelayPath {
-	site := g.nodeSites[gateway]
-	path := g.getRelayPaths[site]()
-	if gateway != g.siteGateways[site][0] {
-		path.RelayIDs = slices.Clone(path.RelayIDs)
-		slices.Reverse(path.RelayIDs)
-	}
-	return path
-}
-
-// searchRelayPath avoids every link that shares a risk group with the pair's own.
-func (g *Graph) searchRelayPath(first, second NodeIndex) (path RelayPath) {
-	pairArc, _ := g.FindArc(first, second)
-	sharesRisk := func(arc ArcIndex) bool {
-		return slices.ContainsFunc(g.UpstreamFailures(pairArc), func(failure FailureIndex) bool {
-			return !g.ContainsNode(failure, first) && g.DisablesArc(failure, arc)
-		})
-	}
-	delays, nextHops := map[NodeIndex]time.Duration{second: 0}, map[NodeIndex]NodeIndex{}
-	for queue := []NodeIndex{second}; len(queue) > 0; queue = queue[1:] {
-		for _, neighbor := range g.neighbors[queue[0]] {
-			delay := delays[queue[0]] + g.arcs[neighbor.Arc].Delay
-			if known, isKnown := delays[neighbor.Node]; (isKnown && known <= delay) || g.IsPairArc(neighbor.Arc) || sharesRisk(neighbor.Arc) {
-				continue
-			}
-			if delays[neighbor.Node], nextHops[neighbor.Node] = delay, queue[0]; g.IsRelay(neighbor.Node) {
-				queue = append(queue, neighbor.Node)
-			}
-		}
-	}
-	for node, found := nextHops[first]; found && node != second; node = nextHops[node] {
-		path.RelayIDs, path.Delay = append(path.RelayIDs, g.NodeID(node)), delays[first]
-	}
-	return path
-}

@@ -82,6 +82,7 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 		return document, nil
 	}
 	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
+	exposesLease := newLeaseExposureCheck(current, target)
 	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
 	for _, stream := range current.ListStreams() {
 		if !drain.AppliesTo(stream) {
@@ -90,7 +91,7 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
 		switch {
 		case !slices.ContainsFunc(stream.Generations, usesTarget):
-			if drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed) {
+			if exposesLease(stream) || (drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed)) {
 				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 			}
 		case containsEndpoint(graph, failure, stream), mustMove && stream.ReplanRefusal != "" && isDrained:
@@ -99,7 +100,7 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		case len(current.ListUnreachedReceivers(stream, poweredOff)) > len(current.ListUnreachedReceivers(stream, current.Outage())):
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
-		case addsExposure(graph, stream.Base().Plan, stream.Newest().Plan):
+		case addsExposure(graph, stream.Base().Plan, stream.Newest().Plan), exposesLease(stream):
 			document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 		}
 	}

@@ -53,3 +53,13 @@ func assessHandover(current *state.State, health *Health, gateway topology.NodeI
 	lacksSignal := standby == api.EndpointLost || standby == api.EndpointFailed || (standby == api.EndpointWaiting && !current.IsDrained(gatewayID))
 	return isMoving, lacksSignal && getInputState(own) == api.EndpointOnAir
 }
+
+// newLeaseExposureCheck returns a function that reports whether a stream's lease loses protection when target is powered off after the other drained targets.
+func newLeaseExposureCheck(current *state.State, target string) func(*state.Stream) bool {
+	graph := current.Graph()
+	before := current.Outage().Union(coverage.NewOutage(graph, subtractIDs(current.Excluded().IDs(), []string{target})...))
+	after := before.Union(coverage.NewOutage(graph, target))
+	return func(stream *state.Stream) bool {
+		return len(subtractIDs(current.ListLeaseExposures(stream, after), current.ListLeaseExposures(stream, before))) > 0
+	}
+}

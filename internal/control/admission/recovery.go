@@ -29,7 +29,7 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed
-		if isReverting || (!isAdmittedExposed && slices.ContainsFunc(current.ListExposedFailures(stream), func(failure topology.FailureIndex) bool {
+		if isReverting || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
 			return paths.canAvoid(stream, failure)
 		})) {
 			ids = append(ids, stream.ID)

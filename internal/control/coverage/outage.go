@@ -5,6 +5,7 @@ package coverage
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -19,6 +20,11 @@ type Outage struct {
 	causes []topology.FailureIndex
 	// isDown is indexed by element.
 	isDown []bool
+
+	// These fields are computed on first use.
+	emptyOnce, pairsOnce sync.Once
+	empty                *Outage
+	pairProtections      map[topology.SiteIndex]PairProtection
 }
 
 // NewOutage returns the outage of the nodes, links and risk groups with the given ids. It ignores ids that graph lacks.
@@ -77,6 +83,12 @@ func (o *Outage) containsFailure(failure topology.FailureIndex) bool {
 // Union returns the outage of everything in o or other.
 func (o *Outage) Union(other *Outage) *Outage {
 	return NewOutage(o.graph, slices.Concat(o.ids, other.ids)...)
+}
+
+// GetEmpty returns an outage of nothing in the same graph. It is the same one in each call, so that its results are cached.
+func (o *Outage) GetEmpty() *Outage {
+	o.emptyOnce.Do(func() { o.empty = NewOutage(o.graph) })
+	return o.empty
 }
 
 // IDs returns the sorted ids that the outage was built from. Callers must not modify it.

@@ -145,3 +145,16 @@ func (n *network) checkPairExposure(p *plan.Plan) *Refusal {
 		"no plan was found that covers the failure of %s; give each gateway of a pair its own link to a relay, or set allow_exposed",
 		n.graph.FailureID(exposed[len(exposed)-1]))}
 }
+
+// checkTakeoverGap refuses p if its sending pair would take over too late (I2).
+func checkTakeoverGap(graph *topology.Graph, p *plan.Plan, payloadBps int64) *Refusal {
+	if !p.HasBackupSource {
+		return nil
+	}
+	if gap := p.ComputeTiming(graph, payloadBps).TakeoverGap; gap > plan.MaxGap {
+		return &Refusal{Reason: ReasonGap, Message: fmt.Sprintf(
+			"the path through the relays from source %s to its partner is so long that the predicted gap of a takeover is %.0f ms; the limit is %.0f ms",
+			graph.NodeID(p.Source), convertToMs(gap), convertToMs(plan.MaxGap))}
+	}
+	return nil
+}

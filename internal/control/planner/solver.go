@@ -127,6 +127,9 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 			return nil, refusal
 		}
 	}
+	if refusal := checkTakeoverGap(s.graph, p, s.request.PayloadBps); refusal != nil {
+		return nil, refusal
+	}
 	if s.hasPairs() && !s.request.AllowExposed {
 		if refusal := s.checkPairExposure(p); refusal != nil {
 			return nil, refusal

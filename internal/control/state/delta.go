@@ -3,11 +3,13 @@ package state
 import (
 	"iter"
 	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
 func (s *State) CloneTables() *State {
-	return &State{metadata: s.metadata, graph: s.graph, streams: s.streams}
+	return &State{metadata: s.metadata, graph: s.graph, streams: s.streams, outage: s.outage, unavailable: s.unavailable}
 }
 
 // StreamDiff holds the two values of a stream whose table entries differ. One of them is nil for a new or a removed stream.
@@ -39,16 +41,25 @@ func (s *State) ListAffectedNodes(previous *State) (ids []string, affectsAll boo
 		return nil, true
 	}
 	isListed := make([]bool, s.graph.NodeCount())
+	listNode := func(node topology.NodeIndex) {
+		if !isListed[node] {
+			isListed[node], ids = true, append(ids, s.graph.NodeID(node))
+		}
+	}
+	for node := range topology.NodeIndex(len(isListed)) {
+		if s.HasOtherHeartbeatBypasses(previous, node) {
+			for _, neighbor := range s.graph.Neighbors(node) { // its partner, and the relays that hold a copy of its table
+				listNode(neighbor.Node)
+			}
+		}
+	}
 	listNodes := func(stream *Stream) {
 		if stream == nil || !stream.IsInTables() {
 			return
 		}
 		for _, generation := range stream.Generations {
 			for _, node := range generation.Plan.ListAllNodes() {
-				if !isListed[node.Index] {
-					isListed[node.Index] = true
-					ids = append(ids, s.graph.NodeID(node.Index))
-				}
+				listNode(node.Index)
 			}
 		}
 	}

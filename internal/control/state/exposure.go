@@ -18,8 +18,20 @@ type exposure struct {
 	failures []topology.FailureIndex
 }
 
-// ListExposedFailures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
+// ListExposedFailures returns the results of ListPlanExposures and ListLeaseExposures, in order of index.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
+	failures, outage := s.ListPlanExposures(stream), s.outage
+	if stream.IsDormant() {
+		outage = outage.GetEmpty()
+	}
+	if added := s.ListLeaseExposures(stream, outage); len(added) > 0 {
+		return slices.Compact(slices.Sorted(slices.Values(append(added, failures...))))
+	}
+	return failures
+}
+
+// ListPlanExposures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
+func (s *State) ListPlanExposures(stream *Stream) []topology.FailureIndex {
 	failures := s.SelectConditions(stream).listUncoveredFailures(stream)
 	if late := s.CheckTiming(stream, stream.Newest()).LateFailures; len(late) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(failures, late))))

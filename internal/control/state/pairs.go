@@ -149,16 +149,6 @@ func (s *State) addOutputURLs(entry *nodeapi.Stream, stream *Stream, gateway top
 	}
 }
 
-func (s *State) buildPartner(gateway topology.NodeIndex) *nodeapi.Partner {
-	partner, _ := s.graph.FindPartner(gateway)
-	arc, _ := s.graph.FindArc(gateway, partner)
-	entry := &nodeapi.Partner{ID: s.graph.NodeID(partner), Paths: []nodeapi.PartnerPath{{Delay: s.graph.Arc(arc).Delay}}}
-	if path := s.graph.FindRelayPath(gateway); len(path.RelayIDs) > 0 {
-		entry.Paths = append(entry.Paths, nodeapi.PartnerPath{Via: path.RelayIDs, Delay: path.Delay})
-	}
-	return entry
-}
-
 // listDrainedGateways returns the ids of the gateways that must hand their leases over.
 func (s *State) listDrainedGateways() (ids []string) {
 	for _, drain := range s.metadata.Drains {

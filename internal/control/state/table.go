@@ -18,6 +18,7 @@ func (s *State) BuildTable(nodeID string) nodeapi.Update {
 	if s.HasClusterVersion(nodeapi.ClusterVersion2) {
 		update.ClusterVersion = s.ClusterVersion()
 	}
+	update.HeartbeatBypasses = s.describePairPaths(node, s.listHeartbeatBypasses(node))
 	for _, stream := range s.streams {
 		if s.isInTable(stream, node) {
 			update.Streams = append(update.Streams, s.buildTableEntry(stream, node))

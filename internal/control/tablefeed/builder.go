@@ -49,7 +49,7 @@ func (b *tableBuilder) build(publicKey []byte, isDelta bool, diffs []streamDiff)
 	switch {
 	case !isDelta:
 		err = b.addWholeTable(publicKey)
-	case b.cursor.key == nil:
+	case b.cursor.key == nil || b.current.HasOtherHeartbeatBypasses(b.feed.sent, b.cursor.node):
 		err = b.addChangesSinceCheckpoint(publicKey, diffs)
 	default:
 		err = b.addChanges(diffs)
@@ -119,7 +119,7 @@ func (b *tableBuilder) addChangedStream(diff streamDiff) error {
 	return b.addRecord(getVersion(diff.After), diff.encoded.getPlaintext(b.cursor.node))
 }
 
-// addChangesSinceCheckpoint builds the first delta of a resumed watch. The node's tables are
+// addChangesSinceCheckpoint builds a delta that has the settings, such as the first of a resumed watch. The node's tables may be
 // newer than the checkpoint, so they may have any stream that has changed or was created since.
 func (b *tableBuilder) addChangesSinceCheckpoint(publicKey []byte, diffs []streamDiff) error {
 	if _, err := b.resetCursor(publicKey); err != nil {

@@ -9,10 +9,9 @@ import (
 )
 
 const (
-	// An echo is overdue after its link's round trip plus echoMargin, and at least minEchoTimeout.
+	// An echo is overdue after its link's round trip plus echoMargin, and at least plan.MinEchoTimeout.
 	// With heartbeatInterval, that bounds what a takeover repeats.
-	echoMargin     = 8 * time.Millisecond
-	minEchoTimeout = 12 * time.Millisecond
+	echoMargin = 8 * time.Millisecond
 
 	maxPendingCount = int(rejoinTimeout / heartbeatInterval)
 )

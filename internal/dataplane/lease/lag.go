@@ -29,7 +29,7 @@ func (m *lagMonitor) update(now monotime.Time, lag time.Duration) {
 	elapsed := now.Sub(m.updatedAt)
 	switch {
 	case m.updatedAt == 0:
-	case elapsed > minEchoTimeout || lag > plan.MaxLateness:
+	case elapsed > plan.MinEchoTimeout || lag > plan.MaxLateness:
 		m.lostTime = min(m.lostTime+min(elapsed, maxCountedStall), maxLostTime)
 	default:
 		m.lostTime = max(m.lostTime-elapsed/lagDecayDivisor, 0)

@@ -89,7 +89,7 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 	switch state := l.session.state; {
 	case state == partnerDown:
 		return partnerAbsent
-	case state == unconfirmed && status == partnerPreferred && l.IsLagging():
+	case status == partnerPreferred && l.IsLagging():
 		return status // A handover is always safe, and a slow gateway may never run long enough for a confirmation.
 	case state != partnerUp || !l.session.contact.hasContact(now):
 		return partnerUnknown

@@ -107,7 +107,7 @@ func (s *session) sendEchoRequests(now monotime.Time, usesRelays bool) {
 			continue
 		}
 		s.maxRoundTrip = max(s.maxRoundTrip, roundTrip)
-		timeout := max(roundTrip+echoMargin, minEchoTimeout)
+		timeout := max(roundTrip+echoMargin, plan.MinEchoTimeout)
 		s.set.body = echo{Run: getRun(s.serial), SentAt: now, TimeoutMs: uint16(timeout.Milliseconds()), IsDirect: isDirect}.encode(s.set.body[:0])
 		s.set.sendBody(now, neighborID, wire.FormatEchoPath(s.set.transport.GetNodeID(), neighborID))
 	}
