@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// RelayPath is a path between two gateways that crosses only relays. The zero value means that there is none.
+// RelayPath is a path between two gateways through the relays. The zero value means that there is none.
 type RelayPath struct {
+	// RelayIDs holds every node between the ends. Between two sites, that can include the partner of an end.
 	RelayIDs []string
 	Arcs     []ArcIndex
 	Delay    time.Duration
@@ -17,9 +18,10 @@ func (p RelayPath) Equal(other RelayPath) bool { return slices.Equal(p.Arcs, oth
 
 // AppendArc extends the path by arc.
 func (p *RelayPath) AppendArc(graph *Graph, arc ArcIndex) {
-	if p.Arcs, p.Delay = append(p.Arcs, arc), p.Delay+graph.Arc(arc).Delay; graph.IsRelay(graph.Arc(arc).To) {
-		p.RelayIDs = append(p.RelayIDs, graph.NodeID(graph.Arc(arc).To))
+	if len(p.Arcs) > 0 {
+		p.RelayIDs = append(p.RelayIDs, graph.NodeID(graph.Arc(arc).From))
 	}
+	p.Arcs, p.Delay = append(p.Arcs, arc), p.Delay+graph.Arc(arc).Delay
 }
 
 // FindRelayPath returns the shortest RelayPath from the first gateway of a pair to the second that shares no risk group with their own link.
