@@ -44,8 +44,9 @@ type WatchUpdate struct {
 	// Tables has the node's own table, followed by that of each neighbour with a registered
 	// key. It is empty in a heartbeat, whose Position equals Previous.
 	Tables []SealedTable `cbor:"3,keyasint,omitempty"`
-	// UnixNano is the manager's time when it sent the update.
-	UnixNano int64 `cbor:"4,keyasint,omitempty"`
+	// UnixNano is the managers' time when the update was sent. IsTimeAgreed is true if a majority of their clocks supports it.
+	UnixNano     int64 `cbor:"4,keyasint,omitempty"`
+	IsTimeAgreed bool  `cbor:"5,keyasint,omitempty"`
 }
 
 // Update is a snapshot of a node's table or a delta to it, as the node installs it.

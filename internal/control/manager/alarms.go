@@ -2,9 +2,11 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/clocksync"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
@@ -19,6 +21,13 @@ const alarmReviewInterval = 500 * time.Millisecond
 func (m *manager) listOwnAlarms() (alarms []api.Alarm) {
 	if err := m.database.GetWriteError(); err != nil {
 		alarms = append(alarms, api.Alarm{Kind: api.AlarmHistoryFailed, Target: m.Node.ID, Message: "it cannot store the history: " + err.Error()})
+	}
+	if clock := m.replica.ReadClock(); clock.HostClockError.Abs() > clocksync.Tolerance {
+		message := fmt.Sprintf("its clock has an offset of %v from the managers' time", clock.HostClockError.Round(time.Second))
+		if !clock.IsAgreed {
+			message += ", which no majority of the clocks supports"
+		}
+		alarms = append(alarms, api.Alarm{Kind: api.AlarmManagerClock, Target: m.Node.ID, Message: message})
 	}
 	return alarms
 }

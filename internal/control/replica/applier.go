@@ -13,14 +13,17 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
+// maxQueuedBytes is the size of the unapplied entries and snapshots above which a follower accepts no more.
+const maxQueuedBytes = maxInflightBytes
+
 // applier drives the StateMachine. It has its own goroutine, so a slow command delays no heartbeat.
 type applier struct {
 	machine StateMachine
 	tasks   *queue[applyTask]
 	// applied is replaced under mutex, and read without it.
 	applied atomic.Pointer[logSummary]
-	// appliedBytes sums the sizes of the entries that this process has applied.
-	appliedBytes atomic.Int64
+	// appliedBytes sums the sizes of the entries that this process has applied, and queuedBytes those of the tasks.
+	appliedBytes, queuedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// err is set once an entry or a snapshot has failed. The state is then neither changed nor captured again.
@@ -47,6 +50,15 @@ func newApplier(machine StateMachine) *applier {
 	return a
 }
 
+func (t applyTask) getSize() int64 { return int64(len(t.entry.GetData()) + len(t.snapshot.GetData())) }
+
+func (a *applier) queueTask(task applyTask) {
+	a.queuedBytes.Add(task.getSize())
+	a.tasks.push(task)
+}
+
+func (a *applier) isFull() bool { return a.queuedBytes.Load() > maxQueuedBytes }
+
 // run executes the queued tasks until ctx ends or one fails.
 func (a *applier) run(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -60,6 +72,7 @@ func (a *applier) run(ctx context.Context) error {
 }
 
 func (a *applier) runTask(task applyTask) error {
+	defer a.queuedBytes.Add(-task.getSize())
 	if task.snapshot != nil {
 		return a.restoreSnapshot(bytes.NewReader(task.snapshot.GetData()))
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Dial opens connections to managers and relays. It defaults to a net.Dialer.
 	Dial witness.DialFunc
+	// ReadHostClock defaults to time.Now.
+	ReadHostClock func() time.Time
 	// SnapshotThreshold is the number of new log entries that triggers a snapshot.
 	// Compaction keeps half as many. It defaults to 2,048.
 	SnapshotThreshold uint64
@@ -70,6 +72,9 @@ func (c Config) applyDefaults() Config {
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, defaultSnapshotThreshold)
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
+	}
+	if c.ReadHostClock == nil {
+		c.ReadHostClock = time.Now
 	}
 	if c.VerifyPeer == nil {
 		c.VerifyPeer = func(tls.ConnectionState) error { return nil }

@@ -12,6 +12,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/palomar-broadcast/treecast/internal/clocksync"
 )
 
 const (
@@ -40,6 +42,9 @@ type senderState struct {
 	AppliedIndex  uint64
 	IsCurrent     bool
 	IsDiskStalled bool
+	// ServesForwardedRequests is true after Replica.ServeForwardedRequests.
+	ServesForwardedRequests bool
+	Clock                   clocksync.Sample
 }
 
 // connection carries the requests of the replica that dialed it, and the responses to them.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/httpserver"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -19,12 +20,43 @@ import (
 // raftProtocol is the ALPN name, and so the version, of the replication protocol.
 const raftProtocol = "treecast-raft/2"
 
+// MaxStreamsPerConnection lets a burst of requests share one HTTP/2 connection.
+const MaxStreamsPerConnection = 2048
+
+// ServeForwardedRequests makes handler answer the other managers' HTTPS requests to the Raft address.
+// A follower can then forward requests to any leader that it can follow, even if that leader's API address is blocked.
+func (r *Replica) ServeForwardedRequests(handler http.Handler) {
+	r.node.forwardedHandler.Store(&handler)
+}
+
+// GetForwardingAddress returns the Raft address of member if that serves forwarded requests, and otherwise its API address.
+func (r *Replica) GetForwardingAddress(member api.TopologyManager) string {
+	r.node.mutex.Lock()
+	defer r.node.mutex.Unlock()
+	if other := r.node.getPeer(getRaftID(member.ID)); other.state.ServesForwardedRequests {
+		return other.target.Address
+	}
+	return member.Address
+}
+
+func (n *node) serveForwardedRequest(response http.ResponseWriter, request *http.Request) {
+	handler := n.forwardedHandler.Load()
+	if handler == nil {
+		panic(http.ErrAbortHandler) // The process has just restarted, and the sender retries.
+	}
+	(*handler).ServeHTTP(response, request)
+}
+
 // serveRaftAddress blocks until the replica stops or the listener fails. ALPN
-// separates the replicas' connections from HTTPS requests to the local witness.
+// separates the replicas' connections from HTTPS requests, which are forwarded or for the local witness.
 func (n *node) serveRaftAddress() error {
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST "+witness.Path, n.serveWitness)
+	routes.HandleFunc("/", n.serveForwardedRequest)
 	server := httpserver.New(routes, n.config.Logger)
+	server.Protocols, server.HTTP2.MaxConcurrentStreams = new(http.Protocols), MaxStreamsPerConnection
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
 	// A manager whose handshake fails repeats it many times a second, and logs the cause itself.
 	server.ErrorLog = slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -33,7 +65,7 @@ func (n *node) serveRaftAddress() error {
 	defer server.Close()
 	defer context.AfterFunc(n.lifetime, func() { _ = server.Close() })()
 	serverTLS := n.config.ServerTLS.Clone()
-	serverTLS.NextProtos = []string{raftProtocol, "http/1.1"}
+	serverTLS.NextProtos = []string{raftProtocol, "h2", "http/1.1"}
 	err := server.Serve(tls.NewListener(n.config.Listener, serverTLS))
 	return fmt.Errorf("serve Raft address %s: %w", n.config.Listener.Addr(), err)
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -41,7 +43,9 @@ type node struct {
 	localWitness *witness.Handler
 	witnesses    *witness.Client
 	// elected is broadcast when a leadership becomes ready.
-	elected condition
+	elected          condition
+	clock            clock
+	forwardedHandler atomic.Pointer[http.Handler]
 
 	mutex    sync.Mutex
 	raft     *raft.RawNode
@@ -62,6 +66,7 @@ func newNode(config Config, store *storage, stored logUpdate) (*node, error) {
 		applier: newApplier(config.StateMachine),
 		log:     &memoryLog{MemoryStorage: raft.NewMemoryStorage(), snapshotNeeded: make(wakeup, 1)},
 		disk:    disk{storage: store, writes: newQueue[diskWrite]()},
+		clock:   clock{readHostClock: config.ReadHostClock},
 		peers:   map[uint64]*peer{},
 	}
 	if err := n.log.applyUpdate(stored); err != nil {
@@ -166,7 +171,7 @@ func (n *node) appendToLog(ready raft.Ready, responses []*raftpb.Message) error 
 		return err
 	}
 	if update.snapshot != nil {
-		n.applier.tasks.push(applyTask{snapshot: update.snapshot})
+		n.applier.queueTask(applyTask{snapshot: update.snapshot})
 		n.updateDialers()
 	}
 	var write diskWrite
@@ -211,7 +216,7 @@ func (n *node) commitEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 			task.result = n.leadership.proposals[entry.GetIndex()]
 			delete(n.leadership.proposals, entry.GetIndex())
 		}
-		n.applier.tasks.push(task)
+		n.applier.queueTask(task)
 	}
 	for _, response := range responses {
 		n.stepRaft(response)
@@ -226,6 +231,8 @@ func (n *node) receiveMessage(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case n.disk.isStalled() && kind != raftpb.MsgHeartbeat:
 		return // Heartbeats still tell this replica where to forward requests.
+	case n.applier.isFull() && (kind == raftpb.MsgApp || kind == raftpb.MsgSnap):
+		return // The leader repeats the message after a heartbeat.
 	case kind == raftpb.MsgPreVoteResp && isGranted && n.election.phase != phasePreVoting,
 		kind == raftpb.MsgVoteResp && isGranted && !n.election.hasClaimed(message.GetTerm()):
 		return // The campaign that asked for this vote has ended.

@@ -43,13 +43,16 @@ func (n *node) updateDialers() {
 			other.stopDialing, other.dialed = nil, nil
 		}
 	}
+	var peerIDs []string
 	for id, target := range targets {
+		peerIDs = append(peerIDs, target.ID)
 		if other := n.getPeer(id); other.stopDialing == nil {
 			ctx, cancel := context.WithCancel(n.lifetime)
 			other.target, other.stopDialing = target, cancel
 			n.tasks.Go(func() { n.keepConnected(ctx, target) })
 		}
 	}
+	n.clock.setPeers(peerIDs)
 }
 
 // attachConnection starts to send requests on dialed. Raft assumes that a follower keeps what
@@ -80,6 +83,7 @@ func (n *node) runConnection(peerID string, source *connection) error {
 		if message != nil && (message.GetFrom() != raftID || message.GetTo() != n.raftID) {
 			return fmt.Errorf("a Raft message is from %x to %x, must be from %x to %x", message.GetFrom(), message.GetTo(), raftID, n.raftID)
 		}
+		n.clock.addSample(peerID, state.Clock)
 		n.handleEvent(func() {
 			if source.lifetime.Err() == nil { // Otherwise a new connection may already have replaced source.
 				n.handleFrame(n.getPeer(raftID), source, state, message)

@@ -83,6 +83,9 @@ func (n *node) buildSenderState() senderState {
 		AppliedIndex:  applied.Position.Index,
 		IsCurrent:     (n.isReadyLeader() && n.hasContactWithMajority()) || isCurrentFollower,
 		IsDiskStalled: n.disk.isStalled(),
+		Clock:         n.clock.read().Sample(),
+
+		ServesForwardedRequests: n.forwardedHandler.Load() != nil,
 	}
 }
 

@@ -50,7 +50,7 @@ func (r *Replica) GetWatchPosition() nodeapi.Position { return r.watch.position 
 
 // ApplyWatchUpdate takes the next update of the watch. After an error, the caller starts another watch.
 func (r *Replica) ApplyWatchUpdate(now monotime.Time, update *nodeapi.WatchUpdate) error {
-	r.clock.addManagerSample(now, update.UnixNano)
+	r.clock.addWatchSample(now, update)
 	switch {
 	case update.Position.Compare(r.watch.minPosition) < 0:
 		return fmt.Errorf("update at %+v is older than the table at %+v", update.Position, r.watch.minPosition)

@@ -71,7 +71,7 @@ func (s *Server) authorizeToken(secret string, role api.Role) (state.Token, erro
 	switch {
 	case !found:
 		return token, api.NewProblem(api.ProblemUnauthenticated, "the token is unknown or revoked")
-	case token.IsExpired(time.Now()):
+	case token.IsExpired(s.config.Replica.GetTime()):
 		return token, api.NewProblem(api.ProblemUnauthenticated, "token %s expired at %s", token.Name, token.ExpiresAt.Format(time.RFC3339))
 	case !token.Role.Includes(role):
 		return token, api.NewProblem(api.ProblemForbidden, "token %s has role %s, this operation needs %s", token.Name, token.Role, role)

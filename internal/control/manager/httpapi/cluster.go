@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -36,7 +35,7 @@ func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, er
 	leader, _ := s.config.Replica.GetLeader()
 	status.Leader, status.Replica, status.Managers = leader.ID, s.config.Credentials.ID, s.config.Replica.ListMembers()
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
-	status.Warnings = append(status.Warnings, certificate.ListExpiryWarnings(certificate.List(cluster.State, s.listMemberIDs()), time.Now())...)
+	status.Warnings = append(status.Warnings, certificate.ListExpiryWarnings(certificate.List(cluster.State, s.listMemberIDs()), s.config.Replica.GetTime())...)
 	status.ManagerStates = local.Members
 	status.Warnings = append(status.Warnings, s.config.Consistency.ListWarnings(s.listMemberIDs())...)
 	status.Builds = cluster.CountBuilds(s.config.Consistency.CollectBuilds(s.listMemberIDs()))

@@ -112,7 +112,7 @@ func (h *overviewHandler) getOverview(cluster view.View, token state.Token, inpu
 		rows = convertItems(rows, redactRow)
 	}
 	return overview{
-		Time: time.Now(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains, Alarms: shared.alarms,
+		Time: h.server.config.Replica.GetTime(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains, Alarms: shared.alarms,
 		Streams: view.SelectPage(rows, input.Search, input.Offset, input.Limit),
 	}, err
 }

@@ -92,7 +92,7 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 		Transport:  s.transport,
 		BufferPool: &s.copyBuffers,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
-			proxied.SetURL(&url.URL{Scheme: "https", Host: leader.Address})
+			proxied.SetURL(&url.URL{Scheme: "https", Host: s.config.Replica.GetForwardingAddress(leader)})
 			sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 			proxied.Out.Header.Set(forwardedNodeHeader, sender.ID)
 		},

@@ -67,8 +67,8 @@ func (s *Server) describeManagers() view.Managers {
 	return view.Managers{Statuses: s.config.Replica.GetStatus().Members, Alarms: s.config.Consistency.ListAlarms()}
 }
 
-func (p *PeriodParameters) buildQuery() (history.Query, error) {
-	query := history.Query{Now: time.Now(), From: p.From, To: p.To}
+func (p *PeriodParameters) buildQuery(now time.Time) (history.Query, error) {
+	query := history.Query{Now: now, From: p.From, To: p.To}
 	if end := cmp.Or(p.To, query.Now); p.From.After(end) {
 		return query, api.NewProblem(api.ProblemInvalid, "query.from is %s, must not be after %s", p.From.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
@@ -84,7 +84,7 @@ func (s *Server) checkReportedSite(site string, hasHistory bool) error {
 }
 
 func (s *Server) getStreamHistory(ctx context.Context, input *streamHistoryInput) (report api.StreamHistory, err error) {
-	query, err := input.buildQuery()
+	query, err := input.buildQuery(s.config.Replica.GetTime())
 	if query.Site, query.MaxIncidentCount = input.Site, input.Limit; err == nil {
 		report, err = history.BuildStreamHistory(ctx, s.config.Archive, s.config.Store.Load(), input.ID, query)
 	}
@@ -92,8 +92,8 @@ func (s *Server) getStreamHistory(ctx context.Context, input *streamHistoryInput
 }
 
 func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInput) (list api.StreamHistoryList, err error) {
-	input.From = cmp.Or(input.From, cmp.Or(input.To, time.Now()).Add(-defaultListPeriod))
-	query, err := input.buildQuery()
+	input.From = cmp.Or(input.From, cmp.Or(input.To, s.config.Replica.GetTime()).Add(-defaultListPeriod))
+	query, err := input.buildQuery(s.config.Replica.GetTime())
 	if query.Site, query.Labels, query.MaxIncidentCount = input.Site, input.Labels, input.Limit; err == nil {
 		list.Streams, err = history.ListStreamHistories(ctx, s.config.Archive, s.config.Store.Load(), query)
 	}
@@ -101,7 +101,7 @@ func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInpu
 }
 
 func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (api.LinkHistory, error) {
-	query, err := input.buildQuery()
+	query, err := input.buildQuery(s.config.Replica.GetTime())
 	if err != nil {
 		return api.LinkHistory{}, err
 	}
@@ -134,7 +134,7 @@ func (s *Server) storeRecords(response http.ResponseWriter, request *http.Reques
 	if !s.config.Replica.HasCaughtUp() {
 		return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 	}
-	if err := s.config.Archive.Put(request.Context(), history.EncodeRecords(time.Now(), nodeID, records)); err != nil {
+	if err := s.config.Archive.Put(request.Context(), history.EncodeRecords(s.config.Replica.GetTime(), nodeID, records)); err != nil {
 		return api.NewProblem(api.ProblemNoQuorum, "%v", err)
 	}
 	return nil

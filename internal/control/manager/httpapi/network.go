@@ -40,7 +40,7 @@ func (s *Server) registerNetworkRoutes() {
 	register(s, api.RouteRevokeNode, "Revoke node", s.revokeNode)
 	registerRead(s, api.RouteGetTopology, "Get topology", s.getTopology)
 	register(s, api.RouteApplyTopology, "Apply topology", applyTopology)
-	registerRead(s, api.RouteGetWhatIf, "Predict failure", predictFailure)
+	registerRead(s, api.RouteGetWhatIf, "Predict failure", s.predictFailure)
 }
 
 func listLinks(cluster view.View, input *listLinksInput) (api.LinkList, error) {
@@ -98,6 +98,6 @@ func applyTopology(ctx context.Context, input *applyTopologyInput) (api.Topology
 	})
 }
 
-func predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
-	return admission.PredictFailure(cluster.State.SelectInstant(time.Now()), input.ID)
+func (s *Server) predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
+	return admission.PredictFailure(cluster.State.SelectInstant(s.config.Replica.GetTime()), input.ID)
 }

@@ -57,6 +57,8 @@ func (s *Server) serveWatch(response http.ResponseWriter, request *http.Request)
 	response.Header().Set("Content-Type", "application/cbor-seq")
 	controller, encoder := http.NewResponseController(response), cbor.NewEncoder(response)
 	err = s.config.Watches.ServeWatch(request.Context(), nodeID, watch, func(update *nodeapi.WatchUpdate) error {
+		clock := s.config.Replica.ReadClock()
+		update.UnixNano, update.IsTimeAgreed = clock.Time.UnixNano(), clock.IsAgreed
 		// A watch outlives certificates. A revoked node still gets its empty table, after which the hub ends the watch.
 		if err := s.config.Credentials.VerifyPeer(*request.TLS); err != nil && !errors.Is(err, pki.ErrRevoked) {
 			return err

@@ -160,7 +160,7 @@ func (s *Server) readView(ctx context.Context) (view.View, error) {
 		return session.BuildView(s.config.Store.Load()), nil
 	}
 	// Only the leader has the nodes' reports.
-	return view.New(time.Now(), s.config.Store.Load(), &admission.Monitor{}), nil
+	return view.New(s.config.Replica.GetTime(), s.config.Store.Load(), &admission.Monitor{}), nil
 }
 
 // submitChange commits or previews request, and returns what describe makes of the states before and after it.

@@ -73,6 +73,7 @@ func NewServer(config Config) *Server {
 	s.mux.Handle("/", handlerFunc(func(_ http.ResponseWriter, request *http.Request) error {
 		return api.NewProblem(api.ProblemNotFound, "path %.200q does not exist; %s lists the paths", request.URL.Path, api.OpenAPIPath)
 	}))
+	config.Replica.ServeForwardedRequests(s)
 	return s
 }
 

@@ -36,7 +36,7 @@ func (s *Server) createTicket(ctx context.Context, input *createTicketInput) (ap
 	if input.Body.Direction == api.DirectionSend {
 		gateways = stream.Base().Plan.ListOrigins(graph)
 	}
-	ticket := api.Ticket{ExpiresAt: time.Now().Add(ticketLifetime).Truncate(time.Second)}
+	ticket := api.Ticket{ExpiresAt: s.config.Replica.GetTime().Add(ticketLifetime).Truncate(time.Second)}
 	for _, index := range gateways {
 		gateway := graph.Node(index)
 		if cluster.State.IsRevoked(gateway.ID) {

@@ -28,7 +28,7 @@ func (s *Session) runReconciler(ctx context.Context) {
 		}
 		// The next step would repeat a request that does not plan, so it waits until those are applied.
 		var inlineRequests sync.WaitGroup
-		for _, request := range reconciler.Step(time.Now(), s.config.Store.Load()) {
+		for _, request := range reconciler.Step(s.config.Log.GetTime(), s.config.Store.Load()) {
 			if admission.IsPlanningRequest(request) {
 				planning.startRequest(ctx, request)
 			} else {

@@ -35,6 +35,8 @@ type Log interface {
 	Propose(ctx context.Context, entry []byte) (any, nodeapi.Position, error)
 	// ConfirmLeadership makes a following read of the store linearizable.
 	ConfirmLeadership(ctx context.Context) error
+	// GetTime returns the managers' time.
+	GetTime() time.Time
 }
 
 // Config holds the parameters of NewSession.
@@ -92,7 +94,7 @@ func (s *Session) Run(ctx context.Context) error {
 
 // RecordReport stores a node's report, which the caller must not modify afterwards, and returns the response to it.
 func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) nodeapi.ReportResponse {
-	s.monitor.RecordEncodedReport(time.Now(), nodeID, report)
+	s.monitor.RecordEncodedReport(s.config.Log.GetTime(), nodeID, report)
 	return nodeapi.ReportResponse{LinkTests: s.linkTests.exchange(nodeID, report.Links)}
 }
 
@@ -106,11 +108,11 @@ func (s *Session) ConfirmLeadership(ctx context.Context) error {
 
 // BuildView joins current with the nodes' latest reports.
 func (s *Session) BuildView(current *state.State) view.View {
-	return view.New(time.Now(), current, &s.monitor)
+	return view.New(s.config.Log.GetTime(), current, &s.monitor)
 }
 
 func (s *Session) buildInput(current *state.State, actor string) admission.Input {
-	now := time.Now()
+	now := s.config.Log.GetTime()
 	return admission.Input{State: current, Health: s.monitor.GetRecentHealth(now, current), Now: now, Actor: actor, Options: s.config.Options}
 }
 

@@ -66,6 +66,8 @@ func (l *manualLog) sendReports() {
 	}
 }
 
+func (l *manualLog) GetTime() time.Time { return time.Now() }
+
 func (l *manualLog) ConfirmLeadership(context.Context) error { return l.leadershipError }
 
 func (l *manualLog) applyEntry(entry []byte) (any, error) {

@@ -66,11 +66,11 @@ func (s *Session) Submit(ctx context.Context, change Change) error {
 
 // waitForInstallation returns nil once the committed request takes effect without any manager.
 func (s *Session) waitForInstallation(ctx context.Context, request admission.Request) error {
-	installation := admission.NewInstallation(time.Now(), s.config.Store.Load(), request)
+	installation := admission.NewInstallation(s.config.Log.GetTime(), s.config.Store.Load(), request)
 	ticker := time.NewTicker(installationPollInterval)
 	defer ticker.Stop()
 	for {
-		now := time.Now()
+		now := s.config.Log.GetTime()
 		if isDone, err := installation.Check(now, s.config.Store.Load(), &s.monitor); isDone {
 			if err == nil && installation.IsOverdue(now) {
 				// This success relies on the silence of some node, and nodes do not report to a deposed leader.

@@ -116,7 +116,6 @@ func (h *Hub) ServeWatch(ctx context.Context, nodeID string, request nodeapi.Wat
 		if err != nil {
 			return err
 		}
-		update.UnixNano = time.Now().UnixNano()
 		if err := send(update); err != nil {
 			return err
 		}
