@@ -3,7 +3,6 @@
 package deployment_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -72,11 +71,7 @@ func startManagerHosts(n *network, managers []api.TopologyManager) {
 }
 
 func listStreams(n *network) []api.Stream {
-	var list api.StreamList
-	if err := json.Unmarshal([]byte(n.runScript("treecast stream list --json")), &list); err != nil {
-		n.t.Fatal(err)
-	}
-	return list.Streams
+	return decodeOutput[api.StreamList](n, "treecast stream list --json").Streams
 }
 
 func checkRenewal(n *network) {

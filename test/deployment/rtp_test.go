@@ -95,3 +95,22 @@ func (e *rtpEncoder) stop() []string {
 	stopFFmpeg(e.t, e.ffmpeg, e.stdin)
 	return e.getPackets()
 }
+
+// expectDiscontinuities bounds the number of recorded packets that do not directly follow their predecessor in sent.
+func (r *rtpRecorder) expectDiscontinuities(name string, sent []string, minCount, maxCount int) {
+	r.t.Helper()
+	indices := map[string]int{}
+	for index, packet := range sent {
+		indices[packet] = index
+	}
+	var discontinuities [][2]int
+	for packets := r.getPackets(); len(packets) > 1; packets = packets[1:] {
+		if previous, next := indices[packets[0]], indices[packets[1]]; next != previous+1 {
+			discontinuities = append(discontinuities, [2]int{previous, next})
+		}
+	}
+	r.t.Logf("%s has discontinuities between the packets %v", name, discontinuities)
+	if count := len(discontinuities); count < minCount || count > maxCount {
+		r.t.Errorf("%s has %d discontinuities, expected %d to %d", name, count, minCount, maxCount)
+	}
+}

@@ -40,11 +40,11 @@ links:
 func TestEveryNodeIsUpgradedOnAir(t *testing.T) {
 	if os.Getenv(isolationVariable) == "" {
 		skipWithoutIsolation(t)
-		buildNextRelease(t)
+		buildBinary(t, nextBinaryVariable, "build-next-release")
 		runIsolated(t)
 		return
 	}
-	n := startPairNetwork(t)
+	n := startPairNetwork(t, pairTopology, "")
 	n.runScript(`treecast stream create final --source studio-a --input rtp://:5000 --backup-source studio-b --backup-input rtp://:5000 \
 		--source-mode merge --receivers east --rate-mbps 8 --wait \
 		--output east=rtp://192.0.2.100:6000 --output east-a=rtp://192.0.2.100:6002 --output east-b=rtp://192.0.2.100:6002`)
@@ -79,21 +79,23 @@ func TestEveryNodeIsUpgradedOnAir(t *testing.T) {
 	dualDecoder.verifyPackets("the ST 2022-7 decoder", sent, true)
 }
 
-func buildNextRelease(t *testing.T) {
-	if os.Getenv(nextBinaryVariable) != "" {
+// buildBinary sets variable, unless it is set, to the path of a binary that a script in testdata/bin builds.
+func buildBinary(t *testing.T, variable, script string, arguments ...string) {
+	if os.Getenv(variable) != "" {
 		return
 	}
-	t.Setenv(nextBinaryVariable, filepath.Join(t.TempDir(), "treecast"))
-	if output, err := exec.CommandContext(t.Context(), "testdata/bin/build-next-release", os.Getenv(nextBinaryVariable)).CombinedOutput(); err != nil {
-		t.Fatalf("build the next release: %v\n%s", err, output)
+	t.Setenv(variable, filepath.Join(t.TempDir(), "treecast"))
+	if output, err := exec.CommandContext(t.Context(), "testdata/bin/"+script, append(arguments, os.Getenv(variable))...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", script, err, output)
 	}
 }
 
-func startPairNetwork(t *testing.T) *network {
+// startPairNetwork starts pairTopology, or an extension of it with the sites in singleGateways.
+func startPairNetwork(t *testing.T, topologyText, singleGateways string) *network {
 	n := newNetwork(t)
 	n.runSection("Describe the network")
-	n.runScript("cat > topology.yaml <<'END'" + pairTopology + "END\n" +
-		`echo 'relays="nyc chi dfw" gateways="studio-a studio-b east-a east-b" paired_gateways=$gateways' >> hosts.sh`)
+	n.runScript("cat > topology.yaml <<'END'" + topologyText + "END\n" +
+		`echo 'relays="nyc chi dfw" paired_gateways="studio-a studio-b east-a east-b" gateways="$paired_gateways ` + singleGateways + `"' >> hosts.sh`)
 	deployment := must.Get(topology.Load(filepath.Join(n.directory, "topology.yaml")))
 	for _, node := range topology.ListNodes(deployment) {
 		n.startHost(node.ID, node.Address)
@@ -110,12 +112,17 @@ func (n *network) replaceBinary(binary, selection string) {
 		selection, binary, n.readSection("Restart every node in turn")))
 }
 
-func (n *network) getStatus() (status api.Status) {
+// decodeOutput returns the JSON document that script prints.
+func decodeOutput[Document any](n *network, script string) (document Document) {
 	n.t.Helper()
-	if err := json.Unmarshal([]byte(n.runScript("treecast status --json")), &status); err != nil {
+	if err := json.Unmarshal([]byte(n.runScript(script)), &document); err != nil {
 		n.t.Fatal(err)
 	}
-	return status
+	return document
+}
+
+func (n *network) getStatus() api.Status {
+	return decodeOutput[api.Status](n, "treecast status --json")
 }
 
 func (n *network) waitForVersions(clusterVersion uint32, builds ...api.BuildCount) {
