@@ -16,7 +16,7 @@ func TestTextStaysTextInCSV(t *testing.T) {
 		"=1+1": true, "+a": true, "-a": true, "@SUM(A1)": true, "\ta": true, "'a": true, "007": true, "1e5": true, "3-1": true, "TRUE": true, "mar-1": true,
 		"5PM": true, "10:30 am": true, "5p": true, "1-March": true, "sept-11": true, "may 5": true, "$5": true, "(5)": true,
 		"4k-feed": false, "match-1": false, "pm": false, "p1": false,
-		" =a": true, //nolint:gocritic // A spreadsheet ignores the leading space.
+		" =a": true, // A spreadsheet ignores the leading space.
 		"":    false, "lax-1": false, "e1": false, "a,\"b\"\nc": false, "2027-03-06T15:42:00.000Z": false,
 	} {
 		var output bytes.Buffer

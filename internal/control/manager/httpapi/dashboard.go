@@ -74,7 +74,15 @@ type assessment struct {
 	alarms    alarmPage
 }
 
-// overviewHandler builds overviews.
+// listRows returns the rows as token may see them. Redaction must precede a search, whose result would otherwise reveal a secret.
+func (a assessment) listRows(token state.Token) []view.StreamRow {
+	if token.Role.Includes(api.RoleOperator) {
+		return a.rows
+	}
+	return convertItems(a.rows, redactRow)
+}
+
+// overviewHandler answers the reads that share an assessment.
 type overviewHandler struct {
 	server *Server
 	// mutex guards latest. It is held during an assessment, so that only one runs at a time.
@@ -84,9 +92,10 @@ type overviewHandler struct {
 
 func (s *Server) registerDashboard() {
 	dashboard.Register(s.mux)
-	registerDashboardRead(s, "overview", "Get dashboard overview", (&overviewHandler{server: s}).getOverview)
+	handler := &overviewHandler{server: s}
+	registerDashboardRead(s, "overview", "Get dashboard overview", handler.getOverview)
 	registerDashboardRead(s, "streams/{id}", "Get dashboard stream", assessStream)
-	registerDashboardRead(s, "schedule", "Get dashboard schedule", getSchedule)
+	registerDashboardRead(s, "schedule", "Get dashboard schedule", handler.getSchedule)
 }
 
 func registerDashboardRead[Input, Body any](s *Server, path, summary string, describe func(view.View, state.Token, *Input) (Body, error)) {
@@ -106,14 +115,9 @@ func registerDashboardRead[Input, Body any](s *Server, path, summary string, des
 
 func (h *overviewHandler) getOverview(cluster view.View, token state.Token, input *overviewInput) (overview, error) {
 	shared, err := h.assessCluster(cluster)
-	rows := shared.rows
-	// Redaction precedes the search, whose result would otherwise reveal a secret.
-	if !token.Role.Includes(api.RoleOperator) {
-		rows = convertItems(rows, redactRow)
-	}
 	return overview{
 		Time: h.server.config.Replica.GetTime(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains, Alarms: shared.alarms,
-		Streams: view.SelectPage(rows, input.Search, input.Offset, input.Limit),
+		Streams: view.SelectPage(shared.listRows(token), input.Search, input.Offset, input.Limit),
 	}, err
 }
 
@@ -156,7 +160,8 @@ func assessStream(cluster view.View, token state.Token, input *objectRead) (view
 
 func redactRow(row view.StreamRow) view.StreamRow { return row.RedactReasons(endpoint.RedactStreamIDs) }
 
-func getSchedule(cluster view.View, _ state.Token, input *scheduleInput) (view.Schedule, error) {
+func (h *overviewHandler) getSchedule(cluster view.View, token state.Token, input *scheduleInput) (view.Schedule, error) {
+	shared, err := h.assessCluster(cluster)
 	duration := time.Duration(input.Hours) * time.Hour
-	return cluster.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search}), nil
+	return cluster.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search, Rows: shared.listRows(token)}), err
 }

@@ -1,10 +1,13 @@
 package view
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -22,6 +25,8 @@ type Schedule struct {
 	Link string `json:"link,omitempty"`
 	// Steps divides the time into equal parts.
 	Steps []ScheduleStep `json:"steps"`
+	// PeakAt is the start of the booking with which the fullest link reaches its highest load, or From.
+	PeakAt time.Time `json:"peak_at"`
 	// Bookings holds the earliest of BookingCount bookings.
 	Bookings     []Booking `json:"bookings"`
 	BookingCount int       `json:"booking_count"`
@@ -54,8 +59,9 @@ type ScheduleFilter struct {
 	Duration time.Duration
 	// Link, unless empty, is the only link whose capacity counts.
 	Link string
-	// Search selects bookings by id, site and label.
+	// Search selects the bookings whose elements of Rows match it.
 	Search string
+	Rows   []StreamRow
 }
 
 // BuildSchedule returns the schedule that filter selects.
@@ -66,9 +72,24 @@ func (v View) BuildSchedule(filter ScheduleFilter) Schedule {
 	for index := range scheduleStepCount {
 		schedule.Steps = append(schedule.Steps, v.computeScheduleStep(from.Add(time.Duration(index)*stepDuration), stepDuration, filter.Link))
 	}
-	bookings := v.listBookings(ledger.NewInterval(schedule.From, schedule.To), splitSearch(filter.Search))
+	schedule.PeakAt = v.findPeakTime(schedule.Steps, stepDuration, filter.Link)
+	bookings := v.listBookings(ledger.NewInterval(schedule.From, schedule.To), filter.Rows, splitSearch(filter.Search))
 	schedule.Bookings, schedule.BookingCount = bookings[:min(len(bookings), maxScheduleBookingCount)], len(bookings)
 	return schedule
+}
+
+// findPeakTime bisects the fullest step. A booking's reservation precedes its start by nodeapi.MaxClockError.
+func (v View) findPeakTime(steps []ScheduleStep, stepDuration time.Duration, link string) time.Time {
+	fullest := slices.MaxFunc(steps, func(a, b ScheduleStep) int { return cmp.Compare(a.FullestLoad, b.FullestLoad) })
+	firstSecond := fullest.StartAt.Truncate(time.Second)
+	offset := time.Second * time.Duration(sort.Search(int(stepDuration.Seconds()), func(seconds int) bool {
+		duration := firstSecond.Add(time.Duration(seconds+1) * time.Second).Sub(fullest.StartAt)
+		return v.computeScheduleStep(fullest.StartAt, duration, link).FullestLoad >= fullest.FullestLoad
+	}))
+	if offset == 0 && fullest == steps[0] {
+		return fullest.StartAt
+	}
+	return firstSecond.Add(offset + nodeapi.MaxClockError)
 }
 
 func (v View) computeScheduleStep(startAt time.Time, duration time.Duration, link string) ScheduleStep {
@@ -89,16 +110,19 @@ func (v View) computeScheduleStep(startAt time.Time, duration time.Duration, lin
 }
 
 // listBookings returns the bookings in order of their start.
-func (v View) listBookings(interval ledger.Interval, terms []string) []Booking {
+func (v View) listBookings(interval ledger.Interval, rows []StreamRow, terms []string) []Booking {
 	bookings := []Booking{}
-	for _, stream := range v.State.ListStreams() {
+	for _, row := range rows {
+		stream := v.State.FindStream(row.ID)
+		if stream == nil {
+			continue // The rows can be of a newer state.
+		}
 		spec := &stream.Spec
 		onAir := ledger.NewInterval(spec.StartAt, stream.GetEndAt())
-		row := StreamRow{ID: stream.ID, Source: spec.Source, Labels: spec.Labels, receivers: spec.Receivers}
 		if onAir != ledger.AllTime && onAir.Overlaps(interval) && row.matchesTerms(terms) {
 			bookings = append(bookings, Booking{ID: stream.ID, State: stream.GetState(), RateMbps: spec.RateMbps, StartAt: spec.StartAt, EndAt: stream.GetEndAt()})
 		}
 	}
-	slices.SortStableFunc(bookings, func(a, b Booking) int { return a.StartAt.Compare(b.StartAt) })
+	slices.SortFunc(bookings, func(a, b Booking) int { return cmp.Or(a.StartAt.Compare(b.StartAt), cmp.Compare(a.ID, b.ID)) })
 	return bookings
 }
