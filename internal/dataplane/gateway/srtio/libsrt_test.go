@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,16 +105,17 @@ func TestLibsrtPeerExchangesEveryMessage(t *testing.T) {
 		conditions                  pathConditions
 	}
 	runConcurrently(t, map[string]testCase{
-		"no too-late drop":     {"", "tlpktdrop=0", 20, pathConditions{}},
-		"no periodic NAK":      {"", "nakreport=0", 20, pathConditions{}},
-		"no timed delivery":    {"", "tsbpdmode=0", 20, pathConditions{}},
-		"small peer mss":       {"", "mss=1300", 20, limitMTU(1300)},
-		"small gateway mss":    {"mss=1300", "", 20, limitMTU(1300)},
-		"small mss with loss":  {"", "mss=1300", 20, loseOriginals()},
-		"same URL":             {tuning, tuning, 20, limitMTU(1400)},
-		"error correction":     {"packetfilter=fec,cols:5", "packetfilter=fec,cols:5", 20, loseOriginals()},
-		"key switch with loss": {keyRefresh, keyRefresh, 200, loseOriginals()},
-		"600 ms round trip":    {"latency=120", "", 20, pathConditions{oneWayDelay: 300 * time.Millisecond}},
+		"no too-late drop":           {"", "tlpktdrop=0", 20, pathConditions{}},
+		"no periodic NAK":            {"", "nakreport=0", 20, pathConditions{}},
+		"no timed delivery":          {"", "tsbpdmode=0", 20, pathConditions{}},
+		"small peer mss":             {"", "mss=1300", 20, limitMTU(1300)},
+		"small gateway mss":          {"mss=1300", "", 20, limitMTU(1300)},
+		"small mss with loss":        {"", "mss=1300", 20, loseOriginals()},
+		"small mss, no periodic NAK": {"", "mss=1300&nakreport=0", 20, limitMTU(1300)},
+		"same URL":                   {tuning, tuning, 20, limitMTU(1400)},
+		"error correction":           {"packetfilter=fec,cols:5", "packetfilter=fec,cols:5", 20, loseOriginals()},
+		"key switch with loss":       {keyRefresh, keyRefresh, 200, loseOriginals()},
+		"600 ms round trip":          {"latency=120", "", 20, pathConditions{oneWayDelay: 300 * time.Millisecond}},
 	}, func(t *testing.T, test testCase) {
 		for name, side := range allRoles {
 			t.Run(name, func(t *testing.T) {
@@ -162,30 +164,64 @@ func TestRefusalOfLibsrtPeerShowsItsCause(t *testing.T) {
 	})
 }
 
-// An input discards the rest of a message that has lost a packet. libsrt cannot, so it must get that rest and go on.
-func TestUnrecoveredPacketAffectsOneMessageAndIsCounted(t *testing.T) {
-	type testCase struct {
-		damaged           string
-		remainderAtLibsrt []string
-	}
+// An input discards the rest of a message that has lost a packet. libsrt cannot, so an output disconnects it.
+func TestUnrecoveredPacketAltersNoMessageAndIsCounted(t *testing.T) {
 	padding := strings.Repeat("x", 1312)
-	runConcurrently(t, map[string]testCase{
-		"whole":      {"lost", nil},
-		"first part": {"lost" + padding, []string{padding[:188]}},
-		"last part":  {padding + "lost", []string{padding[:6*188] + "\x00"}},
-	}, func(t *testing.T, test testCase) {
+	runConcurrently(t, map[string]string{"whole": "lost", "first part": "lost" + padding, "last part": padding + "lost"}, func(t *testing.T, damaged string) {
 		runConcurrently(t, allRoles, func(t *testing.T, side role) {
 			chain, intact := startChain(t, side, "", "mss=1300", loseMatching("lost")), gatewaytest.BuildMessages("m", 3, 1316)
-			sent := slices.Concat(intact, []string{test.damaged}, intact)
-			if !side.isInput {
-				chain.expectDelivery(sent, slices.Concat(intact, test.remainderAtLibsrt, intact))
-				return
+			sent, expected := slices.Concat(intact, []string{damaged}, intact), slices.Concat(intact, intact)
+			isDisconnected := !side.isInput && damaged != "lost"
+			if isDisconnected {
+				expected = intact
 			}
-			chain.expectDelivery(sent, slices.Concat(intact, intact))
-			if status := chain.receiver.PollStatus(); status.SocketDropCount == 0 || len(chain.receiver.LossIndices) != 1 {
+			chain.expectDelivery(sent, expected)
+			if status := chain.sender.GetStatus(); isDisconnected && int(status.DropCount) < len(sent)-len(expected) {
+				t.Errorf("status is %+v, expected %d drops or more", status, len(sent)-len(expected))
+			}
+			if status := chain.receiver.PollStatus(); side.isInput && (status.SocketDropCount == 0 || len(chain.receiver.LossIndices) != 1) {
 				t.Errorf("status is %+v and losses are at %v, expected one counted loss", status, chain.receiver.LossIndices)
 			}
 		})
+	})
+}
+
+func TestDecoderResumesAfterACut(t *testing.T) {
+	peerOptions := map[string]string{"default": "", "no too-late drop": "tlpktdrop=0", "no periodic NAK either": "tlpktdrop=0&nakreport=0", "no timed delivery": "tsbpdmode=0"}
+	runConcurrently(t, peerOptions, func(t *testing.T, options string) {
+		runConcurrently(t, map[string]role{"listener": {false, true}, "caller": {false, false}}, func(t *testing.T, side role) {
+			var isCut atomic.Bool
+			chain := startChain(t, side, "", options, pathConditions{isLost: func([]byte, bool) bool { return isCut.Load() }})
+			chain.sendUntilReceived("start")
+			isCut.Store(true)
+			for range 100 {
+				chain.sender.WriteMessages("cut")
+				time.Sleep(20 * time.Millisecond) // the pace of an encoder
+			}
+			isCut.Store(false)
+			if chain.sendUntilReceived("end"); chain.sender.GetStatus().DropCount == 0 {
+				t.Error("the output has counted no drop")
+			}
+		})
+	})
+}
+
+func TestErrorCorrectionWithASmallSegmentSplitsNoMessage(t *testing.T) {
+	const options = "packetfilter=fec,cols:5"
+	runConcurrently(t, allRoles, func(t *testing.T, side role) {
+		var dataPacketCount atomic.Int32
+		chain := startChain(t, side, options, "mss=1300&"+options, pathConditions{isLost: func(datagram []byte, _ bool) bool {
+			return bytes.Contains(datagram, []byte(".m-")) && dataPacketCount.Add(1)%7 == 0
+		}})
+		messages := gatewaytest.BuildMessages("m", 30, 1316)
+		if side.isInput {
+			chain.expectDelivery(messages, messages)
+			return
+		}
+		chain.expectDelivery(messages, nil)
+		if status := chain.sender.GetStatus(); int(status.DropCount) < len(messages) || !strings.Contains(status.Error, "raise mss") {
+			t.Errorf("status is %+v, expected %d drops and their cause", status, len(messages))
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package srtio
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,14 @@ const (
 	splitPayloadSize = 7 * 188
 	// lingerMargin is how long, beyond the latency, a peer has for reading the last message of a closed output.
 	lingerMargin = 250 * time.Millisecond
+	// failureHoldTime is how long the cause of a connected peer's loss stays in the status.
+	failureHoldTime = 4 * time.Second
 )
+
+type peerFailure struct {
+	cause error
+	at    monotime.Time
+}
 
 // output implements gateway.Output.
 type output struct {
@@ -34,6 +42,7 @@ type output struct {
 	// dropCount counts what the Outbox does not: the packets that a peer did not
 	// acknowledge, and the messages of a caller that has no connection.
 	dropCount atomic.Uint64
+	failure   atomic.Pointer[peerFailure]
 }
 
 func (o *output) Write(now monotime.Time, message []byte) {
@@ -56,12 +65,18 @@ func (o *output) servePeer(_ context.Context, _ string, connect func() (*connect
 		return err
 	}
 	var countedDrops uint64
+	var stall stallDetector
 	var group sync.WaitGroup
 	group.Go(func() { _ = connected.readPackets(func(packet.Packet) error { return nil }) })
 	group.Go(func() {
 		connected.monitor(func(statistics *proxy.Statistics) error {
 			o.dropCount.Add(statistics.Accumulated.PktSendDrop - countedDrops)
 			countedDrops = statistics.Accumulated.PktSendDrop
+			if lostCount, err := stall.checkProgress(statistics); err != nil && connected.socket.CanStall() {
+				o.dropCount.Add(lostCount)
+				o.failure.Store(&peerFailure{err, monotime.Now()})
+				return err
+			}
 			return checkReceiveBuffer(statistics, minBufferLimit)
 		})
 	})
@@ -79,13 +94,16 @@ func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscri
 	for {
 		batch, err := subscriber.TakeBatch(connected.ctx)
 		if err != nil {
-			latency := time.Duration(connected.socket.GetStatistics().Instantaneous.MsSendTsbPdDelay) * time.Millisecond
+			latency := getSendLatency(new(connected.socket.GetStatistics()))
 			_ = ctxtime.Sleep(connected.ctx, time.Until(lastSendTime.Add(latency+lingerMargin))) // The connection's end also ends the wait.
 			return err
 		}
 		for batch.Len() > 0 {
-			if _, message := batch.Pop(); sendMessage(connected.socket, message) != nil {
-				o.dropCount.Add(1)
+			_, message := batch.Pop()
+			if err := sendMessage(connected.socket, message); err != nil {
+				if o.dropCount.Add(1); errors.Is(err, proxy.ErrMessageTooLarge) {
+					o.failure.Store(&peerFailure{err, monotime.Now()})
+				}
 			}
 		}
 		lastSendTime = time.Now()
@@ -110,6 +128,9 @@ func (o *output) FillStatus(status *api.OutputStatus) {
 	status.DropCount += o.dropCount.Load()
 	if status.ConnectionCount == 0 {
 		status.Error = cmp.Or(o.service.getListenerFailure(), o.service.getProblem())
+	}
+	if failure := o.failure.Load(); failure != nil && monotime.Now().Sub(failure.at) < failureHoldTime {
+		status.Error = failure.cause.Error()
 	}
 }
 

@@ -18,6 +18,10 @@ type reassembler struct {
 	// partial holds the payloads of the first partialCount packets of a message.
 	partial      []byte
 	partialCount uint64
+	// fragmentSize is the payload size of each packet of a message but its last. It is zero until a message has several.
+	fragmentSize int
+	// isDiscarding is set within a message that has lost a packet.
+	isDiscarding bool
 }
 
 // addPacket returns the message that the packet completes, if any, which is valid until the next call.
@@ -26,18 +30,24 @@ func (r *reassembler) addPacket(header *packet.PacketHeader, payload []byte) (me
 	lostCount = uint64(header.PacketSequenceNumber.Distance(r.nextSequence))
 	r.nextSequence = header.PacketSequenceNumber.Inc()
 	position := header.PacketPositionFlag
-	// Another gateway sets the flag "first" in every packet of a message.
+	// A gateway of build 79b422b sets the flag "first" in every packet of a message.
 	isContinued := r.partialCount > 0 && header.MessageNumber == r.messageNumber
 	isFirst := !isContinued && (position == packet.FirstPacket || position == packet.SinglePacket)
 	isLast := position == packet.LastPacket || position == packet.SinglePacket
-	r.messageNumber = header.MessageNumber
+	if r.messageNumber = header.MessageNumber; !isLast {
+		r.fragmentSize = len(payload)
+	} else if header.Rebuilt && r.fragmentSize > 0 {
+		// Error correction recovers neither the position nor the message number, of which 0 is reserved.
+		isFirst, isLast, r.messageNumber = r.partialCount == 0 && lostCount == 0 && !r.isDiscarding, len(payload) < r.fragmentSize, 0
+	}
 	if lostCount > 0 || isFirst || len(r.partial)+len(payload) > api.MaxMessageSize {
 		lostCount += r.reset()
 	}
-	switch {
+	switch r.isDiscarding = false; {
 	case isFirst && isLast:
 		return payload, lostCount
 	case !isFirst && r.partialCount == 0:
+		r.isDiscarding = !isLast
 		return nil, lostCount + 1
 	}
 	r.partial = append(r.partial, payload...)

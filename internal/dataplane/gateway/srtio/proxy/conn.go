@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"errors"
+	"fmt"
 	"sync"
 
 	srt "github.com/datarhei/gosrt"
@@ -13,8 +15,8 @@ import (
 // MaxBufferedPacketCount is the most packets that a connection may hold in each direction.
 const MaxBufferedPacketCount = 1 << 18
 
-// transportPacketSize is the size of an MPEG-TS packet.
-const transportPacketSize = 188
+// ErrMessageTooLarge means that a connection cannot carry a message intact.
+var ErrMessageTooLarge = errors.New("a message does not fit one SRT packet")
 
 // Conn is an SRT connection through the proxy.
 type Conn struct {
@@ -27,8 +29,7 @@ type Conn struct {
 
 	payloadSize int
 	// canMarkFragments is false with AES-GCM, which authenticates a packet's header,
-	// with forward error correction, which rebuilds each packet as a whole message,
-	// and for a peer that does not repeat its loss reports.
+	// and with forward error correction, which rebuilds each packet as a whole message.
 	canMarkFragments bool
 	// nextSequence is the sequence number that gosrt gives the next packet, modulo MaxBufferedPacketCount.
 	nextSequence uint32
@@ -57,7 +58,7 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, clo
 			_ = library.Close() // always nil
 		}),
 		payloadSize:      max(segmentSize-headerSize, srt.MIN_PAYLOAD_SIZE) - trailerSize,
-		canMarkFragments: trailerSize == 0 && state.received.HasHS && state.received.SRTHS.SRTFlags.PERIODICNAK,
+		canMarkFragments: trailerSize == 0,
 		InitialSequence:  response.InitialPacketSequenceNumber, nextSequence: response.InitialPacketSequenceNumber.Val(),
 	}
 }
@@ -73,16 +74,13 @@ func (c *Conn) ReadPacket() (packet.Packet, error) {
 
 // WriteMessage queues a message of at most srt.MAX_PAYLOAD_SIZE bytes. Only one goroutine may call it.
 func (c *Conn) WriteMessage(message []byte) error {
-	partSize := c.payloadSize
-	if len(message) > partSize && partSize >= transportPacketSize {
-		partSize -= partSize % transportPacketSize // A decoder can then use a part that arrives alone.
+	if len(message) > c.payloadSize && !c.canMarkFragments {
+		return fmt.Errorf("%w: it has %d bytes and the negotiated mss allows %d; raise mss, or turn off packetfilter and AES-GCM", ErrMessageTooLarge, len(message), c.payloadSize)
 	}
-	lastIndex := uint8((len(message) - 1) / partSize)
+	lastIndex := uint8((len(message) - 1) / c.payloadSize)
 	for index := uint8(0); len(message) > 0; index++ {
-		size := min(len(message), partSize)
-		if c.canMarkFragments {
-			c.session.fragments.recordPacket(c.nextSequence, fragment{index: index, lastIndex: lastIndex})
-		}
+		size := min(len(message), c.payloadSize)
+		c.session.fragments.recordPacket(c.nextSequence, fragment{index: index, lastIndex: lastIndex})
 		if _, err := c.library.Write(message[:size]); err != nil {
 			return err
 		}
@@ -90,6 +88,12 @@ func (c *Conn) WriteMessage(message []byte) error {
 		c.nextSequence++
 	}
 	return nil
+}
+
+// CanStall reports whether one unrecovered packet can stop the peer's delivery for good. libsrt
+// neither skips that packet without too-late packet drop, nor discards the rest of its message.
+func (c *Conn) CanStall() bool {
+	return !c.session.doesPeerDropLatePackets() || c.session.fragments.hasFragments()
 }
 
 // HasPeerLeft reports whether the peer has sent a shutdown or closed its port.
@@ -101,11 +105,13 @@ type Statistics struct {
 	srt.Statistics
 	// DatagramCount counts all the datagrams of the peer, and DataPacketCount those with data.
 	DatagramCount, DataPacketCount uint64
+	// WindowEnd is the sequence number at which the peer's receive buffer ends. It advances as the peer delivers packets.
+	WindowEnd uint32
 }
 
 // GetStatistics also works on a closed connection.
 func (c *Conn) GetStatistics() Statistics {
-	statistics := Statistics{DatagramCount: c.session.receivedCount.Load(), DataPacketCount: c.session.receivedDataCount.Load()}
+	statistics := Statistics{DatagramCount: c.session.receivedCount.Load(), DataPacketCount: c.session.receivedDataCount.Load(), WindowEnd: c.session.windowEnd.Load()}
 	c.library.Stats(&statistics.Statistics)
 	return statistics
 }

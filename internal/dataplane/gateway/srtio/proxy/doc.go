@@ -5,6 +5,8 @@
 //   - gosrt refuses a peer that has turned off too-late packet drop, periodic loss
 //     reports or timed delivery. These only change the peer's own side, so the proxy
 //     sets their flags in the peer's handshake.
+//   - gosrt sends drop requests to a peer without too-late packet drop, after which
+//     libsrt 1.5.1 handles no further datagram. The proxy withholds them; see Conn.CanStall.
 //   - A gosrt caller sends each handshake request once. The proxy repeats it.
 //   - A gosrt listener rejects some callers without telling the application. The
 //     proxy reports each of them with its cause.

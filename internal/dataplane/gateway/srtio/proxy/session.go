@@ -42,6 +42,7 @@ type session struct {
 
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
+	windowEnd         atomic.Uint32
 	hasPeerLeft       atomic.Bool
 
 	mutex     sync.Mutex
@@ -70,6 +71,10 @@ func (s *session) forwardToLibrary(datagram []byte) {
 	switch {
 	case isData(datagram):
 		s.receivedDataCount.Add(1)
+	case isControl(datagram, packet.CTRLTYPE_ACK):
+		if ack := new(packet.CIFACK); ack.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) == nil && !ack.IsLite {
+			s.windowEnd.Store(ack.LastACKPacketSequenceNumber.Add(ack.AvailableBufferSize).Val())
+		}
 	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
 		s.hasPeerLeft.Store(true)
 		return
@@ -81,7 +86,7 @@ func (s *session) forwardToLibrary(datagram []byte) {
 
 // forwardToPeer relays gosrt's datagrams until the session is closed. It calls onHandshake before it sends a handshake.
 func (s *session) forwardToPeer(onHandshake func()) {
-	reader, writer := newBatchReader(s.loopback), batchWriter{send: s.toPeer}
+	reader := newBatchReader(s.loopback)
 	forward := func(datagram []byte, message *ipv4.Message) {
 		if !s.isFromLibrary(getAddrPort(message.Addr)) {
 			return
@@ -89,16 +94,16 @@ func (s *session) forwardToPeer(onHandshake func()) {
 		switch {
 		case isData(datagram):
 			s.fragments.markPacket(datagram)
-		case isControl(datagram, packet.CTRLTYPE_DROPREQ):
-			datagram = s.fragments.replaceDropRequest(datagram)
+		case isControl(datagram, packet.CTRLTYPE_DROPREQ) && !s.doesPeerDropLatePackets():
+			return
 		case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
 			s.updateHandshake(func(state *handshake) { state.handleSent(datagram) })
 			onHandshake()
 		}
-		writer.queueDatagram(datagram)
+		s.toPeer.sendDatagram(datagram) // No peer can confirm that the host's segmentation offload works.
 	}
-	for !errors.Is(reader.readBatch(forward), net.ErrClosed) {
-		writer.flush()
+	for err := error(nil); !errors.Is(err, net.ErrClosed); {
+		err = reader.readBatch(forward)
 	}
 }
 
@@ -119,6 +124,11 @@ func (s *session) getHandshake() handshake {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.handshake
+}
+
+func (s *session) doesPeerDropLatePackets() bool {
+	received := s.getHandshake().received
+	return received.HasHS && received.SRTHS.SRTFlags.TLPKTDROP
 }
 
 // close sends a connected peer a shutdown, because gosrt's own may still wait in the loopback socket.
