@@ -42,6 +42,8 @@ type binding[T closer] struct {
 	url      string
 	address  endpoint.Endpoint
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
+	// beforeClose, if set, gets an endpoint that passes to no other stream.
+	beforeClose func(T)
 
 	redactedURL string
 	openErr     error
@@ -133,6 +135,9 @@ func (b *binding[T]) openHandle(now monotime.Time) (err error) {
 func (b *binding[T]) close() {
 	if b.isOpen {
 		b.dropCount += countDrops(b.handle)
+		if b.beforeClose != nil {
+			b.beforeClose(b.handle)
+		}
 		b.handle.Close()
 	}
 	b.openEndpoint, b.openErr, b.retryAt = openEndpoint[T]{}, nil, 0

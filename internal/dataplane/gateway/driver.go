@@ -85,6 +85,13 @@ type AsyncInput interface {
 	SetPoller(poller Poller) error
 }
 
+// BufferingInput is an Input that holds messages back, as SRT does for its latency.
+type BufferingInput interface {
+	Input
+	// CountBuffered returns the number of messages that Close would discard.
+	CountBuffered() uint64
+}
+
 // Ingress is where an Input hands its messages to the policer.
 type Ingress interface {
 	// Offer copies a message of 1 to api.MaxMessageSize bytes into the stream.

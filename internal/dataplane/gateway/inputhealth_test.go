@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 const (
@@ -164,4 +165,16 @@ func TestMergeCarriesFECAcrossARestartAndATakeover(t *testing.T) {
 		t.Errorf("the decoder got %d messages, expected the %d sent, in order", len(received), len(sent))
 	}
 	n.expectEvents("a", EventInputLoss, EventInputLoss)
+}
+
+func TestMessagesThatAClosedInputHeldAreACountedLoss(t *testing.T) {
+	p := newPair(t, 0)
+	p.send(rateBps, 100*time.Millisecond, 1316)
+	p.endpoints[inputURL].bufferedCount = 90
+	p.source.entry.Input = &nodeapi.Input{URL: backupURL}
+	p.applyTable(p.source, p.source.entry)
+	p.advance(2 * time.Second)
+	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount != 90 || !slices.Equal(events, []Event{EventInputLoss}) {
+		t.Errorf("got the events %v and %+v, expected an input loss of 90 messages", events, p.inputStatus)
+	}
 }

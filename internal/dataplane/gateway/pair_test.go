@@ -35,6 +35,8 @@ type memoryEndpoint struct {
 	// clockError is added to the arrival times of an input.
 	clockError time.Duration
 	isClosed   bool
+	// bufferedCount is the result of an input's CountBuffered.
+	bufferedCount uint64
 }
 
 type (
@@ -57,6 +59,7 @@ func (e *memoryEndpoint) Write(now monotime.Time, message []byte) {
 func (e *memoryEndpoint) Notify(_ monotime.Time, event Event) { e.events = append(e.events, event) }
 func (e *memoryEndpoint) Flush(monotime.Time)                 {}
 func (e *memoryEndpoint) Close()                              { e.isClosed = true }
+func (i memoryInput) CountBuffered() uint64                   { return i.bufferedCount }
 func (memoryInput) FillStatus(*api.InputStatus)               {}
 func (memoryOutput) FillStatus(*api.OutputStatus)             {}
 

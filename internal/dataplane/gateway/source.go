@@ -80,6 +80,7 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 	}
 	if s.input == nil {
 		s.entry, s.input = *entry, s.gateway.inputs.add(newInputBinding(s.stream, entry.URL))
+		s.input.beforeClose = s.discardBuffered
 	}
 	s.input.isOver = s.stream.hasEnded
 	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.stream.startedAt })
@@ -93,6 +94,22 @@ func (s *source) discardHeld() {
 		s.stream.logger.Warn("input changed while its messages were held", "discard_count", discardCount)
 	}
 	s.releaseHeld()
+}
+
+// discardBuffered counts what a closing input still holds. If the stream has ended, those messages were due after its end.
+func (s *source) discardBuffered(input Input) {
+	buffering, isBuffering := input.(BufferingInput)
+	if !isBuffering {
+		return
+	}
+	discardCount := buffering.CountBuffered()
+	if discardCount == 0 {
+		return
+	}
+	if s.stream.logger.Info("input closed with buffered messages", "discard_count", discardCount); !s.stream.hasEnded {
+		s.discardCount += discardCount
+		s.signalLoss()
+	}
 }
 
 // endSender follows the last message of an input.

@@ -192,6 +192,20 @@ func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.
 	return monotime.Never
 }
 
+// CountQueued returns the number of messages that wait for Poll. Only the event loop may call it.
+func (i *Inbox) CountQueued() (messageCount uint64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, queue := range [...]*messagequeue.Queue[inboxRecord]{&i.taken, &i.pending} {
+		for record := range queue.All() {
+			if record.kind == kindMessage {
+				messageCount++
+			}
+		}
+	}
+	return messageCount
+}
+
 // FillStatus implements gateway.Input.
 func (i *Inbox) FillStatus(status *api.InputStatus) {
 	i.mutex.Lock()

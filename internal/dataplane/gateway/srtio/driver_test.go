@@ -282,3 +282,10 @@ func TestMessageWakesTheEventLoop(t *testing.T) {
 	receiver.ExpectWakeUp(func() { f.dialAndSend("", "first") })
 	receiver.ExpectMessages("first")
 }
+
+func TestInputCountsTheMessagesWithinItsLatency(t *testing.T) {
+	f := newFixture(t)
+	opened, _ := f.openInput("mode=listener&latency=9000").Input.(*input)
+	f.dialAndSend("", "first", "second", "third")
+	gatewaytest.WaitUntil(t, "the input holds 3 messages", func() bool { return opened.CountBuffered() == 3 })
+}

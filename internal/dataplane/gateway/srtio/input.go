@@ -22,7 +22,7 @@ const (
 	maxLatency        = 10 * time.Second
 )
 
-// input implements gateway.AsyncInput.
+// input implements gateway.AsyncInput and gateway.BufferingInput.
 type input struct {
 	service service
 	inbox   *handoff.Inbox
@@ -30,6 +30,8 @@ type input struct {
 	// sharedStream is a copy of stream for other goroutines.
 	sharedStream atomic.Pointer[gateway.StreamInfo]
 	lostCount    atomic.Uint64
+	// current is nil without a sender.
+	current atomic.Pointer[connection]
 }
 
 func (i *input) shareStreamInfo() {
@@ -54,6 +56,8 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	if err != nil {
 		return err
 	}
+	i.current.Store(connected)
+	defer i.current.CompareAndSwap(connected, nil)
 	context.AfterFunc(sender.Context(), func() { connected.close(context.Cause(sender.Context())) })
 	go connected.monitor(func(statistics *proxy.Statistics) error {
 		return checkReceiveBuffer(statistics, i.computeBufferLimit(getReceiveLatency(statistics)))
@@ -94,6 +98,13 @@ func (i *input) FillStatus(status *api.InputStatus) {
 	if status.Sender == "" {
 		status.Warning = i.service.getProblem()
 	}
+}
+
+func (i *input) CountBuffered() (messageCount uint64) {
+	if connected := i.current.Load(); connected != nil {
+		messageCount = connected.countUnread(new(connected.socket.GetStatistics()))
+	}
+	return messageCount + i.inbox.CountQueued()
 }
 
 func (i *input) Close() {

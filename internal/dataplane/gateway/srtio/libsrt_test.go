@@ -13,6 +13,7 @@ import (
 
 	"github.com/datarhei/gosrt/packet"
 
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
 	"github.com/palomar-broadcast/treecast/internal/testwait"
@@ -56,13 +57,21 @@ func startChain(t *testing.T, side role, gatewayOptions, peerOptions string, con
 		slices.Reverse(arguments)
 		chain.sender, chain.receiver = gatewaytest.OpenOutput(t, f.driver, gatewayURL+gatewayOptions), gatewaytest.OpenInput(t, udpio.NewDriver(), udpURL)
 	}
-	var log bytes.Buffer
-	command := exec.CommandContext(t.Context(), "srt-live-transmit", arguments...)
-	if command.Stderr = &log; command.Start() != nil {
-		t.Skip("srt-live-transmit is not installed")
+	if _, err := exec.LookPath("srt-live-transmit"); err != nil {
+		t.Skip(err)
 	}
+	var log bytes.Buffer
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		// The program exits instead of reconnecting if its connection ends during a read.
+		for ctxtime.Sleep(t.Context(), time.Millisecond) == nil {
+			command := exec.CommandContext(t.Context(), "srt-live-transmit", arguments...)
+			command.Stderr = &log
+			_ = command.Run()
+		}
+	})
 	t.Cleanup(func() {
-		if _ = command.Wait(); t.Failed() {
+		if supervisor.Wait(); t.Failed() {
 			t.Logf("srt-live-transmit: %.1500s", &log)
 		}
 	})
