@@ -3,6 +3,7 @@ package srtio
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,11 +34,11 @@ func newFixture(t *testing.T) fixture {
 
 var addressCount atomic.Uint32
 
-// findFreeAddress uses a new loopback IP address each time, so that no concurrent test can take the port.
+// findFreeAddress uses a new loopback IP address each time, and a port below the ephemeral range, so that no concurrent test can take the port.
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
 	number := addressCount.Add(1)
-	return fmt.Sprintf("127.83.%d.%d:%d", number/250, number%250+1, gatewaytest.FindFreePort(t))
+	return fmt.Sprintf("127.83.%d.%d:%d", number/250, number%250+1, 10000+os.Getpid()%10000)
 }
 
 func (f fixture) openInput(options string) *gatewaytest.Input {

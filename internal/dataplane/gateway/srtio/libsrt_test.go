@@ -46,7 +46,9 @@ func startChain(t *testing.T, side role, gatewayOptions, peerOptions string, con
 	t.Helper()
 	f, chain := newFixture(t), libsrtChain{t: t}
 	gatewayURL, peerURL := "srt://"+f.address+"?mode=listener&latency=500&", "srt://"+f.startPath(conditions)+"?latency=500&"
-	if !side.isListener {
+	if side.isListener {
+		peerURL += "bind=" + findFreeAddress(t) + "&" // libsrt sets SO_REUSEADDR, so two of its callers can get the same ephemeral port.
+	} else {
 		gatewayURL, peerURL = peerURL, gatewayURL
 	}
 	udpURL := "udp://" + findFreeAddress(t)
