@@ -29,6 +29,8 @@ type agent struct {
 	feed    *tablefeed.Feed
 	leader  *manager
 	watched *state.State
+	// isSyncDue makes the next iteration of the event loop call the manager.
+	isSyncDue bool
 }
 
 // startAgent gives the node's new engine the tables on its disk.
@@ -67,7 +69,7 @@ func (a *agent) stepReplica(now monotime.Time) {
 	}
 	if output.Update != nil {
 		a.installed = output.Update.Position
-		a.node.install(output.Update)
+		a.node.install(now, output.Update)
 	}
 	if a.stepAt = output.Deadline; output.NeedsSave {
 		a.saveAt = min(a.saveAt, now.Add(time.Duration(1+a.replica.CountStreams())*saveDelayPerStream))
@@ -76,15 +78,26 @@ func (a *agent) stepReplica(now monotime.Time) {
 	a.updateHold(now)
 }
 
-// receiveWatchUpdate brings the node's tables to committed, an immutable state of the live manager.
-func (a *agent) receiveWatchUpdate(committed *state.State) {
-	now := a.node.readClock()
-	a.step(now)
+func (a *agent) getDeadline() monotime.Time { return min(a.stepAt, a.saveAt) }
+
+// synchronizeIfDue installs the committed state and reports to the manager.
+func (a *agent) synchronizeIfDue(now monotime.Time) {
+	if network := a.node.network; a.isSyncDue && a.node.canReachManager() {
+		a.receiveWatchUpdate(now)
+		a.port.SendFrames(now)
+		network.manager.monitor.RecordReport(network.readWallClock(), a.node.id, a.buildReport())
+	}
+	a.isSyncDue = false
+}
+
+// receiveWatchUpdate brings the node's tables to the committed state of the live manager.
+func (a *agent) receiveWatchUpdate(now monotime.Time) {
+	committed := a.node.network.getSnapshot()
 	if a.leader != a.node.network.manager {
 		a.openWatch()
 	}
 	update := must.Get(a.feed.BuildUpdate(committed))
-	update.UnixNano = a.node.network.readWallClock().UnixNano()
+	update.UnixNano, update.IsTimeAgreed = a.node.network.readWallClock().UnixNano(), true
 	a.checkError(a.replica.ApplyWatchUpdate(now, update))
 	a.replica.ReceiveManagerAnswer(a.replica.GetQuery(), committed.Position())
 	a.watched = committed

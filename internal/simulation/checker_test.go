@@ -72,7 +72,8 @@ func TestEachCheckOfAUDPOutputCanFail(t *testing.T) {
 		},
 		"stalled": func(n *Network, s *stream) {
 			submitRequest(t, n, admission.DeleteStream{ID: s.id})
-			n.getNode("out").install(&nodeapi.Update{RemovedStreams: []uint32{s.number}})
+			n.Run(200 * time.Millisecond)
+			n.Kill("out") // Only its playout buffer still holds messages.
 		},
 	} {
 		network := startFullDiamond(t)

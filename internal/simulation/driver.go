@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -10,6 +11,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
+
+// maxPollMessageCount is where one Poll of a real UDP input stops.
+const maxPollMessageCount = 1024
 
 // driver is a gateway's UDP and native endpoints, in memory. It implements gateway.Driver.
 type driver struct{ node *node }
@@ -59,19 +63,44 @@ type input struct {
 	key    inputKey
 	stream *gateway.StreamInfo
 	queue  []queuedMessage
+	// hasDropped is set if the latest message did not fit queue.
+	hasDropped bool
 }
 
 type queuedMessage struct {
-	stream    *stream
-	arrivedAt monotime.Time
-	payload   [messageSize]byte
+	stream      *stream
+	arrivedAt   monotime.Time
+	followsDrop bool
+	payload     [messageSize]byte
+}
+
+// receiveMessage queues the current payload of sender, unless the socket buffer of a UDP input is full.
+func (i *input) receiveMessage(sender *stream) {
+	network := i.node.network
+	if i.key.port != 0 && len(i.queue)*messageSize >= i.stream.ComputeBufferSize(gateway.MaxInputStallTime) {
+		i.hasDropped = true
+		network.traffic.InputDropCount++
+		return
+	}
+	i.queue = append(i.queue, queuedMessage{stream: sender, arrivedAt: i.node.readClock(), followsDrop: i.hasDropped, payload: sender.payload})
+	i.hasDropped = false
+	i.node.wakeLoop(network.now)
 }
 
 // Poll implements gateway.Input.
-func (i *input) Poll(_ monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	for index := range i.queue {
-		if message := &i.queue[index]; !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isSourceExempt() {
-			i.node.network.recordViolation("policed", "%s dropped a message of %s, whose sender is within its rate", i.node.id, message.stream.id)
+		message := &i.queue[index]
+		if message.arrivedAt > now || index*i.node.network.packetWeight >= maxPollMessageCount {
+			i.queue = slices.Delete(i.queue, 0, index)
+			return max(now, i.queue[0].arrivedAt)
+		}
+		if message.followsDrop {
+			ingress.ReportLoss()
+		}
+		i.node.loop.cost += i.node.network.ComputePacketCost(messageSize)
+		if !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isSourceExempt() {
+			message.stream.recordBrokenPromise("policed", "%s dropped a message of %s, whose sender is within its rate", i.node.id, message.stream.id)
 		}
 	}
 	i.queue = i.queue[:0]

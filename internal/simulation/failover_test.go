@@ -20,15 +20,7 @@ import (
 // no capacity beyond their reservations.
 func startTwoPaths(t *testing.T, spec api.StreamSpec, delayMs float64, fullLinkIDs ...string) *Network {
 	t.Helper()
-	description := api.Topology{
-		Relays: []api.TopologyNode{{ID: "a1"}, {ID: "a2"}, {ID: "b1"}, {ID: "b2"}}, Sites: []api.TopologyNode{{ID: "in"}, {ID: "out"}},
-	}
-	delaysMs := []float64{1, delayMs, 1, 2, delayMs + 3, 2, 3, 3}
-	for index, id := range []string{"in:a1", "a1:a2", "a2:out", "in:b1", "b1:b2", "b2:out", "a1:b1", "a2:b2"} {
-		a, b, _ := strings.Cut(id, ":")
-		description.Links = append(description.Links, api.TopologyLink{A: a, B: b, CapacityMbps: 100, DelayMs: delaysMs[index]})
-	}
-	network := startNetworkWithOptions(t, description, Options{Seed: 1})
+	network := startNetworkWithOptions(t, buildTwoPaths(delayMs), Options{Seed: 1})
 	spec.Source, spec.Receivers, spec.MaxDelayMs = "in", []string{"out"}, new(delayMs+3)
 	submitRequest(t, network, admission.CreateStream{ID: "video", Spec: spec})
 	waitUntilActive(t, network)
@@ -37,6 +29,18 @@ func startTwoPaths(t *testing.T, spec api.StreamSpec, delayMs float64, fullLinkI
 	}
 	network.Run(3 * time.Second)
 	return network
+}
+
+func buildTwoPaths(delayMs float64) api.Topology {
+	description := api.Topology{
+		Relays: []api.TopologyNode{{ID: "a1"}, {ID: "a2"}, {ID: "b1"}, {ID: "b2"}}, Sites: []api.TopologyNode{{ID: "in"}, {ID: "out"}},
+	}
+	delaysMs := []float64{1, delayMs, 1, 2, delayMs + 3, 2, 3, 3}
+	for index, id := range []string{"in:a1", "a1:a2", "a2:out", "in:b1", "b1:b2", "b2:out", "a1:b1", "a2:b2"} {
+		a, b, _ := strings.Cut(id, ":")
+		description.Links = append(description.Links, api.TopologyLink{A: a, B: b, CapacityMbps: 100, DelayMs: delaysMs[index]})
+	}
+	return description
 }
 
 // recordLinkEvents collects "node kind peer" for each degrade and restoration.

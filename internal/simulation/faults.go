@@ -17,10 +17,7 @@ const (
 )
 
 // Kill stops a node and discards its memory.
-func (n *Network) Kill(nodeID string) {
-	node := n.failNode(nodeID)
-	node.engine, node.gateway, node.inputs, node.isPaused = nil, nil, nil, false
-}
+func (n *Network) Kill(nodeID string) { n.failNode(nodeID).kill() }
 
 // Restart starts a new process for a node, in place of the old one if that still runs.
 func (n *Network) Restart(nodeID string, keepsDisk bool) {

@@ -40,6 +40,14 @@ func (n *Network) KillManager() { n.manager = nil }
 // State returns the committed state. Later steps modify it.
 func (n *Network) State() *state.State { return n.state }
 
+// getSnapshot returns an immutable copy of the committed state.
+func (n *Network) getSnapshot() *state.State {
+	if n.snapshot == nil {
+		n.snapshot = n.state.Clone()
+	}
+	return n.snapshot
+}
+
 // Submit decides and commits an operator's request. It advances virtual time
 // only if the request has to wait for other streams to move or drain.
 func (n *Network) Submit(request admission.Request) error {
@@ -82,6 +90,7 @@ func (n *Network) execute(request admission.Request) (admission.Decision, error)
 	now := n.readWallClock()
 	decision, err := admission.Execute(admission.Input{State: n.state, Health: n.manager.monitor.AssessHealth(now, n.state), Now: now}, request)
 	if err == nil && decision.Command != nil {
+		n.snapshot = nil
 		n.checkLedger()
 		n.trackHeldDownLinks()
 		n.trackStreams()
@@ -93,14 +102,13 @@ func (n *Network) stepManager() {
 	if n.manager == nil || n.Elapsed()%managerPeriod != 0 {
 		return
 	}
-	committed := n.state.Clone()
 	for _, node := range n.nodes {
 		if node.canReachManager() && n.random.Float64() < syncProbability {
-			node.agent.receiveWatchUpdate(committed)
-			n.manager.monitor.RecordReport(n.readWallClock(), node.id, node.agent.buildReport())
+			node.agent.isSyncDue = true
+			node.wakeLoop(n.now)
 		}
 	}
-	for _, request := range n.manager.reconciler.Step(n.readWallClock(), committed) {
+	for _, request := range n.manager.reconciler.Step(n.readWallClock(), n.getSnapshot()) {
 		// The reconciler repeats a request that is refused.
 		_, _ = n.execute(request)
 	}

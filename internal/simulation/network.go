@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// Period is the virtual time between two iterations of each node's event loop.
+	// Period is the batch interval of a busy event loop. Senders also send, and RunUntil tests its condition, once in each Period.
 	Period = 2 * time.Millisecond
 
 	startTime            = monotime.Time(time.Hour)
@@ -48,8 +48,12 @@ type Network struct {
 	nodes   []*node     // by node index
 	arcs    []*wan.Link // by arc index
 
-	state   *state.State
-	manager *manager // nil while no manager is alive
+	timers       timerHeap
+	packetWeight int
+
+	state    *state.State
+	snapshot *state.State // the cached result of getSnapshot
+	manager  *manager     // nil while no manager is alive
 	// streams holds every stream ever admitted, by number.
 	streams map[uint32]*stream
 	// failureEnds holds, by failure index, the time until which its detours may run.
@@ -59,13 +63,18 @@ type Network struct {
 	violations         []string
 	violationCounts    map[string]int
 	extremes           Extremes
+	traffic            Traffic
+	// Receivers check gaps from gapCheckStart on, and latencies from latencyCheckStart on.
+	gapCheckStart, latencyCheckStart monotime.Time
+	// starvedAt is when a message last exceeded the latency limit, also before latencyCheckStart.
+	starvedAt monotime.Time
 }
 
 // New starts a network, and returns when its links are up.
 func New(description api.Topology, options Options) (*Network, error) {
 	n := &Network{
 		options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, state: state.New(),
-		streams: map[uint32]*stream{}, violationCounts: map[string]int{},
+		streams: map[uint32]*stream{}, violationCounts: map[string]int{}, packetWeight: 1,
 	}
 	n.StartManager()
 	if err := n.Submit(admission.Bootstrap{Topology: assignAddresses(description)}); err != nil {
@@ -83,6 +92,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 		}
 	}
 	for _, node := range n.nodes {
+		node.timer = n.newTimer(node.runLoop)
 		node.start()
 	}
 	if !n.RunUntil(2*time.Second, n.AreLinksUp) {
@@ -148,11 +158,13 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 		if n.now >= end {
 			return false
 		}
-		n.now = n.now.Add(Period)
 		n.activeFailureCount = n.countActiveFailures()
+		n.runTimers(n.now.Add(Period))
 		n.stepManager()
 		for _, node := range n.nodes {
-			node.step()
+			for _, sender := range node.senders {
+				sender.step()
+			}
 		}
 	}
 	return true

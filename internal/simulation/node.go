@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -54,19 +53,27 @@ type node struct {
 	outputOwners map[string]uint32
 	isExempt     bool
 
-	slowdown           Slowdown
-	slowedAt           monotime.Time
-	readBudget         float64
-	readCount          uint64
-	hasUnreadDatagrams bool
+	slowdown   Slowdown
+	slowedAt   monotime.Time
+	readBudget float64
+	readCount  int
 
-	// datagram is what the engine is writing for datagramArc.
-	datagram    []byte
-	datagramArc topology.ArcIndex
-	buffer      [wire.MaxDatagramSize]byte
+	host             *Host // nil unless AddHost has named the node
+	loop             eventLoop
+	timer            *timer
+	socket           socket
+	collectedTraffic Traffic
+}
+
+// kill ends the node's process, if it has one.
+func (n *node) kill() {
+	n.collectTraffic()
+	n.engine, n.gateway, n.inputs, n.isPaused, n.collectedTraffic = nil, nil, nil, false, Traffic{}
+	n.resetLoop()
 }
 
 func (n *node) start() {
+	n.kill()
 	random := n.network.random
 	privateKey := sha256.Sum256([]byte(n.id))
 	n.engine = forwarding.New(forwarding.Config{
@@ -84,10 +91,9 @@ func (n *node) start() {
 	if !n.network.graph.IsRelay(n.index) {
 		n.startGateway()
 	}
-	n.isPaused, n.hasUnreadDatagrams, n.outgoingArcs = false, false, nil
-	n.reservations = map[uint32]plan.Reservations{}
+	n.outgoingArcs, n.reservations = nil, map[uint32]plan.Reservations{}
 	if n.startAgent(); n.canReachManager() {
-		n.agent.receiveWatchUpdate(n.network.state.Clone())
+		n.agent.receiveWatchUpdate(n.readClock())
 	}
 }
 
@@ -115,13 +121,21 @@ func (n *node) canReachManager() bool {
 	return n.isRunning() && !n.isIsolated && n.network.manager != nil
 }
 
-func (n *node) readClock() monotime.Time {
-	return n.network.now.Add(n.clockOffset + time.Duration(float64(n.network.Elapsed())*n.clockDrift))
+func (n *node) readClock() monotime.Time { return n.convertToLocalTime(n.network.now) }
+
+func (n *node) convertToLocalTime(at monotime.Time) monotime.Time {
+	return at.Add(n.clockOffset + time.Duration(float64(at.Sub(startTime))*n.clockDrift))
 }
 
-func (n *node) install(update *nodeapi.Update) {
+// convertToNetworkTime rounds up, so that the node's clock has reached localTime at the result.
+func (n *node) convertToNetworkTime(localTime monotime.Time) monotime.Time {
+	const roundingMargin = 2 * time.Nanosecond
+	return startTime.Add(time.Duration(float64(localTime.Sub(startTime)-n.clockOffset)/(1+n.clockDrift)) + roundingMargin)
+}
+
+func (n *node) install(now monotime.Time, update *nodeapi.Update) {
 	n.installCount++
-	n.engine.Apply(n.readClock(), update)
+	n.engine.Apply(now, update)
 	if update.Snapshot {
 		neighbors := n.network.graph.Neighbors(n.index)
 		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
@@ -134,61 +148,13 @@ func (n *node) install(update *nodeapi.Update) {
 		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry)
 	}
 	if n.gateway != nil {
-		n.gateway.Apply(n.readClock(), update)
+		n.gateway.Apply(now, update)
 	}
-}
-
-// step is one iteration of the event loop. A stopped node leaves its datagrams and messages queued.
-func (n *node) step() {
-	for _, sender := range n.senders {
-		sender.step()
-	}
-	if n.isStopped() {
-		return
-	}
-	hasUnreadDatagrams := !n.readSocket()
-	if n.engine == nil {
-		return
-	}
-	if hasUnreadDatagrams != n.hasUnreadDatagrams {
-		n.hasUnreadDatagrams = hasUnreadDatagrams
-		n.engine.SetUnreadDatagrams(hasUnreadDatagrams)
-	}
-	now := n.readClock()
-	n.agent.step(now)
-	if n.gateway != nil {
-		n.gateway.Step(now)
-		n.checkDiscontinuityCounts(now)
-	}
-	n.engine.Step(now, n)
-	n.flushDatagram()
-	n.checkBranches()
-	n.checkQueues()
-}
-
-// readDatagram takes the next datagram that has arrived from neighbor, and reports whether there was one.
-func (n *node) readDatagram(neighbor topology.Neighbor) bool {
-	datagram, ok := n.network.arcs[neighbor.Arc.Reverse()].Dequeue(n.network.now)
-	if ok && n.engine != nil {
-		n.readCount++
-		n.engine.Receive(n.readClock(), link.Path{Remote: getAddress(neighbor.Arc)}, datagram)
-	}
-	return ok
 }
 
 // Allocate implements forwarding.Transmitter.
 func (n *node) Allocate(_ forwarding.PeerIndex, path link.Path, size int) []byte {
-	n.flushDatagram()
-	n.datagram = n.buffer[:size]
-	n.datagramArc = findArcByAddress(path.Remote)
-	return n.datagram
-}
-
-func (n *node) flushDatagram() {
-	if n.datagram != nil {
-		n.network.arcs[n.datagramArc].Enqueue(n.network.now, n.datagram)
-		n.datagram = nil
-	}
+	return n.socket.allocateDatagram(findArcByAddress(path.Remote), size)
 }
 
 func (n *node) countLinksUp() (count int) {

@@ -54,7 +54,7 @@ func (s *stream) queueMessage(inputs [2]*input) {
 		}
 		s.wasEncoderStopped[index] = s.isEncoderStopped[index]
 		if input != nil && !s.isEncoderStopped[index] {
-			input.queue = append(input.queue, queuedMessage{stream: s, arrivedAt: input.node.readClock(), payload: s.payload})
+			input.receiveMessage(s)
 		}
 	}
 }

@@ -37,6 +37,11 @@ func (n *Network) TakeExtremes() (extremes Extremes) {
 // within switchoverTime of now. Without it they may lose none.
 func (n *Network) MarkSwitchover() { n.switchovers = append(n.switchovers, n.now) }
 
+// DeferTimingChecks makes receivers check gaps only from gapDelay after now, and latencies from latencyDelay after now.
+func (n *Network) DeferTimingChecks(gapDelay, latencyDelay time.Duration) {
+	n.gapCheckStart, n.latencyCheckStart = n.now.Add(gapDelay), n.now.Add(latencyDelay)
+}
+
 // receiver checks what one output gets of one stream.
 type receiver struct {
 	stream *stream
@@ -105,7 +110,7 @@ func (r *receiver) checkMessage(message []byte) {
 	case index > r.nextIndex && !r.isSkipAnnounced && r.nextIndex > 0:
 		r.recordViolation("silent gap", "got message %d, expected %d", index, r.nextIndex)
 	case index > r.nextIndex && r.isMessageRequired(index-1) && !r.isLossAllowed(sentAt):
-		r.recordViolation("lost", "got message %d, expected %d", index, r.nextIndex)
+		r.recordBrokenPromise("lost", "got message %d, expected %d", index, r.nextIndex)
 	}
 	r.nextIndex, r.isSkipAnnounced, r.sentAt = index+1, false, sentAt
 	if r.isMessageRequired(index) {
@@ -126,11 +131,13 @@ func (r *receiver) checkTiming() {
 	if r.playoutLatency == 0 {
 		r.recordExtremes(gap, latency)
 	}
-	if gap > plan.MaxGap {
-		r.recordViolation("gap", "waited %v for message %d", gap, r.nextIndex-1)
+	if min(gap, network.now.Sub(network.gapCheckStart)) > plan.MaxGap {
+		r.recordBrokenPromise("gap", "waited %v for message %d", gap, r.nextIndex-1)
 	}
 	if latency > max(r.playoutLatency+r.playoutOffset, r.stream.getBurst())+maxLatencyBeyondBurst {
-		r.recordViolation("starved", "got message %d after %v", r.nextIndex-1, latency)
+		if network.starvedAt = network.now; network.now >= network.latencyCheckStart {
+			r.recordBrokenPromise("starved", "got message %d after %v", r.nextIndex-1, latency)
+		}
 	}
 }
 
@@ -144,4 +151,8 @@ func (r *receiver) recordExtremes(gap, latency time.Duration) {
 
 func (r *receiver) recordViolation(kind, format string, arguments ...any) {
 	r.stream.network.recordViolation(kind, "%s@%s %s", r.stream.id, r.id, fmt.Sprintf(format, arguments...))
+}
+
+func (r *receiver) recordBrokenPromise(kind, format string, arguments ...any) {
+	r.stream.recordBrokenPromise(kind, "%s@%s %s", r.stream.id, r.id, fmt.Sprintf(format, arguments...))
 }

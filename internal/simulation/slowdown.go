@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"time"
-
-	"github.com/palomar-broadcast/treecast/internal/topology"
-)
+import "time"
 
 // Slowdown describes a node that is alive, but lacks CPU time. The zero value is a healthy node.
 type Slowdown struct {
@@ -35,35 +31,13 @@ func (n *node) isStopped() bool {
 	return n.isPaused || (stopTime > 0 && elapsed%(stopTime+n.slowdown.RunTime) < stopTime)
 }
 
-// readSocket passes the datagrams that have arrived to the engine, as far as ReadRate allows.
-func (n *node) readSocket() (isDrained bool) {
-	if n.slowdown.ReadRate == 0 || n.engine == nil {
-		for _, peer := range n.network.graph.Neighbors(n.index) {
-			for n.readDatagram(peer) {
-				continue
-			}
-		}
-		return true
+// takeReadBudget returns how many of waitingCount datagrams ReadRate lets the node read now.
+func (n *node) takeReadBudget(waitingCount int) int {
+	if n.slowdown.ReadRate == 0 {
+		return waitingCount
 	}
-	for n.readBudget += n.slowdown.ReadRate * Period.Seconds(); ; n.readBudget-- {
-		peer, isWaiting := n.findOldestDatagram()
-		if !isWaiting {
-			n.readBudget = min(n.readBudget, 1)
-		}
-		if !isWaiting || n.readBudget < 1 {
-			return !isWaiting
-		}
-		n.readDatagram(peer)
-	}
-}
-
-// findOldestDatagram returns the peer whose datagram has waited longest.
-func (n *node) findOldestDatagram() (oldestPeer topology.Neighbor, isWaiting bool) {
-	oldestArrival := n.network.now + 1
-	for _, peer := range n.network.graph.Neighbors(n.index) {
-		if arrival := n.network.arcs[peer.Arc.Reverse()].GetDeadline(); arrival < oldestArrival {
-			oldestPeer, oldestArrival, isWaiting = peer, arrival, true
-		}
-	}
-	return oldestPeer, isWaiting
+	n.readBudget += n.slowdown.ReadRate * n.network.now.Sub(n.loop.readAt).Seconds()
+	readCount := min(waitingCount, int(n.readBudget))
+	n.readBudget = min(n.readBudget-float64(readCount), 1)
+	return readCount
 }

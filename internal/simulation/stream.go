@@ -32,6 +32,8 @@ type stream struct {
 	// receivers holds every output that the stream has ever had, by the result of formatOutputID.
 	receivers map[string]*receiver
 	isExempt  bool
+	// hasBrokenPromise is set after a breach of P2 or P3, which is a violation unless mayBreakPromises.
+	hasBrokenPromise, mayBreakPromises bool
 	// activateAt is when an acknowledged change counts as active, if no manager has said so before.
 	activateAt monotime.Time
 
@@ -43,6 +45,20 @@ type stream struct {
 // Exempt waives P2 and P3 for a stream that overloads, or that several failures
 // hit. Its receivers must still see no duplicate, reordering or silent gap.
 func (n *Network) Exempt(streamID string) { n.getStream(streamID).isExempt = true }
+
+// AllowBrokenPromises is Exempt, except that HasBrokenPromise tells whether the stream needed it.
+func (n *Network) AllowBrokenPromises(streamID string) { n.getStream(streamID).mayBreakPromises = true }
+
+// HasBrokenPromise reports whether a stream has lost a message, or has delivered one too late.
+func (n *Network) HasBrokenPromise(streamID string) bool {
+	return n.getStream(streamID).hasBrokenPromise
+}
+
+func (s *stream) recordBrokenPromise(kind, format string, arguments ...any) {
+	if s.hasBrokenPromise = true; !s.mayBreakPromises {
+		s.network.recordViolation(kind, format, arguments...)
+	}
+}
 
 // Reinstate ends the exemption of a stream, from its next message on.
 func (n *Network) Reinstate(streamID string) {
@@ -88,7 +104,7 @@ func (n *Network) Finish() []string {
 		return len(receivers) == 0
 	})
 	for _, receiver := range receivers {
-		receiver.recordViolation("stalled", "has %d of %d messages", receiver.nextIndex, receiver.stream.sentCount)
+		receiver.recordBrokenPromise("stalled", "has %d of %d messages", receiver.nextIndex, receiver.stream.sentCount)
 	}
 	return n.violations
 }
