@@ -56,6 +56,7 @@ func (d *congestionDetector) observe(now monotime.Time, response wire.MeterRespo
 
 func (d *congestionDetector) getQueueDelay() time.Duration { return slices.Min(d.queueDelays[:]) }
 
-func (d *congestionDetector) isCongested() bool {
-	return d.getQueueDelay() > d.jitter+maxQueueDelay || d.lossScore > maxLossScore || d.unansweredCount > maxUnansweredCount
+// isCongested ignores a delay below packetTime, which a query can have behind one packet on an idle link.
+func (d *congestionDetector) isCongested(packetTime time.Duration) bool {
+	return d.getQueueDelay() > d.jitter+max(maxQueueDelay, packetTime) || d.lossScore > maxLossScore || d.unansweredCount > maxUnansweredCount
 }

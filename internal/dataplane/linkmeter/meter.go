@@ -176,7 +176,7 @@ func (m *Meter) startTrial(now monotime.Time) {
 }
 
 func (m *Meter) updateTrial(now monotime.Time) {
-	if m.detector.isCongested() {
+	if m.detector.isCongested(m.search.getPacketTime()) {
 		m.previousTrial = period{}
 		m.search.recordFailure()
 		m.enterPhase(now, pausing)

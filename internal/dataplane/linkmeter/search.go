@@ -1,6 +1,10 @@
 package linkmeter
 
-import "time"
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
 
 const (
 	// A rising trial only has to find a large excess, and a bisecting one a small excess. The
@@ -8,6 +12,8 @@ const (
 	risingTrialTime    = 80 * time.Millisecond
 	bisectingTrialTime = time.Second
 	finalTrialTime     = 4 * time.Second
+	// On a thin link, one packet is a long queue. A trial must last minTrialPacketCount packets to tell an excess from that.
+	minTrialPacketCount = 16
 
 	// The rate rises by at most maxGrowth, and by so little that the excess queues for
 	// at most maxOvershoot in the time that congestion takes to reach the detector.
@@ -49,11 +55,16 @@ func (s *rateSearch) getTrialTime() time.Duration {
 	case s.isRepeating || s.failedBps > 0:
 		return bisectingTrialTime
 	}
-	return risingTrialTime
+	return max(risingTrialTime, minTrialPacketCount*s.getPacketTime())
+}
+
+// getPacketTime returns the transmission time of the largest packet at the rate of the current trial.
+func (s *rateSearch) getPacketTime() time.Duration {
+	return time.Duration(8 * api.MaxLinkPacketSize * float64(time.Second) / s.rateBps)
 }
 
 func (s *rateSearch) recordPass() {
-	if s.getTrialTime() > risingTrialTime {
+	if s.getTrialTime() >= bisectingTrialTime {
 		s.passedBps = s.rateBps
 	}
 	s.selectRate()
