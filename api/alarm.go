@@ -15,8 +15,13 @@ const (
 	EventInputErrorsEnded   EventKind = "input-errors-ended"
 	EventInputReplaced      EventKind = "input-replaced"
 	EventInputReplacedEnded EventKind = "input-replaced-ended"
-	EventManagerDown        EventKind = "manager-down"
-	EventManagerUp          EventKind = "manager-up"
+	// EventInputSwitched means that a stream has changed to its other input. It belongs to no alarm.
+	EventInputSwitched EventKind = "input-switched"
+	// EventQuorumLost has the time at which the managers last had a leader. The next leader writes it, together with EventQuorumRestored.
+	EventQuorumLost     EventKind = "quorum-lost"
+	EventQuorumRestored EventKind = "quorum-restored"
+	EventManagerDown    EventKind = "manager-down"
+	EventManagerUp      EventKind = "manager-up"
 
 	// The alarms without events of their own share these. Each message starts with the AlarmKind and a colon.
 	EventAlarmRaised        EventKind = "alarm-raised"
@@ -40,6 +45,12 @@ const (
 	AlarmReceiversDown AlarmKind = "receivers-down"
 	AlarmExposed       AlarmKind = "exposed"
 	AlarmPreempted     AlarmKind = "preempted"
+	// AlarmNoOutput means that the stream reaches a site that has no output for it and no native receiver.
+	AlarmNoOutput AlarmKind = "no-output"
+	// AlarmInputSkew means that one input of a merged stream cannot fill the holes of the other.
+	AlarmInputSkew AlarmKind = "input-skew"
+	// AlarmSharedOutput means that two streams have one output address, which an earlier release admitted.
+	AlarmSharedOutput AlarmKind = "shared-output"
 )
 
 // The kinds of the alarms that have only a Target.
@@ -52,6 +63,8 @@ const (
 	AlarmLinkWarning         AlarmKind = "link-warning"
 	AlarmManagerDown         AlarmKind = "manager-down"
 	AlarmCertificateExpiring AlarmKind = "certificate-expiring"
+	// AlarmNodeUnreachable means that a node runs, but all its links are down.
+	AlarmNodeUnreachable AlarmKind = "node-unreachable"
 	// AlarmHistoryFailed means that a manager cannot write its history, for example because the disk is full.
 	AlarmHistoryFailed AlarmKind = "history-failed"
 	// AlarmNoReport means that the replica has no recent report of a node, whose streams may therefore have further faults.
@@ -76,10 +89,12 @@ type Alarm struct {
 	Stream   string    `json:"stream,omitempty"`
 	// Target is the id of a node, a site, a link or a manager.
 	Target string `json:"target,omitempty"`
+	// Cause is that of the incident in the stream's history, for an alarm about what its receivers get.
+	Cause Cause `json:"cause,omitempty"`
 	// Sites lists the receivers of AlarmReceiversDown.
 	Sites   []string `json:"sites,omitempty"`
 	Message string   `json:"message"`
-	// Since is the time of the event that started the alarm, if there is one.
+	// Since is when the fault began.
 	Since time.Time `json:"since,omitzero" required:"false"`
 }
 

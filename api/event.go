@@ -36,6 +36,7 @@ const (
 	// EventClusterRestored is the first event of an epoch that a restore has started.
 	EventClusterRestored EventKind = "cluster-restored"
 
+	EventLinkTested        EventKind = "link-tested"
 	EventLinkDerated       EventKind = "link-derated"
 	EventLinkDeratingEnded EventKind = "link-derating-ended"
 	// EventLinkOverbooked means that streams that cannot move exceed the capacity of a derated link.

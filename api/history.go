@@ -46,8 +46,12 @@ const (
 	// CauseLate means that the output stalled because messages arrived after their playout time.
 	CauseLate      Cause = "late"
 	CausePreempted Cause = "preempted"
-	// CauseFailover is a failure that the decoder did not see. It is the only cause without errored seconds.
+	// CauseFailover is a failure that the decoder did not see. Like the next two causes, it has no errored seconds.
 	CauseFailover Cause = "failover"
+	// CauseSuspended means that an operator had suspended the receiver.
+	CauseSuspended Cause = "suspended"
+	// CauseNoOutput means that the stream reached a site without an output for it, or whose outputs another stream had taken.
+	CauseNoOutput Cause = "no-output"
 )
 
 // InputErrorCounts counts the errors in an input as it reached the source gateway.

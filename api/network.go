@@ -79,6 +79,8 @@ type Node struct {
 	State   Health   `json:"state"`
 	Drained bool     `json:"drained"`
 	Revoked bool     `json:"revoked"`
+	// IsUnreachable is set if State is HealthDown only because all links are: the node still reports to the managers.
+	IsUnreachable bool `json:"unreachable,omitempty"`
 	// Version is the build in the node's last report.
 	Version string `json:"version,omitempty"`
 	// StreamCount is the number of streams in the node's table.

@@ -41,6 +41,12 @@ type InputStatus struct {
 	Warning string `json:"warning,omitempty"`
 	// IsStandby is set if the stream has two inputs and does not use this one now.
 	IsStandby bool `json:"standby,omitempty"`
+	// IsSwitchPending is set while an operator's selection of an input has not taken effect.
+	IsSwitchPending bool `json:"switch_pending,omitempty"`
+	// HasFinished is set in the state EndpointWaiting if a native sender has ended its transmission.
+	HasFinished bool `json:"finished,omitempty"`
+	// OnAirMs is for how long State has been EndpointOnAir.
+	OnAirMs int64 `json:"on_air_ms,omitempty"`
 	// Sender is the remote address of the current sender.
 	Sender string `json:"sender,omitempty"`
 	// OfferedBps is the sender's payload rate, before the policer.
@@ -66,6 +72,11 @@ type ReceiverStatus struct {
 	State   EndpointState `json:"state"`
 	Error   string        `json:"error,omitempty"`
 	RateBps int64         `json:"rate_bps"`
+	// Cause tells why the outputs do not get the stream intact, as in an Incident. A loss stays for 3 s after its end.
+	Cause       Cause  `json:"cause,omitempty"`
+	CauseDetail string `json:"cause_detail,omitempty"`
+	// FaultMs is for how long the gateway has had no message, or has observed Cause.
+	FaultMs int64 `json:"fault_ms,omitempty"`
 	// Path is "primary", "backup", "both" or "none".
 	Path               string `json:"path"`
 	RepairCount        uint64 `json:"repair_count"`

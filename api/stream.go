@@ -196,6 +196,8 @@ type Stream struct {
 	ReceiverStatus    map[string]ReceiverStatus `json:"receiver_status,omitempty"`
 	// OnAirReceiverCount is the number of receivers whose state is EndpointOnAir.
 	OnAirReceiverCount int `json:"on_air_receiver_count"`
+	// ErroredReceiverCounts counts the receivers that do not get the stream intact although it is due, by cause.
+	ErroredReceiverCounts map[Cause]int `json:"errored_receiver_counts,omitempty"`
 }
 
 // ListGateways returns the ids under which Plan has a receiving site.

@@ -10,6 +10,12 @@ import (
 // quorum. It answers with success once two managers have stored the records, or the only manager of its cluster.
 const HistoryPath = "/node/v1/history"
 
+// HistoryResponse is the answer to an upload. A manager of an earlier release sends no body.
+type HistoryResponse struct {
+	// HasLostRecords tells that the managers lack records that they once confirmed. The node then uploads its open records again.
+	HasLostRecords bool `json:"lost_records,omitempty"`
+}
+
 // RecordRefreshInterval is the longest time between two revisions of an open HistoryRecord.
 const RecordRefreshInterval = time.Hour
 
@@ -20,7 +26,7 @@ type RecordKind uint8
 const (
 	// RecordRun is a period in which the node's event loop ran. A node uploads it only with or after its other records of that period.
 	RecordRun RecordKind = iota + 1
-	// RecordOverflow is a period whose records did not fit the node's spool.
+	// RecordOverflow is a period whose records did not fit the node's spool, or that the managers have lost.
 	RecordOverflow
 	RecordLinkDown
 	RecordLinkDegraded
@@ -57,6 +63,8 @@ type HistoryRecord struct {
 	EndAt    int64      `json:"end_at" cbor:"6,keyasint"`
 	// IsOpen extends the period to the end of the boot's latest RecordRun.
 	IsOpen bool `json:"open,omitempty" cbor:"7,keyasint,omitempty"`
+	// ConfirmedUntil, in an uploaded RecordRun, is the end of the boot's latest run that the managers have confirmed.
+	ConfirmedUntil int64 `json:"confirmed_until,omitempty" cbor:"24,keyasint,omitempty"`
 
 	// Link is the key of a link. The other kinds of record, except for runs and overflows, have a stream.
 	Link         string `json:"link,omitempty" cbor:"8,keyasint,omitempty"`

@@ -39,6 +39,9 @@ func writeNodeList(output io.Writer, list api.NodeList) error {
 	table := newTextTable(output, "ID", "ROLE", "STATE", "ADDRESS", "STREAMS", "RESERVED MBIT/S", "MEASURED MBIT/S", "VERSION")
 	for _, node := range list.Nodes {
 		state := string(node.State)
+		if node.IsUnreachable {
+			state = "unreachable"
+		}
 		if node.Drained {
 			state += ", drained"
 		}

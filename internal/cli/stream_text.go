@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -18,9 +19,17 @@ func writeStreamList(output io.Writer, list api.StreamList) error {
 			input = *live
 		}
 		table.addRow(stream.ID, formatStreamState(stream), stream.Source, stream.RateMbps, input.State, formatMbps(input.OfferedBps), input.PolicerDropCount,
-			fmt.Sprintf("%d/%d", stream.OnAirReceiverCount, len(stream.Receivers)), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
+			formatOnAirCount(stream), formatIDList(stream.ExposedFailures), formatLabels(stream.Labels))
 	}
 	return table.flush()
+}
+
+func formatOnAirCount(stream api.Stream) string {
+	var causes []string
+	for _, cause := range slices.Sorted(maps.Keys(stream.ErroredReceiverCounts)) {
+		causes = append(causes, string(cause))
+	}
+	return appendCause(fmt.Sprintf("%d/%d", stream.OnAirReceiverCount, len(stream.Receivers)), strings.Join(causes, ", "))
 }
 
 // writeStream writes a stream's fields, then a table each for its receivers, outputs and paths.
@@ -115,7 +124,7 @@ func addReceiverRows(table textTable, stream api.Stream) {
 	table.startSection("RECEIVER", "STATE", "MBIT/S", "PATH", "REPAIRS", "DISCONTINUITIES", "LATE", "MAX GAP MS")
 	for _, site := range listReceivingGateways(stream) {
 		status := stream.ReceiverStatus[site]
-		table.addRow(site, appendCause(string(status.State), status.Error), formatMbps(status.RateBps), status.Path,
+		table.addRow(site, appendCause(string(status.State), cmp.Or(status.Error, status.CauseDetail, string(status.Cause))), formatMbps(status.RateBps), status.Path,
 			status.RepairCount, status.DiscontinuityCount, status.LateCount, fmt.Sprintf("%.0f", status.MaxGapMs))
 	}
 }

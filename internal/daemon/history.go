@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
@@ -31,6 +32,8 @@ const (
 	idleUploadInterval = 5 * time.Second
 	// A link that is down at two polls in a row has a record, even if it has never been up.
 	linkPollInterval = 3 * time.Second
+	// switchReportTime keeps a change of input in the reports through an election.
+	switchReportTime = 30 * time.Second
 	// A wall clock within clockTolerance of the managers' time is probably synchronized, and then more exact than the node's estimate of that time.
 	clockTolerance = 500 * time.Millisecond
 )
@@ -40,12 +43,13 @@ type historyRecorder struct {
 	*node.Node
 	agent *agent.Agent
 	spool *spool.Spool
-	// faults holds the InputFaults and the Alarms of the latest sample.
+	// faults holds the InputFaults and the InputSwitches of the latest sample.
 	faults atomic.Pointer[nodeapi.Report]
 
 	// Only the event loop uses the remaining fields. gateway is nil for a relay.
 	log           *recording.Log
 	gateway       *gateway.Gateway
+	inputSwitches []nodeapi.HistoryRecord
 	downLinkKeys  []string
 	linksPolledAt monotime.Time
 }
@@ -140,19 +144,26 @@ func (h *historyRecorder) sampleUntilStopped(ctx context.Context) {
 func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration) []nodeapi.HistoryRecord {
 	if h.gateway != nil {
 		h.gateway.SampleStreams(now)
-		h.faults.Store(&nodeapi.Report{InputFaults: h.gateway.ListInputFaults(now)})
 	}
 	if now.Sub(h.linksPolledAt) >= linkPollInterval {
 		h.pollLinks(now)
 	}
-	return h.log.TakeRecords(now, time.Now().Add(clockError+now.Sub(monotime.Now())))
+	wallTime := time.Now().Add(clockError + now.Sub(monotime.Now()))
+	records := h.log.TakeRecords(now, wallTime)
+	if h.gateway != nil {
+		h.inputSwitches = slices.DeleteFunc(slices.Concat(h.inputSwitches, records), func(record nodeapi.HistoryRecord) bool {
+			return record.Kind != nodeapi.RecordInputIncident || record.Cause != api.CauseSourceSwitch || wallTime.Sub(time.Unix(0, record.EndAt)) > switchReportTime
+		})
+		h.faults.Store(&nodeapi.Report{InputFaults: h.gateway.ListInputFaults(now), InputSwitches: h.inputSwitches})
+	}
+	return records
 }
 
 // BuildReport implements agent.Node.
 func (h *historyRecorder) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
 	report, err := h.Node.BuildReport(ctx, hasMeasurements)
 	if faults := h.faults.Load(); faults != nil {
-		report.InputFaults, report.Alarms = faults.InputFaults, append(report.Alarms, faults.Alarms...)
+		report.InputFaults, report.InputSwitches = faults.InputFaults, faults.InputSwitches
 	}
 	return report, err
 }

@@ -4,6 +4,17 @@
 groups:
   - name: treecast
     rules:
+      # These two turn every alarm into an alert, which has the alarm's labels.
+      - alert: TreecastCriticalAlarm
+        expr: max by (kind, severity, stream, target) (treecast_alarm{severity="critical"})
+        annotations: &alarm
+          summary: "{{ $labels.kind }}{{ with $labels.stream }} of stream {{ . }}{{ end }}{{ with $labels.target }} at {{ . }}{{ end }}."
+
+      - alert: TreecastWarningAlarm
+        expr: max by (kind, severity, stream, target) (treecast_alarm{severity="warning"})
+        for: 10s
+        annotations: *alarm
+
       - alert: TreecastQuorumLost
         expr: (max(treecast_manager_has_leader) or 0 * count(up{job="treecast-manager"})) == 0
         for: 15s

@@ -2,6 +2,24 @@ rule_files: [alerts.yml]
 evaluation_interval: 5s
 
 tests:
+  - name: each alarm names its stream or target, and a brief warning does not alert
+    interval: 5s
+    input_series:
+      - {series: 'treecast_alarm{instance="m1",kind="output-failed",severity="critical",stream="news",target="east"}', values: 1x4}
+      - {series: 'treecast_alarm{instance="m1",kind="history-failed",severity="warning",target="m2"}', values: 1x4}
+      - {series: 'treecast_alarm{instance="m1",kind="exposed",severity="warning",stream="news"}', values: 1 stale}
+    alert_rule_test:
+      - alertname: TreecastCriticalAlarm
+        eval_time: 0s
+        exp_alerts:
+          - exp_labels: {kind: output-failed, severity: critical, stream: news, target: east}
+            exp_annotations: {summary: "output-failed of stream news at east."}
+      - alertname: TreecastWarningAlarm
+        eval_time: 10s
+        exp_alerts:
+          - exp_labels: {kind: history-failed, severity: warning, target: m2}
+            exp_annotations: {summary: "history-failed at m2."}
+
   - name: an election does not alert, but a lost quorum does
     interval: 5s
     input_series:

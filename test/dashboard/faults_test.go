@@ -81,7 +81,7 @@ func checkOutputFaults(f fixture) {
 		{"absent", "", "no-output", "no native receiver"},
 		{"closed", "udp://" + harness.FindFreeUDPAddress(f.test), "output-failed", "refused"},
 		{"taken", "srt://" + bindUDPPort(f.test) + "?mode=listener", "output-failed", "already"},
-		{"idle", "srt://" + harness.FindFreeUDPAddress(f.test) + "?mode=listener", "not-connected", "has no peer"},
+		{"idle", "srt://" + harness.FindFreeUDPAddress(f.test) + "?mode=listener", "output-failed", "no decoder is connected"},
 	}
 	for _, c := range cases {
 		spec := newSpec("east")

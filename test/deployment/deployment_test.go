@@ -151,7 +151,8 @@ func checkAlertMetricsExist(n *network, managers []api.TopologyManager) {
 	}
 	rules := must.Get(os.ReadFile(filepath.Join(n.checkout, "packaging/prometheus/alerts.yml")))
 	for _, name := range regexp.MustCompile(`treecast_\w+`).FindAllString(string(rules), -1) {
-		if !strings.Contains(metrics.String(), "# TYPE "+name+" ") {
+		// A healthy cluster has no treecast_alarm. TestPrometheusAlertNamesTheStream checks that one.
+		if name != "treecast_alarm" && !strings.Contains(metrics.String(), "# TYPE "+name+" ") {
 			n.t.Errorf("an alert rule uses %s, which no manager exports", name)
 		}
 	}

@@ -72,7 +72,7 @@ func (f fixture) expectRecordedState() *client.Client {
 
 	streams := must.Get(admin.ListStreams(ctx, client.StreamFilter{}))
 	expectEqual(f, "streams", streams, readExpected[api.StreamList](f, "stream.json")[0].Streams, func(stream api.Stream) any {
-		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount = nil, nil, 0
+		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount, stream.ErroredReceiverCounts = nil, nil, 0, nil
 		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks, stream.ETag = nil, nil, "" // The released build lacks them.
 		return stream
 	})

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -94,8 +95,9 @@ func expandSpec(current *state.State, spec api.StreamSpec) (_ api.StreamSpec, er
 	return spec, err
 }
 
-// expandPatch is expandSpec for a patch of the stream with spec.
-func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatch) (_ api.StreamPatch, err error) {
+// expandPatch is expandSpec for a patch of stream. A new receiver gets its output from the stream's template unless the patch has one.
+func expandPatch(current *state.State, stream *state.Definition, patch api.StreamPatch) (_ api.StreamPatch, err error) {
+	spec := stream.Spec
 	// A selector may match sites that do not receive the stream, but a site that is named must.
 	members := slices.Concat(spec.Receivers, patch.AddReceivers)
 	for _, id := range subtractIDs(slices.Concat(patch.SuspendReceivers, patch.ResumeReceivers), members) {
@@ -114,12 +116,21 @@ func expandPatch(current *state.State, spec api.StreamSpec, patch api.StreamPatc
 	}
 	members = slices.Concat(spec.Receivers, patch.AddReceivers) // with the sites that selectors add
 	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
-	receivers := patch.AddReceivers
-	if len(receivers) == 0 {
+	template, receivers := patch.OutputTemplate, patch.AddReceivers
+	if template == "" {
+		template, receivers = stream.OutputTemplate, subtractIDs(receivers, spec.Receivers)
+	} else if len(receivers) == 0 {
 		receivers = subtractIDs(spec.Receivers, patch.RemoveReceivers)
 	}
-	patch.Outputs, err = expandTemplate(current.Graph(), patch.OutputTemplate, receivers, patch.Outputs)
+	patch.Outputs, err = expandTemplate(current.Graph(), template, receivers, patch.Outputs)
 	return patch, err
+}
+
+// storeTemplate keeps template, unless that is empty, for the receivers that stream gets later.
+func (in Input) storeTemplate(stream *state.Stream, template string) {
+	if template != "" && len(template) <= maxTemplateSize && in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
+		stream.OutputTemplate = template
+	}
 }
 
 func intersectIDs(a, b []string) []string { return subtractIDs(a, subtractIDs(a, b)) }

@@ -56,7 +56,7 @@ func (h *Health) ListLinkWarnings(current *state.State, link topology.LinkIndex)
 	if id, arcs := h.graph.LinkID(link), link.Arcs(); slices.Contains(current.GetLinkAlarms().Overbooked, id) && slices.ContainsFunc(arcs[:], current.Ledger().IsOverbooked) {
 		warnings = append(warnings, describeOverbooking(current, id))
 	}
-	return warnings
+	return append(warnings, listTestWarnings(current, link)...)
 }
 
 // assessLinkAlarms returns the alarms that hold now. isMoving reports that streams are still leaving a derated link without an alarm.

@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -53,6 +55,39 @@ func listArcWarnings(test api.ArcTest, declaredMTU int) (warnings []string) {
 	}
 	if test.MTU < min(declaredMTU, api.MaxLinkPacketSize) && test.Limit != api.LimitImpaired {
 		warnings = append(warnings, fmt.Sprintf("the largest packet that arrives has %d bytes, but mtu is %d", test.MTU, declaredMTU))
+	}
+	return warnings
+}
+
+// RecordLinkTest keeps the warnings of a test until the link's next test.
+type RecordLinkTest api.LinkTest
+
+func (r RecordLinkTest) decide(in Input) (Decision, error) {
+	var command state.Command
+	if in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
+		command.LinkTest = new(api.LinkTest(r))
+	}
+	return commitWithEvent(command, in.newEvent(api.EventLinkTested, r.Link, "%s", cmp.Or(strings.Join(r.Warnings, "; "), "it matches the topology"))), nil
+}
+
+// listTestWarnings returns the faults that the latest test of link found, except those that a derating or the topology now allows for.
+func listTestWarnings(current *state.State, link topology.LinkIndex) (warnings []string) {
+	graph := current.Graph()
+	test, _ := current.FindFailedLinkTest(graph.LinkID(link))
+	for _, result := range []api.ArcTest{test.AToB, test.BToA} {
+		for _, arc := range link.Arcs() {
+			if result.From != graph.NodeID(graph.Arc(arc).From) {
+				continue
+			}
+			// A test that a node or the time has limited says nothing about the link's capacity.
+			result.DeclaredCapacityBps = getDeratedBps(current, arc)
+			if result.Limit != api.LimitImpaired && (result.Limit != api.LimitCircuit || result.CapacityBps >= result.DeclaredCapacityBps) {
+				result.Limit = api.LimitConfigured
+			}
+			for _, warning := range listArcWarnings(result, graph.Arc(arc).MTU) {
+				warnings = append(warnings, fmt.Sprintf("in its latest test from %s to %s, %s", result.From, result.To, warning))
+			}
+		}
 	}
 	return warnings
 }

@@ -33,10 +33,13 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
-	if r.Patch, err = expandPatch(in.State, previous.Spec, r.Patch); err != nil {
+	if r.Patch, err = expandPatch(in.State, &previous.Definition, r.Patch); err != nil {
 		return Decision{}, err
 	}
 	stream := new(*previous)
+	if len(r.Patch.AddReceivers) == 0 || previous.OutputTemplate == "" {
+		in.storeTemplate(stream, r.Patch.OutputTemplate)
+	}
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
 		return Decision{}, err
 	}

@@ -154,6 +154,11 @@ func (a *Archive) Scan(ctx context.Context, ranges []Range) ([][]Entry, error) {
 	return results, err
 }
 
+// ScanLocally is Database.Scan of this replica.
+func (a *Archive) ScanLocally(ranges []Range) ([][]Entry, error) {
+	return a.config.Database.Scan(ranges)
+}
+
 // ServeHTTP answers the calls of the other replicas.
 func (a *Archive) ServeHTTP(writer http.ResponseWriter, call *http.Request) {
 	a.config.Database.ServeHTTP(writer, call)

@@ -2,16 +2,15 @@ package history
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
-
-// A receiver that has had no message while the source has sent for minMissedTime is cut off.
-const minMissedTime = 2 * time.Second
 
 // gatewayHistory is one stream at one receiving gateway. Its times are those of the outputs.
 type gatewayHistory struct {
@@ -22,7 +21,19 @@ type gatewayHistory struct {
 	pathFaults []incident
 	// known is the time that records account for. It includes onAir, which includes the incidents.
 	known, onAir intervalSet
-	incidents    []incident
+	// waiting is the time before a span's first message arrived, and finished the part of it that follows a native sender's end.
+	waiting, finished intervalSet
+	// down is the time of the gateway's outages, whether or not the stream was flowing.
+	down      intervalSet
+	incidents []incident
+	// faults holds the time of the incidents by kind, in the order of precedence.
+	faults []faultPeriods
+}
+
+// faultPeriods is the time in which a gateway that was on air had one kind of fault.
+type faultPeriods struct {
+	measured verdict.Gateway
+	periods  intervalSet
 }
 
 func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *gatewayHistory {
@@ -32,12 +43,8 @@ func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *ga
 			g.spans = append(g.spans, stored)
 		}
 	}
-	waiting := g.addSpans()
+	g.addSpans()
 	outages := g.addOutages(expected)
-	missed := waiting.intersect(b.source.flowing).subtract(outages).selectLong(minMissedTime)
-	for _, period := range missed {
-		g.incidents = append(g.incidents, incident{interval: period, cause: api.CauseNetworkLoss, lostCount: estimateLoss(b.source.messageRate, period)})
-	}
 	for _, stored := range b.records[id] {
 		if stored.Kind == nodeapi.RecordReceiverIncident {
 			g.addMeasuredIncident(newIncident(stored))
@@ -47,9 +54,55 @@ func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *ga
 	g.attributeNetworkFaults(outages)
 	g.addFailovers()
 	g.incidents = mergeIncidents(g.incidents, func(a, b uint64) uint64 { return a + b })
-	g.onAir = g.onAir.union(outages).union(missed)
+	g.onAir = g.onAir.union(outages)
 	g.known = g.known.union(g.onAir)
+	g.indexFaults()
 	return g
+}
+
+// isOwnFault reports whether the site's other gateway can make up for fault.
+func (g *gatewayHistory) isOwnFault(fault *incident) bool {
+	return fault.isNetworkFault() || (fault.cause == api.CauseGatewayDown && fault.target == g.id)
+}
+
+func (g *gatewayHistory) indexFaults() {
+	classify := func(fault *incident) verdict.Gateway {
+		isOutputFault := fault.cause == api.CauseOutputFailed || fault.cause == api.CauseNoOutput
+		return verdict.Gateway{Flow: verdict.Flowing, Fault: fault.cause, IsSourceFault: !isOutputFault && !g.isOwnFault(fault)}
+	}
+	for index := range g.incidents {
+		kind := classify(&g.incidents[index])
+		if kind.Fault == api.CauseFailover || slices.ContainsFunc(g.faults, func(other faultPeriods) bool { return other.measured == kind }) {
+			continue
+		}
+		fault := faultPeriods{kind, collectPeriods(g.incidents, func(other *incident) bool { return classify(other) == kind })}
+		if kind.Fault == api.CauseNoOutput { // Without an output, no other fault reaches a decoder.
+			g.faults = slices.Insert(g.faults, 0, fault)
+		} else {
+			g.faults = append(g.faults, fault)
+		}
+	}
+}
+
+// measure returns what the records say about the stream at one instant.
+func (g *gatewayHistory) measure(at int64) verdict.Gateway {
+	switch {
+	case g.onAir.containsInstant(at):
+		for _, fault := range g.faults {
+			if fault.periods.containsInstant(at) {
+				return fault.measured
+			}
+		}
+		return verdict.Gateway{Flow: verdict.Flowing}
+	case g.down.containsInstant(at):
+		return verdict.Gateway{Flow: verdict.Down}
+	case g.finished.containsInstant(at):
+		return verdict.Gateway{Flow: verdict.Finished}
+	case g.known.containsInstant(at):
+		// The remaining time is that in which the first message waits in the playout buffer.
+		return verdict.Gateway{Flow: verdict.Idle, IsSettling: !g.waiting.containsInstant(at)}
+	}
+	return verdict.Gateway{}
 }
 
 // countSpansBefore returns the number of spans that start before the given time.
@@ -65,11 +118,14 @@ func (g *gatewayHistory) getDelay(at int64) time.Duration {
 	return 0
 }
 
-// addSpans returns the time in which the gateway waited for its first message.
-func (g *gatewayHistory) addSpans() intervalSet {
-	var known, onAir, waiting []interval
-	for _, span := range g.spans {
+func (g *gatewayHistory) addSpans() {
+	var known, onAir, waiting, continued []interval
+	for index, span := range g.spans {
 		period, isOngoing := g.builder.nodes.getPeriod(span)
+		// Only the end of a native sender closes one span and opens the next at once.
+		if index > 0 && !g.spans[index-1].IsOpen && g.spans[index-1].Boot == span.Boot && span.StartAt <= g.spans[index-1].EndAt+lossTolerance {
+			continued = append(continued, period)
+		}
 		if known = append(known, period); span.OnAirAt == 0 {
 			waiting = append(waiting, period)
 			continue
@@ -81,7 +137,8 @@ func (g *gatewayHistory) addSpans() intervalSet {
 	}
 	recorded := g.builder.nodes.getNode(g.id).recorded
 	g.known, g.onAir = newIntervalSet(known...).intersect(recorded), newIntervalSet(onAir...).intersect(recorded)
-	return newIntervalSet(waiting...).intersect(recorded)
+	g.waiting = newIntervalSet(waiting...).intersect(recorded)
+	g.finished = newIntervalSet(continued...).intersect(g.waiting)
 }
 
 // addOutages adds an incident for each outage of the gateway that kept the stream off air, and returns their time.
@@ -102,7 +159,8 @@ func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 			g.incidents, offAir = append(g.incidents, template), append(offAir, period)
 		}
 	}
-	g.known = g.known.union(known)
+	g.down = newIntervalSet(known...)
+	g.known = g.known.union(g.down)
 	return newIntervalSet(offAir...)
 }
 
@@ -139,7 +197,7 @@ func (g *gatewayHistory) assessRestart(startedAt int64) outageEffect {
 }
 
 func (g *gatewayHistory) addMeasuredIncident(fault incident) {
-	if fault.cause == api.CauseOutputFailed {
+	if fault.cause == api.CauseOutputFailed || fault.cause == api.CauseNoOutput {
 		g.incidents = append(g.incidents, fault)
 		return
 	}

@@ -21,18 +21,24 @@ func (i interval) shift(offset time.Duration) interval {
 	return interval{i.start + int64(offset), i.end + int64(offset)}
 }
 
-// intervalSet holds disjoint intervals that are not empty, in order. Its methods do not modify it.
+// intervalSet holds disjoint intervals that are not empty, in order.
 type intervalSet []interval
 
 func newIntervalSet(intervals ...interval) (set intervalSet) {
 	for _, next := range slices.SortedFunc(slices.Values(intervals), func(a, b interval) int { return cmp.Compare(a.start, b.start) }) {
-		if last := len(set) - 1; last >= 0 && next.start <= set[last].end {
-			set[last].end = max(set[last].end, next.end)
-		} else if next.end > next.start {
-			set = append(set, next)
-		}
+		set = set.appendInterval(next)
 	}
 	return set
+}
+
+// appendInterval adds next, which must not start before the last interval of s does. Like append, it may modify s.
+func (s intervalSet) appendInterval(next interval) intervalSet {
+	if last := len(s) - 1; last >= 0 && next.start <= s[last].end {
+		s[last].end = max(s[last].end, next.end)
+	} else if next.end > next.start {
+		s = append(s, next)
+	}
+	return s
 }
 
 func (s intervalSet) union(other intervalSet) intervalSet {
@@ -71,6 +77,11 @@ func (s intervalSet) clip(bounds interval) (result intervalSet) {
 }
 
 func (s intervalSet) overlaps(bounds interval) bool { return len(s.clip(bounds)) > 0 }
+
+func (s intervalSet) containsInstant(at int64) bool {
+	index := sort.Search(len(s), func(index int) bool { return s[index].end > at })
+	return index < len(s) && s[index].start <= at
+}
 
 func (s intervalSet) contains(bounds interval) bool {
 	return slices.Equal(s.clip(bounds), intervalSet{bounds})

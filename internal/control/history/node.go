@@ -18,9 +18,9 @@ const (
 // nodeHistory tells when one node ran.
 type nodeHistory struct {
 	runs []*record
-	// running is the union of the runs, and recorded is that without the spool's overflows.
-	running, recorded intervalSet
-	bootEnds          map[uint64]int64
+	// running is the union of the runs, and recorded is that without the time whose records were lost.
+	running, recorded, lost intervalSet
+	bootEnds                map[uint64]int64
 	// neighborFaults holds the records of the links to this node, by the neighbour that made them.
 	neighborFaults map[string][]*record
 }
@@ -57,8 +57,8 @@ func newNetwork(nodeIDs []string, results [][]archive.Entry) network {
 				node.bootEnds[stored.Boot] = max(node.bootEnds[stored.Boot], stored.EndAt)
 			}
 		}
-		node.running = newIntervalSet(runs...)
-		node.recorded = node.running.subtract(newIntervalSet(overflows...))
+		node.running, node.lost = newIntervalSet(runs...), newIntervalSet(overflows...)
+		node.recorded = node.running.subtract(node.lost)
 	}
 	for index, id := range nodeIDs {
 		nodes.getNode(id).neighborFaults = decodeRecords(results[1+index])
@@ -112,7 +112,7 @@ func (n network) listOutages(id string, now int64, isDownNow bool) (outages []no
 				continue
 			}
 		}
-		if outage.end > outage.start {
+		if outage.end > outage.start && !node.lost.overlaps(outage.interval) {
 			outages = append(outages, outage)
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	versionPrefix      = "s" // stream id, stream number, time
 	eventPrefix        = "e" // time, sequence number
 	subjectPrefix      = "t" // subject, time, sequence number
+	quorumKey          = "q" // none
 
 	// separator ends each id in a key.
 	separator = "\x00"
@@ -71,7 +72,10 @@ func EncodeRecords(now time.Time, nodeID string, records []nodeapi.HistoryRecord
 		}
 		key += nodeID + separator + formatNumbers(uploaded.Boot) + string(binary.AppendUvarint(nil, uploaded.Sequence))
 		entry := archive.Entry{Key: key, Revision: uploaded.Revision, EndAt: min(uploaded.EndAt, now.UnixNano()+openRecordAge)}
-		uploaded.StreamID, uploaded.StreamNumber = "", 0
+		if uploaded.IsOpen { // It must not be evicted before its next revision.
+			entry.EndAt += openRecordAge
+		}
+		uploaded.StreamID, uploaded.StreamNumber, uploaded.ConfirmedUntil = "", 0, 0
 		uploaded.Detail = strings.ToValidUTF8(uploaded.Detail[:min(len(uploaded.Detail), maxTextSize)], "")
 		entries = appendEntry(entries, entry, record{nodeID, uploaded})
 	}

@@ -84,8 +84,9 @@ func ListStreamHistories(ctx context.Context, store Store, current *state.State,
 	}
 	incarnations := slices.DeleteFunc(groupVersions(decodeEntries[version](results[0])), func(versions incarnation) bool {
 		for index, v := range versions {
-			if versions.getPeriod(index, window.end).touches(window) && label.MatchAll(v.Labels, query.Labels) &&
-				slices.ContainsFunc(v.Hops, func(node hop) bool { return query.selectsSite(node.Site) }) {
+			due, preempted := versions.splitPeriod(index, window.end)
+			if (due.touches(window) || preempted.touches(window)) && label.MatchAll(v.Labels, query.Labels) &&
+				(slices.Contains(v.SuspendedSites, query.Site) || slices.ContainsFunc(v.Hops, func(node hop) bool { return query.selectsSite(node.Site) })) {
 				return false
 			}
 		}

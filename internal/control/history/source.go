@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 )
 
 // restartAllowance is how long after its start a gateway may take to carry a stream again.
@@ -15,10 +16,12 @@ const restartAllowance = 5 * second
 type sourceHistory struct {
 	// flowing is the time in which some input had messages, and silent the recorded time in which none had.
 	flowing, silent intervalSet
+	// stopped is the part of silent that follows messages, and down the time in which a source gateway did not run.
+	stopped, down intervalSet
 	// sharedIncidents reach every receiver, although none can measure them. redundantIncidents reach none.
 	sharedIncidents, redundantIncidents []incident
-	// silences and discards, which are sorted, explain the pauses that the receivers have measured.
-	silences, discards []incident
+	// silences, discards and switches, which are sorted, explain the pauses that the receivers have measured.
+	silences, discards, switches []incident
 	// outages is keyed by gateway.
 	outages     map[string]intervalSet
 	messageRate float32
@@ -26,7 +29,7 @@ type sourceHistory struct {
 
 func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 	source.outages = map[string]intervalSet{}
-	var monitored intervalSet
+	var monitored, started intervalSet
 	for gateway, records := range b.records {
 		var spans, onAir, silences []interval
 		for _, stored := range records {
@@ -35,6 +38,7 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 				period, _ := b.nodes.getPeriod(stored)
 				if spans = append(spans, period); stored.OnAirAt != 0 {
 					onAir = append(onAir, interval{stored.OnAirAt, cmp.Or(stored.SilentSince, period.end)})
+					started = append(started, interval{stored.OnAirAt, period.end})
 				}
 				source.messageRate = cmp.Or(stored.MessageRate, source.messageRate)
 			case nodeapi.RecordInputIncident:
@@ -52,16 +56,38 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 		}
 		recorded := b.nodes.getNode(gateway).recorded
 		source.outages[gateway], monitored = newIntervalSet(outages...), monitored.union(newIntervalSet(spans...).intersect(recorded))
+		source.down = source.down.union(outages)
 		source.flowing = source.flowing.union(newIntervalSet(onAir...).intersect(recorded).subtract(newIntervalSet(silences...)))
 	}
 	source.silent = monitored.subtract(source.flowing)
+	source.stopped = source.silent.intersect(newIntervalSet(started...))
+	sortIncidents(source.switches)
 	sortIncidents(source.silences)
 	sortIncidents(source.discards)
 	return source
 }
 
+// measure returns what the records say about the stream's inputs at one instant.
+func (s *sourceHistory) measure(at int64, schedule verdict.Schedule) verdict.Gateway {
+	switch {
+	case s.flowing.containsInstant(at):
+		return verdict.Gateway{Flow: verdict.Flowing}
+	case s.stopped.containsInstant(at):
+		return verdict.Gateway{Flow: verdict.Stopped}
+	// A receiver that was on air before has its own record of a source's outage.
+	case s.silent.containsInstant(at), schedule != verdict.Booked:
+		return verdict.Gateway{Flow: verdict.Idle}
+	case s.down.containsInstant(at):
+		return verdict.Gateway{Flow: verdict.Down}
+	}
+	return verdict.Gateway{}
+}
+
 func (s *sourceHistory) addIncident(stored *record) {
 	switch fault := newIncident(stored); {
+	case fault.cause == api.CauseSourceSwitch:
+		s.switches = append(s.switches, fault)
+		fallthrough
 	case stored.IsRedundant:
 		s.redundantIncidents = append(s.redundantIncidents, fault)
 	case fault.cause == api.CauseInputLost:
@@ -91,6 +117,11 @@ func (s *sourceHistory) findOutage(period interval) (gateway string, outage inte
 func (s *sourceHistory) explain(incidents []incident, fault incident, delay time.Duration) []incident {
 	ingest, isUnclassified := fault.shift(-delay), fault.cause == ""
 	gateway, outage := s.findOutage(ingest)
+	if fault.cause == api.CauseSourceSwitch {
+		if latest := findLatest(s.switches, ingest.end+deathTolerance); latest.end > ingest.start-deathTolerance {
+			fault.detail = latest.detail
+		}
+	}
 	switch {
 	case gateway != "" && fault.cause == api.CauseSourceSwitch:
 		fault.target = gateway

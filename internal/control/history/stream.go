@@ -1,14 +1,11 @@
 package history
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // maxUploadDelay is how long after the fact the records of a live gateway may arrive. That time is not unknown yet.
@@ -65,9 +62,8 @@ func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnatio
 			gateways[site] = append(gateways[site], node)
 		}
 	}
-	expected, preemptions := b.collectSchedules()
-	for site, ids := range gateways {
-		b.addSite(report, site, ids, newIntervalSet(expected[site]...), preemptions[site])
+	for site, schedule := range b.collectSchedules() {
+		b.addSite(report, site, gateways[site], schedule)
 	}
 	latest := versions.getLatestLive()
 	if r.query.selectsSite(latest.SourceSite) {
@@ -94,83 +90,6 @@ func (b *streamBuilder) findEnd() int64 {
 		}
 	}
 	return end
-}
-
-// collectSchedules returns when each site was a receiver, and when a pre-emption suspended that.
-func (b *streamBuilder) collectSchedules() (expected map[string][]interval, preemptions map[string][]incident) {
-	expected, preemptions = map[string][]interval{}, map[string][]incident{}
-	for index, v := range b.versions {
-		period := b.versions.getPeriod(index, b.end)
-		for _, node := range v.Hops {
-			switch periods := expected[node.Site]; {
-			case node.Site == "" || period.end <= period.start:
-			case v.PreemptedBy != "":
-				fault := incident{interval: period, cause: api.CausePreempted, detail: "pre-empted by stream " + v.PreemptedBy, isOngoing: period.end == b.query.Now.UnixNano()}
-				preemptions[node.Site] = append(preemptions[node.Site], fault)
-			case len(periods) > 0 && periods[len(periods)-1].end >= period.start:
-				periods[len(periods)-1].end = period.end
-			default:
-				expected[node.Site] = append(periods, period)
-			}
-		}
-	}
-	return expected, preemptions
-}
-
-// addSite adds one receiver. A site with two gateways is errored by the network only while neither delivers.
-func (b *streamBuilder) addSite(report *streamReport, site string, gatewayIDs []string, expected intervalSet, incidents []incident) {
-	errored := collectPeriods(incidents, func(*incident) bool { return true })
-	onAir, window := errored, b.window
-	var known, delivered intervalSet
-	histories, deliveries := make([]*gatewayHistory, len(gatewayIDs)), make([]intervalSet, len(gatewayIDs))
-	for index, id := range gatewayIDs {
-		g := b.buildGatewayHistory(id, expected)
-		histories[index], deliveries[index] = g, g.onAir.subtract(collectPeriods(g.incidents, g.isOwnFault))
-		onAir, known, delivered = onAir.union(g.onAir), known.union(g.known), delivered.union(deliveries[index])
-		errored = errored.union(collectPeriods(g.incidents, func(fault *incident) bool { return fault.cause != api.CauseFailover && !g.isOwnFault(fault) }))
-		if lastSeen := b.nodes.getNode(id).getLastSeen(); b.query.Now.UnixNano()-lastSeen < maxUploadDelay && !b.isDownNow(id) {
-			window.end = min(window.end, lastSeen)
-		}
-	}
-	for index, g := range histories {
-		for other, delivery := range deliveries {
-			if other != index {
-				g.maskOwnFaults(delivery)
-			}
-		}
-		incidents = append(incidents, g.incidents...)
-	}
-	b.addIncidents(report, site, mergeIncidents(incidents, func(a, b uint64) uint64 { return max(a, b) }))
-
-	onAir = onAir.clip(window)
-	totals := report.Receivers[site]
-	totals.OnAirSeconds += onAir.countSeconds()
-	totals.ErroredSeconds += onAir.subtract(delivered).union(errored.intersect(onAir)).countSeconds()
-	// The leader and the gateway see the start and the end of a stream at slightly different times.
-	totals.UnknownSeconds += int64(expected.clip(window).subtract(known).selectLong(time.Second).sumDurations().Round(time.Second).Seconds())
-	if totalSeconds := totals.OnAirSeconds + totals.UnknownSeconds; totalSeconds > 0 {
-		totals.Availability = float64(totals.OnAirSeconds-totals.ErroredSeconds) / float64(totalSeconds)
-	}
-	if totals != (api.ReceiverHistory{}) || expected.overlaps(b.window) {
-		report.Receivers[site] = totals
-		report.includeTimes(expected.union(onAir).clip(b.window))
-	}
-}
-
-// isOwnFault reports whether the site's other gateway can make up for fault.
-func (g *gatewayHistory) isOwnFault(fault *incident) bool {
-	return fault.isNetworkFault() || (fault.cause == api.CauseGatewayDown && fault.target == g.id)
-}
-
-// maskOwnFaults turns each fault that began while the site's other gateway delivered into a failover.
-func (g *gatewayHistory) maskOwnFaults(partnerDelivery intervalSet) {
-	for index := range g.incidents {
-		fault := &g.incidents[index]
-		if g.isOwnFault(fault) && partnerDelivery.contains(interval{fault.start, fault.start + int64(plan.MaxGap)}) {
-			fault.detail = fmt.Sprintf("%s at %s for %v; the site's other gateway delivered", fault.cause, g.id, fault.getDuration().Round(time.Millisecond))
-			fault.cause, fault.end, fault.lostCount = api.CauseFailover, fault.start, 0
-		}
-	}
 }
 
 func (b *streamBuilder) addIncidents(report *streamReport, site string, incidents []incident) {

@@ -29,6 +29,10 @@ type version struct {
 	StartAt     int64  `cbor:"8,keyasint,omitempty"`
 	EndAt       int64  `cbor:"9,keyasint,omitempty"`
 	PreemptedBy string `cbor:"10,keyasint,omitempty"`
+	// PendingPreemptor displaces the stream at EndAt. It would otherwise have lasted until BookedEndAt, or without an end if that is zero.
+	PendingPreemptor string   `cbor:"11,keyasint,omitempty"`
+	BookedEndAt      int64    `cbor:"12,keyasint,omitempty"`
+	SuspendedSites   []string `cbor:"13,keyasint,omitempty"`
 }
 
 // hop is one node of a version.
@@ -105,10 +109,12 @@ func newVersionWithoutHops(graph *topology.Graph, stream *state.Stream) version 
 	v := version{
 		ID: stream.ID, Number: stream.Number, Labels: stream.Spec.Labels,
 		Source: graph.NodeID(tree.Source), SourceSite: graph.Site(graph.NodeSite(tree.Source)).ID,
-		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()),
+		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()), SuspendedSites: stream.SuspendedReceivers,
 	}
 	if stream.IsPreempted() {
 		v.PreemptedBy, v.EndAt = stream.PreemptedBy, convertToNanoseconds(stream.Spec.EndAt)
+	} else if stream.PreemptedBy != "" {
+		v.PendingPreemptor, v.BookedEndAt = stream.PreemptedBy, convertToNanoseconds(stream.Spec.EndAt)
 	}
 	return v
 }
@@ -160,6 +166,21 @@ func (i incarnation) getPeriod(index int, end int64) interval {
 		end = i[index+1].At
 	}
 	return interval{max(i[index].At, i[index].StartAt), min(end, cmp.Or(i[index].EndAt, end))}
+}
+
+// splitPeriod divides the time of the version at index into that before a pre-emption and that after it. Either may be empty.
+// The nodes stop a stream at the time of its pre-emption, which is several seconds before the leader commits that.
+func (i incarnation) splitPeriod(index int, end int64) (due, preempted interval) {
+	v, period := &i[index], i.getPeriod(index, end)
+	switch {
+	case v.PreemptedBy != "":
+		return interval{}, period
+	case v.PendingPreemptor == "":
+		return period, interval{}
+	case index+1 < len(i):
+		end = i[index+1].At
+	}
+	return period, interval{max(period.start, period.end), min(end, cmp.Or(v.BookedEndAt, end))}
 }
 
 // findVersion returns the version that applied at the given time, or the first one.

@@ -32,11 +32,15 @@ func (m *manager) listOwnAlarms() (alarms []api.Alarm) {
 	return alarms
 }
 
+func (m *manager) describeManagers() view.Managers {
+	return view.Managers{OwnID: m.Node.ID, Statuses: m.replica.GetStatus().Members, Alarms: m.consistency.ListAlarms()}
+}
+
 // reviewAlarms commits the events that start and end alarms, from when a new leader has every report until ctx ends.
 func (m *manager) reviewAlarms(ctx context.Context, session *leader.Session) {
 	review := admission.CommandFunc(func(in admission.Input) *state.Command {
-		managers := view.Managers{Statuses: m.replica.GetStatus().Members, Alarms: m.consistency.ListAlarms()}
-		if events := alarm.DiffEvents(in.Now, in.State, session.BuildView(in.State).ListLoggedAlarms(managers)); len(events) > 0 {
+		cluster := session.BuildView(in.State)
+		if events := append(alarm.DiffEvents(in.Now, in.State, cluster.ListLoggedAlarms(m.describeManagers())), cluster.ListSwitchEvents()...); len(events) > 0 {
 			return &state.Command{Events: events}
 		}
 		return nil

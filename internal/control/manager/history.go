@@ -23,6 +23,11 @@ const (
 	// archiveInterval lets a burst of changes share one comparison of the streams.
 	archiveInterval = 100 * time.Millisecond
 	peerTimeout     = time.Second
+
+	// maxEventBatchSize and maxVersionWriteSize bound one write, and maxVersionBatchCount the changes that wait for a history which cannot be written.
+	maxEventBatchSize    = 5000
+	maxVersionWriteSize  = 1000
+	maxVersionBatchCount = 10_000
 )
 
 func (m *manager) openArchive() (err error) {
@@ -51,12 +56,14 @@ func (m *manager) listArchivePeers() (peers []archive.Peer) {
 // archiveEvents copies the applied events to this replica's database, until ctx ends. Every replica does that for itself.
 func (m *manager) archiveEvents(ctx context.Context) {
 	for lastSequence := uint64(0); ctxtime.Sleep(ctx, time.Second) == nil; {
-		if current := m.store.Load(); current.LastEventSequence() != lastSequence {
-			if err := m.database.Put(ctx, history.EncodeEvents(current.ListEvents(lastSequence, state.MaxEventCount))); err == nil {
-				lastSequence = current.LastEventSequence()
-			} else if ctx.Err() == nil {
-				m.Logger.Error("cannot store events in the history", "error", err)
+		for events := m.store.TakeEventsAfter(lastSequence, maxEventBatchSize); len(events) > 0; events = m.store.TakeEventsAfter(lastSequence, maxEventBatchSize) {
+			if err := m.database.Put(ctx, history.EncodeEvents(events)); err != nil {
+				if ctx.Err() == nil {
+					m.Logger.Error("cannot store events in the history", "error", err)
+				}
+				break
 			}
+			lastSequence = events[len(events)-1].Sequence
 		}
 	}
 }
@@ -64,20 +71,45 @@ func (m *manager) archiveEvents(ctx context.Context) {
 // archiveStreams stores each change of a stream, until ctx ends. Only the leader does that, because only its state is never late.
 func (m *manager) archiveStreams(ctx context.Context) {
 	var catalog history.Catalog
-	var writes sync.WaitGroup
-	defer writes.Wait()
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), time.Now())
+	if err != nil {
+		m.Logger.Warn("cannot read the history of the streams", "error", err)
+	}
+	batches := make(chan []archive.Entry, maxVersionBatchCount)
+	writer.Go(func() { m.storeVersions(ctx, backfill, batches) })
 	for ; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, archiveInterval) {
 		applied := m.store.Load()
-		entries := catalog.Update(time.Now(), applied)
-		writes.Go(func() {
-			// One stored copy is enough, because the other replicas pull it.
-			if err := m.archive.Put(ctx, entries); err != nil && ctx.Err() == nil {
-				m.Logger.Warn("cannot replicate the history of changed streams", "error", err)
+		if entries := catalog.Update(time.Now(), applied); len(entries) > 0 {
+			select {
+			case batches <- entries:
+			case <-ctx.Done():
 			}
-		})
+		}
 		// The catalog also renews the versions of streams that do not change.
 		waitContext, cancel := context.WithTimeout(ctx, time.Minute)
 		m.store.WaitUntil(waitContext, func(current *state.State) bool { return current != applied })
 		cancel()
+	}
+}
+
+// storeVersions writes pending and then each of batches to the archive, until ctx ends. It repeats a write that fails.
+func (m *manager) storeVersions(ctx context.Context, pending []archive.Entry, batches <-chan []archive.Entry) {
+	for ctx.Err() == nil {
+		for len(pending) == 0 || (len(batches) > 0 && len(pending) < maxVersionWriteSize) {
+			select {
+			case batch := <-batches:
+				pending = append(pending, batch...)
+			case <-ctx.Done():
+				return
+			}
+		}
+		count := min(len(pending), maxVersionWriteSize)
+		if err := m.archive.Put(ctx, pending[:count]); err == nil {
+			pending = pending[count:]
+		} else if ctxtime.Sleep(ctx, time.Second) == nil {
+			m.Logger.Warn("cannot replicate the history of changed streams", "error", err)
+		}
 	}
 }

@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() { m.logEvents(lifetime) })
 	tasks.Go(func() { m.archive.Run(lifetime) })
 	tasks.Go(func() { m.archiveEvents(lifetime) })
+	tasks.Go(func() { m.trackQuorum(lifetime) })
 	tasks.Go(func() { m.followRevocations(lifetime) })
 	tasks.Go(func() { m.fetchPeerRevocations(lifetime) })
 	tasks.Go(func() { stop(m.compareReplicas(lifetime)) })
@@ -176,7 +177,7 @@ func (m *manager) sampleMetrics() metrics.Sample {
 		WatchCount: m.watches.CountWatches(), CertificateExpiry: m.Credentials.Expiry(),
 	}
 	if session := m.session.Load(); session != nil {
-		sample.Cluster = new(session.BuildView(current))
+		sample.Cluster, sample.Managers = new(session.BuildView(current)), m.describeManagers()
 	}
 	return sample
 }

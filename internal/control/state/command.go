@@ -32,6 +32,8 @@ type Command struct {
 
 	Derating   *DeratingChange `json:"derating,omitempty"`
 	LinkAlarms *LinkAlarms     `json:"link_alarms,omitempty"`
+	// LinkTest needs cluster version 2.
+	LinkTest *api.LinkTest `json:"link_test,omitempty"`
 
 	Streams  []StreamChange `json:"streams,omitempty"`
 	Outage   *OutageChange  `json:"outage,omitempty"`

@@ -74,7 +74,7 @@ func (s *State) buildTableLink(arc topology.ArcIndex) nodeapi.Link {
 }
 
 func (s *State) applyDerating(command *Command) error {
-	if command.LinkAlarms != nil {
+	if s.applyLinkTest(command); command.LinkAlarms != nil {
 		s.metadata.LinkAlarms = *command.LinkAlarms
 	}
 	change := command.Derating

@@ -55,6 +55,7 @@ type metadata struct {
 	Drains           []Drain           `json:"drains,omitempty"`
 	Deratings        []Derating        `json:"deratings,omitempty"`
 	LinkAlarms       LinkAlarms        `json:"link_alarms,omitzero"`
+	FailedLinkTests  []api.LinkTest    `json:"failed_link_tests,omitempty"`
 	RevokedNodes     []string          `json:"revoked_nodes,omitempty"`
 	Tokens           []Token           `json:"tokens,omitempty"`
 

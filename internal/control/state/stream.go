@@ -77,6 +77,8 @@ type Definition struct {
 	ReceiverStarts  map[string]nodeapi.Mark `json:"receiver_starts,omitempty"`
 	LatestStart     nodeapi.Mark            `json:"latest_start,omitempty"`
 	OutputIntervals OutputIntervals         `json:"output_intervals,omitempty"`
+	// OutputTemplate gives a receiver that is added later its output. It is empty below cluster version 2.
+	OutputTemplate string `json:"output_template,omitempty"`
 }
 
 // OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.

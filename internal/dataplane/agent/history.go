@@ -2,19 +2,27 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// UploadHistory sends records to the current replica. It returns nil once the managers have stored them.
-func (a *Agent) UploadHistory(ctx context.Context, records []nodeapi.HistoryRecord) error {
+// UploadHistory sends records to the current replica. It succeeds once the managers have stored them.
+func (a *Agent) UploadHistory(ctx context.Context, records []nodeapi.HistoryRecord) (response nodeapi.HistoryResponse, err error) {
 	body, err := a.post(ctx, nodeapi.HistoryPath, records)
 	if err != nil {
-		return err
+		return response, err
 	}
-	return body.Close()
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
+		return response, fmt.Errorf("decode the response to an upload: %w", err)
+	}
+	return response, nil
 }
 
 // MeasureClockError returns how far the node's wall clock is behind the managers' time, or zero while that is unknown.

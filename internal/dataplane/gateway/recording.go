@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -102,9 +103,10 @@ func (s *source) getRole() string {
 }
 
 func (s *source) recordMessage(arrival monotime.Time, message []byte) {
+	pauseLimit := s.health.GetPauseLimit()
 	result := s.health.Record(arrival, message)
 	if result.HasProgramme {
-		s.recorder.RecordMessage(arrival)
+		s.recorder.RecordMessage(arrival, pauseLimit)
 	}
 	if errors := result.Errors; errors != (api.InputErrorCounts{}) {
 		s.recorder.errors.Add(errors)
@@ -126,6 +128,27 @@ func (s *source) sample(now monotime.Time) {
 	if count := takeIncrease(&recorder.sampledDiscardCount, s.discardCount); count > 0 {
 		recorder.RecordDrops(now, api.CauseNetworkLoss, count, "the source gateway was cut off or overloaded")
 	}
+}
+
+// recordSwitch notes that the stream changes to input, and why it leaves the other one.
+func (s *selector) recordSwitch(now monotime.Time, input *source) {
+	from, to := api.InputBackup, api.InputPrimary
+	if input == s.stream.backup {
+		from, to = to, from
+	}
+	reason := "the " + string(from) + " input had no programme"
+	switch {
+	case s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == (to == api.InputBackup):
+		reason = "an operator selected it"
+	case s.lease == nil && s.rankInput(now, s.selected) == rankImpaired, s.lease != nil && s.lease.GetPartnerClaim().Rank == rankImpaired:
+		reason = "the " + string(from) + " input had errors or pauses"
+	case s.lease == nil, s.lease.GetPartnerClaim().Rank == rankUnready:
+	case s.merge != nil && to == api.InputPrimary:
+		reason = "the source gateway has returned"
+	default:
+		reason = "gateway " + s.lease.entry.ID + " was down, cut off or overloaded"
+	}
+	input.recorder.RecordSwitch(now, fmt.Sprintf("from the %s to the %s input: %s", from, to, reason))
 }
 
 func (r *receiver) recordMessage(now monotime.Time, ingest framing.Timestamp) {
@@ -156,7 +179,7 @@ func (r *receiver) sample(now monotime.Time) {
 	recorder.sampledAt = now
 
 	// An SRT listener drops nothing while it has no peer. That is a failure only if no other output delivers the stream.
-	unconnectedURL, isAccountedFor := "", false
+	unconnectedURL, isAccountedFor, absence := "", false, "no output and no native receiver"
 	for _, output := range r.listOutputs() {
 		status := measureOutput(output)
 		if status.Error != "" && output.isOpen && output.address.Scheme == endpoint.SchemeUDP {
@@ -172,13 +195,19 @@ func (r *receiver) sample(now monotime.Time) {
 		case dropCount > 0:
 			isAccountedFor = true
 			recorder.RecordOutputFailure(start, now, dropCount, endpoint.RedactStreamIDs(cmp.Or(status.Error, status.URL+" dropped messages")))
+		case status.TakenBy != "":
+			absence = "stream " + status.TakenBy + " has taken its outputs"
 		case scheme == endpoint.SchemeSRT && output.isOpen && now >= output.peerDeadline && status.ConnectionCount == 0:
 			unconnectedURL = status.URL
 		case scheme != endpoint.SchemeNative || status.ConnectionCount > 0:
 			isAccountedFor = true
 		}
 	}
-	if unconnectedURL != "" && !isAccountedFor && recorder.IsPlaying(start) {
+	switch {
+	case isAccountedFor, !recorder.IsPlaying(start):
+	case unconnectedURL == "":
+		recorder.RecordNoOutput(start, now, absence)
+	default:
 		recorder.RecordOutputFailure(start, now, messageCount, endpoint.RedactStreamIDs("no decoder is connected to "+unconnectedURL))
 	}
 }

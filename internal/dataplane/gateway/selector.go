@@ -98,6 +98,7 @@ func (s *selector) step(now monotime.Time) monotime.Time {
 	case s.merge == nil && s.stream.source != nil && s.stream.backup != nil:
 		for _, input := range [...]*source{s.stream.source, s.stream.backup} {
 			if s.rankInput(now, input) > s.rankInput(now, s.selected) {
+				s.recordSwitch(now, input)
 				s.selectInput(input)
 			}
 		}
@@ -126,6 +127,7 @@ func (s *selector) isInUse(input *source) bool {
 }
 
 func (s *selector) fillStatus(now monotime.Time, input *source, status *api.InputStatus) {
+	status.IsSwitchPending = s.merge == nil && s.entry.Revision != s.followedRevision && s.isInUse(input) && s.entry.SelectsBackup != (input == s.stream.backup)
 	// The backup source of a merged stream contributes its input while the source publishes.
 	if status.IsStandby = !s.isInUse(input) && (s.merge == nil || input != s.stream.backup); s.merge != nil {
 		s.merge.fillStatus(now, input, status)
@@ -180,7 +182,9 @@ func (s *selector) updateLease(now monotime.Time) {
 	}
 	s.stopUnlessHolder(now)
 	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm {
-		s.publishedTerm = term
+		if s.publishedTerm = term; term > 1 {
+			s.recordSwitch(now, s.local)
+		}
 		s.local.packer.Reset()
 		forwarder.StartPublishing(now, term)
 		if s.merge != nil {

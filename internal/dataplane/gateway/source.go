@@ -230,6 +230,7 @@ func (s *source) EndTransmission(isComplete bool) {
 	signal := framing.SignalSenderAborted
 	if isComplete {
 		signal, s.offered.isActive, s.health = framing.SignalSenderFinished, false, health.Monitor{}
+		s.recorder.Finish(s.now)
 	}
 	s.isTransmitting = false
 	s.acceptRecord(inputRecord{arrival: s.now, signal: signal}, nil)

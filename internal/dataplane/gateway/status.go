@@ -31,6 +31,8 @@ func (s *source) measure(now monotime.Time) api.InputStatus {
 	if s.health.FillStatus(now, &status); s.stream.selector != nil {
 		s.stream.selector.fillStatus(now, s, &status)
 	}
+	status.HasFinished = status.State == api.EndpointWaiting && s.recorder.HasFinished()
+	s.recorder.FillStatus(now, &status)
 	s.reportExcess(now, &status)
 	return status
 }
@@ -83,6 +85,7 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 	if failure != nil {
 		status.State, status.Error = api.EndpointFailed, failure.Error()
 	}
+	r.recorder.FillStatus(now, &status)
 	// Outputs only count their drops, so a run of those ends with a measurement that has none.
 	r.outputDrops.record(outputDropCount > r.outputDropCount)
 	r.outputDropCount = outputDropCount

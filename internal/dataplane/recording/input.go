@@ -16,7 +16,7 @@ const minFaultTime = 3 * time.Second
 var faultHoldTimes = []struct {
 	cause    api.Cause
 	holdTime time.Duration
-}{{api.CauseInputLost, 0}, {api.CauseOverRate, 5 * time.Second}, {api.CauseInputErrors, 5 * time.Second}, {api.CauseInputReplaced, 10 * time.Second}}
+}{{api.CauseInputLost, 0}, {api.CauseOverRate, 5 * time.Second}, {api.CauseInputErrors, 5 * time.Second}, {api.CauseInputReplaced, 5 * time.Second}}
 
 const silenceDetail = "the encoder sent nothing"
 
@@ -27,6 +27,8 @@ type Input struct {
 	IsRedundant bool
 	sender      string
 	sampledAt   monotime.Time
+	// resumedAt is the arrival of the first message after the latest silence.
+	resumedAt monotime.Time
 }
 
 // Configure starts or stops the monitoring, as stream requires.
@@ -35,13 +37,14 @@ func (i *Input) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream) {
 	i.configure(now, log, nodeapi.RecordInputSpan, stream, !stream.IsScheduled && !stream.IsDeleted)
 }
 
-// RecordMessage notes a message of the sender, ahead of the policer.
-func (i *Input) RecordMessage(arrival monotime.Time) {
+// RecordMessage notes a message of the sender, ahead of the policer. A pause of pauseLimit before it is an incident.
+func (i *Input) RecordMessage(arrival monotime.Time, pauseLimit time.Duration) {
 	if pause := arrival.Sub(i.lastArrival); !i.isOnAir {
-		i.sender = ""
+		i.sender, i.resumedAt = "", arrival
 		i.recordFirstMessage(arrival, arrival)
 	} else if pause >= negligiblePause {
-		if i.assessPause(pause) {
+		if pause >= max(pauseLimit, minPauseLimit) {
+			i.resumedAt, i.excludedTime = arrival, i.excludedTime+pause
 			i.addFault(occurrence{cause: api.CauseInputLost, start: i.lastArrival, end: arrival, detail: silenceDetail})
 		}
 		i.setSilentSince(0)
@@ -83,9 +86,21 @@ func (i *Input) RecordMergeLoss(now monotime.Time) {
 	})
 }
 
+// RecordSwitch notes that the stream has changed to this input. Each receiver records the gap that it saw.
+func (i *Input) RecordSwitch(now monotime.Time, detail string) {
+	i.addOccurrence(occurrence{cause: api.CauseSourceSwitch, start: now, end: now, detail: detail, isRedundant: true})
+}
+
 func (i *Input) addFault(fault occurrence) {
 	fault.isRedundant = i.IsRedundant
 	i.addOccurrence(fault)
+}
+
+// FillStatus sets status.OnAirMs. A gateway that was stalled has sent nothing meanwhile.
+func (i *Input) FillStatus(now monotime.Time, status *api.InputStatus) {
+	if status.State == api.EndpointOnAir && i.log != nil {
+		status.OnAirMs = computeAgeMs(now, max(int64(i.resumedAt), i.log.run.StartAt))
+	}
 }
 
 // AppendFaults appends the input's current faults. name starts the detail of each.

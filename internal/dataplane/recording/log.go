@@ -20,7 +20,9 @@ type Log struct {
 	openEntries map[*entry]struct{}
 	refreshedAt monotime.Time
 	run         *entry
-	linkFaults  map[linkFaultKey]*entry
+	// stalledAt is the start of the stall that preceded run, or zero.
+	stalledAt  monotime.Time
+	linkFaults map[linkFaultKey]*entry
 }
 
 // entry is a record whose times are still values of monotime.Time.
@@ -65,7 +67,11 @@ func (l *Log) closeEntry(open *entry, end monotime.Time) {
 // RecordStall notes that the event loop did not run from start to end.
 func (l *Log) RecordStall(start, end monotime.Time) {
 	l.closeEntry(l.run, start)
-	l.run = l.addEntry(nodeapi.HistoryRecord{Kind: nodeapi.RecordRun}, end)
+	l.run, l.stalledAt = l.addEntry(nodeapi.HistoryRecord{Kind: nodeapi.RecordRun}, end), start
+}
+
+func (l *Log) hasStalledDuring(incident *entry) bool {
+	return l != nil && l.stalledAt != 0 && int64(l.stalledAt) <= incident.EndAt && incident.StartAt <= l.run.StartAt
 }
 
 // HasOpenRecords reports whether the node monitors a stream or has a faulty link.

@@ -177,6 +177,11 @@ func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint6
 	r.addOccurrence(occurrence{cause: api.CauseOutputFailed, start: start, end: end, lostCount: lostCount, detail: detail})
 }
 
+// RecordNoOutput notes that the stream had no output between start and end.
+func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
+	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
+}
+
 // RecordRefusal notes that the peer of an output refused every message between start and end.
 func (r *Receiver) RecordRefusal(start, end monotime.Time, detail string) {
 	r.RecordOutputFailure(start, end, uint64(max(0, math.Round(float64(r.computeMessageRate())*end.Sub(start).Seconds()))), detail)
@@ -185,4 +190,35 @@ func (r *Receiver) RecordRefusal(start, end monotime.Time, detail string) {
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
 func (r *Receiver) IsPlaying(now monotime.Time) bool {
 	return r.IsOnAir() && int64(now) > r.current.OnAirAt
+}
+
+// faultDetails holds the causes that only a receiver can observe, in their order of precedence, with a default for the detail.
+var faultDetails = []struct {
+	cause  api.Cause
+	detail string
+}{{api.CauseOutputFailed, ""}, {api.CauseNetworkLoss, "messages were lost"}, {api.CauseLate, "messages arrived after their playout time"}, {api.CauseNoOutput, ""}}
+
+// FillStatus adds the current silence, or else an incident that has just ended or still lasts, so that alarms and history agree.
+func (r *Receiver) FillStatus(now monotime.Time, status *api.ReceiverStatus) {
+	if r.current == nil {
+		return
+	}
+	if status.State == api.EndpointWaiting || status.State == api.EndpointLost {
+		status.FaultMs = computeAgeMs(now, max(r.current.StartAt, int64(r.lastArrival)))
+		return
+	}
+	for _, kind := range faultDetails {
+		if series := r.incidents[kind.cause]; series != nil && int64(now) < series.latest.EndAt+int64(minFaultTime) {
+			status.Cause, status.CauseDetail, status.FaultMs = kind.cause, cmp.Or(series.latest.Detail, kind.detail), computeAgeMs(now, series.latest.StartAt)
+			if kind.detail != "" && r.log.hasStalledDuring(series.latest) {
+				status.Cause, status.CauseDetail = api.CauseGatewayDown, "the gateway was stalled"
+			}
+			return
+		}
+	}
+}
+
+// computeAgeMs returns at least 1, because zero stands for an unknown age.
+func computeAgeMs(now monotime.Time, start int64) int64 {
+	return max(1, now.Sub(monotime.Time(start)).Milliseconds())
 }

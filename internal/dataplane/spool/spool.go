@@ -23,8 +23,8 @@ const (
 // Options describes a Spool. Every field is required.
 type Options struct {
 	Path string
-	// Upload returns nil once the managers have stored records.
-	Upload func(ctx context.Context, records []nodeapi.HistoryRecord) error
+	// Upload succeeds once the managers have stored records.
+	Upload func(ctx context.Context, records []nodeapi.HistoryRecord) (nodeapi.HistoryResponse, error)
 	Logger *slog.Logger
 }
 
@@ -36,6 +36,9 @@ type Spool struct {
 	mutex sync.Mutex
 	// pending holds the records that the managers lack, and unsaved those of them that the file lacks.
 	pending, unsaved map[nodeapi.RecordID]nodeapi.HistoryRecord
+	// confirmedOpen holds the open records that the managers have, in case they lose them. confirmedRun is the latest run that they have.
+	confirmedOpen map[nodeapi.RecordID]nodeapi.HistoryRecord
+	confirmedRun  nodeapi.HistoryRecord
 	// overflow is set while the spool drops new records.
 	overflow *nodeapi.HistoryRecord
 }
@@ -45,6 +48,7 @@ func New(options Options) *Spool {
 	return &Spool{
 		options: options, saveRequests: make(chan struct{}, 1), uploadRequests: make(chan struct{}, 1),
 		pending: map[nodeapi.RecordID]nodeapi.HistoryRecord{}, unsaved: map[nodeapi.RecordID]nodeapi.HistoryRecord{},
+		confirmedOpen: map[nodeapi.RecordID]nodeapi.HistoryRecord{},
 	}
 }
 
@@ -74,6 +78,9 @@ func (s *Spool) Add(records []nodeapi.HistoryRecord) {
 			s.overflow.EndAt = max(s.overflow.EndAt, record.EndAt)
 			s.overflow.Revision++
 			record = *s.overflow
+		}
+		if record.Kind == nodeapi.RecordRun && record.Boot == s.confirmedRun.Boot {
+			record.ConfirmedUntil = s.confirmedRun.EndAt
 		}
 		s.pending[record.RecordID], s.unsaved[record.RecordID] = record, record
 	}

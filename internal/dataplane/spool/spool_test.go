@@ -26,14 +26,14 @@ type testManager struct {
 	records sync.Map
 }
 
-func (m *testManager) upload(_ context.Context, records []nodeapi.HistoryRecord) error {
+func (m *testManager) upload(_ context.Context, records []nodeapi.HistoryRecord) (response nodeapi.HistoryResponse, err error) {
 	if m.isDown {
-		return errors.New("no manager answers")
+		return response, errors.New("no manager answers")
 	}
 	for _, record := range records {
 		m.records.Store(record, nil)
 	}
-	return nil
+	return response, nil
 }
 
 func (m *testManager) waitForRecord(t *testing.T, record nodeapi.HistoryRecord) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
@@ -39,18 +40,45 @@ func (s *Spool) uploadPending(ctx context.Context) error {
 	s.mutex.Unlock()
 	for batch := range slices.Chunk(records, maxUploadRecordCount) {
 		ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
-		err := s.options.Upload(ctx, batch)
-		if cancel(); err != nil {
+		response, err := s.options.Upload(ctx, batch)
+		if cancel(); err == nil {
+			s.confirmRecords(batch)
+		}
+		// An upload that has failed may have been stored, and its response may have told of a loss.
+		if err != nil || response.HasLostRecords {
+			s.requeueOpenRecords()
+		}
+		if err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		for _, record := range batch {
-			if s.pending[record.RecordID].Revision == record.Revision {
-				delete(s.pending, record.RecordID)
-				delete(s.unsaved, record.RecordID)
-			}
-		}
-		s.mutex.Unlock()
 	}
 	return nil
+}
+
+func (s *Spool) confirmRecords(records []nodeapi.HistoryRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range records {
+		if s.pending[record.RecordID].Revision == record.Revision {
+			delete(s.pending, record.RecordID)
+			delete(s.unsaved, record.RecordID)
+		}
+		if delete(s.confirmedOpen, record.RecordID); record.IsOpen {
+			s.confirmedOpen[record.RecordID] = record
+		}
+		if record.Kind == nodeapi.RecordRun && record.EndAt > s.confirmedRun.EndAt {
+			s.confirmedRun = record
+		}
+	}
+}
+
+func (s *Spool) requeueOpenRecords() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, record := range s.confirmedOpen {
+		if _, isPending := s.pending[id]; !isPending {
+			s.pending[id] = record
+		}
+	}
+	s.RequestUpload()
 }

@@ -3,7 +3,9 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -64,7 +66,7 @@ func (s *Server) listAlarms(cluster view.View, _ *ReadParameters) (api.AlarmList
 }
 
 func (s *Server) describeManagers() view.Managers {
-	return view.Managers{Statuses: s.config.Replica.GetStatus().Members, Alarms: s.config.Consistency.ListAlarms()}
+	return view.Managers{OwnID: s.config.Credentials.ID, Statuses: s.config.Replica.GetStatus().Members, Alarms: s.config.Consistency.ListAlarms()}
 }
 
 func (p *PeriodParameters) buildQuery(now time.Time) (history.Query, error) {
@@ -134,8 +136,12 @@ func (s *Server) storeRecords(response http.ResponseWriter, request *http.Reques
 	if !s.config.Replica.HasCaughtUp() {
 		return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 	}
-	if err := s.config.Archive.Put(request.Context(), history.EncodeRecords(s.config.Replica.GetTime(), nodeID, records)); err != nil {
+	lost, err := history.FindLostPeriods(request.Context(), s.config.Archive, nodeID, records)
+	if err == nil {
+		err = s.config.Archive.Put(request.Context(), history.EncodeRecords(s.config.Replica.GetTime(), nodeID, slices.Concat(lost, records)))
+	}
+	if err != nil {
 		return api.NewProblem(api.ProblemNoQuorum, "%v", err)
 	}
-	return nil
+	return json.NewEncoder(response).Encode(nodeapi.HistoryResponse{HasLostRecords: len(lost) > 0})
 }

@@ -98,7 +98,9 @@ func (s *Session) TestLink(ctx context.Context, linkID string) (api.LinkTest, er
 			return api.LinkTest{}, api.NewProblem(api.ProblemRefused, "link %s: node %s got no answer to its test; a link that is down shows its cause in the list of links", linkID, test.nodeID)
 		}
 	}
-	return admission.DescribeLinkTest(in.State, link, results), nil
+	test := admission.DescribeLinkTest(in.State, link, results)
+	s.SubmitPeriodicRequest(ctx, admission.RecordLinkTest(test))
+	return test, nil
 }
 
 func newArcTests(in admission.Input, link topology.LinkIndex) (tests [2]*arcTest, err error) {

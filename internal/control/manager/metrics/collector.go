@@ -24,6 +24,7 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 	if sample.Cluster != nil {
 		gauges.writeStatus(sample.Cluster.BuildStatus())
 		streams := sample.Cluster.ListStreams(view.StreamFilter{}, true)
+		gauges.writeAlarms(sample.Cluster.ListAlarms(sample.Managers))
 		gauges.writeInputs(streams)
 		gauges.writeStreams(streams)
 		gauges.writeLinks(sample.Cluster.ListLinks())
@@ -45,12 +46,6 @@ func (g gaugeWriter) writeFlag(name, help string, isSet bool) {
 }
 
 func (g gaugeWriter) writeStatus(status api.Status) {
-	streamCounts := map[api.StreamState]int{
-		api.StreamActive: status.StreamCount - status.InstallingStreamCount, api.StreamInstalling: status.InstallingStreamCount,
-	}
-	for state, count := range streamCounts {
-		g.write("streams", "Admitted streams.", float64(count), prometheus.Labels{"state": string(state)})
-	}
 	g.write("streams_exposed", "Streams in which one more failure would cut off a receiver.", float64(status.ExposedStreamCount), nil)
 	for state, count := range indexByHealth(status.Links) {
 		g.write("links", "Links by health.", float64(count), prometheus.Labels{"state": string(state)})
@@ -59,6 +54,13 @@ func (g gaugeWriter) writeStatus(status api.Status) {
 		for state, count := range indexByHealth(counts) {
 			g.write("nodes", "Relays and gateways by health.", float64(count), prometheus.Labels{"role": string(role), "state": string(state)})
 		}
+	}
+}
+
+func (g gaugeWriter) writeAlarms(alarms []api.Alarm) {
+	for _, alarm := range alarms {
+		g.write("alarm", "1 for each active alarm.", 1,
+			prometheus.Labels{"kind": string(alarm.Kind), "severity": string(alarm.Severity), "stream": alarm.Stream, "target": alarm.Target})
 	}
 }
 

@@ -21,7 +21,8 @@ type Sample struct {
 	WatchCount         int
 	CertificateExpiry  time.Time
 	// Cluster is nil except on the leader, because only the leader has the nodes' reports.
-	Cluster *view.View
+	Cluster  *view.View
+	Managers view.Managers
 }
 
 // Registry holds the metrics of one manager. As an http.Handler it serves them.

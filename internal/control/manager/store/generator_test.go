@@ -156,6 +156,7 @@ func (g *commandGenerator) drawNetworkCommand() *state.Command {
 		{Derating: &state.DeratingChange{}},
 		{LinkAlarms: &state.LinkAlarms{Overbooked: []string{linkID}}},
 		{LinkAlarms: &state.LinkAlarms{Overbooked: []string{}}},
+		{LinkTest: &api.LinkTest{Link: linkID, Warnings: drawElement(g, []string{}, []string{"loss"})}},
 		{Degrades: &state.DegradeChange{Links: []string{linkID}, SheddingNodes: []string{link.A}}},
 		{Outage: &state.OutageChange{Down: []string{linkID}, UncoveredArcs: map[uint32][]topology.ArcIndex{g.random.Uint32N(10): arcs[:]}}},
 		{Outage: &state.OutageChange{}},

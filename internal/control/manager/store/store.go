@@ -23,6 +23,7 @@ type Store struct {
 	current atomic.Pointer[version]
 	// proposed is the entry that this replica has proposed and not yet applied, or nil.
 	proposed atomic.Pointer[proposal]
+	events   eventQueue
 }
 
 type proposal struct {
@@ -94,6 +95,13 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 			rejections = append(rejections, err)
 		}
 	}
+	var events []api.Event
+	for index, command := range commands {
+		if rejections == nil || rejections[index] == nil {
+			events = append(events, command.Events...)
+		}
+	}
+	s.events.add(events, next.LastEventSequence())
 	s.publishState(next)
 	return errors.Join(rejections...), nil
 }
@@ -109,6 +117,7 @@ func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
 	}
 	restored.SkipTo(position)
 	FillTimingCaches(restored)
+	s.events.add(restored.ListEvents(0, state.MaxEventCount), restored.LastEventSequence())
 	s.publishState(restored)
 	return nil
 }

@@ -2,7 +2,6 @@ package view
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -17,6 +16,8 @@ import (
 
 // Managers is what the replica that builds a view knows about the managers.
 type Managers struct {
+	// OwnID is the id of that replica.
+	OwnID    string
 	Statuses []api.ManagerStatus
 	// Alarms holds the faults that the managers report of themselves.
 	Alarms []api.Alarm
@@ -27,7 +28,7 @@ type Managers struct {
 func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 	return slices.Concat(
 		v.listReportedAlarms(),
-		v.listDownManagers(managers.Statuses),
+		v.listDownManagers(managers),
 		managers.Alarms,
 	)
 }
@@ -35,15 +36,17 @@ func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 // ListAlarms returns every fault that lasts now, critical ones first.
 func (v View) ListAlarms(managers Managers) []api.Alarm {
 	alarms := alarm.Set{}
-	listStreamAlarms := func(stream *state.Stream) alarm.Set {
-		streamAlarms := alarm.Set{}
-		if stream.Phase != state.PhaseDeferred {
-			v.addStreamAlarms(streamAlarms, stream)
+	listStreamAlarms := func(stream *state.Stream) []api.Alarm {
+		if stream.Phase == state.PhaseDeferred {
+			return nil
 		}
-		return streamAlarms
+		return v.listStreamAlarms(v.judgeStream(stream))
 	}
-	for _, streamAlarms := range convertInParallel(v.State.ListStreams(), listStreamAlarms) {
-		maps.Copy(alarms, streamAlarms)
+	alarms.Add(slices.Concat(convertInParallel(v.State.ListStreams(), listStreamAlarms)...)...)
+	for _, collision := range v.State.ListSharedOutputs(v.now) {
+		for _, stream := range []*state.Stream{collision.Stream, collision.Other} {
+			alarms.Add(api.Alarm{Kind: api.AlarmSharedOutput, Stream: stream.ID, Message: "stream " + collision.Stream.ID + ": " + collision.Describe()})
+		}
 	}
 	// Whether a silent input is api.AlarmInputLost or api.AlarmStandbyLost depends on the stream's other input.
 	alarms.Add(slices.DeleteFunc(v.ListLoggedAlarms(managers), func(logged api.Alarm) bool { return logged.Kind == api.AlarmInputLost })...)
@@ -51,12 +54,8 @@ func (v View) ListAlarms(managers Managers) []api.Alarm {
 	v.addLinkAlarms(alarms)
 	v.addCertificateAlarm(alarms, managers.Statuses)
 
-	sorted, startEvents := alarms.List(), alarm.ListOpenEvents(v.State)
-	for index := range sorted {
-		if start := startEvents[alarm.GetEventKey(sorted[index])]; start != nil {
-			sorted[index].Since = start.Time
-		}
-	}
+	sorted := alarms.List()
+	v.fillStartTimes(sorted)
 	return sorted
 }
 
@@ -66,10 +65,12 @@ func (v View) addNodeAlarms(alarms alarm.Set) {
 		id := graph.NodeID(node)
 		_, reportedAt := v.health.GetReport(node)
 		switch shed := v.health.ListShedStreams(v.State, node); {
+		case v.isUnreachable(node):
+			alarms.Add(api.Alarm{Kind: api.AlarmNodeUnreachable, Target: id, Message: "it " + v.describeUnreachable(node)})
 		case v.health.GetNodeHealth(node) == api.HealthDown:
-			alarms.Add(api.Alarm{Kind: api.AlarmNodeDown, Target: id, Message: "all live neighbours report their links to it down"})
+			alarms.Add(api.Alarm{Kind: api.AlarmNodeDown, Target: id, Message: "it does not report, and its neighbours report its links down: " + v.formatLinkIDs(node)})
 		case v.now.Sub(reportedAt) >= admission.ReportTimeout:
-			alarms.Add(api.Alarm{Kind: api.AlarmNoReport, Target: id, Message: "this manager has no recent report of the node"})
+			alarms.Add(api.Alarm{Kind: api.AlarmNoReport, Target: id, Message: "this manager has no recent report of the node", Since: reportedAt.UTC()})
 		case len(shed) > 0:
 			alarms.Add(api.Alarm{Kind: api.AlarmShedding, Target: id, Message: "it lacks CPU time, and has stopped carrying " + idlist.Format(shed)})
 		}
@@ -80,7 +81,7 @@ func (v View) addNodeAlarms(alarms alarm.Set) {
 func (v View) addLinkAlarms(alarms alarm.Set) {
 	isNodeDown := func(id string) bool {
 		node, _ := v.State.Graph().FindNode(id)
-		return v.health.GetNodeHealth(node) == api.HealthDown
+		return v.health.GetNodeHealth(node) == api.HealthDown && !v.isUnreachable(node)
 	}
 	for _, link := range v.ListLinks() {
 		addAlarm := func(kind api.AlarmKind, isActive bool, message string) {
@@ -96,8 +97,11 @@ func (v View) addLinkAlarms(alarms alarm.Set) {
 }
 
 // listDownManagers omits a manager that is behind for a moment, but one that returns must catch up.
-func (v View) listDownManagers(managers []api.ManagerStatus) (alarms []api.Alarm) {
-	for _, manager := range managers {
+func (v View) listDownManagers(managers Managers) (alarms []api.Alarm) {
+	for _, manager := range managers.Statuses {
+		if manager.ID == managers.OwnID && manager.State != api.ManagerDiskStalled {
+			continue
+		}
 		down := api.Alarm{Kind: api.AlarmManagerDown, Target: manager.ID, Message: "its state is " + string(manager.State)}
 		if manager.State != api.ManagerUp && (manager.State != api.ManagerBehind || alarm.ListOpenEvents(v.State)[alarm.GetEventKey(down)] != nil) {
 			alarms = append(alarms, down)
@@ -112,7 +116,9 @@ func (v View) addCertificateAlarm(alarms alarm.Set, managers []api.ManagerStatus
 	for _, manager := range managers {
 		memberIDs = append(memberIDs, manager.ID)
 	}
-	if warnings := certificate.ListExpiryWarnings(certificate.List(v.State, memberIDs), v.now); len(warnings) > 0 {
-		alarms.Add(api.Alarm{Kind: api.AlarmCertificateExpiring, Message: strings.Join(warnings, "; ")})
+	certificates := slices.DeleteFunc(certificate.List(v.State, memberIDs), func(listed api.Certificate) bool { return listed.ExpiresAt.IsZero() })
+	if warnings := certificate.ListExpiryWarnings(certificates, v.now); len(warnings) > 0 {
+		first := slices.MinFunc(certificates, func(a, b api.Certificate) int { return a.ExpiresAt.Compare(b.ExpiresAt) })
+		alarms.Add(api.Alarm{Kind: api.AlarmCertificateExpiring, Message: strings.Join(warnings, "; "), Since: first.ExpiresAt.Add(-api.CertificateWarningPeriod)})
 	}
 }

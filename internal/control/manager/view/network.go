@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -44,6 +47,7 @@ func (v View) ListNodes() []api.Node {
 			node.Site = graph.Site(graph.NodeSite(index)).ID
 		}
 		node.Drained, node.Revoked = v.State.IsElementDrained(graph.NodeFailure(index)), v.State.IsRevoked(node.ID)
+		node.IsUnreachable = v.isUnreachable(index)
 		report, receivedAt := v.health.GetReport(index)
 		node.Version, node.LastReportAt = report.Build.Version, receivedAt
 		for _, neighbor := range graph.Neighbors(index) {
@@ -55,6 +59,27 @@ func (v View) ListNodes() []api.Node {
 		nodes[offset] = node
 	}
 	return nodes
+}
+
+// isUnreachable reports whether node runs although all its links are down. The last report of a node that has died has links that are up.
+func (v View) isUnreachable(node topology.NodeIndex) bool {
+	if v.health.GetNodeHealth(node) != api.HealthDown {
+		return false
+	}
+	report, receivedAt := v.health.GetReport(node)
+	return v.now.Sub(receivedAt) < admission.ReportTimeout && len(report.Links) > 0 && !slices.ContainsFunc(report.Links, func(link nodeapi.LinkState) bool { return link.Up })
+}
+
+func (v View) describeUnreachable(node topology.NodeIndex) string {
+	return "is unreachable: it runs, but its links are down (" + v.formatLinkIDs(node) + ")"
+}
+
+func (v View) formatLinkIDs(node topology.NodeIndex) string {
+	var ids []string
+	for _, neighbor := range v.State.Graph().Neighbors(node) {
+		ids = append(ids, v.State.Graph().LinkID(neighbor.Arc.Link()))
+	}
+	return idlist.Format(ids)
 }
 
 func (v View) describeArc(index topology.ArcIndex) api.Arc {

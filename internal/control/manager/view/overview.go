@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 )
 
 // Severity selects the colour of a Condition.
@@ -25,38 +26,42 @@ const (
 // severityOrder is the order in which an operator reads conditions and streams.
 var severityOrder = []Severity{SeverityCritical, SeverityWarning, SeverityUnknown, SeverityHealthy, SeverityNeutral}
 
-// Verdict is the state of a stream or a receiver in one word.
-type Verdict struct {
+// Badge is the state of a stream or a receiver in one word.
+type Badge struct {
 	Kind     string   `json:"kind"`
 	Severity Severity `json:"severity"`
 }
 
-// The verdicts on a whole stream. The first three also apply to receivers.
+// The badges whose severity does not depend on a verdict.
 var (
-	verdictOnAir       = Verdict{"on-air", SeverityHealthy}
-	verdictWaiting     = Verdict{"waiting", SeverityNeutral}
-	verdictUnknown     = Verdict{"unknown", SeverityUnknown}
-	verdictScheduled   = Verdict{"scheduled", SeverityNeutral}
-	verdictInstalling  = Verdict{"installing", SeverityWarning}
-	verdictPreempted   = Verdict{"preempted", SeverityCritical}
-	verdictInputLost   = Verdict{"input-lost", SeverityCritical}
-	verdictInputFailed = Verdict{"input-failed", SeverityCritical}
-	verdictOverRate    = Verdict{"over-rate", SeverityCritical}
-	verdictExposed     = Verdict{"exposed", SeverityWarning}
-	verdictFailover    = Verdict{"failover", SeverityWarning}
-	verdictWarning     = Verdict{"warning", SeverityWarning}
+	badgeOnAir         = Badge{"on-air", SeverityHealthy}
+	badgeUnknown       = Badge{"unknown", SeverityUnknown}
+	badgeWaiting       = Badge{"waiting", SeverityNeutral}
+	badgeScheduled     = Badge{"scheduled", SeverityNeutral}
+	badgeSuspended     = Badge{"suspended", SeverityNeutral}
+	badgeStandby       = Badge{"standby", SeverityNeutral}
+	badgeTaken         = Badge{"taken", SeverityNeutral}
+	badgePreempted     = Badge{"preempted", SeverityCritical}
+	badgeInstalling    = Badge{"installing", SeverityWarning}
+	badgeExposed       = Badge{"exposed", SeverityWarning}
+	badgeFailover      = Badge{"failover", SeverityWarning}
+	badgeOneGateway    = Badge{"one-gateway", SeverityWarning}
+	badgeNotConnected  = Badge{"not-connected", SeverityWarning}
+	badgeBackupInput   = Badge{"backup-input", SeverityWarning}
+	badgeSwitchPending = Badge{"switch-pending", SeverityWarning}
+	badgeWarning       = Badge{"warning", SeverityWarning}
 )
 
-// Condition is a verdict with its reason.
+// Condition is a badge with its reason.
 type Condition struct {
-	Verdict
+	Badge
 	Reason string `json:"reason,omitempty"`
 	// Sites lists the receivers that the condition concerns. A StreamPage has only the first few of SiteCount.
 	Sites     []string `json:"sites,omitempty"`
 	SiteCount int      `json:"site_count,omitempty"`
 }
 
-func (v Verdict) withReason(reason string) Condition { return Condition{Verdict: v, Reason: reason} }
+func (v Badge) withReason(reason string) Condition { return Condition{Badge: v, Reason: reason} }
 
 func compareConditions(a, b Condition) int {
 	return cmp.Compare(slices.Index(severityOrder, a.Severity), slices.Index(severityOrder, b.Severity))
@@ -78,10 +83,10 @@ type StreamRow struct {
 	receivers []string
 }
 
-// addCondition merges condition into one with the same verdict and reason. site may be empty.
+// addCondition merges condition into one with the same badge and reason. site may be empty.
 func (r *StreamRow) addCondition(condition Condition, site string) {
 	offset := slices.IndexFunc(r.Conditions, func(other Condition) bool {
-		return other.Verdict == condition.Verdict && other.Reason == condition.Reason
+		return other.Badge == condition.Badge && other.Reason == condition.Reason
 	})
 	if offset < 0 {
 		offset, r.Conditions = len(r.Conditions), append(r.Conditions, condition)
@@ -92,7 +97,7 @@ func (r *StreamRow) addCondition(condition Condition, site string) {
 	}
 }
 
-// StreamAssessment is a stream with the dashboard's verdicts on it.
+// StreamAssessment is a stream with the dashboard's conditions for it.
 type StreamAssessment struct {
 	Stream api.Stream `json:"stream"`
 	Row    StreamRow  `json:"row"`
@@ -100,7 +105,7 @@ type StreamAssessment struct {
 	Receivers map[string]Condition `json:"receivers"`
 }
 
-// AssessStream returns the verdicts on stream and on each of its receivers.
+// AssessStream returns the conditions of stream and of each of its receivers.
 func (v View) AssessStream(stream *state.Stream) StreamAssessment {
 	receivers := map[string]Condition{}
 	return StreamAssessment{Stream: v.DescribeStream(stream), Row: v.newAssessor().assessStream(stream, receivers), Receivers: receivers}
@@ -122,6 +127,15 @@ func compareNumberedIDs(a, b string) int {
 	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
+// assessor holds what the assessments of all streams in one view share.
+type assessor struct {
+	View
+	// linkFailures is the result of listLinkFailures.
+	linkFailures []string
+}
+
+func (v View) newAssessor() *assessor { return &assessor{View: v, linkFailures: v.listLinkFailures()} }
+
 // assessStream also fills receivers, unless that is nil.
 func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condition) StreamRow {
 	document := a.State.SummarizeStream(stream)
@@ -129,89 +143,85 @@ func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condi
 		ID: stream.ID, Source: document.Source, RateMbps: document.RateMbps, Labels: document.Labels,
 		ReceiverCount: len(document.Receivers), receivers: document.Receivers,
 	}
-	switch document.State {
-	case api.StreamScheduled:
-		row.addCondition(verdictScheduled.withReason(""), "")
-	case api.StreamPreempted:
-		row.addCondition(verdictPreempted.withReason("displaced by "+document.PreemptedBy), "")
+	switch schedule := a.getSchedule(stream); {
+	case schedule == verdict.Preempted, stream.IsPreempted():
+		row.addCondition(badgePreempted.withReason("displaced by "+document.PreemptedBy), "")
 		return row
-	case api.StreamInstalling:
-		row.addCondition(verdictInstalling.withReason(""), "")
-		fallthrough
-	case api.StreamActive:
-		a.addInputStatuses(&document, stream)
-		input := assessInput(&document)
-		for _, fault := range a.listInputFaults(stream) {
-			// A silent input of a stream that is on air is its standby, for which document has a warning.
-			if input.Verdict == verdictOnAir && fault.Kind != api.AlarmInputLost && fault.Severity == api.SeverityCritical {
-				input = Verdict{string(fault.Kind), SeverityCritical}.withReason(fault.Message)
-			}
+	case a.now.Before(stream.Spec.StartAt):
+		row.addCondition(badgeScheduled.withReason("starts at "+stream.Spec.StartAt.UTC().Format(time.RFC3339)), "")
+		for _, site := range stream.SuspendedReceivers {
+			row.addCondition(badgeSuspended.withReason(""), site)
 		}
-		a.assessDelivery(&row, stream, input, receivers)
+	case schedule == verdict.Unscheduled:
+		row.addCondition(badgeWaiting.withReason("it has ended"), "")
+	default:
+		if document.State == api.StreamInstalling {
+			row.addCondition(badgeInstalling.withReason(""), "")
+		}
+		verdicts := a.judgeStream(stream)
+		verdicts.addInputStatuses(&document)
+		a.assessDelivery(&row, verdicts, receivers)
 	}
 	if len(document.ExposedFailures) > 0 {
-		row.addCondition(verdictExposed.withReason(""), "")
+		row.addCondition(badgeExposed.withReason(""), "")
 	}
 	if !document.PreemptAt.IsZero() {
-		row.addCondition(verdictWarning.withReason(document.PreemptedBy+" displaces it at "+document.PreemptAt.Format(time.RFC3339)), "")
+		row.addCondition(badgeWarning.withReason(document.PreemptedBy+" displaces it at "+document.PreemptAt.Format(time.RFC3339)), "")
 	}
 	for _, warning := range document.Warnings {
 		if !slices.ContainsFunc(row.Conditions, func(condition Condition) bool { return condition.Reason == warning }) {
-			row.addCondition(verdictWarning.withReason(warning), "")
+			row.addCondition(badgeWarning.withReason(warning), "")
 		}
 	}
 	slices.SortStableFunc(row.Conditions, compareConditions)
 	return row
 }
 
-// assessInput returns the condition of the input that the stream uses.
-func assessInput(stream *api.Stream) Condition {
-	input := stream.GetLiveInputStatus()
-	if backup := stream.BackupInputStatus; input != nil && input.IsStandby && backup != nil && backup.State == api.EndpointOnAir {
-		input = backup
+// assessDelivery adds the conditions of the input and the receivers. The stream is on air only if every receiver that is due is.
+func (a *assessor) assessDelivery(row *StreamRow, s *streamVerdict, receivers map[string]Condition) {
+	input, failovers, dueCount := s.describeInput(), a.findFailovers(s.stream), len(s.sites)
+	for index := range s.sites {
+		site := &s.sites[index]
+		condition := s.describeReceiver(&site.receiverVerdict)
+		if receivers != nil {
+			for _, gateway := range site.gateways {
+				receivers[gateway.measured.id] = s.describeReceiver(&gateway)
+			}
+			receivers[site.id] = condition
+		}
+		switch {
+		case site.IsDelivering():
+			row.OnAirCount++
+			s.addRedundancyConditions(row, site, failovers[site.id])
+		case site.State == verdict.Unknown:
+			row.UnknownCount++
+		case condition.Badge == badgeSuspended, condition.Badge == badgeTaken:
+			dueCount--
+		}
+		// The input's condition explains a receiver that shares it.
+		if !site.IsSourceFault && condition.Badge != badgeOnAir && (condition.Badge != badgeWaiting || input.Badge == badgeOnAir || input.Badge == badgeUnknown) {
+			row.addCondition(condition, site.id)
+		}
 	}
-	switch {
-	case input == nil:
-		return verdictUnknown.withReason("the source has no recent report")
-	case input.State == api.EndpointFailed:
-		return verdictInputFailed.withReason(input.Error)
-	case input.State == api.EndpointLost:
-		return verdictInputLost.withReason(cmp.Or(input.Error, "the encoder has stopped sending"))
-	case input.State != api.EndpointOnAir:
-		return verdictWaiting.withReason("")
-	case input.ExcessBps > 0:
-		return verdictOverRate.withReason(input.Warning)
+	if input.Badge != badgeOnAir || (row.OnAirCount > 0 && row.OnAirCount == dueCount) {
+		row.addCondition(input, "")
 	}
-	return verdictOnAir.withReason("")
+	for _, condition := range s.describeSelection() {
+		row.addCondition(condition, "")
+	}
 }
 
-// assessDelivery adds the conditions of the input and the receivers. The stream is on air only if every receiver that is not suspended is.
-func (a *assessor) assessDelivery(row *StreamRow, stream *state.Stream, input Condition, receivers map[string]Condition) {
-	failovers, suspendedCount := a.findFailovers(stream), 0
-	for _, site := range stream.Spec.Receivers {
-		condition, partner := a.assessSite(stream, site, receivers)
-		switch condition.Verdict {
-		case verdictOnAir:
-			row.OnAirCount++
-			if failure := failovers[site]; failure != "" {
-				row.addCondition(verdictFailover.withReason("rerouted around "+failure), site)
-			}
-			if partner.Severity == SeverityCritical || partner.Severity == SeverityUnknown {
-				row.addCondition(verdictOneGateway.withReason("the other of the pair is "+partner.Kind), site)
-			}
-			continue
-		case verdictWaiting, verdictLost:
-			if input.Verdict != verdictOnAir && input.Verdict != verdictOverRate && input.Verdict != verdictUnknown {
-				continue // The input's condition explains it.
-			}
-		case verdictUnknown:
-			row.UnknownCount++
-		case verdictSuspended:
-			suspendedCount++
-		}
-		row.addCondition(condition, site)
+// addRedundancyConditions adds the failures that a delivering site has survived. failure is the one on its primary path, or "".
+func (s *streamVerdict) addRedundancyConditions(row *StreamRow, site *siteVerdict, failure string) {
+	if failure != "" {
+		row.addCondition(badgeFailover.withReason("rerouted around "+failure), site.id)
 	}
-	if input.Verdict != verdictOnAir || (row.OnAirCount > 0 && row.OnAirCount+suspendedCount == row.ReceiverCount) {
-		row.addCondition(input, "")
+	for _, gateway := range site.gateways {
+		if gateway.measured.id == site.measured.id {
+			continue
+		}
+		if partner := s.describeReceiver(&gateway); partner.Severity == SeverityCritical || partner.Severity == SeverityUnknown {
+			row.addCondition(badgeOneGateway.withReason("the other of the pair is "+partner.Kind), site.id)
+		}
 	}
 }

@@ -3,35 +3,12 @@ package view
 import (
 	"slices"
 	"testing"
-
-	"github.com/palomar-broadcast/treecast/api"
 )
 
-func TestReceiverIsOnAirOnlyWithWorkingOutputs(t *testing.T) {
-	udp, idleSRT := api.OutputStatus{URL: "udp://192.0.2.1:6000"}, api.OutputStatus{URL: "srt://:6000"}
-	standby := api.OutputStatus{URL: idleSRT.URL, IsStandby: true}
-	for name, c := range map[string]struct {
-		outputs  []api.OutputStatus
-		expected Verdict
-	}{
-		"UDP":                       {[]api.OutputStatus{udp}, verdictOnAir},
-		"native receiver":           {[]api.OutputStatus{{URL: "native", ConnectionCount: 1}}, verdictOnAir},
-		"native receiver that left": {[]api.OutputStatus{{URL: "native", DropCount: 1}}, verdictNoOutput},
-		"one of two has an error":   {[]api.OutputStatus{udp, {URL: udp.URL, Error: "refused"}}, verdictOutputFailed},
-		"one of two has no peer":    {[]api.OutputStatus{idleSRT, udp}, verdictNotConnected},
-		"standby":                   {[]api.OutputStatus{standby}, verdictStandby},
-		"own output and standby":    {[]api.OutputStatus{udp, standby}, verdictOnAir},
-	} {
-		if actual := assessReceiverStatus(&api.ReceiverStatus{State: api.EndpointOnAir, Outputs: c.outputs}); actual.Verdict != c.expected {
-			t.Errorf("%s: the verdict is %v, expected %v", name, actual.Verdict, c.expected)
-		}
-	}
-}
-
 func TestSelectPageSearchesAllRows(t *testing.T) {
-	onAir := []Condition{verdictOnAir.withReason("")}
+	onAir := []Condition{badgeOnAir.withReason("")}
 	rows := []StreamRow{
-		{ID: "s1", receivers: []string{"east"}, Conditions: []Condition{verdictOutputFailed.withReason("connection refused")}},
+		{ID: "s1", receivers: []string{"east"}, Conditions: []Condition{Badge{"output-failed", SeverityCritical}.withReason("connection refused")}},
 		{ID: "s2", receivers: []string{"east"}, Labels: map[string]string{"event": "Final"}, Conditions: onAir},
 		{ID: "s3", receivers: []string{"west"}, Conditions: onAir},
 	}

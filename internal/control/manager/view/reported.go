@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -46,7 +47,7 @@ func (v View) listInputFaults(stream *state.Stream) (alarms []api.Alarm) {
 			}
 			reported := api.Alarm{Kind: api.AlarmKind(fault.Cause), Stream: stream.ID, Message: fault.Detail}
 			if !fault.IsRedundant {
-				reported.Severity = api.SeverityCritical
+				reported.Severity, reported.Cause = api.SeverityCritical, fault.Cause
 			}
 			alarms = append(alarms, sanitizeAlarm(reported, v.State.Graph().NodeID(gateway)))
 		}
@@ -62,4 +63,24 @@ func sanitizeAlarm(reported api.Alarm, nodeID string) api.Alarm {
 		reported.Severity = api.SeverityWarning
 	}
 	return reported
+}
+
+// ListSwitchEvents returns an event for each reported change of a stream's input that the event log lacks.
+func (v View) ListSwitchEvents() (events []api.Event) {
+	graph := v.State.Graph()
+	for node := range topology.NodeIndex(graph.NodeCount()) {
+		report, receivedAt := v.health.GetReport(node)
+		for _, record := range report.InputSwitches {
+			if v.State.FindStream(record.StreamID) != nil && v.now.Sub(receivedAt) < admission.ReportTimeout {
+				message := fmt.Sprintf("%s, %.200s", graph.NodeID(node), record.Detail)
+				events = append(events, api.Event{Time: time.Unix(0, record.EndAt).UTC(), Kind: api.EventInputSwitched, Subject: record.StreamID, Message: message})
+			}
+		}
+	}
+	for logged := range v.State.IterateEvents() {
+		if logged.Kind == api.EventInputSwitched {
+			events = slices.DeleteFunc(events, func(event api.Event) bool { return event.Subject == logged.Subject && event.Time.Equal(logged.Time) })
+		}
+	}
+	return events
 }

@@ -6,89 +6,90 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/alarm"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/idlist"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-func (v View) addStreamAlarms(alarms alarm.Set, stream *state.Stream) {
-	document := v.State.SummarizeStream(stream)
-	if document.State == api.StreamPreempted {
-		alarms.Add(api.Alarm{Kind: api.AlarmPreempted, Severity: api.SeverityCritical, Stream: stream.ID, Message: "stream " + document.PreemptedBy + " has displaced it"})
-		return
+// listStreamAlarms returns the alarms that follow from the verdicts on a stream.
+func (v View) listStreamAlarms(s *streamVerdict) (alarms []api.Alarm) {
+	stream := s.stream
+	if s.schedule == verdict.Preempted || stream.IsPreempted() {
+		return []api.Alarm{{
+			Kind: api.AlarmPreempted, Severity: api.SeverityCritical, Stream: stream.ID, Cause: api.CausePreempted,
+			Message: "stream " + stream.PreemptedBy + " has displaced it", Since: stream.PreemptAt,
+		}}
 	}
-	if len(document.ExposedFailures) > 0 {
-		alarms.Add(api.Alarm{Kind: api.AlarmExposed, Stream: stream.ID, Message: "it has no backup for a failure of " + idlist.Format(document.ExposedFailures)})
+	if exposed := v.State.SummarizeStream(stream).ExposedFailures; len(exposed) > 0 {
+		alarms = append(alarms, api.Alarm{Kind: api.AlarmExposed, Message: "it has no backup for a failure of " + idlist.Format(exposed)})
 	}
-	if document.State != api.StreamScheduled {
-		v.addInputStatuses(&document, stream)
-		v.addInputAlarms(alarms, stream, &document)
-		v.addReceiverAlarms(alarms, stream, document.GetLiveInputStatus())
+	if s.schedule != verdict.Unscheduled {
+		alarms = slices.Concat(alarms, s.listInputAlarms(), s.listReceiverAlarms())
 	}
+	for index := range alarms {
+		alarms[index].Stream = stream.ID
+	}
+	return alarms
 }
 
-func (v View) addInputAlarms(alarms alarm.Set, stream *state.Stream, document *api.Stream) {
-	graph, live := v.State.Graph(), document.GetLiveInputStatus()
-	isCovered := stream.Spec.BackupSource != "" && live != nil && live.State == api.EndpointOnAir
-	for _, fault := range v.listInputFaults(stream) {
-		if fault.Kind != api.AlarmInputLost || !isCovered {
-			alarms.Add(fault)
-		}
+// getSeverity is critical only if content that is due does not reach the outputs intact.
+func getSeverity(result verdict.Verdict) api.Severity {
+	if result.IsErrored() {
+		return api.SeverityCritical
 	}
-	addStatus := func(gateway topology.NodeIndex, name string, status *api.InputStatus) {
-		if status == nil {
-			return
-		}
-		alarm := api.Alarm{Stream: stream.ID, Target: graph.NodeID(gateway), Message: name + ": " + cmp.Or(status.Error, "its state is "+string(status.State))}
-		switch {
-		case status.State != api.EndpointOnAir && isCovered:
-			alarm.Kind = api.AlarmStandbyLost
-		case status.State == api.EndpointLost || status.State == api.EndpointFailed:
-			alarm.Kind, alarm.Severity = api.AlarmInputLost, api.SeverityCritical
-		case status.ExcessBps > 0: // Until the policer drops a message, this is a warning.
-			alarm.Kind, alarm.Message = api.AlarmOverRate, name+": "+status.Warning
-		default:
-			return
-		}
-		alarms.Add(alarm)
-	}
-	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
-	addStatus(source, "input", document.InputStatus)
-	addStatus(backup, "backup-input", document.BackupInputStatus)
+	return api.SeverityWarning
 }
 
-// addReceiverAlarms omits a receiver that is silent only because the input is.
-func (v View) addReceiverAlarms(alarms alarm.Set, stream *state.Stream, input *api.InputStatus) {
-	var downSites []string
-	statuses := map[string]api.ReceiverStatus{}
-	for _, site := range stream.Spec.Receivers {
-		clear(statuses)
-		status := v.addReceiverStatuses(statuses, stream, site)
-		isSilent := status.State == api.EndpointLost || (status.State == api.EndpointWaiting && status.Path == "none" && stream.IsActive)
-		if (status.Error == gatewayDownError || (isSilent && input != nil && input.State == api.EndpointOnAir)) && !slices.Contains(stream.SuspendedReceivers, site) {
-			downSites = append(downSites, site)
+func (s *streamVerdict) listInputAlarms() (alarms []api.Alarm) {
+	if result, source := s.findSourceVerdict(), &s.source; result.IsSourceFault {
+		kind := api.AlarmInputLost
+		if result.State == verdict.Impaired {
+			kind = api.AlarmKind(result.Cause)
 		}
-		for _, gatewayStatus := range statuses {
-			if message := findOutputError(gatewayStatus); message != "" {
-				alarms.Add(api.Alarm{Kind: api.AlarmOutputFailed, Severity: api.SeverityCritical, Stream: stream.ID, Target: site, Message: message})
+		alarms = append(alarms, api.Alarm{
+			Kind: kind, Severity: getSeverity(result), Target: source.id, Cause: result.Cause, Message: source.name + ": " + source.detail, Since: source.since,
+		})
+	}
+	for _, input := range s.inputs {
+		addWarning := func(kind api.AlarmKind, isActive bool, message string) {
+			if isActive {
+				alarms = append(alarms, api.Alarm{Kind: kind, Target: input.id, Message: input.name + ": " + message})
 			}
 		}
-	}
-	if len(downSites) > 0 {
-		message := fmt.Sprintf("%d of %d receivers get nothing: %s", len(downSites), len(stream.Spec.Receivers), idlist.Format(downSites))
-		alarms.Add(api.Alarm{Kind: api.AlarmReceiversDown, Severity: api.SeverityCritical, Stream: stream.ID, Sites: downSites, Message: message})
-	}
-}
-
-func findOutputError(status api.ReceiverStatus) string {
-	if status.State == api.EndpointFailed {
-		return status.Error
-	}
-	for _, output := range status.Outputs {
-		if output.Error != "" {
-			return output.URL + ": " + output.Error
+		isCovered := len(s.inputs) > 1 && s.source.Flow == verdict.Flowing
+		addWarning(api.AlarmStandbyLost, isCovered && input.Flow != verdict.Flowing && input.Flow != verdict.Unmeasured, input.detail)
+		if status := input.status; status != nil {
+			addWarning(api.AlarmStandbyLost, isCovered && s.source.Fault == "" && status.HealthCause == api.CauseInputLost, status.HealthDetail)
+			addWarning(api.AlarmOverRate, status.ExcessBps > 0, status.Warning)
+			addWarning(api.AlarmInputSkew, status.MergeError != "", status.MergeError)
 		}
 	}
-	return ""
+	return alarms
+}
+
+// listReceiverAlarms omits the receivers whose cause arose at the source.
+func (s *streamVerdict) listReceiverAlarms() (alarms []api.Alarm) {
+	var down []*siteVerdict
+	for index := range s.sites {
+		site := &s.sites[index]
+		ofSite := api.Alarm{Severity: getSeverity(site.Verdict), Target: site.id, Cause: site.Cause, Message: site.measured.detail, Since: site.measured.since}
+		switch {
+		case site.IsSourceFault, site.Cause == "", site.Cause == api.CauseSuspended, classifyOutputs(site.status.Outputs).isTaken:
+		case site.Cause == api.CauseOutputFailed, site.Cause == api.CauseNoOutput:
+			ofSite.Kind = api.AlarmKind(site.Cause)
+			alarms = append(alarms, ofSite)
+		default:
+			down = append(down, site)
+		}
+	}
+	if len(down) == 0 {
+		return alarms
+	}
+	slices.SortStableFunc(down, func(a, b *siteVerdict) int { return cmp.Compare(b.State, a.State) })
+	worst := down[0]
+	shared := api.Alarm{Kind: api.AlarmReceiversDown, Severity: getSeverity(worst.Verdict), Cause: worst.Cause, Since: worst.measured.since}
+	for _, site := range down {
+		shared.Sites = append(shared.Sites, site.id)
+	}
+	shared.Message = fmt.Sprintf("%d of %d receivers do not get it intact: %s; at %s, %s", len(down), len(s.sites), idlist.Format(shared.Sites), worst.measured.id, worst.measured.detail)
+	return append(alarms, shared)
 }

@@ -1,21 +1,21 @@
 package view
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-const (
-	gatewayDownError = "the gateway is down"
-	// maxListedNodeCount bounds the ids in a warning.
-	maxListedNodeCount = 8
-)
+// maxListedNodeCount bounds the sites of a condition in a StreamPage.
+const maxListedNodeCount = 8
 
 // StreamFilter selects streams. An empty field matches every stream.
 type StreamFilter struct {
@@ -49,8 +49,7 @@ func (v View) DescribeStream(stream *state.Stream) api.Stream {
 	document.ReceiverStatus = map[string]api.ReceiverStatus{}
 	if !stream.IsActive {
 		if pending := v.health.ListPendingNodes(stream); len(pending) > 0 {
-			listed := strings.Join(pending[:min(len(pending), maxListedNodeCount)], ", ")
-			document.Warnings = append(document.Warnings, fmt.Sprintf("nodes that have not confirmed the plan (%d): %s", len(pending), listed))
+			document.Warnings = append(document.Warnings, fmt.Sprintf("nodes that have not confirmed the plan (%d): %s", len(pending), idlist.Format(pending)))
 		}
 	}
 	return v.addMeasurements(document, stream)
@@ -58,57 +57,67 @@ func (v View) DescribeStream(stream *state.Stream) api.Stream {
 
 // addMeasurements fills document.ReceiverStatus only if that map exists.
 func (v View) addMeasurements(document api.Stream, stream *state.Stream) api.Stream {
-	v.addInputStatuses(&document, stream)
-	for _, site := range stream.Spec.Receivers {
-		if v.addReceiverStatuses(document.ReceiverStatus, stream, site).State == api.EndpointOnAir {
+	verdicts := v.judgeStream(stream)
+	verdicts.addInputStatuses(&document)
+	for _, site := range verdicts.sites {
+		status := verdicts.buildReceiverStatus(&site.receiverVerdict)
+		if status.State == api.EndpointOnAir {
 			document.OnAirReceiverCount++
+		}
+		if site.IsErrored() {
+			if document.ErroredReceiverCounts == nil {
+				document.ErroredReceiverCounts = map[api.Cause]int{}
+			}
+			document.ErroredReceiverCounts[site.Cause]++
+		}
+		if document.ReceiverStatus == nil {
+			continue
+		}
+		for _, gateway := range site.gateways {
+			if gateway.status.State != "" {
+				document.ReceiverStatus[gateway.measured.id] = verdicts.buildReceiverStatus(&gateway)
+			}
+		}
+		if status.State != "" {
+			document.ReceiverStatus[site.id] = status
 		}
 	}
 	return document
 }
 
-func (v View) addInputStatuses(document *api.Stream, stream *state.Stream) {
-	getStatus := func(gateway topology.NodeIndex, statuses map[uint32]api.InputStatus) *api.InputStatus {
-		switch status, isReported := statuses[stream.Number]; {
-		case v.health.GetNodeHealth(gateway) == api.HealthDown:
-			return &api.InputStatus{State: api.EndpointLost, Error: gatewayDownError}
-		case isReported:
-			if status.Warning != "" {
-				document.Warnings = append(document.Warnings, status.Warning)
-			}
-			return &status
+func (s *streamVerdict) addInputStatuses(document *api.Stream) {
+	for _, input := range s.inputs {
+		if input.status != nil && input.status.Warning != "" {
+			document.Warnings = append(document.Warnings, input.status.Warning)
 		}
-		return nil
 	}
-	source, backup := v.State.Graph().ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
-	if document.InputStatus = getStatus(source, v.getMeasurements(source).Inputs); backup != topology.NoNode {
-		document.BackupInputStatus = getStatus(backup, v.getMeasurements(backup).BackupInputs)
+	if document.InputStatus = s.inputs[0].status; len(s.inputs) > 1 {
+		document.BackupInputStatus = s.inputs[1].status
 	}
 	if document.HasDeadStandby() {
 		document.Warnings = append(document.Warnings, "only one of the two inputs is on air, so the stream has no standby")
 	}
 }
 
-// addReceiverStatuses stores the status of each gateway of site in statuses, which may be nil. The
-// site itself gets that of a gateway that is on air, if possible the one that sends its outputs.
-func (v View) addReceiverStatuses(statuses map[string]api.ReceiverStatus, stream *state.Stream, site string) (best api.ReceiverStatus) {
-	graph := v.State.Graph()
-	for _, gateway := range graph.FindGateways(site) {
-		status, isReported := v.getMeasurements(gateway).Receivers[stream.Number]
-		if v.health.GetNodeHealth(gateway) == api.HealthDown {
-			status = api.ReceiverStatus{State: api.EndpointLost, Error: gatewayDownError, Path: "none"}
-		} else if !isReported {
-			continue
-		}
-		isBestStandby := slices.ContainsFunc(best.Outputs, func(output api.OutputStatus) bool { return output.IsStandby })
-		if best.State != api.EndpointOnAir || (status.State == api.EndpointOnAir && isBestStandby) {
-			best = status
-		}
-		if statuses != nil {
-			statuses[graph.NodeID(gateway)], statuses[site] = status, best
-		}
+// buildReceiverStatus joins a gateway's status, which says only that messages reach it, with the verdict.
+func (s *streamVerdict) buildReceiverStatus(receiver *receiverVerdict) api.ReceiverStatus {
+	status := receiver.status
+	if status.Cause, status.CauseDetail = receiver.Cause, ""; receiver.Cause == "" || receiver.Cause == api.CauseSuspended || receiver.Cause == api.CausePreempted {
+		status.FaultMs = 0
+	} else {
+		status.CauseDetail = endpoint.RedactStreamIDs(s.findOrigin(receiver).detail)
 	}
-	return best
+	switch {
+	case status.State == "":
+	case receiver.Cause == api.CauseSuspended, classifyOutputs(status.Outputs).isTaken:
+		status.State = api.EndpointWaiting
+	// A stream without any output is for native receivers, which connect when they see it on air.
+	case receiver.Cause == api.CauseOutputFailed, receiver.Cause == api.CauseNoOutput && len(s.stream.Spec.Outputs) > 0:
+		status.State, status.Error = api.EndpointFailed, cmp.Or(status.Error, status.CauseDetail)
+	case receiver.State == verdict.OffAir:
+		status.State = api.EndpointLost
+	}
+	return status
 }
 
 func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
@@ -128,8 +137,6 @@ func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
 	case api.StreamScheduled, api.StreamInstalling, api.StreamActive, api.StreamPreempted:
 		return stream.GetState() == api.StreamState(filter.State)
 	}
-	var document api.Stream
-	v.addInputStatuses(&document, stream)
-	input := document.GetLiveInputStatus()
+	input := v.judgeInputs(stream).source.status
 	return input != nil && input.State == api.EndpointState(filter.State)
 }

@@ -1,0 +1,84 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// lossTolerance covers the difference between two conversions of one instant to a node's wall clock.
+const lossTolerance = second / 10
+
+// LocalStore is a Store that can also read this replica alone.
+type LocalStore interface {
+	Store
+	ScanLocally(ranges []archive.Range) ([][]archive.Entry, error)
+}
+
+// FindLostPeriods returns a nodeapi.RecordOverflow for each period whose records the managers once confirmed to nodeID and no
+// longer have, as after a restore. A run among records, the node's upload, would otherwise prove that time to be free of incidents.
+func FindLostPeriods(ctx context.Context, store LocalStore, nodeID string, records []nodeapi.HistoryRecord) (lost []nodeapi.HistoryRecord, err error) {
+	for _, run := range records {
+		if run.Kind != nodeapi.RecordRun || run.ConfirmedUntil == 0 {
+			continue
+		}
+		prefix := runPrefix + nodeID + separator + formatNumbers(run.Boot)
+		if local, err := store.ScanLocally([]archive.Range{{Prefix: prefix, MinEndAt: run.ConfirmedUntil - lossTolerance, Limit: 1}}); err == nil && len(local[0]) > 0 {
+			continue
+		}
+		results, err := store.Scan(ctx, []archive.Range{{Prefix: prefix}})
+		if err != nil {
+			return nil, err
+		}
+		var storedUntil int64
+		for _, stored := range decodeEntries[record](results[0]) {
+			storedUntil = max(storedUntil, stored.EndAt)
+		}
+		if storedUntil < run.ConfirmedUntil-lossTolerance {
+			// No log reaches a sequence number as high as a time in nanoseconds, and a repeated upload gives the same one.
+			lost = append(lost, nodeapi.HistoryRecord{
+				RecordID: nodeapi.RecordID{Boot: run.Boot, Sequence: uint64(run.ConfirmedUntil)}, Revision: 1, Kind: nodeapi.RecordOverflow,
+				StartAt: cmp.Or(storedUntil, min(run.StartAt, run.ConfirmedUntil)), EndAt: run.ConfirmedUntil,
+			})
+		}
+	}
+	return lost, nil
+}
+
+// BackfillVersions returns versions for the past of each stream that has none in store. Time that a restore has lost is then unknown, and not absent.
+func BackfillVersions(ctx context.Context, store Store, current *state.State, now time.Time) (entries []archive.Entry, err error) {
+	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool { return stream.Spec.StartAt.After(now) })
+	ranges := make([]archive.Range, len(streams))
+	for index, stream := range streams {
+		ranges[index] = archive.Range{Prefix: formatStreamKey(versionPrefix, stream.ID, stream.Number), Limit: 1}
+	}
+	results, err := store.Scan(ctx, ranges)
+	if err != nil {
+		return nil, err
+	}
+	// A stream whose creation has left the event log is older than the log's first event.
+	createdAt, oldestAt := map[string]time.Time{}, time.Time{}
+	for event := range current.IterateEvents() {
+		if oldestAt = cmp.Or(oldestAt, event.Time); event.Kind == api.EventStreamCreated {
+			createdAt[event.Subject] = event.Time
+		}
+	}
+	for index, stream := range streams {
+		if len(results[index]) > 0 {
+			continue
+		}
+		past := newVersion(current.Graph(), stream)
+		past.PreemptedBy, past.SuspendedSites = "", nil // The state does not tell when these began.
+		past.At = max(convertToNanoseconds(cmp.Or(createdAt[stream.ID], oldestAt, now)), past.StartAt, store.GetHorizon())
+		for ; past.At < now.UnixNano(); past.At += int64(versionLifetime) {
+			entries = past.appendTo(entries)
+		}
+	}
+	return entries, nil
+}

@@ -1,0 +1,60 @@
+package view
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+)
+
+// fillStartTimes sets Since of each alarm that no measurement dates. It uses the replicated event log, so an election changes nothing.
+func (v View) fillStartTimes(alarms []api.Alarm) {
+	if len(alarms) == 0 {
+		return
+	}
+	// changedAt holds the time of each subject's latest event. An alarm whose events have left the log is older than oldestAt.
+	startEvents, changedAt, oldestAt := alarm.ListOpenEvents(v.State), map[string]time.Time{}, time.Time{}
+	for event := range v.State.IterateEvents() {
+		if oldestAt = cmp.Or(oldestAt, event.Time); !event.IsAboutStream() || event.Kind == api.EventStreamCreated || event.Kind == api.EventStreamUpdated {
+			changedAt[event.Subject] = event.Time
+		}
+	}
+	for index := range alarms {
+		active := &alarms[index]
+		key := alarm.GetEventKey(*active)
+		if key.Kind == api.AlarmStandbyLost {
+			key.Kind = api.AlarmInputLost
+		}
+		if start := startEvents[key]; start != nil {
+			active.Since = cmp.Or(active.Since, start.Time)
+		}
+		if active.Since.IsZero() {
+			active.Since = oldestAt
+			for _, subject := range v.listSubjects(active) {
+				if subject != "" && changedAt[subject].After(active.Since) {
+					active.Since = changedAt[subject]
+				}
+			}
+		}
+	}
+}
+
+// listSubjects returns the ids of the stream, nodes and links whose changes can start active.
+func (v View) listSubjects(active *api.Alarm) []string {
+	graph, subjects := v.State.Graph(), []string{active.Stream, active.Target}
+	if len(active.Sites) > 0 {
+		for _, gateway := range graph.FindGateways(active.Sites[0]) {
+			subjects = append(subjects, graph.NodeID(gateway))
+		}
+	}
+	if active.Kind == api.AlarmExposed {
+		for _, id := range v.State.Unavailable().IDs() {
+			if failure, found := graph.FindFailure(id); found && coverage.UsesFailure(graph, v.State.FindStream(active.Stream).Base().Plan, failure) {
+				subjects = append(subjects, id)
+			}
+		}
+	}
+	return subjects
+}
