@@ -42,21 +42,26 @@ func countDatagrams(t *testing.T) (url string, count *atomic.Int64) {
 
 func TestBookingsChangeOverWithoutManagersOnFullLinks(t *testing.T) {
 	cluster := startFullCluster(t)
+	checkChangeoverWithoutManagers(t, cluster, 0, func() { cluster.ApplyFault("kill", "managers") })
+}
+
+// checkChangeoverWithoutManagers needs a cluster in which the managers' time is clockOffset ahead of the other nodes' clocks.
+func checkChangeoverWithoutManagers(t *testing.T, cluster *harness.Cluster, clockOffset time.Duration, stopManagers func()) {
 	changeAt := time.Now().Add(10 * time.Second)
 	var flows []*harness.Flow
 	var laterCounts []*atomic.Int64
 	for index := range 2 {
 		spec := newHalfLinkSpec()
-		spec.EndAt = changeAt
+		spec.EndAt = changeAt.Add(clockOffset)
 		flow := cluster.StartFlow(fmt.Sprint("earlier-", index), spec)
 		// The later booking has the same input and outputs, and one more output that shows when it is on air.
 		url, count := countDatagrams(t)
-		spec.StartAt, spec.EndAt, spec.Input, spec.Outputs = changeAt, changeAt.Add(time.Hour), flow.Stream.Input, maps.Clone(flow.Stream.Outputs)
+		spec.StartAt, spec.EndAt, spec.Input, spec.Outputs = spec.EndAt, spec.EndAt.Add(time.Hour), flow.Stream.Input, maps.Clone(flow.Stream.Outputs)
 		spec.Outputs["east"] = append(api.URLList{url}, spec.Outputs["east"]...)
 		must.Get(cluster.Client.CreateStream(t.Context(), fmt.Sprint("later-", index), spec))
 		flows, laterCounts = append(flows, flow), append(laterCounts, count)
 	}
-	cluster.ApplyFault("kill", "managers")
+	stopManagers()
 	cluster.ApplyFault("kill", flows[0].Stream.Plan.Primary["east"])
 	if time.Now().After(changeAt) {
 		t.Fatal("the faults came after the changeover")

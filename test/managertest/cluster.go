@@ -6,11 +6,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,7 +65,7 @@ func StartCluster(test testing.TB, options Options) *Cluster {
 	test.Helper()
 	c := &Cluster{test: test, options: options, directory: test.TempDir()}
 	if options.RunManager == nil {
-		c.options.RunManager = c.runManagerInProcess
+		c.options.RunManager = func(ctx context.Context, nodeFile string) error { return runManager(ctx, test, nodeFile, time.Now) }
 	}
 	network := c.assignAddresses()
 	var err error
@@ -119,27 +116,6 @@ func (c *Cluster) assignAddresses() api.Topology {
 		c.requireSuccess(listener.Close())
 	}
 	return network
-}
-
-func (c *Cluster) runManagerInProcess(ctx context.Context, nodeFile string) error {
-	node, err := config.LoadNode(nodeFile)
-	if err != nil {
-		return err
-	}
-	credentials, err := node.LoadCredentials()
-	if err != nil {
-		return err
-	}
-	logFile, err := os.Create(filepath.Join(c.directory, node.ID+".log"))
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
-	err = manager.Run(ctx, manager.Config{Node: node, Credentials: credentials, Logger: slog.New(slog.NewTextHandler(logFile, nil))})
-	if log, _ := os.ReadFile(logFile.Name()); c.test.Failed() {
-		c.test.Logf("log of %s:\n%s", node.ID, log)
-	}
-	return err
 }
 
 // LoadNode returns the configuration of a manager, relay or gateway.

@@ -63,6 +63,8 @@ type Limits struct {
 	Retention time.Duration
 	// MaxSize is in bytes. Above it, the oldest entries are deleted before Retention has passed.
 	MaxSize int64
+	// GetTime returns the time by which entries age. It defaults to time.Now.
+	GetTime func() time.Time
 }
 
 // Database is one replica's copy of the map. It is safe for concurrent use.
@@ -90,6 +92,9 @@ type Database struct {
 
 // OpenDatabase opens or creates the file at path. It renames a corrupt file and starts empty, because the peers have its entries.
 func OpenDatabase(path string, limits Limits, logger *slog.Logger) (*Database, error) {
+	if limits.GetTime == nil {
+		limits.GetTime = time.Now
+	}
 	d := &Database{path: path, limits: limits, logger: logger, writer: semaphore.NewWeighted(1)}
 	err := d.openFile()
 	// Every failure is caused by the content, except that of a system call or of the lock.

@@ -25,7 +25,7 @@ const (
 
 // GetHorizon returns the Unix time in nanoseconds before which entries may have been deleted.
 func (d *Database) GetHorizon() int64 {
-	now := time.Now()
+	now := d.limits.GetTime()
 	return max(now.Add(-d.limits.Retention).UnixNano(), min(d.sizeHorizon.Load(), now.UnixNano()))
 }
 
@@ -61,12 +61,12 @@ func (d *Database) EnforceLimits(ctx context.Context, logger *slog.Logger) {
 
 // evictOldest advances the horizon until the database is within its size.
 func (d *Database) evictOldest(ctx context.Context) error {
-	for oldest := d.GetHorizon(); oldest < time.Now().UnixNano(); {
+	for oldest := d.GetHorizon(); oldest < d.limits.GetTime().UnixNano(); {
 		size, err := d.MeasureSize()
 		if err != nil || size <= d.limits.MaxSize {
 			return err
 		}
-		horizon := oldest + (time.Now().UnixNano()-oldest)/evictionStepCount + 1
+		horizon := oldest + (d.limits.GetTime().UnixNano()-oldest)/evictionStepCount + 1
 		d.sizeHorizon.Store(horizon)
 		err = d.update(func(transaction *bbolt.Tx) error {
 			return transaction.Bucket(metadataBucket).Put(horizonKey, encodeNumbers(uint64(horizon)))
@@ -100,7 +100,12 @@ func (d *Database) deleteExpired(ctx context.Context) (oldest int64, err error) 
 			}
 			next = bytes.Clone(number)
 			for _, keys := range expired {
-				err = cmp.Or(err, changes.Delete(keys[0]), stored.Delete(keys[1]))
+				// A change has no checksum, and outlasts a corrupt entry. So the entry's own EndAt decides.
+				if value := d.verifyValue(keys[1], stored.Get(keys[1])); value != nil && decodeEntry("", value).EndAt >= horizon {
+					err = cmp.Or(err, changes.Delete(keys[0]), storeEntry(transaction, decodeEntry(string(keys[1]), value), value))
+				} else {
+					err = cmp.Or(err, changes.Delete(keys[0]), stored.Delete(keys[1]))
+				}
 			}
 			return err
 		})

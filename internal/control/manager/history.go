@@ -31,7 +31,7 @@ const (
 )
 
 func (m *manager) openArchive() (err error) {
-	limits := archive.Limits{Retention: api.HistoryRetention, MaxSize: int64(cmp.Or(m.Node.HistoryMaxMB, defaultHistoryMaxMB)) * 1e6}
+	limits := archive.Limits{Retention: api.HistoryRetention, MaxSize: int64(cmp.Or(m.Node.HistoryMaxMB, defaultHistoryMaxMB)) * 1e6, GetTime: m.replica.GetTime}
 	if m.database, err = archive.OpenDatabase(filepath.Join(m.Node.DataDirectory, historyFileName), limits, m.Logger); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (m *manager) archiveStreams(ctx context.Context) {
 	var catalog history.Catalog
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), time.Now())
+	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), m.replica.GetTime())
 	if err != nil {
 		m.Logger.Warn("cannot read the history of the streams", "error", err)
 	}
@@ -81,7 +81,7 @@ func (m *manager) archiveStreams(ctx context.Context) {
 	writer.Go(func() { m.storeVersions(ctx, backfill, batches) })
 	for ; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, archiveInterval) {
 		applied := m.store.Load()
-		if entries := catalog.Update(time.Now(), applied); len(entries) > 0 {
+		if entries := catalog.Update(m.replica.GetTime(), applied); len(entries) > 0 {
 			select {
 			case batches <- entries:
 			case <-ctx.Done():

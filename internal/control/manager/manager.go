@@ -18,6 +18,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -35,15 +36,14 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// maxStreamsPerConnection lets a follower forward a burst on one HTTP/2 connection.
-const maxStreamsPerConnection = 2048
-
 // Config holds the parameters of Run.
 type Config struct {
 	Node        *config.Node
 	Credentials *pki.Credentials
 	Admission   admission.Options
 	Logger      *slog.Logger
+	// ReadHostClock defaults to time.Now.
+	ReadHostClock func() time.Time
 }
 
 type manager struct {
@@ -109,6 +109,7 @@ func (m *manager) openReplica(ctx context.Context) error {
 		ClientTLS:     func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
 		VerifyPeer:    m.Credentials.VerifyPeer,
 		StateMachine:  m.store,
+		ReadHostClock: m.ReadHostClock,
 		Logger:        m.Logger,
 	})
 	return err
@@ -164,7 +165,7 @@ func (m *manager) serveAPI(ctx context.Context) error {
 	defer handler.Close()
 	server := httpserver.New(handler, m.Logger)
 	server.Addr, server.TLSConfig = m.Node.ListenAddress, m.Credentials.NewOptionalClientTLSConfig()
-	server.HTTP2.MaxConcurrentStreams = maxStreamsPerConnection
+	server.HTTP2.MaxConcurrentStreams = replica.MaxStreamsPerConnection
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	m.Logger.Info("manager started", "id", m.Node.ID, "address", m.Node.ListenAddress, "raft_address", m.Node.RaftListenAddress)
 	return fmt.Errorf("listen_address: %w", server.ListenAndServeTLS("", ""))
