@@ -31,6 +31,8 @@ type agent struct {
 	watched *state.State
 	// isSyncDue makes the next iteration of the event loop call the manager.
 	isSyncDue bool
+	// managerClockError, unless zero, is the error of a clock that the other managers do not support.
+	managerClockError time.Duration
 }
 
 // startAgent gives the node's new engine the tables on its disk.
@@ -97,7 +99,7 @@ func (a *agent) receiveWatchUpdate(now monotime.Time) {
 		a.openWatch()
 	}
 	update := must.Get(a.feed.BuildUpdate(committed))
-	update.UnixNano, update.IsTimeAgreed = a.node.network.readWallClock().UnixNano(), true
+	update.UnixNano, update.IsTimeAgreed = a.node.network.readWallClock().Add(a.managerClockError).UnixNano(), a.managerClockError == 0
 	a.checkError(a.replica.ApplyWatchUpdate(now, update))
 	a.replica.ReceiveManagerAnswer(a.replica.GetQuery(), committed.Position())
 	a.watched = committed

@@ -51,6 +51,9 @@ func (d driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address e
 
 // OpenOutput implements gateway.Driver.
 func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+	if equipment := d.node.network.options.Equipment; equipment != nil {
+		return recordingOutput{d.node, equipment.Decoders[address.Port]}, nil
+	}
 	return &output{
 		node: d.node, id: formatOutputID(d.node.id, address), stream: d.node.network.streams[stream.Number],
 		isUDP: address.Scheme == endpoint.SchemeUDP,
@@ -74,15 +77,15 @@ type queuedMessage struct {
 	payload     [messageSize]byte
 }
 
-// receiveMessage queues the current payload of sender, unless the socket buffer of a UDP input is full.
-func (i *input) receiveMessage(sender *stream) {
+// receiveMessage queues payload, unless the socket buffer of a UDP input is full. sender is nil for Equipment.
+func (i *input) receiveMessage(sender *stream, payload *[messageSize]byte) {
 	network := i.node.network
 	if i.key.port != 0 && len(i.queue)*messageSize >= i.stream.ComputeBufferSize(gateway.MaxInputStallTime) {
 		i.hasDropped = true
 		network.traffic.InputDropCount++
 		return
 	}
-	i.queue = append(i.queue, queuedMessage{stream: sender, arrivedAt: i.node.readClock(), followsDrop: i.hasDropped, payload: sender.payload})
+	i.queue = append(i.queue, queuedMessage{stream: sender, arrivedAt: i.node.readClock(), followsDrop: i.hasDropped, payload: *payload})
 	i.hasDropped = false
 	i.node.wakeLoop(network.now)
 }
@@ -99,7 +102,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 			ingress.ReportLoss()
 		}
 		i.node.loop.cost += i.node.network.ComputePacketCost(messageSize)
-		if !ingress.Offer(message.arrivedAt, message.payload[:]) && !message.stream.isSourceExempt() {
+		if !ingress.Offer(message.arrivedAt, message.payload[:]) && message.stream != nil && !message.stream.isSourceExempt() {
 			message.stream.recordBrokenPromise("policed", "%s dropped a message of %s, whose sender is within its rate", i.node.id, message.stream.id)
 		}
 	}

@@ -44,7 +44,8 @@ func (n *node) checkBranches() {
 		if branch.Class > scheduler.Degraded {
 			return
 		}
-		if branch.Class <= scheduler.Backup { // The Degraded class yields to these, so it cannot overbook an arc.
+		// The Degraded class yields to these, and a booking sends nothing before its start, so neither can overbook an arc.
+		if branch.Class <= scheduler.Backup && !network.streams[branch.Stream].spec.StartAt.After(network.readWallClock()) {
 			n.claimedBps[branch.Peer] += branch.RateBps
 		}
 		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {
@@ -53,6 +54,9 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
+		if n.claimedBps[peer] == 0 {
+			continue // The link may have left the topology.
+		}
 		if limitBps := network.getReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
 		}

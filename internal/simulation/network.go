@@ -32,9 +32,11 @@ type Options struct {
 	Seed uint64
 	// DisablePolicer lets senders exceed their rates, to test that relays isolate streams by themselves (I8).
 	DisablePolicer bool
+	// Equipment, if set, replaces the sender of each stream and the receivers that check it.
+	Equipment *Equipment
 }
 
-// Network is a simulated cluster with fixed nodes and links.
+// Network is a simulated cluster with fixed nodes and links. A topology change may remove only the last link, which keeps the indices of the others.
 type Network struct {
 	// OnEvent, if set, receives the events of every engine.
 	OnEvent func(nodeID string, event forwarding.Event)
@@ -161,13 +163,21 @@ func (n *Network) RunUntil(timeout time.Duration, condition func() bool) bool {
 		n.activeFailureCount = n.countActiveFailures()
 		n.runTimers(n.now.Add(Period))
 		n.stepManager()
-		for _, node := range n.nodes {
-			for _, sender := range node.senders {
-				sender.step()
-			}
-		}
+		n.stepSenders()
 	}
 	return true
+}
+
+func (n *Network) stepSenders() {
+	if n.options.Equipment != nil {
+		n.options.Equipment.sendMessages(n)
+		return
+	}
+	for _, node := range n.nodes {
+		for _, sender := range node.senders {
+			sender.step()
+		}
+	}
 }
 
 // AreLinksUp reports whether every node is running and has all its links up.

@@ -140,8 +140,9 @@ func (n *node) install(now monotime.Time, update *nodeapi.Update) {
 		neighbors := n.network.graph.Neighbors(n.index)
 		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
 		for _, neighbor := range neighbors {
-			peer, _ := n.engine.FindPeer(n.network.graph.LinkKey(neighbor.Arc))
-			n.outgoingArcs[peer] = neighbor.Arc
+			if peer, isListed := n.engine.FindPeer(n.network.graph.LinkKey(neighbor.Arc)); isListed {
+				n.outgoingArcs[peer] = neighbor.Arc
+			}
 		}
 	}
 	for _, entry := range update.Streams {

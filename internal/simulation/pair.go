@@ -54,7 +54,7 @@ func (s *stream) queueMessage(inputs [2]*input) {
 		}
 		s.wasEncoderStopped[index] = s.isEncoderStopped[index]
 		if input != nil && !s.isEncoderStopped[index] {
-			input.receiveMessage(s)
+			input.receiveMessage(s, &s.payload)
 		}
 	}
 }

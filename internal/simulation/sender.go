@@ -27,6 +27,12 @@ const (
 	firstSequence = 1<<16 - 200
 )
 
+func writeMessageHeader(message []byte, number uint32, index uint64) {
+	binary.BigEndian.PutUint32(message, rtpVersionBits|uint32(uint16(firstSequence+index)))
+	binary.BigEndian.PutUint32(message[numberOffset:], number)
+	binary.BigEndian.PutUint64(message[indexOffset:], index)
+}
+
 // sender is the encoder of one stream. It starts when the stream first becomes
 // active, and paces its messages evenly unless a test asks for bursts.
 type sender struct {
@@ -111,9 +117,7 @@ func (s *stream) sendMessages() {
 	s.nextBurstAt = s.network.now.Add(s.burstInterval)
 	for now := s.source.readClock(); s.pendingCount >= 1; s.pendingCount-- {
 		if s.network.options.DisablePolicer || s.takeTokens(now) {
-			binary.BigEndian.PutUint32(s.payload[:], rtpVersionBits|uint32(uint16(firstSequence+s.sentCount)))
-			binary.BigEndian.PutUint32(s.payload[numberOffset:], s.number)
-			binary.BigEndian.PutUint64(s.payload[indexOffset:], s.sentCount)
+			writeMessageHeader(s.payload[:], s.number, s.sentCount)
 			binary.BigEndian.PutUint64(s.payload[sentAtOffset:], uint64(s.network.now))
 			s.queueMessage(inputs)
 			if isOwnInput { // A stream need not announce the loss of a message that never reached its input.
