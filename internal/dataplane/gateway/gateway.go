@@ -18,7 +18,6 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -65,9 +64,6 @@ type Gateway struct {
 	// drainingStreams holds the numbers of the deleted streams whose outputs are still open.
 	drainingStreams []uint32
 
-	// inputDelays is a buffer of measureInputDelay.
-	inputDelays []time.Duration
-
 	isHeld, isDrained bool
 	// unheldAt is the latest time at which the gateway was not held.
 	unheldAt monotime.Time
@@ -79,7 +75,6 @@ type Gateway struct {
 func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	created := &Gateway{engine: engine, options: options, partners: lease.NewSet(engine)}
-	engine.SetInputDelayMeter(created.measureInputDelay)
 	engine.SetRoutedHandler(created.partners.Receive)
 	return created
 }

@@ -23,7 +23,7 @@ type period struct {
 	startedAt, endedAt monotime.Time
 }
 
-func (p *period) update(now monotime.Time, clock managerClock, entry *nodeapi.Stream) {
+func (p *period) updatePeriod(now monotime.Time, clock managerClock, entry *nodeapi.Stream) {
 	// The managers clear StartAt once it has passed, and when they move it into the past.
 	if !entry.StartAt.IsZero() || clock.convertToLocal(now, p.startAt) > now.Add(nodeapi.MaxClockError) {
 		p.startAt = entry.StartAt

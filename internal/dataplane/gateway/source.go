@@ -44,7 +44,6 @@ type source struct {
 	endSignalAt monotime.Time
 	offered     meter
 	held        holdQueue[inputRecord]
-	delay       inputDelay
 	recorder    inputRecorder
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
 	clockOffset framing.Timestamp
@@ -144,17 +143,12 @@ func (s *source) step(now monotime.Time) monotime.Time {
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
 	s.now = now
-	if s.isBlocked = s.gateway.isHeld || s.stream.awaitsPredecessor(now); !s.isBlocked {
+	if s.isBlocked = s.gateway.isHeld || s.forwarder.IsShed() || s.stream.awaitsPredecessor(now); !s.isBlocked {
 		s.releaseHeld()
 	}
 	pollAt := monotime.Never
 	if s.input.isOpen {
 		pollAt = s.input.handle.Poll(now, s)
-	}
-	if pollAt > now {
-		s.delay.record(0)
-	} else {
-		s.delay.record(now.Sub(s.offered.lastMessageAt))
 	}
 	switch {
 	case s.held.Len() == 0:
@@ -193,11 +187,6 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 		s.signalLoss()
 		return false
 	}
-	if s.forwarder.IsShed() {
-		s.discardCount++
-		s.signalLoss()
-		return false
-	}
 	s.isTransmitting, s.isLossReported = true, false
 	s.acceptRecord(inputRecord{arrival: arrival}, message)
 	return true
@@ -206,7 +195,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 // ComputeAdmissionTime implements Ingress. The headers of tiny messages can exceed
 // the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
-	if s.gateway.isHeld || s.stream.isScheduled {
+	if s.gateway.isHeld || s.forwarder.IsShed() || s.stream.isScheduled {
 		return monotime.Never
 	}
 	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))

@@ -40,7 +40,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
 		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
 	}
-	if s.period.update(now, s.gateway.clock, entry); !s.hasEnded {
+	if s.updatePeriod(now, s.gateway.clock, entry); !s.hasEnded {
 		s.successor = nil
 	}
 	s.marks.configure(now, s.gateway.clock, entry.LatestStart)

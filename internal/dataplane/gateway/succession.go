@@ -6,7 +6,7 @@ import "github.com/palomar-broadcast/treecast/internal/monotime"
 // any other two streams, because the waiting messages may have been meant for either.
 func handOverInput(from, to *binding[Input]) bool {
 	isForward := from.stream.isBookedBefore(&to.stream.period)
-	if from.isRemoved || !(isForward || to.stream.isBookedBefore(&from.stream.period)) { // an extension takes it back
+	if from.isRemoved || (!isForward && !to.stream.isBookedBefore(&from.stream.period)) { // an extension takes it back
 		return false
 	}
 	previous, next := from.stream.findSource(from), to.stream.findSource(to)

@@ -3,7 +3,7 @@
 // A Replica holds the node's own table and a sealed copy of each neighbour's. It gets
 // them from a manager's watch (watch.go), from the disk (saved.go) and from the
 // neighbours (exchange.go), decides whether the node is current (query.go), and says
-// what the node must install (install.go) and when (clock.go, timetable.go).
+// what the node must install (install.go) and when (clock.go, bookings.go).
 // A Port connects it to the forwarding
 // engine, and holds a gateway's inputs and outputs while it is not current.
 //
@@ -66,7 +66,7 @@ type Replica struct {
 	watch     watchState
 	query     query
 	clock     managerClock
-	timetable timetable
+	schedule  bookingSchedule
 
 	// neighbors has each node to which a channel is open, in the order of opening.
 	neighbors      []*neighbor
@@ -114,7 +114,7 @@ func (r *Replica) Step(now monotime.Time) Output {
 		r.statusDueAt = now.Add(statusInterval)
 	}
 	r.output.Deadline = r.statusDueAt
-	r.applyTimetable(now)
+	r.applyBookings(now)
 	for _, neighbor := range r.neighbors {
 		neighbor.isStatusDue = neighbor.isStatusDue || isStatusDue
 		r.pollNeighbor(now, neighbor)

@@ -24,9 +24,9 @@ const (
 	phaseDraining
 )
 
-// timetable starts and ends bookings without a manager (P4). It rewrites the updates that the
+// bookingSchedule starts and ends bookings without a manager (P4). It rewrites the updates that the
 // node installs, so the engine and the gateway see the end of a booking as a deletion.
-type timetable struct {
+type bookingSchedule struct {
 	// bookings is keyed by stream number.
 	bookings map[uint32]*booking
 	// No phase changes from checkedAt until nextChangeAt, which is zero if none will.
@@ -40,59 +40,59 @@ type booking struct {
 	isInstalled bool
 }
 
-// applyTimetable puts all the transitions that are due into one update, so that a gateway hands an input over at one instant.
-func (r *Replica) applyTimetable(now monotime.Time) {
-	t, managerTime := &r.timetable, r.clock.getTime(now)
-	hasClockStepped := managerTime.Before(t.checkedAt) || managerTime.IsZero() != t.checkedAt.IsZero()
-	isDue := !t.nextChangeAt.IsZero() && !managerTime.Before(t.nextChangeAt)
-	if t.takeBookings(r.output.Update) || hasClockStepped || isDue {
+// applyBookings puts all the transitions that are due into one update, so that a gateway hands an input over at one instant.
+func (r *Replica) applyBookings(now monotime.Time) {
+	s, managerTime := &r.schedule, r.clock.getTime(now)
+	hasClockStepped := managerTime.Before(s.checkedAt) || managerTime.IsZero() != s.checkedAt.IsZero()
+	isDue := !s.nextChangeAt.IsZero() && !managerTime.Before(s.nextChangeAt)
+	if s.takeBookings(r.output.Update) || hasClockStepped || isDue {
 		needsClock := hasClockStepped && r.config.IsGateway && r.CountStreams() > 0
 		update := cmp.Or(r.output.Update, &nodeapi.Update{Position: r.installed.position})
-		if t.addTransitions(update, managerTime, r.config.IsGateway); len(update.Streams)+len(update.RemovedStreams) > 0 || needsClock {
+		if s.addTransitions(update, managerTime, r.config.IsGateway); len(update.Streams)+len(update.RemovedStreams) > 0 || needsClock {
 			r.output.Update = update
 		}
 	}
 	if r.output.Update != nil && !managerTime.IsZero() {
 		r.output.Update.ManagerClockOrigin = managerTime.Add(-time.Duration(now))
 	}
-	if !t.nextChangeAt.IsZero() {
-		r.output.Deadline = min(r.output.Deadline, now.Add(min(t.nextChangeAt.Sub(managerTime), statusInterval)))
+	if !s.nextChangeAt.IsZero() {
+		r.output.Deadline = min(r.output.Deadline, now.Add(min(s.nextChangeAt.Sub(managerTime), statusInterval)))
 	}
 }
 
-// takeBookings moves the entries with times from update, which may be nil, into t. It reports whether there was one.
-func (t *timetable) takeBookings(update *nodeapi.Update) (hasBooking bool) {
+// takeBookings moves the entries with times from update, which may be nil, into s. It reports whether there was one.
+func (s *bookingSchedule) takeBookings(update *nodeapi.Update) (hasBooking bool) {
 	if update == nil {
 		return false
 	}
-	if update.Snapshot || t.bookings == nil {
-		t.bookings = map[uint32]*booking{}
+	if update.Snapshot || s.bookings == nil {
+		s.bookings = map[uint32]*booking{}
 	}
 	for _, number := range update.RemovedStreams {
-		delete(t.bookings, number)
+		delete(s.bookings, number)
 	}
 	update.Streams = slices.DeleteFunc(update.Streams, func(entry nodeapi.Stream) bool {
 		if entry.StartAt.IsZero() && entry.EndAt.IsZero() {
-			delete(t.bookings, entry.Number)
+			delete(s.bookings, entry.Number)
 			return false
 		}
-		t.bookings[entry.Number], hasBooking = &booking{entry: entry}, true
+		s.bookings[entry.Number], hasBooking = &booking{entry: entry}, true
 		return true
 	})
 	return hasBooking
 }
 
-func (t *timetable) addTransitions(update *nodeapi.Update, managerTime time.Time, isGateway bool) {
-	t.checkedAt, t.nextChangeAt = managerTime, time.Time{}
-	for _, number := range slices.Sorted(maps.Keys(t.bookings)) {
-		b, phase, until := t.bookings[number], phaseAbsent, time.Time{}
+func (s *bookingSchedule) addTransitions(update *nodeapi.Update, managerTime time.Time, isGateway bool) {
+	s.checkedAt, s.nextChangeAt = managerTime, time.Time{}
+	for _, number := range slices.Sorted(maps.Keys(s.bookings)) {
+		b, phase, until := s.bookings[number], phaseAbsent, time.Time{}
 		if !managerTime.IsZero() {
 			phase, until = computePhase(&b.entry, managerTime)
 		} else if !isGateway {
 			phase = phaseOnAir // A relay without the time forwards whatever the gateways start.
 		}
-		if !until.IsZero() && (t.nextChangeAt.IsZero() || until.Before(t.nextChangeAt)) {
-			t.nextChangeAt = until
+		if !until.IsZero() && (s.nextChangeAt.IsZero() || until.Before(s.nextChangeAt)) {
+			s.nextChangeAt = until
 		}
 		switch entry := b.entry; {
 		case b.isInstalled && phase == b.phase:

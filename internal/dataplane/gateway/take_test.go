@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// newTakeNetwork returns a network whose stream has only the first encoder.
+func newTakeNetwork(t *testing.T) *network {
+	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[0].BackupInput, streams[0].Selection = nil, nil
+		return streams
+	})
+	return n
+}
+
+// buildTaker returns the entry of a stream from the second encoder, which takes timedURL and siteURL from programme.
+func buildTaker(programme nodeapi.Stream, latency time.Duration) nodeapi.Stream {
+	taker := programme
+	if taker.Number, taker.ID = 2, "news"; taker.Input != nil {
+		taker.Input = &nodeapi.Input{URL: backupURL}
+	}
+	editOutput(&taker, func(output *nodeapi.Output) {
+		output.URLs, output.Latency = []string{timedURL}, latency
+		output.Intervals = map[string]nodeapi.OutputInterval{timedURL: {TakeRank: 1}, siteURL: {TakeRank: 1}}
+	})
+	return taker
+}
+
+func TestTakeCutsAndReturnsWithoutAPause(t *testing.T) {
+	releases := map[string]func(streams []nodeapi.Stream) []nodeapi.Stream{
+		"deleted":    func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsDeleted = true; return streams },
+		"pre-empted": func(streams []nodeapi.Stream) []nodeapi.Stream { return streams[:1] },
+		"taken back": func(streams []nodeapi.Stream) []nodeapi.Stream {
+			editOutput(&streams[0], func(output *nodeapi.Output) {
+				output.Intervals = map[string]nodeapi.OutputInterval{timedURL: {TakeRank: 2}, siteURL: {TakeRank: 2}}
+			})
+			return streams
+		},
+	}
+	for name, release := range releases {
+		for _, latency := range []time.Duration{0, 1500 * time.Millisecond} {
+			for _, holderID := range []string{"a", "b"} {
+				t.Run(fmt.Sprintf("%s, latency %v, holder %s", name, latency, holderID), func(t *testing.T) {
+					n := newTakeNetwork(t)
+					for _, isDrained := range []bool{holderID == "b", false} {
+						n.getNode("a").table.IsDrained = isDrained
+						n.getNode("a").applyTable()
+						n.advance(500 * time.Millisecond)
+					}
+					n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+						return append(streams, buildTaker(streams[0], latency))
+					})
+					n.advance(2 * time.Second)
+					measured := n.getNode(holderID).measure()
+					if takerID := measured.Receivers[1].Outputs[0].TakenBy; takerID != "news" || len(measured.LeasedStreams) != 2 {
+						t.Errorf("taken_by is %q and %s holds the leases %v, expected news and both", takerID, holderID, measured.LeasedStreams)
+					}
+					n.editTables(release)
+					n.advance(2 * time.Second)
+					packetCount := n.finish()
+					for _, decoder := range []string{siteURL, "a " + timedURL, "b " + timedURL} {
+						n.expectReception(decoder, packetCount, reception{ssrcs: "121"}, 20*time.Millisecond)
+					}
+					n.expectReception("a "+directURL, packetCount, reception{ssrcs: "1"}, 20*time.Millisecond)
+					if status := n.getNode("a").measure().Receivers[1]; status.DiscontinuityCount != 0 {
+						t.Errorf("the displaced stream has the status %+v, expected no discontinuity", status)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTakeSurvivesTheHoldersFailure(t *testing.T) {
+	for _, killDelay := range []time.Duration{0, 190 * time.Millisecond, 230 * time.Millisecond, time.Second} {
+		n := newTakeNetwork(t)
+		n.advance(time.Second)
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+			return append(streams, buildTaker(streams[0], 200*time.Millisecond))
+		})
+		n.advance(killDelay)
+		n.getNode("a").isStopped = true
+		n.advance(2 * time.Second)
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { return streams[:1] })
+		n.advance(time.Second)
+		n.expectReception(siteURL, n.finish(), reception{ssrcs: "121", repeatCount: 5}, plan.MaxGap)
+	}
+}
+
+func TestSilentTakerStillDisplacesTheProgramme(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.encoders[1].isStopped = true
+	n.advance(time.Second)
+	takenAt := n.now
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { return append(streams, buildTaker(streams[0], 0)) })
+	n.advance(time.Second)
+	if delay := slices.Max(n.decoders[siteURL].times).Sub(takenAt); delay > plan.MaxGap {
+		t.Errorf("the programme continued for %v, expected at most %v", delay, plan.MaxGap)
+	}
+}
