@@ -139,7 +139,11 @@ func addOutputRows(table textTable, stream api.Stream) {
 			statuses := stream.ReceiverStatus[key].Outputs
 			for _, url := range stream.Outputs[key] {
 				if index := slices.IndexFunc(statuses, func(status api.OutputStatus) bool { return status.URL == url }); index >= 0 {
-					table.addRow(key, url, statuses[index].ConnectionCount, statuses[index].DropCount, statuses[index].Error)
+					status := statuses[index]
+					if status.TakenBy != "" {
+						url += " (taken by " + status.TakenBy + ")"
+					}
+					table.addRow(key, url, status.ConnectionCount, status.DropCount, status.Error)
 				} else {
 					table.addRow(key, url, "", "", "")
 				}
