@@ -57,13 +57,32 @@ SRT's specification says: first, middle, last. That works until SRT fails to rec
 | Flags as specified | Delivers nothing more (20 s observed), and stays connected |
 | The same, with drop requests by message and by sequence number after the latency | The same. The guess that SRT's own mechanism would clear the buffer was wrong |
 | Disconnect a stalled peer | Not built: one lost packet would end the decoder's connection |
-| Every part has the flag "first", and a missing end is replaced by one byte | Goes on, with one truncated message. Chosen |
+| Every part has the flag "first", and a missing end is replaced by one byte | Goes on, with one truncated message. Chosen at first |
 
 The second design is in "Connect SRT peers through a handshake-correcting proxy", and "Keep a libsrt
 receiver running after a lost message part" removes it. libsrt reads from a packet with the flag "first"
 to one with "last", so the chosen flags still join the parts, and a part without its predecessor is
 valid. Parts are multiples of 188 bytes, so that a decoder can use such a part. A missing end stalls the
 peer until gosrt gives the packet up, after the latency or 1 s, whichever is longer.
+
+## A decoder that stalls
+
+The padded design put bytes on air that no encoder had sent, and passed a message's tail for a whole one. It is in 79b422b, and aeb23f7 replaces it
+with the specified flags and a disconnection. One unrecovered part now costs the latency plus 1 s and a reconnection, instead of one altered message.
+That affects only a decoder whose `mss` is below its messages.
+
+A sender cannot see which packets the peer skipped, because the peer acknowledges them. It can see the end of the peer's window, the acknowledged number plus
+the free buffer, which advances only as the peer delivers. The same test finds a peer with `tlpktdrop=0` that waits for a dropped packet.
+
+That alone failed in all four cases with `tlpktdrop=0`. After one drop request, libsrt 1.5.1 sent nothing more, not even a keepalive, and did not reconnect
+in 20 s. The proxy now withholds drop requests from such a peer, and all four resume. srt-live-transmit exited instead of reconnecting
+in 2 of 16 disconnections after a lost part, so the tests restart it.
+
+With error correction or AES-GCM the flags cannot be changed, and the parts went out as separate messages. They are now a counted drop with the cause. A refusal
+at the handshake would also have turned away streams whose messages fit. An input had the same fault: gosrt marks a rebuilt packet as a whole message.
+The reassembler now takes its position from its size.
+
+gosrt cannot release packets ahead of their time, so a replaced input counts those within its latency as discarded. Delivering them would need two inputs of one stream at once.
 
 ## Stream ids
 
