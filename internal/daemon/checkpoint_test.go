@@ -37,3 +37,14 @@ func TestCorruptCheckpointIsDiscarded(t *testing.T) {
 		}
 	}
 }
+
+// test/upgrade/testdata/record.sh has recorded the file.
+func TestCheckpointOfTheReleasedBuildOpensWhole(t *testing.T) {
+	var stored storedCheckpoint
+	if err := stored.decode(must.Get(os.ReadFile("testdata/playout-79b422b.gob"))); err != nil || len(stored.Streams) != 1 {
+		t.Fatalf("decode returned %v and %d streams, expected one", err, len(stored.Streams))
+	}
+	if s := stored.Streams[0]; s.ID != "feed" || s.Next.Epoch == 0 || len(s.Messages) != 1 || string(s.Messages[0].Data) != "buffered\n" {
+		t.Errorf("the stream is %+v, expected feed with its position and one message", s)
+	}
+}

@@ -12,26 +12,33 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/test/harness"
+	"github.com/palomar-broadcast/treecast/test/managertest"
 )
 
 // fixture is an extracted archive of testdata/record.sh.
 type fixture struct {
 	t                           *testing.T
 	directory, clusterDirectory string
+	// clusterVersion is that of the recorded cluster. From version 1 on, it has a pair, bookings and a history.
+	clusterVersion uint32
+	// clockOffset makes the managers continue shortly after the recording, so that no booking or history expires.
+	clockOffset time.Duration
 }
 
-func extractFixture(t *testing.T, archive string) fixture {
+func extractFixture(t *testing.T, archive string, clusterVersion uint32) fixture {
 	t.Helper()
 	directory := t.TempDir()
 	if output, err := exec.CommandContext(t.Context(), "tar", "-xzf", archive, "-C", directory).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", archive, err, output)
 	}
-	f := fixture{t: t, directory: directory, clusterDirectory: filepath.Join(directory, "cluster")}
+	f := fixture{t: t, directory: directory, clusterDirectory: filepath.Join(directory, "cluster"), clusterVersion: clusterVersion}
+	f.clockOffset = time.Until(readExpected[api.Event](f, "events.json")[0].Time) + time.Minute
 	f.refreshValidity()
 	return f
 }
@@ -62,6 +69,12 @@ func (f fixture) startNodes(role pki.Role, ids ...string) (processes []*harness.
 		processes = append(processes, process)
 	}
 	return processes
+}
+
+func (f fixture) startManagers() {
+	for _, id := range managerIDs {
+		managertest.StartManagerWithClock(f.t, config.GetNodeFile(f.clusterDirectory, id), func() time.Time { return time.Now().Add(f.clockOffset) })
+	}
 }
 
 // newClient returns a client with the token in tokenFile, which is relative to the archive.

@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -26,26 +28,43 @@ var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
+func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
+	for clusterVersion, commit := range []string{"c0872c7", "79b422b"} {
+		t.Run(commit, func(t *testing.T) {
+			checkFixture(extractFixture(t, "testdata/"+commit+".tar.gz", uint32(clusterVersion)))
+		})
+	}
+}
+
 // The subtests share the relays and gateways, and each starts and stops its own managers.
-func TestStoredDataOfTheFirstReleaseOpensWhole(t *testing.T) {
-	f := extractFixture(t, "testdata/c0872c7.tar.gz")
+func checkFixture(f fixture) {
+	if f.clusterVersion > 0 {
+		f.startNodes(pki.RoleGateway, "north-a", "north-b")
+	}
 	f.startNodes(pki.RoleRelay, "r1", "r2", "r3")
 	f.startNodes(pki.RoleGateway, "studio", "east", "west")
 	runSubtest := func(name string, test func(fixture)) {
-		t.Run(name, func(t *testing.T) { test(fixture{t, f.directory, f.clusterDirectory}) })
+		f.t.Run(name, func(t *testing.T) {
+			subtest := f
+			subtest.t = t
+			test(subtest)
+		})
 	}
 
 	runSubtest("bundles and tables", fixture.expectDelivery)
 
 	runSubtest("snapshots and logs", func(f fixture) {
-		f.startNodes(pki.RoleManager, managerIDs...)
+		f.startManagers()
 		admin := f.expectRecordedState()
+		if f.clusterVersion > 0 {
+			f.expectRecordedHistory(admin)
+		}
 		harness.WaitUntil(f.t, "the cluster version can be raised", func() bool {
-			_, err := admin.RaiseClusterVersion(f.t.Context(), 1)
+			_, err := admin.RaiseClusterVersion(f.t.Context(), nodeapi.MaxClusterVersion)
 			return err == nil
 		})
-		if version := must.Get(admin.GetStatus(f.t.Context())).ClusterVersion; version != 1 {
-			f.t.Errorf("the cluster version is %d, expected 1", version)
+		if version := must.Get(admin.GetStatus(f.t.Context())).ClusterVersion; version != nodeapi.MaxClusterVersion {
+			f.t.Errorf("the cluster version is %d, expected %d", version, nodeapi.MaxClusterVersion)
 		}
 	})
 
@@ -59,7 +78,7 @@ func TestStoredDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 		if result := harness.RunCommand(f.t, "restore", "--config", nodeFile, filepath.Join(f.directory, "treecast.backup")); result.ExitStatus != 0 {
 			f.t.Fatalf("restore: %+v", result)
 		}
-		f.startNodes(pki.RoleManager, managerIDs...)
+		f.startManagers()
 		f.expectRecordedState()
 	})
 }
@@ -73,7 +92,8 @@ func (f fixture) expectRecordedState() *client.Client {
 	streams := must.Get(admin.ListStreams(ctx, client.StreamFilter{}))
 	expectEqual(f, "streams", streams, readExpected[api.StreamList](f, "stream.json")[0].Streams, func(stream api.Stream) any {
 		stream.InputStatus, stream.ReceiverStatus, stream.OnAirReceiverCount, stream.ErroredReceiverCounts = nil, nil, 0, nil
-		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks, stream.ETag = nil, nil, "" // The released build lacks them.
+		stream.Plan.PrimaryLinks, stream.Plan.BackupLinks, stream.ETag, stream.MaxSkewMs = nil, nil, "", nil // A released build lacks them.
+		stream.BackupInputStatus = nil
 		return stream
 	})
 	expectEqual(f, "links", must.Get(admin.ListLinks(ctx)), readExpected[api.LinkList](f, "link.json")[0].Links, func(link api.Link) any {
@@ -89,8 +109,8 @@ func (f fixture) expectRecordedState() *client.Client {
 	events, expectedEvents := must.Get(admin.ListEvents(ctx, 1000)), readExpected[api.Event](f, "events.json")
 	expectEqual(f, "events", events[:min(len(events), len(expectedEvents))], expectedEvents, selectAllFields)
 
-	if status, err := f.newClient("expected/valid.token").GetStatus(ctx); err != nil || status.ClusterVersion != 0 {
-		f.t.Errorf("a valid token got cluster version %d and %v, expected version 0", status.ClusterVersion, err)
+	if status, err := f.newClient("expected/valid.token").GetStatus(ctx); err != nil || status.ClusterVersion != f.clusterVersion {
+		f.t.Errorf("a valid token got cluster version %d and %v, expected version %d", status.ClusterVersion, err, f.clusterVersion)
 	}
 	if _, err := f.newClient("expected/revoked.token").GetStatus(ctx); !api.IsProblem(err, api.ProblemUnauthenticated) {
 		f.t.Errorf("a revoked token got %v, expected a 401", err)
@@ -100,6 +120,24 @@ func (f fixture) expectRecordedState() *client.Client {
 	must.Get(admin.WaitUntilActive(ctx, "feed"))
 	f.expectDelivery()
 	return admin
+}
+
+// expectRecordedHistory requires the incidents that the managers had stored, and a later one that was only in a gateway's spool.
+func (f fixture) expectRecordedHistory(admin *client.Client) {
+	recorded := readExpected[api.StreamHistory](f, "history.json")[0]
+	var incidents []api.Incident
+	harness.WaitUntil(f.t, "the history has the spooled failure of the output", func() bool {
+		incidents = must.Get(admin.GetStreamHistory(f.t.Context(), "feed", client.HistoryFilter{})).Incidents
+		return slices.ContainsFunc(incidents, func(incident api.Incident) bool {
+			delay := incident.StartAt.Sub(recorded.To)
+			return incident.Cause == api.CauseOutputFailed && delay > 0 && delay < time.Second
+		})
+	})
+	for _, expected := range recorded.Incidents {
+		if !expected.IsOngoing && !slices.Contains(incidents, expected) {
+			f.t.Errorf("the incidents %+v lack %+v", incidents, expected)
+		}
+	}
 }
 
 func (f fixture) expectDelivery() {
