@@ -37,8 +37,10 @@ func (c *contribution) configure(merge *mergePoint, mtu int) {
 	}
 }
 
-func (c *contribution) send(now monotime.Time, message []byte) {
+func (c *contribution) send(now, arrival monotime.Time, message []byte) {
 	if c.packer != nil {
+		owner := c.merge.selector.stream
+		c.packer.SetMark(now, owner.marks.getMark(arrival, owner.gateway.clock, &owner.info))
 		c.packer.Append(now, framing.NewTimestamp(now), message)
 	}
 }
@@ -46,9 +48,8 @@ func (c *contribution) send(now monotime.Time, message []byte) {
 func (c *contribution) step(now monotime.Time) monotime.Time {
 	// The backup source can start a booking slightly earlier or later than this gateway.
 	for owner := c.merge.selector.stream; c.received.Len() > 0 && !owner.isScheduled && !owner.awaitsPredecessor(now); {
-		if arrival, message := c.received.Pop(); !owner.hasEnded {
-			c.merge.acceptPacket(now, backupIndex, arrival, message)
-		}
+		arrival, message := c.received.Pop()
+		c.merge.acceptPacket(now, backupIndex, arrival, message)
 	}
 	if c.packer == nil {
 		return monotime.Never
@@ -71,6 +72,10 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
+	// While the stream depends on the backup source, only that knows whether a message follows the latest start.
+	if selector := c.merge.selector; c.unpacker.GetMark() < selector.stream.marks.start && selector.local.health.GetScore(now, true) != health.ScoreGood {
+		selector.stream.marks.certainAt = now + 1
+	}
 	if next := c.merge.selector.stream.successor.findMergePoint(); next != nil {
 		c = &next.contribution
 	}

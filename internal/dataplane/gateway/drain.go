@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // A stream that has ended drains without a manager. Its source sends SignalStreamEnded behind the last
@@ -33,6 +35,12 @@ func (g *Gateway) collectDrainingStreams() {
 
 func (s *stream) isDraining() bool {
 	return s.hasEnded && s.receiver != nil && !s.receiver.drain.isComplete
+}
+
+// outlastsEntry reports whether a stream that has left the table must still play out: a short booking whose messages
+// wait behind those of an earlier one. Until the managers have deleted it, an operator may have removed the receiver instead.
+func (s *stream) outlastsEntry(now monotime.Time) bool {
+	return s.isDraining() && s.receiver.drain.hasEndSignal && (!s.isBookedEnd || now.Sub(s.endedAt) > 2*nodeapi.MaxClockError)
 }
 
 // signalStreamEnd returns when it has work again.
@@ -84,6 +92,7 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.lastMessageAt).Add(r.stream.info.peakBurst + drainTimeout)
 	if !r.drain.hasEndSignal && now < timeoutAt {
+		r.yieldOutputs(now)
 		return timeoutAt
 	}
 	r.drain.isComplete = true
@@ -93,4 +102,21 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 	r.gateway.reconcileOutputs()
 	r.gateway.collectDrainingStreams()
 	return now // the next interval may belong to a receiver that has had its step
+}
+
+// yieldOutputs keeps the failed source of an ended stream from delaying another stream. It ends each
+// interval whose last message is overdue, while the stream that is next at its address is flowing.
+func (r *receiver) yieldOutputs(now monotime.Time) {
+	overdueAt := max(r.stream.endedAt.Add(r.playout.GetLatency()), r.delivered.lastMessageAt.Add(plan.MaxGap))
+	if now < overdueAt {
+		return
+	}
+	for _, output := range r.listOutputs() {
+		if slices.ContainsFunc(output.rivals, func(rival *binding[Output]) bool {
+			return rival.holder == output && rival.stream.receiver.delivered.lastMessageAt > overdueAt
+		}) {
+			output.isOver = true
+			r.gateway.reconcileOutputs()
+		}
+	}
 }

@@ -87,9 +87,8 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	}
 	g.clock.origin = cmp.Or(update.ManagerClockOrigin, g.clock.origin)
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
-		// A short booking can leave the table while its messages still wait behind those of an earlier one.
 		forwarder := g.engine.FindStream(s.info.Number)
-		isRemoved := forwarder != s.forwarder && (forwarder != nil || g.isHeld || !s.isDraining() || !s.receiver.drain.hasEndSignal)
+		isRemoved := forwarder != s.forwarder && (forwarder != nil || g.isHeld || !s.outlastsEntry(now))
 		if isRemoved {
 			s.remove(now)
 		}

@@ -94,7 +94,7 @@ func (m *mergePoint) getHealth(inputIndex int) *health.Monitor {
 // acceptInput takes a message of one of this gateway's inputs.
 func (m *mergePoint) acceptInput(from *source, arrival monotime.Time, message []byte) {
 	if m.acceptPacket(from.now, m.getInputIndex(from), arrival, message) && m.merger == nil {
-		m.contribution.send(from.now, message)
+		m.contribution.send(from.now, arrival, message)
 	}
 }
 
@@ -188,8 +188,8 @@ func (m *mergePoint) takeWindow(previous *mergePoint) {
 func (m *mergePoint) stop(now monotime.Time) {
 	m.merger = nil
 	m.trimHistory(now)
-	for _, packet := range m.history.All() {
-		m.contribution.send(now, packet)
+	for origin, packet := range m.history.All() {
+		m.contribution.send(now, origin.Arrival, packet)
 	}
 }
 

@@ -104,7 +104,9 @@ func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 	r.drain.update(now, r.stream.hasEnded)
 	for _, output := range r.listOutputs() {
 		interval := entry.Intervals[output.url]
-		output.start, output.isOver = max(entry.Start, interval.Start), r.drain.isComplete
+		output.start = max(entry.Start, interval.Start)
+		isEmpty := !r.stream.endAt.IsZero() && r.stream.endAt.UnixNano() < int64(output.start)
+		output.isOver = r.stream.hasEnded && (output.isOver || r.drain.isComplete || isEmpty)
 		r.marks.latestStart = max(r.marks.latestStart, output.start)
 		r.configureTake(now, &output.take, interval.TakeRank, entry.Latency)
 	}

@@ -86,7 +86,7 @@ func (b *binding[T]) precedes(other *binding[T]) bool {
 	own, rival := b.stream, other.stream
 	switch {
 	case own.isBookedBefore(&rival.period):
-		return true
+		return b.take.rank >= other.take.rank // a take does not wait for the playout of what it outranks
 	case rival.isBookedBefore(&own.period) || !own.hasEnded || b.take.rank != other.take.rank:
 		return false
 	}

@@ -86,6 +86,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if len(messages) > 0 {
 		r.playoutDrops.record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
+	previousProgress := s.sentThrough
 	s.followPartner()
 	isExclusive := s.lease.update(now, s.getRank()) && r.gateway.canPlay(now)
 	if isExclusive && !s.isSending {
@@ -95,8 +96,12 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		r.gateway.reconcileOutputs()
 	}
 	// A take cuts only where it has the lease of the stream that it displaces, so the two gateways never send one each.
-	leader := s.findLeader()
-	deadline := r.cutTakes(now, s.outputs, s.queue.Len() > 0 && (leader == nil || leader.isSending == s.isSending))
+	// The standby cuts when the holder's progress shows that the holder has.
+	leader, hasMessage := s.findLeader(), s.queue.Len() > 0
+	if !s.isSending {
+		hasMessage = hasMessage && s.sentThrough != previousProgress
+	}
+	deadline := r.cutTakes(now, s.outputs, hasMessage && (leader == nil || leader.isSending == s.isSending))
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool { return output.access == accessQueued })

@@ -47,6 +47,9 @@ func (s *stream) awaitsPredecessor(now monotime.Time) bool {
 			return true
 		}
 	}
+	if merge := previous.findMergePoint(); merge != nil && merge.contribution.received.Len() > 0 {
+		return true
+	}
 	if s.predecessor = nil; s.findMergePoint() != nil && previous.findMergePoint() != nil {
 		s.findMergePoint().takeWindow(previous.findMergePoint())
 	}

@@ -38,6 +38,9 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*binding[Output], hasMe
 	deadline := monotime.Never
 	for _, output := range outputs {
 		switch t := &output.take; {
+		case t.hasCut && r.drain.hasEndSignal && !r.stream.hasEnded && !hasMessage && !r.hasMessages():
+			*t = take{rank: t.rank} // The source knows of the end before this gateway does.
+			r.gateway.reconcileOutputs()
 		case !t.isPending():
 		// One that follows another take cuts at once, so that the displaced stream does not return in between.
 		case hasMessage || (t.deadline != 0 && (now >= t.deadline || output.access == accessQueued)):

@@ -118,6 +118,9 @@ func (b *Buffer) GetLatestPlayoutTime() monotime.Time {
 // GetLatestReleaseTime returns when the latest message left, to within pacerCredit.
 func (b *Buffer) GetLatestReleaseTime() monotime.Time { return b.pacer.position }
 
+// GetLatency returns the latency that now applies.
+func (b *Buffer) GetLatency() time.Duration { return b.latency }
+
 // Len returns the number of stored messages.
 func (b *Buffer) Len() int { return b.queue.Len() }
 
