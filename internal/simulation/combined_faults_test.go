@@ -82,9 +82,10 @@ func (p *process) removeLastLink() {
 func (p *process) drainNode() {
 	p.sleepUntil(p.drawTime(0))
 	id := drawElement(p.random, p.drawGateway(), p.drawRelay()).id
-	if _, isAccepted := p.sendRequest("drain "+id, admission.Drain{Target: id}); isAccepted {
+	if drain, isAccepted := p.sendRequest("drain "+id, admission.Drain{Target: id}); isAccepted {
 		p.sleepUntil(p.drawTime(1))
-		p.sendRequest("undrain "+id, admission.Undrain{Target: id})
+		undrain, _ := p.sendRequest("undrain "+id, admission.Undrain{Target: id})
+		p.record.Drains = append(p.record.Drains, &oracle.Fault{StartAt: drain.SentAt, EndAt: undrain.AnsweredAt, Gateway: id})
 	}
 }
 

@@ -22,7 +22,7 @@ var combinedScheduleCount = flag.Uint64("combined-schedules", 0, "number of sche
 const (
 	// An access link holds many streams of encoderRateMbps, but only one of largeRateMbps.
 	accessCapacityMbps = 100
-	encoderRateMbps    = 2.5
+	encoderRateMbps    = 1.1
 	largeRateMbps      = 50
 )
 

@@ -54,8 +54,8 @@ func (n *node) checkBranches() {
 		}
 	})
 	for peer, arc := range n.outgoingArcs {
-		if n.claimedBps[peer] == 0 {
-			continue // The link may have left the topology.
+		if int(arc) >= network.state.Graph().ArcCount() {
+			continue // The link has left the topology.
 		}
 		if limitBps := network.getReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
@@ -60,5 +61,45 @@ func TestSecondFailureOnAFullBackbone(t *testing.T) {
 			network.Run(8 * time.Second)
 			checkPromises(t, network)
 		})
+	}
+}
+
+func TestReprotectionFavoursTheHighestPriority(t *testing.T) {
+	t.Parallel()
+	streamIDs := []string{"first", "second", "third"}
+	description := api.Topology{Sites: []api.TopologyNode{{ID: "in"}, {ID: "out"}}}
+	for index, id := range []string{"north", "south", "thin"} {
+		capacityMbps := []float64{20, 20, 3}[index] // The last relay has room for one stream.
+		description.Relays = append(description.Relays, api.TopologyNode{ID: id})
+		description.Links = append(description.Links,
+			api.TopologyLink{A: "in", B: id, CapacityMbps: capacityMbps, DelayMs: 2}, api.TopologyLink{A: id, B: "out", CapacityMbps: capacityMbps, DelayMs: 2})
+		if index > 0 {
+			description.Links = append(description.Links, api.TopologyLink{A: "north", B: id, CapacityMbps: capacityMbps, DelayMs: 2})
+		}
+	}
+	for _, urgentID := range streamIDs {
+		network := startNetwork(t, description, 1)
+		submitRequest(t, network, admission.Drain{Target: "thin"})
+		for _, id := range streamIDs {
+			spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 2}
+			if id == urgentID {
+				spec.Priority = 1
+			}
+			submitRequest(t, network, admission.CreateStream{ID: id, Spec: spec})
+		}
+		submitRequest(t, network, admission.Undrain{Target: "thin"})
+		waitUntilActive(t, network)
+		network.Kill("north")
+		network.Run(10 * time.Second)
+		for _, stream := range network.State().ListStreams() {
+			if isExposed := slices.Contains(network.State().SummarizeStream(stream).ExposedFailures, "south"); isExposed == (stream.ID == urgentID) {
+				t.Errorf("%s has the highest priority, and %s is exposed: %v", urgentID, stream.ID, isExposed)
+			} else if isExposed {
+				network.Exempt(stream.ID)
+			}
+		}
+		network.Kill("south")
+		network.Run(time.Second)
+		checkPromises(t, network)
 	}
 }

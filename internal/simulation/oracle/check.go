@@ -126,7 +126,7 @@ func (c outputChecker) isOnAirThroughout(stream *Stream, sendTimes interval) boo
 	return true
 }
 
-// checkLoss allows a switched programme to lose maxGap of messages for each fault of an input.
+// checkLoss allows a switched programme to lose maxGap of messages for each fault or drain of an input.
 func (c outputChecker) checkLoss(programme *Programme) {
 	isDelivered := make([]bool, len(programme.SentAt))
 	for _, delivery := range c.output.Deliveries {
@@ -141,10 +141,13 @@ func (c outputChecker) checkLoss(programme *Programme) {
 			continue
 		}
 		isLostInSwitch := func(f *Fault) bool {
+			if !programme.IsSwitched || !f.hitsInput(programme) || !f.getInterval().overlaps(interval{sentAt, sentAt + maxGap}) {
+				return false
+			}
 			switchTimes[f] += sentAt - programme.SentAt[max(index-1, 0)]
-			return programme.IsSwitched && f.hitsInput(programme) && switchTimes[f] <= maxGap
+			return switchTimes[f] <= maxGap
 		}
-		if c.result.RequiredCount++; !isDelivered[index] && !c.hasFault(interval{sentAt, sentAt + maxGap}, isLostInSwitch) {
+		if c.result.RequiredCount++; !isDelivered[index] && !slices.ContainsFunc(slices.Concat(c.faults, c.drains), isLostInSwitch) {
 			lost = append(lost, sentAt)
 		}
 	}

@@ -18,6 +18,8 @@ type Record struct {
 	Streams []*Stream
 	Outputs []*Output
 	Faults  []*Fault
+	// Drains may cost a switched programme one switch, and nothing else.
+	Drains []*Fault
 }
 
 // Programme is the content of one or two encoders, which send whether or not a stream has their input.

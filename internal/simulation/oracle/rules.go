@@ -47,16 +47,16 @@ func (f *Fault) hitsAll(gateways []string) bool {
 
 // outputRules holds the part of a Record that concerns one output.
 type outputRules struct {
-	output  *Output
-	streams []*Stream
-	faults  []*Fault
+	output         *Output
+	streams        []*Stream
+	faults, drains []*Fault
 	// maxDelay is the longest time from the sending of a message to its delivery. It is
 	// that of the slowest stream, because a booking's messages wait behind its predecessor's.
 	maxDelay time.Duration
 }
 
 func newOutputRules(record *Record, output *Output) *outputRules {
-	r := &outputRules{output: output, faults: record.Faults}
+	r := &outputRules{output: output, faults: record.Faults, drains: record.Drains}
 	for _, stream := range record.Streams {
 		if slices.Contains(stream.Outputs, output) {
 			r.streams, r.maxDelay = append(r.streams, stream), max(r.maxDelay, stream.MaxLatency+stream.Programme.Skew+maxLateness)

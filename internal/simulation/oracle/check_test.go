@@ -1,0 +1,97 @@
+package oracle
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	spacing = 10 * time.Millisecond
+	latency = 200 * time.Millisecond
+)
+
+func newRequest(second time.Duration) Request {
+	return Request{second * time.Second, second*time.Second + 5*spacing}
+}
+
+// addStream adds a stream of a new programme with 1,000 messages in 10 s, and returns their timely deliveries.
+func addStream(record *Record, create Request) (deliveries []Delivery) {
+	programme := &Programme{Gateways: []string{"in-a", "in-b"}}
+	for index := range 1000 {
+		programme.SentAt = append(programme.SentAt, time.Duration(index)*spacing)
+		deliveries = append(deliveries, Delivery{At: programme.SentAt[index] + latency, Gateway: "out-a", Programme: programme, Index: index})
+	}
+	record.Streams = append(record.Streams, &Stream{Programme: programme, Outputs: record.Outputs, Create: create, Delete: NoRequest, EndAt: Never, MaxLatency: latency})
+	return deliveries
+}
+
+// run is the messages of one stream from index first to before end.
+type run struct {
+	stream, first, end int
+	delay              time.Duration
+	isFromPartner      bool
+}
+
+func TestCheckRecord(t *testing.T) {
+	suspend := func(r *Record) {
+		r.Streams[0].Blackouts = []*Blackout{{Outputs: r.Outputs, Stop: newRequest(4), Resume: newRequest(6)}}
+	}
+	extendLate := func(r *Record) {
+		r.Streams[0].EndAt, r.Streams[0].EndChanges = 4*time.Second, []EndChange{{newRequest(5), 8 * time.Second, ActivationTime}}
+	}
+	take := func(r *Record) {
+		r.Streams[1].Create, r.Streams[1].Delete, r.Streams[1].TakesOutputs = newRequest(4), newRequest(6), true
+	}
+	fail := func(gateway string, isSwitched bool) func(*Record) {
+		return func(r *Record) {
+			r.Faults, r.Streams[0].Programme.IsSwitched = []*Fault{{StartAt: 4 * time.Second, EndAt: 5 * time.Second, Gateway: gateway}}, isSwitched
+		}
+	}
+	for name, test := range map[string]struct {
+		edit         func(*Record)
+		runs         []run
+		expectedKind string
+	}{
+		"complete":                  {nil, []run{{end: 1000}}, ""},
+		"one message is missing":    {nil, []run{{end: 500}, {first: 501, end: 1000}}, "lost"},
+		"one message comes twice":   {nil, []run{{end: 501}, {first: 500, end: 1000}}, "repeated"},
+		"pause":                     {nil, []run{{end: 500}, {first: 500, end: 1000, delay: maxGap}}, "gap"},
+		"lag":                       {nil, []run{{end: 1000, delay: time.Second}}, "late"},
+		"blackout":                  {suspend, []run{{end: 382}, {first: 602, end: 1000}}, ""},
+		"blackout plays its buffer": {suspend, []run{{end: 400}, {first: 602, end: 1000}}, "forbidden"},
+		"blackout leaks at its end": {suspend, []run{{end: 382}, {first: 590, end: 1000}}, "forbidden"},
+		"late extension":            {extendLate, []run{{end: 400}, {first: 520, end: 800}}, ""},
+		"extension stays dark":      {extendLate, []run{{end: 400}}, "lost"},
+		"extension does not end":    {extendLate, []run{{end: 400}, {first: 520, end: 810}}, "forbidden"},
+		"take":                      {take, []run{{end: 402}, {stream: 1, first: 402, end: 602}, {first: 602, end: 1000}}, ""},
+		"take returns late":         {take, []run{{end: 402}, {stream: 1, first: 402, end: 602}, {first: 640, end: 1000}}, "gap"},
+		"take is interleaved": {
+			take, []run{{end: 402}, {stream: 1, first: 402, end: 403}, {first: 402, end: 403}, {stream: 1, first: 403, end: 602}, {first: 602, end: 1000}}, "interleaved",
+		},
+		"takeover":               {fail("out-a", false), []run{{end: 382}, {first: 380, end: 1000, isFromPartner: true}}, ""},
+		"takeover repeats 50 ms": {fail("out-a", false), []run{{end: 386}, {first: 380, end: 1000, isFromPartner: true}}, "repeated"},
+		"takeover repeats twice": {fail("out-a", false), []run{{end: 382}, {first: 381, end: 400, isFromPartner: true}, {first: 399, end: 1000}}, "repeated"},
+		"switch":                 {fail("in-a", true), []run{{end: 400}, {first: 412, end: 1000}}, ""},
+		"merge loses":            {fail("in-a", false), []run{{end: 400}, {first: 412, end: 1000}}, "lost"},
+	} {
+		output := &Output{Name: "out", Gateways: []string{"out-a", "out-b"}}
+		record := &Record{Outputs: []*Output{output}}
+		timely := [][]Delivery{addStream(record, newRequest(0)), addStream(record, NoRequest)}
+		if test.edit != nil {
+			test.edit(record)
+		}
+		for _, run := range test.runs {
+			for _, delivery := range timely[run.stream][run.first:run.end] {
+				if delivery.At += run.delay; run.isFromPartner {
+					delivery.Gateway = "out-b"
+				}
+				output.Deliveries = append(output.Deliveries, delivery)
+			}
+		}
+		violations := CheckRecord(record).Violations
+		if (len(violations) == 0) != (test.expectedKind == "") || slices.ContainsFunc(violations, func(v Violation) bool { return v.Kind != test.expectedKind }) {
+			t.Errorf("%s: violations are %v, expected %q", name, violations, test.expectedKind)
+		}
+	}
+}
