@@ -89,7 +89,7 @@ func (p *process) runChannel() {
 // createStream completes request with an id, the channel's specification and a latency. It returns nil after a refusal.
 func (p *process) createStream(c *channel, startAt, endAt time.Duration, request admission.CreateStream) *oracle.Stream {
 	request.ID, request.Spec = fmt.Sprint(c.programme.Name, "-", len(c.streams)), c.spec
-	request.Spec.LatencyMs = drawElement(p.random, nil, new(0.0), new(150.0), new(400.0), new(1500.0))
+	request.Spec.LatencyMs = drawElement(p.random, nil, new(0.0), new(150.0), new(400.0), new(float64(p.highLatency.Milliseconds())))
 	description := "create " + request.ID
 	if startAt > 0 {
 		request.Spec.StartAt, description = convertToWallClock(startAt), fmt.Sprint(description, " from ", startAt)

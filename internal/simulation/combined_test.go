@@ -42,7 +42,9 @@ type combinedSchedule struct {
 	// retiredLinks are cut for the rest of the run. isDraining is set until the drain before such a cut is complete.
 	retiredLinks              []topology.LinkIndex
 	isDraining, hasPreemption bool
-	managerFaultEnd           time.Duration
+	// highLatency is the highest latency that a create draws.
+	highLatency     time.Duration
+	managerFaultEnd time.Duration
 }
 
 // process is one sequence of actions in a combinedSchedule.
@@ -62,6 +64,7 @@ func runCombinedSchedule(t *testing.T, seed uint64) {
 	s := &combinedSchedule{wideSchedule: wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 6)), lastPort: 10_000}}
 	s.equipment.Decoders, s.admitted = map[uint16]*oracle.Output{}, map[string]*state.Stream{}
 	s.network = startNetworkWithOptions(t, s.generateWheel(), Options{Seed: seed, Equipment: &s.equipment})
+	s.highLatency = []time.Duration{4000, 1500, 1500}[seed%3] * time.Millisecond
 	leadTime := s.startMaintenance()
 	s.instants[0] = s.network.Elapsed() + leadTime + s.drawMilliseconds(4000, 4500)
 	s.instants[1] = s.instants[0] + drawElement(s.random, s.drawMilliseconds(50, 500), s.drawMilliseconds(500, 3000), s.drawMilliseconds(2000, 3000))
@@ -110,7 +113,6 @@ func (s *combinedSchedule) startProcess(run func(*process)) {
 
 // runProcesses returns when every process has ended, and the outputs have got the encoders' last messages.
 func (s *combinedSchedule) runProcesses() {
-	const playoutTime = 2500 * time.Millisecond
 	if !s.network.RunUntil(time.Minute, func() bool {
 		isRunning := false
 		for index := 0; index < len(s.processes); index++ { // A process may start others.
@@ -124,7 +126,7 @@ func (s *combinedSchedule) runProcesses() {
 	for _, encoder := range s.equipment.Encoders {
 		encoder.HasEnded = true
 	}
-	s.network.Run(playoutTime)
+	s.network.Run(s.highLatency + time.Second)
 }
 
 func (s *combinedSchedule) checkRecord() {
