@@ -61,7 +61,9 @@ func TestOperatorSeesExcessSkewAndAnInputWithoutProgramme(t *testing.T) {
 	t.Log(cluster.RunCommand("alarms"))
 	isPadding.Store(false)
 	incidents := waitForIncident(t, cluster, "final", api.CauseInputLost).Incidents
-	if slices.ContainsFunc(incidents, func(incident api.Incident) bool { return incident.Cause == api.CauseInputLost && incident.Site != "studio" }) {
+	if slices.ContainsFunc(incidents, func(incident api.Incident) bool {
+		return incident.Cause == api.CauseInputLost && incident.Site != "studio"
+	}) {
 		t.Errorf("the incidents are %+v, expected the lost input only under the source's site", incidents)
 	}
 }
