@@ -64,7 +64,7 @@ func runCombinedSchedule(t *testing.T, seed uint64) {
 	s := &combinedSchedule{wideSchedule: wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 6)), lastPort: 10_000}}
 	s.equipment.Decoders, s.admitted = map[uint16]*oracle.Output{}, map[string]*state.Stream{}
 	s.network = startNetworkWithOptions(t, s.generateWheel(), Options{Seed: seed, Equipment: &s.equipment})
-	s.highLatency = []time.Duration{4000, 1500, 1500}[seed%3] * time.Millisecond
+	s.highLatency = time.Duration([]int{4000, 1500, 1500}[seed%3]) * time.Millisecond
 	leadTime := s.startMaintenance()
 	s.instants[0] = s.network.Elapsed() + leadTime + s.drawMilliseconds(4000, 4500)
 	s.instants[1] = s.instants[0] + drawElement(s.random, s.drawMilliseconds(50, 500), s.drawMilliseconds(500, 3000), s.drawMilliseconds(2000, 3000))
@@ -127,6 +127,11 @@ func (s *combinedSchedule) runProcesses() {
 		encoder.HasEnded = true
 	}
 	s.network.Run(s.highLatency + time.Second)
+	for _, fault := range s.record.Faults {
+		if fault.Gateway != "" {
+			s.network.Run(fault.EndAt - fault.StartAt) // An output may still have the outage's backlog.
+		}
+	}
 }
 
 func (s *combinedSchedule) checkRecord() {

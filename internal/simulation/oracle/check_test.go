@@ -11,8 +11,9 @@ const (
 	latency = 200 * time.Millisecond
 )
 
-func newRequest(second time.Duration) Request {
-	return Request{second * time.Second, second*time.Second + 5*spacing}
+func newRequest(second int) Request {
+	sentAt := time.Duration(second) * time.Second
+	return Request{sentAt, sentAt + 5*spacing}
 }
 
 // addStream adds a stream of a new programme with 1,000 messages in 10 s, and returns their timely deliveries.

@@ -72,7 +72,7 @@ func (r *outputRules) hasFault(during interval, matches func(*Fault) bool) bool 
 // findCarrier returns a stream that may have made delivery, or nil if the delivery is forbidden.
 func (r *outputRules) findCarrier(delivery Delivery) *Stream {
 	for _, stream := range r.streams {
-		if stream.Programme == delivery.Programme && stream.mayAccept(delivery.getSendTime()) && !r.isBlackedOut(stream, delivery) {
+		if stream.Programme == delivery.Programme && r.mayAccept(stream, delivery.getSendTime()) && !r.isBlackedOut(stream, delivery) {
 			return stream
 		}
 	}
@@ -82,10 +82,12 @@ func (r *outputRules) findCarrier(delivery Delivery) *Stream {
 func (d Delivery) getSendTime() time.Duration { return d.Programme.SentAt[d.Index] }
 
 // mayAccept reports whether a message of sentAt can have been ingested while the stream was on air.
-func (s *Stream) mayAccept(sentAt time.Duration) bool {
+func (r *outputRules) mayAccept(s *Stream, sentAt time.Duration) bool {
 	tolerance, endAt := s.Programme.getTolerance(), s.EndAt
+	// A source that has stalled reads the message later, when it may have an extension that covers it.
+	mayWait := r.hasFault(interval{sentAt, sentAt}, func(f *Fault) bool { return slices.Contains(s.Programme.Gateways, f.Gateway) })
 	for _, change := range s.EndChanges {
-		if (change.EndAt > endAt && sentAt >= change.SentAt-tolerance) || sentAt > change.AnsweredAt+tolerance {
+		if (change.EndAt > endAt && (mayWait || sentAt >= change.SentAt-tolerance)) || sentAt > change.AnsweredAt+tolerance {
 			endAt = change.EndAt
 		}
 	}
