@@ -17,7 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-var combinedScheduleCount = flag.Uint64("combined-schedules", 0, "number of schedules that combine all features and faults")
+var combinedScheduleCount = flag.Uint64("combined-schedules", 12, "number of schedules that combine all features and faults")
 
 const (
 	// An access link holds many streams of encoderRateMbps, but only one of largeRateMbps.
@@ -54,6 +54,23 @@ type process struct {
 }
 
 func TestCombinedSchedules(t *testing.T) { runSeeds(t, *combinedScheduleCount, runCombinedSchedule) }
+
+func TestCombinedSeedsThatFoundDefects(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"a removed receiver of an ended booking plays on":    14,
+		"a handover loses a message of the backup input":     28,
+		"an ended booking's new output blocks its successor": 46,
+		"a taker waits for a booking that cannot drain":      77,
+		"a deleted taker keeps the output without a manager": 253,
+		"a backup gateway's backlog passes a blackout":       655,
+		"a taker waits behind the booking before a handover": 865,
+	} {
+		t.Run(defect, func(t *testing.T) {
+			t.Parallel()
+			runCombinedSchedule(t, seed)
+		})
+	}
+}
 
 func runCombinedSchedule(t *testing.T, seed uint64) {
 	defer func() {
