@@ -125,7 +125,7 @@ linters:
     paths: [node_modules, ^scratch/]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(plan|topology|sealedtable|control/(state|tablefeed|planner|ledger|coverage|admission)|dataplane/(forwarding|lease|link|linkmeter|scheduler|streamlog|tablesync|wire))/
+        path-except: ^internal/(plan|topology|sealedtable|control/(state|tablefeed|planner|ledger|coverage|admission|verdict|alarm|certificate)|dataplane/(forwarding|lease|link|linkmeter|scheduler|streamlog|tablesync|wire))/
       - linters: [forbidigo, gocognit]
         path: _test\.go$
 

@@ -1,10 +1,13 @@
 package test
 
 import (
+	"context"
 	"encoding/binary"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,11 +29,14 @@ const (
 
 // outsideClient is an encoder and one decoder for each receiver. It keeps its own record, and tolerates any loss.
 type outsideClient struct {
-	t          *testing.T
-	cluster    *harness.Cluster
-	input      net.Addr
-	connection atomic.Pointer[net.UDPConn]
-	isStalled  atomic.Bool
+	t       *testing.T
+	cluster *harness.Cluster
+	spec    api.StreamSpec
+	input   net.Addr
+	// stopDecoders holds the function that closes each site's socket.
+	stopDecoders map[string]func()
+	connection   atomic.Pointer[net.UDPConn]
+	isStalled    atomic.Bool
 	// extraCount datagrams follow each regular one.
 	extraCount atomic.Int64
 
@@ -50,18 +56,57 @@ func startOutsideClient(t *testing.T, cluster *harness.Cluster) *outsideClient {
 		Source: "studio", Receivers: []string{"east", "west"}, RateMbps: 3, BurstMs: new(400.0), LatencyMs: new(float64(historyLatency.Milliseconds())),
 		Input: "udp://" + c.input.String(), Outputs: map[string]api.URLList{}, Labels: map[string]string{"@customer": "league"},
 	}
+	c.stopDecoders = map[string]func(){}
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
 	for _, site := range spec.Receivers {
-		socket := must.Get(udpbatch.Listen("127.0.0.1:0", udpbatch.Options{ReceiveBufferSize: 16 << 20, Timestamps: true}))
-		spec.Outputs[site] = api.URLList{"udp://" + socket.LocalAddress().String()}
-		tasks.Go(func() { c.receiveDatagrams(site, socket) })
+		spec.Outputs[site] = api.URLList{"udp://" + c.startDecoder(site, "127.0.0.1:0")}
 	}
+	c.spec = spec
 	cluster.CreateStream("match", spec)
 	c.replaceEncoder()
 	tasks.Go(c.sendDatagrams)
 	c.waitForDelivery(2 * time.Second)
 	return c
+}
+
+// startDecoder returns the address on which the decoder of site listens.
+func (c *outsideClient) startDecoder(site, address string) string {
+	socket := must.Get(udpbatch.Listen(address, udpbatch.Options{ReceiveBufferSize: 16 << 20, Timestamps: true}))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var task sync.WaitGroup
+	task.Go(func() { c.receiveDatagrams(ctx, site, socket) })
+	c.t.Cleanup(task.Wait)
+	c.stopDecoders[site] = func() {
+		// Once it is connected to itself, the socket refuses the gateway. It then closes with no accepted datagram unread.
+		if err := syscall.Connect(socket.Descriptor(), must.Get(syscall.Getsockname(socket.Descriptor()))); err != nil {
+			c.t.Error(err)
+		}
+		cancel()
+		task.Wait()
+	}
+	return socket.LocalAddress().String()
+}
+
+// stopDecoder closes the port of site's decoder for duration.
+func (c *outsideClient) stopDecoder(site string, duration time.Duration) {
+	c.stopDecoders[site]()
+	time.Sleep(duration)
+	c.startDecoder(site, strings.TrimPrefix(c.spec.Outputs[site][0], "udp://"))
+}
+
+// findCleanStart returns the end of the latest gap or loss at any decoder.
+func (c *outsideClient) findCleanStart() (cleanAt time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, arrivals := range c.arrivals {
+		for index, next := range arrivals[1:] {
+			if previous := arrivals[index]; (next.index != previous.index+1 || next.at.Sub(previous.at) >= minOutageGap) && next.at.After(cleanAt) {
+				cleanAt = next.at
+			}
+		}
+	}
+	return cleanAt
 }
 
 // replaceEncoder continues from a new port.
@@ -85,9 +130,10 @@ func (c *outsideClient) sendDatagrams() {
 	}
 }
 
-func (c *outsideClient) receiveDatagrams(site string, socket *udpbatch.Socket) {
+func (c *outsideClient) receiveDatagrams(ctx context.Context, site string, socket *udpbatch.Socket) {
 	defer socket.Close()
-	for reader := udpbatch.NewReader(); c.t.Context().Err() == nil; {
+	for reader := udpbatch.NewReader(); ; {
+		isLastRead := ctx.Err() != nil
 		messages, origin := reader.Read(socket), time.Now().Add(-monotime.Now().Sub(0))
 		c.mutex.Lock()
 		for _, message := range messages {
@@ -96,6 +142,9 @@ func (c *outsideClient) receiveDatagrams(site string, socket *udpbatch.Socket) {
 			}
 		}
 		c.mutex.Unlock()
+		if isLastRead {
+			return
+		}
 		if len(messages) < udpbatch.ReadBatchSize {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -154,5 +203,5 @@ func (c *outsideClient) getHistory() (report api.StreamHistory) {
 		recent := must.Get(c.cluster.Client.GetStreamHistory(c.t.Context(), "match", filter))
 		return recent.Receivers["east"].OnAirSeconds > 0 && recent.Receivers["west"].OnAirSeconds > 0
 	})
-	return must.Get(c.cluster.Client.GetStreamHistory(c.t.Context(), "match", client.HistoryFilter{}))
+	return must.Get(c.cluster.Client.GetStreamHistory(c.t.Context(), "match", client.HistoryFilter{From: time.Unix(1, 0)}))
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -27,6 +28,9 @@ type historyFault struct {
 	causes         []api.Cause
 	// isDeath allows the time and the loss to be off by 1 s. hasNoGap is set for loss that stalls no decoder.
 	isDeath, hasNoGap bool
+	// isIntended is set if no content was due, so none is lost. dueOutage, unless nil, is the part of the decoder's gap in which content was due.
+	isIntended bool
+	dueOutage  *outage
 }
 
 const historyFaultKindCount = 10
@@ -87,13 +91,25 @@ func (c *outsideClient) applyFault(kind int, site string, duration time.Duration
 	return fault
 }
 
+func (f historyFault) selectIncidents(site string, incidents []api.Incident) []api.Incident {
+	return slices.DeleteFunc(slices.Clone(incidents), func(incident api.Incident) bool {
+		return incident.Site != site || incident.StartAt.Before(f.from.Add(-minOutageGap)) || !incident.StartAt.Before(f.to.Add(-minOutageGap))
+	})
+}
+
+// measureDueOutage returns what the decoder of site missed during fault, without the content that was not due.
+func (c *outsideClient) measureDueOutage(site string, fault historyFault) outage {
+	measured := c.measureOutage(site, fault.from, fault.to)
+	if fault.isIntended && slices.Contains(fault.sites, site) {
+		measured.lostCount = 0
+	}
+	return *cmp.Or(fault.dueOutage, &measured)
+}
+
 // compareWithHistory returns how the incidents of fault at site differ from the outage that the decoder measured.
 func (f historyFault) compareWithHistory(site string, measured outage, incidents []api.Incident) (recorded outage, problems []string) {
 	isAffected, hasIncident := slices.Contains(f.sites, site), false
-	for _, incident := range incidents {
-		if incident.Site != site || incident.StartAt.Before(f.from.Add(-minOutageGap)) || !incident.StartAt.Before(f.to.Add(-minOutageGap)) {
-			continue
-		}
+	for _, incident := range f.selectIncidents(site, incidents) {
 		// A relay can be on the paths of both sites.
 		if hasIncident = true; !slices.Contains(f.causes, incident.Cause) || !slices.Contains(f.targets, incident.Target) || (!isAffected && incident.Cause != api.CauseFailover) {
 			problems = append(problems, fmt.Sprintf("incident %+v is invented, or has a wrong cause or target", incident))
@@ -120,7 +136,7 @@ func (c *outsideClient) expectHistory(faults ...historyFault) api.StreamHistory 
 	report := c.getHistory()
 	for _, fault := range faults {
 		for _, site := range []string{"east", "west"} {
-			measured := c.measureOutage(site, fault.from, fault.to)
+			measured := c.measureDueOutage(site, fault)
 			recorded, problems := fault.compareWithHistory(site, measured, report.Incidents)
 			c.t.Logf("%s at %s: decoder %d ms %d lost, history %d ms %d lost", fault.name, site,
 				measured.duration.Milliseconds(), measured.lostCount, recorded.duration.Milliseconds(), recorded.lostCount)

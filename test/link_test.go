@@ -30,6 +30,9 @@ func TestLinkTestFindsASmallCircuitAndDeratingNamesItsStream(t *testing.T) {
 		}
 	}
 	requireDelivery(t, flow, "link test")
+	if alarms := cluster.RunCommand("alarms"); !strings.Contains(alarms, "link-warning") || !strings.Contains(cluster.RunCommand("link", "list"), "delivers only") {
+		t.Errorf("the test's finding is not a warning of the link, and the alarms are\n%s", alarms)
+	}
 
 	if result := runLinkCommand("derate", "--capacity-mbps", "2", "--wait"); result.ExitStatus != 1 || !strings.Contains(result.Stdout, "news") {
 		t.Errorf("a derating below the stream's rate has the result %+v", result)

@@ -209,7 +209,8 @@ func (d *Database) putEntries(transaction *bbolt.Tx, entries []Entry) error {
 	for _, entry := range entries {
 		key := []byte(entry.Key)
 		previous := d.verifyValue(key, stored.Get(key))
-		if entry.EndAt < horizon || (previous != nil && !entry.supersedes(decodeEntry("", previous))) {
+		// An expired revision still replaces an older one, which might otherwise outlive it.
+		if (previous == nil && entry.EndAt < horizon) || (previous != nil && !entry.supersedes(decodeEntry("", previous))) {
 			continue
 		}
 		if err := storeEntry(transaction, entry, previous); err != nil {

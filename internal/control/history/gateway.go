@@ -145,6 +145,9 @@ func (g *gatewayHistory) addSpans() {
 func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 	var offAir, known []interval
 	for _, outage := range g.builder.listOutages(g.id) {
+		if !expected.overlaps(outage.interval) {
+			continue
+		}
 		effect := outageEffect{end: outage.end, detail: "the gateway was stalled"} // The receiver has counted a stall's loss itself.
 		if !outage.isStall {
 			effect = g.assessRestart(outage.end)

@@ -44,7 +44,7 @@ func FindLostPeriods(ctx context.Context, store LocalStore, nodeID string, recor
 			// No log reaches a sequence number as high as a time in nanoseconds, and a repeated upload gives the same one.
 			lost = append(lost, nodeapi.HistoryRecord{
 				RecordID: nodeapi.RecordID{Boot: run.Boot, Sequence: uint64(run.ConfirmedUntil)}, Revision: 1, Kind: nodeapi.RecordOverflow,
-				StartAt: cmp.Or(storedUntil, min(run.StartAt, run.ConfirmedUntil)), EndAt: run.ConfirmedUntil,
+				StartAt: cmp.Or(storedUntil, min(run.StartAt, run.ConfirmedUntil)-lossTolerance), EndAt: run.ConfirmedUntil,
 			})
 		}
 	}

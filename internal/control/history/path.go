@@ -2,7 +2,6 @@ package history
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -32,12 +31,10 @@ func (b *streamBuilder) collectPathFaults() map[string][]incident {
 
 // addPathFault adds the fault of a link to each receiver below it, if the link led from the reporting node's primary parent.
 func (b *streamBuilder) addPathFault(faults map[string][]incident, stored *record) {
-	hops := b.versions.findVersion(stored.StartAt).Hops
 	parent, linkID := nodeapi.SplitLinkKey(stored.Link)
-	child := slices.IndexFunc(hops, func(node hop) bool { return node.Node == stored.Node })
+	hops, child := b.versions.findHop(stored.StartAt, parent, stored.Node, linkID)
 	// A node that returns from a stall finds all its links down. Its children have already recorded that failure.
-	if child < 0 || hops[child].Parent == noParent || hops[hops[child].Parent].Node != parent || hops[child].LinkID != linkID ||
-		!b.nodes.getNode(stored.Node).running.contains(interval{stored.StartAt - int64(plan.MaxGap), stored.StartAt}) {
+	if hops == nil || !b.nodes.getNode(stored.Node).running.contains(interval{stored.StartAt - int64(plan.MaxGap), stored.StartAt}) {
 		return
 	}
 	period, _ := b.nodes.getPeriod(stored)

@@ -125,6 +125,12 @@ func TestStreamHistoryNamesTheCause(t *testing.T) {
 			restart(f, "r1", 10, 20)
 			f.addLinkFailure("east", "r1", 10, 20)
 		}, "100 0 0, failover r1 0 0"},
+		"link of a plan whose version is late": {"", func(f *fixture) {
+			f.addVersion(10.1, f.stream)
+			f.stream.Hops[2].LinkID = "bypass"
+			f.addVersion(5, f.stream)
+			f.addLinkFailure("east", "r1", 10, 20)
+		}, "100 0 0, failover east:r1 0 0"},
 		"receiving gateway": {"east", func(f *fixture) {
 			restart(f, "east", 10, 15)
 			f.addLinkFailure("r1", "east", 10.25, 15.25)
@@ -156,6 +162,13 @@ func TestStreamHistoryNamesTheCause(t *testing.T) {
 			f.addVersion(60, f.stream)
 			f.stream.PreemptedBy = "final"
 			f.addVersion(40, f.stream)
+		}, "100 20 0, preempted  20000 0"},
+		"scheduled pre-emption": {"", func(f *fixture) {
+			f.addVersion(60, f.stream)
+			f.stream.PreemptedBy = "final"
+			f.addVersion(45, f.stream)
+			f.stream.PreemptedBy, f.stream.PendingPreemptor, f.stream.EndAt = "", "final", f.getTime(40).UnixNano()
+			f.addVersion(30, f.stream)
 		}, "100 20 0, preempted  20000 0"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -100,7 +100,7 @@ func (b *streamBuilder) addSite(report *streamReport, id string, gatewayIDs []st
 			site.end = min(site.end, lastSeen)
 		}
 	}
-	site.extendPreemptions()
+	site.preempted, site.suspended = site.extendUntilOnAir(site.preempted), site.extendUntilOnAir(site.suspended)
 
 	incidents := site.listRecordedIncidents()
 	var onAir, errored, unknown intervalSet
@@ -136,13 +136,16 @@ func (b *streamBuilder) addSite(report *streamReport, id string, gatewayIDs []st
 	}
 }
 
-// extendPreemptions adds the time in which a restored stream is installed again and fills its playout buffer.
-func (s *siteHistory) extendPreemptions() {
-	for _, period := range s.preempted {
-		if resumed := s.onAir.clip(interval{period.end, period.end + restartAllowance}); len(resumed) > 0 {
-			s.preempted = s.preempted.union(intervalSet{{period.end, resumed[0].start}})
+// extendUntilOnAir adds to each of periods the time in which the stream is then installed again and fills its playout buffer.
+func (s *siteHistory) extendUntilOnAir(periods intervalSet) (extended intervalSet) {
+	for _, period := range periods {
+		resumed := s.onAir.clip(interval{period.end, period.end + restartAllowance})
+		if len(resumed) > 0 && s.builder.source.silent.clip(interval{period.end, resumed[0].start}).sumDurations() < minInputDelay {
+			period.end = resumed[0].start
 		}
+		extended = extended.appendInterval(period)
 	}
+	return extended
 }
 
 // listRecordedIncidents returns the gateways' incidents. One that began while the site's other gateway delivered becomes a failover.

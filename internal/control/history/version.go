@@ -183,9 +183,21 @@ func (i incarnation) splitPeriod(index int, end int64) (due, preempted interval)
 	return period, interval{max(period.start, period.end), min(end, cmp.Or(v.BookedEndAt, end))}
 }
 
-// findVersion returns the version that applied at the given time, or the first one.
-func (i incarnation) findVersion(at int64) *version {
-	return &i[max(0, sort.Search(len(i), func(index int) bool { return i[index].At > at })-1)]
+// findHop returns the tree in which a link led from parent to node at the given time, and the index of node in it. hops is nil if there is none.
+// The nodes use a plan before the leader has dated its version, so a version from shortly after that time counts too.
+func (i incarnation) findHop(at int64, parent, node, linkID string) (hops []hop, index int) {
+	for _, v := range i[max(0, sort.Search(len(i), func(index int) bool { return i[index].At > at })-1):] {
+		if v.At > at+deathTolerance {
+			break
+		}
+		index = slices.IndexFunc(v.Hops, func(child hop) bool {
+			return child.Node == node && child.Parent != noParent && v.Hops[child.Parent].Node == parent && child.LinkID == linkID
+		})
+		if index >= 0 {
+			return v.Hops, index
+		}
+	}
+	return nil, 0
 }
 
 // getLatestLive returns the latest version before the deletion.

@@ -130,6 +130,8 @@ type RefusableOutput interface {
 	Output
 	// GetRefusalTime returns the time of the latest refusal, or zero once FillStatus no longer reports it.
 	GetRefusalTime() monotime.Time
+	// TakeRefusedCount returns how many messages the peer has refused since the previous call.
+	TakeRefusedCount() uint64
 }
 
 // Event is a break in a stream's sequence of messages.

@@ -188,7 +188,7 @@ func (r *receiver) sample(now monotime.Time) {
 		if refusable, canRefuse := output.handle.(RefusableOutput); canRefuse && output.isOpen {
 			previous := output.refusedAt
 			if output.refusedAt = refusable.GetRefusalTime(); output.refusedAt > previous {
-				recorder.RecordRefusal(cmp.Or(previous, start), output.refusedAt, status.Error)
+				recorder.RecordOutputFailure(cmp.Or(previous, start), output.refusedAt, refusable.TakeRefusedCount(), status.Error)
 			}
 		}
 		switch dropCount, scheme := takeIncrease(&output.sampledDropCount, status.DropCount), output.address.Scheme; {
@@ -204,10 +204,10 @@ func (r *receiver) sample(now monotime.Time) {
 		}
 	}
 	switch {
-	case isAccountedFor, !recorder.IsPlaying(start):
+	case isAccountedFor, !recorder.IsOnAir():
 	case unconnectedURL == "":
 		recorder.RecordNoOutput(start, now, absence)
-	default:
+	case recorder.IsPlaying(start):
 		recorder.RecordOutputFailure(start, now, messageCount, endpoint.RedactStreamIDs("no decoder is connected to "+unconnectedURL))
 	}
 }

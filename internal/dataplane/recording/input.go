@@ -76,6 +76,9 @@ func (i *Input) RecordErrors(errors api.InputErrorCounts) {
 
 // RecordDrops notes messages that reached the gateway but not the stream.
 func (i *Input) RecordDrops(at monotime.Time, cause api.Cause, lostCount uint64, detail string) {
+	if cause == api.CauseOverRate { // The message rate is that of the stream, not of its sender.
+		i.firstCount = min(i.firstCount+lostCount, i.totals.MessageCount)
+	}
 	i.addFault(occurrence{cause: cause, start: at, end: at, lostCount: lostCount, detail: detail})
 }
 

@@ -48,13 +48,14 @@ type Receiver struct {
 	baseline          streampos.Position
 	baselineCount     uint64
 	messagesPerPacket float64
+	isSuspended       bool
 }
 
 // Configure starts or stops the monitoring, as stream requires.
 // hasCheckpoint tells that the playout buffer continues that of the previous process.
 func (r *Receiver) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream, hasCheckpoint bool) {
 	isFirst := r.incidentKind == 0
-	r.incidentKind = nodeapi.RecordReceiverIncident
+	r.incidentKind, r.isSuspended = nodeapi.RecordReceiverIncident, stream.Output.IsSuspended
 	if r.configure(now, log, nodeapi.RecordReceiverSpan, stream, !stream.Output.IsSuspended); isFirst && hasCheckpoint && r.current != nil {
 		r.current.IsResumed = true
 	}
@@ -182,11 +183,6 @@ func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
 	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
 }
 
-// RecordRefusal notes that the peer of an output refused every message between start and end.
-func (r *Receiver) RecordRefusal(start, end monotime.Time, detail string) {
-	r.RecordOutputFailure(start, end, uint64(max(0, math.Round(float64(r.computeMessageRate())*end.Sub(start).Seconds()))), detail)
-}
-
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
 func (r *Receiver) IsPlaying(now monotime.Time) bool {
 	return r.IsOnAir() && int64(now) > r.current.OnAirAt
@@ -200,6 +196,9 @@ var faultDetails = []struct {
 
 // FillStatus adds the current silence, or else an incident that has just ended or still lasts, so that alarms and history agree.
 func (r *Receiver) FillStatus(now monotime.Time, status *api.ReceiverStatus) {
+	if r.isSuspended { // The leader may still use this status just after the receiver has resumed.
+		status.FaultMs = computeAgeMs(now, int64(now))
+	}
 	if r.current == nil {
 		return
 	}

@@ -57,9 +57,10 @@ func (l *dropLog) TakeSendError() (cause error) {
 // call, or nil. It needs Options.CountQueueDrops, and a socket that no Reader reads.
 //
 // It reads the error queue, because sendmmsg discards an error that fails any but its first message.
-func (s *Socket) TakeUnreachableError() (cause error) {
+// errorCount is the number of datagrams that had one.
+func (s *Socket) TakeUnreachableError() (errorCount uint64, cause error) {
 	if !s.hasFailedCall.Swap(false) {
-		return nil
+		return 0, nil
 	}
 	control := make([]byte, controlSize)
 	for range writeBatchSize {
@@ -74,11 +75,11 @@ func (s *Socket) TakeUnreachableError() (cause error) {
 			}
 			// After EMSGSIZE the kernel fragments the next datagrams.
 			if errno := unix.Errno(viewAs[unix.SockExtendedErr](message.Data).Errno); errno != unix.EMSGSIZE {
-				cause = errno
+				errorCount, cause = errorCount+1, errno
 			}
 		}
 	}
-	return cause
+	return errorCount, cause
 }
 
 func (l *dropLog) countSendDrops(destination netip.AddrPort, datagramCount int, errno unix.Errno) {

@@ -35,6 +35,7 @@ type output struct {
 	reopenErr      error
 	unreachableErr error
 	unreachableAt  monotime.Time
+	refusals       refusalCounter
 }
 
 // openSocket replaces the output's socket. After an error the socket is closed, and counts each message as dropped.
@@ -68,6 +69,7 @@ func (o *output) Write(now monotime.Time, message []byte) {
 		o.writer.Write(o.socket, o.destination, message)
 	}
 	o.isBatchOpen = true
+	o.refusals.batchCount++
 }
 
 // sendOrReopen sends message at once, and if that fails, again on a new socket.
@@ -89,7 +91,11 @@ func (o *output) Notify(monotime.Time, gateway.Event) {}
 func (o *output) Flush(monotime.Time) {
 	o.isBatchOpen = false
 	o.writer.Flush()
-	if err := o.socket.TakeUnreachableError(); err != nil {
+	if o.unreachableErr == nil {
+		o.refusals.endSeries()
+	}
+	errorCount, err := o.socket.TakeUnreachableError()
+	if o.refusals.endBatch(errorCount); err != nil {
 		o.unreachableErr, o.unreachableAt = err, monotime.Now()
 	}
 }
@@ -115,6 +121,12 @@ func (o *output) GetRefusalTime() monotime.Time {
 		return 0
 	}
 	return o.unreachableAt
+}
+
+// TakeRefusedCount implements gateway.RefusableOutput.
+func (o *output) TakeRefusedCount() (count uint64) {
+	count, o.refusals.unreportedCount = o.refusals.unreportedCount, 0
+	return count
 }
 
 func (o *output) Close() {
