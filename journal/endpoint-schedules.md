@@ -51,3 +51,12 @@ returns gave a longest gap of 16 ms over UDP and 15 ms over SRT, with a message 
   the rest of 4.8 s at once. `playout.Backlog` keeps twice the rate however long the wait.
 - The first address check compared a stream's URLs across the gateways of its site, and so refused every site output
   of a pair. No admission test had one; the first real cluster found it.
+- The combined simulation found more, with 24 of 900 schedules still failing after the first fixes. A pair's standby cut to a
+  taker on its own first message, and could then win the lease while the holder still sent the programme: it now follows the holder's
+  progress. An ended stream with a failed source kept its address for 3 s: it now yields after 300 ms if the next stream is flowing.
+  A contribution needs the backup source's own marks, because its backlog can reach the source after a resumption.
+
+## Open
+
+If the source gateway of a merged booking dies within the skew of a handover, the backup source replays into the later
+booking what the earlier one has sent: 5 messages in 1 of 2,000 schedules. Receivers drop a replay only within one stream.

@@ -5,6 +5,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // contribution is either end of the flow that carries a merged stream's backup input to the
@@ -77,6 +78,9 @@ func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, mes
 		selector.stream.marks.certainAt = now + 1
 	}
 	if next := c.merge.selector.stream.successor.findMergePoint(); next != nil {
+		if now.Sub(c.merge.selector.stream.endedAt) > plan.MaxGap {
+			return // A backlog of this booking must not reach the receivers of the next one.
+		}
 		c = &next.contribution
 	}
 	c.health.Record(now, message)

@@ -120,3 +120,16 @@ func TestHeldSourceAssignsMessagesToBookingsByArrival(t *testing.T) {
 	p.sent = earlierMessages
 	p.expectAllDelivered(timedURL)
 }
+
+func TestReceiverRemovedAfterTheBookedEndStopsAtOnce(t *testing.T) {
+	p := newPair(t, time.Second)
+	p.send(rateBps, 200*time.Millisecond, 1316)
+	p.changeStream(func(entry *nodeapi.Stream) {
+		entry.EndAt, entry.IsDeleted, entry.IsBookedEnd = handoverTime, true, true
+	})
+	p.advance(100 * time.Millisecond)
+	p.applyTable(p.receiver)
+	p.advance(2 * time.Second)
+	p.sent = nil
+	p.expectAllDelivered(timedURL)
+}

@@ -95,13 +95,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		s.setSending(false)
 		r.gateway.reconcileOutputs()
 	}
-	// A take cuts only where it has the lease of the stream that it displaces, so the two gateways never send one each.
-	// The standby cuts when the holder's progress shows that the holder has.
-	leader, hasMessage := s.findLeader(), s.queue.Len() > 0
-	if !s.isSending {
-		hasMessage = hasMessage && s.sentThrough != previousProgress
-	}
-	deadline := r.cutTakes(now, s.outputs, hasMessage && (leader == nil || leader.isSending == s.isSending))
+	deadline := s.cutTakes(now, s.sentThrough != previousProgress)
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool { return output.access == accessQueued })
@@ -120,6 +114,17 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	}
 	s.lease.Progress = s.sentThrough
 	return deadline
+}
+
+// cutTakes lets a take cut only where it has the lease of the stream that it displaces, so that the
+// two gateways never send one stream each. The standby cuts when the holder's progress shows that the holder has.
+func (s *siteOutputs) cutTakes(now monotime.Time, hasPartnerAdvanced bool) monotime.Time {
+	leader, r := s.findLeader(), s.receiver
+	isAligned := (s.isSending || hasPartnerAdvanced) && (leader == nil || leader.isSending == s.isSending)
+	if !isAligned && r.delivered.isActive && leader != nil && !leader.isSending {
+		return monotime.Never // not even at its deadline: the partner may lack the table
+	}
+	return r.cutTakes(now, s.outputs, isAligned && s.queue.Len() > 0)
 }
 
 // followPartner adopts the partner's progress if that is later. The standby assumes so for an epoch that it has not seen.

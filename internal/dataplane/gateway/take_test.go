@@ -106,3 +106,32 @@ func TestSilentTakerStillDisplacesTheProgramme(t *testing.T) {
 		t.Errorf("the programme continued for %v, expected at most %v", delay, plan.MaxGap)
 	}
 }
+
+func TestTakeWaitsForTheGatewayThatSendsTheOutput(t *testing.T) {
+	n := newTakeNetwork(t)
+	addTaker := func(streams []nodeapi.Stream) []nodeapi.Stream {
+		taker := buildTaker(streams[0], 0)
+		taker.Routes = slices.Clone(taker.Routes)
+		taker.Routes[0].Hitless = true // so that it reaches b without a
+		return append(streams, taker)
+	}
+	n.advance(time.Second)
+	n.editTables(addTaker, "s", "t", "r1", "r2", "r3", "r4", "b")
+	n.advance(2 * time.Second)
+	n.editTables(addTaker, "a")
+	n.advance(2 * time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, plan.MaxGap)
+}
+
+func TestEndedTakerWithAFailedSourceReturnsTheOutput(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.advance(time.Second)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		return append(streams, buildTaker(streams[0], 200*time.Millisecond))
+	})
+	n.advance(time.Second)
+	n.encoders[1].isStopped = true // and no SignalStreamEnded follows
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsDeleted = true; return streams }, "a", "b")
+	n.advance(time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "121"}, plan.MaxGap)
+}
