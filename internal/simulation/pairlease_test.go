@@ -145,3 +145,24 @@ func TestSourceTakeoverStaysWithinThePrediction(t *testing.T) {
 		})
 	}
 }
+
+func TestReturningGatewayCatchesUpFromItsPartner(t *testing.T) {
+	for _, outage := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(outage.String(), func(t *testing.T) {
+			network := startSquareNetwork(t, newSquareTopology(nil))
+			for _, gateway := range []*node{network.getNode("dst-a"), network.getNode("dst-b")} {
+				gateway.isExempt = true
+				setCutOff(network, gateway, true)
+				network.Run(outage)
+				setCutOff(network, gateway, false)
+				network.Run(time.Second)
+				if lag := network.now.Sub(network.getStream("feed").receivers[gateway.id].sentAt); lag > plan.MaxLateness {
+					t.Errorf("%s is %v behind the source, a second after its return", gateway.id, lag)
+				}
+				network.Run(pairSettleTime)
+				network.ReinstateSite(gateway.id)
+			}
+			checkPromises(t, network)
+		})
+	}
+}

@@ -42,3 +42,9 @@ func (s *Stream) getRepairPurpose(missing streamlog.Range) wire.RepairPurpose {
 	}
 	return s.repair.catchUp.purpose
 }
+
+// isCatchingUpInPair reports whether the node is a gateway of a pair that still lacks what it missed. It then also asks
+// its partner, whose link has the capacity to spare, so that it can soon replace that partner.
+func (s *Stream) isCatchingUpInPair() bool {
+	return s.output != nil && s.isTransit && s.output.next < s.repair.catchUp.end
+}

@@ -46,7 +46,7 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now))
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
-	case parent.health == link.Suspected || r.primary.state == protection.Unanswered:
+	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():
 		return protection.Suspicion
 	case r.primary.state != protection.Delivering:
 		return protection.NoFeed

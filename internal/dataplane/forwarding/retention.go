@@ -48,13 +48,10 @@ func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retention
 // evictPackets bounds the log of a node that has children.
 func (s *Stream) evictPackets(now monotime.Time) {
 	s.log.EvictExpired(now)
-	if s.source != nil {
+	if s.source != nil || s.output != nil { // the partner of a receiving gateway catches up from it
 		return
 	}
 	firstNeeded := s.log.Next()
-	if s.output != nil {
-		firstNeeded = s.output.next
-	}
 	for _, branch := range s.branches {
 		if branch.flow.Class() != scheduler.Standby {
 			firstNeeded = min(firstNeeded, branch.cursor.FirstUnsent())
