@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 	"github.com/palomar-broadcast/treecast/test/managertest"
 )

@@ -37,9 +37,10 @@ var pairHomes = map[string]string{"studio-a": "r1", "studio-b": "r2", "east-a": 
 
 // mergedStream is a stream from two inputs at studio to each kind of decoder at east.
 type mergedStream struct {
-	t        *testing.T
-	cluster  *harness.Cluster
-	sender   *harness.RTPSender
+	t       *testing.T
+	cluster *harness.Cluster
+	sender  *harness.RTPSender
+	// decoders has keys of the form KIND or KIND/DETAIL.
 	decoders map[string]*harness.RTPDecoder
 }
 
@@ -62,16 +63,27 @@ func (s *mergedStream) verify(step string, duration, maxSiteRepeat time.Duration
 	s.t.Helper()
 	index := s.sender.SentCount.Load() + int64(duration/harness.RTPInterval)
 	for name, decoder := range s.decoders {
-		maxRepeatCount := map[string]int64{"site": int64(maxSiteRepeat / harness.RTPInterval), "ST 2022-7": math.MaxInt64, "native": 0}[name]
+		kind, _, _ := strings.Cut(name, "/")
+		maxRepeatCount := map[string]int64{"site": int64(maxSiteRepeat / harness.RTPInterval), "ST 2022-7": math.MaxInt64, "native": 0}[kind]
+		var maxLostCount int64
+		if strings.HasPrefix(name, "site/srt") { // the send queue of an SRT connection ends with its gateway
+			maxLostCount = maxRepeatCount
+		}
 		harness.WaitUntil(s.t, "the "+name+" decoder has the stream after "+step, func() bool { return decoder.HasReached(index) })
 		got := decoder.TakeReception()
-		if s.t.Logf("%s: %s: %+v", step, name, got); got.LostCount > 0 || got.RepeatCount > maxRepeatCount || got.MaxGap > history.MaxGap {
-			s.t.Errorf("%s: the %s decoder must have no loss, at most %d repeated packets and a gap of at most %v", step, name, maxRepeatCount, history.MaxGap)
+		if s.t.Logf("%s: %s: %+v", step, name, got); got.LostCount > maxLostCount || got.RepeatCount > maxRepeatCount || got.MaxGap > history.MaxGap {
+			s.t.Errorf("%s: the %s decoder must have at most %d lost and %d repeated packets and a gap of at most %v", step, name, maxLostCount, maxRepeatCount, history.MaxGap)
 		}
 	}
 }
 
 func TestPairsSurviveEachFaultWithEveryManagerDead(t *testing.T) {
+	stream := startMergedStream(t)
+	stream.verifyEachFault(func(op, target string) { stream.cluster.ApplyFault(op, target) })
+}
+
+// verifyEachFault kills every manager first.
+func (s *mergedStream) verifyEachFault(applyFault func(op, target string)) {
 	faults := []string{"kill studio-a", "pause east-a", "isolate east-b"}
 	if *hasAllPairFaults {
 		faults = []string{"separate studio-a", "separate east-a"}
@@ -79,9 +91,8 @@ func TestPairsSurviveEachFaultWithEveryManagerDead(t *testing.T) {
 			faults = append(faults, kind+" studio-a", kind+" studio-b", kind+" east-a", kind+" east-b")
 		}
 	}
-	stream := startMergedStream(t)
-	for id := range stream.cluster.Config.API {
-		stream.cluster.ApplyFault("kill", id)
+	for id := range s.cluster.Config.API {
+		applyFault("kill", id)
 	}
 	for _, fault := range faults {
 		kind, gateway, _ := strings.Cut(fault, " ")
@@ -95,9 +106,9 @@ func TestPairsSurviveEachFaultWithEveryManagerDead(t *testing.T) {
 		}[kind]
 		for index, duration := range []time.Duration{observedDuration, 2 * time.Second} {
 			for _, target := range steps.targets {
-				stream.cluster.ApplyFault(steps.ops[index], target)
+				applyFault(steps.ops[index], target)
 			}
-			stream.verify(fault+", "+steps.ops[index], duration, 20*time.Millisecond)
+			s.verify(fault+", "+steps.ops[index], duration, 20*time.Millisecond)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -55,6 +56,9 @@ func StartRTPSender(t testing.TB, addresses ...string) *RTPSender {
 
 // RTPDecoder records the packets of an RTPSender that reach any of its inputs. The zero value has no input.
 type RTPDecoder struct {
+	// MaxSkew is how long after a later packet another input may still supply a missing one.
+	MaxSkew time.Duration
+
 	mutex    sync.Mutex
 	arrivals []rtpArrival
 	// next follows the highest index before arrivals, which arrived at advancedAt.
@@ -90,6 +94,25 @@ func (d *RTPDecoder) Listen(t testing.TB) string {
 	return url
 }
 
+// JoinGroup adds a multicast input on the loopback interface, and returns its URL.
+func (d *RTPDecoder) JoinGroup(t testing.TB) string {
+	group := must.Get(net.ResolveUDPAddr("udp", FindFreeUDPAddress(t)))
+	group.IP = net.IPv4(239, 255, 77, 2)
+	socket := must.Get(net.ListenMulticastUDP("udp4", must.Get(net.InterfaceByName("lo")), group))
+	startGoroutine(t, func(ctx context.Context) { d.readPackets(ctx, socket) })
+	return "rtp://" + group.String() + "?interface=lo"
+}
+
+// readPackets records packets until connection fails or ctx ends, and closes it.
+func (d *RTPDecoder) readPackets(ctx context.Context, connection io.ReadCloser) {
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	packet := make([]byte, rtpPacketSize)
+	for _, err := connection.Read(packet); err == nil; _, err = connection.Read(packet) {
+		d.record(monotime.Now(), packet)
+	}
+}
+
 // Receive adds a native input, on which any discontinuity fails the test.
 func (d *RTPDecoder) Receive(t testing.TB, receiver *client.Receiver) {
 	startGoroutine(t, func(ctx context.Context) {
@@ -121,12 +144,17 @@ type RTPReception struct {
 func (d *RTPDecoder) TakeReception() (reception RTPReception) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, arrival := range d.arrivals {
+	for offset, arrival := range d.arrivals {
 		if arrival.index < d.next {
 			reception.RepeatCount++
 			continue
 		}
-		if reception.LostCount += arrival.index - d.next; d.next > 0 {
+		for index := d.next; index < arrival.index; index++ {
+			if !slices.ContainsFunc(d.arrivals[offset:], func(later rtpArrival) bool { return later.index == index && later.at.Sub(arrival.at).Abs() < d.MaxSkew }) {
+				reception.LostCount++
+			}
+		}
+		if d.next > 0 {
 			reception.MaxGap = max(reception.MaxGap, arrival.at.Sub(d.advancedAt))
 		}
 		d.next, d.advancedAt = arrival.index+1, arrival.at
