@@ -79,7 +79,7 @@ func (s *mergedStream) verify(step string, duration, maxSiteRepeat time.Duration
 
 func TestPairsSurviveEachFaultWithEveryManagerDead(t *testing.T) {
 	stream := startMergedStream(t)
-	stream.verifyEachFault(func(op, target string) { stream.cluster.ApplyFault(op, target) })
+	stream.verifyEachFault(replaceGateways(t, stream.cluster))
 }
 
 // verifyEachFault kills every manager first.
