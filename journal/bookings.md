@@ -70,7 +70,18 @@ it would have left the outer two overlapping without that credit. So a booking m
 
 The oracle's first long run reported a link at 1.44 of its capacity. It gave a stopping victim the times of its specification, which can be
 wider than those of its last table entry: a victim that was first shortened loses its earlier end when it is stopped. No node ever gets those times, so
-the oracle now keeps the last entry's. That cause was inferred from the code, and the failing run was not traced. 300 runs then passed.
+the oracle now keeps the last entry's. That cause was at first only inferred from the code. 300 runs then passed.
+
+The run was traced later, at `06ef395` with the one-line build fix of `1ce5b19` and the unchanged oracle. Seed 17 is the first to fail, with 1.439 at step 93:
+
+| Step | Stream `s3`, 12 Mbit/s | End in its specification | End in the tables | Reserved until |
+| --- | --- | --- | --- | --- |
+| 71 | Shortened for a booking | 04:30:00 | 04:29:53 | 04:29:58 |
+| 93 | Stopped for another stream | 04:30:00 | No entry | 04:29:58 |
+
+The oracle then let `s3` load its links until 04:30:05. A node with either table stops it by 04:29:58, so **the oracle was wrong and the ledger right.**
+Nine of 300 seeds fail, at 1.08 to 1.56. Each has a stopping stream, and each is at most 0.999 when such streams end as they were reserved. The inferred cause was
+incomplete: in several of them the victim was never shortened, but was extended while it was stopping. No node gets those times either.
 
 ## Choosing victims
 

@@ -70,7 +70,7 @@ func (g *commandGenerator) decideCommand(request admission.Request) *state.Comma
 }
 
 func (g *commandGenerator) drawTime() time.Time {
-	return g.now.Truncate(time.Hour).Add(drawElement[time.Duration](g, 1, 2, 3, 100) * time.Hour)
+	return g.now.Truncate(time.Hour).Add(time.Duration(drawElement(g, 1, 2, 3, 100)) * time.Hour)
 }
 
 func (g *commandGenerator) drawCreation() *state.Command {
