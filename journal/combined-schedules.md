@@ -41,3 +41,14 @@ none of which had been reported. `TestCombinedSeedsThatFoundDefects` names those
 
 I corrected the oracle three times, each time to what the manual or I15 allows: a drain of a switched source is a switch, an outage delays a taker's drain and so the output's
 return, and an extension covers what a stalled source reads after it.
+
+At `5f30fa7`, 158 of the first 10,000 schedules failed. In 92 of them, a gateway of a pair reads slowly. In those that I read, its healthy partner lost messages too.
+The other causes that I identified:
+
+| Cause | Seeds |
+| --- | --- |
+| A pre-emption is answered while a receiver that has lost the managers still plays the victim | 514, 1168 |
+| A merge's replay repeats messages across a handover | 941, 1043 |
+| The gateways of a pair send the taker and the displaced stream together | 664, 2020 |
+| A take pauses the output for up to 390 ms if the managers die during its installation | 208, 1616 |
+| Late messages of a backup input pass a suspension through the next booking | 1808 |
