@@ -50,3 +50,10 @@ dropped frame would go unnoticed. The cost is a second compilation of nearly eve
 Writing the procedure showed a race. It drains one gateway, restarts it and drains its partner, which can all happen within the one second between two
 measurements. The partner's last measurement then listed no lease, and the drain called it safe to power off. The same held for a new leader without
 measurements. A drain now also needs the other gateway's report that it holds the lease.
+
+## A fault that the upgrade from `79b422b` found
+
+In four of six runs, the drain of a receiving gateway never ended. I first took it for a regression and bisected, but the same commit both passed and failed.
+The standby's state showed a missed position in an earlier epoch. It had restored those messages from its checkpoint just as the source's lease returned to
+the other gateway. Their epoch was not in its timeline, so the holder's progress in the next one never covered them, and the standby stayed unready.
+Restored messages now enter the timeline like any others.

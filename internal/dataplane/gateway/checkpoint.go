@@ -43,16 +43,17 @@ func (g *Gateway) takeCheckpoint() Checkpoint {
 }
 
 // restoreCheckpoint continues where the previous process stopped, if the source can still repair all that followed.
-func (r *receiver) restoreCheckpoint(now monotime.Time) {
+// It returns the restored messages.
+func (r *receiver) restoreCheckpoint(now monotime.Time) []playout.SavedMessage {
 	checkpoint, info := &r.gateway.options.Checkpoint, &r.stream.info
 	index := slices.IndexFunc(checkpoint.Streams, func(saved StreamCheckpoint) bool { return saved.Number == info.Number && saved.ID == info.ID })
 	if index < 0 {
-		return
+		return nil
 	}
 	saved := checkpoint.Streams[index]
 	checkpoint.Streams = slices.Delete(checkpoint.Streams, index, index+1)
 	if age := now.Sub(checkpoint.TakenAt); age < 0 || age > info.Burst+maxHoldTime {
-		return
+		return nil
 	}
 	r.position = saved.Next
 	r.unpacker.SetFragments(saved.Fragments)
@@ -61,4 +62,5 @@ func (r *receiver) restoreCheckpoint(now monotime.Time) {
 	for _, output := range r.timedOutputs {
 		output.awaitPeer(now)
 	}
+	return saved.Messages
 }

@@ -77,8 +77,12 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 	r.playout.Configure(playout.Config{
 		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
 	})
-	r.restoreCheckpoint(now)
-	r.configureSite(now, entry.SiteURLs, partner)
+	restored := r.restoreCheckpoint(now)
+	if r.configureSite(now, entry.SiteURLs, partner); r.site != nil {
+		for _, message := range restored {
+			r.site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
+		}
+	}
 	r.configureIntervals(now, entry)
 	r.onlyFlushes = false
 	r.activate()
