@@ -60,7 +60,7 @@ func (a *agent) step(now monotime.Time) {
 
 func (a *agent) updateHold(now monotime.Time) {
 	if a.node.gateway != nil {
-		a.node.gateway.SetHeld(now, a.port.CheckHold(a.node.engine.GetPause(now)))
+		a.node.gateway.SetHeld(now, a.port.CheckHold(now))
 	}
 }
 

@@ -28,9 +28,6 @@ func startDiamond(t *testing.T, hasStandbyFeed bool) *Network {
 	return network
 }
 
-// overloadLag is the lag from which a node sends only what is guaranteed.
-const overloadLag = 16*time.Millisecond + 10*time.Microsecond
-
 func TestAFalseSuspicionEndsItsDetourBeforeItDelivers(t *testing.T) {
 	t.Parallel()
 	network := startDiamond(t, false) // A standby feed would deliver before the suspicion ends.
@@ -70,7 +67,7 @@ func TestAnOverloadedRelayReleasesSharedSpareCapacity(t *testing.T) {
 	network.Kill("a")
 	network.Run(500 * time.Millisecond)
 	network.Restart("a", true)
-	network.getNode("a").minLag = overloadLag
+	network.getNode("a").engine.SetUnreadDatagrams(true)
 	network.Run(3 * time.Second)
 	for _, isolated := range network.nodes {
 		isolated.isIsolated = true
@@ -85,10 +82,10 @@ func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
 	for _, lossPercent := range []float64{1, 4, 7} {
 		for _, hasStandbyFeed := range []bool{false, true} {
 			network := startDiamond(t, hasStandbyFeed)
-			network.getNode("near").minLag = overloadLag
+			network.getNode("near").engine.SetUnreadDatagrams(true)
 			network.SetConditions("near", "receiver", wan.Conditions{LossPercent: lossPercent})
 			network.Run(15 * time.Second)
-			network.getNode("near").minLag = 0
+			network.getNode("near").engine.SetUnreadDatagrams(false)
 			checkPromises(t, network)
 		}
 	}
@@ -103,7 +100,7 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 		network.SetPaused("near", true)
 		network.Run(80 * time.Millisecond)
 		// Limited to its guarantee, the relay needs most of a second for its backlog.
-		network.getNode("near").minLag = overloadLag
+		network.getNode("near").engine.SetUnreadDatagrams(true)
 		network.SetPaused("near", false)
 		network.TakeExtremes()
 		network.Run(200 * time.Millisecond)
@@ -111,7 +108,7 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 			t.Errorf("hasStandbyFeed=%v: the gap after the pause is %v with counters %+v, expected at most %v and duplicates",
 				hasStandbyFeed, gap, receiver.Counters(), maxGap)
 		}
-		network.getNode("near").minLag = 0
+		network.getNode("near").engine.SetUnreadDatagrams(false)
 		checkPromises(t, network)
 	}
 }

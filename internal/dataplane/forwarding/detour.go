@@ -44,8 +44,6 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 	switch parent := r.primary.upstream.peer; {
 	case parent.health == link.Down:
 		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now))
-	case parent.health <= link.Suspected && r.state == protection.Normal && r.backup.upstream.peer.isRecovering:
-		return protection.NoRequest // A detour starts only on a path with less lag (I14).
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():
@@ -86,17 +84,6 @@ func (s *Stream) isDetourFilling(now monotime.Time, bounds streamlog.Range) bool
 		return r.isDetoured() && r.backup.state == protection.Delivering && r.backup.upstream.next < bounds.To &&
 			r.backup.upstream.next == s.findFirstNeeded() && now.Sub(r.backup.upstream.receivedAt) < plan.DetectionTime
 	})
-}
-
-// isPrimaryReplaced reports whether the node needs nothing from a parent that lags, because its detour delivers
-// and is ahead. That moves the traffic instead of doubling it (I14). The node subscribes again as soon as the detour falters (I12).
-func (r *route) isPrimaryReplaced(now monotime.Time) bool {
-	if r.state != protection.ProtectingDegrade || r.backup.state != protection.Delivering {
-		return false
-	}
-	primary, backup := r.primary.upstream, r.backup.upstream
-	return primary.peer.health == link.Degraded && primary.peer.session.Reason() == link.ReasonPeerLate &&
-		backup.peer.health >= link.WaitingToRestore && backup.next >= primary.next && now.Sub(backup.receivedAt) < plan.DetectionTime
 }
 
 // addDetourDemand merges the node's own detour and standby feed into the demand that it passes on.

@@ -31,8 +31,6 @@ var chainIDs = [...]string{"source", "relay", "receiver"}
 type chain struct {
 	now     monotime.Time
 	engines [3]*Engine
-	// isOverloaded gives an engine a lag of overloadLag.
-	isOverloaded [3]bool
 	// onDatagram, if set, sees each datagram and reports whether to deliver it.
 	onDatagram func(to int, datagram []byte) bool
 
@@ -107,9 +105,6 @@ func (c *chain) receive(datagram []byte) {
 func (c *chain) run(duration time.Duration) {
 	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(time.Millisecond) {
 		for c.from = range c.engines {
-			if c.isOverloaded[c.from] {
-				c.engines[c.from].SetOldestArrival(c.now.Add(-overloadLag))
-			}
 			c.engines[c.from].Step(c.now, c)
 			c.flush()
 		}
@@ -267,7 +262,7 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 		c := newChain(api.ModeReliable)
 		measureBurst := func(isOverloaded bool) int {
 			for _, index := range overloadedIndices {
-				c.isOverloaded[index] = isOverloaded
+				c.engines[index].SetUnreadDatagrams(isOverloaded)
 			}
 			c.run(3 * duration)
 			c.deliveredCount = 0
@@ -287,7 +282,7 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
 	const holeCount, batchSize, maxBytesPerHole = 1000, 20, 60
 	c, byteCount := newChain(api.ModeReliable), 0
-	c.isOverloaded[relayIndex] = true
+	c.engines[relayIndex].SetUnreadDatagrams(true)
 	c.run(100 * time.Millisecond)
 	droppedPayload := testPayload[:len(testPayload)/2]
 	c.onDatagram = func(_ int, datagram []byte) bool {
@@ -303,7 +298,7 @@ func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
 	if c.onDatagram = nil; byteCount > holeCount*maxBytesPerHole {
 		t.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
 	}
-	c.isOverloaded[relayIndex] = false
+	c.engines[relayIndex].SetUnreadDatagrams(false)
 	if c.run(200 * time.Millisecond); c.deliveredCount != holeCount*batchSize {
 		t.Errorf("%d of %d packets were delivered after the overload", c.deliveredCount, holeCount*batchSize)
 	}

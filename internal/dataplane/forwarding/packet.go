@@ -183,7 +183,7 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, sealed []byte) 
 
 // SendNext implements scheduler.Sender. Repairs go first, then markers, then the backlog.
 func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
-	if b.isClosed || b.mustYield() {
+	if b.isClosed || (b.flow.Class() == scheduler.Standby && b.peer.session.HasEndShortOfCPU()) {
 		return 0, false
 	}
 	log, counters := &b.stream.log, &b.peer.counters

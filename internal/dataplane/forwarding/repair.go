@@ -19,17 +19,16 @@ const (
 	// slowRetryMargin spaces the requests for a hole that no upstream answers.
 	slowRetryMargin = 40 * time.Millisecond
 
-	// The time between two requests on a congested link doubles up to maxBackoffShift times.
-	maxBackoffShift = 1
-
 	// A stream may send one repair request for each bitsPerRequest of its reserved
 	// rate, plus minRequestRate a second, so it cannot fill a link's control share (I8).
 	bitsPerRequest = 24_000
 	minRequestRate = 100
 	requestBurst   = 128
-	// A request on a link with an overloaded end counts overloadRequestCost times. All of a node's
-	// children have the holes of its socket's overflow, and their requests would sustain the overflow.
+	// A request to an overloaded peer counts overloadRequestCost times. All its children
+	// have the holes of its socket's overflow, and their requests would sustain the overflow.
 	overloadRequestCost = 16
+	// overloadHoldTime is how long a peer counts as overloaded after it has said so.
+	overloadHoldTime = 50 * time.Millisecond
 )
 
 // hole is a range of the log that had packets missing when it was last checked.
@@ -101,7 +100,8 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 // requestHole asks for the packets that a hole still lacks, and reports whether there may be any.
 func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	current.bounds.From = max(current.bounds.From, s.repair.floor)
-	if s.repair.requests.Tokens <= 0 {
+	// Behind an overflowing socket, only a lost key is worth a request: no later packet is usable without it.
+	if s.repair.requests.Tokens <= 0 || (s.engine.node.isBacklogged() && !s.repair.hasUnreadable) {
 		current.dueAt = now.Add(plan.RetryMargin)
 		return true
 	}
@@ -120,15 +120,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	if preferred == nil && s.output == nil && s.hasOnlyStandbyFeeds() {
 		current.dueAt = monotime.Never // The detour that needed it has ended, and the next one asks for what it lacks.
 	}
-	if preferred == nil {
-		return true
-	}
-	// On a link that recovers from an overload, a late repair is waiting in a queue, and a retry would add to that queue (I14).
-	isCongested := preferred.peer.isRecovering && (missingCount > smallHoleSize || !preferred.peer.session.HasLostDatagramAfter(now.Add(-plan.MaxGap)))
-	if isCongested {
-		current.dueAt = now.Add(plan.DetectionTime << min(current.attemptCount, maxBackoffShift))
-	}
-	if isFilling {
+	if isFilling || preferred == nil {
 		return true
 	}
 	for _, upstream := range s.upstreams {
@@ -140,7 +132,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	}
 	wait := preferred.peer.session.RoundTrip()
 	switch {
-	case current.attemptCount > fastRetryCount || preferred.peer.session.HasOverloadedEnd():
+	case current.attemptCount > fastRetryCount:
 		wait += slowRetryMargin
 	case current.attemptCount > 0 && missingCount <= smallHoleSize:
 		wait /= fastRetryCount
@@ -155,7 +147,8 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
 	// The peer can resend at once what the link has lost.
-	isThrottled := peer.session.HasOverloadedEnd() && !peer.session.HasLostDatagramAfter(now.Add(-plan.MaxLateness))
+	start := now.Add(-overloadHoldTime)
+	isThrottled := peer.session.WasPeerOverloadedAfter(start) && !peer.session.HasLostDatagramAfter(start)
 	for run := range s.log.Holes(bounds) {
 		switch {
 		case !isThrottled:
@@ -165,7 +158,7 @@ func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds stream
 		default:
 			return
 		}
-		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(now, run)}
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(run)}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }

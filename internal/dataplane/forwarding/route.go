@@ -4,12 +4,10 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // route is the node's state for one plan generation.
@@ -115,20 +113,17 @@ func (r *route) update(now monotime.Time) monotime.Time {
 	}
 	primaryDemand, backupDemand := wire.Demand{Active: true}, wire.Demand{Active: true}
 	deadline := monotime.Never
-	needsFeed := !r.stream.IsPublishing()
+	needsFeed := !r.stream.IsShed() && !r.stream.IsPublishing()
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
 		r.updateDetour(now, hasDependents && needsFeed)
 		backupDemand = r.addDetourDemand(passed)
 	}
-	if r.isPrimaryReplaced(now) {
-		primaryDemand, deadline = wire.Demand{}, r.backup.upstream.receivedAt.Add(plan.DetectionTime)
-	}
 	if !needsFeed {
 		primaryDemand, backupDemand = wire.Demand{}, wire.Demand{}
 	}
-	if r.primary.state.IsServed() && (r.state != protection.Normal || r.primary.upstream.peer.health == link.Degraded) {
-		deadline = min(deadline, now.Add(synchronizationInterval)) // neither a packet nor a change of lag schedules an update
+	if r.state != protection.Normal && r.primary.state.IsServed() {
+		deadline = now.Add(synchronizationInterval) // a packet schedules no update, so the reversion polls
 	}
 	return min(deadline, r.requestDemand(now, &r.primary, primaryDemand), r.requestDemand(now, &r.backup, backupDemand))
 }

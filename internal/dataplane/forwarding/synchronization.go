@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -100,10 +101,10 @@ func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfir
 // or whose feed waits in its socket. A gateway that has been without any link also joins at
 // the newest packet, and requests the earlier ones as a catchUp.
 func (s *Stream) hasPosition(now monotime.Time) bool {
-	if s.epoch == 0 || s.positionedAt == 0 {
+	if s.epoch == 0 || s.carriage != carried || s.positionedAt == 0 {
 		return false
 	}
-	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.load.lag < plan.MaxLateness)
+	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated)
 }
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {

@@ -269,9 +269,9 @@ func (n *networkNode) readClock() monotime.Time {
 }
 
 func (n *networkNode) start() {
-	key := sha256.Sum256([]byte(n.id))
+	key, isGateway := sha256.Sum256([]byte(n.id)), len(n.id) == 1
 	identity := link.Identity{GetKey: func() ([]byte, []byte) { return key[:], nil }, VerifyPeer: func(string, []byte, []byte) error { return nil }}
-	n.engine = forwarding.New(forwarding.Config{NodeID: n.id, Identity: identity, Random: n.network.random})
+	n.engine = forwarding.New(forwarding.Config{NodeID: n.id, Identity: identity, IsGateway: isGateway, Random: n.network.random})
 	n.gateway = New(n.engine, Options{
 		Drivers:    map[string]Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
 		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved Checkpoint) { n.checkpoint = saved },

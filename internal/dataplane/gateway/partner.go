@@ -57,7 +57,7 @@ func (g *Gateway) collectPartners(now monotime.Time, update *nodeapi.Update) {
 }
 
 // updatePartners precedes every use of a lease in a Step.
-func (g *Gateway) updatePartners(now monotime.Time) { g.partners.Update(now, g.engine.GetLag()) }
+func (g *Gateway) updatePartners(now monotime.Time) { g.partners.Update(now, 0) }
 
 // sendHeartbeats follows the outputs in a Step.
 func (g *Gateway) sendHeartbeats(now monotime.Time) monotime.Time {

@@ -20,10 +20,8 @@ const endpointPrefetchSize = 2 * prefetch.LineSize
 // receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
 type receiver struct {
-	// The fields before directOutputs are those that each packet touches.
+	// The fields before stream are those that each packet touches.
 	gateway   *Gateway
-	stream    *stream
-	unpacker  framing.Unpacker
 	forwarder *forwarding.Stream
 	// position is the start of the next packet, or the record that the outputs are getting.
 	position streampos.Position
@@ -52,7 +50,9 @@ type receiver struct {
 	drain     drainState
 	recorder  receiverRecorder
 
+	stream        *stream
 	directOutputs []*binding[Output]
+	unpacker      framing.Unpacker
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
 	eventCount                uint64

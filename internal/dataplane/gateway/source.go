@@ -38,8 +38,6 @@ type source struct {
 	isBlocked bool
 	// isTransmitting is set from a sender's first message to its EndTransmission.
 	isTransmitting bool
-	// isCatchingUp is set from a deferral of the stream until its input has no backlog.
-	isCatchingUp bool
 	// isLossReported is set while no message has followed the latest SignalInputLoss.
 	isLossReported bool
 	// endSignalAt is when a stream that has ended repeats its SignalStreamEnded.
@@ -145,13 +143,12 @@ func (s *source) step(now monotime.Time) monotime.Time {
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
 	s.now = now
-	if s.isBlocked = s.gateway.isHeld || s.stream.awaitsPredecessor(now); !s.isBlocked {
+	if s.isBlocked = s.gateway.isHeld || s.forwarder.IsShed() || s.stream.awaitsPredecessor(now); !s.isBlocked {
 		s.releaseHeld()
 	}
 	pollAt := monotime.Never
-	if s.input.isOpen && !s.isDeferred(now) {
+	if s.input.isOpen {
 		pollAt = s.input.handle.Poll(now, s)
-		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
 	switch {
 	case s.held.Len() == 0:
@@ -161,13 +158,6 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	}
 	next, _ := s.held.Peek()
 	return min(pollAt, next.arrival)
-}
-
-// isDeferred reports whether messages must wait in the input's buffer for lack of CPU
-// time. That backlog is then read no faster than the stream's shaper takes it (I14).
-func (s *source) isDeferred(now monotime.Time) bool {
-	s.isCatchingUp = s.isCatchingUp || s.forwarder.IsDeferred()
-	return s.isCatchingUp && (s.forwarder.IsDeferred() || s.forwarder.GetShaperDelay(now) > 0)
 }
 
 // readBacklog takes all that the input has received, which can be more than one Poll returns.
@@ -205,7 +195,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 // ComputeAdmissionTime implements Ingress. The headers of tiny messages can exceed
 // the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
-	if s.gateway.isHeld || s.stream.isScheduled {
+	if s.gateway.isHeld || s.forwarder.IsShed() || s.stream.isScheduled {
 		return monotime.Never
 	}
 	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))

@@ -52,11 +52,7 @@ func (m *degradeMonitor) signal(now monotime.Time, reason Reason) {
 	if now >= m.endsAt {
 		m.reason = reason
 	}
-	holdTime := degradeHoldTime
-	if reason == ReasonPeerLate { // Each hello repeats this sign, so the hold only has to bridge the peer's stalls.
-		holdTime = plan.MaxGap
-	}
-	m.endsAt = max(m.endsAt, now.Add(holdTime))
+	m.endsAt = now.Add(degradeHoldTime)
 }
 
 func countRepairAttempts(roundTrip time.Duration) int {
@@ -66,11 +62,10 @@ func countRepairAttempts(roundTrip time.Duration) int {
 // observeLoss takes the numbers of datagrams and of gaps between them since the previous call.
 func (m *degradeMonitor) observeLoss(now monotime.Time, datagramCount, gapCount int, roundTrip time.Duration) {
 	attemptCount := countRepairAttempts(roundTrip)
+	m.lossScore = max(0, m.lossScore+float64(gapCount)-float64(datagramCount)*repairableLoss[attemptCount])
 	// The fewer attempts fit, the more each loss risks, so the less evidence the test waits for.
-	// A longer round trip lowers the limit, and only a new loss may then exceed it.
-	limit := float64(min(2*attemptCount, elevatedLossScore))
-	m.lossScore = max(0, min(m.lossScore, limit)+float64(gapCount)-float64(datagramCount)*repairableLoss[attemptCount])
-	if m.lossScore > limit {
+	if limit := float64(min(2*attemptCount, elevatedLossScore)); m.lossScore > limit {
+		m.lossScore = limit
 		m.signal(now, ReasonLoss)
 	}
 }

@@ -99,6 +99,8 @@ type Node struct {
 	rates       rateMeter
 	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
 	recordSendError func(netip.AddrPort, error)
+	// dueAt is the latest time for the start of the next iteration.
+	dueAt monotime.Time
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
 }
@@ -118,7 +120,7 @@ func New(options Options) (*Node, error) {
 	}
 	socket, err := options.Listen(options.Address, udpbatch.Options{
 		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
-		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true,
+		DontFragment: true, Destinations: true, CountQueueDrops: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open overlay socket: %w", err)
@@ -146,7 +148,7 @@ func New(options Options) (*Node, error) {
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
-		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
+		IsGateway: options.NewGateway != nil, Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine, events)

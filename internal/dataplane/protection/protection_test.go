@@ -42,6 +42,10 @@ func runScript[State, Input ~uint8](t *testing.T, table transitions[State, Input
 	}
 }
 
+func TestLoad(t *testing.T) {
+	runScript(t, loadTransitions, "OnTime Overloaded Backlogged Saturated", "LoopOnTime LoopLate SocketBacklog BacklogTimeout")
+}
+
 func TestNode(t *testing.T) {
 	runScript(t, nodeTransitions, "Isolated Rejoining Stalled Joined", "LastLinkDown LinkUp Stall RejoinTimeout")
 }

@@ -1,10 +1,6 @@
 package streamlog
 
-import (
-	"slices"
-
-	"github.com/palomar-broadcast/treecast/internal/monotime"
-)
+import "github.com/palomar-broadcast/treecast/internal/monotime"
 
 // maxResendRun bounds the resends between two new packets. A long repair for one
 // receiver must not stall the others behind the same child.
@@ -39,13 +35,6 @@ func (c *Cursor) SkipTo(sequence uint64) {
 
 // DeferBefore makes later resends of the packets before sequence wait until no new packet does.
 func (c *Cursor) DeferBefore(sequence uint64) { c.deferredEnd = max(c.deferredEnd, sequence) }
-
-// ResumeFrom undoes DeferBefore for the packets from sequence on. Repair must queue them again.
-func (c *Cursor) ResumeFrom(sequence uint64) {
-	if sequence < c.deferredEnd {
-		c.deferredEnd, c.deferred = sequence, slices.DeleteFunc(c.deferred, func(r Range) bool { return r.To > sequence })
-	}
-}
 
 // Next returns the first sequence that the cursor has not passed.
 func (c *Cursor) Next() uint64 { return c.next }

@@ -1,7 +1,6 @@
 package tablesync
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -58,7 +57,6 @@ type testNode struct {
 	openPeers   map[string]bool
 	isPaused    bool
 	isHeld      bool
-	steppedAt   monotime.Time
 	table       plainTable
 	errors      []error
 }
@@ -232,8 +230,7 @@ func (n *testNode) updateWatch() {
 
 func (n *testNode) step() {
 	now := n.network.now
-	n.port.CheckHold(now.Sub(cmp.Or(n.steppedAt, now)))
-	n.steppedAt = now
+	n.port.CheckHold(now)
 	n.HandleEvents(now, n.port.TakeEvents())
 	output := n.Step(now)
 	if n.errors = append(n.errors, output.Errors...); output.Update != nil {
@@ -241,7 +238,7 @@ func (n *testNode) step() {
 	}
 	n.port.Accept(&output)
 	n.port.SendFrames(now)
-	n.isHeld = n.port.CheckHold(0)
+	n.isHeld = n.port.CheckHold(now)
 }
 
 func (n *testNode) SendTable(_ monotime.Time, peerID string, body []byte) bool {

@@ -3,17 +3,15 @@ package tablesync
 import (
 	"bytes"
 	"slices"
-	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
-	// maxPause is the longest pause after which no neighbour can have reported the node
-	// as down. The managers acknowledge changes without a node that is down.
-	maxPause = plan.DetectionTime - link.IdleHelloInterval - link.HelloInterval
+	// maxStall is the longest time between two iterations of the event loop after which no neighbour
+	// can have reported the node as down. The managers acknowledge changes without a node that is down.
+	maxStall = plan.DetectionTime * 3 / 4
 	// Frames beyond these limits are dropped, and the replicas repeat them.
 	maxEventCount       = 4096
 	maxQueuedFrameCount = 3 * windowSize
@@ -51,6 +49,7 @@ type Port struct {
 	channels []*channel
 	// query counts as the Replica does. The gateway is held until answeredQuery equals it.
 	query, answeredQuery uint64
+	checkedAt            monotime.Time
 }
 
 // channel is an open channel and the frames that the engine has not taken yet.
@@ -93,11 +92,12 @@ func (p *Port) interrupt() {
 }
 
 // CheckHold reports whether a gateway must hold its inputs and outputs. A gateway calls it in
-// each iteration of its event loop before it moves a message, with its forwarding.Engine.GetPause.
-func (p *Port) CheckHold(pause time.Duration) bool {
-	if pause > maxPause {
+// each iteration of its event loop before it moves a message, which is how the port detects a pause.
+func (p *Port) CheckHold(now monotime.Time) bool {
+	if p.checkedAt != 0 && now.Sub(p.checkedAt) > maxStall {
 		p.interrupt()
 	}
+	p.checkedAt = now
 	return len(p.channels) == 0 || p.answeredQuery != p.query
 }
 
