@@ -26,7 +26,7 @@ const (
 	QueryTakeOutputs = "take_outputs"
 	// QueryAt selects the time whose reservations a link list shows.
 	QueryAt = "at"
-	// QueryStartAt and QueryEndAt limit a drain to a maintenance window.
+	// QueryStartAt and QueryEndAt limit a drain to a maintenance window. In a read or an undrain, QueryStartAt selects one.
 	QueryStartAt = "start_at"
 	QueryEndAt   = "end_at"
 )

@@ -19,6 +19,8 @@ type Derating struct {
 	Fits bool `json:"fits"`
 	// MovingStreams are leaving the link, or are candidates for that. In a preview, they are those that would leave.
 	MovingStreams []string `json:"moving_streams"`
+	// MovedStreams have left the link because of this derating.
+	MovedStreams []string `json:"moved_streams"`
 	// BlockedStreams together exceed the capacity, and have no other plan.
 	BlockedStreams []string `json:"blocked_streams"`
 }

@@ -40,6 +40,8 @@ type Link struct {
 	Drained       bool   `json:"drained"`
 	AToB          Arc    `json:"a_to_b"`
 	BToA          Arc    `json:"b_to_a"`
+	// Drains holds the drains and maintenance windows of the link and of its risk groups, in order of start.
+	Drains []DrainWindow `json:"drains,omitempty"`
 	// MeasuredDelayMs is half of the shortest recent round trip. It is zero until the link has been up for several seconds.
 	MeasuredDelayMs float64 `json:"measured_delay_ms,omitempty"`
 	// Warnings describes a measured delay that is far from DelayMs, and a derating that the reservations exceed.
@@ -81,6 +83,8 @@ type Node struct {
 	Revoked bool     `json:"revoked"`
 	// IsUnreachable is set if State is HealthDown only because all links are: the node still reports to the managers.
 	IsUnreachable bool `json:"unreachable,omitempty"`
+	// Drains holds the drains and maintenance windows of the node and of its risk groups, in order of start.
+	Drains []DrainWindow `json:"drains,omitempty"`
 	// Version is the build in the node's last report.
 	Version string `json:"version,omitempty"`
 	// StreamCount is the number of streams in the node's table.
@@ -94,6 +98,17 @@ type Node struct {
 	LastReportAt time.Time `json:"last_report_at,omitzero"`
 }
 
+// DrainWindow is a drain or a maintenance window. A target may have several, which differ in StartAt.
+type DrainWindow struct {
+	// Target is the id of a node, a link or a risk group.
+	Target string `json:"target"`
+	// Drained is false until shortly before StartAt.
+	Drained      bool      `json:"drained"`
+	AllowExposed bool      `json:"allow_exposed"`
+	StartAt      time.Time `json:"start_at,omitzero" required:"false"`
+	EndAt        time.Time `json:"end_at,omitzero" required:"false"`
+}
+
 // Drain is the progress, or the preview, of moving every stream off a relay, a link or a risk group.
 type Drain struct {
 	// Target is the id of a node, a link or a risk group.
@@ -102,6 +117,10 @@ type Drain struct {
 	// StartAt and EndAt are the window of a booked drain. Drained is false until shortly before StartAt.
 	StartAt time.Time `json:"start_at,omitzero" required:"false"`
 	EndAt   time.Time `json:"end_at,omitzero" required:"false"`
+	// AllowExposed is true if the drain also moves the streams that lose protection.
+	AllowExposed bool `json:"allow_exposed"`
+	// Drains holds all the drains and maintenance windows that Target has, in order of start.
+	Drains []DrainWindow `json:"drains,omitempty"`
 	// SafeToPowerOff is true when the target is drained and no stream depends on it.
 	SafeToPowerOff bool `json:"safe_to_power_off"`
 	// MovingStreams still use the target and have, or would get, a plan that avoids it.

@@ -25,6 +25,8 @@ type Status struct {
 	Links                 HealthCounts `json:"links"`
 	// DrainingStreams holds the ids of the deleted streams that are still delivering what they accepted.
 	DrainingStreams []string `json:"draining_streams,omitempty"`
+	// Drains holds every drain and maintenance window.
+	Drains []DrainWindow `json:"drains,omitempty"`
 	// ClusterVersion selects the behaviour in use. Builds lists the programs that the processes run.
 	ClusterVersion uint32       `json:"cluster_version"`
 	Builds         []BuildCount `json:"builds"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -107,6 +108,9 @@ func writeDerating(output io.Writer, derating api.Derating, verb string) error {
 	}
 	table.addRow("Capacity:", fmt.Sprintf("%v Mbit/s, and %v in reverse", derating.CapacityMbps, derating.ReverseCapacityMbps))
 	table.addRow("Moving streams:", formatIDList(derating.MovingStreams))
+	if !slices.Equal(derating.MovedStreams, derating.MovingStreams) { // A preview has the same streams in both.
+		table.addRow("Moved streams:", formatIDList(derating.MovedStreams))
+	}
 	table.addRow("Blocked streams:", strings.Join(derating.BlockedStreams, ", "))
 	verdict := "streams are still moving (--wait waits for them)"
 	if derating.Fits {

@@ -58,7 +58,7 @@ func (p *process) drainLink(link topology.LinkIndex) topology.LinkIndex {
 		if p.network.manager == nil || p.network.Elapsed()%(100*time.Millisecond) != 0 {
 			return false
 		}
-		drain, err := admission.DescribeDrain(p.network.state, p.network.manager.monitor.AssessHealth(p.network.readWallClock(), p.network.state), id)
+		drain, err := admission.DescribeDrain(p.network.state, p.network.manager.monitor.AssessHealth(p.network.readWallClock(), p.network.state), id, nil)
 		return err == nil && drain.SafeToPowerOff
 	})
 	p.isDraining = false

@@ -133,7 +133,7 @@ func (c *cluster) getStream(id string) api.Stream { return c.DescribeStream(c.Fi
 
 func (c *cluster) getDrain(target string) api.Drain {
 	c.t.Helper()
-	drain, err := admission.DescribeDrain(c.State, nil, target)
+	drain, err := admission.DescribeDrain(c.State, nil, target, nil)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -180,6 +180,7 @@ func DescribeDerating(current *state.State, linkID string) (api.Derating, error)
 		Link: graph.LinkID(link), Derated: forwardBps < graph.Arc(arcs[0]).CapacityBps || reverseBps < graph.Arc(arcs[1]).CapacityBps,
 		CapacityMbps: topology.ConvertBpsToMbps(forwardBps), ReverseCapacityMbps: topology.ConvertBpsToMbps(reverseBps),
 		Fits: !slices.ContainsFunc(arcs[:], current.Ledger().IsOverbooked), MovingStreams: []string{}, BlockedStreams: []string{},
+		MovedStreams: listMovedStreams(current, graph.LinkID(link)),
 	}
 	if document.Fits {
 		return document, nil
@@ -200,24 +201,48 @@ func DescribeDerating(current *state.State, linkID string) (api.Derating, error)
 	return document, nil
 }
 
-// PreviewDerating plans every move of a derating on a copy of the state, and returns the outcome.
+func formatDeratingMove(linkID string) string { return "moved off the derated link " + linkID }
+
+// describeDeratingMove returns an event for each derated link that the selected stream exceeds, if next replaces its base generation.
+func (in Input) describeDeratingMove(stream *state.Stream, next state.Generation) (events []api.Event) {
+	if next.Kind != state.Moved || !usesOverbookedArc(in.State, stream) {
+		return nil
+	}
+	var linkIDs []string
+	for _, excess := range listExcesses(buildSettledLedger(in.allTime), stream) {
+		linkIDs = append(linkIDs, in.State.Graph().LinkID(excess.Arc.Link()))
+	}
+	for _, linkID := range subtractIDs(linkIDs, nil) {
+		events = append(events, in.newEvent(api.EventStreamReplanned, stream.ID, "%s", formatDeratingMove(linkID)))
+	}
+	return events
+}
+
+// listMovedStreams returns the sorted ids of the streams that have left a link since its derating last changed, according to the event log.
+func listMovedStreams(current *state.State, linkID string) []string {
+	ids, message := []string{}, formatDeratingMove(linkID)
+	for event := range current.IterateEvents() {
+		if event.Kind == api.EventStreamReplanned && event.Message == message {
+			ids = append(ids, event.Subject)
+		} else if event.Subject == linkID && (event.Kind == api.EventLinkDerated || event.Kind == api.EventLinkDeratingEnded) {
+			ids = ids[:0]
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// PreviewDerating runs a derating on a copy of the state, and returns the outcome.
 func PreviewDerating(in Input, request DerateLink) (api.Derating, error) {
 	driver := newDriverOnCopy(in)
 	if err := driver.Submit(request); err != nil {
 		return api.Derating{}, err
 	}
-	initial, _ := DescribeDerating(driver.State(), request.Link) // The accepted request has validated the link.
-	moved := []string{}
-	for _, id := range initial.MovingStreams {
-		if err := driver.Submit(ReplanStream{ID: id}); err != nil {
-			return api.Derating{}, err
-		}
-		if driver.State().FindStream(id).Base().Number != in.State.FindStream(id).Base().Number {
-			moved = append(moved, id)
-		}
+	if err := driver.evacuateStreams(); err != nil {
+		return api.Derating{}, err
 	}
 	preview, err := DescribeDerating(driver.State(), request.Link)
-	preview.MovingStreams = moved
+	preview.MovingStreams = selectReplannedIDs(preview.MovedStreams, in.State, driver.State())
 	return preview, err
 }
 

@@ -1,36 +1,86 @@
 package admission
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
+// MaxDrainCount bounds the drains and maintenance windows of a cluster.
+const MaxDrainCount = 1_000
+
 // Drain marks a node, a link or a risk group as drained. The Reconciler then moves its streams.
+// It changes the target's drain with the same start, and leaves the others as they are.
 type Drain state.Drain
 
 func (r Drain) decide(in Input) (Decision, error) {
-	failure, err := findDrainTarget(in.State, r.Target)
-	if err != nil {
+	drain, err := r.buildDrain(in)
+	if err != nil || slices.Contains(in.State.ListDrains(), drain) {
 		return Decision{}, err
-	}
-	drain := state.Drain{Target: in.State.Graph().FailureID(failure), AllowExposed: r.AllowExposed, StartAt: normalizeTime(r.StartAt), EndAt: normalizeTime(r.EndAt)}
-	if err := in.validateTimes(drain.StartAt, drain.EndAt); err != nil {
-		return Decision{}, err
-	}
-	drain.IsPending = drain.StartAt.Sub(in.Now) > drainLead
-	if existing, _ := in.State.FindDrain(drain.Target); existing == drain {
-		return Decision{}, nil
 	}
 	return commitWithEvent(state.Command{Drain: &drain}, in.newDrainEvent(drain)), nil
 }
 
-// Undrain returns a relay, a link or a risk group to service.
+// buildDrain validates the request, and returns the drain to store.
+func (r Drain) buildDrain(in Input) (state.Drain, error) {
+	failure, err := findDrainTarget(in.State, r.Target)
+	if err != nil {
+		return state.Drain{}, err
+	}
+	drain := state.Drain{Target: in.State.Graph().FailureID(failure), AllowExposed: r.AllowExposed, StartAt: normalizeTime(r.StartAt), EndAt: normalizeTime(r.EndAt)}
+	if err := in.validateTimes(drain.StartAt, drain.EndAt); err != nil {
+		return drain, err
+	}
+	others := in.State.ListTargetDrains(drain.Target)
+	if drain.StartAt = r.FindStart(in.State); drain.StartAt.IsZero() && !drain.EndAt.IsZero() && in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
+		drain.StartAt = normalizeTime(in.Now).Truncate(time.Second) // The start tells this window from a drain without times.
+	}
+	switch existing, found := findDrain(others, &drain.StartAt); {
+	case found:
+		drain.StartAt = existing.StartAt
+	case len(in.State.ListDrains()) >= MaxDrainCount:
+		err = api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d drains and maintenance windows", MaxDrainCount)
+	case len(others) > 0:
+		err = in.RequireClusterVersion(nodeapi.ClusterVersion2, fmt.Sprintf("%s has a drain%s, which undrain cancels; a second one", drain.Target, describeTimes(others[0].StartAt, others[0].EndAt)))
+	}
+	drain.IsPending = drain.StartAt.Sub(in.Now) > drainLead
+	return drain, err
+}
+
+// FindStart returns the start of the request's drain. A request with only an end refers to the window in force that has that end.
+func (r Drain) FindStart(current *state.State) time.Time {
+	if failure, found := current.Graph().FindFailure(r.Target); found && r.StartAt.IsZero() && !r.EndAt.IsZero() {
+		for _, drain := range current.ListTargetDrains(current.Graph().FailureID(failure)) {
+			if !drain.IsPending && drain.EndAt.Equal(r.EndAt) {
+				return drain.StartAt
+			}
+		}
+	}
+	return normalizeTime(r.StartAt)
+}
+
+// findDrain returns the one of a target's drains that starts in the same second as startAt. If startAt is nil, it returns the earliest.
+func findDrain(drains []state.Drain, startAt *time.Time) (state.Drain, bool) {
+	for _, drain := range drains {
+		if startAt == nil || drain.StartAt.Unix() == startAt.Unix() {
+			return drain, true
+		}
+	}
+	return state.Drain{}, false
+}
+
+// Undrain ends or cancels one drain of a relay, a link or a risk group.
 type Undrain struct {
 	Target string
+	// StartAt selects the drain. If it is nil, that is the drain in force, or else the only maintenance window.
+	StartAt *time.Time
 }
 
 func (r Undrain) decide(in Input) (Decision, error) {
@@ -39,10 +89,42 @@ func (r Undrain) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	target := in.State.Graph().FailureID(failure)
-	if !in.State.IsDrained(target) {
+	drains := in.State.ListTargetDrains(target)
+	drain, found := findDrain(drains, r.StartAt)
+	message := "returned to service"
+	switch {
+	case !found && r.StartAt != nil:
+		return Decision{}, api.NewProblem(api.ProblemNotFound, "%s has no drain that starts at %s%s", target, formatTime(*r.StartAt), describeStarts(drains))
+	case !found:
 		return Decision{}, nil
+	case drain.IsPending && len(drains) > 1 && r.StartAt == nil:
+		return Decision{}, newInvalidProblem("start_at (--start) must select one of the %d maintenance windows of %s%s", len(drains), target, describeStarts(drains))
+	case drain.IsPending || slices.ContainsFunc(drains, func(other state.Drain) bool { return other != drain && !other.IsPending }):
+		message = "cancelled a drain" + describeTimes(drain.StartAt, drain.EndAt)
 	}
-	return commitWithEvent(state.Command{Undrain: target}, in.newEvent(api.EventUndrained, target, "returned to service")), nil
+	var command state.Command
+	in.addUndrain(&command, drain)
+	return commitWithEvent(command, in.newEvent(api.EventUndrained, target, "%s", message)), nil
+}
+
+func (in Input) addUndrain(command *state.Command, drain state.Drain) {
+	if command.Undrain = drain.Target; in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
+		command.UndrainStartAt = drain.StartAt
+	}
+}
+
+// describeStarts returns text to append to a problem, or "" if none of drains has a start.
+func describeStarts(drains []state.Drain) string {
+	var starts []string
+	for _, drain := range drains {
+		if !drain.StartAt.IsZero() {
+			starts = append(starts, formatTime(drain.StartAt))
+		}
+	}
+	if len(starts) == 0 {
+		return ""
+	}
+	return "; its windows start at " + formatIDs(starts)
 }
 
 func findDrainTarget(current *state.State, id string) (topology.FailureIndex, error) {
@@ -65,18 +147,20 @@ func findFailure(current *state.State, id string) (topology.FailureIndex, error)
 	return topology.NoFailure, api.NewProblem(api.ProblemNotFound, "the topology has no node, link or risk group %.140q", id)
 }
 
-// DescribeDrain returns the progress of the drain of target. It does not plan. Without
-// health, it assumes that a gateway has handed over its leases.
-func DescribeDrain(current *state.State, health *Health, target string) (api.Drain, error) {
+// DescribeDrain returns the progress of the drain of target that starts at startAt, or of the earliest if that is nil.
+// It does not plan. Without health, it assumes that a gateway has handed over its leases.
+func DescribeDrain(current *state.State, health *Health, target string, startAt *time.Time) (api.Drain, error) {
 	failure, err := findDrainTarget(current, target)
 	if err != nil {
 		return api.Drain{}, err
 	}
 	graph := current.Graph()
 	target = graph.FailureID(failure)
-	drain, isDrained := current.FindDrain(target)
+	drains := current.ListTargetDrains(target)
+	drain, isDrained := findDrain(drains, startAt)
 	document := api.Drain{Target: target, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
 	document.Drained, document.StartAt, document.EndAt = isDrained && !drain.IsPending, drain.StartAt, drain.EndAt
+	document.AllowExposed, document.Drains = drain.AllowExposed, state.DescribeDrains(drains)
 	if gateway, _ := graph.FailedNode(failure); graph.IsGatewayFailure(failure) {
 		describeGatewayDrain(current, health, gateway, &document)
 		return document, nil
@@ -114,37 +198,32 @@ func DescribeDrain(current *state.State, health *Health, target string) (api.Dra
 	return document, nil
 }
 
-// PreviewDrain plans every move of a drain on a copy of the state and returns
-// the outcome. SafeToPowerOff tells whether the drain would end that way.
+// PreviewDrain runs a drain on a copy of the state and returns the outcome. SafeToPowerOff tells whether the drain would end that way.
 func PreviewDrain(in Input, request Drain) (api.Drain, error) {
-	before, err := DescribeDrain(in.State, in.Health, request.Target)
+	drain, err := request.buildDrain(in)
 	if err != nil {
 		return api.Drain{}, err
 	}
-	if failure, _ := in.State.Graph().FindFailure(request.Target); in.State.Graph().IsGatewayFailure(failure) {
-		before.SafeToPowerOff = len(before.BlockedStreams) == 0
+	before, _ := DescribeDrain(in.State, in.Health, drain.Target, &drain.StartAt) // buildDrain has validated the target.
+	if failure, _ := in.State.Graph().FindFailure(drain.Target); in.State.Graph().IsGatewayFailure(failure) {
+		before.StartAt, before.EndAt, before.SafeToPowerOff = drain.StartAt, drain.EndAt, len(before.BlockedStreams) == 0
 		return before, nil
 	}
 	driver := newDriverOnCopy(in)
-	if err := driver.Submit(request); err != nil {
-		return api.Drain{}, err
+	var affected []string
+	runDrain := func() error {
+		err := driver.Submit(request)
+		initial, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
+		affected = slices.Concat(affected, initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
+		return cmp.Or(err, driver.evacuateStreams())
 	}
-	if drain, _ := driver.State().FindDrain(before.Target); drain.IsPending {
+	if err = runDrain(); err == nil && drain.IsPending {
 		driver.in.Now = drain.StartAt // The preview includes the streams that move only then.
-		if err := driver.Submit(request); err != nil {
-			return api.Drain{}, err
-		}
+		err = runDrain()
 	}
-	initial, _ := DescribeDrain(driver.State(), nil, request.Target)
-	affected := slices.Concat(initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
+	preview, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
 	slices.Sort(affected)
-	for _, id := range affected {
-		if err := driver.Submit(ReplanStream{ID: id}); err != nil {
-			return api.Drain{}, err
-		}
-	}
-	preview, err := DescribeDrain(driver.State(), nil, request.Target)
-	preview.Drained = before.Drained
-	preview.MovingStreams = append([]string{}, subtractIDs(affected, preview.BlockedStreams)...)
+	preview.Drained, preview.Drains = before.Drained, before.Drains
+	preview.MovingStreams = selectReplannedIDs(subtractIDs(affected, preview.BlockedStreams), in.State, driver.State())
 	return preview, err
 }

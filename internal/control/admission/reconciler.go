@@ -35,6 +35,9 @@ type Reconciler struct {
 	dormantCheckedAt        time.Time
 	restorations            restorationSchedule
 	returnPacer             *rate.Limiter
+	// evacuation is the round that began when describeRestrictions first returned restrictions.
+	evacuation   *round
+	restrictions string
 	// waitingSince holds when each installing or returning stream was first seen at its version.
 	waitingSince map[state.Version]time.Time
 
@@ -65,16 +68,18 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 		// Plans would be made for an outage that is about to be replaced.
 		return requests
 	}
+	requests = append(requests, r.stepEvacuation(now, applied)...)
+	isEvacuating := r.evacuation.isRunning(now)
 	if now.Sub(r.dormantCheckedAt) >= time.Second {
-		r.dormantCheckedAt, requests = now, append(requests, r.dormantReplans.listDue(now, applied)...)
+		r.dormantCheckedAt, requests = now, append(requests, r.dormantReplans.listDue(now, applied, isEvacuating)...)
 	}
-	return append(requests, r.replans.listDue(now, applied)...)
+	return append(requests, r.replans.listDue(now, applied, isEvacuating)...)
 }
 
 // IsPlanningRequest reports whether a request from Step runs the planner. The others should not wait behind it.
 func IsPlanningRequest(request Request) bool {
 	switch request.(type) {
-	case ReplanStream, abandonChange, restoreStreams:
+	case ReplanStream, abandonChange, restoration, evacuation:
 		return true
 	}
 	return false

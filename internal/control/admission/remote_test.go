@@ -124,7 +124,7 @@ func TestGatewayDrainWaitsUntilThePartnerReportsTheLease(t *testing.T) {
 		for _, id := range holders {
 			c.recordMeasurements(id, nodeapi.Measurements{LeasedStreams: []uint32{c.FindStream("news").Number}})
 		}
-		drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "west-a"))
+		drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "west-a", nil))
 		if isExpected := slices.Equal(holders, []string{"north-a"}); drain.SafeToPowerOff != isExpected {
 			t.Errorf("%v report the lease: the drain is %+v, expected safe_to_power_off %v", holders, drain, isExpected)
 		}

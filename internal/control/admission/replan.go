@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
@@ -32,12 +33,16 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		}
 	}
 	generations, err := r.addBypass(in, stream, moved)
+	if cutOff := listCutOffReceivers(in.State, stream, generations); moved != nil && len(cutOff) > 0 {
+		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up", formatIDs(cutOff))}
+		generations, err = r.addBypass(in, stream, nil)
+	}
 	if refused != nil {
 		err = refused.err
 	}
 	change := state.StreamChange{ID: r.ID, Expected: stream.Version, Add: generations}
 	if len(generations) > 0 {
-		return commitChanges(change), nil
+		return Decision{Command: &state.Command{Streams: []state.StreamChange{change}, Events: in.describeDeratingMove(stream, generations[0])}}, nil
 	}
 	// While other streams are moving or draining, the capacity that they release may yet be enough.
 	if err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in) {
@@ -47,6 +52,16 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	return Decision{}, nil
 }
 
+// listCutOffReceivers returns the receivers that stream reaches during the outage, and would not reach with generations alone.
+func listCutOffReceivers(current *state.State, stream *state.Stream, generations []state.Generation) []string {
+	if len(generations) == 0 {
+		return nil
+	}
+	moved := new(*stream)
+	moved.Generations = generations
+	return subtractIDs(current.ListUnreachedReceivers(moved, current.Outage()), current.ListUnreachedReceivers(stream, current.Outage()))
+}
+
 // succeedsAfterDeletions reports whether only the reservations of deleted streams cause a refusal.
 func (r ReplanStream) succeedsAfterDeletions(in Input) bool {
 	if in = in.selectAllTime(); len(in.State.ListDeletedStreams()) == 0 {
@@ -54,8 +69,7 @@ func (r ReplanStream) succeedsAfterDeletions(in Input) bool {
 	}
 	in.State = buildDrainedState(in.State)
 	decision, err := r.decide(in)
-	isRefusal := func(change state.StreamChange) bool { return change.ReplanRefusal != "" }
-	return err == nil && (decision.Command == nil || !slices.ContainsFunc(decision.Command.Streams, isRefusal))
+	return err == nil && !decision.isReplanRefusal()
 }
 
 // addBypass appends a bypass to the result of planMove if stream needs one. The error explains a missing one.

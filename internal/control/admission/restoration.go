@@ -13,8 +13,8 @@ import (
 const (
 	// releaseTimeout exceeds the wait between the two commands of a pre-emption, apart from the victim's burst.
 	releaseTimeout = settleTimeout + 2*time.Second
-	// restorationInterval is the time between two rounds of restoration, for each stream in the first.
-	restorationInterval = 100 * time.Millisecond
+	// restorationInterval is the time from the end of one round of restoration to the next.
+	restorationInterval = time.Second
 )
 
 // listVictims returns the streams that are or will be pre-empted, highest priority first.
@@ -33,21 +33,41 @@ func comparePrecedence(a, b *state.Stream) int {
 	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(a.Number, b.Number))
 }
 
-// restoreStreams gives each of the victims, in order, its whole period back if that fits.
-type restoreStreams []*state.Stream
+// restoration decides its requests in order, many to a command.
+type restoration struct {
+	round   *round
+	pending []Request
+}
 
-func (r restoreStreams) decide(in Input) (Decision, error) {
-	if len(r) == 0 {
-		return Decision{}, nil
+func newRestoration(now time.Time, victims []*state.Stream) restoration {
+	r := restoration{round: startRound(now)}
+	for _, stream := range victims {
+		r.pending = append(r.pending, restoreVictim{stream.ID, stream.Version})
 	}
-	var decision Decision
-	if stream := in.State.FindStream(r[0].ID); stream != nil && stream.Version == r[0].Version {
-		decision = in.restoreStream(stream)
+	return r
+}
+
+func (r restoration) decide(in Input) (decision Decision, err error) {
+	decision, _, r.pending, err = in.decideBatch(r.pending)
+	timeout := restorationInterval
+	if decision.Await = nil; len(r.pending) > 0 { // A restoration frees no capacity to wait for.
+		decision.Retry, timeout = r, roundTimeout
 	}
-	if len(r) > 1 {
-		decision.Retry = r[1:]
+	r.round.setDeadline(in.Now.Add(timeout))
+	return decision, err
+}
+
+// restoreVictim gives a pre-empted stream its whole period back if that fits.
+type restoreVictim struct {
+	id       string
+	expected state.Version
+}
+
+func (r restoreVictim) decide(in Input) (Decision, error) {
+	if stream := in.State.FindStream(r.id); stream != nil && stream.Version == r.expected {
+		return in.restoreStream(stream), nil
 	}
-	return decision, nil
+	return Decision{}, nil
 }
 
 func (in Input) restoreStream(previous *state.Stream) Decision {
@@ -77,7 +97,7 @@ func (in Input) restoreStream(previous *state.Stream) Decision {
 // restorationSchedule tries each version of a victim once, and again whenever capacity may have been released.
 type restorationSchedule struct {
 	attempts map[state.Version]restorationAttempt
-	dueAt    time.Time
+	round    *round
 }
 
 type restorationAttempt struct {
@@ -87,10 +107,10 @@ type restorationAttempt struct {
 }
 
 func (s *restorationSchedule) listDue(now time.Time, applied *state.State) []Request {
-	if now.Before(s.dueAt) {
+	if s.round.isRunning(now) {
 		return nil
 	}
-	var due restoreStreams
+	var due []*state.Stream
 	conditions, previous := fmt.Sprint(applied.ReleaseCount(), applied.TopologyVersion(), applied.ListDrains()), s.attempts
 	s.attempts = map[state.Version]restorationAttempt{}
 	for _, stream := range listVictims(applied) {
@@ -101,8 +121,10 @@ func (s *restorationSchedule) listDue(now time.Time, applied *state.State) []Req
 		}
 		s.attempts[stream.Version] = attempt
 	}
-	if s.dueAt = now.Add(time.Duration(max(1, len(due))) * restorationInterval); len(due) == 0 {
+	if len(due) == 0 {
 		return nil
 	}
-	return []Request{due}
+	request := newRestoration(now, due)
+	s.round = request.round
+	return []Request{request}
 }

@@ -42,11 +42,9 @@ type replanTimer struct {
 	releaseCount uint64
 }
 
-func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request {
-	streams := slices.DeleteFunc(slices.Clone(applied.ListStreams()), func(stream *state.Stream) bool {
-		return stream.IsDormant() != s.isDormant || stream.Phase == state.PhaseStopping
-	})
-	slices.SortStableFunc(streams, compareUrgency)
+// listDue leaves the streams to an evacuation in progress, except those that a failure has left unprotected.
+func (s *replanSchedule) listDue(now time.Time, applied *state.State, isEvacuating bool) []Request {
+	streams := listByUrgency(applied, s.isDormant)
 	if !s.isDormant {
 		setPace(s.pacer, now, len(streams), replanDuration)
 	}
@@ -73,6 +71,9 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 			timer = newReplanTimer(now, applied, stream)
 		}
 		s.timers[stream.Number] = timer
+		if isEvacuating && !applied.Outage().Intersects(stream.Newest().Plan) && !needsCover(stream) {
+			continue
+		}
 		if timer.isDue(now, applied, stream) && s.pacer.AllowN(now, 1) {
 			requests = append(requests, ReplanStream{ID: stream.ID, isRetry: timer.backoff > 0})
 			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
@@ -82,9 +83,15 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State) []Request 
 	return requests
 }
 
-// compareUrgency puts the streams that have started first, and orders each part by descending priority.
-func compareUrgency(a, b *state.Stream) int {
-	return cmp.Or(cmp.Compare(a.Phase, b.Phase), cmp.Compare(b.Spec.Priority, a.Spec.Priority))
+// listByUrgency returns the dormant streams or those in the tables. Those that have started are first, and each part is in order of descending priority.
+func listByUrgency(current *state.State, isDormant bool) []*state.Stream {
+	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool {
+		return stream.IsDormant() != isDormant || stream.Phase == state.PhaseStopping
+	})
+	slices.SortStableFunc(streams, func(a, b *state.Stream) int {
+		return cmp.Or(cmp.Compare(a.Phase, b.Phase), cmp.Compare(b.Spec.Priority, a.Spec.Priority))
+	})
+	return streams
 }
 
 func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *replanTimer {

@@ -74,7 +74,7 @@ func (in Input) addDrainTransition(command *state.Command) {
 	for _, drain := range in.State.ListDrains() {
 		switch {
 		case in.hasPassed(drain.EndAt, 0):
-			command.Undrain = drain.Target
+			in.addUndrain(command, drain)
 			command.Events = append(command.Events, in.newEvent(api.EventUndrained, drain.Target, "returned to service at the end of its window"))
 			return
 		case drain.IsPending && in.hasPassed(drain.StartAt, -drainLead):
@@ -104,5 +104,5 @@ func (d *Driver) AdvanceTo(now time.Time) error {
 		return nil
 	}
 	d.restoredReleaseCount = d.State().ReleaseCount()
-	return d.Submit(restoreStreams(listVictims(d.State())))
+	return d.Submit(newRestoration(now, listVictims(d.State())))
 }

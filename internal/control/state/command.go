@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -22,8 +23,11 @@ type Command struct {
 	ClusterVersion uint32   `json:"cluster_version,omitempty"`
 	NodeKey        *NodeKey `json:"node_key,omitempty"`
 
-	Drain       *Drain `json:"drain,omitempty"`
-	Undrain     string `json:"undrain,omitempty"`
+	Drain   *Drain `json:"drain,omitempty"`
+	Undrain string `json:"undrain,omitempty"`
+	// UndrainStartAt selects one of the drains of Undrain, from cluster version 2 on.
+	UndrainStartAt time.Time `json:"undrain_start_at,omitzero"`
+
 	RevokeNode  string `json:"revoke_node,omitempty"`
 	CreateToken *Token `json:"create_token,omitempty"`
 	RevokeToken string `json:"revoke_token,omitempty"`

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // Drain is an operator's request to move every stream off a relay, a link or a risk group.
+// From cluster version 2 on, a target may have several, which differ in StartAt.
 type Drain struct {
 	// Target is a topology.Graph.FailureID.
 	Target string `json:"target"`
@@ -25,26 +28,47 @@ type Drain struct {
 // ListDrains returns the drains in the order in which they began.
 func (s *State) ListDrains() []Drain { return s.metadata.Drains }
 
-// FindDrain returns the drain whose Target is target.
-func (s *State) FindDrain(target string) (Drain, bool) {
-	if offset := slices.IndexFunc(s.metadata.Drains, func(drain Drain) bool { return drain.Target == target }); offset >= 0 {
-		return s.metadata.Drains[offset], true
-	}
-	return Drain{}, false
+// ListTargetDrains returns the drains whose Target is target, in order of start. Those in force are therefore first.
+func (s *State) ListTargetDrains(target string) []Drain {
+	return s.selectDrains(func(drain Drain) bool { return drain.Target == target })
 }
 
-// IsDrained reports whether FindDrain finds target.
+// ListElementDrains returns the drains of a node or link and of its risk groups, in order of start.
+func (s *State) ListElementDrains(element topology.FailureIndex) []Drain {
+	return s.selectDrains(func(drain Drain) bool {
+		failure, _ := s.graph.FindFailure(drain.Target)
+		return s.graph.ContainsElement(failure, element)
+	})
+}
+
+func (s *State) selectDrains(isSelected func(Drain) bool) (drains []Drain) {
+	for _, drain := range s.metadata.Drains {
+		if isSelected(drain) {
+			drains = append(drains, drain)
+		}
+	}
+	slices.SortStableFunc(drains, func(a, b Drain) int { return a.StartAt.Compare(b.StartAt) })
+	return drains
+}
+
+// DescribeDrains returns the API documents of drains.
+func DescribeDrains(drains []Drain) (windows []api.DrainWindow) {
+	for _, drain := range drains {
+		windows = append(windows, api.DrainWindow{Target: drain.Target, Drained: drain.isInForce(), AllowExposed: drain.AllowExposed, StartAt: drain.StartAt, EndAt: drain.EndAt})
+	}
+	return windows
+}
+
+func (d Drain) isInForce() bool { return !d.IsPending }
+
+// IsDrained reports whether a drain whose Target is target is in force.
 func (s *State) IsDrained(target string) bool {
-	_, found := s.FindDrain(target)
-	return found
+	return slices.ContainsFunc(s.ListTargetDrains(target), Drain.isInForce)
 }
 
 // IsElementDrained reports whether a node or link is drained, by itself or with a risk group.
 func (s *State) IsElementDrained(element topology.FailureIndex) bool {
-	return slices.ContainsFunc(s.metadata.Drains, func(drain Drain) bool {
-		failure, _ := s.graph.FindFailure(drain.Target)
-		return !drain.IsPending && s.graph.ContainsElement(failure, element)
-	})
+	return slices.ContainsFunc(s.ListElementDrains(element), Drain.isInForce)
 }
 
 // IsRevoked reports whether the credentials of nodeID are revoked. That outlasts the node's removal.
@@ -65,12 +89,12 @@ func (s *State) applyExclusions(command *Command) error {
 	if command.Drain == nil && command.Undrain == "" && command.RevokeNode == "" {
 		return nil
 	}
-	s.removeDrain(command.Undrain)
+	s.removeDrain(command.Undrain, command.UndrainStartAt)
 	if drain := command.Drain; drain != nil {
 		if failure, found := s.graph.FindFailure(drain.Target); !found || s.graph.IsOnlyGateway(failure) {
 			return fmt.Errorf("drain target %q is neither a relay nor a link nor a risk group nor a gateway of a pair", drain.Target)
 		}
-		s.removeDrain(drain.Target)
+		s.removeDrain(drain.Target, drain.StartAt)
 		s.metadata.Drains = append(s.metadata.Drains, *drain)
 		s.clearReplanRefusals()
 	}
@@ -91,8 +115,10 @@ func (s *State) clearReplanRefusals() {
 	}
 }
 
-func (s *State) removeDrain(target string) {
-	s.metadata.Drains = slices.DeleteFunc(slices.Clone(s.metadata.Drains), func(drain Drain) bool { return drain.Target == target })
+func (s *State) removeDrain(target string, startAt time.Time) {
+	s.metadata.Drains = slices.DeleteFunc(slices.Clone(s.metadata.Drains), func(drain Drain) bool {
+		return drain.Target == target && (drain.StartAt.Equal(startAt) || !s.HasClusterVersion(nodeapi.ClusterVersion2))
+	})
 }
 
 // reindexDrains drops the drains of removed targets, and follows a link whose ends were swapped.

@@ -134,7 +134,7 @@ func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
 	}
 	drains := make([]api.Drain, len(cluster.State.ListDrains()))
 	for offset, drain := range cluster.State.ListDrains() {
-		if drains[offset], err = cluster.DescribeDrain(drain.Target); err != nil {
+		if drains[offset], err = cluster.DescribeDrain(drain.Target, &drain.StartAt); err != nil {
 			return assessment{}, err
 		}
 	}
@@ -162,6 +162,9 @@ func redactRow(row view.StreamRow) view.StreamRow { return row.RedactReasons(end
 
 func (h *overviewHandler) getSchedule(cluster view.View, token state.Token, input *scheduleInput) (view.Schedule, error) {
 	shared, err := h.assessCluster(cluster)
+	if input.From.After(time.Now().AddDate(admission.MaxBookingYears, 0, 0)) {
+		return view.Schedule{}, api.NewProblem(api.ProblemInvalid, "query.from is %s, must be at most %d years ahead", input.From.Format(time.RFC3339), admission.MaxBookingYears)
+	}
 	duration := time.Duration(input.Hours) * time.Hour
 	return cluster.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search, Rows: shared.listRows(token)}), err
 }

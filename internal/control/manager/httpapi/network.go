@@ -18,6 +18,34 @@ type drainInput struct {
 	EndAt        time.Time `query:"end_at" doc:"End of a maintenance window. Default: the undrain."`
 }
 
+// DrainParameters selects one of the drains of a target.
+type DrainParameters struct {
+	IDParameter
+	// StartAt is text, because the zero time differs from no value: it selects the drain without a start.
+	StartAt string `query:"start_at" format:"date-time" doc:"Start of the maintenance window, or 0001-01-01T00:00:00Z for the drain without one. Default: the drain in force."`
+}
+
+func (p DrainParameters) parseStart() (*time.Time, error) {
+	if p.StartAt == "" {
+		return nil, nil
+	}
+	startAt, err := time.Parse(time.RFC3339, p.StartAt)
+	if err != nil {
+		return nil, api.NewProblem(api.ProblemInvalid, "query.start_at is %.80q, must be an RFC 3339 time", p.StartAt)
+	}
+	return &startAt, nil
+}
+
+type getDrainInput struct {
+	DrainParameters
+	ReadParameters
+}
+
+type undrainInput struct {
+	DrainParameters
+	ChangeParameters
+}
+
 type listLinksInput struct {
 	ReadParameters
 	At time.Time `query:"at" doc:"Show the reservations at this time. Default: now."`
@@ -51,14 +79,20 @@ func listNodes(cluster view.View, _ *ReadParameters) (api.NodeList, error) {
 	return api.NodeList{Nodes: cluster.ListNodes()}, nil
 }
 
-func getDrain(cluster view.View, input *objectRead) (api.Drain, error) {
-	return cluster.DescribeDrain(input.ID)
+func getDrain(cluster view.View, input *getDrainInput) (api.Drain, error) {
+	startAt, err := input.parseStart()
+	if err != nil {
+		return api.Drain{}, err
+	}
+	return cluster.DescribeDrain(input.ID, startAt)
 }
 
 func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err error) {
 	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed, StartAt: input.StartAt, EndAt: input.EndAt}
 	if !input.DryRun {
-		return submitDrainChange(ctx, false, request, input.ID)
+		return submitChange(ctx, false, request, func(outcome leader.Outcome) api.Drain {
+			return describeChangedDrain(ctx, outcome, input.ID, new(request.FindStart(outcome.After)))
+		})
 	}
 	err = getSession(ctx).Preview(ctx, func(in admission.Input) (err error) {
 		preview, err = admission.PreviewDrain(in, request)
@@ -67,15 +101,19 @@ func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err 
 	return preview, err
 }
 
-func endDrain(ctx context.Context, input *objectChange) (api.Drain, error) {
-	return submitDrainChange(ctx, input.DryRun, admission.Undrain{Target: input.ID}, input.ID)
+func endDrain(ctx context.Context, input *undrainInput) (api.Drain, error) {
+	startAt, err := input.parseStart()
+	if err != nil {
+		return api.Drain{}, err
+	}
+	return submitChange(ctx, input.DryRun, admission.Undrain{Target: input.ID, StartAt: startAt}, func(outcome leader.Outcome) api.Drain {
+		return describeChangedDrain(ctx, outcome, input.ID, nil)
+	})
 }
 
-func submitDrainChange(ctx context.Context, isDryRun bool, request admission.Request, target string) (api.Drain, error) {
-	return submitChange(ctx, isDryRun, request, func(outcome leader.Outcome) api.Drain {
-		drain, _ := getSession(ctx).BuildView(outcome.After).DescribeDrain(target) // The accepted request has validated target.
-		return drain
-	})
+func describeChangedDrain(ctx context.Context, outcome leader.Outcome, target string, startAt *time.Time) api.Drain {
+	drain, _ := getSession(ctx).BuildView(outcome.After).DescribeDrain(target, startAt) // The accepted request has validated target.
+	return drain
 }
 
 func (s *Server) revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {

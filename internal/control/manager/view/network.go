@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/idlist"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -26,6 +27,7 @@ func (v View) ListLinksAt(t time.Time) []api.Link {
 		link.State, link.DownReason = v.health.GetLinkHealth(index)
 		link.DownDetail, link.DegradeReason = v.health.GetLinkDownDetail(index), v.health.GetDegradeReason(index)
 		link.Drained = v.State.IsElementDrained(graph.LinkFailure(index))
+		link.Drains = state.DescribeDrains(v.State.ListElementDrains(graph.LinkFailure(index)))
 		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
 		link.MeasuredDelayMs, link.Warnings = v.health.GetMeasuredDelayMs(index), v.health.ListLinkWarnings(v.State, index)
 		links[offset] = link
@@ -48,6 +50,7 @@ func (v View) ListNodes() []api.Node {
 		}
 		node.Drained, node.Revoked = v.State.IsElementDrained(graph.NodeFailure(index)), v.State.IsRevoked(node.ID)
 		node.IsUnreachable = v.isUnreachable(index)
+		node.Drains = state.DescribeDrains(v.State.ListElementDrains(graph.NodeFailure(index)))
 		report, receivedAt := v.health.GetReport(index)
 		node.Version, node.LastReportAt = report.Build.Version, receivedAt
 		for _, neighbor := range graph.Neighbors(index) {

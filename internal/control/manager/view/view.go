@@ -24,9 +24,9 @@ func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
 	return View{State: current, health: monitor.AssessHealth(now, current), now: now}
 }
 
-// DescribeDrain returns the progress of the drain of target.
-func (v View) DescribeDrain(target string) (api.Drain, error) {
-	return admission.DescribeDrain(v.State, v.health, target)
+// DescribeDrain returns the progress of the drain of target that starts at startAt, or of the earliest if that is nil.
+func (v View) DescribeDrain(target string, startAt *time.Time) (api.Drain, error) {
+	return admission.DescribeDrain(v.State, v.health, target, startAt)
 }
 
 // BuildStatus returns the fields of the status that do not depend on the replica.
@@ -45,6 +45,7 @@ func (v View) BuildStatus() api.Status {
 	for _, stream := range v.State.ListDeletedStreams() {
 		status.DrainingStreams = append(status.DrainingStreams, stream.ID)
 	}
+	status.Drains = state.DescribeDrains(v.State.ListDrains())
 	status.RecoveringStreamCount = len(v.health.ListRecoveringStreams(v.State))
 	for node := range topology.NodeIndex(graph.NodeCount()) {
 		if graph.IsRelay(node) {
