@@ -30,3 +30,13 @@ const (
 	QueryStartAt = "start_at"
 	QueryEndAt   = "end_at"
 )
+
+// QuerySelection limits a deletion by label to the streams of the dry run that returned this StreamDeletion.Selection.
+const QuerySelection = "selection"
+
+// StreamDeletion is the result, or the preview, of a deletion by label.
+type StreamDeletion struct {
+	Streams []Stream `json:"streams"`
+	// Selection identifies Streams. See QuerySelection.
+	Selection string `json:"selection"`
+}

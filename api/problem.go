@@ -66,8 +66,10 @@ type Problem struct {
 
 // Refusal explains what blocks a request.
 type Refusal struct {
-	// Reason is "capacity", "exposed", "delay", "gap", "latency" or "unreachable".
+	// Reason is "capacity", "exposed", "delay", "gap", "latency", "unreachable" or "address-in-use".
 	Reason string `json:"reason"`
+	// Message is the cause alone. The problem's Detail adds the times and remedies that the other fields hold.
+	Message string `json:"message,omitempty"`
 	// Link is the id of the link that lacks capacity, in the direction From to To.
 	Link string `json:"link,omitempty"`
 	From string `json:"from,omitempty"`
@@ -87,6 +89,11 @@ type Refusal struct {
 	ConflictAt time.Time `json:"conflict_at,omitzero" required:"false"`
 	// MarginOnly means that the request conflicts only with the margins that surround each booking.
 	MarginOnly bool `json:"margin_only,omitempty"`
+	// LatestEndAt is the latest end_at that was found to fit, with the same start.
+	LatestEndAt time.Time `json:"latest_end_at,omitzero" required:"false"`
+	// PreemptibleStreams, unless empty, are the streams that the request would displace with QueryPreempt and the priority PreemptPriority.
+	PreemptibleStreams []string `json:"preemptible_streams,omitempty"`
+	PreemptPriority    int      `json:"preempt_priority,omitempty"`
 	// NearestStartAt is the nearest start_at that was found to fit, with the same duration.
 	NearestStartAt time.Time `json:"nearest_start_at,omitzero" required:"false"`
 }

@@ -43,8 +43,25 @@ func (c *Client) UpdateStreamIfMatch(ctx context.Context, id, etag string, patch
 // DeleteStreams deletes the streams that match all of the "key" or "key=value" selectors, and returns
 // their summaries. If the response to the attempt that deleted them was lost, the result is empty.
 func (c *Client) DeleteStreams(ctx context.Context, selectors ...string) ([]api.Stream, error) {
-	list, err := callJSON[api.StreamList](ctx, c, request{route: api.RouteDeleteStreams, query: url.Values{api.QueryLabel: selectors}})
-	return list.Streams, err
+	deletion, err := c.DeleteSelectedStreams(ctx, "", selectors...)
+	return deletion.Streams, err
+}
+
+// DeleteSelectedStreams is DeleteStreams for only the streams of the dry run that returned selection, unless that is empty. It spares
+// the streams created since, and fails with api.ProblemPrecondition if the set of older streams that match has changed.
+func (c *Client) DeleteSelectedStreams(ctx context.Context, selection string, selectors ...string) (api.StreamDeletion, error) {
+	query := url.Values{api.QueryLabel: selectors}
+	if selection != "" {
+		query.Set(api.QuerySelection, selection)
+	}
+	return callJSON[api.StreamDeletion](ctx, c, request{route: api.RouteDeleteStreams, query: query})
+}
+
+// DeleteStreamIfMatch is DeleteStream with the condition of UpdateStreamIfMatch.
+func (c *Client) DeleteStreamIfMatch(ctx context.Context, id, etag string) (api.Stream, error) {
+	derived := *c
+	derived.ifMatch = etag
+	return derived.DeleteStream(ctx, id)
 }
 
 // ListLinksAt is ListLinks with the reservations at a future time, or now if t is zero.

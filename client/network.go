@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/url"
 	"strings"
 	"time"
 
@@ -42,14 +43,35 @@ func (c *Client) StartDrain(ctx context.Context, target string, options DrainOpt
 	return callJSON[api.Drain](ctx, c, call)
 }
 
-// EndDrain lets plans use target again.
+// EndDrain ends the drain of target that is in force, or else cancels its only maintenance window.
 func (c *Client) EndDrain(ctx context.Context, target string) (api.Drain, error) {
+	drain, err := c.GetDrain(ctx, target)
+	if err != nil {
+		return drain, err
+	}
+	if drain.Drained && len(drain.Drains) > 1 {
+		return c.EndDrainAt(ctx, target, drain.StartAt) // Otherwise a retry after a lost response would also end the next one.
+	}
 	return callJSON[api.Drain](ctx, c, newDrainRequest(target, api.RouteUndrainNode, api.RouteUndrainLink))
 }
 
-// GetDrain returns the progress of the drain of target.
+// EndDrainAt ends or cancels the maintenance window of target that starts at startAt. The zero Time selects the drain without a start.
+func (c *Client) EndDrainAt(ctx context.Context, target string, startAt time.Time) (api.Drain, error) {
+	call := newDrainRequest(target, api.RouteUndrainNode, api.RouteUndrainLink)
+	call.query = url.Values{api.QueryStartAt: {startAt.Format(time.RFC3339)}}
+	return callDelete(ctx, c, call, api.Drain{Target: target})
+}
+
+// GetDrain returns the progress of the drain of target that is in force, or else of its next maintenance window.
 func (c *Client) GetDrain(ctx context.Context, target string) (api.Drain, error) {
 	return callJSON[api.Drain](ctx, c, newDrainRequest(target, api.RouteGetNodeDrain, api.RouteGetLinkDrain))
+}
+
+// GetDrainAt is GetDrain for the maintenance window that starts at startAt, unless that is zero.
+func (c *Client) GetDrainAt(ctx context.Context, target string, startAt time.Time) (api.Drain, error) {
+	call := newDrainRequest(target, api.RouteGetNodeDrain, api.RouteGetLinkDrain)
+	call.query = buildTimeQuery(map[string]time.Time{api.QueryStartAt: startAt})
+	return callJSON[api.Drain](ctx, c, call)
 }
 
 // newDrainRequest may select either route, because the managers accept any target on both.

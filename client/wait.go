@@ -70,9 +70,14 @@ func (c *Client) WaitUntilReleased(ctx context.Context, id string) error {
 // WaitUntilDrained polls a drain until no stream is moving or ctx ends. Streams that cannot
 // move may remain, so the caller must check SafeToPowerOff.
 func (c *Client) WaitUntilDrained(ctx context.Context, target string) (api.Drain, error) {
+	return c.WaitUntilDrainedAt(ctx, target, time.Time{})
+}
+
+// WaitUntilDrainedAt is WaitUntilDrained for the maintenance window that starts at startAt, unless that is zero.
+func (c *Client) WaitUntilDrainedAt(ctx context.Context, target string, startAt time.Time) (api.Drain, error) {
 	var drain api.Drain
 	err := pollUntil(ctx, func() (err error) {
-		if drain, err = c.GetDrain(ctx, target); err == nil && (drain.Drained || !drain.StartAt.IsZero()) && len(drain.MovingStreams) > 0 {
+		if drain, err = c.GetDrainAt(ctx, target, startAt); err == nil && (drain.Drained || !drain.StartAt.IsZero()) && len(drain.MovingStreams) > 0 {
 			return newPendingError("%d streams are still moving off %s", len(drain.MovingStreams), target)
 		}
 		return err
@@ -151,6 +156,30 @@ func (c *Client) WaitUntilProtected(ctx context.Context) error {
 			return err
 		}
 		return checkProtection(status)
+	})
+}
+
+// WaitUntilInService is WaitUntilProtected after target has returned to service. Its links come up one at a time,
+// so while a stream is exposed it also waits for each of them whose other end is in service.
+func (c *Client) WaitUntilInService(ctx context.Context, target string) error {
+	return pollUntil(ctx, func() error {
+		links, linksErr := c.ListLinks(ctx)
+		nodes, nodesErr := c.ListNodes(ctx)
+		status, statusErr := c.GetStatus(ctx)
+		if err := cmp.Or(linksErr, nodesErr, statusErr, checkProtection(status)); err != nil || status.ExposedStreamCount == 0 {
+			return err
+		}
+		members := listMembers(nodes, links, target)
+		for _, link := range links {
+			isOnLink := func(id string) bool { return id == link.ID || id == link.A || id == link.B }
+			isOutOfService := func(node api.Node) bool {
+				return isOnLink(node.ID) && !slices.Contains(members, node.ID) && (node.State != api.HealthUp || node.Drained)
+			}
+			if link.State != api.HealthUp && !link.Drained && slices.ContainsFunc(members, isOnLink) && !slices.ContainsFunc(nodes, isOutOfService) {
+				return newPendingError("link %s is not up, and %d streams are exposed", link.ID, status.ExposedStreamCount)
+			}
+		}
+		return nil
 	})
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,9 @@ func runAPICall[Result any](
 	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		if flags.isJSON {
 			return errors.Join(err, writeJSON(cmd.OutOrStdout(), problem))
+		}
+		if problem.Refusal != nil {
+			problem.Detail = cmp.Or(problem.Refusal.Message, problem.Detail) // formatRefusal has the rest, in local time.
 		}
 		return fmt.Errorf("%w%s", err, formatRefusal(problem.Refusal))
 	}

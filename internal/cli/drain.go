@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -83,7 +85,7 @@ func runDrain(cmd *cobra.Command, flags *apiFlags, kind drainTargetKind, target 
 		}
 		drain, err := apiClient.StartDrain(ctx, target, options)
 		if err == nil && flags.isWaiting() {
-			drain, err = apiClient.WaitUntilDrained(ctx, target)
+			drain, err = apiClient.WaitUntilDrainedAt(ctx, target, drain.StartAt)
 		}
 		isSafe = drain.SafeToPowerOff || (!flags.isDryRun && isBookedWithoutConflict(drain))
 		return drain, err
@@ -121,8 +123,13 @@ func writeDrain(output io.Writer, drain api.Drain, verb string) error {
 func newUndrainCommand(kind drainTargetKind) *cobra.Command {
 	var flags apiFlags
 	writeText := func(output io.Writer, drain api.Drain) error {
-		_, err := fmt.Fprintf(output, "%s %s in service.\n", drain.Target, flags.getResultVerb())
-		return err
+		table, verdict := newTextTable(output), "in service"
+		if drain.Drained {
+			verdict = "still drained"
+		}
+		addDrainRows(table, drain.Drains)
+		table.addRow(fmt.Sprintf("%s %s %s.", drain.Target, flags.getResultVerb(), verdict))
+		return table.flush()
 	}
 	cmd := &cobra.Command{
 		Use:               "undrain " + kind.placeholder,
@@ -131,31 +138,73 @@ func newUndrainCommand(kind drainTargetKind) *cobra.Command {
 		Args:              kind.validateArguments,
 		ValidArgsFunction: flags.completeArgument(kind.listIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
+			startAt, err := getTimeFlag(cmd, "start", time.Time{})
+			if err != nil {
+				return err
+			}
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Drain, error) {
 				if err := kind.checkTarget(ctx, apiClient, arguments[0]); err != nil {
 					return api.Drain{}, err
 				}
-				if flags.isWaiting() {
-					return endDrainAndWait(ctx, apiClient, arguments[0])
-				}
-				return apiClient.EndDrain(ctx, arguments[0])
+				return endDrain(ctx, apiClient, arguments[0], startAt, flags.isWaiting())
 			})
 		},
 	}
+	cmd.Flags().String("start", "", "cancel the maintenance window that starts at this `time` (default: the drain in force, or else the only window)")
 	flags.addChangeFlags(cmd, "the "+kind.noun+" is up and the streams are protected again; it stays drained until it is up")
 	return cmd
 }
 
-func endDrainAndWait(ctx context.Context, apiClient *client.Client, target string) (api.Drain, error) {
-	if err := apiClient.WaitUntilUp(ctx, target); err != nil {
-		return api.Drain{}, err
+func endDrain(ctx context.Context, apiClient *client.Client, target string, startAt time.Time, shouldWait bool) (drain api.Drain, err error) {
+	if shouldWait {
+		if err := apiClient.WaitUntilUp(ctx, target); err != nil {
+			return drain, err
+		}
 	}
-	drain, err := apiClient.EndDrain(ctx, target)
-	if err != nil {
+	if startAt.IsZero() {
+		drain, err = apiClient.EndDrain(ctx, target)
+	} else {
+		drain, err = apiClient.EndDrainAt(ctx, target, startAt)
+	}
+	if err != nil || !shouldWait {
 		return drain, err
 	}
-	if err := apiClient.WaitUntilProtected(ctx); err != nil {
+	if err := apiClient.WaitUntilInService(ctx, target); err != nil {
 		return drain, fmt.Errorf("%s is in service, but %w", drain.Target, err)
 	}
 	return drain, nil
+}
+
+// addDrainRows adds a row for each distinct drain, in order of start.
+func addDrainRows(table textTable, drains []api.DrainWindow) {
+	slices.SortFunc(drains, func(a, b api.DrainWindow) int {
+		return cmp.Or(a.StartAt.Compare(b.StartAt), cmp.Compare(a.Target, b.Target))
+	})
+	for _, drain := range slices.Compact(drains) {
+		name, text := "Booked drain:", drain.Target
+		if drain.Drained {
+			name = "Drain:"
+		}
+		if !drain.StartAt.IsZero() {
+			text += ", from " + formatLocalTime(drain.StartAt, timeLayout)
+		}
+		if !drain.EndAt.IsZero() {
+			text += ", until " + formatLocalTime(drain.EndAt, timeLayout)
+		}
+		if drain.AllowExposed {
+			text += ", with --allow-exposed"
+		}
+		table.addRow(name, text)
+	}
+}
+
+// writeDrainsOf writes the drains of a list of nodes or links.
+func writeDrainsOf[Item any](output io.Writer, items []Item, getDrains func(Item) []api.DrainWindow) error {
+	var drains []api.DrainWindow
+	for _, item := range items {
+		drains = append(drains, getDrains(item)...)
+	}
+	table := newTextTable(output)
+	addDrainRows(table, drains)
+	return table.flush()
 }

@@ -57,8 +57,9 @@ every event that matches is printed.`,
 	cmd.Flags().StringVar(&filter.Stream, "stream", "", "print only the events of the stream with this `id`")
 	cmd.Flags().StringVar(&filter.Target, "target", "", "print only the events of the node, link, manager or token with this `id`")
 	cmd.MarkFlagsMutuallyExclusive("stream", "target")
-	addPastTimeFlag(cmd, &filter.Since, "since", "print the events from this `time` on: "+pastTimeSyntax)
-	addPastTimeFlag(cmd, &filter.Until, "until", "print the events before this `time`")
+	cmd.Flags().String("since", "", "print the events from this `time` on: "+pastTimeSyntax)
+	cmd.Flags().String("until", "", "print the events before this `time`")
+	bindPastRange(cmd, "since", "until", &filter.Since, &filter.Until)
 	cmd.Flags().BoolVarP(&shouldFollow, "follow", "f", false, "print new events until interrupted, or until no manager responds for --timeout")
 	return cmd
 }

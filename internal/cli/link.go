@@ -76,7 +76,7 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 			fmt.Fprintf(output, "Warning: %s: %s\n", link.ID, warning)
 		}
 	}
-	return nil
+	return writeDrainsOf(output, list.Links, func(link api.Link) []api.DrainWindow { return link.Drains })
 }
 
 // writeUsableCapacity explains why less than the capacity of the direction to node to can be reserved, if so.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -50,7 +51,7 @@ func writeNodeList(output io.Writer, list api.NodeList) error {
 		}
 		table.addRow(node.ID, node.Role, state, node.Address, node.StreamCount, formatMbps(node.ReservedBps), formatMbps(node.MeasuredBps), node.Version)
 	}
-	return table.flush()
+	return cmp.Or(table.flush(), writeDrainsOf(output, list.Nodes, func(node api.Node) []api.DrainWindow { return node.Drains }))
 }
 
 func newNodeRevokeCommand() *cobra.Command {

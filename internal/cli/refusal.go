@@ -25,11 +25,15 @@ func formatRefusal(refusal *api.Refusal) string {
 	addLine(refusal.Link != "", "link", fmt.Sprintf("%s, from %s to %s", refusal.Link, refusal.From, refusal.To))
 	addLine(refusal.Failure != "", "under the failure of", refusal.Failure)
 	addLine(refusal.ShortfallBps > 0, "shortfall", formatMbps(refusal.ShortfallBps)+" Mbit/s")
-	addLine(len(refusal.BlockingStreams) > 0, "capacity held by", formatIDList(refusal.BlockingStreams))
+	addLine(len(refusal.BlockingStreams) > 0 && refusal.Link != "", "capacity held by", formatIDList(refusal.BlockingStreams))
 	addLine(len(refusal.Receivers) > 0, "receivers affected", formatIDList(refusal.Receivers))
 	addLine(refusal.MaxRateMbps > 0, "highest rate that fits", fmt.Sprintf("%g Mbit/s", refusal.MaxRateMbps))
 	addLine(!refusal.ConflictAt.IsZero(), "conflict at", formatLocalTime(refusal.ConflictAt, timeLayout))
 	addLine(!refusal.NearestStartAt.IsZero(), "nearest free start", formatLocalTime(refusal.NearestStartAt, timeLayout))
+	addLine(!refusal.LatestEndAt.IsZero(), "latest end that fits", formatLocalTime(refusal.LatestEndAt, timeLayout))
+	addLine(refusal.MarginOnly, "conflicts only with", "the margins that are reserved before and after each booking")
+	addLine(refusal.MinLatencyMs > 0, "lowest latency limit", fmt.Sprintf("--max-latency-ms %v", refusal.MinLatencyMs))
+	addLine(len(refusal.PreemptibleStreams) > 0, "fits by pre-emption", fmt.Sprintf("--preempt --priority %d displaces %s", refusal.PreemptPriority, formatIDList(refusal.PreemptibleStreams)))
 	return text.String()
 }
 

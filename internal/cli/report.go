@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"strconv"
@@ -13,7 +14,8 @@ import (
 const pastTimeSyntax = `"2h" or "30d" ago, "2027-03-06", "2027-03-06 15:40" or "15:40" with an optional zone, or RFC 3339`
 
 // parsePastTime is parseTime for the history: a duration counts back from now, and a time of day is its latest occurrence.
-func parsePastTime(text string, now time.Time) (time.Time, error) {
+// For the end of a range whose start is not zero, the zone is that of start and a time of day is the first after it.
+func parsePastTime(text string, now, start time.Time) (time.Time, error) {
 	age := strings.TrimPrefix(text, "-")
 	if duration, err := time.ParseDuration(age); err == nil && !strings.HasPrefix(age, "+") {
 		return now.Add(-duration), nil
@@ -24,15 +26,22 @@ func parsePastTime(text string, now time.Time) (time.Time, error) {
 	if date, zone, _ := strings.Cut(text, " "); len(date) == len(time.DateOnly) && !strings.Contains(text, ":") {
 		text = date + " 00:00 " + zone
 	}
-	return parseTime(text, now, now.AddDate(0, 0, -1))
+	return parseTime(text, now, cmp.Or(start, now.AddDate(0, 0, -1)))
 }
 
-// addPastTimeFlag adds a flag that stores the result of parsePastTime in value.
-func addPastTimeFlag(cmd *cobra.Command, value *time.Time, name, usage string) {
-	cmd.Flags().Func(name, usage, func(text string) (err error) {
-		*value, err = parsePastTime(text, time.Now())
-		return err
-	})
+// bindPastRange makes cmd store the times of two of its string flags in start and end before it runs.
+func bindPastRange(cmd *cobra.Command, startName, endName string, start, end *time.Time) {
+	parseFlag := func(name string, value *time.Time) (err error) {
+		if flag := cmd.Flag(name); flag.Changed {
+			if *value, err = parsePastTime(flag.Value.String(), time.Now(), *start); err != nil {
+				return newUsageError("--%s is %q: %v", name, flag.Value, err)
+			}
+		}
+		return nil
+	}
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		return cmp.Or(parseFlag(startName, start), parseFlag(endName, end))
+	}
 }
 
 // reportFlags holds the flags that the reports of streams and links share.
@@ -44,8 +53,9 @@ type reportFlags struct {
 
 func (f *reportFlags) addReportFlags(cmd *cobra.Command) {
 	f.addReadFlags(cmd)
-	addPastTimeFlag(cmd, &f.from, "from", "`time` at which the report starts: "+pastTimeSyntax)
-	addPastTimeFlag(cmd, &f.to, "to", "`time` at which the report ends (default now)")
+	cmd.Flags().String("from", "", "`time` at which the report starts: "+pastTimeSyntax)
+	cmd.Flags().String("to", "", "`time` at which the report ends (default now)")
+	bindPastRange(cmd, "from", "to", &f.from, &f.to)
 	cmd.Flags().BoolVar(&f.isCSV, "csv", false, "write CSV to standard output")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 }

@@ -48,6 +48,7 @@ func writeStatus(output io.Writer, status api.Status) error {
 	if len(status.DrainingStreams) > 0 {
 		table.addRow("Deleted, draining:", formatIDList(status.DrainingStreams))
 	}
+	addDrainRows(table, status.Drains)
 	table.addRow("Cluster:", fmt.Sprintf("version %d", status.ClusterVersion))
 	for _, build := range status.Builds {
 		table.addRow("Build:", fmt.Sprintf("%s (up to cluster version %d) on %d managers, %d relays and %d gateways",

@@ -67,6 +67,7 @@ func newStreamDeleteCommand() *cobra.Command {
 		return err
 	}
 	var selectors []string
+	var selection, etag string
 	cmd := &cobra.Command{
 		Use:     "delete {ID | --label KEY[=VALUE]}",
 		Short:   "Close a stream's input, deliver what it accepted and release its reservations",
@@ -81,11 +82,14 @@ func newStreamDeleteCommand() *cobra.Command {
 		},
 		ValidArgsFunction: flags.completeArgument(listStreamIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if cmd.Flags().Changed("selection") && (selection == "" || len(selectors) == 0) {
+				return newUsageError("--selection needs --label, and the value that --dry-run printed")
+			}
 			if len(selectors) > 0 {
-				return deleteStreamsByLabel(cmd, &flags, selectors)
+				return deleteStreamsByLabel(cmd, &flags, selectors, selection)
 			}
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
-				stream, err := apiClient.DeleteStream(ctx, arguments[0])
+				stream, err := apiClient.DeleteStreamIfMatch(ctx, arguments[0], etag)
 				if err == nil && flags.isWaiting() {
 					err = apiClient.WaitUntilReleased(ctx, arguments[0])
 				}
@@ -94,28 +98,33 @@ func newStreamDeleteCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringArrayVar(&selectors, "label", nil, "delete every stream that has `KEY[=VALUE]`; repeatable, and all must match")
+	cmd.Flags().StringVar(&selection, "selection", "", "with --label, delete only the streams of the --dry-run that printed this `value`")
+	cmd.Flags().StringVar(&etag, "if-match", "", "delete the stream only if it still has this `etag`")
+	cmd.MarkFlagsMutuallyExclusive("label", "if-match")
 	flags.addChangeFlags(cmd, "the stream has drained and its reservations are released")
 	return cmd
 }
 
-func deleteStreamsByLabel(cmd *cobra.Command, flags *apiFlags, selectors []string) error {
-	writeText := func(output io.Writer, list api.StreamList) error {
+func deleteStreamsByLabel(cmd *cobra.Command, flags *apiFlags, selectors []string, selection string) error {
+	writeText := func(output io.Writer, list api.StreamDeletion) error {
 		table := newTextTable(output)
 		for _, stream := range list.Streams {
 			table.addRow(fmt.Sprintf("Stream %s %s deleted.", stream.ID, flags.getResultVerb()))
 		}
 		if len(list.Streams) == 0 {
 			table.addRow("No stream matches.")
+		} else if flags.isDryRun {
+			table.addRow("To delete only these, replace --dry-run by --selection " + list.Selection)
 		}
 		return table.flush()
 	}
-	return runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.StreamList, error) {
-		streams, err := apiClient.DeleteStreams(ctx, selectors...)
-		for _, stream := range streams {
+	return runAPICall(cmd, flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.StreamDeletion, error) {
+		deletion, err := apiClient.DeleteSelectedStreams(ctx, selection, selectors...)
+		for _, stream := range deletion.Streams {
 			if err == nil && flags.isWaiting() {
 				err = apiClient.WaitUntilReleased(ctx, stream.ID)
 			}
 		}
-		return api.StreamList{Streams: streams}, err
+		return deletion, err
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +20,7 @@ const (
 	timeLayout = "2006-01-02 15:04:05 MST (UTC-07:00)"
 )
 
-// parseTime reads a time as people type it. Without a zone it uses that of now.
+// parseTime reads a time as people type it. Without a zone it uses that of reference.
 // A time of day is its next occurrence after reference.
 func parseTime(text string, now, reference time.Time) (time.Time, error) {
 	if text == "now" {
@@ -30,13 +32,18 @@ func parseTime(text string, now, reference time.Time) (time.Time, error) {
 	if parsed, err := time.Parse(time.RFC3339, text); err == nil {
 		return parsed, nil
 	}
-	fields, zone := strings.Fields(text), now.Location()
+	fields, zone := strings.Fields(text), reference.Location()
 	if last := len(fields) - 1; last > 0 && !strings.Contains(fields[last], ":") {
 		var err error
 		if zone, err = time.LoadLocation(fields[last]); err != nil {
 			return time.Time{}, err
 		}
 		fields = fields[:last]
+	}
+	if zone == time.Local {
+		if err := checkLocalZone(); err != nil {
+			return time.Time{}, err
+		}
 	}
 	for _, layout := range []string{time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04:05", "2006-01-02T15:04", time.TimeOnly, "15:04"} {
 		reading, err := time.Parse(layout, strings.Join(fields, " "))
@@ -51,6 +58,19 @@ func parseTime(text string, now, reference time.Time) (time.Time, error) {
 		return resolveWallClock(reading, zone)
 	}
 	return time.Time{}, errors.New("must be " + timeSyntax)
+}
+
+// checkLocalZone rejects a TZ, such as the POSIX rule JST-9, that package time silently replaces by UTC.
+func checkLocalZone() error {
+	name := strings.TrimPrefix(os.Getenv("TZ"), ":")
+	_, err := time.LoadLocation(name)
+	if filepath.IsAbs(name) {
+		_, err = os.Stat(name)
+	}
+	if err != nil && name != "UTC0" {
+		return fmt.Errorf("TZ is %q, must name a zone such as Asia/Tokyo; or add a zone to the time", name)
+	}
+	return nil
 }
 
 // readWallClock returns the UTC time that has the date and the time of day of t.

@@ -66,6 +66,7 @@ func RunChecks(ctx context.Context, options Options) []Finding {
 		return append(findings, newFinding("certificate", Failed, "%v", err))
 	}
 	findings = append(findings, checkValidity(node.CertificateFile, time.Now()))
+	findings = append(findings, checkListenAddress(node)...)
 	findings = append(findings, checkPorts(ctx, node, credentials)...)
 	findings = append(findings, checkManagers(ctx, node, credentials)...)
 	if options.Graph != nil && node.Role != pki.RoleManager {

@@ -32,7 +32,9 @@ func checkLinks(graph *topology.Graph, node *config.Node) []Finding {
 			findings = append(findings, newFinding(check, Passed, "the route has MTU %d", routeMTU))
 		}
 		result, detail := checkLocalAddress(node.ListenAddress, cmp.Or(link.LocalAddress, graph.Node(index).Address), source)
-		if result == Failed && link.LocalAddress == "" {
+		if loopback := describeLoopback(source, node.ListenAddress, cmp.Or(link.LocalAddress, graph.Node(index).Address)); loopback != "" {
+			result, detail = Failed, loopback
+		} else if result == Failed && link.LocalAddress == "" {
 			result, detail = Warning, detail+"; that is right only behind NAT"
 		}
 		findings = append(findings, Finding{Check: "address on " + linkID, Result: result, Detail: detail})

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -68,4 +69,27 @@ func checkManagers(ctx context.Context, node *config.Node, credentials *pki.Cred
 		findings = append(findings, finding)
 	}
 	return findings
+}
+
+// describeLoopback names the first of a node's addresses that resolves to a loopback address, if the
+// route to a peer has routeSource and so leaves the host. Otherwise it returns "".
+func describeLoopback(routeSource net.IP, addresses ...string) string {
+	for _, address := range addresses {
+		if resolved, err := net.ResolveUDPAddr("udp", address); err == nil && resolved.IP.IsLoopback() && !routeSource.IsLoopback() {
+			return fmt.Sprintf("%s resolves to the loopback address %s, which no other host can reach; correct it or /etc/hosts", address, resolved.IP)
+		}
+	}
+	return ""
+}
+
+// checkListenAddress fails if the node listens on a loopback address although a manager is on another host.
+func checkListenAddress(node *config.Node) []Finding {
+	for _, manager := range node.Managers {
+		if _, source, err := findRoute(manager.Address); err == nil {
+			if loopback := describeLoopback(source, node.ListenAddress, node.RaftListenAddress); loopback != "" {
+				return []Finding{newFinding("listen address", Failed, "%s", loopback)}
+			}
+		}
+	}
+	return nil
 }

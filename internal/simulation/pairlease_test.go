@@ -90,12 +90,12 @@ func TestPairWithoutARelayPathIsExposed(t *testing.T) {
 	network := startSquareNetwork(t, newSquareTopology(nil))
 	submitRequest(t, network, admission.Drain{Target: "r2:r4"})
 	network.Run(3 * time.Second)
-	if drain := must.Get(admission.DescribeDrain(network.State(), nil, "r2:r4")); !drain.SafeToPowerOff {
+	if drain := must.Get(admission.DescribeDrain(network.State(), nil, "r2:r4", nil)); !drain.SafeToPowerOff {
 		t.Errorf("the drain of one relay path is %+v, expected safe_to_power_off", drain)
 	}
 	submitRequest(t, network, admission.Drain{Target: "r1:r3"})
 	network.Run(3 * time.Second)
-	if drain := must.Get(admission.DescribeDrain(network.State(), nil, "r1:r3")); drain.SafeToPowerOff || len(drain.ExposedStreams) != 1 {
+	if drain := must.Get(admission.DescribeDrain(network.State(), nil, "r1:r3", nil)); drain.SafeToPowerOff || len(drain.ExposedStreams) != 1 {
 		t.Errorf("the drain of the last relay path is %+v, expected an exposed stream", drain)
 	}
 	network.SetFailed("r2:r4", true)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -46,12 +47,51 @@ func (in Input) suggestOtherTimes(problem *api.Problem, request planner.Request,
 		problem.Detail += fmt.Sprintf("; only the margins conflict, because a booking is reserved from %v before its start until %v after its end",
 			nodeapi.MaxClockError, computeEndMargin(in.subject))
 	}
+	if document.LatestEndAt = in.findLatestEnd(); !document.LatestEndAt.IsZero() {
+		problem.Detail += "; the latest end that fits is " + formatTime(document.LatestEndAt)
+	}
 	if stored := in.allTime.FindStream(in.subject.ID); stored != nil && in.mayBeOnAir(stored) {
 		return
 	}
 	if document.NearestStartAt = in.findNearestStart(others, request, refusal); !document.NearestStartAt.IsZero() {
 		problem.Detail += "; the nearest start that fits is " + formatTime(document.NearestStartAt)
 	}
+}
+
+// findLatestEnd returns the latest whole second at which the selected stream can end and be admitted, or the zero Time.
+// The load rises only where another booking starts, so the end is a margin before one, or at one that it hands over to.
+func (in Input) findLatestEnd() time.Time {
+	var ends []time.Time
+	for _, other := range in.State.ListStreams() {
+		for _, margin := range [...]time.Duration{0, nodeapi.MaxClockError + computeEndMargin(in.subject)} {
+			if end := other.Spec.StartAt.Add(-margin).Truncate(time.Second); end.After(in.Now) && end.After(in.subject.Spec.StartAt) {
+				ends = append(ends, end)
+			}
+		}
+	}
+	slices.SortFunc(ends, time.Time.Compare)
+	ends = slices.CompactFunc(ends, time.Time.Equal)
+	fittingCount := sort.Search(len(ends), func(index int) bool {
+		shortened := new(*in.subject)
+		shortened.Spec.EndAt = ends[index]
+		shortened.Period = computePeriod(shortened)
+		_, refused := in.selectStream(shortened).planBase(shortened)
+		return refused != nil
+	})
+	if fittingCount == 0 {
+		return time.Time{}
+	}
+	return ends[fittingCount-1]
+}
+
+// newAddressProblem refuses stream because other has one of its addresses.
+func (in Input) newAddressProblem(stream, other *state.Stream, cause, remedy string) error {
+	problem := api.NewProblem(api.ProblemAddressInUse, "%s%s%s", cause, describeTimes(other.Spec.StartAt, other.Spec.EndAt), remedy)
+	problem.Refusal = &api.Refusal{Reason: "address-in-use", Message: problem.Detail, BlockingStreams: []string{other.ID}}
+	if startAt := slices.MaxFunc([]time.Time{stream.Spec.StartAt, other.Spec.StartAt}, time.Time.Compare); startAt.After(in.Now) {
+		problem.Refusal.ConflictAt = startAt
+	}
+	return problem
 }
 
 // findNearestStart returns a start at which the planner admits the selected stream with the same duration, or the

@@ -1,12 +1,16 @@
 package admission
 
 import (
+	"fmt"
+	"hash/fnv"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -18,6 +22,8 @@ const drainMargin = 3 * time.Second
 // and its outputs once the receivers have delivered what the source accepted.
 type DeleteStream struct {
 	ID string
+	// IfMatch is as in UpdateStream.
+	IfMatch string
 }
 
 func (r DeleteStream) decide(in Input) (Decision, error) {
@@ -25,7 +31,59 @@ func (r DeleteStream) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
+	if err := checkIfMatch(r.IfMatch, stream); err != nil {
+		return Decision{}, err
+	}
 	return in.deleteStreams(stream), nil
+}
+
+// DeleteStreams is DeleteStream, in one command, for each stream that matches all of Selectors.
+type DeleteStreams struct {
+	// Selectors holds "key" and "key=value" selectors of labels.
+	Selectors []string
+	// Selection, unless empty, is the result of FormatSelection for the streams of a preview. It limits the request to those.
+	Selection string
+}
+
+func (r DeleteStreams) decide(in Input) (Decision, error) {
+	if len(r.Selectors) == 0 || slices.Contains(r.Selectors, "") {
+		return Decision{}, newInvalidProblem("label is missing or empty, must be KEY or KEY=VALUE")
+	}
+	if _, err := r.parseLastNumber(); err != nil {
+		return Decision{}, newInvalidProblem("selection is %.80q, must be the selection that a dry run returned", r.Selection)
+	}
+	streams := r.SelectStreams(in.State.ListStreams())
+	// A repeated request finds no stream, and succeeds.
+	if r.Selection != "" && len(streams) > 0 && FormatSelection(streams) != r.Selection {
+		return Decision{}, api.NewProblem(api.ProblemPrecondition, "the streams that match are no longer those of selection %.80s; repeat the dry run", r.Selection)
+	}
+	return in.deleteStreams(streams...), nil
+}
+
+// SelectStreams returns those of streams that the request matches.
+func (r DeleteStreams) SelectStreams(streams []*state.Stream) []*state.Stream {
+	lastNumber, _ := r.parseLastNumber() // decide refuses an invalid selection.
+	return slices.DeleteFunc(slices.Clone(streams), func(stream *state.Stream) bool {
+		return stream.Number > lastNumber || !label.MatchAll(stream.Spec.Labels, r.Selectors)
+	})
+}
+
+func (r DeleteStreams) parseLastNumber() (number uint32, err error) {
+	if r.Selection == "" {
+		return math.MaxUint32, nil
+	}
+	_, err = fmt.Sscanf(r.Selection, "%d-%x", &number, new(uint64))
+	return number, err
+}
+
+// FormatSelection identifies a set of streams by its highest stream number, which excludes all later streams, and by a digest of its numbers.
+func FormatSelection(streams []*state.Stream) string {
+	lastNumber, digest := uint32(0), fnv.New64a()
+	for _, stream := range streams {
+		lastNumber = max(lastNumber, stream.Number)
+		fmt.Fprintln(digest, stream.Number)
+	}
+	return fmt.Sprintf("%d-%016x", lastNumber, digest.Sum64())
 }
 
 func (in Input) deleteStreams(streams ...*state.Stream) Decision {

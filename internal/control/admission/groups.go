@@ -9,7 +9,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -19,7 +18,10 @@ var placeholderPattern = regexp.MustCompile(`\{[^{}]*\}`)
 // with that label. A selector omits sourceID's site, revoked sites, and sites that ids has already.
 func expandSelectors(current *state.State, field string, ids []string, sourceID string) ([]string, error) {
 	isSelector := func(id string) bool { return strings.Contains(id, "=") }
-	if !slices.ContainsFunc(ids, isSelector) || len(ids) > MaxReceiverCount {
+	if len(ids) > MaxReceiverCount {
+		return nil, newInvalidProblem("%s has %d sites, must have at most %d", field, len(ids), MaxReceiverCount)
+	}
+	if !slices.ContainsFunc(ids, isSelector) {
 		return ids, nil
 	}
 	var selected []string
@@ -146,22 +148,4 @@ func updateSuspensions(stream *state.Stream, patch api.StreamPatch) (changes []s
 		changes = append(changes, "resumed "+formatIDs(resumed))
 	}
 	return changes
-}
-
-// DeleteStreams is DeleteStream, in one command, for each stream that matches all of Selectors.
-type DeleteStreams struct {
-	// Selectors holds "key" and "key=value" selectors of labels.
-	Selectors []string
-}
-
-func (r DeleteStreams) decide(in Input) (Decision, error) {
-	if len(r.Selectors) == 0 || slices.Contains(r.Selectors, "") {
-		return Decision{}, newInvalidProblem("label is missing or empty, must be KEY or KEY=VALUE")
-	}
-	return in.deleteStreams(r.SelectStreams(in.State.ListStreams())...), nil
-}
-
-// SelectStreams returns those of streams that the request matches.
-func (r DeleteStreams) SelectStreams(streams []*state.Stream) []*state.Stream {
-	return slices.DeleteFunc(slices.Clone(streams), func(stream *state.Stream) bool { return !label.MatchAll(stream.Spec.Labels, r.Selectors) })
 }

@@ -79,7 +79,7 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 		case mayTake && c.Stream != c.Other && c.Address.OutputKey != "" && c.OtherAddress.OutputKey != "":
 			remedy = "; take_outputs needs the output under the same key in outputs, which is " + c.OtherAddress.OutputKey
 		}
-		return nil, nil, api.NewProblem(api.ProblemAddressInUse, "%s%s%s", c.Describe(), describeTimes(c.Other.Spec.StartAt, c.Other.Spec.EndAt), remedy)
+		return nil, nil, in.newAddressProblem(c.Stream, c.Other, c.Describe(), remedy)
 	}
 	return displacedIDs, slices.Compact(draining), nil
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -19,13 +20,19 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 			}
 		}
 	}
-	paths := reachability{graph: h.graph, unavailable: h.outage.Union(current.Excluded()), cache: map[reachabilityKey][]bool{}}
+	pathsByExcluded := map[string]reachability{} // A booking also avoids the maintenance windows that are still ahead.
 	var ids []string
 	for _, stream := range current.ListStreams() {
 		if !stream.IsInTables() {
 			continue
 		}
-		base := stream.Base()
+		base, excluded := stream.Base(), current.SelectConditions(stream).Excluded()
+		key := strings.Join(excluded.IDs(), " ")
+		paths, found := pathsByExcluded[key]
+		if !found {
+			paths = reachability{graph: h.graph, unavailable: h.outage.Union(excluded), cache: map[reachabilityKey][]bool{}}
+			pathsByExcluded[key] = paths
+		}
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed

@@ -70,7 +70,7 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	graph := in.State.Graph()
 	document := &api.Refusal{Reason: string(refusal.Reason), Receivers: listNodeIDs(graph, refusal.Receivers)}
 	problem := api.NewProblem(api.ProblemRefused, "stream %s: %s", refused.streamID, refusal.Message)
-	problem.Refusal = document
+	problem.Refusal, document.Message = document, problem.Detail
 	if len(refusal.Failures) > 0 {
 		document.Failure = graph.FailureID(refusal.Failures[0])
 	}
@@ -97,12 +97,28 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	}
 	if !in.Options.DisableRateSearch {
 		in.suggestOtherTimes(problem, refused.request, refusal)
+		in.suggestPreemption(problem, refused, refusal)
 		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal))
 	}
 	if document.MaxRateMbps > 0 {
 		problem.Detail += fmt.Sprintf("; rate_mbps %v would fit", document.MaxRateMbps)
 	}
 	return problem
+}
+
+// suggestPreemption adds to problem the lowest priority, from the request's own, with which pre-emption makes room.
+func (in Input) suggestPreemption(problem *api.Problem, refused *refusedPlan, refusal *planner.Refusal) {
+	document, priority := problem.Refusal, in.subject.Spec.Priority
+	in.subject = new(*in.subject)
+	in.subject.Spec.Priority = MaxPriority
+	_, victims := in.findVictims(refused, refusal)
+	for _, v := range victims {
+		document.PreemptibleStreams, priority = append(document.PreemptibleStreams, v.ID), max(priority, v.Spec.Priority+1)
+	}
+	if slices.Sort(document.PreemptibleStreams); len(victims) > 0 {
+		document.PreemptPriority = priority
+		problem.Detail += fmt.Sprintf("; with preempt and priority %d it would displace %s", priority, formatIDs(document.PreemptibleStreams))
+	}
 }
 
 // listHolders returns the fastest streams, other than excludedID, that load the shortfall's arc under its failure.

@@ -61,8 +61,8 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if changes = append(changes, describeTakes(displacedIDs)...); len(changes) == 0 {
 		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
-	if r.IfMatch != "" && r.IfMatch != "*" && !slices.Contains(strings.Fields(strings.ReplaceAll(r.IfMatch, ",", " ")), previous.FormatETag()) {
-		return Decision{}, api.NewProblem(api.ProblemPrecondition, "If-Match is %.80s, but stream %s has the ETag %s; read it again", r.IfMatch, r.ID, previous.FormatETag())
+	if err := checkIfMatch(r.IfMatch, previous); err != nil {
+		return Decision{}, err
 	}
 	stream.UpdateCount++
 	if len(draining) > 0 {
@@ -81,6 +81,13 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	needsPlan := len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget()
 	in.mayPreempt, in.mustFitDeratings = r.Preempt, !previous.Period.GetReserved().Covers(stream.Period.GetReserved())
 	return r.planChange(in.selectStream(stream), change, needsPlan, changes)
+}
+
+func checkIfMatch(header string, stream *state.Stream) error {
+	if header == "" || header == "*" || slices.Contains(strings.Fields(strings.ReplaceAll(header, ",", " ")), stream.FormatETag()) {
+		return nil
+	}
+	return api.NewProblem(api.ProblemPrecondition, "If-Match is %.80s, but stream %s has the ETag %s; read it again", header, stream.ID, stream.FormatETag())
 }
 
 // planChange completes the change of the selected stream. A pre-empted stream is planned only when it is restored.
@@ -128,9 +135,6 @@ func (r UpdateStream) awaitEarlierChanges(in Input) (Decision, error) {
 }
 
 func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.StreamSpec, error) {
-	if count := max(len(r.Patch.AddReceivers), len(r.Patch.RemoveReceivers)); count > MaxReceiverCount {
-		return spec, newInvalidProblem("add_receivers or remove_receivers has %d sites, must have at most %d", count, MaxReceiverCount)
-	}
 	if ambiguous := intersectIDs(r.Patch.AddReceivers, r.Patch.RemoveReceivers); len(ambiguous) > 0 {
 		return spec, newInvalidProblem("receiver %.80q is in both add_receivers and remove_receivers", ambiguous[0])
 	}

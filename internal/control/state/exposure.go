@@ -19,12 +19,19 @@ type exposure struct {
 }
 
 // ListExposedFailures returns the results of ListPlanExposures and ListLeaseExposures, in order of index.
+// It includes the exposure in a maintenance window, unless the stream is on air and the window is still ahead.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 	failures, outage := s.ListPlanExposures(stream), s.outage
 	if stream.IsDormant() {
 		outage = outage.GetEmpty()
 	}
-	if added := s.ListLeaseExposures(stream, outage); len(added) > 0 {
+	added := s.ListLeaseExposures(stream, outage)
+	for window, poweredOff := range s.iterateWindowOutages(stream) {
+		if !window.IsPending || stream.Phase != PhaseStarted {
+			added = slices.Concat(added, s.listOutageExposures(stream, poweredOff))
+		}
+	}
+	if len(added) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(append(added, failures...))))
 	}
 	return failures
@@ -47,7 +54,7 @@ func (s *State) listUncoveredFailures(stream *Stream) []topology.FailureIndex {
 	if cached := stream.exposure.Load(); cached != nil && cached.stream == stream && slices.Equal(cached.down, s.outage.IDs()) {
 		return cached.failures
 	}
-	failures := s.outage.ListExposedFailures(ListPlans(stream.Generations), base.Plan.ListReceivers(s.graph), stream.UncoveredArcs)
+	failures := s.listOutageExposures(stream, s.outage)
 	stream.exposure.Store(&exposure{stream: stream, down: s.outage.IDs(), failures: failures})
 	return failures
 }

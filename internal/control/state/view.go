@@ -29,9 +29,10 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 
 // SummarizeStream is DescribeStream without the plan and its timing.
 func (s *State) SummarizeStream(stream *Stream) api.Stream {
+	exposed, warnings := s.ListExposedFailures(stream), s.listWindowWarnings(stream)
 	s = s.SelectConditions(stream)
 	document := api.Stream{
-		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: stream.GetState(), ExposedFailures: []string{},
+		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: stream.GetState(), ExposedFailures: []string{}, Warnings: warnings,
 		ReservedBps: stream.Base().ReservedBps(), LatencyParts: stream.LatencyParts,
 		Generation: stream.Newest().Number, BaseGeneration: stream.Base().Number,
 		ETag: stream.FormatETag(), SuspendedReceivers: stream.SuspendedReceivers, PreemptedBy: stream.PreemptedBy, PreemptAt: stream.PreemptAt,
@@ -43,7 +44,7 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if stream.Base().Plan.Hitless {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
 	}
-	for _, failure := range s.ListExposedFailures(stream) {
+	for _, failure := range exposed {
 		document.ExposedFailures = append(document.ExposedFailures, s.graph.FailureID(failure))
 	}
 	if unreached := s.ListUnreachedReceivers(stream, s.outage); len(unreached) > 0 {

@@ -142,6 +142,9 @@ func parseQuery(request *http.Request) (url.Values, error) {
 		return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must be true or false", api.QueryDryRun)
 	}
 	for name, values := range query {
+		if request.Method == http.MethodDelete && values[0] == "" && (name == api.QuerySelection || name == api.QueryStartAt) {
+			return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must have a value or be omitted", name)
+		}
 		if len(values) > 1 && name != "label" {
 			return nil, api.NewProblem(api.ProblemInvalid, "query.%.80s has %d values, must have 1", name, len(values))
 		}

@@ -33,9 +33,16 @@ type updateStreamInput struct {
 	Body    api.StreamPatch
 }
 
+type deleteStreamInput struct {
+	IDParameter
+	ChangeParameters
+	IfMatch string `header:"If-Match" doc:"Delete the stream only if this is its ETag."`
+}
+
 type deleteStreamsInput struct {
 	ChangeParameters
-	Labels []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. At least one selector is needed, and all must match."`
+	Selection string   `query:"selection" doc:"Delete only the streams of the dry run that returned this selection."`
+	Labels    []string `query:"label,explode" doc:"Select by 'key' or 'key=value'. At least one selector is needed, and all must match."`
 }
 
 // DisplacementParameters is embedded in the input of each change that may need capacity or an output address.
@@ -115,17 +122,18 @@ func updateStream(ctx context.Context, input *updateStreamInput) (*streamOutput,
 	})
 }
 
-func deleteStream(ctx context.Context, input *objectChange) (api.Stream, error) {
-	return submitChange(ctx, input.DryRun, admission.DeleteStream{ID: input.ID}, func(outcome leader.Outcome) api.Stream {
+func deleteStream(ctx context.Context, input *deleteStreamInput) (api.Stream, error) {
+	return submitChange(ctx, input.DryRun, admission.DeleteStream{ID: input.ID, IfMatch: input.IfMatch}, func(outcome leader.Outcome) api.Stream {
 		return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID))
 	})
 }
 
-func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamList, error) {
-	request := admission.DeleteStreams{Selectors: input.Labels}
-	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.StreamList {
-		list := api.StreamList{Streams: []api.Stream{}}
-		for _, stream := range request.SelectStreams(outcome.Before.ListStreams()) {
+func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamDeletion, error) {
+	request := admission.DeleteStreams{Selectors: input.Labels, Selection: input.Selection}
+	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.StreamDeletion {
+		selected := request.SelectStreams(outcome.Before.ListStreams())
+		list := api.StreamDeletion{Streams: []api.Stream{}, Selection: admission.FormatSelection(selected)}
+		for _, stream := range selected {
 			list.Streams = append(list.Streams, outcome.Before.SummarizeStream(stream))
 		}
 		return list

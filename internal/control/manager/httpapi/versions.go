@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
 // SummaryPath is where a manager serves its consistency.Summary to the other managers.
@@ -23,11 +25,18 @@ func (s *Server) registerVersionRoutes() {
 	s.addRoute(http.MethodGet, SummaryPath, s.config.Credentials.RequireManager(handlerFunc(s.serveSummary)))
 }
 
+// raiseClusterVersion refuses only once each process that runs has had the time to report its build.
 func (s *Server) raiseClusterVersion(ctx context.Context, input *raiseClusterVersionInput) (api.ClusterVersion, error) {
-	request := admission.RaiseClusterVersion{Version: input.Body.ClusterVersion, ManagerBuilds: s.config.Consistency.CollectBuilds(s.listMemberIDs())}
-	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.ClusterVersion {
-		return api.ClusterVersion{ClusterVersion: outcome.After.ClusterVersion()}
-	})
+	const pollInterval = 100 * time.Millisecond
+	for start := time.Now(); ; {
+		request := admission.RaiseClusterVersion{Version: input.Body.ClusterVersion, ManagerBuilds: s.config.Consistency.CollectBuilds(s.listMemberIDs())}
+		result, err := submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.ClusterVersion {
+			return api.ClusterVersion{ClusterVersion: outcome.After.ClusterVersion()}
+		})
+		if !api.IsProblem(err, api.ProblemRefused) || time.Since(start) >= admission.ReportTimeout || ctxtime.Sleep(ctx, pollInterval) != nil {
+			return result, err
+		}
+	}
 }
 
 func (s *Server) serveSummary(response http.ResponseWriter, _ *http.Request) error {
