@@ -171,3 +171,32 @@ func TestStreamTextShowsMeasurements(t *testing.T) {
 		}
 	}
 }
+
+func TestMaintenanceWindowCommands(t *testing.T) {
+	startSelectedCluster(t)
+	runCommandCases(t, []commandCase{
+		{"node drain r1 --start 2099-01-01T02:00:00Z --end 04:00", 0, "booked for a drain"},
+		{"node drain r1 --start 2099-02-15T12:00:00Z --end 14:00", 0, "booked for a drain from 2099-02"},
+		{"node drain r1 --wait", 0, "is safe to power off"},
+		{"status", 0, "Drain: r1 Booked drain: r1, from"},
+		{"node undrain r1 --wait", 0, "r1 is in service"},
+		{"node undrain r1", 2, "one of the 2 maintenance windows"},
+		{"node undrain r1 --start 2099-01-01T03:00:00Z", 1, "has no drain that starts at"},
+		{"node undrain r1 --start 2099-01-01T02:00:00Z", 0, "r1 is in service"},
+		{"node list", 0, "Booked drain: r1, from 2099-02"},
+		{"link drain r1:r2 --start +24h", 0, "booked for a drain"},
+		{"link list", 0, "Booked drain: r1:r2"},
+	})
+}
+
+func TestDeletionOfASelection(t *testing.T) {
+	startSelectedCluster(t)
+	const create = "stream create --source studio --receivers east --rate-mbps 1 --label event=final "
+	words := strings.Fields(runCommandCases(t, []commandCase{{create + "shown", 0, "shown"}, {"stream delete --label event --dry-run", 0, "--selection"}}))
+	runCommandCases(t, []commandCase{
+		{create + "newer", 0, "newer"},
+		{"stream delete --label event --selection " + words[len(words)-1], 0, "shown is deleted"},
+		{"stream delete --label event --selection x", 2, "selection is"},
+		{`stream delete newer --if-match "1-0"`, 1, "has the ETag"},
+	})
+}

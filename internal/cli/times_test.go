@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestParseTime(t *testing.T) {
@@ -29,6 +31,29 @@ func TestParseTime(t *testing.T) {
 		parsed, err := parseTime(text, now, now)
 		if actual := fmt.Sprintln(parsed.Format(time.RFC3339), err); !strings.Contains(actual, expected) {
 			t.Errorf("parseTime(%q) returned %s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+func TestBareEndTakesTheZoneAndDateOfItsStart(t *testing.T) {
+	now := time.Date(2027, time.March, 5, 16, 0, 0, 0, time.UTC)
+	start := must.Get(parseTime("2027-03-06 20:00 America/New_York", now, now))
+	if end := must.Get(parseTime("22:00", now, start)); end.Sub(start) != 2*time.Hour {
+		t.Errorf("the booking from %v ends at %v, expected 2 hours later", start, end)
+	}
+	start = must.Get(parsePastTime("2027-03-02 15:40 Asia/Tokyo", now, time.Time{}))
+	if end := must.Get(parsePastTime("15:45", now, start)); end.Sub(start) != 5*time.Minute {
+		t.Errorf("the report from %v ends at %v, expected 5 minutes later", start, end)
+	}
+}
+
+func TestLocalTimeIsRefusedWithAnUnsupportedTZ(t *testing.T) {
+	now := time.Now()
+	now.Zone() // This loads time.Local before TZ changes.
+	t.Setenv("TZ", "JST-9")
+	for text, isRefused := range map[string]bool{"15:00": true, "15:00 Asia/Tokyo": false, "+1h": false} {
+		if _, err := parseTime(text, now, now); (err != nil) != isRefused {
+			t.Errorf("parseTime(%q) returned the error %v", text, err)
 		}
 	}
 }

@@ -170,3 +170,12 @@ func TestAddressMismatchIsNamed(t *testing.T) {
 		checkFindings(t, checkLinks(graph, &config.Node{ID: "nyc", ListenAddress: test.listenAddress}), Finding{"address on nyc:bos", test.expected, test.expectedDetail})
 	}
 }
+
+func TestLoopbackAddressIsNamedOnlyIfThePeerIsRemote(t *testing.T) {
+	if detail := describeLoopback(net.IPv4(192, 0, 2, 1), ":7402", "", "localhost:7402"); !strings.Contains(detail, "loopback address 127.0.0.1") {
+		t.Errorf("the detail is %q, expected the resolved address", detail)
+	}
+	if detail := describeLoopback(net.IPv4(127, 0, 0, 1), "localhost:7402"); detail != "" {
+		t.Errorf("the detail is %q for a peer on this host, expected none", detail)
+	}
+}

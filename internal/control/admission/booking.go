@@ -176,6 +176,7 @@ func (in Input) moveBeforeExtension(request Request, previous *state.Stream, per
 	if extended.Period = period; !period.IsPermanent() {
 		extended.Period.Reserved.End = max(period.Reserved.End, previous.Period.GetReserved().End)
 	}
+	extended.Spec.Priority = in.subject.Spec.Priority // The request pre-empts with the priority that it sets.
 	in = in.selectStream(extended)
 	generations, refused := in.planRequested(extended)
 	if refused != nil {

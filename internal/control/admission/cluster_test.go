@@ -30,8 +30,15 @@ type cluster struct {
 	down []string
 	// lastEntries is the oracle's record of each stream, by number, before a pre-emption stopped it.
 	lastEntries map[uint32]*state.Stream
+	// retries holds the requests of the Reconciler that wait for other streams. As on a real leader, they do not block a step.
+	retries []pendingRetry
 	// editReport modifies a node's report, or returns false to drop it.
 	editReport func(nodeID string, report *nodeapi.Report) bool
+}
+
+type pendingRetry struct {
+	admission.Decision
+	deadline time.Time
 }
 
 func parseTopology(t testing.TB, data []byte) api.Topology {
@@ -86,7 +93,7 @@ func newSpec(rateMbps float64, source string, receivers ...string) api.StreamSpe
 }
 
 func (c *cluster) replaceLeader() {
-	c.monitor = &admission.Monitor{}
+	c.monitor, c.retries = &admission.Monitor{}, nil
 	c.reconciler = admission.NewReconciler(c.monitor)
 }
 
@@ -176,8 +183,18 @@ func (c *cluster) runStep() {
 		}
 	}
 	for _, request := range c.reconciler.Step(c.now, c.Clone()) {
-		c.mustSubmit(request)
+		c.retries = append(c.retries, pendingRetry{Decision: admission.Decision{Retry: request}})
 	}
+	for index := range c.retries {
+		for retry := &c.retries[index]; retry.Retry != nil && (c.IsSettled(retry.Await) || !c.now.Before(retry.deadline)); {
+			decision, err := admission.Execute(c.newInput(), retry.Retry)
+			if err != nil {
+				c.t.Fatalf("%T: %v", retry.Retry, err)
+			}
+			*retry = pendingRetry{decision, c.now.Add(decision.ComputeAwaitTimeout(c.State))}
+		}
+	}
+	c.retries = slices.DeleteFunc(c.retries, func(retry pendingRetry) bool { return retry.Retry == nil })
 }
 
 func (c *cluster) runFor(duration time.Duration) {

@@ -217,13 +217,15 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 		affected = slices.Concat(affected, initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
 		return cmp.Or(err, driver.evacuateStreams())
 	}
-	if err = runDrain(); err == nil && drain.IsPending {
+	err = runDrain()
+	booked := driver.State().ListTargetDrains(drain.Target)
+	if err == nil && drain.IsPending {
 		driver.in.Now = drain.StartAt // The preview includes the streams that move only then.
 		err = runDrain()
 	}
 	preview, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
 	slices.Sort(affected)
-	preview.Drained, preview.Drains = before.Drained, before.Drains
+	preview.Drained, preview.Drains = before.Drained, state.DescribeDrains(booked)
 	preview.MovingStreams = selectReplannedIDs(subtractIDs(affected, preview.BlockedStreams), in.State, driver.State())
 	return preview, err
 }

@@ -100,3 +100,20 @@ func TestVictimOfABookingStaysOnAirUntilThatStarts(t *testing.T) {
 	c.runFor(time.Second)
 	c.expectState("filler", api.StreamActive)
 }
+
+func TestHundredsOfVictimsReturnWithin5Seconds(t *testing.T) {
+	c, spec := newTwoPathCluster(t), newSpec(0.15, "S", "R")
+	spec.Preemptible = true
+	for index := range 400 {
+		c.mustSubmit(admission.CreateStream{ID: fmt.Sprint("victim-", index), Spec: spec})
+	}
+	spec.RateMbps, spec.Priority = 79, 1
+	c.mustSubmit(admission.CreateStream{ID: "news", Spec: spec, Preempt: true})
+	if c.runFor(2 * time.Second); len(admission.ListVictimIDs(c.State, "news")) < 300 {
+		t.Fatal("fewer than 300 streams are pre-empted")
+	}
+	c.mustSubmit(admission.DeleteStream{ID: "news"})
+	c.runUntil(5*time.Second, "the restoration", func() bool {
+		return admission.ListVictimIDs(c.State, "news") == nil && c.IsSettled(listStreamIDs(c.State))
+	})
+}

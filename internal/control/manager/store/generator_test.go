@@ -152,6 +152,7 @@ func (g *commandGenerator) drawNetworkCommand() *state.Command {
 	return drawElement(g, []*state.Command{
 		{Drain: &state.Drain{Target: drawElement(g, linkID, "r4", "studio-b")}},
 		{Drain: &state.Drain{Target: linkID, StartAt: startAt, EndAt: startAt.Add(time.Hour), IsPending: true}},
+		{Undrain: linkID, UndrainStartAt: startAt},
 		{Undrain: drawElement(g, append([]state.Drain{{Target: "r4"}}, g.staged.ListDrains()...)...).Target},
 		{Derating: &state.DeratingChange{}},
 		{LinkAlarms: &state.LinkAlarms{Overbooked: []string{linkID}}},
