@@ -49,7 +49,7 @@ func TestBareEndTakesTheZoneAndDateOfItsStart(t *testing.T) {
 
 func TestLocalTimeIsRefusedWithAnUnsupportedTZ(t *testing.T) {
 	now := time.Now()
-	now.Zone() // This loads time.Local before TZ changes.
+	t.Log("the local zone is", now.Location()) // This loads it before TZ changes.
 	t.Setenv("TZ", "JST-9")
 	for text, isRefused := range map[string]bool{"15:00": true, "15:00 Asia/Tokyo": false, "+1h": false} {
 		if _, err := parseTime(text, now, now); (err != nil) != isRefused {

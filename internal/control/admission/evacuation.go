@@ -21,6 +21,8 @@ type evacuation struct {
 	// restrictions is the result of describeRestrictions. Another evacuation takes over if it changes.
 	restrictions string
 
+	// awaited holds the ids of the streams of the last batch.
+	awaited                  []string
 	passCount, idlePassCount int
 	// The remaining fields describe the current pass.
 	isDormant, hasMoved bool
@@ -55,12 +57,14 @@ func listReplans(current *state.State, isDormant bool) (requests []Request) {
 func (e evacuation) decide(in Input) (decision Decision, err error) {
 	switch {
 	case e.restrictions != describeRestrictions(in.State) || e.idlePassCount == 2 || e.passCount == maxEvacuationPassCount:
+	case !in.State.IsSettled(e.awaited): // A node is late. The replanSchedule takes over, with its backoff for each stream.
 	case len(e.pending) == 0:
 		decision, err = e.finishPass(in)
 	default:
 		var refusals []state.StreamChange
 		decision, refusals, e.pending, err = in.decideBatch(e.pending)
 		e.hasMoved, e.refusals = e.hasMoved || decision.Command != nil, slices.Concat(e.refusals, refusals)
+		e.awaited = decision.Await
 		decision.Retry = e
 	}
 	if e.round.setDeadline(in.Now.Add(roundTimeout)); err != nil || decision.Retry == nil {

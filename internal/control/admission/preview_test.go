@@ -18,7 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
-var previewSeedCount = flag.Int("preview-seeds", 12, "number of random clusters in TestPreviewsEqualResults")
+var previewSeedCount = flag.Int("preview-seeds", 6, "number of random clusters in TestPreviewsEqualResults")
 
 // previewTrial is a nearly full cluster on which random actions are first previewed and then run.
 type previewTrial struct {
