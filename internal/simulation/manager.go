@@ -26,6 +26,13 @@ var ErrNoManager = errors.New("no manager is alive")
 type manager struct {
 	monitor    admission.Monitor
 	reconciler *admission.Reconciler
+	retries    []pendingRetry
+}
+
+// pendingRetry is a request of the reconciler that waits for streams to settle, until deadline at the latest.
+type pendingRetry struct {
+	admission.Decision
+	deadline time.Duration
 }
 
 // StartManager elects a new leader, which knows only the committed state.
@@ -109,7 +116,17 @@ func (n *Network) stepManager() {
 		}
 	}
 	for _, request := range n.manager.reconciler.Step(n.readWallClock(), n.getSnapshot()) {
-		// The reconciler repeats a request that is refused.
-		_, _ = n.execute(request)
+		n.manager.retries = append(n.manager.retries, pendingRetry{Decision: admission.Decision{Retry: request}})
 	}
+	var waiting []pendingRetry
+	for _, retry := range n.manager.retries {
+		for retry.Retry != nil && (n.state.IsSettled(retry.Await) || n.Elapsed() >= retry.deadline) {
+			decision, _ := n.execute(retry.Retry) // The reconciler repeats a request that is refused.
+			retry = pendingRetry{decision, n.Elapsed() + decision.ComputeAwaitTimeout(n.state)}
+		}
+		if retry.Retry != nil {
+			waiting = append(waiting, retry)
+		}
+	}
+	n.manager.retries = waiting
 }
