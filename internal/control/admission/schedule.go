@@ -57,7 +57,11 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, isEvacuati
 	var requests []Request
 	for _, stream := range streams {
 		timer, applied := previous[stream.Number], applied.SelectConditions(stream)
-		if timer != nil && timer.backoff > 0 && !hasNewConditions && stream.Newest().Kind != state.Requested && !stream.IsActive {
+		isAttemptInstalling := stream.Newest().Kind != state.Requested && !stream.IsActive
+		if isEvacuating && isAttemptInstalling && (timer == nil || timer.backoff == 0) {
+			timer = &replanTimer{backoff: minReplanBackoff, releaseCount: applied.ReleaseCount()} // The evacuation has made the first attempt.
+		}
+		if timer != nil && timer.backoff > 0 && !hasNewConditions && isAttemptInstalling {
 			// The attempt may yet be abandoned, and its backoff runs from then.
 			timer.dueAt = now.Add(timer.backoff)
 			s.timers[stream.Number] = timer
