@@ -53,6 +53,20 @@ In the worse run of the last row, the overload lasted to the end, 27 s later. Du
 I think that a hole is requested again, from every parent, while its repairs wait in a queue. The committed version therefore backs off, starts
 no optional detour for 2 s after an overload, and yields feeds above a mean lag of 2 ms beyond the batch interval.
 
+That version ran on real processes only after it had been withdrawn, on a faster machine. Each figure is one run, and the builds did not strictly alternate.
+
+| Build | Gap at full rate, ms | Gap at the peak, ms | Cores at the peak | CPU loss: gap, s | CPU loss: reliable messages lost |
+| --- | --- | --- | --- | --- | --- |
+| `79b422b` | 82, 115 | 94, 99 | 19.8, 19.3 | 4.1 | 41,303 |
+| `922c8e2`, without this design | 86 | 105, 107 | 20.6, 20.3 | Not run | Not run |
+| With `759c1c3` | 47, 73 | 68, 103 | 23.9, 23.0, with over 92% of the feeds | 2.3, 4.6, 2.0 | 0, 486, 0 |
+
+So the withdrawal was probably a mistake. The design should return once it has also run on the slower machine, because these runs do not separate
+its last changes from the faster machine's margin. Its gaps after a loss of CPU time are still far above 300 ms.
+
+`922c8e2` needs about 5% more CPU time than `79b422b`. In a profile with this design, the receiver's `HandleMessage` and `Unpack` had 4% of the samples, probably
+because their fields lie beyond what the engine prefetches. `759c1c3` widens that prefetch, whose own gain is not measured.
+
 ## Links that degrade without a fault
 
 Both fixes are only in `759c1c3`.
