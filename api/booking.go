@@ -16,6 +16,8 @@ const (
 	EventStreamPreempted EventKind = "stream-preempted"
 	EventStreamRestored  EventKind = "stream-restored"
 	EventDrainBooked     EventKind = "drain-booked"
+	// EventDrainRemoved replaces EventUndrained while another drain keeps the target out of service.
+	EventDrainRemoved EventKind = "drain-removed"
 )
 
 // Query parameters of bookings and pre-emption. Times are in RFC 3339 format.

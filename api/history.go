@@ -142,16 +142,21 @@ type StreamHistoryList struct {
 func NewStreamHistoryList(streams []StreamHistory) StreamHistoryList {
 	list := StreamHistoryList{Streams: streams, SiteTotals: map[string]ReceiverHistory{}, LabelTotals: map[string]ReceiverHistory{}}
 	for _, stream := range streams {
-		var streamTotal ReceiverHistory
-		for site, totals := range stream.Receivers {
-			streamTotal, list.SiteTotals[site] = streamTotal.Add(totals), list.SiteTotals[site].Add(totals)
-		}
-		for key, value := range stream.Labels {
-			list.LabelTotals[key+"="+value] = list.LabelTotals[key+"="+value].Add(streamTotal)
-		}
-		list.Total = list.Total.Add(streamTotal)
+		list.AddTotals(stream)
 	}
 	return list
+}
+
+// AddTotals adds stream to the totals of a result of NewStreamHistoryList, but not to its Streams.
+func (l *StreamHistoryList) AddTotals(stream StreamHistory) {
+	var streamTotal ReceiverHistory
+	for site, totals := range stream.Receivers {
+		streamTotal, l.SiteTotals[site] = streamTotal.Add(totals), l.SiteTotals[site].Add(totals)
+	}
+	for key, value := range stream.Labels {
+		l.LabelTotals[key+"="+value] = l.LabelTotals[key+"="+value].Add(streamTotal)
+	}
+	l.Total = l.Total.Add(streamTotal)
 }
 
 // OutageCause classifies a LinkOutage.

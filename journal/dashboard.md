@@ -46,3 +46,26 @@ green beside its critical `input-replaced` alarm, and the alarms still looked co
 A scale without green turned Palomar's whole backbone yellow again, so it now stays blue up to 85%.
 
 Not done: `BenchmarkGrowth` needs a large machine. On two busy cores it failed while creating the streams, before it opened the page.
+
+## The faults that an operator found in 79b422b
+
+- **Times within messages** are converted by the page, which replaces each RFC 3339 time that is a word of its own. Sending the browser's
+  zone to the manager would not reach the events, whose text is stored.
+- **A refusal shows only the problem's `detail`,** one clause on each line. The page had added the same remedies from the structured fields.
+- **The inputs' badges come from the manager.** The page had its own rule, by which a dead standby was critical and a missed start was neutral.
+- **Which manager to offer.** Hiding those that the serving manager cannot reach is wrong when it is the one that is cut off, which is when the
+  buttons matter most. So the browser asks each one for its icon. That needs `img-src https:`; a `fetch` would have needed the wider `connect-src`.
+- **`step="any"`** gives a time field seconds only if its value has some. An edit thus keeps them, and a new time needs none.
+
+A screenshot showed a fault that the tests had passed: the links of an unreachable gateway had been down "since" the cluster's start.
+When a node loses its last link, the event log has only the node's event, which now dates those alarms too.
+
+## No data at growth size
+
+With 871,000 receivers, no overview arrived within the page's timeout of 10 s. The guess was the map's layout; a profile of the manager
+showed the decoding of the nodes' reports, which is lazy. Every stream visits its sites in the same order, so all 16 workers waited
+for the same report, and the decoding was serial. The lists of links and nodes, which need one rate from each report, decoded all receivers too.
+
+Now only the receivers' statuses are lazy, and they are decoded in parallel before the streams are judged. The two changes were measured
+together, in one run: the page loads in 4.0 s, and an overview takes up to 3.9 s, which still marks the data as old for a quarter to a half of the time.
+The cost remains proportional to the receivers. The next step would be a report that lists only the receivers with a fault.

@@ -70,3 +70,17 @@ method's noise. The change also doubled the prefetched part of a receiver, which
 A message costs 10 ns to record and 56 to 70 ns to inspect as MPEG-TS, against about 3 µs for its whole way through one gateway.
 
 Filling a database with 4,800 streams a day did not finish in 170 s, so the report was timed with 96 a day.
+
+## The cost of recording at the peak
+
+The limit is 3% of a gateway's CPU time. One profile of `treecast-bench peak` (32 cores, 140 gateways, 48,819 samples) gives 4.49%:
+
+| Part | Share |
+| --- | --- |
+| `SampleStreams`, ten times a second | 1.65% |
+| The rest of each sample | 0.63% |
+| The spool: saving and uploading | 1.41% |
+| Each message | 0.80% |
+
+A sample no longer allocates for each output. An earlier profile, on another run, had 2.2% in `SampleStreams`. Not tried: sampling only
+the receivers whose outputs have reported something, and saving the run record less often than each sample.

@@ -26,7 +26,7 @@ reads no event, so an extension needs no code of its own.
 
 A pair's leases stay per stream, because the claims of `79b422b` are. Two streams at one address could then
 have different holders, and interleave. So a queued or displaced stream lowers its rank at the gateway that
-does not send the address, and a take cuts only where both leases agree. One claim covers all the site outputs
+does not send the address. One claim covers all the site outputs
 of a stream, so they wait together at a handover. The cost is a late start for one that the earlier booking did not have.
 
 ## When was a message ingested?
@@ -56,7 +56,42 @@ returns gave a longest gap of 16 ms over UDP and 15 ms over SRT, with a message 
   progress. An ended stream with a failed source kept its address for 3 s: it now yields after 300 ms if the next stream is flowing.
   A contribution needs the backup source's own marks, because its backlog can reach the source after a resumption.
 
-## Open
+## Who decides a cut at a pair
 
-If the source gateway of a merged booking dies within the skew of a handover, the backup source replays into the later
-booking what the earlier one has sent: 5 messages in 1 of 2,000 schedules. Receivers drop a replay only within one stream.
+The standby first inferred the holder's cut from the taker's progress. 4 of 10,000 schedules interleaved: a restarted gateway assumed the cut
+and won the taker's new lease, or the holder died before its progress had reached a standby with a message in its queue.
+
+| Option | Result |
+| --- | --- |
+| A take cuts only where both leases agree | Replaced. Nothing keeps them together while one gateway restarts or lacks a table |
+| One lease for each address | Not built. The claims of `79b422b` are per stream |
+| The gateway that sends the displaced stream cuts, and claims that. Its partner sends the taker only after the claim | Chosen. It is safe wherever the leases are |
+
+The first version of it interleaved one message in 6 of 10,000 schedules. The displaced stream handed its lease over at the cut, because the
+taker's lease had no holder yet, and the partner lacked the taker's entry. A follower now leaves only after its leader has.
+
+A silent taker cut 300 ms after its latency even if its source lacked the table, which paused the output for 390 ms. Counting from the
+source's first marker delayed every silent take by 46 ms, and failed its test. The cut now only waits for that marker, for 2 s at most.
+
+## Messages belong to a booking by their arrival
+
+A source read its backlog under the old period, and then applied the new one. A deferred source (I14) thus started a booking with up to 470 ms
+of earlier content, and a stalled one ran 36 ms past the end. Reading the whole backlog at each table change was the smaller fix, but it moves a
+deferred backlog into the shaper at every re-protection. The period now changes first, and each message is compared with it.
+
+## A deleted merge
+
+A new stream on the inputs of a deleted merge can start on the lagging input, and repeat the skew.
+
+| Option | Result |
+| --- | --- |
+| A merge waits for both inputs before its first packet | Not built. It delays each start, and fails if the leading encoder is dead or the backup is remote |
+| A closed output remembers its last RTP packet | Not built. It would drop the start of another encoder with the same SSRC |
+| The source reports the stream as draining for `max_skew_ms` | Chosen. A create at its outputs already waits for the drain |
+
+## Back references
+
+Of the references between the package's files, 202 of 1,507 pointed up in the best order of the files. Most came from one `stream` and one `Gateway`
+that every stage read and that also held every stage. With `environment` and `streamState` below the pipelines, it is 119 of 1,576, all within
+one pipeline: between the files of one type, from `source` to its pipeline and selector, and from an output to its receiver.
+Removing those would take a callback for each, which reads worse.

@@ -230,3 +230,51 @@ The test now keeps 20 ms on a network without feeds, and runs again with them. A
 
 After the last fix, the same 14 scenarios passed on 32 cores. `max_latency_ms` held in two runs on the idle machine. Beside the other 14 clusters,
 4% of one output's messages were late, by up to 3.7 ms.
+
+## Sixth check
+
+A reviewer that had written none of the code read each change to an existing test or oracle since `79b422b`.
+
+### Tests
+
+| Change | Finding |
+| --- | --- |
+| The oracle allows a gap in a taker that is not yet active, during any fault (`c463854`) | **Not allowed by I15**, which limits the pause of a take to 300 ms. Without it, seed 208 of the combined schedules fails: the taker cuts a protected output, sends one message, and pauses for 356 ms while the other gateway of the pair is paused and the managers are dead. The exemption has no limit on the gap |
+| The oracle lets a drain cost a switched stream 300 ms | Allowed: the released manual calls that handover a switch |
+| An extension covers what a stalled source reads late | Allowed by I15, but wider than its reason: it holds for any fault of either source gateway |
+| A switched stream with one encoder is due 1.3 s after the answer. A message between two bookings is not required | Allowed by the manual's 1 s of signal and by I15. Each has a case that still fails |
+| `overbooked` omits a booking before its start | As strict. I suspected that it does not run again at the start, but the node installs a new table then |
+| The standby test injected a lag, in place of a real duty cycle | Weaker. The released case is restored, and passes with a gap of 128 ms. A feed now has 12 s to yield at a lag of 15 ms, where a flag dropped it at once |
+| The test of a manager's events was replaced by one of alarms in general | Weaker: no test had a manager that is `behind`. Restored, and it passes |
+| The tests of the adaptive suspicion margin are gone | I14 removes that margin. The replacements bound the timeout from both sides |
+| After an overload, a stream gets 140 to 160% of its rate for 2 s, and only then 200% | Weaker, as I14 asks: catch-up has a bounded rate |
+| A relay's log is no longer required to stay short while a child is cut off | Intended. A new test requires it afterwards |
+| The limit on duplicates after a shortage omits a hitless stream's second copy | Allowed. That test did not run by default before |
+| The lease's exclusivity | Stricter: every tick, five faults and five pairs of delays. A fault of 60 to 300 ms may now leave the lease in place, within P3 |
+| An SRT output disconnects a decoder after an unrecovered fragment | Stricter on content, since the release sent a truncated message. The test accepts the counted loss of the three messages that follow |
+| The full-link pair test allows 10 ms between two SRT connections | It is the decoder library's timer. UDP, multicast and the released tests allow none, and no output may lose a message |
+| A full history disk counts as a fault until the next upload | Allowed: the manual calls records unknown that are lost with a disk before their upload |
+| Retries in admission's test cluster, the `stalled` case of a UDP output, `remote_test.go`, the reversion tests | The same assertions and limits |
+
+Two new tests also got lighter: the combined schedules' encoders send 1.1 Mbit/s, not 2.5, and CI runs 6 seeds of previews, not 12.
+
+### From outside
+
+`promise-check` ran on `93d4c33`, on two cores with a load of 2 to 15 and stalls of up to 888 ms. Most runs had 20 s of faults.
+
+| Seeds | Runs | Passed |
+| --- | --- | --- |
+| 9101 to 9120 | Each of the 20 scenarios with its defaults | 19 |
+| 9121 to 9136 | Other duty cycles, long links, greedy senders, bursts, best-effort, hitless and the automatic latency | 15 |
+| 9201 to 9203 | `stale-relay`, `churn` with the automatic latency, and `second-failure`, one at a time | 3 |
+
+No run had a violation of loss, order, state or capacity. Two reported a gap, and their records show an error of the client. It takes a message's send time
+after `sendto`, and uses the lowest latency as its baseline. One stall between the two lowers that baseline, and turns the sender's own pauses into gaps.
+
+| Run | Reported gap | Latency of that one message | Latency of all others |
+| --- | --- | --- | --- |
+| `stale-relay`, seed 9117 | 730 ms | −646 ms | 52 to 121 ms |
+| `churn` with the automatic latency, seed 9130 | 399 ms | 888 ms, after a stall of 396 ms | 1,255 to 1,293 ms |
+
+The longest gap in a run that passed was 296 ms, in `relay-kill`, beside a stall of 227 ms. The client is unchanged.
+Not checked: SRT, multicast, native clients, pairs, concurrent requests, and streams above 8 Mbit/s.

@@ -1,6 +1,7 @@
 # One measure of lag, and deferral in place of shedding
 
-Built in `759c1c3` and withdrawn in `2ddbad6`. The product still has the shedding of [overload.md](overload.md).
+Built in `759c1c3`, withdrawn in `2ddbad6` and restored in `10bf2c5`. It replaces the shedding of [overload.md](overload.md).
+[in-order-resumption.md](in-order-resumption.md) has what was changed afterwards.
 
 ## Problem
 
@@ -68,8 +69,6 @@ its last changes from the faster machine's margin. Its gaps after a loss of CPU 
 because their fields lie beyond what the engine prefetches. `759c1c3` widens that prefetch, whose own gain is not measured.
 
 ## Links that degrade without a fault
-
-Both fixes are only in `759c1c3`.
 
 | Wide schedule of `79b422b` | Cause |
 | --- | --- |

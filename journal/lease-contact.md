@@ -42,4 +42,15 @@ earlier run to arrive after the next run has waited a second, and its absence is
 
 - A returning gateway caught up over its own access link, so a fault of its partner 2 s later stalled the output for 760 ms. It now also asks the partner, which keeps the whole retention.
 - An SRT site output loses 1 to 3 packets of 5 ms when its holder is killed or paused, because the SRT library sends on a 10 ms tick. Claiming progress 12 ms late would
-  turn that into a repeat of 28 ms when the holder is cut off. Ending the contact 8 ms earlier as well would stop the output on a pair link with an understated delay. The loss stays.
+  turn that into a repeat of 28 ms when the holder is cut off. Ending the contact 8 ms earlier as well would stop the output on a pair link with an understated delay.
+  [site-progress.md](site-progress.md) has the solution.
+- The request to the partner (`isCatchingUpInPair`) cannot go. Without it, a gateway whose access link returns 200 ms before the pair's link is 2.4 s behind a second later.
+  The test had not shown that, because it healed both links at once. In that order the second gateway did not catch up either: it asked once, before its partner
+  had the link, and the slow repairs on its access link then suppressed each retry. It now asks again when a parent starts to deliver.
+
+## The predicted takeover
+
+F10's gap of 230 to 234 ms matched the prediction of 233 by chance: that was the term of a detour, and the takeover's own term was 187 ms. The primary tree used the
+access link of 60 ms, so the standby feed from the other gateway was 50 ms ahead, and that lead ended with its gateway. The prediction now counts the lead, and the 4 ms
+between two checks of the timeout. A merge's replay needs no term: its copies and the lateness of the failed path share the same 50 ms.
+

@@ -19,3 +19,21 @@ therefore covers text made only of digits, separators, currency signs, month nam
 
 A stream's row had the report's period. Narrowing `from` and `to` would have moved the axis of the dashboard's timeline, so
 the stream's own times are new fields.
+
+## More than 5,000 streams
+
+79b422b refused a report of more than 5,000 streams, which is half a week of Palomar's bookings. The limit bounded the memory, because
+the manager built the whole report first.
+
+| Option | Outcome |
+| --- | --- |
+| Pages in the API | Not built: a program that asks for a month in one request would still be refused, and each page would have its own totals |
+| Read the versions in pages of 500, and write each stream as it is built | Chosen. 42,917 bookings take 39 s with 1.6 MB of live heap, on one core of a 32-core machine |
+
+A page may end within a stream, so the versions of its last id wait for the next page. An error after the first stream aborts the
+response, because the status is already sent and a shorter list must not read as the whole.
+
+## Several drains of one target
+
+A link's maintenance lasts from a `drained` event to the next `undrained`. Once drains could coexist, the end of any one of them, or the
+cancellation of next week's window, ended that time and made the rest the carrier's downtime. The event is now `undrained` only if no drain remains in force.

@@ -52,3 +52,12 @@ The first and the fourth match eight of the nine disagreements in [Delivery hist
 The count of a closed port was then one too low in 2 to 5 faults of each 100. I guessed wrongly twice: that an ICMP error always
 shows at the next send, and that the test's decoder closed its socket with a datagram unread. A unit test with fixed batches showed that a
 batch of two reveals its own errors. The output now counts the entries of the error queue.
+
+A later run of 100 faults failed in one: all three history disks were full during an encoder's stall, and 0.2 s after they were freed the next
+fault erased the receiving gateway's disk. No copy of those 8 s remained, and the report rightly called them unknown. The test had
+overlapped two faults, so the full disks now last until the gateways have uploaded.
+
+## Do the tests fail without the fixes?
+
+The tests of G3, G4, G17, G18 and G19 that need new APIs were run with each fix undone, through `go test -overlay`, and each failed. The tests on
+real processes and in Chromium take the released binary through `TREECAST_BINARY`.

@@ -27,6 +27,12 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 
 With every manager dead in two thirds of them, the first 12 simulated schedules of four faults each broke no promise. Their longest gap was 170 ms.
 
+5 of the first 9,855 failed, for two causes:
+
+- Four had an encoder that stopped twice within 10 s. The first outage had taught the input a timeout of up to 1 s. The timeout now follows the second-longest pause.
+- In seed 8976, a detour that nobody needed had asked for the holes of a standby feed for 2 s. When the dead source returned, they were repaired around the whole
+  network, and the live stream was 450 ms late when the source took the lease back. A relay now leaves a hole that nobody fills to its children.
+
 ## Left open
 
 The search does not price the detours of a source's death. They are only checked, so a nearly full link can refuse a request that another plan would fit.

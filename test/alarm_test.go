@@ -88,6 +88,7 @@ func TestSiteThatIsOffAirIsNeverGreen(t *testing.T) {
 	t.Run("unreachable gateway", func(t *testing.T) {
 		spec, input := newUDPSpec(t)
 		cluster.CreateStream("cut", spec)
+		cutAt := time.Now().Truncate(time.Millisecond)
 		cluster.ApplyFault("cut", "east:r3")
 		cluster.ApplyFault("cut", "east:r4")
 		startEncoder(t, input)
@@ -99,8 +100,8 @@ func TestSiteThatIsOffAirIsNeverGreen(t *testing.T) {
 			t.Errorf("the receiver's status is %+v, expected it to name both links", status)
 		}
 		for _, alarm := range must.Get(cluster.Client.ListAlarms(t.Context())) {
-			if alarm.Since.IsZero() || alarm.Kind == api.AlarmNodeDown {
-				t.Errorf("alarm %+v has no start, or calls a running node down", alarm)
+			if alarm.Since.IsZero() || (strings.HasPrefix(alarm.Target, "east:") && alarm.Since.Before(cutAt)) || alarm.Kind == api.AlarmNodeDown {
+				t.Errorf("alarm %+v has no start or one before the cut at %v, or calls a running node down", alarm, cutAt)
 			}
 		}
 	})
@@ -118,7 +119,10 @@ func TestStandbyFaultsAreWarningsAndSwitchesAreRecorded(t *testing.T) {
 			stopPrimary := startEncoder(t, input)
 			waitForStream(t, cluster, id, "is on air", func(stream api.Stream) bool { return stream.OnAirReceiverCount == 1 })
 			stopStandby := startEncoder(t, backupInput)
-			waitForStream(t, cluster, id, "has a standby", func(stream api.Stream) bool { return !stream.HasDeadStandby() })
+			waitForStream(t, cluster, id, "has a standby", func(stream api.Stream) bool {
+				// Without any input status yet, HasDeadStandby is false too.
+				return stream.BackupInputStatus != nil && stream.BackupInputStatus.State == api.EndpointOnAir && !stream.HasDeadStandby()
+			})
 			stopStandby()
 			startEncoder(t, backupInput)
 			waitForAlarm(t, cluster, api.AlarmInputReplaced, id)

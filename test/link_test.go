@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -49,5 +51,26 @@ func TestLinkTestFindsASmallCircuitAndDeratingNamesItsStream(t *testing.T) {
 	flow.StopAndVerify()
 	if downCount := countLinkChanges(cluster, "east", parent, "down"); downCount > 0 {
 		t.Errorf("the link went down %d times", downCount)
+	}
+}
+
+func TestUndrainWaitsUntilTheStreamsAreProtected(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	cluster.CreateStream("news", api.StreamSpec{Source: "studio", Receivers: []string{"east"}, RateMbps: 1})
+	cluster.RunCommand("node", "drain", "r3", "--allow-exposed", "--wait")
+	// A restarted relay is up with its first link. The cut prolongs the time in which the stream still lacks another.
+	cluster.ApplyFault("cut", "east:r3")
+	waitForAlarm(t, cluster, api.AlarmLinkDown, "east:r3")
+	undrain := harness.StartCommand(t, "node", "undrain", "r3", "--wait", "--dir", cluster.Directory)
+	waitForEvents(t, cluster, api.EventFilter{Target: "r3"}, api.EventUndrained)
+	time.Sleep(2 * time.Second)
+	if undrain.HasExited() {
+		t.Fatalf("undrain --wait has the result %+v while the stream is exposed", undrain.Wait())
+	}
+	cluster.ApplyFault("heal", "east:r3")
+	result := undrain.Wait()
+	if exposed := must.Get(cluster.Client.GetStream(t.Context(), "news")).ExposedFailures; result.ExitStatus != 0 || len(exposed) > 0 {
+		t.Errorf("undrain --wait has the result %+v, and the stream is exposed to %v", result, exposed)
 	}
 }

@@ -28,16 +28,22 @@ func startFullLinks(t *testing.T) (s *mergedStream, inputs []string) {
 	topology := strings.ReplaceAll(pairTopology, "capacity_mbps: 100,", fmt.Sprintf("capacity_mbps: %.2f,", capacityMbps))
 	s = &mergedStream{t: t, cluster: harness.StartCluster(t, topology), decoders: map[string]*harness.RTPDecoder{}}
 	for index := range *pairStreamCount {
-		site, both := &harness.RTPDecoder{}, &harness.RTPDecoder{MaxSkew: 50 * time.Millisecond}
+		site, both := &harness.RTPDecoder{}, &harness.RTPDecoder{}
 		protocol := []struct {
 			name                  string
 			addSiteURL, addOwnURL func(testing.TB) string
 		}{{"udp", site.Listen, both.Listen}, {"multicast", site.JoinGroup, both.JoinGroup}, {"srt", site.ListenSRT, both.CallSRT}}[index%3]
+		firstURL := protocol.addOwnURL(t)
+		secondURL := firstURL // one socket has the exact order of both gateways' packets
+		if protocol.name == "srt" {
+			secondURL = protocol.addOwnURL(t)
+			both.MaxSkew = 10 * time.Millisecond // the decoder's SRT library releases each connection's packets on its own timer of that period
+		}
 		id, input, backupInput := fmt.Sprint(protocol.name, index), harness.FindFreeUDPAddress(t), harness.FindFreeUDPAddress(t)
 		s.cluster.CreateStream(id, api.StreamSpec{
 			Source: "studio", Input: "rtp://" + input, BackupSource: "studio", BackupInput: "rtp://" + backupInput, SourceMode: api.SourceModeMerge,
 			Receivers: []string{"east"}, RateMbps: harness.RTPRateMbps, BurstMs: new(500.0),
-			Outputs: map[string]api.URLList{"east": {protocol.addSiteURL(t)}, "east-a": {protocol.addOwnURL(t)}, "east-b": {protocol.addOwnURL(t)}},
+			Outputs: map[string]api.URLList{"east": {protocol.addSiteURL(t)}, "east-a": {firstURL}, "east-b": {secondURL}},
 		})
 		s.decoders["site/"+id], s.decoders["ST 2022-7/"+id], inputs = site, both, append(inputs, input, backupInput)
 	}

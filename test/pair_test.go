@@ -65,14 +65,10 @@ func (s *mergedStream) verify(step string, duration, maxSiteRepeat time.Duration
 	for name, decoder := range s.decoders {
 		kind, _, _ := strings.Cut(name, "/")
 		maxRepeatCount := map[string]int64{"site": int64(maxSiteRepeat / harness.RTPInterval), "ST 2022-7": math.MaxInt64, "native": 0}[kind]
-		var maxLostCount int64
-		if strings.HasPrefix(name, "site/srt") { // the send queue of an SRT connection ends with its gateway
-			maxLostCount = maxRepeatCount
-		}
 		harness.WaitUntil(s.t, "the "+name+" decoder has the stream after "+step, func() bool { return decoder.HasReached(index) })
 		got := decoder.TakeReception()
-		if s.t.Logf("%s: %s: %+v", step, name, got); got.LostCount > maxLostCount || got.RepeatCount > maxRepeatCount || got.MaxGap > history.MaxGap {
-			s.t.Errorf("%s: the %s decoder must have at most %d lost and %d repeated packets and a gap of at most %v", step, name, maxLostCount, maxRepeatCount, history.MaxGap)
+		if s.t.Logf("%s: %s: %+v", step, name, got); got.LostCount > 0 || got.RepeatCount > maxRepeatCount || got.MaxGap > history.MaxGap {
+			s.t.Errorf("%s: the %s decoder must have no lost packet, at most %d repeated ones and a gap of at most %v", step, name, maxRepeatCount, history.MaxGap)
 		}
 	}
 }

@@ -70,8 +70,11 @@ func (r *verdictRun) applyAnyFault(kind int, site string, duration time.Duration
 		r.isStalled.Store(false)
 		fault.dueOutage = &outage{duration: time.Since(r.spec.StartAt)}
 	case fullDiskFault:
-		defer r.fillHistoryDisks()()
-		return r.applyFault(0, site, duration)
+		release := r.fillHistoryDisks()
+		fault = r.applyFault(0, site, duration)
+		release()
+		r.getHistory() // The fault lasts until the upload, because the gateways have the only copy of their records until then.
+		return fault
 	default:
 		return r.applyFault(kind, site, duration)
 	}
@@ -203,6 +206,15 @@ func restoreOntoEmptyManagers(t *testing.T, cluster *harness.Cluster) {
 	}
 	cluster.ApplyFault("restart", "managers")
 	cluster.WaitUntilHealthy()
+}
+
+func TestFullHistoryDisksHaveAnAlarm(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	r := &verdictRun{outsideClient: &outsideClient{t: t, cluster: cluster}, volumes: mountHistoryDisks(t, cluster)}
+	release := r.fillHistoryDisks()
+	release()
+	harness.WaitUntil(t, "the alarms history-failed end", func() bool { return !strings.Contains(cluster.RunCommand("alarms"), "history-failed") })
 }
 
 func TestEveryViewAgreesWithAnOutsideClient(t *testing.T) {

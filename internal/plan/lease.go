@@ -13,6 +13,8 @@ const (
 	MinLeaseTimeout = 80 * time.Millisecond
 	// LeaseRerouteTime bounds the time from the last heartbeat that a failing path delivers to the next on another path.
 	LeaseRerouteTime = 40 * time.Millisecond
+	// HeartbeatInterval is the time between two heartbeats, and between two checks of the partner's timeout.
+	HeartbeatInterval = 4 * time.Millisecond
 	// MinEchoTimeout is how long a gateway may act without an echo. By then it has asked its relays for one, which it also needs to take over.
 	MinEchoTimeout = 12 * time.Millisecond
 )
@@ -35,7 +37,7 @@ func ComputePairTakeoverTime(graph *topology.Graph, site topology.SiteIndex, byp
 			timeout = max(timeout, ComputeLeaseTimeout(LeaseRerouteTime, path.Delay-pairDelay), MinEchoTimeout+2*accessDelay)
 		}
 	}
-	return pairDelay + timeout
+	return pairDelay + timeout + HeartbeatInterval
 }
 
 // includeTakeover raises timing to the gap of a change to the backup source, if that is at another gateway.
@@ -56,12 +58,14 @@ func (t *timedTrees) includeTakeover(timing *Timing, payloadBps int64) {
 	}
 }
 
-// computePartnerSkew returns how much later the child of one gateway of a sending pair can get the stream from the other.
+// computePartnerSkew returns how much later a node can get the stream from one gateway of a sending pair than from the other.
 func (t *timedTrees) computePartnerSkew() (skew time.Duration) {
 	for _, detour := range t.detours {
+		addedTime := t.computeAddedTime(&detour)
 		if t.IsAtSource(t.graph, t.graph.Arc(t.primary[detour.Node]).From) {
-			skew = max(skew, t.computeAddedTime(&detour))
+			skew = max(skew, addedTime)
 		}
+		skew = max(skew, -addedTime) // a standby feed that is ahead of the primary path ends with its gateway
 	}
 	return skew
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -60,7 +61,7 @@ func (a *agent) step(now monotime.Time) {
 
 func (a *agent) updateHold(now monotime.Time) {
 	if a.node.gateway != nil {
-		a.node.gateway.SetHeld(now, a.port.CheckHold(now))
+		a.node.gateway.SetHeld(now, a.port.CheckHold(a.node.engine.GetPause(now)))
 	}
 }
 
@@ -117,7 +118,7 @@ func (a *agent) openWatch() {
 func (a *agent) buildReport() nodeapi.Report {
 	report := a.node.engine.BuildReport(a.installed)
 	if report.NeighborCopies = a.replica.GetWatchPosition(); a.node.gateway != nil {
-		report.DrainingStreams = a.node.gateway.ListDrainingStreams()
+		report.DrainingStreams = slices.Clone(a.node.gateway.ListDrainingStreams())
 	}
 	return report
 }

@@ -57,13 +57,21 @@ func TestCombinedSchedules(t *testing.T) { runSeeds(t, *combinedScheduleCount, r
 
 func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
-		"a removed receiver of an ended booking plays on":    14,
-		"a handover loses a message of the backup input":     28,
-		"an ended booking's new output blocks its successor": 46,
-		"a taker waits for a booking that cannot drain":      77,
-		"a deleted taker keeps the output without a manager": 253,
-		"a backup gateway's backlog passes a blackout":       655,
-		"a taker waits behind the booking before a handover": 865,
+		"a removed receiver of an ended booking plays on":         14,
+		"a handover loses a message of the backup input":          28,
+		"an ended booking's new output blocks its successor":      46,
+		"a taker waits for a booking that cannot drain":           77,
+		"a deleted taker keeps the output without a manager":      253,
+		"a backup gateway's backlog passes a blackout":            655,
+		"a taker waits behind the booking before a handover":      865,
+		"a victim plays on after the answer":                      514,
+		"a deferred source starts a booking with its backlog":     783,
+		"a new merge repeats the end of a deleted one":            2624,
+		"a stream that starts with a backlog stays late":          3334,
+		"a stalled source reads past the end of a booking":        5505,
+		"a restarted gateway sends a taker beside its partner":    8176,
+		"a paused receiver misses a whole pre-emption":            8448,
+		"an ended booking follows its successor from the partner": 5396,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

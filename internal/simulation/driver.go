@@ -55,7 +55,7 @@ func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address 
 		return recordingOutput{d.node, equipment.Decoders[address.Port]}, nil
 	}
 	return &output{
-		node: d.node, id: formatOutputID(d.node.id, address), stream: d.node.network.streams[stream.Number],
+		node: d.node, id: formatOutputID(d.node.id, address), info: stream, stream: d.node.network.streams[stream.Number],
 		isUDP: address.Scheme == endpoint.SchemeUDP,
 	}, nil
 }
@@ -120,6 +120,7 @@ func (i *input) Close() { delete(i.node.inputs, i.key) }
 type output struct {
 	node       *node
 	id         string
+	info       *gateway.StreamInfo
 	stream     *stream
 	isUDP      bool
 	hasWritten bool
@@ -127,9 +128,17 @@ type output struct {
 	gapCount uint64
 }
 
+// getReceiver follows a handover, by which the gateway passes an open output to the next stream at its address.
+func (o *output) getReceiver() *receiver {
+	if o.info.Number != o.stream.number {
+		o.stream, o.hasWritten, o.gapCount = o.node.network.streams[o.info.Number], false, 0
+	}
+	return o.stream.receivers[o.id]
+}
+
 // Write implements gateway.Output.
 func (o *output) Write(_ monotime.Time, message []byte) {
-	receiver := o.stream.receivers[o.id]
+	receiver := o.getReceiver()
 	if number := binary.BigEndian.Uint32(message[numberOffset:]); number != o.stream.number {
 		receiver.recordViolation("misdelivered", "has stream number %d, and got a message of number %d", o.stream.number, number)
 		return
@@ -159,7 +168,7 @@ func (o *output) checkAddressOwner(receiver *receiver) {
 // Notify implements gateway.Output.
 func (o *output) Notify(_ monotime.Time, event gateway.Event) {
 	if event != gateway.EventEnd {
-		o.stream.receivers[o.id].isSkipAnnounced = true
+		o.getReceiver().isSkipAnnounced = true
 	}
 }
 

@@ -75,7 +75,6 @@ func (n *node) runLoop() {
 // runStep uses the time of the socket's read, so the engine has seen all that arrived until then when it measures a silence.
 func (n *node) runStep() {
 	loop, now := &n.loop, n.convertToLocalTime(n.loop.readAt)
-	n.engine.SetUnreadDatagrams(!loop.isDrained)
 	n.agent.step(now)
 	n.agent.synchronizeIfDue(now)
 	gatewayDeadline := monotime.Never
@@ -84,7 +83,7 @@ func (n *node) runStep() {
 		n.checkDiscontinuityCounts(now)
 	}
 	loop.deadline = n.convertToNetworkTime(min(n.engine.Step(now, n), gatewayDeadline, n.agent.getDeadline()))
-	interval := n.getBatchInterval()
+	interval := n.engine.SelectBatchInterval(n.getBatchInterval())
 	loop.nextAt = n.convertToNetworkTime(min(now.Truncate(interval).Add(interval), n.engine.GetPacingDeadline()))
 	if !loop.isDrained {
 		loop.deadline = n.network.now

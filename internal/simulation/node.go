@@ -53,6 +53,8 @@ type node struct {
 	outputOwners map[string]uint32
 	isExempt     bool
 
+	// minLag is the lowest lag that the engine measures, however soon the node reads.
+	minLag     time.Duration
 	slowdown   Slowdown
 	slowedAt   monotime.Time
 	readBudget float64
@@ -77,10 +79,9 @@ func (n *node) start() {
 	random := n.network.random
 	privateKey := sha256.Sum256([]byte(n.id))
 	n.engine = forwarding.New(forwarding.Config{
-		NodeID:    n.id,
-		IsGateway: !n.network.graph.IsRelay(n.index),
-		Identity:  link.Identity{GetKey: func() ([]byte, []byte) { return privateKey[:], []byte(n.id) }, VerifyPeer: verifyPeer},
-		Random:    rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
+		NodeID:   n.id,
+		Identity: link.Identity{GetKey: func() ([]byte, []byte) { return privateKey[:], []byte(n.id) }, VerifyPeer: verifyPeer},
+		Random:   rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
 		OnEvent: func(event forwarding.Event) {
 			if n.network.OnEvent != nil {
 				n.network.OnEvent(n.id, event)

@@ -112,6 +112,7 @@ func TestSlowHolderHandsOver(t *testing.T) {
 		{StopTime: 60 * time.Millisecond, RunTime: 10 * time.Millisecond},
 		{StopTime: 60 * time.Millisecond, RunTime: 2 * time.Millisecond},
 		{StopTime: 25 * time.Millisecond, RunTime: 5 * time.Millisecond},
+		{ReadRate: 600},
 	} {
 		for _, gatewayID := range []string{"dst-a", "src-a"} {
 			t.Run(fmt.Sprint(gatewayID, slowdown), func(t *testing.T) {
@@ -133,7 +134,7 @@ func TestSourceTakeoverStaysWithinThePrediction(t *testing.T) {
 		t.Run(fmt.Sprint(accessDelaysMs), func(t *testing.T) {
 			network := startSquareNetwork(t, newSquareTopology(map[string]float64{"src:r1": accessDelaysMs[0], "src:r3": accessDelaysMs[1], "r1:r3": 35, "r2:r4": 35}))
 			base := network.State().FindStream("feed").Base()
-			predicted := base.Plan.ComputeTiming(network.graph, base.RateBps).PredictedGap
+			predicted := base.Plan.ComputeTiming(network.graph, base.RateBps).TakeoverGap
 			network.Kill("src-a")
 			network.getNode("src-a").isExempt = true
 			network.Run(2 * time.Second)
@@ -147,14 +148,19 @@ func TestSourceTakeoverStaysWithinThePrediction(t *testing.T) {
 }
 
 func TestReturningGatewayCatchesUpFromItsPartner(t *testing.T) {
-	for _, outage := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond} {
-		t.Run(outage.String(), func(t *testing.T) {
+	for _, test := range []struct{ outage, pairLinkDelay time.Duration }{
+		{400 * time.Millisecond, 0}, {1500 * time.Millisecond, 0}, {1500 * time.Millisecond, 200 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			network := startSquareNetwork(t, newSquareTopology(nil))
 			for _, gateway := range []*node{network.getNode("dst-a"), network.getNode("dst-b")} {
 				gateway.isExempt = true
 				setCutOff(network, gateway, true)
-				network.Run(outage)
+				network.Run(test.outage)
 				setCutOff(network, gateway, false)
+				network.SetFailed("dst-a:dst-b", true) // the access link returns first
+				network.Run(test.pairLinkDelay)
+				network.SetFailed("dst-a:dst-b", false)
 				network.Run(time.Second)
 				if lag := network.now.Sub(network.getStream("feed").receivers[gateway.id].sentAt); lag > plan.MaxLateness {
 					t.Errorf("%s is %v behind the source, a second after its return", gateway.id, lag)
@@ -163,6 +169,21 @@ func TestReturningGatewayCatchesUpFromItsPartner(t *testing.T) {
 				network.ReinstateSite(gateway.id)
 			}
 			checkPromises(t, network)
+		})
+	}
+}
+
+func TestCombinedSeedsThatFoundDefectsOfPairs(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"a takeover of a merge repeats the skew in the next booking": 941,
+		"a holder that awaits a repair keeps the site's outputs":     1551,
+		"the end of a merge overtakes its last message":              6146,
+		"a standby repeats what preceded the holder's first message": 7881,
+		"a source takes a merge back at the start of a booking":      7947,
+	} {
+		t.Run(defect, func(t *testing.T) {
+			t.Parallel()
+			runCombinedSchedule(t, seed)
 		})
 	}
 }

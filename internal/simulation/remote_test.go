@@ -80,19 +80,30 @@ func injectRemoteFault(t *testing.T, network *Network, random *rand.Rand) (maxSw
 	return maxSwitchCounts
 }
 
+func runRemoteSchedule(t *testing.T, seed uint64) {
+	network, random := startRemoteNetwork(t, seed)
+	if seed%3 != 0 {
+		network.KillManager()
+	}
+	for range 4 {
+		checkSwitches(t, network, injectRemoteFault(t, network, random))
+	}
+	checkPromises(t, network)
+	t.Logf("%d streams, longest gap %d ms", len(network.streams), network.TakeExtremes().Gap.Milliseconds())
+}
+
 func TestRemoteBackupSourcesSurviveRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*pairScheduleCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	runSeeds(t, *pairScheduleCount, runRemoteSchedule)
+}
+
+func TestRemoteSeedsThatFoundDefects(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"one outage of an encoder delays the next switch":  5644,
+		"the repair of stale holes delays the live stream": 8976,
+	} {
+		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
-			network, random := startRemoteNetwork(t, seed)
-			if seed%3 != 0 {
-				network.KillManager()
-			}
-			for range 4 {
-				checkSwitches(t, network, injectRemoteFault(t, network, random))
-			}
-			checkPromises(t, network)
-			t.Logf("%d streams, longest gap %d ms", len(network.streams), network.TakeExtremes().Gap.Milliseconds())
+			runRemoteSchedule(t, seed)
 		})
 	}
 }

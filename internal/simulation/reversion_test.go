@@ -28,6 +28,9 @@ func startDiamond(t *testing.T, hasStandbyFeed bool) *Network {
 	return network
 }
 
+// overloadLag is the lag from which a node sends only what is guaranteed.
+const overloadLag = 16*time.Millisecond + 10*time.Microsecond
+
 func TestAFalseSuspicionEndsItsDetourBeforeItDelivers(t *testing.T) {
 	t.Parallel()
 	network := startDiamond(t, false) // A standby feed would deliver before the suspicion ends.
@@ -67,7 +70,7 @@ func TestAnOverloadedRelayReleasesSharedSpareCapacity(t *testing.T) {
 	network.Kill("a")
 	network.Run(500 * time.Millisecond)
 	network.Restart("a", true)
-	network.getNode("a").engine.SetUnreadDatagrams(true)
+	network.getNode("a").minLag = overloadLag
 	network.Run(3 * time.Second)
 	for _, isolated := range network.nodes {
 		isolated.isIsolated = true
@@ -82,10 +85,10 @@ func TestLossBelowAnOverloadedRelayIsRepaired(t *testing.T) {
 	for _, lossPercent := range []float64{1, 4, 7} {
 		for _, hasStandbyFeed := range []bool{false, true} {
 			network := startDiamond(t, hasStandbyFeed)
-			network.getNode("near").engine.SetUnreadDatagrams(true)
+			network.getNode("near").minLag = overloadLag
 			network.SetConditions("near", "receiver", wan.Conditions{LossPercent: lossPercent})
 			network.Run(15 * time.Second)
-			network.getNode("near").engine.SetUnreadDatagrams(false)
+			network.getNode("near").minLag = 0
 			checkPromises(t, network)
 		}
 	}
@@ -100,7 +103,7 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 		network.SetPaused("near", true)
 		network.Run(80 * time.Millisecond)
 		// Limited to its guarantee, the relay needs most of a second for its backlog.
-		network.getNode("near").engine.SetUnreadDatagrams(true)
+		network.getNode("near").minLag = overloadLag
 		network.SetPaused("near", false)
 		network.TakeExtremes()
 		network.Run(200 * time.Millisecond)
@@ -108,7 +111,7 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 			t.Errorf("hasStandbyFeed=%v: the gap after the pause is %v with counters %+v, expected at most %v and duplicates",
 				hasStandbyFeed, gap, receiver.Counters(), maxGap)
 		}
-		network.getNode("near").engine.SetUnreadDatagrams(false)
+		network.getNode("near").minLag = 0
 		checkPromises(t, network)
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	overloadScheduleCount = flag.Uint64("overload-schedules", 0, "number of schedules with a short loss of CPU time")
-	priorityScheduleCount = flag.Uint64("priority-schedules", 0, "number of schedules with three priorities and a lasting overload")
+	overloadScheduleCount = flag.Uint64("overload-schedules", 20, "number of schedules with a short loss of CPU time")
+	priorityScheduleCount = flag.Uint64("priority-schedules", 2, "number of schedules with three priorities and a lasting overload")
 )
 
 const (
@@ -143,7 +143,8 @@ func (s *overloadSchedule) checkRecovery() {
 		s.network.Run(time.Second)
 		traffic, extremes := s.network.TakeTraffic(), s.network.TakeExtremes()
 		s.logStep("from %v after: %v, %+v", elapsed, traffic, extremes)
-		if elapsed >= gapRecoveryTime && 4*traffic.DuplicateBytes > traffic.SentBytes {
+		// The second copy of a hitless stream is planned, like a feed, so it counts on neither side.
+		if planned := int64(s.normalTraffic.DuplicateBytes); elapsed >= gapRecoveryTime && 4*(int64(traffic.DuplicateBytes)-planned) > int64(traffic.SentBytes)-planned {
 			s.network.recordViolation("duplicate traffic", "%d of %d bytes in the second from %v after the shortage", traffic.DuplicateBytes, traffic.SentBytes, elapsed)
 		}
 		if normalCount++; extremes.Latency > s.normalLatency+normalLatencyMargin {
@@ -220,7 +221,7 @@ func runLastingOverload(t *testing.T, network *Network, host *Host, coreCount fl
 func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 	t.Parallel()
 	const streamCount = 20
-	for gatewayID, minKeptCount := range map[string]int{"in": 0, "out": 0} {
+	for gatewayID, minKeptCount := range map[string]int{"in": 0, "out": 12} {
 		t.Run(gatewayID, func(t *testing.T) {
 			description := buildTwoPaths(5)
 			for index := range description.Links {

@@ -76,11 +76,21 @@ func (n *node) readSocket() (isDrained bool) {
 		readBytes, s.queuedBytes, n.loop.cost = readBytes+size, s.queuedBytes-size, n.loop.cost+cost
 		n.engine.Receive(now, link.Path{Remote: getAddress(received.arc)}, received.data)
 	}
+	n.engine.RecordRead(n.findOldestArrival(), readCount == len(s.queue) && n.minLag == 0)
 	for index := max(readCount, oldCount); index < len(s.queue); index++ {
 		s.queue[index].data = bytes.Clone(s.queue[index].data)
 	}
 	s.queue, n.readCount, n.loop.readAt = slices.Delete(s.queue, 0, readCount), n.readCount+readCount, n.network.now
 	return len(s.queue) == 0
+}
+
+// findOldestArrival returns, on the node's clock, when the oldest datagram in its socket arrived.
+func (n *node) findOldestArrival() monotime.Time {
+	oldest := n.network.now.Add(-n.minLag - n.getBatchInterval())
+	for index := range n.socket.queue {
+		oldest = min(oldest, n.socket.queue[index].arrivedAt)
+	}
+	return n.convertToLocalTime(oldest)
 }
 
 // getNextArrival returns when the next datagram reaches the node's socket, or monotime.Never.

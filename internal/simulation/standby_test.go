@@ -11,26 +11,34 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 )
 
+// feedLag is a lag at which only a node's standby feeds yield. All have after feedYieldTime.
+const feedLag, feedYieldTime = 15 * time.Millisecond, 12 * time.Second
+
 func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 	t.Parallel()
 	const delayMs = 40
 	for name, test := range map[string]struct {
+		lag            time.Duration
 		slowdown       Slowdown
 		minGap, maxGap time.Duration
-		isShortOfCPU   bool
 	}{
 		"idle backup": {maxGap: 35 * time.Millisecond},
 		// An overloaded relay drops the feed. The detour must then cost the detection time and its round trip, and not also the feed's backlog.
-		"overloaded backup":                {Slowdown{StopTime: 16 * time.Millisecond, RunTime: Period}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond, false},
-		"backup that is short of CPU time": {isShortOfCPU: true, minGap: 2 * delayMs * time.Millisecond, maxGap: 240 * time.Millisecond},
+		"overloaded backup":                {overloadLag, Slowdown{}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond},
+		"backup that is short of CPU time": {feedLag, Slowdown{}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond},
+		"backup with a duty cycle":         {0, Slowdown{StopTime: 16 * time.Millisecond, RunTime: Period}, 2 * delayMs * time.Millisecond, 240 * time.Millisecond},
 	} {
 		network := startTwoPaths(t, api.StreamSpec{RateMbps: 8}, delayMs)
+		network.getNode("b1").minLag = test.lag
 		network.SetSlowdown("b1", test.slowdown)
-		network.getNode("b1").engine.SetShortOfCPU(test.isShortOfCPU)
-		network.Run(2 * time.Second)
+		if test.lag == feedLag {
+			network.Run(feedYieldTime)
+		} else {
+			network.Run(2 * time.Second)
+		}
 		var classes []scheduler.Class
 		network.getNode("b1").engine.VisitBranches(func(branch forwarding.BranchStatus) { classes = append(classes, branch.Class) })
-		if test.slowdown == (Slowdown{}) && !slices.Equal(classes, []scheduler.Class{scheduler.Standby}) {
+		if test.lag == 0 && test.slowdown == (Slowdown{}) && !slices.Equal(classes, []scheduler.Class{scheduler.Standby}) {
 			t.Errorf("b1 sends in classes %v, expected one standby feed", classes)
 		}
 		network.TakeExtremes()
@@ -43,12 +51,33 @@ func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 	}
 }
 
+func TestStandbyFeedFollowsALiveChangeOfItsLink(t *testing.T) {
+	t.Parallel()
+	network := startDiamond(t, true)
+	for _, isAllowed := range []bool{false, true} {
+		description := network.graph.Topology()
+		description.Links = slices.Clone(description.Links)
+		for index := range description.Links {
+			description.Links[index].StandbyFeeds = &isAllowed
+		}
+		submitRequest(t, network, admission.ApplyTopology{Topology: description})
+		network.Run(time.Second)
+		receiver := network.getNode("receiver").engine
+		previousCount := receiver.Counters().DuplicateCount
+		network.Run(time.Second)
+		if count := receiver.Counters().DuplicateCount - previousCount; (count > 0) != isAllowed {
+			t.Errorf("with standby_feeds %v, the receiver got %d packets twice", isAllowed, count)
+		}
+	}
+	checkPromises(t, network)
+}
+
 func TestAFeedThatWasNeverSentDoesNotDelayItsDetour(t *testing.T) {
 	t.Parallel()
 	const delayMs, maxGap = 40, 130 * time.Millisecond
 	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, delayMs)
-	network.getNode("b1").engine.SetShortOfCPU(true)
-	network.Run(100 * time.Millisecond)
+	network.getNode("b1").minLag = feedLag
+	network.Run(feedYieldTime)
 	spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 50, MaxDelayMs: new(delayMs + 3.0)}
 	submitRequest(t, network, admission.CreateStream{ID: "later", Spec: spec})
 	waitUntilActive(t, network)

@@ -13,8 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
-const localTimeLayout = "2006-01-02T15:04"
-
 func TestOperatorActions(t *testing.T) {
 	f := startFixture(t)
 	f.runSubtest(t, "Keyboard", checkKeyboard)
@@ -23,12 +21,25 @@ func TestOperatorActions(t *testing.T) {
 	f.runSubtest(t, "Preemption", checkPreemption)
 	f.runSubtest(t, "InputSwitch", checkInputSwitch)
 	f.runSubtest(t, "DrainWithExposedStream", checkDrainWithExposedStream)
+	f.runSubtest(t, "SeveralDrains", checkSeveralDrains)
+	f.runSubtest(t, "DeratingResult", checkDeratingResult)
+	f.runSubtest(t, "DeletionByLabel", checkDeletionByLabel)
+	f.runSubtest(t, "DeletionOfReplacedStream", checkDeletionOfReplacedStream)
+	f.runSubtest(t, "BlankID", checkBlankID)
+	f.runSubtest(t, "RefusedExtension", checkRefusedExtension)
+	f.runSubtest(t, "EnterAfterRefusal", checkEnterAfterRefusal)
+	f.runSubtest(t, "TakeOutputs", checkTakeOutputs)
+	f.runSubtest(t, "MaxSkew", checkMaxSkew)
+	f.runSubtest(t, "TimeField", checkTimeField)
+	f.runSubtest(t, "ScheduledStream", checkScheduledStream)
+	f.runSubtest(t, "ScheduleAxis", checkScheduleAxis)
 	f.runSubtest(t, "Circuits", checkCircuits)
 	f.runSubtest(t, "WhatIf", checkWhatIf)
 	f.runSubtest(t, "LongIDAndMarkup", checkLongIDAndMarkup)
 	f.runSubtest(t, "OutdatedPreview", checkOutdatedPreview)
 	f.runSubtest(t, "CloseDuringSlowCreate", checkCloseDuringSlowCreate)
 	f.runSubtest(t, "Viewer", checkViewer)
+	f.runSubtest(t, "ExpiredToken", checkExpiredToken)
 }
 
 func checkKeyboard(f fixture) {
@@ -93,7 +104,7 @@ func checkEditStream(f fixture) {
 
 func checkBooking(f fixture) {
 	startAt := time.Now().UTC().Add(3 * time.Hour).Truncate(time.Minute)
-	formatOffset := func(offset time.Duration) string { return startAt.Add(offset).Format(localTimeLayout) }
+	formatOffset := func(offset time.Duration) string { return formatFieldTime(startAt.Add(offset)) }
 	f.setFragment("view=schedule")
 	f.waitForText("#schedule", "Bookings: 0")
 	f.openForm("create-stream", fieldValues{
@@ -134,12 +145,17 @@ func checkPreemption(f fixture) {
 	f.createStream("promo", spec)
 	f.deleteStreamAtEnd("urgent")
 	f.openForm("create-stream", fieldValues{"stream_id": "urgent", "source": "studio", "receivers": "east", "rate_mbps": "60", "priority": "5"})
-	f.previewForm("held by", "promo", "Mbit/s would fit")
+	f.previewForm("held by promo", "would fit", "with preempt and priority 5 it would displace promo")
+	if text := f.listVisibleTexts("dialog [role=alert]")[0]; strings.Count(text, "held by") != 1 || strings.Count(text, "would fit") != 1 {
+		f.test.Errorf("the refusal is %q, expected each remedy once", text)
+	}
 	f.clickElement("dialog details:last-of-type summary")
 	f.clickElement("dialog [name=preempt]")
 	f.previewForm("only by displacing promo")
 	f.submitForm()
 	f.waitForText(formatRowSelector("promo"), "preempted", "displaced by urgent")
+	f.waitForText("#notices", "it displaces promo")
+	f.requireAlarmStart("preempted")
 }
 
 func checkInputSwitch(f fixture) {
@@ -152,6 +168,8 @@ func checkInputSwitch(f fixture) {
 	f.openForm("switch-input", nil)
 	f.submitForm()
 	f.waitForText("#details dd", spec.Input, "receiving", "standby")
+	f.waitForText(formatRowSelector("paired"), "backup-input")
+	f.waitForText("#summary", "1 stream on backup input")
 	f.saveScreenshot("pair")
 	f.setFragment("node=studio-a")
 	f.waitForText("#details", "Paired with studio-b", "Drain")
@@ -165,12 +183,13 @@ func checkDrainWithExposedStream(f fixture) {
 	f.submitForm()
 	f.waitForText("#details", "do not power off", "exposed without it: feed")
 	f.waitForText("#summary", "do not power off")
-	f.waitForNoText("#details dl, #summary", "drained")
+	f.waitForNoText("#details dl, #details .badge, #summary", "drained")
 
-	f.openForm("drain", nil)
+	f.openForm("change-drain", nil)
 	f.clickElement("dialog [name=allow_exposed]")
 	f.submitForm()
 	f.waitForText("#details", "drained, safe to power off")
+	f.requireAlarmStart("exposed")
 	f.openForm("undrain", nil)
 	f.submitForm()
 	f.waitForNoText("#summary", "power off")
@@ -183,6 +202,7 @@ func checkCircuits(f fixture) {
 	f.previewForm("would fit")
 	f.submitForm()
 	f.waitForText("#network-tables [data-key=r1-r3-2]", "derated")
+	f.requireAlarmStart("link-derated")
 	f.saveScreenshot("network")
 	f.openForm("end-derating", nil)
 	f.submitForm()
@@ -265,4 +285,14 @@ func checkViewer(f fixture) {
 	_, err := f.cluster.Client.RevokeToken(f.test.Context(), string(api.RoleViewer))
 	requireSuccess(f.test, err)
 	f.runActions(chromedp.WaitVisible(chromedp.CSS("#sign-in")))
+}
+
+func checkExpiredToken(f fixture) {
+	expiresAt := time.Now().Add(4 * time.Second).Truncate(time.Second)
+	f.runActions(chromedp.Navigate(f.cluster.Config.API[f.findOtherFollower()]))
+	token, err := f.cluster.Client.CreateToken(f.test.Context(), api.TokenSpec{Name: "shift", Role: api.RoleViewer, ExpiresAt: expiresAt})
+	requireSuccess(f.test, err)
+	evaluateScript[chromedp.Void](f.browser, "sessionStorage.setItem('treecast-token', %q)", token.Secret)
+	f.runActions(chromedp.Reload(), chromedp.WaitVisible(chromedp.CSS("#sign-in")))
+	f.waitForText("#sign-in-error", "token shift expired at", expiresAt.In(browserZone).Format(time.TimeOnly))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,9 @@ import (
 
 // browserTimeout bounds the life of a browser. Only a failing test reaches it.
 const browserTimeout = 10 * time.Minute
+
+// browserZone has no daylight saving time. No time in it has the hour and the minute of the same time in UTC.
+var browserZone = time.FixedZone("Asia/Kolkata", 5*3600+1800)
 
 var screenshotDirectory = flag.String("screenshots", "", "directory in which the tests save screenshots")
 
@@ -65,7 +69,7 @@ func createHomeDirectory(t testing.TB, caFile string) string {
 
 func openBrowser(t testing.TB, caFile, url string) browser {
 	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.Env("HOME="+createHomeDirectory(t, caFile), "TZ=UTC"),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath("chromium"), chromedp.Env("HOME="+createHomeDirectory(t, caFile), "TZ="+browserZone.String()),
 		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true),
 		// No host name resolves, so the page must work without the internet.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.*"), chromedp.Flag("no-proxy-server", true))
@@ -154,6 +158,13 @@ func (b browser) previewForm(expected ...string) {
 	b.waitForText("dialog[open] [role=alert]", expected...)
 }
 
+// submitRefusedForm returns when the form shows an error with all of expected.
+func (b browser) submitRefusedForm(expected ...string) {
+	b.test.Helper()
+	b.clickElement("dialog [value=submit]")
+	b.waitForText("dialog[open] .error", expected...)
+}
+
 // submitForm returns when the change has succeeded.
 func (b browser) submitForm() {
 	b.test.Helper()
@@ -196,6 +207,21 @@ func (b browser) waitForNoText(selector, unexpected string) {
 func (b browser) waitForCount(selector string, expectedCount int) {
 	b.test.Helper()
 	b.waitForElements(selector, fmt.Sprintf("matches %d visible elements", expectedCount), func(texts []string) bool { return len(texts) == expectedCount })
+}
+
+// formatFieldTime returns the value of a time field.
+func formatFieldTime(t time.Time) string { return t.In(browserZone).Format("2006-01-02T15:04") }
+
+// formatShownTime returns t as the page shows it on any other day.
+func formatShownTime(t time.Time) string { return t.In(browserZone).Format(time.DateTime) }
+
+var utcTimePattern = regexp.MustCompile(`\dT\d\d:\d\d:[\d.]+Z`)
+
+func (b browser) requireNoUTCTime() {
+	b.test.Helper()
+	if text := b.listVisibleTexts("body")[0]; utcTimePattern.MatchString(text) {
+		b.test.Errorf("the page shows a time in UTC, expected only times in %v: %s", browserZone, text)
+	}
 }
 
 // countMatches counts the texts that contain all of parts.

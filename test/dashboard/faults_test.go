@@ -29,7 +29,11 @@ func TestPageShowsFaults(t *testing.T) {
 		check func(fixture)
 	}{
 		{"OutputFaults", checkOutputFaults},
+		{"StandbyEncoder", checkStandbyEncoder},
+		{"BookingWithoutEncoder", checkBookingWithoutEncoder},
 		{"DeadGateways", checkDeadGateways},
+		{"UnreachableGateway", checkUnreachableGateway},
+		{"FailedLinkTest", checkFailedLinkTest},
 		{"DeadRelay", checkDeadRelay},
 		{"UnresponsiveManager", checkUnresponsiveManager},
 		{"LostQuorum", checkLostQuorum},
@@ -102,6 +106,66 @@ func checkOutputFaults(f fixture) {
 	f.enterText("#search", "")
 	f.waitForText("#stream-rows tr:nth-child(5)", "news")
 	f.saveScreenshot("outputs")
+}
+
+func checkStandbyEncoder(f fixture) {
+	standby, spec := startEncoder(f.test, harness.FindFreeUDPAddress(f.test)), newSpec("east")
+	spec.Input, spec.BurstMs = "udp://"+startEncoder(f.test, harness.FindFreeUDPAddress(f.test)).address, new(200.0)
+	spec.BackupSource, spec.BackupInput, spec.Outputs = "studio", "udp://"+standby.address, map[string]api.URLList{"east": {"udp://" + bindUDPPort(f.test)}}
+	f.createStream("paired", spec)
+	f.setFragment("stream=paired")
+	f.waitForText("#details dd", spec.BackupInput, "receiving")
+	standby.datagramCount.Store(0)
+	f.waitForText("#details dd:has(.warning)", spec.BackupInput, "standby-lost")
+	f.waitForText("#alarm-rows .warning", "standby-lost")
+	f.waitForText("#summary", "2 streams on air")
+	f.waitForCount("#details .critical, #stream-rows .critical, #alarm-rows .critical", 0)
+
+	f.openForm("switch-input", fieldValues{"select_input": "backup"})
+	f.submitForm()
+	f.waitForText(formatRowSelector("paired"), "switch-pending")
+	f.waitForText("#summary", "1 stream waiting to switch")
+	f.saveScreenshot("standby")
+}
+
+func checkBookingWithoutEncoder(f fixture) {
+	spec := newSpec("east")
+	spec.StartAt, spec.Input = time.Now(), "udp://"+harness.FindFreeUDPAddress(f.test)
+	f.createStream("late", spec)
+	f.setFragment("stream=late")
+	f.waitForText(formatRowSelector("late")+" .critical", "input-lost")
+	f.waitForText("#details dd:has(.critical)", spec.Input, "the encoder has not started")
+	f.requireAlarmStart("input-lost")
+}
+
+func checkUnreachableGateway(f fixture) {
+	f.setFragment("node=west&view=network")
+	f.cluster.ApplyFault("cut", "west:r3")
+	f.cluster.ApplyFault("cut", "west:r4")
+	defer f.cluster.ApplyFault("heal", "west:r3")
+	defer f.cluster.ApplyFault("heal", "west:r4")
+	f.waitForText(newsRow, "1/2", "unreachable", "west:r3", "west:r4")
+	f.waitForText("#details dd", "unreachable", "it runs")
+	f.waitForText("#network-tables [data-key=west]", "unreachable")
+	f.waitForText("#alarm-rows tr", "link-down west:r3")
+	f.waitForText("#alarm-rows tr", "link-down west:r4")
+	f.requireAlarmStart("receivers-down")
+	f.waitForNoText("#stream-rows, #alarm-rows", "gateway is down")
+	f.saveScreenshot("unreachable")
+}
+
+func checkFailedLinkTest(f fixture) {
+	const id = "r1-r3-2"
+	f.cluster.ApplyFault("cut", id, "--capacity-percent", "10")
+	_, err := f.cluster.Client.TestLink(f.test.Context(), id)
+	f.cluster.ApplyFault("heal", id)
+	requireSuccess(f.test, err)
+	f.setFragment("link=" + id + "&view=network")
+	f.runActions(chromedp.Reload())
+	f.waitForText("#network-tables [data-key="+id+"]", "in its latest test", "of 100 Mbit/s")
+	f.requireNoGreen("#network-tables [data-key=" + id + "]")
+	f.requireAlarmStart("link-warning")
+	f.saveScreenshot("link-test")
 }
 
 func checkDeadGateways(f fixture) {
@@ -180,6 +244,10 @@ func checkLostQuorum(f fixture) {
 	f.waitForText(newsRow+" td:nth-child(2)", "unknown")
 	f.waitForNoText("#summary, #stream-rows", "0/")
 	f.requireNoGreen("body")
+	f.waitForText("#connection-error", "No answer from", follower, third)
+	f.waitForCount("[data-manager]", 0)
+	f.waitForText("#alarm-rows tr", "manager-down "+third)
+	f.waitForNoText("#alarm-rows", "manager-down "+f.servingManager)
 	f.saveScreenshot("no-quorum")
 
 	f.cluster.ApplyFault("restart", follower)

@@ -3,6 +3,7 @@ package dashboard_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,7 +64,7 @@ func (f fixture) runSubtest(t *testing.T, name string, check func(fixture)) {
 	t.Run(name, func(t *testing.T) {
 		f.test = t
 		defer f.proxy.setDropping(false)
-		evaluateScript[chromedp.Void](f.browser, "document.querySelector('dialog')?.remove()")
+		evaluateScript[chromedp.Void](f.browser, "document.querySelectorAll('dialog, #notices p').forEach((element) => element.remove())")
 		f.setFragment("")
 		f.enterText("#search", "")
 		check(f)
@@ -108,6 +109,23 @@ func (f fixture) getStream(id string) api.Stream {
 	stream, err := f.cluster.Client.GetStream(f.test.Context(), id)
 	requireSuccess(f.test, err)
 	return stream
+}
+
+// requireAlarmStart waits for an alarm of the given kind, which must have a start time.
+func (f fixture) requireAlarmStart(kind string) {
+	f.test.Helper()
+	f.waitForText("#alarm-rows .badge", kind)
+	if times := f.listVisibleTexts("#alarm-rows td:first-child"); slices.Contains(times, "") {
+		f.test.Errorf("an alarm has no start time: %q", f.listVisibleTexts("#alarm-rows tr"))
+	}
+}
+
+// newBooking returns a specification that starts at a whole minute, delay from now, and lasts one hour.
+func newBooking(delay time.Duration, receivers ...string) api.StreamSpec {
+	spec := newSpec(receivers...)
+	spec.StartAt = time.Now().Add(delay).Truncate(time.Minute)
+	spec.EndAt = spec.StartAt.Add(time.Hour)
+	return spec
 }
 
 func newSpec(receivers ...string) api.StreamSpec {

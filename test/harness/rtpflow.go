@@ -99,6 +99,9 @@ func (d *RTPDecoder) JoinGroup(t testing.TB) string {
 	group := must.Get(net.ResolveUDPAddr("udp", FindFreeUDPAddress(t)))
 	group.IP = net.IPv4(239, 255, 77, 2)
 	socket := must.Get(net.ListenMulticastUDP("udp4", must.Get(net.InterfaceByName("lo")), group))
+	if err := socket.SetReadBuffer(receiveBufferSize); err != nil { // a gateway that resumes sends a backlog
+		t.Fatal(err)
+	}
 	startGoroutine(t, func(ctx context.Context) { d.readPackets(ctx, socket) })
 	return "rtp://" + group.String() + "?interface=lo"
 }

@@ -13,7 +13,8 @@ import (
 
 func newSRTConfig() srt.Config {
 	config := srt.DefaultConfig()
-	config.ConnectionTimeout, config.PeerIdleTimeout = 250*time.Millisecond, time.Second
+	// PeerIdleTimeout must exceed the second between two keepalives, or an idle connection ends.
+	config.ConnectionTimeout, config.PeerIdleTimeout = 250*time.Millisecond, 1200*time.Millisecond
 	return config
 }
 

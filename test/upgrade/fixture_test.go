@@ -71,10 +71,17 @@ func (f fixture) startNodes(role pki.Role, ids ...string) (processes []*harness.
 	return processes
 }
 
-func (f fixture) startManagers() {
+func (f fixture) startManager(id string) (stop func()) {
+	return managertest.StartManagerWithClock(f.t, config.GetNodeFile(f.clusterDirectory, id), func() time.Time { return time.Now().Add(f.clockOffset) })
+}
+
+// startManagers returns the function that stops each manager, by id.
+func (f fixture) startManagers() map[string]func() {
+	stopFuncs := map[string]func(){}
 	for _, id := range managerIDs {
-		managertest.StartManagerWithClock(f.t, config.GetNodeFile(f.clusterDirectory, id), func() time.Time { return time.Now().Add(f.clockOffset) })
+		stopFuncs[id] = f.startManager(id)
 	}
+	return stopFuncs
 }
 
 // newClient returns a client with the token in tokenFile, which is relative to the archive.

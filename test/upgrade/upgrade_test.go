@@ -54,15 +54,12 @@ func checkFixture(f fixture) {
 	runSubtest("bundles and tables", fixture.expectDelivery)
 
 	runSubtest("snapshots and logs", func(f fixture) {
-		f.startManagers()
+		stopFuncs := f.startManagers()
 		admin := f.expectRecordedState()
 		if f.clusterVersion > 0 {
 			f.expectRecordedHistory(admin)
 		}
-		harness.WaitUntil(f.t, "the cluster version can be raised", func() bool {
-			_, err := admin.RaiseClusterVersion(f.t.Context(), nodeapi.MaxClusterVersion)
-			return err == nil
-		})
+		f.raiseVersionAfterRestart(admin, stopFuncs)
 		if version := must.Get(admin.GetStatus(f.t.Context())).ClusterVersion; version != nodeapi.MaxClusterVersion {
 			f.t.Errorf("the cluster version is %d, expected %d", version, nodeapi.MaxClusterVersion)
 		}
@@ -81,6 +78,25 @@ func checkFixture(f fixture) {
 		f.startManagers()
 		f.expectRecordedState()
 	})
+}
+
+// raiseVersionAfterRestart ends an upgrade as a script does: it restarts the last manager, and raises the version as soon as the status has it up.
+func (f fixture) raiseVersionAfterRestart(admin *client.Client, stopFuncs map[string]func()) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), harness.Timeout)
+	defer cancel()
+	leader := must.Get(admin.GetStatus(ctx)).Leader
+	follower := managerIDs[(slices.Index(managerIDs, leader)+1)%len(managerIDs)]
+	stopFuncs[follower]()
+	harness.WaitUntil(f.t, "the leader lacks the build of "+follower, func() bool {
+		return !slices.ContainsFunc(must.Get(admin.GetStatus(ctx)).Builds, func(build api.BuildCount) bool { return build.ManagerCount == len(managerIDs) })
+	})
+	f.startManager(follower)
+	harness.WaitUntil(f.t, "every manager is up", func() bool {
+		return !slices.ContainsFunc(must.Get(admin.GetStatus(ctx)).ManagerStates, func(manager api.ManagerStatus) bool { return manager.State != api.ManagerUp })
+	})
+	if _, err := admin.RaiseClusterVersion(ctx, nodeapi.MaxClusterVersion); err != nil {
+		f.t.Fatalf("raising the version with every manager up returned %v", err)
+	}
 }
 
 // expectRecordedState compares the API's responses with those of the released build, and then changes a stream.

@@ -99,15 +99,21 @@ func (r Undrain) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	case drain.IsPending && len(drains) > 1 && r.StartAt == nil:
 		return Decision{}, newInvalidProblem("start_at (--start) must select one of the %d maintenance windows of %s%s", len(drains), target, describeStarts(drains))
-	case drain.IsPending || slices.ContainsFunc(drains, func(other state.Drain) bool { return other != drain && !other.IsPending }):
+	case drain.IsPending:
 		message = "cancelled a drain" + describeTimes(drain.StartAt, drain.EndAt)
 	}
-	var command state.Command
-	in.addUndrain(&command, drain)
-	return commitWithEvent(command, in.newEvent(api.EventUndrained, target, "%s", message)), nil
+	command := &state.Command{}
+	in.addUndrain(command, drain, message)
+	return Decision{Command: command}, nil
 }
 
-func (in Input) addUndrain(command *state.Command, drain state.Drain) {
+// addUndrain removes drain. Its event has message, unless another drain of the target remains in force.
+func (in Input) addUndrain(command *state.Command, drain state.Drain, message string) {
+	kind := api.EventUndrained
+	if slices.ContainsFunc(in.State.ListTargetDrains(drain.Target), func(other state.Drain) bool { return other != drain && !other.IsPending }) {
+		kind, message = api.EventDrainRemoved, "removed a drain"+describeTimes(drain.StartAt, drain.EndAt)+"; another remains in force"
+	}
+	command.Events = append(command.Events, in.newEvent(kind, drain.Target, "%s", message))
 	if command.Undrain = drain.Target; in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
 		command.UndrainStartAt = drain.StartAt
 	}

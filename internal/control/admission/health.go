@@ -81,12 +81,20 @@ func (h *Health) GetReport(node topology.NodeIndex) (report nodeapi.Report, rece
 	return nodeapi.Report{}, time.Time{}
 }
 
-// GetMeasurements returns the node's latest measurements, whatever their age.
+// GetMeasurements returns the node's latest measurements without their Receivers, whatever their age.
 func (h *Health) GetMeasurements(node topology.NodeIndex) nodeapi.Measurements {
-	if record := h.records[node]; record != nil && record.getMeasurements != nil {
-		return record.getMeasurements()
+	if record := h.records[node]; record != nil {
+		return record.measurements
 	}
 	return nodeapi.Measurements{}
+}
+
+// GetReceivers returns the Receivers of the node's latest measurements. The first call for a report decodes them.
+func (h *Health) GetReceivers(node topology.NodeIndex) map[uint32]api.ReceiverStatus {
+	if record := h.records[node]; record != nil && record.getReceivers != nil {
+		return record.getReceivers()
+	}
+	return nil
 }
 
 func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record *nodeRecord) {

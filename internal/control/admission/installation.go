@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -36,15 +37,11 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 	i := &Installation{graph: applied.Graph(), deadline: now.Add(InstallationTimeout)}
 	switch request := request.(type) {
 	case CreateStream:
-		i.addStream(applied.FindStream(request.ID))
+		i.addStreamOrDeletion(applied, request.ID)
 	case UpdateStream:
-		i.addStream(applied.FindStream(request.ID))
+		i.addStreamOrDeletion(applied, request.ID)
 	case DeleteStream:
-		for _, stream := range applied.ListStreamsWithID(request.ID) {
-			if stream.IsDeleted {
-				i.addStream(stream)
-			}
-		}
+		i.addDeletion(applied, request.ID)
 	case DeleteStreams:
 		for _, stream := range request.SelectStreams(applied.ListDeletedStreams()) {
 			i.addStream(stream)
@@ -57,11 +54,25 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 	return i
 }
 
-// addStream accepts nil, for a stream that a concurrent request has deleted.
-func (i *Installation) addStream(stream *state.Stream) {
-	if stream != nil {
-		i.pending = append(i.pending, listDeliveries(i.graph, stream)...)
+// addStreamOrDeletion waits for the deletion of a stream that a concurrent request has deleted, because that includes the change.
+func (i *Installation) addStreamOrDeletion(applied *state.State, id string) {
+	if stream := applied.FindStream(id); stream != nil {
+		i.addStream(stream)
+	} else {
+		i.addDeletion(applied, id)
 	}
+}
+
+func (i *Installation) addDeletion(applied *state.State, id string) {
+	for _, stream := range applied.ListStreamsWithID(id) {
+		if stream.IsDeleted {
+			i.addStream(stream)
+		}
+	}
+}
+
+func (i *Installation) addStream(stream *state.Stream) {
+	i.pending = append(i.pending, listDeliveries(i.graph, stream)...)
 }
 
 // IsOverdue reports whether InstallationTimeout has passed.
@@ -110,13 +121,20 @@ func (i *Installation) isComplete(d delivery, monitor *Monitor, health *Health) 
 		if isDown(holder.Node) {
 			continue
 		}
-		if record = monitor.getRecord(i.graph.NodeID(holder.Node)); record.report.NeighborCopies.Compare(d.position) >= 0 {
-			hasCopy = true
-		} else {
+		switch record = monitor.getRecord(i.graph.NodeID(holder.Node)); {
+		case record.report.NeighborCopies.Compare(d.position) < 0:
 			lacksCopy, i.awaitedReport = true, record.replaced
+		case !isInstalled && !slices.Contains(health.records, record) && reportsLinkUp(record.report, i.graph.NodeID(d.node)):
+			return false // The node has returned since health was assessed.
+		default:
+			hasCopy = true
 		}
 	}
 	return !lacksCopy || (isInstalled && hasCopy)
+}
+
+func reportsLinkUp(report nodeapi.Report, peerID string) bool {
+	return slices.ContainsFunc(report.Links, func(link nodeapi.LinkState) bool { return link.Up && link.Peer == peerID })
 }
 
 func (i *Installation) listLateNodes(health *Health) []string {

@@ -165,3 +165,31 @@ func TestAnswerDoesNotWaitForANodeThatHasNeverJoined(t *testing.T) {
 		t.Errorf("the answer after %v is %v, expected success after %v", delay, err, stepInterval)
 	}
 }
+
+func TestAnswerWaitsForANodeThatHasReturnedSinceTheLastAssessment(t *testing.T) {
+	c := newTwoReceiverCluster(t)
+	c.down = []string{"west"}
+	c.runFor(time.Second)
+	request := admission.DeleteStream{ID: "s"}
+	c.mustSubmit(request)
+	c.replaceLeader()
+	installation := admission.NewInstallation(c.now, c.State, request)
+	c.monitor.AssessHealth(c.now, c.State)
+	for _, id := range []string{"w1", "w2", "e1", "e2", "east", "north"} {
+		c.monitor.RecordReport(c.now, id, nodeapi.Report{Installed: c.Position(), NeighborCopies: c.Position(), Links: []nodeapi.LinkState{{Peer: "west", Up: true}}})
+	}
+	if isDone, _ := installation.Check(c.now, c.State, c.monitor); isDone {
+		t.Error("the answer is done, expected it to wait for west")
+	}
+}
+
+func TestAnswerWaitsForTheDeletionThatIncludesItsChange(t *testing.T) {
+	c := newTwoReceiverCluster(t)
+	c.withholdChanges([]string{"east"}, nil)
+	request := admission.UpdateStream{ID: "s", Patch: api.StreamPatch{SuspendReceivers: []string{"east"}}}
+	c.mustSubmit(request)
+	c.mustSubmit(admission.DeleteStream{ID: "s"})
+	if delay, _ := c.awaitAnswer(request); delay != admission.InstallationTimeout {
+		t.Errorf("the answer took %v, expected it to wait %v for east", delay, admission.InstallationTimeout)
+	}
+}

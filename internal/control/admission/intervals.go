@@ -10,7 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
-// startIntervals starts an interval at each receiver and each output that stream, the next version of previous, adds or resumes.
+// startIntervals starts an interval at each receiver and each output that stream, the next version of previous, adds, resumes or restores.
 func (in Input) startIntervals(previous, stream *state.Stream) {
 	if !in.State.HasClusterVersion(nodeapi.ClusterVersion2) {
 		return
@@ -42,6 +42,9 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 }
 
 func listServedSites(stream *state.Stream) []string {
+	if stream.IsPreempted() {
+		return nil
+	}
 	return subtractIDs(stream.Spec.Receivers, stream.SuspendedReceivers)
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -52,19 +53,23 @@ type assessment struct {
 type nodeRecord struct {
 	report     nodeapi.Report
 	receivedAt time.Time
-	// getMeasurements is nil until the node has sent measurements.
-	getMeasurements func() nodeapi.Measurements
+	// measurements lacks its Receivers, which getReceivers decodes. That is nil until the node has sent measurements.
+	measurements nodeapi.Measurements
+	getReceivers func() map[uint32]api.ReceiverStatus
 	// startingSince holds, for the key of each link that has never been up, when that was first reported.
 	startingSince map[string]time.Time
 	// replaced is closed when the node reports again.
 	replaced chan struct{}
 }
 
-// EncodedReport is a report whose measurements are still JSON. They are most of
+// EncodedReport is a report whose receivers' statuses are still JSON. They are most of
 // its size, and are decoded only if a request reads them.
 type EncodedReport struct {
 	nodeapi.Report
-	Measurements json.RawMessage `json:"measurements"`
+	Measurements *struct {
+		nodeapi.Measurements
+		Receivers json.RawMessage `json:"receivers"`
+	} `json:"measurements"`
 }
 
 // RecordReport is RecordEncodedReport for a report without measurements.
@@ -87,13 +92,13 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 		close(previous.replaced)
 	}
 	record := &nodeRecord{
-		report: report.Report, receivedAt: now, getMeasurements: previous.getMeasurements,
+		report: report.Report, receivedAt: now, measurements: previous.measurements, getReceivers: previous.getReceivers,
 		startingSince: map[string]time.Time{}, replaced: make(chan struct{}),
 	}
 	if encoded := report.Measurements; encoded != nil {
-		record.getMeasurements = sync.OnceValue(func() (measurements nodeapi.Measurements) {
-			_ = json.Unmarshal(encoded, &measurements) // A field of the wrong type stays zero.
-			return measurements
+		record.measurements, record.getReceivers = encoded.Measurements, sync.OnceValue(func() (receivers map[uint32]api.ReceiverStatus) {
+			_ = json.Unmarshal(encoded.Receivers, &receivers) // A field that is absent or of the wrong type stays zero.
+			return receivers
 		})
 	}
 	for _, link := range report.Links {

@@ -96,6 +96,18 @@ func (h *Health) listRunningNodes(stream *state.Stream) (running []topology.Node
 	return subtractIDs(running, nil)
 }
 
+// listPlayingReceivers returns the live receivers that may still play a stopping stream out of their buffers.
+func (h *Health) listPlayingReceivers(stream *state.Stream) (playing []topology.NodeIndex) {
+	for _, generation := range stream.Generations {
+		for _, receiver := range generation.Plan.ListReceivers(h.graph) {
+			if h.isLagging(receiver, stream.ScheduleChangedAt) && h.getLiveNodes()[receiver] {
+				playing = append(playing, receiver)
+			}
+		}
+	}
+	return playing
+}
+
 // ListVictimIDs returns the ids of the streams that the stream requesterID displaces.
 func ListVictimIDs(current *state.State, requesterID string) (ids []string) {
 	for _, stream := range current.ListStreams() {

@@ -85,6 +85,29 @@ func TestNewcomerIsNotAdmittedUntilItsVictimsHaveStopped(t *testing.T) {
 	c.expectState("filler", api.StreamActive)
 }
 
+func TestNewcomerWaitsForAVictimsReceiverThatHasLostTheManagers(t *testing.T) {
+	c := newFullCluster(t)
+	c.createPreemptible("filler", 10, 0)
+	c.withholdChanges([]string{"R"}, nil)
+	sentAt := c.now
+	if c.mustSubmit(c.newUrgentRequest(10, 0, 0)); c.now.Sub(sentAt) < admission.InstallationTimeout {
+		t.Errorf("the newcomer was admitted after %v, expected it to wait %v for R", c.now.Sub(sentAt), admission.InstallationTimeout)
+	}
+}
+
+func TestRestorationStartsANewInterval(t *testing.T) {
+	c := newFullCluster(t)
+	c.createPreemptible("filler", 10, 0)
+	c.mustSubmit(c.newUrgentRequest(10, 0, 0))
+	c.mustSubmit(admission.DeleteStream{ID: "news"})
+	deletedAt := c.now
+	c.runFor(5 * time.Second)
+	c.expectState("filler", api.StreamActive)
+	if start := c.FindStream("filler").ReceiverStarts["R"]; int64(start) < deletedAt.UnixNano() {
+		t.Errorf("the start of R is %d, expected at least %d", start, deletedAt.UnixNano())
+	}
+}
+
 func TestVictimOfABookingStaysOnAirUntilThatStarts(t *testing.T) {
 	c := newFullCluster(t)
 	c.createPreemptible("filler", 10, 0)

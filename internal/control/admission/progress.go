@@ -39,7 +39,7 @@ func newConfirmation(stream *state.Stream) state.StreamChange {
 // ListPendingNodes returns the ids of the live nodes that an installing stream waits for.
 func (h *Health) ListPendingNodes(stream *state.Stream) []string {
 	if stream.Phase == state.PhaseStopping {
-		return listNodeIDs(h.graph, h.listRunningNodes(stream))
+		return listNodeIDs(h.graph, subtractIDs(append(h.listRunningNodes(stream), h.listPlayingReceivers(stream)...), nil))
 	}
 	var pending []topology.NodeIndex
 	for _, generation := range stream.ListTargets() {

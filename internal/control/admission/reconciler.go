@@ -132,7 +132,9 @@ func (r *Reconciler) stepChanges(now time.Time, applied *state.State, health *He
 			}
 			continue
 		}
-		if pending := health.ListPendingNodes(stream); len(pending) == 0 {
+		// A receiver that has lost only the managers has fetched the pre-emption from its neighbours after InstallationTimeout.
+		hasStopped := stream.Phase == state.PhaseStopping && hasWaited(stream, InstallationTimeout) && len(health.listRunningNodes(stream)) == 0
+		if pending := health.ListPendingNodes(stream); len(pending) == 0 || hasStopped {
 			progress = append(progress, newConfirmation(stream))
 		} else if hasWaited(stream, health.computeConfirmationTimeout(stream)) {
 			r.waitingSince[stream.Version] = now

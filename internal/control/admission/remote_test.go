@@ -85,7 +85,11 @@ func TestRemoteBackupSourceSurvivesChanges(t *testing.T) {
 }
 
 func (c *cluster) recordMeasurements(nodeID string, measurements nodeapi.Measurements) {
-	report := admission.EncodedReport{Report: nodeapi.Report{Installed: c.Position()}, Measurements: must.Get(json.Marshal(measurements))}
+	var report admission.EncodedReport
+	if err := json.Unmarshal(must.Get(json.Marshal(map[string]any{"measurements": measurements})), &report); err != nil {
+		panic(err)
+	}
+	report.Installed = c.Position()
 	c.monitor.RecordEncodedReport(c.now, nodeID, report)
 }
 

@@ -90,6 +90,9 @@ func (in Input) restoreStream(previous *state.Stream) Decision {
 		}
 		change.Retire, change.Add = listGenerationNumbers(previous), generations
 	}
+	if in.startIntervals(previous, stream); stream.LatestStart != previous.LatestStart { // A gateway can miss a whole pre-emption.
+		change.Definition = &stream.Definition
+	}
 	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}},
 		in.newEvent(api.EventStreamRestored, stream.ID, "has its capacity again after the pre-emption by stream %s", previous.PreemptedBy))
 }

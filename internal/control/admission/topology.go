@@ -129,6 +129,7 @@ func diffLinks(from, to *topology.Graph) (added, changed []string) {
 			continue
 		}
 		if arcs := link.Arcs(); !hasEqualArc(from, to, arcs[0]) || !hasEqualArc(from, to, arcs[1]) ||
+			from.AllowsStandbyFeeds(previous) != to.AllowsStandbyFeeds(link) ||
 			!slices.Equal(from.Link(previous).RiskGroups, to.Link(link).RiskGroups) {
 			changed = append(changed, to.LinkID(link))
 		}

@@ -74,8 +74,7 @@ func (in Input) addDrainTransition(command *state.Command) {
 	for _, drain := range in.State.ListDrains() {
 		switch {
 		case in.hasPassed(drain.EndAt, 0):
-			in.addUndrain(command, drain)
-			command.Events = append(command.Events, in.newEvent(api.EventUndrained, drain.Target, "returned to service at the end of its window"))
+			in.addUndrain(command, drain, "returned to service at the end of its window")
 			return
 		case drain.IsPending && in.hasPassed(drain.StartAt, -drainLead):
 			drain.IsPending, command.Drain = false, &drain

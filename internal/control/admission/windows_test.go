@@ -81,3 +81,20 @@ func TestBookingShowsItsExposureInAMaintenanceWindow(t *testing.T) {
 		}
 	}
 }
+
+// A link's report counts the time from an EventDrained to the next EventUndrained as maintenance.
+func TestUndrainedEventNeedsTheEndOfEveryDrainInForce(t *testing.T) {
+	c := newCluster(t, newTransitTopology(100))
+	startAt, endAt := c.now.Add(24*time.Hour), c.now.Add(time.Hour)
+	c.mustSubmit(admission.Drain{Target: "t1"})
+	c.mustSubmit(admission.Drain{Target: "t1", EndAt: endAt})
+	c.mustSubmit(admission.Drain{Target: "t1", StartAt: startAt})
+	c.mustSubmit(admission.Undrain{Target: "t1", StartAt: &startAt})
+	c.jumpTo(endAt)
+	if undrained, removed := c.listEventSubjects(api.EventUndrained), c.listEventSubjects(api.EventDrainRemoved); len(undrained) > 0 || len(removed) != 2 {
+		t.Errorf("while one drain remains, %v are undrained and %v have lost a drain; expected none, and t1 twice", undrained, removed)
+	}
+	if c.mustSubmit(admission.Undrain{Target: "t1"}); len(c.listEventSubjects(api.EventUndrained)) != 1 {
+		t.Error("the end of the last drain has no undrained event")
+	}
+}

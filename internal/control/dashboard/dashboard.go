@@ -1,5 +1,5 @@
 // Package dashboard serves the operators' web page. The page is static: it
-// calls the HTTP API with the user's token and loads nothing from another host.
+// calls the HTTP API with the user's token and contacts no host but the managers.
 package dashboard
 
 import (
@@ -10,8 +10,9 @@ import (
 //go:embed static
 var staticFiles embed.FS
 
-// contentSecurityPolicy forbids inline scripts and other hosts. Cytoscape sets inline styles.
-const contentSecurityPolicy = "default-src 'self'; style-src 'self' 'unsafe-inline'; " +
+// contentSecurityPolicy forbids inline scripts and other hosts. Cytoscape sets inline styles,
+// and the page loads the icon of another manager to find whether that one answers.
+const contentSecurityPolicy = "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' https:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Register adds the page at "/" and its files below "/static/" to mux.

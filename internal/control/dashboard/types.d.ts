@@ -7,6 +7,7 @@ type HealthCounts = Record<Health, number>;
 
 interface ClusterStatus {
   leader: string;
+  replica: string;
   epoch: number;
   topology_version: number;
   stream_count: number;
@@ -26,6 +27,7 @@ interface NetworkNode {
   state: Health;
   drained: boolean;
   revoked: boolean;
+  unreachable?: boolean;
   latitude?: number;
   longitude?: number;
   risk_groups?: string[];
@@ -75,12 +77,10 @@ interface Plan {
 }
 
 interface InputStatus {
-  state: string;
-  error?: string;
+  skew_ms?: number;
   standby?: boolean;
   sender?: string;
   offered_bps: number;
-  excess_bps: number;
   policer_drop_count: number;
 }
 
@@ -90,7 +90,7 @@ interface ReceiverStatus {
   repair_count: number;
   discontinuity_count: number;
   max_gap_ms: number;
-  outputs?: { url: string; standby?: boolean; drop_count: number }[];
+  outputs?: { url: string; standby?: boolean; taken_by?: string; drop_count: number }[];
 }
 
 interface Stream {
@@ -107,6 +107,7 @@ interface Stream {
   backup_source?: string;
   backup_input?: string;
   source_mode?: string;
+  max_skew_ms?: number;
   outputs?: Record<string, string | string[]>;
   labels?: Record<string, string>;
   latency_ms?: number;
@@ -116,6 +117,7 @@ interface Stream {
   priority?: number;
   preemptible?: boolean;
   preempted_streams?: string[];
+  taken_from?: string[];
   state: string;
   exposed_failures: string[];
   reserved_bps: number;
@@ -126,9 +128,15 @@ interface Stream {
   receiver_status?: Record<string, ReceiverStatus>;
 }
 
+interface StreamDeletion {
+  streams: Stream[];
+  selection: string;
+}
+
 interface Drain {
   target: string;
   drained: boolean;
+  allow_exposed: boolean;
   start_at?: string;
   end_at?: string;
   safe_to_power_off: boolean;
@@ -138,8 +146,10 @@ interface Drain {
 }
 
 interface Derating {
+  derated: boolean;
   fits: boolean;
   moving_streams: string[];
+  moved_streams: string[];
   blocked_streams: string[];
 }
 
@@ -200,6 +210,7 @@ interface LinkHistory extends TimeRange {
   unknown_s: number;
   down_s: number;
   degraded_s: number;
+  maintenance_s: number;
   availability: number;
 }
 
@@ -207,7 +218,7 @@ interface Problem {
   type: string;
   status: number;
   detail: string;
-  refusal?: { blocking_streams?: string[]; max_rate_mbps: number; min_latency_ms?: number; nearest_start_at?: string };
+  refusal?: { reason: string };
 }
 
 // The documents below /dashboard/v1/. The packages view and httpapi define them.
@@ -236,6 +247,7 @@ interface StreamRow {
 interface StreamAssessment {
   stream: Stream;
   row: StreamRow;
+  inputs: Condition[];
   receivers: Record<string, Condition>;
 }
 
@@ -256,6 +268,7 @@ interface Overview {
 interface Schedule extends TimeRange {
   link?: string;
   steps: { start_at: string; reserved_bps: number; reservable_bps: number; fullest_link?: string; fullest_load: number }[];
+  peak_at: string;
   bookings: { id: string; state: string; rate_mbps: number; start_at?: string; end_at?: string }[];
   booking_count: number;
 }
@@ -286,10 +299,11 @@ interface Target {
   id: string;
 }
 
-/** A target with the document that was fetched for it. Both are absent if the target does not exist. */
+/** A target with the document that was fetched for it. That is absent if the target does not exist. */
 interface Details extends Target {
   assessment?: StreamAssessment;
   whatIf?: WhatIf;
+  derating?: Derating;
 }
 
 interface Point {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"math"
 	"net/http/httptest"
 	"slices"
@@ -97,4 +98,27 @@ func BenchmarkStreamHistory(b *testing.B) {
 	b.ReportMetric(float64(longest.Milliseconds()), "max-ms")
 	b.ReportMetric(float64(len(report.Incidents)+report.OmittedIncidentCount), "incidents")
 	b.ReportMetric(float64(must.Get(f.database.MeasureSize()))/1e6, "stored-MB")
+}
+
+// BenchmarkStreamHistoryList reports all streams of the latest 30 days. With -daily-streams 1430, each week has 10,000.
+func BenchmarkStreamHistoryList(b *testing.B) {
+	f := newFixture(b)
+	f.addShortStreams()
+	f.commit()
+	from := time.Now().AddDate(0, 0, -30)
+	var streamCount, heapGrowth int64
+	for initialHeap := measureLiveHeap(); b.Loop(); {
+		streamCount = 0
+		err := VisitStreamHistories(b.Context(), f, f.state, Query{Now: time.Now(), From: from}, func(report api.StreamHistory) error {
+			if streamCount++; streamCount%1000 == 0 {
+				heapGrowth = max(heapGrowth, measureLiveHeap()-initialHeap)
+			}
+			return json.NewEncoder(io.Discard).Encode(report)
+		})
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(streamCount), "streams")
+	b.ReportMetric(float64(heapGrowth)/1e6, "live-MB")
 }

@@ -21,7 +21,7 @@ const (
 // BuildLinkHistory returns the downtime of link. Without query.From it starts at the first record of both nodes.
 func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, query Query, nodeRiskGroups ...string) (api.LinkHistory, error) {
 	window, nodeIDs := query.getWindow(store), []string{link.A, link.B}
-	results, err := store.Scan(ctx, listNetworkRanges(nodeIDs, window.start))
+	results, err := store.Scan(ctx, append(listLinkRanges(nodeIDs, window.start), runRange))
 	if err != nil {
 		return api.LinkHistory{}, err
 	}
@@ -29,7 +29,8 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 	if err != nil {
 		return api.LinkHistory{}, err
 	}
-	nodes := newNetwork(nodeIDs, results)
+	nodes := newNetwork(results[len(nodeIDs)])
+	nodes.addLinkRecords(nodeIDs, results)
 	var faults []*record
 	for index, id := range nodeIDs {
 		if lastSeen := nodes[id].getLastSeen(); query.Now.UnixNano()-lastSeen < maxRunAge {

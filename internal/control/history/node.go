@@ -35,18 +35,20 @@ type nodeOutage struct {
 // network holds the histories of the nodes, by id.
 type network map[string]*nodeHistory
 
-// listNetworkRanges returns the ranges that newNetwork needs for the time from start on.
-func listNetworkRanges(nodeIDs []string, start int64) []archive.Range {
-	ranges := []archive.Range{{Prefix: runPrefix}}
+// runRange is the range that newNetwork needs.
+var runRange = archive.Range{Prefix: runPrefix}
+
+// listLinkRanges returns the ranges that addLinkRecords needs for the time from start on.
+func listLinkRanges(nodeIDs []string, start int64) (ranges []archive.Range) {
 	for _, id := range nodeIDs {
 		ranges = append(ranges, archive.Range{Prefix: linkPrefix + id + separator, MinEndAt: start - openRecordAge})
 	}
 	return ranges
 }
 
-func newNetwork(nodeIDs []string, results [][]archive.Entry) network {
+func newNetwork(runEntries []archive.Entry) network {
 	nodes := network{}
-	for id, records := range decodeRecords(results[0]) {
+	for id, records := range decodeRecords(runEntries) {
 		node := nodes.getNode(id)
 		var runs, overflows []interval
 		for _, stored := range records {
@@ -60,10 +62,14 @@ func newNetwork(nodeIDs []string, results [][]archive.Entry) network {
 		node.running, node.lost = newIntervalSet(runs...), newIntervalSet(overflows...)
 		node.recorded = node.running.subtract(node.lost)
 	}
-	for index, id := range nodeIDs {
-		nodes.getNode(id).neighborFaults = decodeRecords(results[1+index])
-	}
 	return nodes
+}
+
+// addLinkRecords takes the results of listLinkRanges.
+func (n network) addLinkRecords(nodeIDs []string, results [][]archive.Entry) {
+	for index, id := range nodeIDs {
+		n.getNode(id).neighborFaults = decodeRecords(results[index])
+	}
 }
 
 // getNode adds an empty history for a node without records.

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -14,12 +13,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/label"
 )
 
-const (
-	// MaxStreamCount bounds the streams in one report.
-	MaxStreamCount = 5000
-	// maxVersionCount bounds the memory of a search by label or site.
-	maxVersionCount = 200_000
-)
+// versionPageSize is the number of versions whose streams a report on several holds in memory at one time.
+const versionPageSize = 500
 
 // Query selects a part of the history.
 type Query struct {
@@ -41,11 +36,18 @@ func (q Query) selectsSite(site string) bool { return q.Site == "" || q.Site == 
 
 // reportBuilder holds what the streams of one report share.
 type reportBuilder struct {
-	state   *state.State
-	query   Query
-	window  interval
-	nodes   network
-	outages map[string][]nodeOutage
+	store  Store
+	state  *state.State
+	query  Query
+	window interval
+	// nodes is nil until the first stream. It has the links' records of the nodes in loadedNodeIDs.
+	nodes         network
+	loadedNodeIDs map[string]bool
+	outages       map[string][]nodeOutage
+}
+
+func newReportBuilder(store Store, current *state.State, query Query) *reportBuilder {
+	return &reportBuilder{store: store, state: current, query: query, window: query.getWindow(store), loadedNodeIDs: map[string]bool{}, outages: map[string][]nodeOutage{}}
 }
 
 // BuildStreamHistory returns the history of the stream with the given id. Without query.From and
@@ -67,63 +69,94 @@ func BuildStreamHistory(ctx context.Context, store Store, current *state.State, 
 	if query.From.IsZero() && query.To.IsZero() {
 		incarnations = incarnations[len(incarnations)-1:]
 	}
-	histories, err := buildHistories(ctx, store, current, incarnations, query)
+	histories, err := newReportBuilder(store, current, query).buildHistories(ctx, incarnations)
 	if err != nil {
 		return api.StreamHistory{}, err
 	}
 	return histories[0], nil
 }
 
-// ListStreamHistories returns the history of each stream that had query.Labels and the receiver query.Site at some time of the query.
-func ListStreamHistories(ctx context.Context, store Store, current *state.State, query Query) ([]api.StreamHistory, error) {
-	window := query.getWindow(store)
-	selected := archive.Range{Prefix: versionPrefix, MinEndAt: window.start, MaxEndAt: window.end + int64(versionLifetime), Limit: maxVersionCount}
-	results, err := store.Scan(ctx, []archive.Range{selected})
-	if err != nil {
-		return nil, err
-	}
-	incarnations := slices.DeleteFunc(groupVersions(decodeEntries[version](results[0])), func(versions incarnation) bool {
-		for index, v := range versions {
-			due, preempted := versions.splitPeriod(index, window.end)
-			if (due.touches(window) || preempted.touches(window)) && label.MatchAll(v.Labels, query.Labels) &&
-				(slices.Contains(v.SuspendedSites, query.Site) || slices.ContainsFunc(v.Hops, func(node hop) bool { return query.selectsSite(node.Site) })) {
-				return false
-			}
+// VisitStreamHistories calls visit, in order of id, with the history of each stream that had query.Labels and the
+// receiver query.Site at some time of the query. Its memory does not grow with the number of streams.
+func VisitStreamHistories(ctx context.Context, store Store, current *state.State, query Query, visit func(api.StreamHistory) error) error {
+	builder := newReportBuilder(store, current, query)
+	page := archive.Range{Prefix: versionPrefix, MinEndAt: builder.window.start, MaxEndAt: builder.window.end + int64(versionLifetime), Limit: versionPageSize}
+	var pending []version
+	for isLastPage := false; !isLastPage; {
+		results, err := store.Scan(ctx, []archive.Range{page})
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return err
 		}
-		return true
-	})
-	if len(results[0]) >= maxVersionCount || len(incarnations) > MaxStreamCount {
-		return nil, api.NewProblem(api.ProblemInvalid,
-			"the period has more than %d selected streams or %d changes of streams; shorten it with from and to", MaxStreamCount, maxVersionCount)
+		// Beyond the limit, the union lacks the entries of a replica that has reached it.
+		entries := results[0][:min(len(results[0]), versionPageSize)]
+		pending = append(pending, decodeEntries[version](entries)...)
+		completeCount := len(pending)
+		if isLastPage = len(entries) < versionPageSize; !isLastPage {
+			page.Start = entries[len(entries)-1].Key + "\x00"
+			// The next page may have more versions of the last id.
+			completeCount = max(0, slices.IndexFunc(pending, func(v version) bool { return v.ID == pending[len(pending)-1].ID }))
+		}
+		histories, err := builder.buildHistories(ctx, slices.DeleteFunc(groupVersions(pending[:completeCount]), builder.isExcluded))
+		for index := 0; err == nil && index < len(histories); index++ {
+			err = visit(histories[index])
+		}
+		if err != nil {
+			return err
+		}
+		pending = slices.Delete(pending, 0, completeCount)
 	}
-	return buildHistories(ctx, store, current, incarnations, query)
+	return nil
+}
+
+// isExcluded reports whether no version has the query's labels and site within its time.
+func (r *reportBuilder) isExcluded(versions incarnation) bool {
+	for index, v := range versions {
+		due, preempted := versions.splitPeriod(index, r.window.end)
+		if (due.touches(r.window) || preempted.touches(r.window)) && label.MatchAll(v.Labels, r.query.Labels) &&
+			(slices.Contains(v.SuspendedSites, r.query.Site) || slices.ContainsFunc(v.Hops, func(node hop) bool { return r.query.selectsSite(node.Site) })) {
+			return false
+		}
+	}
+	return true
 }
 
 // buildHistories returns one history for each id. incarnations is in order of id.
-func buildHistories(ctx context.Context, store Store, current *state.State, incarnations []incarnation, query Query) ([]api.StreamHistory, error) {
-	builder := &reportBuilder{state: current, query: query, window: query.getWindow(store), outages: map[string][]nodeOutage{}}
+func (r *reportBuilder) buildHistories(ctx context.Context, incarnations []incarnation) ([]api.StreamHistory, error) {
+	if len(incarnations) == 0 {
+		return nil, nil
+	}
 	var ranges []archive.Range
-	sites, allSites := make([]map[string]string, len(incarnations)), map[string]string{}
+	var newNodeIDs []string
+	sites := make([]map[string]string, len(incarnations))
 	for index, versions := range incarnations {
 		sites[index] = versions.collectSites()
-		maps.Copy(allSites, sites[index])
+		for id := range sites[index] {
+			if !r.loadedNodeIDs[id] {
+				r.loadedNodeIDs[id], newNodeIDs = true, append(newNodeIDs, id)
+			}
+		}
 		prefix := formatStreamKey(streamRecordPrefix, versions[0].ID, versions[0].Number)
-		ranges = append(ranges, archive.Range{Prefix: prefix, MinEndAt: builder.window.start - openRecordAge})
+		ranges = append(ranges, archive.Range{Prefix: prefix, MinEndAt: r.window.start - openRecordAge})
 	}
-	nodeIDs := slices.Collect(maps.Keys(allSites))
-	results, err := store.Scan(ctx, append(ranges, listNetworkRanges(nodeIDs, builder.window.start)...))
+	if ranges = append(ranges, listLinkRanges(newNodeIDs, r.window.start)...); r.nodes == nil {
+		ranges = append(ranges, runRange)
+	}
+	results, err := r.store.Scan(ctx, ranges)
 	if err != nil {
 		return nil, err
 	}
-	builder.nodes = newNetwork(nodeIDs, results[len(ranges):])
+	if r.nodes == nil {
+		r.nodes = newNetwork(results[len(results)-1])
+	}
+	r.nodes.addLinkRecords(newNodeIDs, results[len(incarnations):])
 
-	histories := []api.StreamHistory{}
+	var histories []api.StreamHistory
 	for index := 0; index < len(incarnations); {
 		report := &streamReport{StreamHistory: api.StreamHistory{ID: incarnations[index][0].ID, Receivers: map[string]api.ReceiverHistory{}}}
 		for ; index < len(incarnations) && incarnations[index][0].ID == report.ID; index++ {
-			builder.addIncarnation(report, incarnations[index], sites[index], results[index])
+			r.addIncarnation(report, incarnations[index], sites[index], results[index])
 		}
-		histories = append(histories, builder.completeReport(report))
+		histories = append(histories, r.completeReport(report))
 	}
 	return histories, nil
 }

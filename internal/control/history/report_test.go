@@ -86,6 +86,17 @@ func (f *fixture) commit() {
 	f.entries = f.entries[:0]
 }
 
+func (f *fixture) listHistories(query Query) (histories []api.StreamHistory) {
+	err := VisitStreamHistories(f.t.Context(), f, f.state, query, func(report api.StreamHistory) error {
+		histories = append(histories, report)
+		return nil
+	})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return histories
+}
+
 // newStreamFixture has a stream of 100 s from studio through r1 to east. Every node but restartedID runs throughout.
 func newStreamFixture(t *testing.T, restartedID string) *fixture {
 	f := newFixture(t)
@@ -196,7 +207,7 @@ func TestListSelectsByLabelSiteAndTime(t *testing.T) {
 		{Labels: []string{"event=other"}}, {Site: "west"}, {From: f.getTime(101)}, {To: f.getTime(-1)},
 	} {
 		query.Now = time.Now()
-		reports := must.Get(ListStreamHistories(t.Context(), f, f.state, query))
+		reports := f.listHistories(query)
 		if (len(reports) == 1) != (index == 0) || (index == 0 && reports[0].Receivers["east"].OnAirSeconds != 10) {
 			t.Errorf("query %d: got %+v", index, reports)
 		}

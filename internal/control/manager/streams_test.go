@@ -70,6 +70,9 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		{create + "?stale=true", streamJSON, api.ProblemInvalid, "stale"},
 		{"PUT /v1/streams/a%2Fb", streamJSON, api.ProblemInvalid, "a/b"},
 		{"GET /v1/streams?state=fine", "", api.ProblemInvalid, "fine"},
+		{"GET /dashboard/v1/schedule?from=9999-12-31T00:00:00Z&hours=8784", "", api.ProblemInvalid, "query.from is 9999"},
+		{create, addField(`"start_at": "9999-12-31T23:59:59Z"`), api.ProblemInvalid, "start_at is 9999"},
+		{"PUT /v1/nodes/r1/drain?start_at=9999-12-31T23:59:59Z", "", api.ProblemInvalid, "start_at is 9999"},
 		{"POST /v1/streams/x", streamJSON, api.ProblemMethodNotAllowed, "PUT"},
 		{"GET /v2/streams", "", api.ProblemNotFound, "/v2/streams"},
 		{"PUT /v1/managers/a", `{"id": "b", "address": ""}`, api.ProblemInvalid, "in the path"},
@@ -78,6 +81,12 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 		f.expectProblem(test.requestLine, test.body, test.expectedType, test.expectedFragment)
 	}
 	f.expectResponse("GET /v1/streams", "", http.StatusOK, `{"streams":[]}`)
+}
+
+func TestSuspensionWithTooManySelectorsIsRefused(t *testing.T) {
+	f := startFixture(t, 1)
+	f.expectResponse("PUT /v1/streams/news", streamJSON, http.StatusCreated)
+	f.expectProblem("PATCH /v1/streams/news", `{"suspend_receivers": [`+strings.Repeat(`"east", `, 2000)+`"east"]}`, api.ProblemInvalid, "suspend_receivers", "2001")
 }
 
 func TestResponsesOmitPassphrases(t *testing.T) {

@@ -21,12 +21,13 @@ type branch struct {
 	// hasMarker is set while a marker waits. The first may leave when the cursor has reached markerSequence.
 	hasMarker      bool
 	markerSequence uint64
-	// hasCaughtUp is set once the branch has been on time.
-	hasCaughtUp bool
-	isClosed    bool
-	sentKeys    sentKeys
-	flow        scheduler.Flow
-	cursor      streamlog.Cursor
+	hasSentMarker  bool
+	// isOptional is set if the branch serves only detours beside a primary path that still works.
+	isOptional bool
+	isClosed   bool
+	sentKeys   sentKeys
+	flow       scheduler.Flow
+	cursor     streamlog.Cursor
 	// childNext is the latest position that the peer has reported.
 	childNext uint64
 	// needsConfirmation is set while that position waits for a confirmation from further up.
@@ -118,9 +119,10 @@ func (b *branch) reconfigure() {
 	b.stream.engine.branchRevision++
 	if class, rateBps := b.getEntitlement(); rateBps > 0 {
 		b.peer.scheduler.Configure(&b.flow, class, rateBps)
-		b.flow.Rank = 0
+		b.flow.Rank, b.isOptional = 0, class == scheduler.Degraded || class == scheduler.Opportunistic
 		for _, arc := range b.listSubscribedArcs() {
 			b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
+			b.isOptional = b.isOptional && arc.demand.Hops[wire.PriorityRecovery] == 0
 		}
 		return
 	}

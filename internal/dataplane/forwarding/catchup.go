@@ -1,9 +1,14 @@
 package forwarding
 
 import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // catchUp marks the packets that a node fetches only for a gateway that was paused or cut off.
@@ -12,8 +17,9 @@ import (
 // them first would put the stream's other receivers as far behind, although nothing failed for them (P2).
 type catchUp struct {
 	// end is the sequence after those packets.
-	end     uint64
-	purpose wire.RepairPurpose
+	end       uint64
+	purpose   wire.RepairPurpose
+	startedAt monotime.Time
 }
 
 // trackCatchUp must precede the fetch for request. Only what the log no longer has counts as a
@@ -22,13 +28,23 @@ func (s *Stream) trackCatchUp(branch *branch, request wire.RepairRequest) {
 	if request.Purpose == wire.RepairSharedCatchUp {
 		branch.cursor.DeferBefore(request.From.Sequence + uint64(request.Count))
 	}
-	if request.Purpose != wire.RepairLoss && request.From.Sequence < s.log.Base() {
+	if request.Purpose == wire.RepairLoss {
+		branch.cursor.ResumeFrom(request.From.Sequence)
+		s.repair.catchUp.end = min(s.repair.catchUp.end, request.From.Sequence)
+	} else if request.From.Sequence < s.log.Base() {
 		s.repair.catchUp = catchUp{end: max(s.repair.catchUp.end, s.log.Base()), purpose: request.Purpose}
 	}
 }
 
-func (s *Stream) getRepairPurpose(missing streamlog.Range) wire.RepairPurpose {
-	if missing.To > s.repair.catchUp.end {
+// hasLostPrimaryParent reports whether the parent that kept a gateway's backlog has not
+// returned with its other links. Only a repair that goes first can then save the packets.
+func (s *Stream) hasLostPrimaryParent(now monotime.Time) bool {
+	return s.output != nil && now.Sub(s.repair.catchUp.startedAt) > plan.DetectionTime &&
+		slices.ContainsFunc(s.routes, func(r *route) bool { return r.primary.state == protection.Blocked })
+}
+
+func (s *Stream) getRepairPurpose(now monotime.Time, missing streamlog.Range) wire.RepairPurpose {
+	if missing.To > s.repair.catchUp.end || s.hasLostPrimaryParent(now) {
 		return wire.RepairLoss
 	}
 	childCount := 0

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -43,13 +44,17 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 	}
 	switch parent := r.primary.upstream.peer; {
 	case parent.health == link.Down:
-		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now))
+		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now) || r.stream.hasWaitingChild())
+	case parent.health <= link.Suspected && r.state == protection.Normal && r.backup.upstream.peer.isRecovering:
+		return protection.NoRequest // A detour starts only on a path with less lag (I14).
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():
 		return protection.Suspicion
 	case r.primary.state != protection.Delivering:
 		return protection.NoFeed
+	case r.state == protection.Normal && r.primary.upstream.isBehind && r.backup.isStandby() && r.backup.upstream.next > r.primary.upstream.next:
+		return protection.Unsynchronized // The feed may yield at any time, which would leave a gap as long as its lead.
 	case r.state != protection.Normal && !r.stream.isSynchronized(r.primary.upstream, r.reversionSequence):
 		return protection.Unsynchronized
 	case parent.health == link.WaitingToRestore:
@@ -73,6 +78,13 @@ func (p *peer) attributeFailure(isServing bool) protection.Request {
 	return protection.SignalFail // the node was running, and has seen the failure itself
 }
 
+// hasWaitingChild reports whether a child has relied on this node, and has not reported a position ahead of it.
+func (s *Stream) hasWaitingChild() bool {
+	return slices.ContainsFunc(s.branches, func(b *branch) bool {
+		return b.flow.Class() == scheduler.Primary && (b.hasSentMarker || b.childNext != 0) && b.childNext <= s.log.Next()
+	})
+}
+
 // hasDeclaredDown reports whether the link is down because the peer has said so.
 func (p *peer) hasDeclaredDown() bool {
 	return p.session != nil && p.session.Reason() == link.ReasonPeerDown
@@ -84,6 +96,17 @@ func (s *Stream) isDetourFilling(now monotime.Time, bounds streamlog.Range) bool
 		return r.isDetoured() && r.backup.state == protection.Delivering && r.backup.upstream.next < bounds.To &&
 			r.backup.upstream.next == s.findFirstNeeded() && now.Sub(r.backup.upstream.receivedAt) < plan.DetectionTime
 	})
+}
+
+// isPrimaryReplaced reports whether the node needs nothing from a parent or link that lags, because its detour delivers
+// and is ahead. That moves the traffic instead of doubling it (I14). The node subscribes again as soon as the detour falters (I12).
+func (r *route) isPrimaryReplaced(now monotime.Time) bool {
+	if r.state != protection.ProtectingDegrade || r.backup.state != protection.Delivering {
+		return false
+	}
+	primary, backup := r.primary.upstream, r.backup.upstream
+	return primary.peer.health == link.Degraded && primary.peer.session.NeedsRelief() &&
+		backup.peer.health >= link.WaitingToRestore && backup.next >= primary.next && now.Sub(backup.receivedAt) < plan.DetectionTime
 }
 
 // addDetourDemand merges the node's own detour and standby feed into the demand that it passes on.

@@ -7,7 +7,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"container/heap"
 	"io"
 	"maps"
@@ -31,8 +30,6 @@ type Config struct {
 	Identity link.Identity
 	// Address is that of the node's socket. The zero value stands for a socket that receives at every address.
 	Address netip.AddrPort
-	// IsGateway is set for a node that no detour leads around.
-	IsGateway bool
 	// Random supplies keys and epochs. Like crypto/rand.Reader, it must never fail.
 	Random io.Reader
 	// OnEvent, if set, is called synchronously. It must not call the engine.
@@ -65,7 +62,7 @@ type Engine struct {
 	pool       streamlog.Pool
 	counters   Counters
 	node       nodeMonitor
-	shedder    shedder
+	load       loadMonitor
 
 	sessions     sessionTable
 	tableHandler TableHandler
@@ -95,6 +92,7 @@ func New(config Config) *Engine {
 		config:     config,
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
+		load:       newLoadMonitor(),
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
@@ -172,26 +170,27 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
-	stall, deadline := e.updateNode(now), now.Add(link.HelloInterval).Truncate(link.HelloInterval)
+	pause, deadline := e.GetPause(now), now.Add(link.HelloInterval).Truncate(link.HelloInterval)
+	e.updateLoad(now)
+	e.updateNode(now, pause)
 	for _, peer := range e.peers {
 		if peer.session == nil {
 			continue
 		}
-		if e.node.isBacklogged() {
-			e.shedder.socketDelay = cmp.Or(peer.session.DiscountBacklog(), e.shedder.socketDelay)
+		if e.load.lag >= overloadLag {
+			peer.session.DiscountBacklog()
 		}
-		if stall > 0 {
-			peer.session.DiscountStall(now, stall)
+		if pause > 0 {
+			peer.session.DiscountStall(now, pause)
 		}
 		deadline = min(deadline, peer.session.UpdateHealth(now))
 	}
-	e.updateShedding(now)
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
 		stream.deadline = max(stream.update(now), now+1)
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
-	e.steppedAt, e.node.isDegraded = now, e.isRelayDegraded()
+	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && slices.ContainsFunc(e.timers, (*Stream).isRelayed)
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	e.pacingDeadline = monotime.Never

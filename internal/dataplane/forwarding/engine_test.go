@@ -31,6 +31,8 @@ var chainIDs = [...]string{"source", "relay", "receiver"}
 type chain struct {
 	now     monotime.Time
 	engines [3]*Engine
+	// isOverloaded gives an engine a lag of overloadLag.
+	isOverloaded [3]bool
 	// onDatagram, if set, sees each datagram and reports whether to deliver it.
 	onDatagram func(to int, datagram []byte) bool
 
@@ -105,6 +107,9 @@ func (c *chain) receive(datagram []byte) {
 func (c *chain) run(duration time.Duration) {
 	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(time.Millisecond) {
 		for c.from = range c.engines {
+			if c.isOverloaded[c.from] {
+				c.engines[c.from].RecordRead(c.now.Add(-overloadLag), false)
+			}
 			c.engines[c.from].Step(c.now, c)
 			c.flush()
 		}
@@ -232,16 +237,44 @@ func TestRemovedStreamFreesItsLog(t *testing.T) {
 
 func TestRelayFetchesWhatItReleasedFromTheSource(t *testing.T) {
 	c := newChain(api.ModeReliable)
-	c.onDatagram = func(to int, _ []byte) bool { return to != receiverIndex }
 	const packetCount = 1500
-	for range packetCount {
+	for range packetCount - 1 {
 		c.publish(1)
 	}
 	storedCount := c.engines[relayIndex].FindStream(testStream).Status().StoredBytes / len(testPayload)
-	c.onDatagram = nil
+	// The receiver returns to the first packet, like a gateway with an old checkpoint.
+	received := c.engines[receiverIndex].FindStream(testStream)
+	first := received.getPacketID(0)
+	received.clearEpoch()
+	received.ResumeOutput(c.now, first)
+	c.deliveredCount = 0
+	c.publish(1)
 	c.run(time.Second)
 	if storedCount > packetCount/3 || c.deliveredCount != packetCount || len(c.discontinuities) > 0 {
 		t.Fatalf("the relay kept %d of %d packets; %d were delivered, with discontinuities %v", storedCount, packetCount, c.deliveredCount, c.discontinuities)
+	}
+}
+
+func TestChildResumesInOrderFromWhatItsParentHasHeld(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	c.publish(1)
+	c.onDatagram = func(to int, _ []byte) bool { return to != receiverIndex }
+	const packetCount = 1500
+	for range packetCount - 1 {
+		c.publish(1)
+	}
+	c.onDatagram = nil
+	c.run(time.Second)
+	resentCount := c.engines[sourceIndex].ListLinks()[0].ResentCount
+	repairCount := c.engines[receiverIndex].FindStream(testStream).Status().RepairCount
+	if c.deliveredCount != packetCount || len(c.discontinuities) > 0 || resentCount+repairCount > 0 {
+		t.Errorf("%d of %d packets were delivered, %d as repairs, with discontinuities %v; the source resent %d", c.deliveredCount, packetCount, repairCount, c.discontinuities, resentCount)
+	}
+	for range packetCount {
+		c.publish(1)
+	}
+	if storedCount := c.engines[relayIndex].FindStream(testStream).Status().StoredBytes / len(testPayload); storedCount > packetCount/3 {
+		t.Errorf("the relay still keeps %d packets, expected at most %d", storedCount, packetCount/3)
 	}
 }
 
@@ -262,7 +295,7 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 		c := newChain(api.ModeReliable)
 		measureBurst := func(isOverloaded bool) int {
 			for _, index := range overloadedIndices {
-				c.engines[index].SetUnreadDatagrams(isOverloaded)
+				c.isOverloaded[index] = isOverloaded
 			}
 			c.run(3 * duration)
 			c.deliveredCount = 0
@@ -273,6 +306,10 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 		if percent := measureBurst(true); percent < 100 || (percent < 110) != (overloadedIndices != nil) {
 			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate", name, percent)
 		}
+		if percent := measureBurst(false); percent < 140 || (percent < 160) != (overloadedIndices != nil) {
+			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate during the recovery", name, percent)
+		}
+		c.run(retentionTime)
 		if percent := measureBurst(false); percent != 200 {
 			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate afterwards, expected 200%%", name, percent)
 		}
@@ -282,7 +319,7 @@ func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
 func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
 	const holeCount, batchSize, maxBytesPerHole = 1000, 20, 60
 	c, byteCount := newChain(api.ModeReliable), 0
-	c.engines[relayIndex].SetUnreadDatagrams(true)
+	c.isOverloaded[relayIndex] = true
 	c.run(100 * time.Millisecond)
 	droppedPayload := testPayload[:len(testPayload)/2]
 	c.onDatagram = func(_ int, datagram []byte) bool {
@@ -298,7 +335,7 @@ func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
 	if c.onDatagram = nil; byteCount > holeCount*maxBytesPerHole {
 		t.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
 	}
-	c.engines[relayIndex].SetUnreadDatagrams(false)
+	c.isOverloaded[relayIndex] = false
 	if c.run(200 * time.Millisecond); c.deliveredCount != holeCount*batchSize {
 		t.Errorf("%d of %d packets were delivered after the overload", c.deliveredCount, holeCount*batchSize)
 	}

@@ -24,11 +24,15 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 	if route == nil || s.followUpstream(now, peer, marker.Next) == nil || marker.Serial <= route.markerSerial {
 		return
 	}
-	route.forwardMarker(now, marker.Serial)
+	// The end of the other path would be a gap as long as its lead, so this marker must confirm nothing.
+	if marker.IsLate && marker.Next.Sequence < s.log.Next() {
+		return
+	}
+	route.forwardMarker(now, marker.Serial, marker.IsLate)
 	for _, rooted := range s.routes {
 		// A generation can start at a source gateway whose partner now originates the stream.
 		if rooted.primary.upstream == nil && rooted.backup.upstream == nil && marker.Serial > rooted.markerSerial {
-			rooted.forwardMarker(now, marker.Serial)
+			rooted.forwardMarker(now, marker.Serial, marker.IsLate)
 		}
 	}
 	if s.output != nil && !route.isConfirmed {
@@ -38,8 +42,8 @@ func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker
 }
 
 // forwardMarker queues a marker for each subscriber of the generation. It replaces one that is still queued.
-func (r *route) forwardMarker(now monotime.Time, serial uint64) {
-	r.markerSerial = serial
+func (r *route) forwardMarker(now monotime.Time, serial uint64, isLate bool) {
+	r.markerSerial, r.isMarkerLate = serial, isLate
 	for index := range r.children {
 		if arc := &r.children[index]; arc.demand.Active {
 			branch := r.stream.findBranch(arc.peer)
@@ -66,7 +70,7 @@ func (s *Stream) getAcceptedEnd() uint64 {
 // clearMarkers forgets the markers of an epoch that has ended.
 func (s *Stream) clearMarkers() {
 	for _, route := range s.routes {
-		route.markerSerial = 0
+		route.markerSerial, route.isMarkerLate = 0, false
 		for index := range route.children {
 			route.children[index].markers = markerQueue{}
 		}
@@ -76,21 +80,14 @@ func (s *Stream) clearMarkers() {
 	}
 }
 
-// isMarkerDue reports whether a waiting marker may leave. A new branch holds its markers
-// until it is on time, so that a path that lags confirms no generation.
-func (b *branch) isMarkerDue(now monotime.Time) bool {
-	if b.cursor.Next() < b.markerSequence {
-		return false
-	}
-	b.hasCaughtUp = b.hasCaughtUp || !b.cursor.HasBacklogSince(&b.stream.log, now.Add(-plan.MaxLateness))
-	return b.hasCaughtUp
-}
+func (b *branch) isMarkerDue() bool { return b.hasMarker && b.cursor.Next() >= b.markerSequence }
 
 // queueMarkers passes the markers that are due to the peer, and returns their size. The
 // markers of all streams share a datagram, because each short one ends a batch of the kernel.
 func (b *branch) queueMarkers(now monotime.Time) (size int) {
 	b.hasMarker, b.markerSequence = false, math.MaxUint64
 	peer, next := b.peer, b.stream.getPacketID(min(b.cursor.Next(), b.stream.log.Next()))
+	isLate := b.cursor.HasBacklogSince(&b.stream.log, now.Add(-plan.MaxLateness))
 	for route, arc := range b.listSubscribedArcs() {
 		if !arc.markers.hasMarker {
 			continue
@@ -105,8 +102,8 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 		if len(peer.markers) == 0 {
 			size += peer.getTransportOverhead()
 		}
-		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial}.Append(peer.markers)
-		arc.markers.hasMarker, size = false, size+wire.MarkerSize
+		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate}.Append(peer.markers)
+		arc.markers.hasMarker, b.hasSentMarker, size = false, true, size+wire.MarkerSize
 	}
 	return size
 }

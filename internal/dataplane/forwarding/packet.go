@@ -65,7 +65,7 @@ func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte)
 func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]byte, error) {
 	frameType, frame, rest, err := wire.SplitFrame(frames)
 	switch frameType {
-	case wire.FrameMarker:
+	case wire.FrameMarker, wire.FrameLateMarker:
 		marker := wire.ParseMarker(frame)
 		if stream := e.streams[marker.Next.Stream]; stream != nil {
 			stream.receiveMarker(now, peer, marker)
@@ -183,18 +183,18 @@ func (s *Stream) storePacket(now monotime.Time, sequence uint64, sealed []byte) 
 
 // SendNext implements scheduler.Sender. Repairs go first, then markers, then the backlog.
 func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
-	if b.isClosed || (b.flow.Class() == scheduler.Standby && b.peer.session.HasEndShortOfCPU()) {
+	if b.isClosed || b.mustYield() {
 		return 0, false
 	}
 	log, counters := &b.stream.log, &b.peer.counters
 	if b.flow.Class() == scheduler.Standby && b.cursor.HasBacklogSince(log, now.Add(-plan.MaxLateness)) {
 		b.cursor.SkipTo(log.Next() - 1) // a late standby feed shortens no gap
 	}
-	if sequence, sealed := b.cursor.ReadResend(log); sealed != nil {
+	if sequence, sealed := b.cursor.ReadResend(now, log); sealed != nil {
 		counters.ResentCount++
 		counters.ResentBytes += uint64(len(sealed) - wire.SealOverhead)
 		size = b.sendPacket(now, sequence, sealed)
-	} else if b.hasMarker && b.isMarkerDue(now) {
+	} else if b.isMarkerDue() {
 		size = b.queueMarkers(now)
 	} else if sequence, sealed = b.cursor.ReadNext(log); sealed != nil {
 		payloadBytes := uint64(len(sealed) - wire.SealOverhead)
@@ -203,7 +203,7 @@ func (b *branch) SendNext(now monotime.Time) (size int, hasBacklog bool) {
 		}
 		size = b.sendPacket(now, sequence, sealed)
 	}
-	return size, b.cursor.HasBacklog(log) || (b.hasMarker && b.isMarkerDue(now))
+	return size, b.cursor.HasBacklog(log) || b.isMarkerDue()
 }
 
 func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) int {

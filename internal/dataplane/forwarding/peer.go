@@ -6,7 +6,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -24,6 +23,11 @@ type peer struct {
 	diagnosis             link.Diagnosis
 	hasFailedSegmentation bool
 	health                link.Health
+	// load is the session's at the latest transmit, and overloadedAt is when an end was last overloaded.
+	load         wire.Load
+	overloadedAt monotime.Time
+	// isRecovering is set until retentionTime after that, while the logs may still hold a backlog.
+	isRecovering bool
 	// Until verificationEnd, a relay authenticates every payload from the neighbour.
 	verificationEnd monotime.Time
 	scheduler       scheduler.Scheduler
@@ -87,9 +91,7 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	node := &p.engine.node
-	p.session.SetLoad(node.load != protection.OnTime, node.isDegraded || p.scheduler.GetLateness() > plan.MaxLateness)
-	p.scheduler.SetLending(!p.session.HasOverloadedEnd() && (p.test == nil || !p.test.meter.IsRecoveringFromLoss()))
+	p.applyLoad(now)
 	p.scheduler.RecordSendTime(p.engine.sentAt)
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
@@ -131,7 +133,7 @@ func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	}
 	wasDown := p.health == link.Down
 	// A link can time out because its datagrams wait in the socket behind those of other links.
-	p.health, p.hasJoined = health, health != link.Down || !p.engine.node.isBacklogged()
+	p.health, p.hasJoined = health, health != link.Down || p.engine.load.lag < overloadLag
 	if wasDown || health == link.Down {
 		p.engine.handleLinkCountChange(now)
 	}

@@ -13,7 +13,7 @@ const (
 	pipelineDepth   = 4
 	streamCacheSize = 512
 	// sinkPrefetchSize is how much of a Sink a delivery is expected to touch.
-	sinkPrefetchSize = 6 * prefetch.LineSize
+	sinkPrefetchSize = 10 * prefetch.LineSize
 )
 
 // receivedPacket is a stream packet whose header the link has authenticated.

@@ -19,25 +19,30 @@ const (
 	// slowRetryMargin spaces the requests for a hole that no upstream answers.
 	slowRetryMargin = 40 * time.Millisecond
 
+	// The time between two requests on a congested link doubles up to maxBackoffShift times.
+	maxBackoffShift = 1
+
 	// A stream may send one repair request for each bitsPerRequest of its reserved
 	// rate, plus minRequestRate a second, so it cannot fill a link's control share (I8).
 	bitsPerRequest = 24_000
 	minRequestRate = 100
 	requestBurst   = 128
-	// A request to an overloaded peer counts overloadRequestCost times. All its children
-	// have the holes of its socket's overflow, and their requests would sustain the overflow.
+	// A request on a link with an overloaded end counts overloadRequestCost times. All of a node's
+	// children have the holes of its socket's overflow, and their requests would sustain the overflow.
 	overloadRequestCost = 16
-	// overloadHoldTime is how long a peer counts as overloaded after it has said so.
-	overloadHoldTime = 50 * time.Millisecond
 )
 
 // hole is a range of the log that had packets missing when it was last checked.
 type hole struct {
+	// bounds starts at the first packet that was missing at that check.
 	bounds       streamlog.Range
-	missingCount uint64
 	attemptCount int
+	// mayBeFilling is set if a repair was under way at that check.
+	mayBeFilling bool
 	// dueAt is monotime.Never for a hole that is repaired only if a child asks.
 	dueAt monotime.Time
+	// neededAt is when the hole first became due, last got a repair, or was last requested by a child.
+	neededAt monotime.Time
 }
 
 func (h *hole) isUnrequestedUpTo(sequence uint64) bool {
@@ -68,7 +73,7 @@ func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
 		s.repair.holes[last].bounds.To = bounds.To
 		return
 	}
-	s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt})
+	s.repair.holes = append(s.repair.holes, hole{bounds: bounds, dueAt: dueAt, neededAt: dueAt})
 	s.scheduleUpdate(dueAt)
 }
 
@@ -77,7 +82,7 @@ func (s *Stream) addHole(bounds streamlog.Range, dueAt monotime.Time) {
 func (s *Stream) retryHoles(now monotime.Time) {
 	for index := range s.repair.holes {
 		if open := &s.repair.holes[index]; open.dueAt != monotime.Never {
-			open.dueAt, open.attemptCount, open.missingCount = now, 1, 0
+			open.dueAt, open.attemptCount, open.mayBeFilling = now, 1, false
 		}
 	}
 }
@@ -88,7 +93,7 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 	s.repair.requests.Refill(now, requestBurst)
 	open := s.repair.holes[:0]
 	for _, current := range s.repair.holes {
-		if current.bounds.To > s.log.Base() && (now < current.dueAt || s.requestHole(now, &current)) {
+		if current.bounds.To > max(current.bounds.From, s.log.Base()) && (now < current.dueAt || s.requestHole(now, &current)) {
 			open = append(open, current)
 			deadline = min(deadline, current.dueAt)
 		}
@@ -100,27 +105,41 @@ func (s *Stream) requestRepairs(now monotime.Time) monotime.Time {
 // requestHole asks for the packets that a hole still lacks, and reports whether there may be any.
 func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	current.bounds.From = max(current.bounds.From, s.repair.floor)
-	// Behind an overflowing socket, only a lost key is worth a request: no later packet is usable without it.
-	if s.repair.requests.Tokens <= 0 || (s.engine.node.isBacklogged() && !s.repair.hasUnreadable) {
+	if s.repair.requests.Tokens <= 0 {
 		current.dueAt = now.Add(plan.RetryMargin)
 		return true
 	}
-	var missingCount uint64
+	firstMissing, missingCount := current.bounds.To, uint64(0)
 	for run := range s.log.Holes(current.bounds) {
-		missingCount += run.To - run.From
+		firstMissing, missingCount = min(firstMissing, run.From), missingCount+run.To-run.From
 	}
 	if missingCount == 0 {
 		return false
 	}
-	// Asking again while repairs arrive would duplicate those in flight. A parent that returns
+	// Asking again while the first repairs arrive would duplicate those in flight. A parent that returns
 	// ahead of the detour leaves a long hole, and would lag if it had to fill that itself.
-	isFilling := missingCount < current.missingCount || (missingCount > smallHoleSize && s.isDetourFilling(now, current.bounds))
-	current.missingCount, current.dueAt = missingCount, now.Add(plan.RetryMargin)
-	preferred := s.findRepairUpstream(current.bounds.From)
-	if preferred == nil && s.output == nil && s.hasOnlyStandbyFeeds() {
-		current.dueAt = monotime.Never // The detour that needed it has ended, and the next one asks for what it lacks.
+	isFilling := (current.mayBeFilling && firstMissing > current.bounds.From) || (missingCount > smallHoleSize && s.isDetourFilling(now, current.bounds))
+	current.bounds.From, current.mayBeFilling, current.dueAt = firstMissing, true, now.Add(plan.RetryMargin)
+	if isFilling {
+		current.neededAt = now // A child does not ask again while it gets repairs.
 	}
-	if isFilling || preferred == nil {
+	preferred := s.findRepairUpstream(current.bounds.From)
+	// A relay leaves a hole to its children if they are past it, if the detour that needed it has ended, or if no upstream fills it. They
+	// usually have the packets from another path, and a late repair would delay the live stream on every link that it crosses.
+	isStale := current.attemptCount > fastRetryCount && now.Sub(current.neededAt) > relayCacheTime
+	if s.output == nil && (isStale || s.findChildrenPosition() >= current.bounds.To || (preferred == nil && s.hasOnlyStandbyFeeds())) {
+		current.dueAt = monotime.Never
+		return true
+	}
+	if preferred == nil {
+		return true
+	}
+	// On a link that recovers from an overload, a late repair is waiting in a queue, and a retry would add to that queue (I14).
+	isCongested := preferred.peer.isRecovering && (missingCount > smallHoleSize || !preferred.peer.session.HasLostDatagramAfter(now.Add(-plan.MaxGap)))
+	if isCongested {
+		current.dueAt = now.Add(plan.DetectionTime << min(current.attemptCount, maxBackoffShift))
+	}
+	if isFilling {
 		return true
 	}
 	for _, upstream := range s.upstreams {
@@ -132,7 +151,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	}
 	wait := preferred.peer.session.RoundTrip()
 	switch {
-	case current.attemptCount > fastRetryCount:
+	case current.attemptCount > fastRetryCount || preferred.peer.session.HasOverloadedEnd():
 		wait += slowRetryMargin
 	case current.attemptCount > 0 && missingCount <= smallHoleSize:
 		wait /= fastRetryCount
@@ -147,8 +166,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
 	// The peer can resend at once what the link has lost.
-	start := now.Add(-overloadHoldTime)
-	isThrottled := peer.session.WasPeerOverloadedAfter(start) && !peer.session.HasLostDatagramAfter(start)
+	isThrottled := peer.session.HasOverloadedEnd() && !peer.session.HasLostDatagramAfter(now.Add(-plan.MaxLateness))
 	for run := range s.log.Holes(bounds) {
 		switch {
 		case !isThrottled:
@@ -158,7 +176,7 @@ func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds stream
 		default:
 			return
 		}
-		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(run)}
+		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(now, run)}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
 }
@@ -206,7 +224,11 @@ func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Rang
 func (s *Stream) requestDeferredHoles(now monotime.Time, needed streamlog.Range) {
 	for index, deferred := range s.repair.holes {
 		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
-		if deferred.dueAt == monotime.Never && !overlap.IsEmpty() {
+		switch {
+		case overlap.IsEmpty():
+		case deferred.dueAt != monotime.Never:
+			s.repair.holes[index].neededAt = now
+		default:
 			s.repair.holes[index].bounds.To = overlap.From
 			s.addHole(overlap, now)
 			s.addHole(streamlog.Range{From: overlap.To, To: deferred.bounds.To}, monotime.Never)
@@ -220,6 +242,7 @@ func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wir
 		return
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}
+	branch.childNext = min(branch.childNext, from) // Otherwise this node could tell its parents to skip those packets.
 	s.trackCatchUp(branch, request)
 	s.fetchRange(now, peer, needed)
 	if request.WasUnreadable {

@@ -24,6 +24,8 @@ type relayCache struct {
 	// extraTime is kept beyond relayCacheTime until extraTimeEnd.
 	extraTime    time.Duration
 	extraTimeEnd monotime.Time
+	// heldAt is the result of findOldestInterruption. What the relay had then stays in its log.
+	heldAt monotime.Time
 }
 
 func (c *relayCache) recordPacket(now monotime.Time, wireSize int) {
@@ -45,6 +47,20 @@ func (c *relayCache) extend(now monotime.Time, extraTime time.Duration) {
 
 func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retentionTime }
 
+// findOldestInterruption returns when the relay lost the link to a child that may still
+// resume, or monotime.Never. That child then gets its backlog in order, and no other link carries it again (I14).
+func (s *Stream) findOldestInterruption(now monotime.Time) monotime.Time {
+	oldest := monotime.Never
+	for _, route := range s.routes {
+		for index := range route.children {
+			if at := route.children[index].interruptedAt; at != 0 && now.Sub(at) < retentionTime {
+				oldest = min(oldest, at)
+			}
+		}
+	}
+	return oldest
+}
+
 // evictPackets bounds the log of a node that has children.
 func (s *Stream) evictPackets(now monotime.Time) {
 	s.log.EvictExpired(now)
@@ -62,5 +78,5 @@ func (s *Stream) evictPackets(now monotime.Time) {
 			firstNeeded = min(firstNeeded, hole.bounds.From)
 		}
 	}
-	s.log.Release(firstNeeded, now.Add(-relayCacheTime-s.cache.extraTime))
+	s.log.Release(firstNeeded, min(now.Add(-s.cache.extraTime), s.cache.heldAt).Add(-relayCacheTime))
 }

@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // route is the node's state for one plan generation.
@@ -22,6 +24,8 @@ type route struct {
 	reversionSequence uint64
 	// markerSerial is the newest marker that has crossed the generation to this node.
 	markerSerial uint64
+	// isMarkerLate is wire.Marker.IsLate of that marker.
+	isMarkerLate bool
 	isConfirmed  bool
 }
 
@@ -33,6 +37,8 @@ type child struct {
 	serial      uint64
 	demand      wire.Demand
 	markers     markerQueue
+	// interruptedAt is when the link went down under the peer's subscription. It is zero once the peer has subscribed again.
+	interruptedAt monotime.Time
 }
 
 func (r *route) configure(entry nodeapi.Route) {
@@ -84,15 +90,18 @@ func (r *route) listSubscriptions() [2]*subscription {
 	return [...]*subscription{&r.primary, &r.backup}
 }
 
-func (r *route) clearPeerSubscriptions(peer *peer) {
+func (r *route) clearPeerSubscriptions(now monotime.Time, peer *peer) {
 	for index := range r.children {
 		if arc := &r.children[index]; arc.peer == peer {
+			if arc.demand.Active && !isStandbyDemand(arc.demand) {
+				arc.interruptedAt = now
+			}
 			arc.serial, arc.demand, arc.markers = 0, wire.Demand{}, markerQueue{}
 		}
 	}
 	for _, parent := range r.listSubscriptions() {
 		if parent.isTo(peer) {
-			parent.handleLinkDown()
+			parent.handleLinkDown(now)
 		}
 	}
 }
@@ -109,21 +118,27 @@ func (r *route) cancelSubscriptions(now monotime.Time) {
 // the primary parent. It returns the time of the route's next timer.
 func (r *route) update(now monotime.Time) monotime.Time {
 	for _, parent := range r.listSubscriptions() {
-		parent.observeParent(now)
+		previous := parent.state
+		if parent.observeParent(now); parent.state != previous && r.stream.isCatchingUpInPair() {
+			r.stream.retryHoles(now) // the partner, whose link may have returned last, has not been asked yet
+		}
 	}
 	primaryDemand, backupDemand := wire.Demand{Active: true}, wire.Demand{Active: true}
 	deadline := monotime.Never
-	needsFeed := !r.stream.IsShed() && !r.stream.IsPublishing()
+	needsFeed := !r.stream.IsPublishing()
 	if !r.entry.Hitless {
 		hasDependents, passed := r.sumChildDemand()
 		r.updateDetour(now, hasDependents && needsFeed)
 		backupDemand = r.addDetourDemand(passed)
 	}
+	if r.isPrimaryReplaced(now) {
+		primaryDemand, deadline = wire.Demand{}, r.backup.upstream.receivedAt.Add(plan.DetectionTime)
+	}
 	if !needsFeed {
 		primaryDemand, backupDemand = wire.Demand{}, wire.Demand{}
 	}
-	if r.state != protection.Normal && r.primary.state.IsServed() {
-		deadline = now.Add(synchronizationInterval) // a packet schedules no update, so the reversion polls
+	if r.primary.state.IsServed() && (r.state != protection.Normal || r.primary.upstream.peer.health == link.Degraded) {
+		deadline = min(deadline, now.Add(synchronizationInterval)) // neither a packet nor a change of lag schedules an update
 	}
 	return min(deadline, r.requestDemand(now, &r.primary, primaryDemand), r.requestDemand(now, &r.backup, backupDemand))
 }

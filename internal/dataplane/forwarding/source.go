@@ -130,7 +130,7 @@ func (s *Stream) sendMarkers(now monotime.Time) monotime.Time {
 		source.markerSentAt, source.isTailUnmarked = now, false
 		source.markerSerial++
 		for _, route := range s.routes {
-			route.forwardMarker(now, source.markerSerial)
+			route.forwardMarker(now, source.markerSerial, false)
 		}
 	}
 	// Aligned deadlines let all streams of a gateway share one wake-up.

@@ -25,8 +25,8 @@ type Stream struct {
 	engine *Engine
 	number uint32
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
-	epoch    wire.Epoch
-	carriage carriage
+	epoch      wire.Epoch
+	precedence wire.Precedence
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
 	// positionedAt is when a parent or a child last showed the end of the log to be current.
@@ -65,7 +65,7 @@ func newStream(engine *Engine, number uint32) *Stream {
 }
 
 func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
-	s.entry = entry
+	s.entry, s.precedence = entry, wire.NewPrecedence(int32(entry.Priority), entry.Number&^contributionBit)
 	s.isTransit = slices.ContainsFunc(entry.Routes, func(r nodeapi.Route) bool { return len(r.PrimaryChildren)+len(r.BackupChildren) > 0 })
 	reservedBps, maxAge := s.computeReservedBps(), s.getRetention()
 	s.log.SetLimits(now, streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
@@ -89,6 +89,9 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	}
 	s.scheduleUpdate(now)
 }
+
+// isRelayed reports whether the node forwards the stream for another, so that a detour can lead around it.
+func (s *Stream) isRelayed() bool { return s.isTransit && s.source == nil }
 
 func (s *Stream) computeReservedBps() int64 {
 	reservedBps := plan.ComputeReservedBps(s.entry.RateBps)
@@ -155,7 +158,7 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 		return
 	}
 	for _, route := range s.routes {
-		route.clearPeerSubscriptions(peer)
+		route.clearPeerSubscriptions(now, peer)
 	}
 	if branch != nil {
 		branch.reconfigure()
@@ -172,23 +175,17 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))
 	}
-	switch {
+	switch s.cache.heldAt = s.findOldestInterruption(now); {
 	case s.source != nil:
 		s.evictPackets(now)
 		return min(deadline, s.source.shaper.release(now, s.sealPacket), s.sendMarkers(now))
-	case s.IsShed():
-		s.repair.holes = nil
-		s.log.EvictExpired(now)
-		return deadline
 	case s.output != nil:
 		if deadline = min(deadline, s.output.release(now)); s.isTransit {
 			s.evictPackets(now)
 		}
-	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }):
-		// A relay that is out of the stream must not later ask for all that it missed. If it had
-		// shed the stream, the first child then gets a replay as from any other relay.
+	case len(s.branches) == 0 && !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed }) && !s.isAwaitingResumption(now):
+		// A relay that is out of the stream must not later ask for all that it missed.
 		s.clearEpoch()
-		s.carriage = carried
 	default:
 		s.evictPackets(now)
 	}

@@ -1,8 +1,10 @@
 package forwarding
 
 import (
+	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -24,6 +26,8 @@ type subscription struct {
 	pendingSerial uint64
 	// activatedAt is the time of the first request for the stream, and changedAt that of the latest.
 	activatedAt, changedAt, retryAt monotime.Time
+	// Until holdEnd, the parent keeps the packets that an outage of the link has interrupted.
+	holdEnd monotime.Time
 }
 
 func (s *subscription) setParent(upstream *upstream, tree wire.Tree) {
@@ -53,19 +57,35 @@ func (s *subscription) observeParent(now monotime.Time) {
 }
 
 // handleLinkDown forgets the request, as the parent does.
-func (s *subscription) handleLinkDown() {
+func (s *subscription) handleLinkDown(now monotime.Time) {
+	if s.state.IsServed() && !s.isStandby() {
+		s.holdEnd = now.Add(retentionTime)
+	}
 	if s.demand.Active {
 		s.state = s.state.Next(protection.DemandWithoutLink)
 	}
 	s.demand, s.pendingSerial = wire.Demand{}, 0
 }
 
-func (s *Stream) classifyDemand(now monotime.Time, peer *peer, demand wire.Demand) protection.SubscriptionInput {
-	switch {
+// canResume reports whether the node continues in order after an outage. A best-effort
+// receiver prefers the newest packet, and a gateway of a pair must know how far behind it is.
+func (s *Stream) canResume() bool {
+	return s.epoch != 0 && (s.output == nil || (s.entry.Output.Mode != api.ModeBestEffort && !s.isTransit))
+}
+
+// isAwaitingResumption reports whether a parent holds packets for this node.
+func (s *Stream) isAwaitingResumption(now monotime.Time) bool {
+	return slices.ContainsFunc(s.routes, func(r *route) bool { return now < max(r.primary.holdEnd, r.backup.holdEnd) })
+}
+
+func (s *Stream) classifyDemand(now monotime.Time, parent *subscription, demand wire.Demand) protection.SubscriptionInput {
+	switch peer := parent.upstream.peer; {
 	case !demand.Active:
 		return protection.NoDemand
 	case peer.health == link.Down:
 		return protection.DemandWithoutLink
+	case now < parent.holdEnd && parent.state != protection.Unsubscribed && s.canResume():
+		return protection.DemandAfterOutage
 	case s.hasPosition(now):
 		return protection.DemandWithPosition
 	}
@@ -79,7 +99,7 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		return monotime.Never
 	}
 	stream, peer := r.stream, parent.upstream.peer
-	if parent.state = parent.state.Next(stream.classifyDemand(now, peer, demand)); peer.health == link.Down {
+	if parent.state = parent.state.Next(stream.classifyDemand(now, parent, demand)); peer.health == link.Down {
 		return monotime.Never
 	}
 	parent.upstream.isSubscribed = parent.upstream.isSubscribed || parent.state.IsRequested()
@@ -122,7 +142,7 @@ func (s *Stream) receiveSubscribeAck(now monotime.Time, peer *peer, ack wire.Sub
 	}
 	for _, parent := range route.listSubscriptions() {
 		if parent.isTo(peer) && parent.pendingSerial == ack.Serial {
-			parent.pendingSerial, parent.state = 0, parent.state.Next(protection.Acknowledgement)
+			parent.pendingSerial, parent.holdEnd, parent.state = 0, 0, parent.state.Next(protection.Acknowledgement)
 			s.scheduleUpdate(now)
 		}
 	}
@@ -146,7 +166,11 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 		branch.reconfigure()
 		branch.activate(now) // a standby feed that was not sent has a backlog
 	} else if request.Demand.Active {
+		if arc.interruptedAt != 0 && request.From.Epoch == s.epoch && request.From.Sequence < s.log.Base() {
+			request.From = wire.PacketID{} // The child requests what was not held as a repair, if it needs it.
+		}
 		s.openBranch(now, peer, request.From)
 	}
+	arc.interruptedAt = 0
 	s.scheduleUpdate(now)
 }

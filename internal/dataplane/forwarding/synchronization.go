@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/streamlog"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -22,6 +21,8 @@ const synchronizationInterval = plan.DetectionTime
 type synchronization struct {
 	// needsSynchronization is set while a route waits for the upstream's confirmation.
 	needsSynchronization bool
+	// isBehind is set if the upstream lagged at the latest comparison.
+	isBehind bool
 	// expectedNext is the node's position at comparedAt. The upstream lags if it has not reached it one interval later.
 	expectedNext                        uint64
 	comparedAt, confirmationRequestedAt monotime.Time
@@ -64,10 +65,11 @@ func (s *Stream) synchronizeUpstreams(now monotime.Time) monotime.Time {
 	deadline := monotime.Never
 	for _, upstream := range s.upstreams {
 		if !upstream.isSubscribed || (subscribedCount < 2 && !upstream.needsSynchronization) {
-			upstream.expectedNext = 0
+			upstream.expectedNext, upstream.isBehind = 0, false
 			continue
 		}
 		if now.Sub(upstream.comparedAt) >= synchronizationInterval {
+			upstream.isBehind = upstream.next < upstream.expectedNext
 			if max(upstream.next, upstream.sentNext) < upstream.expectedNext {
 				s.sendPosition(now, upstream, false)
 			}
@@ -101,10 +103,10 @@ func (s *Stream) sendPosition(now monotime.Time, upstream *upstream, needsConfir
 // or whose feed waits in its socket. A gateway that has been without any link also joins at
 // the newest packet, and requests the earlier ones as a catchUp.
 func (s *Stream) hasPosition(now monotime.Time) bool {
-	if s.epoch == 0 || s.carriage != carried || s.positionedAt == 0 {
+	if s.epoch == 0 || s.positionedAt == 0 {
 		return false
 	}
-	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.node.load != protection.Saturated)
+	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.load.lag < plan.MaxLateness)
 }
 
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {

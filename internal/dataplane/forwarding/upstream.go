@@ -68,7 +68,7 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 // the repair of those that are missing. It returns nil if the frame must be ignored.
 func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID) *upstream {
 	upstream := s.findUpstream(peer)
-	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.carriage == shed || s.source != nil {
+	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.source != nil {
 		return nil
 	}
 	if now.Sub(s.positionedAt) > plan.MaxGap {
@@ -77,12 +77,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	if id.Epoch != s.epoch && !s.followEpoch(now, upstream, id) {
 		return nil
 	}
-	if s.carriage == restored {
-		s.carriage, s.repair.floor = carried, max(s.repair.floor, id.Sequence)
-	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
 	if next := s.log.Next(); id.Sequence > next {
-		isAfterOutage := s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
+		isAfterOutage := s.positionedAt == 0 || s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
 		s.log.ExtendTo(now, id.Sequence)
 		dueAt := now.Add(peer.session.ReorderWindow())
 		// The receivers usually got what a relay missed in an outage by another
@@ -92,7 +89,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 			dueAt = monotime.Never
 		}
 		if s.output != nil && s.positionedAt == 0 { // the gateway has been without any link
-			s.repair.catchUp = catchUp{end: id.Sequence, purpose: wire.RepairCatchUp}
+			s.repair.catchUp = catchUp{end: id.Sequence, purpose: wire.RepairCatchUp, startedAt: now}
 		}
 		firstNeeded := min(max(next, s.findChildrenPosition()), id.Sequence)
 		s.addHole(streamlog.Range{From: next, To: firstNeeded}, monotime.Never)

@@ -25,20 +25,24 @@ type openEndpoint[T closer] struct {
 }
 
 // binding is one stream's interval in the schedule of an address. It has the endpoint while its access is granted.
-type binding[T closer] struct {
+type binding[T closer, Owner any] struct {
 	openEndpoint[T]
 	// access and holder are the results of decideAccess at the latest reconcile.
 	access access
-	holder *binding[T]
+	holder *binding[T, Owner]
 	// isOver is set while the stream has no more use for the address, and isRemoved if it never will.
 	isOver, isRemoved bool
 	// isStandby keeps the endpoint closed, because the site's other gateway has its connection.
 	isStandby bool
-	outputState
+	// takeRank is above that of each output interval that this one displaces, once hasCut is set.
+	takeRank uint64
+	hasCut   bool
 
-	stream *stream
+	stream *streamState
+	// owner is the pipeline's state for this interval.
+	owner Owner
 	// rivals holds the other intervals of the schedule.
-	rivals   []*binding[T]
+	rivals   []*binding[T, Owner]
 	url      string
 	address  endpoint.Endpoint
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
@@ -48,35 +52,17 @@ type binding[T closer] struct {
 	redactedURL string
 	openErr     error
 	retryAt     monotime.Time
-	// sampledDropCount is the endpoint's count of drops at the history's latest sample. An output
-	// reports a send error only once, so unreportedError keeps that sample's for the next measurement.
+	// sampledDropCount is the endpoint's count of drops at the history's latest sample.
 	sampledDropCount uint64
-	unreportedError  string
-	// refusedAt is the latest refusal of a RefusableOutput that the history has.
-	refusedAt monotime.Time
-}
-
-func newInputBinding(owner *stream, url string) *binding[Input] {
-	address, err := endpoint.ParseInput(url)
-	return &binding[Input]{stream: owner, url: url, address: address, openWith: Driver.OpenInput, openErr: err}
-}
-
-// newOutputBinding takes the empty URL for the native protocol.
-func newOutputBinding(owner *stream, url string) *binding[Output] {
-	created := &binding[Output]{stream: owner, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput}
-	if url != "" {
-		created.address, created.openErr = endpoint.ParseOutput(url)
-	}
-	return created
 }
 
 // remove takes b out of its schedule at the next reconcile.
-func (b *binding[T]) remove() { b.isOver, b.isRemoved = true, true }
+func (b *binding[T, Owner]) remove() { b.isOver, b.isRemoved = true, true }
 
-func (b *binding[T]) needsEndpoint() bool { return b.access == accessGranted && !b.isStandby }
+func (b *binding[T, Owner]) needsEndpoint() bool { return b.access == accessGranted && !b.isStandby }
 
 // getRedactedURL caches its result, because redaction is too slow for each measurement on the event loop.
-func (b *binding[T]) getRedactedURL() string {
+func (b *binding[T, Owner]) getRedactedURL() string {
 	if b.redactedURL == "" {
 		b.redactedURL = b.address.String()
 	}
@@ -84,9 +70,9 @@ func (b *binding[T]) getRedactedURL() string {
 }
 
 // ensureOpen opens the endpoint if an attempt is due, and returns the time of the next attempt.
-func (b *binding[T]) ensureOpen(now monotime.Time) monotime.Time {
+func (b *binding[T, Owner]) ensureOpen(now monotime.Time) monotime.Time {
 	// A URL without a scheme did not parse: it comes from a newer manager.
-	if b.isOpen || b.address.Scheme == "" || !b.needsEndpoint() || b.stream.gateway.isHeld {
+	if b.isOpen || b.address.Scheme == "" || !b.needsEndpoint() || b.stream.env.isHeld {
 		return monotime.Never
 	}
 	if now >= b.retryAt {
@@ -95,7 +81,7 @@ func (b *binding[T]) ensureOpen(now monotime.Time) monotime.Time {
 	return b.retryAt
 }
 
-func (b *binding[T]) attemptOpen(now monotime.Time) (retryAt monotime.Time) {
+func (b *binding[T, Owner]) attemptOpen(now monotime.Time) (retryAt monotime.Time) {
 	switch err := b.openHandle(now); {
 	case err == nil:
 		if b.openErr != nil {
@@ -114,8 +100,8 @@ func (b *binding[T]) attemptOpen(now monotime.Time) (retryAt monotime.Time) {
 	}
 }
 
-func (b *binding[T]) openHandle(now monotime.Time) (err error) {
-	options := &b.stream.gateway.options
+func (b *binding[T, Owner]) openHandle(now monotime.Time) (err error) {
+	options := &b.stream.env.options
 	driver := options.Drivers[b.address.Scheme]
 	if driver == nil {
 		return fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
@@ -132,9 +118,8 @@ func (b *binding[T]) openHandle(now monotime.Time) (err error) {
 	return err
 }
 
-func (b *binding[T]) close() {
+func (b *binding[T, Owner]) close() {
 	if b.isOpen {
-		b.dropCount += countDrops(b.handle)
 		if b.beforeClose != nil {
 			b.beforeClose(b.handle)
 		}
@@ -142,3 +127,17 @@ func (b *binding[T]) close() {
 	}
 	b.openEndpoint, b.openErr, b.retryAt = openEndpoint[T]{}, nil, 0
 }
+
+// access is what a binding may do with its address.
+type access uint8
+
+const (
+	// accessNone follows the end of the interval.
+	accessNone access = iota
+	// accessGranted lets the stream use the address.
+	accessGranted
+	// accessQueued means that an earlier interval is not over. The messages for an output wait.
+	accessQueued
+	// accessDisplaced means that a concurrent interval has the output. The messages for it are discarded.
+	accessDisplaced
+)

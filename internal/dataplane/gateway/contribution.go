@@ -23,8 +23,8 @@ type contribution struct {
 }
 
 func (c *contribution) configure(merge *mergePoint, mtu int) {
-	owner := merge.selector.stream
-	if forwarder := owner.gateway.engine.FindContribution(owner.info.Number); c.merge == nil || forwarder != c.forwarder {
+	owner := merge.selector.pipeline
+	if forwarder := owner.env.engine.FindContribution(owner.info.Number); c.merge == nil || forwarder != c.forwarder {
 		*c = contribution{merge: merge, forwarder: forwarder}
 	}
 	switch {
@@ -40,15 +40,15 @@ func (c *contribution) configure(merge *mergePoint, mtu int) {
 
 func (c *contribution) send(now, arrival monotime.Time, message []byte) {
 	if c.packer != nil {
-		owner := c.merge.selector.stream
-		c.packer.SetMark(now, owner.marks.getMark(arrival, owner.gateway.clock, &owner.info))
+		owner := c.merge.selector.pipeline
+		c.packer.SetMark(now, owner.marks.getMark(arrival, owner.env.clock, &owner.info))
 		c.packer.Append(now, framing.NewTimestamp(now), message)
 	}
 }
 
 func (c *contribution) step(now monotime.Time) monotime.Time {
 	// The backup source can start a booking slightly earlier or later than this gateway.
-	for owner := c.merge.selector.stream; c.received.Len() > 0 && !owner.isScheduled && !owner.awaitsPredecessor(now); {
+	for owner := c.merge.selector.pipeline; c.received.Len() > 0 && !owner.isScheduled && !owner.awaitsPredecessor(now); {
 		arrival, message := c.received.Pop()
 		c.merge.acceptPacket(now, backupIndex, arrival, message)
 	}
@@ -74,17 +74,17 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
 	// While the stream depends on the backup source, only that knows whether a message follows the latest start.
-	if selector := c.merge.selector; c.unpacker.GetMark() < selector.stream.marks.start && selector.local.health.GetScore(now, true) != health.ScoreGood {
-		selector.stream.marks.certainAt = now + 1
+	if selector := c.merge.selector; c.unpacker.GetMark() < selector.pipeline.marks.start && selector.local.health.GetScore(now, true) != health.ScoreGood {
+		selector.pipeline.marks.certainAt = now + 1
 	}
-	if next := c.merge.selector.stream.successor.findMergePoint(); next != nil {
-		if now.Sub(c.merge.selector.stream.endedAt) > plan.MaxGap {
+	if next := c.merge.selector.pipeline.successor.findMergePoint(); next != nil {
+		if now.Sub(c.merge.selector.pipeline.endedAt) > plan.MaxGap {
 			return // A backlog of this booking must not reach the receivers of the next one.
 		}
 		c = &next.contribution
 	}
 	c.health.Record(now, message)
-	c.received.add(&c.merge.selector.stream.info, now, message)
+	c.received.add(&c.merge.selector.pipeline.info, now, message)
 }
 
 // HandleSignal implements framing.Handler.

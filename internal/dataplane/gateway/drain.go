@@ -5,56 +5,16 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // A stream that has ended drains without a manager. Its source sends SignalStreamEnded behind the last
 // message. The intervals of a receiver's outputs are over when it has sent all that precedes the signal.
-const (
-	// endSignalInterval repeats the signal for a receiver that skipped it or joined after it.
-	endSignalInterval = 250 * time.Millisecond
-	// A receiver whose source is dead stops waiting for the signal after a silence
-	// of the stream's burst plus drainTimeout. By then no log can repair a packet.
-	drainTimeout = 2 * time.Second
-)
 
-// ListDrainingStreams returns the numbers of the ended streams that may still send
-// to their outputs. The result is valid until the next Apply or Step.
-func (g *Gateway) ListDrainingStreams() []uint32 { return g.drainingStreams }
-
-func (g *Gateway) collectDrainingStreams() {
-	g.drainingStreams = nil
-	for _, s := range g.streams {
-		if s.isDraining() {
-			g.drainingStreams = append(g.drainingStreams, s.info.Number)
-		}
-	}
-}
-
-func (s *stream) isDraining() bool {
-	return s.hasEnded && s.receiver != nil && !s.receiver.drain.isComplete
-}
-
-// outlastsEntry reports whether a stream that has left the table must still play out: a short booking whose messages
-// wait behind those of an earlier one. Until the managers have deleted it, an operator may have removed the receiver instead.
-func (s *stream) outlastsEntry(now monotime.Time) bool {
-	return s.isDraining() && s.receiver.drain.hasEndSignal && (!s.isBookedEnd || now.Sub(s.endedAt) > 2*nodeapi.MaxClockError)
-}
-
-// signalStreamEnd returns when it has work again.
-func (s *source) signalStreamEnd(now monotime.Time) monotime.Time {
-	if !s.stream.hasEnded || s.held.Len() > 0 {
-		return monotime.Never
-	}
-	if now >= s.endSignalAt {
-		s.endSender()
-		s.packRecord(inputRecord{arrival: now, signal: framing.SignalStreamEnded}, nil)
-		s.endSignalAt = now.Add(endSignalInterval)
-	}
-	return s.endSignalAt
-}
+// A receiver whose source is dead stops waiting for the signal after a silence
+// of the stream's burst plus drainTimeout. By then no log can repair a packet.
+const drainTimeout = 2 * time.Second
 
 // drainState is a receiver's progress through the end of its stream.
 type drainState struct {
@@ -79,7 +39,7 @@ func (r *receiver) hasMessages() bool {
 }
 
 func (r *receiver) hasOutputBacklog() bool {
-	return slices.ContainsFunc(r.listOutputs(), func(output *binding[Output]) bool { return output.backlog.Len() > 0 })
+	return slices.ContainsFunc(r.listOutputs(), func(output *streamOutput) bool { return output.backlog.Len() > 0 })
 }
 
 // completeDrain ends the intervals of the outputs once they have had the last message. It returns when to check again.
@@ -87,7 +47,7 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 	if r.drain.startedAt == 0 || r.drain.isComplete || r.hasMessages() {
 		return monotime.Never
 	}
-	if r.gateway.isHeld { // the silence is then not the source's
+	if r.env.isHeld { // the silence is then not the source's
 		r.drain.startedAt = now
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.lastMessageAt).Add(r.stream.info.peakBurst + drainTimeout)
@@ -99,8 +59,7 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 	for _, output := range r.listOutputs() {
 		output.isOver = true
 	}
-	r.gateway.reconcileOutputs()
-	r.gateway.collectDrainingStreams()
+	r.set.schedules.reconcile()
 	return now // the next interval may belong to a receiver that has had its step
 }
 
@@ -112,11 +71,19 @@ func (r *receiver) yieldOutputs(now monotime.Time) {
 		return
 	}
 	for _, output := range r.listOutputs() {
-		if slices.ContainsFunc(output.rivals, func(rival *binding[Output]) bool {
-			return rival.holder == output && rival.stream.receiver.delivered.lastMessageAt > overdueAt
+		if slices.ContainsFunc(output.rivals, func(rival *outputBinding) bool {
+			return rival.holder == &output.outputBinding && rival.owner.receiver.delivered.lastMessageAt > overdueAt
 		}) {
 			output.isOver = true
-			r.gateway.reconcileOutputs()
+			r.set.schedules.reconcile()
 		}
 	}
+}
+
+func (r *receiver) isDraining() bool { return r.stream.hasEnded && !r.drain.isComplete }
+
+// outlastsEntry reports whether a stream that has left the table must still play out: a short booking whose messages
+// wait behind those of an earlier one. Until the managers have deleted it, an operator may have removed the receiver instead.
+func (r *receiver) outlastsEntry(now monotime.Time) bool {
+	return r.isDraining() && r.drain.hasEndSignal && (!r.stream.isBookedEnd || now.Sub(r.stream.endedAt) > 2*nodeapi.MaxClockError)
 }

@@ -49,3 +49,37 @@ func TestDeletedStreamDeliversWhatWasAccepted(t *testing.T) {
 		})
 	}
 }
+
+func TestEndedStreamDeliversWhatItsInputStillBuffers(t *testing.T) {
+	const inputLatency = 120 * time.Millisecond
+	for name, isBookedEnd := range map[string]bool{"deletion": false, "booked end": true} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, 0)
+			input := p.endpoints[inputURL]
+			input.latency = inputLatency
+			p.send(rateBps, time.Second, 1316)
+			p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted, entry.IsBookedEnd = true, isBookedEnd })
+			p.send(rateBps, inputLatency-2*tick, 1316)
+			p.advance(4 * tick)
+			input.messages, input.bufferedCount = append(input.messages, []byte("received after the end")), 9
+			p.advance(100 * time.Millisecond)
+			if p.expectAllDelivered(timedURL, directURL); !input.isClosed || len(p.receiver.gateway.ListDrainingStreams()) > 0 {
+				t.Error("the input is open, or the receiver is still draining")
+			}
+		})
+	}
+}
+
+func TestInputThatAnotherStreamNeedsCountsWhatItBuffers(t *testing.T) {
+	p := newPair(t, 0)
+	input := p.endpoints[inputURL]
+	input.latency, input.bufferedCount = time.Second, 9
+	p.send(rateBps, time.Second, 1316)
+	ended, next := p.source.entry, p.source.entry
+	ended.IsDeleted, next.Number, next.ID = true, 2, "next"
+	p.applyTable(p.source, ended, next)
+	p.advance(100 * time.Millisecond)
+	if events := p.endpoints[directURL].events; !input.isClosed || p.endpoints[inputURL].isClosed || !slices.Equal(events, []Event{EventInputLoss}) {
+		t.Errorf("the receiver has the events %v, expected one input loss and the address at the next stream", events)
+	}
+}

@@ -90,6 +90,8 @@ type BufferingInput interface {
 	Input
 	// CountBuffered returns the number of messages that Close would discard.
 	CountBuffered() uint64
+	// GetLatency returns how long a message that the input receives now would wait. It is zero without a sender.
+	GetLatency() time.Duration
 }
 
 // Ingress is where an Input hands its messages to the policer.
@@ -123,6 +125,13 @@ type Output interface {
 	// FillStatus sets every field but URL.
 	FillStatus(status *api.OutputStatus)
 	Close()
+}
+
+// QueueingOutput is an Output whose messages leave the process some time after Flush, as SRT's do on its timer.
+type QueueingOutput interface {
+	Output
+	// CountUnsent returns how many of the latest messages the end of the process would keep from a connected peer.
+	CountUnsent() int
 }
 
 // RefusableOutput is an Output that learns only now and then that its peer refuses messages, and so cannot count them.

@@ -61,7 +61,7 @@ type publicationMark struct {
 
 func (m *mergePoint) configure(now monotime.Time, mtu int) {
 	m.contribution.configure(m, mtu)
-	if m.merger == nil && m.selector.stream.forwarder.IsPublishing() {
+	if m.merger == nil && m.selector.pipeline.forwarder.IsPublishing() {
 		m.hasStreamClock = false
 		m.start(now)
 	} else if m.merger != nil {
@@ -70,14 +70,14 @@ func (m *mergePoint) configure(now monotime.Time, mtu int) {
 }
 
 func (m *mergePoint) getMaxSkew() time.Duration {
-	if m.selector.stream.source == nil {
+	if m.selector.pipeline.source == nil {
 		return plan.RetryMargin // the backup source has only its own input, which may be reordered
 	}
 	return cmp.Or(m.selector.entry.MaxSkew, api.DefaultMaxSkewMs*time.Millisecond)
 }
 
 func (m *mergePoint) getInputIndex(input *source) int {
-	if input == m.selector.stream.backup {
+	if input == m.selector.pipeline.backup {
 		return backupIndex
 	}
 	return primaryIndex
@@ -85,7 +85,7 @@ func (m *mergePoint) getInputIndex(input *source) int {
 
 // getHealth returns the monitor of an input. That of a primary input at another gateway has no messages.
 func (m *mergePoint) getHealth(inputIndex int) *health.Monitor {
-	if input := [...]*source{m.selector.stream.source, m.selector.stream.backup}[inputIndex]; input != nil {
+	if input := [...]*source{m.selector.pipeline.source, m.selector.pipeline.backup}[inputIndex]; input != nil {
 		return &input.health
 	}
 	return &m.contribution.health
@@ -112,7 +112,7 @@ func (m *mergePoint) acceptPacket(now monotime.Time, inputIndex int, arrival mon
 		return true
 	}
 	if m.selector.lease != nil {
-		m.history.add(&m.selector.stream.info, origin, packet)
+		m.history.add(&m.selector.pipeline.info, origin, packet)
 	}
 	if m.merger != nil {
 		m.merger.Push(now, rtp.Packet{Origin: origin, Data: packet})
@@ -238,7 +238,7 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 	if last := m.merger.GetLast(); last != newest {
 		m.marks = append(m.marks, publicationMark{last: last, publishedAt: now})
 	}
-	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.stream.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*m.selector.lease.GetPartnerDelay()
+	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.pipeline.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*m.selector.lease.GetPartnerDelay()
 	for len(m.marks) > 0 && now.Sub(m.marks[0].publishedAt) >= margin {
 		m.safe, m.safeAt, m.marks = m.marks[0].last, now, m.marks[1:]
 	}

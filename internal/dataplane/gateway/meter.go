@@ -86,3 +86,23 @@ func (m *meter) getSustainedRate() int64 {
 func computeRate(start, end meterSample) int64 {
 	return int64(float64(end.byteCount-start.byteCount) * 8 / max(end.time.Sub(start.time), minRateDuration).Seconds())
 }
+
+// runCounter counts the runs of consecutive drops. Each run is one discontinuity.
+type runCounter struct {
+	count      uint64
+	isDropping bool
+}
+
+func (c *runCounter) record(isDropped bool) {
+	if isDropped && !c.isDropping {
+		c.count++
+	}
+	c.isDropping = isDropped
+}
+
+// takeIncrease stores count in previous, and returns by how much it has risen.
+func takeIncrease(previous *uint64, count uint64) uint64 {
+	increase := count - min(*previous, count)
+	*previous = count
+	return increase
+}

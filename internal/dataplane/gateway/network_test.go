@@ -59,6 +59,8 @@ type network struct {
 	packetCount int
 	// decoders holds what has been sent to siteURL, and to each "gateway URL".
 	decoders map[string]*memoryEndpoint
+	// hasQueueingOutput makes a gateway open siteURL as a queueingOutput.
+	hasQueueingOutput bool
 }
 
 // encoder sends packets that hold their index and its own ssrc.
@@ -269,9 +271,9 @@ func (n *networkNode) readClock() monotime.Time {
 }
 
 func (n *networkNode) start() {
-	key, isGateway := sha256.Sum256([]byte(n.id)), len(n.id) == 1
+	key := sha256.Sum256([]byte(n.id))
 	identity := link.Identity{GetKey: func() ([]byte, []byte) { return key[:], nil }, VerifyPeer: func(string, []byte, []byte) error { return nil }}
-	n.engine = forwarding.New(forwarding.Config{NodeID: n.id, Identity: identity, IsGateway: isGateway, Random: n.network.random})
+	n.engine = forwarding.New(forwarding.Config{NodeID: n.id, Identity: identity, Random: n.network.random})
 	n.gateway = New(n.engine, Options{
 		Drivers:    map[string]Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
 		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved Checkpoint) { n.checkpoint = saved },
@@ -326,7 +328,11 @@ func (n *networkNode) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoin
 	if n.network.decoders[name] == nil {
 		n.network.decoders[name] = &memoryEndpoint{}
 	}
-	return networkOutput{memoryOutput{n.network.decoders[name]}, n.network}, nil
+	output := networkOutput{memoryOutput{n.network.decoders[name]}, n.network}
+	if name == siteURL && n.network.hasQueueingOutput {
+		return &queueingOutput{networkOutput: output}, nil
+	}
+	return output, nil
 }
 
 // networkOutput records the network's time, because two gateways may write to one decoder.
@@ -351,10 +357,12 @@ type reception struct {
 	lostCount, repeatCount int
 }
 
+func getPacketIndex(packet []byte) int { return int(binary.BigEndian.Uint32(packet[4:])) }
+
 func (n *network) summarizeReception(decoder string, packetCount int) (result reception) {
 	next, previousSSRC := 0, byte(0)
 	for _, packet := range n.decoders[decoder].messages {
-		index, ssrc := int(binary.BigEndian.Uint32(packet[4:])), packet[11]
+		index, ssrc := getPacketIndex(packet), packet[11]
 		if ssrc != previousSSRC {
 			result.ssrcs += string('0' + ssrc)
 		}

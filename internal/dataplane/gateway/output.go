@@ -14,36 +14,59 @@ import (
 // maxBacklogTime sizes an output's backlog. It exceeds the drain of a stream with the highest latency and burst.
 const maxBacklogTime = 75 * time.Second
 
-// outputState is the part of a binding that only an output has.
-type outputState struct {
+type outputBinding = binding[Output, *streamOutput]
+
+// streamOutput is one stream's use of an output address.
+type streamOutput struct {
+	outputBinding
+	receiver *receiver
 	// start excludes the messages that were ingested earlier.
 	start nodeapi.Mark
-	take  take
+	takeTimer
+	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
+	mayPartnerSend bool
 	// backlog holds the messages that wait for an earlier interval, or until peerDeadline for the endpoint and its SRT peer.
 	backlog      playout.Backlog
 	peerDeadline monotime.Time
+	overlap      overlapFilter
 	// dropCount plus the handle's count, modulo 2^64, is the number of this stream's messages that the output has dropped.
 	dropCount uint64
+	// An output reports a send error only once, so unreportedError keeps that of the history's sample for the next measurement.
+	unreportedError string
+	// refusedAt is the latest refusal of a RefusableOutput that the history has.
+	refusedAt monotime.Time
 }
 
-// countDrops returns zero unless handle is an Output.
-func countDrops(handle any) uint64 {
-	var status api.OutputStatus
-	if output, isOutput := handle.(Output); isOutput {
-		output.FillStatus(&status)
+// newStreamOutput takes the empty URL for the native protocol.
+func newStreamOutput(owner *receiver, url string) *streamOutput {
+	created := &streamOutput{receiver: owner}
+	created.outputBinding = outputBinding{
+		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput,
+		beforeClose: func(handle Output) { created.dropCount += countDrops(handle) },
 	}
+	if url != "" {
+		created.address, created.openErr = endpoint.ParseOutput(url)
+	}
+	return created
+}
+
+func countDrops(handle Output) uint64 {
+	var status api.OutputStatus
+	handle.FillStatus(&status)
 	return status.DropCount
 }
 
 // handOverOutput leaves the drops of an endpoint with the stream that had them.
-func handOverOutput(from, to *binding[Output]) bool {
+func handOverOutput(earlier, later *outputBinding) bool {
+	from, to := earlier.owner, later.owner
 	count := countDrops(from.handle)
 	from.dropCount, to.dropCount = from.dropCount+count, to.dropCount-count
+	to.overlap = newOverlapFilter(from.receiver, to.receiver)
 	return true
 }
 
 // bindOutputs returns a binding for each of urls. It reuses those of previous, and removes the others.
-func (r *receiver) bindOutputs(previous []*binding[Output], urls []string) (outputs []*binding[Output]) {
+func (r *receiver) bindOutputs(previous []*streamOutput, urls []string) (outputs []*streamOutput) {
 	for _, output := range previous {
 		if slices.Contains(urls, output.url) {
 			outputs = append(outputs, output)
@@ -52,17 +75,19 @@ func (r *receiver) bindOutputs(previous []*binding[Output], urls []string) (outp
 		}
 	}
 	for _, url := range urls {
-		if !slices.ContainsFunc(outputs, func(output *binding[Output]) bool { return output.url == url }) {
-			outputs = append(outputs, r.gateway.outputs.add(newOutputBinding(r.stream, url)))
+		if !slices.ContainsFunc(outputs, func(output *streamOutput) bool { return output.url == url }) {
+			added := newStreamOutput(r, url)
+			r.set.schedules.add(&added.outputBinding)
+			outputs = append(outputs, added)
 		}
 	}
 	return outputs
 }
 
 // awaitPeer makes an output that continues the work of another gateway, process or stream keep its messages until it can send them.
-func (o *outputState) awaitPeer(now monotime.Time) { o.peerDeadline = now.Add(maxHoldTime) }
+func (o *streamOutput) awaitPeer(now monotime.Time) { o.peerDeadline = now.Add(maxHoldTime) }
 
-func isAwaitingPeer(now monotime.Time, output *binding[Output]) bool {
+func isAwaitingPeer(now monotime.Time, output *streamOutput) bool {
 	if now < output.peerDeadline && output.isOpen {
 		var status api.OutputStatus
 		if output.address.Scheme != endpoint.SchemeSRT {
@@ -79,7 +104,7 @@ func (r *receiver) computeBacklogLimit() int {
 }
 
 // writeBatch does with messages what the schedule of output says. It returns when the output needs the next call.
-func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], messages []playout.Message) monotime.Time {
+func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages []playout.Message) monotime.Time {
 	if output.access != accessGranted {
 		if output.awaitPeer(now); output.access != accessQueued {
 			output.backlog.Clear()
@@ -90,14 +115,14 @@ func (r *receiver) writeBatch(now monotime.Time, output *binding[Output], messag
 	if mustWait := isAwaitingPeer(now, output); mustWait || output.backlog.Len() > 0 {
 		output.dropCount += output.backlog.Push(now, messages, r.computeBacklogLimit())
 		releaseAt := now.Add(pendingRetryInterval)
-		if messages = nil; !mustWait && r.gateway.canPlay(now) {
+		if messages = nil; !mustWait && r.env.canPlay(now) {
 			messages, releaseAt = output.backlog.Release(now)
 		}
 		if output.backlog.Len() > 0 {
 			deadline = min(deadline, releaseAt)
 		}
 	}
-	for _, message := range messages {
+	for _, message := range output.overlap.filterMessages(now, r, messages) {
 		switch {
 		case message.Mark < output.start:
 		case output.isOpen:

@@ -37,6 +37,8 @@ type memoryEndpoint struct {
 	isClosed   bool
 	// bufferedCount is the result of an input's CountBuffered.
 	bufferedCount uint64
+	// latency is the result of an input's GetLatency.
+	latency time.Duration
 }
 
 type (
@@ -60,6 +62,7 @@ func (e *memoryEndpoint) Notify(_ monotime.Time, event Event) { e.events = appen
 func (e *memoryEndpoint) Flush(monotime.Time)                 {}
 func (e *memoryEndpoint) Close()                              { e.isClosed = true }
 func (i memoryInput) CountBuffered() uint64                   { return i.bufferedCount }
+func (i memoryInput) GetLatency() time.Duration               { return i.latency }
 func (memoryInput) FillStatus(*api.InputStatus)               {}
 func (memoryOutput) FillStatus(*api.OutputStatus)             {}
 

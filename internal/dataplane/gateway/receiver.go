@@ -20,15 +20,20 @@ const endpointPrefetchSize = 2 * prefetch.LineSize
 // receiver moves one stream's messages from the engine to its outputs. It
 // implements forwarding.Sink and framing.Handler.
 type receiver struct {
-	// The fields before stream are those that each packet touches.
-	gateway   *Gateway
+	// The fields before directOutputs are those that each packet touches.
+	env    *environment
+	stream *streamState
+	set    *receiverSet
+	// info is the stream's. Taking its address from stream would load that for the nil check, which misses the cache.
+	info      *StreamInfo
+	unpacker  framing.Unpacker
 	forwarder *forwarding.Stream
 	// position is the start of the next packet, or the record that the outputs are getting.
 	position streampos.Position
 	change   sourceChange
 	// site is set if the stream has outputs of a site with two gateways.
 	site *siteOutputs
-	// isActive is set while the receiver is among the gateway's activeReceivers.
+	// isActive is set while the receiver is in set.active.
 	isActive    bool
 	isSuspended bool
 	// The outputs get no message that was ingested before start, or that would have arrived before resumedAt.
@@ -42,7 +47,7 @@ type receiver struct {
 	openOutputs   []Output
 	inlineOutputs [2]Output
 	// timedOutputs get their messages through the playout buffer, and directOutputs on arrival.
-	timedOutputs []*binding[Output]
+	timedOutputs []*streamOutput
 	maxGap       time.Duration
 	// unpackErr is the error of the latest packet.
 	unpackErr error
@@ -50,9 +55,7 @@ type receiver struct {
 	drain     drainState
 	recorder  receiverRecorder
 
-	stream        *stream
-	directOutputs []*binding[Output]
-	unpacker      framing.Unpacker
+	directOutputs []*streamOutput
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
 	eventCount                uint64
@@ -65,20 +68,20 @@ type receiver struct {
 	batch   []playout.Message
 }
 
-func newReceiver(owner *stream) *receiver {
-	r := &receiver{stream: owner, gateway: owner.gateway, forwarder: owner.forwarder}
+func newReceiver(owner *streamState, set *receiverSet) *receiver {
+	r := &receiver{stream: owner, info: &owner.info, set: set, env: owner.env, forwarder: owner.forwarder}
 	owner.forwarder.SetSink(r)
 	return r
 }
 
 func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
 	r.setOutputs(entry.URLs)
-	info := &r.stream.info
+	info := r.info
 	r.playout.Configure(playout.Config{
 		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
 	})
 	restored := r.restoreCheckpoint(now)
-	if r.configureSite(now, entry.SiteURLs, partner); r.site != nil {
+	if r.configureSite(now, entry, partner); r.site != nil {
 		for _, message := range restored {
 			r.site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
 		}
@@ -112,7 +115,7 @@ func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 		isEmpty := !r.stream.endAt.IsZero() && r.stream.endAt.UnixNano() < int64(output.start)
 		output.isOver = r.stream.hasEnded && (output.isOver || r.drain.isComplete || isEmpty)
 		r.marks.latestStart = max(r.marks.latestStart, output.start)
-		r.configureTake(now, &output.take, interval.TakeRank, entry.Latency)
+		r.configureTake(now, output, interval.TakeRank, entry.Latency)
 	}
 }
 
@@ -127,7 +130,7 @@ func (r *receiver) discardMessages() {
 }
 
 func (r *receiver) setOutputs(urls []string) {
-	if r.gateway.options.Drivers[endpoint.SchemeNative] != nil {
+	if r.env.options.Drivers[endpoint.SchemeNative] != nil {
 		urls = append([]string{""}, urls...)
 	}
 	outputs := r.bindOutputs(slices.Concat(r.timedOutputs, r.directOutputs), urls)
@@ -147,7 +150,7 @@ func (r *receiver) collectOpenOutputs() {
 	}
 }
 
-func (r *receiver) addOutput(output *binding[Output]) {
+func (r *receiver) addOutput(output *streamOutput) {
 	if scheme := output.address.Scheme; scheme == endpoint.SchemeUDP || scheme == endpoint.SchemeSRT {
 		r.timedOutputs = append(r.timedOutputs, output)
 	} else {
@@ -155,16 +158,18 @@ func (r *receiver) addOutput(output *binding[Output]) {
 	}
 }
 
-func (r *receiver) listOutputs() []*binding[Output] {
+func (r *receiver) listOutputs() []*streamOutput { return r.appendOutputs(nil) }
+
+func (r *receiver) appendOutputs(outputs []*streamOutput) []*streamOutput {
 	if r.site != nil {
-		return slices.Concat(r.site.outputs, r.timedOutputs, r.directOutputs)
+		outputs = append(outputs, r.site.outputs...)
 	}
-	return slices.Concat(r.timedOutputs, r.directOutputs)
+	return append(append(outputs, r.timedOutputs...), r.directOutputs...)
 }
 
 func (r *receiver) activate() {
 	if !r.isActive {
-		r.isActive, r.gateway.activeReceivers = true, append(r.gateway.activeReceivers, r)
+		r.isActive, r.set.active = true, append(r.set.active, r)
 	}
 }
 
@@ -182,8 +187,8 @@ func (r *receiver) getEnginePosition() streampos.Position {
 
 // Deliver implements forwarding.Sink.
 func (r *receiver) Deliver(now monotime.Time, payload []byte) {
-	if r.gateway.isHeld {
-		r.held.add(&r.stream.info, heldRecord{position: r.getEnginePosition()}, payload)
+	if r.env.isHeld {
+		r.held.add(r.info, heldRecord{position: r.getEnginePosition()}, payload)
 	} else {
 		r.unpack(now, r.getEnginePosition(), payload)
 	}
@@ -200,8 +205,8 @@ func (r *receiver) unpack(now monotime.Time, position streampos.Position, payloa
 
 // Skip implements forwarding.Sink.
 func (r *receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuity) {
-	if r.gateway.isHeld {
-		r.held.add(&r.stream.info, heldRecord{position: r.getEnginePosition(), discontinuity: discontinuity}, nil)
+	if r.env.isHeld {
+		r.held.add(r.info, heldRecord{position: r.getEnginePosition(), discontinuity: discontinuity}, nil)
 	} else {
 		r.skipTo(now, r.getEnginePosition(), discontinuity)
 	}
@@ -232,7 +237,7 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 		return
 	}
 	r.drain.hasEndSignal = false
-	r.marks.observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.gateway.clock, &r.stream.info)
+	r.marks.observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.env.clock, r.info)
 	if r.isSuspended || r.marks.mark < r.start || r.precedesResumption(now) {
 		return
 	}
@@ -253,7 +258,7 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 
 // precedesResumption judges the latest message by the source's timestamps, for as long as it could be that old.
 func (r *receiver) precedesResumption(now monotime.Time) bool {
-	return r.marks.undelayedArrival < r.resumedAt && now.Sub(r.resumedAt) < computeMaxAge(&r.stream.info)
+	return r.marks.undelayedArrival < r.resumedAt && now.Sub(r.resumedAt) < computeMaxAge(r.info)
 }
 
 func (r *receiver) hasPlayout() bool { return len(r.timedOutputs) > 0 || r.site != nil }
@@ -298,7 +303,7 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 		return monotime.Never
 	}
 	r.batch, deadline = r.batch[:0], monotime.Never
-	if r.gateway.canPlay(now) {
+	if r.env.canPlay(now) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
 	}
 	if r.site != nil {
@@ -319,8 +324,13 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 
 func (r *receiver) close() {
 	r.stream.forwarder.SetSink(nil)
-	r.gateway.activeReceivers = slices.DeleteFunc(r.gateway.activeReceivers, func(other *receiver) bool { return other == r })
+	r.set.active = slices.DeleteFunc(r.set.active, func(other *receiver) bool { return other == r })
 	for _, output := range r.listOutputs() {
 		output.remove()
 	}
+}
+
+// receiveOwnPacket takes a packet that this gateway has published, for a site that receives its own stream.
+func (r *receiver) receiveOwnPacket(now monotime.Time, payload []byte) {
+	r.unpack(now, streampos.New(uint32(r.forwarder.GetEpoch()), r.position.GetSequence()), payload)
 }

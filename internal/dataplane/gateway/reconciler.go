@@ -3,12 +3,14 @@ package gateway
 import "slices"
 
 // bindingSet holds the schedules of all the input addresses, or all the output addresses, of a gateway.
-type bindingSet[T closer] struct {
-	bindings []*binding[T]
+type bindingSet[T closer, Owner any] struct {
+	bindings []*binding[T, Owner]
+	// handOver moves the owner's state with an open endpoint, or refuses that.
+	handOver func(from, to *binding[T, Owner]) bool
 }
 
 // add inserts b into the schedule of its address. It has no access until the next reconcile.
-func (s *bindingSet[T]) add(b *binding[T]) *binding[T] {
+func (s *bindingSet[T, Owner]) add(b *binding[T, Owner]) {
 	for _, other := range s.bindings {
 		hasSamePort := b.address.Port != 0 && b.address.Port == other.address.Port
 		if hasSamePort && (b.url == other.url || b.address.SharesAddress(other.address)) {
@@ -16,14 +18,13 @@ func (s *bindingSet[T]) add(b *binding[T]) *binding[T] {
 		}
 	}
 	s.bindings = append(s.bindings, b)
-	return b
 }
 
 // reconcile makes the open endpoints match the schedules. It depends on no event, so it may run at any time.
 //
 // An endpoint whose binding must not have it passes to one that needs it, if handOver agrees. No datagram
 // is then lost and an SRT peer stays connected. Otherwise it closes. binding.ensureOpen opens those that are missing.
-func (s *bindingSet[T]) reconcile(handOver func(from, to *binding[T]) bool) {
+func (s *bindingSet[T, Owner]) reconcile() {
 	for _, b := range s.bindings {
 		b.access, b.holder = b.decideAccess()
 	}
@@ -32,13 +33,13 @@ func (s *bindingSet[T]) reconcile(handOver func(from, to *binding[T]) bool) {
 			continue
 		}
 		for _, rival := range b.rivals {
-			if b.isOpen && !rival.isOpen && rival.needsEndpoint() && rival.address.Equal(b.address) && handOver(b, rival) {
+			if b.isOpen && !rival.isOpen && rival.needsEndpoint() && rival.address.Equal(b.address) && s.handOver(b, rival) {
 				rival.openEndpoint, b.openEndpoint, rival.openErr = b.openEndpoint, openEndpoint[T]{}, nil
 			}
 		}
 		b.close()
 	}
-	isRemoved := func(b *binding[T]) bool { return b.isRemoved }
+	isRemoved := func(b *binding[T, Owner]) bool { return b.isRemoved }
 	s.bindings = slices.DeleteFunc(s.bindings, isRemoved)
 	for _, b := range s.bindings {
 		if b.rivals = slices.DeleteFunc(b.rivals, isRemoved); b.isOpen {
@@ -46,6 +47,3 @@ func (s *bindingSet[T]) reconcile(handOver func(from, to *binding[T]) bool) {
 		}
 	}
 }
-
-func (g *Gateway) reconcileInputs()  { g.inputs.reconcile(handOverInput) }
-func (g *Gateway) reconcileOutputs() { g.outputs.reconcile(handOverOutput) }

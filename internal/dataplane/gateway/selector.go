@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -22,8 +22,8 @@ const waitToRestoreTime = 3 * time.Second
 // stream. Its epoch carries the lease's term, and every node follows the highest term, so all
 // receivers get the same input. The other gateway forwards the stream like a relay.
 type selector struct {
-	stream *stream
-	entry  nodeapi.SourceSelection
+	pipeline *inputPipeline
+	entry    nodeapi.SourceSelection
 	// local is the input whose packer publishes the stream, and selected the one that a switched stream uses.
 	local, selected *source
 	// lease is nil if both inputs are at this gateway, and merge is nil for a switched stream.
@@ -38,32 +38,17 @@ type selector struct {
 	isForced bool
 }
 
-func (s *stream) configureSelector(now monotime.Time, entry *nodeapi.Stream) {
-	local := cmp.Or(s.source, s.backup)
-	if s.selector != nil && s.backup == nil {
-		s.selector.selectInput(s.selector.local)
-	}
-	if entry.Selection == nil || local == nil {
-		s.selector = nil
-		return
-	}
-	if s.selector == nil || s.selector.local != local {
-		s.selector = &selector{stream: s, local: local, selected: local}
-	}
-	s.selector.configure(now, entry)
-}
-
 func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 	s.entry = *entry.Selection
-	switch isFirst := s.stream.source != nil; {
+	switch isFirst := s.pipeline.source != nil; {
 	case entry.Partner == nil:
 		s.lease = nil
 	case s.lease == nil || s.lease.entry.ID != entry.Partner.ID:
 		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
-		if s.publishedTerm = 0; isFirst && s.stream.forwarder.IsPublishing() {
-			s.publishedTerm = s.stream.forwarder.GetEpoch().GetTerm() | 1
+		if s.publishedTerm = 0; isFirst && s.pipeline.forwarder.IsPublishing() {
+			s.publishedTerm = s.pipeline.forwarder.GetEpoch().GetTerm() | 1
 		}
-		s.lease = s.stream.openLease(now, entry.Partner, isFirst, s.publishedTerm)
+		s.lease = s.pipeline.openLease(now, entry.Partner, isFirst, s.publishedTerm)
 	default:
 		s.lease.entry = entry.Partner
 	}
@@ -85,7 +70,7 @@ func (s *selector) acceptRecord(from *source, record inputRecord, message []byte
 		s.merge.acceptInput(from, record.arrival, message)
 	case s.merge != nil && record.signal != framing.SignalStreamEnded:
 		// The other input may make up for what has happened to this one.
-	case from == s.selected && s.stream.forwarder.IsPublishing():
+	case from == s.selected && s.pipeline.forwarder.IsPublishing():
 		s.local.appendRecord(record, message)
 	}
 }
@@ -95,8 +80,8 @@ func (s *selector) step(now monotime.Time) monotime.Time {
 	switch {
 	case s.lease != nil:
 		s.updateLease(now)
-	case s.merge == nil && s.stream.source != nil && s.stream.backup != nil:
-		for _, input := range [...]*source{s.stream.source, s.stream.backup} {
+	case s.merge == nil && s.pipeline.source != nil && s.pipeline.backup != nil:
+		for _, input := range [...]*source{s.pipeline.source, s.pipeline.backup} {
 			if s.rankInput(now, input) > s.rankInput(now, s.selected) {
 				s.recordSwitch(now, input)
 				s.selectInput(input)
@@ -117,32 +102,33 @@ func (s *selector) selectInput(input *source) {
 	if s.selected != input {
 		s.selected = input
 		s.local.appendRecord(inputRecord{arrival: s.local.now, signal: framing.SignalSourceSwitched}, nil)
-		s.stream.logger.Info("stream changed its input", "is_backup", input == s.stream.backup)
+		s.pipeline.logger.Info("stream changed its input", "is_backup", input == s.pipeline.backup)
 	}
 }
 
 // isInUse reports whether this gateway now publishes the messages of input.
 func (s *selector) isInUse(input *source) bool {
-	return s.stream.forwarder.IsPublishing() && (s.merge != nil || input == s.selected)
+	return s.pipeline.forwarder.IsPublishing() && (s.merge != nil || input == s.selected)
 }
 
 func (s *selector) fillStatus(now monotime.Time, input *source, status *api.InputStatus) {
-	status.IsSwitchPending = s.merge == nil && s.entry.Revision != s.followedRevision && s.isInUse(input) && s.entry.SelectsBackup != (input == s.stream.backup)
+	status.IsSwitchPending = s.merge == nil && s.entry.Revision != s.followedRevision && s.isInUse(input) && s.entry.SelectsBackup != (input == s.pipeline.backup)
 	// The backup source of a merged stream contributes its input while the source publishes.
-	if status.IsStandby = !s.isInUse(input) && (s.merge == nil || input != s.stream.backup); s.merge != nil {
+	if status.IsStandby = !s.isInUse(input) && (s.merge == nil || input != s.pipeline.backup); s.merge != nil {
 		s.merge.fillStatus(now, input, status)
 	}
 }
 
 func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
-	isInUse, isBackup := s.isInUse(input), input == s.stream.backup
+	isInUse, isBackup := s.isInUse(input), input == s.pipeline.backup
 	score := input.health.GetScore(now, isInUse)
 	isPreferred := s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == isBackup
 	if s.merge != nil {
 		if isInUse {
 			score = max(score, s.merge.contribution.health.GetScore(now, true))
 		}
-		isPreferred = !isBackup && (isInUse || now.Sub(s.stoppedAt) >= waitToRestoreTime)
+		// Until its partner has claimed a packet, the source does not know where a replay must start.
+		isPreferred = !isBackup && (isInUse || (now.Sub(s.stoppedAt) >= waitToRestoreTime && s.merge.safe.IsValid))
 	}
 	if input.input.access == accessQueued { // the next booking starts with the input that is on air
 		if score, isPreferred = health.ScoreFailed, false; input.isUsedByHolder() {
@@ -162,7 +148,7 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 
 // updateLease starts and stops publishing. A holder need not know that it is the only one, because no node takes a lower term.
 func (s *selector) updateLease(now monotime.Time) {
-	forwarder := s.stream.forwarder
+	forwarder := s.pipeline.forwarder
 	if s.merge != nil {
 		s.merge.followPartner(now)
 	} else {
@@ -173,7 +159,7 @@ func (s *selector) updateLease(now monotime.Time) {
 	}
 	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
 	switch {
-	case !s.stream.hasEnded:
+	case !s.pipeline.hasEnded:
 		s.lease.update(now, s.rankInput(now, s.local))
 	case forwarder.IsPublishing():
 		s.lease.Update(now, math.MaxUint8) // a new epoch would cut off the end of the stream
@@ -190,16 +176,37 @@ func (s *selector) updateLease(now monotime.Time) {
 		if s.merge != nil {
 			s.merge.start(now)
 		}
-		s.stream.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", term)
+		s.pipeline.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", term)
 	}
 }
 
 func (s *selector) stopUnlessHolder(now monotime.Time) {
-	if forwarder := s.stream.forwarder; !s.lease.IsHolder() && forwarder.IsPublishing() {
+	if forwarder := s.pipeline.forwarder; !s.lease.IsHolder() && forwarder.IsPublishing() {
 		s.stoppedAt = now
 		forwarder.StopPublishing(now)
 		if s.merge != nil {
 			s.merge.stop(now)
 		}
 	}
+}
+
+// recordSwitch notes that the stream changes to input, and why it leaves the other one.
+func (s *selector) recordSwitch(now monotime.Time, input *source) {
+	from, to := api.InputBackup, api.InputPrimary
+	if input == s.pipeline.backup {
+		from, to = to, from
+	}
+	reason := "the " + string(from) + " input had no programme"
+	switch {
+	case s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == (to == api.InputBackup):
+		reason = "an operator selected it"
+	case s.lease == nil && s.rankInput(now, s.selected) == rankImpaired, s.lease != nil && s.lease.GetPartnerClaim().Rank == rankImpaired:
+		reason = "the " + string(from) + " input had errors or pauses"
+	case s.lease == nil, s.lease.GetPartnerClaim().Rank == rankUnready:
+	case s.merge != nil && to == api.InputPrimary:
+		reason = "the source gateway has returned"
+	default:
+		reason = "gateway " + s.lease.entry.ID + " was down, cut off or overloaded"
+	}
+	input.recorder.RecordSwitch(now, fmt.Sprintf("from the %s to the %s input: %s", from, to, reason))
 }

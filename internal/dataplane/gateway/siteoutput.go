@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const maxStandbyTime = 3 * time.Second
 type siteOutputs struct {
 	receiver *receiver
 	lease    *streamLease
-	outputs  []*binding[Output]
+	outputs  []*streamOutput
 	// queue adds no latency. It paces the backlog after a takeover or a handover.
 	queue playout.Backlog
 	// handoverDelay is how much of the queue's delay comes from waiting for an earlier booking.
@@ -31,12 +32,17 @@ type siteOutputs struct {
 	timeline      streampos.Timeline
 	// sentThrough is how far either gateway has sent, and missedThrough how far this one may lack messages.
 	sentThrough, missedThrough streampos.Position
+	// idleThrough precedes every message that this gateway has yet to send.
+	idleThrough streampos.Position
+	unsent      []unsentMessage
+	monitor     progressMonitor
 	// hasGap is set from a discontinuity at this gateway to the next message.
 	hasGap    bool
 	isSending bool
 }
 
-func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeapi.Partner) {
+func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entry *nodeapi.Partner) {
+	urls := output.SiteURLs
 	hasSite := len(urls) > 0 && entry != nil
 	if r.site != nil && (!hasSite || entry.ID != r.site.lease.entry.ID) {
 		r.bindOutputs(r.site.outputs, nil)
@@ -46,8 +52,9 @@ func (r *receiver) configureSite(now monotime.Time, urls []string, entry *nodeap
 		return
 	}
 	if r.site == nil {
-		r.site = &siteOutputs{receiver: r, lease: r.stream.openLease(now, entry, r.gateway.engine.GetNodeID() < entry.ID, 0)}
-		if r.playout.Len() == 0 {
+		r.site = &siteOutputs{receiver: r, lease: r.stream.openLease(now, entry, r.env.engine.GetNodeID() < entry.ID, 0)}
+		// An output that has just been added needs none of the messages that have passed.
+		if r.playout.Len() == 0 && slices.ContainsFunc(urls, func(url string) bool { return output.Intervals[url].Start <= r.marks.mark }) {
 			r.site.recordGap(r.position)
 		}
 	}
@@ -61,6 +68,7 @@ func (s *siteOutputs) setSending(isSending bool) {
 	s.isSending = isSending
 	for _, output := range s.outputs {
 		if output.isStandby = !isSending && output.address.Scheme == endpoint.SchemeSRT; !isSending {
+			output.mayPartnerSend = true
 			output.backlog.Clear()
 		}
 	}
@@ -75,8 +83,9 @@ func (s *siteOutputs) recordGap(position streampos.Position) {
 // recordArrival notes a message that enters the playout buffer.
 func (s *siteOutputs) recordArrival(position streampos.Position) {
 	s.timeline.Add(position)
-	if s.hasGap { // it includes a message whose first fragments were in it
-		s.missedThrough, s.hasGap = streampos.Position{Epoch: position.Epoch, Offset: position.Offset - 1}, false
+	previous := streampos.Position{Epoch: position.Epoch, Offset: position.Offset - 1}
+	if s.recordIdlePosition(previous); s.hasGap { // it includes a message whose first fragments were in it
+		s.missedThrough, s.hasGap = previous, false
 	}
 }
 
@@ -86,46 +95,53 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if len(messages) > 0 {
 		r.playoutDrops.record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
-	previousProgress := s.sentThrough
 	s.followPartner()
-	isExclusive := s.lease.update(now, s.getRank()) && r.gateway.canPlay(now)
+	s.compareProgress(now, messages)
+	isExclusive := s.updateLease(now)
 	if isExclusive && !s.isSending {
 		s.startSending(now)
 	} else if s.isSending && !s.lease.IsHolder() {
 		s.setSending(false)
-		r.gateway.reconcileOutputs()
+		r.set.schedules.reconcile()
 	}
-	deadline := s.cutTakes(now, s.sentThrough != previousProgress)
+	deadline := s.cutTakes(now)
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
-	isQueued := slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool { return output.access == accessQueued })
+	isQueued := slices.ContainsFunc(s.outputs, func(output *streamOutput) bool {
+		return output.access == accessQueued || output.isAwaitingCut(now)
+	})
 	if delay := s.queue.GetDelay(now); isQueued || delay < s.handoverDelay {
 		s.handoverDelay = delay
 	}
 	s.discardSent(now)
-	if messages = nil; isExclusive && !isQueued {
+	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || !s.lease.IsEchoLate(now)) {
 		var releaseAt monotime.Time
 		messages, releaseAt = s.queue.Release(now)
 		deadline = min(deadline, releaseAt)
-		s.recordProgress(messages)
+		s.recordProgress(now, messages)
 	}
 	for _, output := range s.outputs {
 		deadline = min(deadline, r.writeBatch(now, output, messages))
 	}
-	s.lease.Progress = s.sentThrough
+	s.lease.Progress = s.computeClaimedProgress(now)
 	return deadline
 }
 
-// cutTakes lets a take cut only where it has the lease of the stream that it displaces, so that the
-// two gateways never send one stream each. The standby cuts when the holder's progress shows that the holder has.
-func (s *siteOutputs) cutTakes(now monotime.Time, hasPartnerAdvanced bool) monotime.Time {
-	leader, r := s.findLeader(), s.receiver
-	isAligned := (s.isSending || hasPartnerAdvanced) && (leader == nil || leader.isSending == s.isSending)
-	if !isAligned && r.delivered.isActive && leader != nil && !leader.isSending {
-		return monotime.Never // not even at its deadline: the partner may lack the table
+// updateLease never hands the lease over ahead of the leader's, because the partner may lack the leader's entry.
+func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
+	if leader := s.findLeader(); s.isSending && leader != nil && !leader.isHeldByPartner() {
+		isExclusive = s.lease.Update(now, math.MaxUint8)
+	} else {
+		isExclusive = s.lease.update(now, s.getRank(now))
 	}
-	return r.cutTakes(now, s.outputs, isAligned && s.queue.Len() > 0)
+	isExclusive = isExclusive && s.receiver.env.canPlay(now)
+	for _, output := range s.outputs {
+		output.mayPartnerSend = !isExclusive
+	}
+	return isExclusive
 }
+
+func (s *siteOutputs) isHeldByPartner() bool { return s.lease.GetTerm() != 0 && !s.lease.IsHolder() }
 
 // followPartner adopts the partner's progress if that is later. The standby assumes so for an epoch that it has not seen.
 func (s *siteOutputs) followPartner() {
@@ -135,19 +151,11 @@ func (s *siteOutputs) followPartner() {
 	}
 }
 
-func (s *siteOutputs) recordProgress(sent []playout.Message) {
-	if len(sent) > 0 {
-		s.sentThrough = sent[len(sent)-1].Position
-	}
-	// This lets a partner that joined an idle stream see that it lacks nothing.
-	if r := s.receiver; r.playout.Len()+s.queue.Len() == 0 && s.timeline.Covers(r.position, s.sentThrough) {
-		s.sentThrough = r.position
-	}
-}
-
 func (s *siteOutputs) discardSent(now monotime.Time) {
+	hasPartnerSent := false
 	s.queue.DiscardWhile(func(position streampos.Position, dueAt monotime.Time) bool {
 		if s.timeline.Covers(s.sentThrough, position) {
+			hasPartnerSent = !s.isSending
 			return true
 		}
 		isExpired := !s.isSending && now.Sub(dueAt) > maxStandbyTime+s.handoverDelay
@@ -156,6 +164,19 @@ func (s *siteOutputs) discardSent(now monotime.Time) {
 		}
 		return isExpired
 	})
+	if hasPartnerSent {
+		s.endPredecessors()
+	}
+}
+
+// endPredecessors follows a handover that the partner has made. What the earlier stream still has here would be out of order.
+func (s *siteOutputs) endPredecessors() {
+	for _, output := range s.outputs {
+		if output.access == accessQueued && output.holder.stream.hasEnded {
+			output.holder.isOver = true
+			s.receiver.set.schedules.reconcile()
+		}
+	}
 }
 
 // isComplete reports whether this gateway has, or will get, every message that is yet to be sent.
@@ -168,7 +189,7 @@ func (s *siteOutputs) isComplete() bool {
 func (s *siteOutputs) findHolder() *siteOutputs {
 	for _, output := range s.outputs {
 		if output.holder != nil {
-			return output.holder.stream.receiver.site
+			return output.holder.owner.receiver.site
 		}
 	}
 	return nil
@@ -184,16 +205,18 @@ func (s *siteOutputs) findLeader() *siteOutputs {
 	return holder
 }
 
-func (s *siteOutputs) getRank() lease.Rank {
+func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	switch leader := s.findLeader(); {
-	case !s.isSending && !s.isComplete():
+	case !s.isSending && (!s.isComplete() || s.isBehindHolder(now)):
 		return rankUnready
-	case leader != nil && !leader.isSending:
+	case leader != nil && leader.isHeldByPartner():
 		return rankImpaired
-	case slices.ContainsFunc(s.outputs, func(output *binding[Output]) bool {
+	case slices.ContainsFunc(s.outputs, func(output *streamOutput) bool {
 		return output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT
 	}):
 		return rankImpaired
+	case s.isHolderStalled(now):
+		return rankPreferred
 	}
 	return rankReady
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
@@ -11,7 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
-	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 const (
@@ -25,10 +26,10 @@ const (
 // source moves one stream's messages from its input to the engine. It implements
 // Ingress and framing.Publisher.
 type source struct {
-	gateway   *Gateway
-	stream    *stream
+	env       *environment
+	pipeline  *inputPipeline
 	forwarder *forwarding.Stream
-	input     *binding[Input]
+	input     *binding[Input, *source]
 	// policer meters messages against the stream's rate, and wireMeter meters packets against its reservation.
 	policer, wireMeter policer
 	packer             *framing.Packer
@@ -38,13 +39,17 @@ type source struct {
 	isBlocked bool
 	// isTransmitting is set from a sender's first message to its EndTransmission.
 	isTransmitting bool
+	// isCatchingUp is set from a deferral of the stream until its input has no backlog.
+	isCatchingUp bool
 	// isLossReported is set while no message has followed the latest SignalInputLoss.
 	isLossReported bool
 	// endSignalAt is when a stream that has ended repeats its SignalStreamEnded.
 	endSignalAt monotime.Time
-	offered     meter
-	held        holdQueue[inputRecord]
-	recorder    inputRecorder
+	// drainTime is how long after the stream's end a BufferingInput still passes on what it had received by then.
+	drainTime time.Duration
+	offered   meter
+	held      holdQueue[inputRecord]
+	recorder  inputRecorder
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
 	clockOffset framing.Timestamp
 	health      health.Monitor
@@ -60,14 +65,14 @@ type inputRecord struct {
 	signal  framing.Signal
 }
 
-func newSource(owner *stream, mtu int) *source {
-	s := &source{gateway: owner.gateway, stream: owner, forwarder: owner.forwarder}
+func newSource(owner *inputPipeline, mtu int) *source {
+	s := &source{env: owner.env, pipeline: owner, forwarder: owner.forwarder}
 	s.packer = framing.NewPacker(s, mtu, owner.info.RateBps)
 	return s
 }
 
 func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
-	rateBps, burst := s.stream.info.RateBps, s.stream.info.Burst
+	rateBps, burst := s.pipeline.info.RateBps, s.pipeline.info.Burst
 	s.policer.configure(rateBps, burst)
 	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
 	s.packer.SetRate(rateBps)
@@ -78,37 +83,11 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 		s.input = nil
 	}
 	if s.input == nil {
-		s.entry, s.input = *entry, s.gateway.inputs.add(newInputBinding(s.stream, entry.URL))
-		s.input.beforeClose = s.discardBuffered
+		s.entry, s.input = *entry, newInputBinding(s, entry.URL)
+		s.pipeline.schedules.add(s.input)
 	}
-	s.input.isOver = s.stream.hasEnded
-	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.stream.startedAt })
-}
-
-// discardHeld runs when the input changes or the stream is deleted, because the sender may
-// have meant the held messages for the stream that has the input's address now.
-func (s *source) discardHeld() {
-	if discardCount := s.held.discard(0); discardCount > 0 {
-		s.discardCount += uint64(discardCount)
-		s.stream.logger.Warn("input changed while its messages were held", "discard_count", discardCount)
-	}
-	s.releaseHeld()
-}
-
-// discardBuffered counts what a closing input still holds. If the stream has ended, those messages were due after its end.
-func (s *source) discardBuffered(input Input) {
-	buffering, isBuffering := input.(BufferingInput)
-	if !isBuffering {
-		return
-	}
-	discardCount := buffering.CountBuffered()
-	if discardCount == 0 {
-		return
-	}
-	if s.stream.logger.Info("input closed with buffered messages", "discard_count", discardCount); !s.stream.hasEnded {
-		s.discardCount += discardCount
-		s.signalLoss()
-	}
+	s.input.isOver = s.pipeline.hasEnded && (s.input.isOver || s.drainTime == 0)
+	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.pipeline.startedAt })
 }
 
 // endSender follows the last message of an input.
@@ -135,20 +114,25 @@ func prefetchSources(next []*source) {
 }
 
 func (s *source) step(now monotime.Time) monotime.Time {
-	if s.now = now; s.stream.hasEnded && !s.stream.isBookedEnd {
+	if s.now = now; s.pipeline.hasEnded && !s.pipeline.isBookedEnd && s.drainTime == 0 {
 		s.discardHeld()
+	} else if !s.env.isHeld && !s.pipeline.isOnAir() && s.held.Len() > 0 { // the next booking has taken what is its own
+		s.held.keepIf(func(record inputRecord) bool {
+			return !s.pipeline.precedesStart(record.arrival) && !s.followsEnd(record.arrival)
+		})
 	}
-	return min(s.input.ensureOpen(now), s.pollInput(now), s.signalStreamEnd(now), s.packer.Flush(now))
+	return min(s.input.ensureOpen(now), s.pollInput(now), s.completeInputDrain(now), s.signalStreamEnd(now), s.packer.Flush(now))
 }
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
 	s.now = now
-	if s.isBlocked = s.gateway.isHeld || s.forwarder.IsShed() || s.stream.awaitsPredecessor(now); !s.isBlocked {
+	if s.isBlocked = s.env.isHeld || s.pipeline.awaitsPredecessor(now); !s.isBlocked {
 		s.releaseHeld()
 	}
 	pollAt := monotime.Never
-	if s.input.isOpen {
+	if s.input.isOpen && !s.isDeferred(now) {
 		pollAt = s.input.handle.Poll(now, s)
+		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
 	switch {
 	case s.held.Len() == 0:
@@ -158,6 +142,14 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	}
 	next, _ := s.held.Peek()
 	return min(pollAt, next.arrival)
+}
+
+// isDeferred reports whether messages must wait in the input's buffer for lack of CPU
+// time. That backlog is then read no faster than the stream's shaper takes it (I14).
+// A stream that has ended is not deferred, because its input closes or passes on.
+func (s *source) isDeferred(now monotime.Time) bool {
+	s.isCatchingUp = s.isCatchingUp || s.forwarder.IsDeferred()
+	return s.isCatchingUp && !s.pipeline.hasEnded && (s.forwarder.IsDeferred() || s.forwarder.GetShaperDelay(now) > 0)
 }
 
 // readBacklog takes all that the input has received, which can be more than one Poll returns.
@@ -171,16 +163,15 @@ func (s *source) readBacklog(now monotime.Time) {
 
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
-	if s.stream.isScheduled {
+	// The kernel stamps datagrams with the wall clock, which can step.
+	if arrival = max(arrival, s.offered.lastMessageAt); s.pipeline.precedesStart(arrival) {
 		s.health.Record(arrival, message) // so that the stream starts with the input that has a signal
 		s.acceptRecord(inputRecord{arrival: arrival}, message)
-		return s.gateway.isHeld
+		return s.env.isHeld
 	}
-	// The kernel stamps datagrams with the wall clock, which can step.
-	arrival = max(arrival, s.offered.lastMessageAt)
 	s.offered.record(arrival, len(message))
 	s.recordMessage(arrival, message)
-	if !s.gateway.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
+	if !s.env.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
 		s.recorder.RecordDrops(arrival, api.CauseOverRate, 1, "the sender exceeded rate_mbps or burst_ms")
@@ -195,7 +186,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 // ComputeAdmissionTime implements Ingress. The headers of tiny messages can exceed
 // the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
-	if s.gateway.isHeld || s.forwarder.IsShed() || s.stream.isScheduled {
+	if s.env.isHeld || s.pipeline.isScheduled {
 		return monotime.Never
 	}
 	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))
@@ -226,7 +217,7 @@ func (s *source) EndTransmission(isComplete bool) {
 }
 
 func (s *source) packRecord(record inputRecord, message []byte) {
-	if selector := s.stream.selector; selector != nil {
+	if selector := s.pipeline.selector; selector != nil {
 		selector.acceptRecord(s, record, message)
 	} else {
 		s.appendRecord(record, message)
@@ -234,7 +225,7 @@ func (s *source) packRecord(record inputRecord, message []byte) {
 }
 
 func (s *source) appendRecord(record inputRecord, message []byte) {
-	s.packer.SetMark(s.now, s.stream.marks.getMark(record.arrival, s.gateway.clock, &s.stream.info))
+	s.packer.SetMark(s.now, s.pipeline.marks.getMark(record.arrival, s.env.clock, &s.pipeline.info))
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
 		s.packer.Append(s.now, ingest, message)
 	} else {
@@ -246,7 +237,12 @@ func (s *source) appendRecord(record inputRecord, message []byte) {
 func (s *source) Publish(now monotime.Time, payload []byte) {
 	s.wireMeter.charge(now, len(payload)+wire.PacketOverhead)
 	s.forwarder.Publish(now, payload)
-	if own := s.stream.receiver; own != nil {
-		own.unpack(now, streampos.New(uint32(s.forwarder.GetEpoch()), own.position.GetSequence()), payload)
+	if loopback := s.pipeline.loopback; loopback != nil {
+		loopback(now, payload)
 	}
+}
+
+func newInputBinding(owner *source, url string) *binding[Input, *source] {
+	address, err := endpoint.ParseInput(url)
+	return &binding[Input, *source]{stream: owner.pipeline.streamState, owner: owner, url: url, address: address, openWith: Driver.OpenInput, beforeClose: owner.discardBuffered, openErr: err}
 }

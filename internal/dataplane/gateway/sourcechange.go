@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // sourceChange is a receiver's progress through a change of the gateway that originates its stream.
@@ -12,6 +16,8 @@ type sourceChange struct {
 	// isPending is set until that record.
 	isPending bool
 	replay    rtp.ReplayFilter
+	// replayedAt is the time of the latest framing.SignalReplayStarted.
+	replayedAt monotime.Time
 }
 
 // completeSourceChange runs before each record. isReplay is set for framing.SignalReplayStarted.
@@ -19,6 +25,7 @@ func (r *receiver) completeSourceChange(now monotime.Time, isReplay bool) {
 	switch {
 	case isReplay:
 		r.change.replay.StartReplay()
+		r.change.replayedAt = now
 	case r.change.isPending:
 		r.playout.ResetClock()
 		r.notifySourceSwitch(now)
@@ -40,4 +47,40 @@ func (r *receiver) filterReplay(now monotime.Time, ingest framing.Timestamp, mes
 		r.notifyOutputs(now, EventLoss)
 	}
 	return isNew
+}
+
+// overlapFilter belongs to an output that has passed from one booking to the next. Each source gateway of a merged stream
+// divides the flow by its own input's arrivals, so after a takeover at that instant the two bookings overlap by the skew.
+type overlapFilter struct {
+	// earlier is a copy of the earlier booking's state. It is nil from the first message that is new.
+	earlier   *sourceChange
+	expiresAt monotime.Time
+}
+
+func newOverlapFilter(earlier, later *receiver) overlapFilter {
+	const maxOverlap = highestMaxSkew + plan.MaxGap
+	if !earlier.stream.isBookedBefore(&later.stream.period) {
+		return overlapFilter{}
+	}
+	filter := overlapFilter{earlier: new(earlier.change), expiresAt: earlier.env.playedAt.Add(later.playout.GetLatency() + maxOverlap)}
+	if earlier.delivered.lastMessageAt.Sub(earlier.change.replayedAt) > maxOverlap {
+		filter.earlier.replayedAt = 0
+	}
+	return filter
+}
+
+// filterMessages returns the messages of later that the earlier booking has not sent. It does not modify messages.
+func (f *overlapFilter) filterMessages(now monotime.Time, later *receiver, messages []playout.Message) []playout.Message {
+	if f.earlier == nil || len(messages) == 0 {
+		return messages
+	}
+	if hasReplay := f.earlier.replayedAt != 0 || later.change.replayedAt != 0; hasReplay && now < f.expiresAt {
+		firstNew := slices.IndexFunc(messages, func(message playout.Message) bool { return !f.earlier.replay.IsRecentCopy(message.Data) })
+		if firstNew < 0 {
+			return nil
+		}
+		messages = messages[firstNew:]
+	}
+	f.earlier = nil
+	return messages
 }

@@ -1,91 +1,62 @@
 package gateway
 
 import (
-	"log/slog"
-
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// stream is the gateway's state for one stream. It has one or both inputs, a receiver, or neither.
+// stream joins the two pipelines of one stream. It has one or both inputs, a receiver, or neither.
 type stream struct {
-	info           StreamInfo
-	gateway        *Gateway
-	logger         *slog.Logger
-	forwarder      *forwarding.Stream
-	source, backup *source
-	selector       *selector
-	receiver       *receiver
-	period
-	marks markWriter
-	// predecessor is the booking that has handed its input to this one, while awaitsPredecessor holds. successor is the reverse.
-	predecessor, successor *stream
+	streamState
+	inputs   inputPipeline
+	receiver *receiver
 }
 
-func (s *stream) appendInputs(inputs []*source) []*source {
-	for _, input := range [...]*source{s.source, s.backup} {
-		if input != nil {
-			inputs = append(inputs, input)
-		}
-	}
-	return inputs
-}
-
-func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream) {
-	for _, input := range s.appendInputs(nil) {
-		input.readBacklog(now) // what has already arrived is policed under the old settings
-	}
+func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *receiverSet) {
+	hadEnded := s.hasEnded
+	s.updatePeriod(now, s.env.clock, entry)
+	s.inputs.readBacklogs(now, hadEnded)
 	s.info = StreamInfo{
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
 		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
 	}
-	if s.updatePeriod(now, s.gateway.clock, entry); !s.hasEnded {
-		s.successor = nil
-	}
-	s.marks.configure(now, s.gateway.clock, entry.LatestStart)
-	if (entry.Input == nil) != (s.source == nil) {
+	s.inputs.marks.configure(now, s.env.clock, entry.LatestStart)
+	if (entry.Input == nil) != (s.inputs.source == nil) {
 		s.remove(now)
 	} else if entry.Output == nil && s.receiver != nil {
 		s.receiver.recorder.Stop(now)
-		s.receiver.close()
-		s.receiver = nil
+		s.closeReceiver()
 	}
-	if entry.Input != nil {
-		if s.source == nil {
-			s.source = newSource(s, entry.MTU)
-		}
-		s.source.configure(now, entry.Input)
+	if s.inputs.configure(now, entry); entry.Output == nil {
+		return
 	}
-	s.configureBackup(now, entry)
-	s.configureSelector(now, entry)
-	if entry.Output != nil {
-		if s.receiver == nil {
-			s.receiver = newReceiver(s)
-		}
-		s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
-		s.receiver.configure(now, entry.Output, entry.Partner)
+	if s.receiver == nil {
+		s.receiver = newReceiver(&s.streamState, receivers)
+		s.inputs.loopback = s.receiver.receiveOwnPacket
 	}
-	s.configureRecorders(now, entry)
+	s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
+	s.receiver.configure(now, entry.Output, entry.Partner)
+	s.receiver.recorder.Configure(now, s.env.options.History, entry, s.receiver.playout.Len() > 0)
 }
 
-func (s *stream) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
-	if entry.BackupInput != nil {
-		if s.backup == nil {
-			s.backup = newSource(s, entry.MTU)
-		}
-		s.backup.configure(now, entry.BackupInput)
-	} else if s.backup != nil {
-		s.backup.recorder.Stop(now)
-		s.backup.input.remove()
-		s.backup = nil
+func (s *stream) findLease() *streamLease {
+	switch {
+	case s.inputs.selector != nil:
+		return s.inputs.selector.lease
+	case s.receiver != nil && s.receiver.site != nil:
+		return s.receiver.site.lease
 	}
+	return nil
+}
+
+func (s *stream) isDraining(now monotime.Time) bool {
+	return (s.receiver != nil && s.receiver.isDraining()) || s.inputs.isAwaitingSkew(now)
 }
 
 // remove stops the stream at once. It has no status afterwards, so only the log can count what it discards.
 func (s *stream) remove(now monotime.Time) {
 	var discardCount int
-	for _, input := range s.appendInputs(nil) {
+	for _, input := range s.inputs.appendInputs(nil) {
 		input.readBacklog(now)
 		discardCount += input.held.discard(0)
 	}
@@ -99,12 +70,23 @@ func (s *stream) remove(now monotime.Time) {
 	s.close()
 }
 
-func (s *stream) close() {
-	for _, source := range s.appendInputs(nil) {
-		source.input.remove()
+func (s *stream) stopRecorders(now monotime.Time) {
+	for _, input := range s.inputs.appendInputs(nil) {
+		input.recorder.Stop(now)
 	}
+	if s.receiver != nil {
+		s.receiver.recorder.Stop(now)
+	}
+}
+
+func (s *stream) close() {
+	s.inputs.close()
+	s.closeReceiver()
+}
+
+func (s *stream) closeReceiver() {
 	if s.receiver != nil {
 		s.receiver.close()
 	}
-	s.source, s.backup, s.selector, s.receiver = nil, nil, nil, nil
+	s.receiver, s.inputs.loopback = nil, nil
 }

@@ -4,41 +4,35 @@ import "github.com/palomar-broadcast/treecast/internal/monotime"
 
 // handOverInput moves the state of an input, other than its socket, from one booking to another. It refuses
 // any other two streams, because the waiting messages may have been meant for either.
-func handOverInput(from, to *binding[Input]) bool {
-	isForward := from.stream.isBookedBefore(&to.stream.period)
-	if from.isRemoved || (!isForward && !to.stream.isBookedBefore(&from.stream.period)) { // an extension takes it back
+func handOverInput(earlier, later *binding[Input, *source]) bool {
+	previous, next := earlier.owner, later.owner
+	from, to := previous.pipeline, next.pipeline
+	isForward := from.isBookedBefore(&to.period)
+	if earlier.isRemoved || (!isForward && !to.isBookedBefore(&from.period)) { // an extension takes it back
 		return false
 	}
-	previous, next := from.stream.findSource(from), to.stream.findSource(to)
-	next.health, previous.health, to.sampledDropCount = previous.health, next.health, from.sampledDropCount
+	next.health, previous.health, later.sampledDropCount = previous.health, next.health, earlier.sampledDropCount
 	for record, message := range previous.held.All() {
-		if !isForward || record.arrival >= max(from.stream.endedAt, to.stream.startedAt) {
-			next.held.add(&to.stream.info, record, message)
+		if !isForward || record.arrival >= max(from.endedAt, to.startedAt) {
+			next.held.add(&to.info, record, message)
 		}
 	}
-	previous.held.keepIf(func(record inputRecord) bool { return isForward && record.arrival < from.stream.endedAt })
-	if isForward && to.stream.isOnAir() {
+	previous.held.keepIf(func(record inputRecord) bool { return isForward && record.arrival < from.endedAt })
+	if isForward && to.isOnAir() {
 		// The two bookings share one reservation around this instant, so together they must behave like one sender.
-		to.stream.predecessor, from.stream.successor = from.stream, to.stream
+		to.predecessor, from.successor = from, to
 		next.policer.fullAt = min(previous.policer.fullAt, previous.now.Add(next.policer.burst))
-		if earlier, later := from.stream.findMergePoint(), to.stream.findMergePoint(); earlier != nil && later != nil {
-			later.contribution.health, later.selector.stoppedAt = earlier.contribution.health, earlier.selector.stoppedAt
+		if fromMerge, toMerge := from.findMergePoint(), to.findMergePoint(); fromMerge != nil && toMerge != nil {
+			toMerge.contribution.health, toMerge.selector.stoppedAt = fromMerge.contribution.health, fromMerge.selector.stoppedAt
 		}
 	}
 	return true
 }
 
-func (s *stream) findSource(input *binding[Input]) *source {
-	if s.source != nil && s.source.input == input {
-		return s.source
-	}
-	return s.backup
-}
-
 // awaitsPredecessor reports whether the booking that has handed its input over still has messages
-// ahead of the network. Once it has none, s continues its merge.
-func (s *stream) awaitsPredecessor(now monotime.Time) bool {
-	previous := s.predecessor
+// ahead of the network. Once it has none, p continues its merge.
+func (p *inputPipeline) awaitsPredecessor(now monotime.Time) bool {
+	previous := p.predecessor
 	if previous == nil {
 		return false
 	}
@@ -50,22 +44,22 @@ func (s *stream) awaitsPredecessor(now monotime.Time) bool {
 	if merge := previous.findMergePoint(); merge != nil && merge.contribution.received.Len() > 0 {
 		return true
 	}
-	if s.predecessor = nil; s.findMergePoint() != nil && previous.findMergePoint() != nil {
-		s.findMergePoint().takeWindow(previous.findMergePoint())
+	if p.predecessor = nil; p.findMergePoint() != nil && previous.findMergePoint() != nil {
+		p.findMergePoint().takeWindow(previous.findMergePoint())
 	}
 	return false
 }
 
-// findMergePoint accepts a nil stream.
-func (s *stream) findMergePoint() *mergePoint {
-	if s == nil || s.selector == nil {
+// findMergePoint accepts a nil pipeline.
+func (p *inputPipeline) findMergePoint() *mergePoint {
+	if p == nil || p.selector == nil {
 		return nil
 	}
-	return s.selector.merge
+	return p.selector.merge
 }
 
 // isUsedByHolder reports whether the earlier booking that has the address of this queued input now publishes its messages.
 func (s *source) isUsedByHolder() bool {
-	holder := s.input.holder
-	return holder.stream.selector == nil || holder.stream.selector.isInUse(holder.stream.findSource(holder))
+	holder := s.input.holder.owner
+	return holder.pipeline.selector == nil || holder.pipeline.selector.isInUse(holder)
 }

@@ -43,6 +43,8 @@ type contactMonitor struct {
 	// latest is the newest echo that has returned in time, and pending holds the times of the requests after it.
 	latest  echo
 	pending []monotime.Time
+	// roundTrip is how long latest has taken.
+	roundTrip time.Duration
 }
 
 func (c *contactMonitor) recordRequest(now monotime.Time) {
@@ -59,7 +61,7 @@ func (c *contactMonitor) acceptEcho(now monotime.Time, received echo) bool {
 	if !isNewer || !next.hasContact(now) {
 		return false
 	}
-	c.latest, c.pending = received, slices.Delete(c.pending, 0, answeredCount)
+	c.latest, c.pending, c.roundTrip = received, slices.Delete(c.pending, 0, answeredCount), now.Sub(received.SentAt)
 	return true
 }
 

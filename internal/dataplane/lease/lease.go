@@ -64,6 +64,14 @@ func (l *Lease) GetPartnerDelay() time.Duration { return l.session.paths.minDela
 // IsAcknowledged is false while the partner claims another term.
 func (l *Lease) IsAcknowledged() bool { return !l.hasClaim || l.partner.Term == l.term }
 
+// HasCurrentClaim reports whether the partner's claim is recent, and follows any absence of this gateway.
+func (l *Lease) HasCurrentClaim() bool { return l.hasClaim }
+
+// IsEchoLate reports whether an echo is taking longer than the previous one. It is the first sign of a lost contact, and often a false one.
+func (l *Lease) IsEchoLate(now monotime.Time) bool {
+	return l.session.contact.getWaitTime(now) > l.session.contact.roundTrip
+}
+
 // IsLagging reports whether this gateway is too slow to act, and must therefore claim a lower rank.
 func (l *Lease) IsLagging() bool { return l.session.set.lag.isLagging(l.IsHolder()) }
 

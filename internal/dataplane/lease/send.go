@@ -10,7 +10,7 @@ import (
 
 const (
 	// A path carries a heartbeat in each heartbeatInterval, or up to maxHeartbeatInterval if its first link has a low capacity.
-	heartbeatInterval    = 4 * time.Millisecond
+	heartbeatInterval    = plan.HeartbeatInterval
 	maxHeartbeatInterval = 20 * time.Millisecond
 
 	// maxClaimCount claims leave room for the path in a datagram of the smallest MTU.

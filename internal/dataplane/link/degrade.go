@@ -45,6 +45,8 @@ type degradeMonitor struct {
 	baselineAt     monotime.Time
 	// queueDelays holds by how much the last two hellos exceeded that baseline.
 	queueDelays [2]time.Duration
+	// peakQueueDelay is the highest delay of the current queue.
+	peakQueueDelay time.Duration
 }
 
 // signal starts or prolongs a degrade. One that is in progress keeps its first reason.
@@ -52,7 +54,11 @@ func (m *degradeMonitor) signal(now monotime.Time, reason Reason) {
 	if now >= m.endsAt {
 		m.reason = reason
 	}
-	m.endsAt = now.Add(degradeHoldTime)
+	holdTime := degradeHoldTime
+	if reason != ReasonLoss { // Each hello repeats the other signs, so the hold only has to bridge the peer's stalls.
+		holdTime = plan.MaxGap
+	}
+	m.endsAt = max(m.endsAt, now.Add(holdTime))
 }
 
 func countRepairAttempts(roundTrip time.Duration) int {
@@ -62,10 +68,11 @@ func countRepairAttempts(roundTrip time.Duration) int {
 // observeLoss takes the numbers of datagrams and of gaps between them since the previous call.
 func (m *degradeMonitor) observeLoss(now monotime.Time, datagramCount, gapCount int, roundTrip time.Duration) {
 	attemptCount := countRepairAttempts(roundTrip)
-	m.lossScore = max(0, m.lossScore+float64(gapCount)-float64(datagramCount)*repairableLoss[attemptCount])
 	// The fewer attempts fit, the more each loss risks, so the less evidence the test waits for.
-	if limit := float64(min(2*attemptCount, elevatedLossScore)); m.lossScore > limit {
-		m.lossScore = limit
+	// A longer round trip lowers the limit, and only a new loss may then exceed it.
+	limit := float64(min(2*attemptCount, elevatedLossScore))
+	m.lossScore = max(0, min(m.lossScore, limit)+float64(gapCount)-float64(datagramCount)*repairableLoss[attemptCount])
+	if m.lossScore > limit {
 		m.signal(now, ReasonLoss)
 	}
 }
@@ -85,8 +92,23 @@ func (m *degradeMonitor) observeHello(now monotime.Time, timestamp uint32) {
 func (s *Session) updateDegrade(now monotime.Time) {
 	s.degrade.observeLoss(now, s.loss.datagramCount, s.loss.gapCount, s.RoundTrip())
 	s.loss.datagramCount, s.loss.gapCount = 0, 0
-	// One late hello is no queue. On a thin link, each also waits for the packets before it, for which probeInterval allows.
-	if min(s.degrade.queueDelays[0], s.degrade.queueDelays[1]) > plan.MaxLateness+s.probeInterval {
+	if delay := s.getQueueDelay(); delay > plan.MaxLateness {
+		s.degrade.peakQueueDelay = max(s.degrade.peakQueueDelay, delay)
 		s.degrade.signal(now, ReasonDelay)
+	} else {
+		s.degrade.peakQueueDelay = 0
 	}
+}
+
+// getQueueDelay returns how long the peer's datagrams wait on the link. One late hello is
+// no queue. On a thin link, each also waits for the packets before it, for which probeInterval allows.
+func (s *Session) getQueueDelay() time.Duration {
+	return min(s.degrade.queueDelays[0], s.degrade.queueDelays[1]) - s.probeInterval
+}
+
+// NeedsRelief reports whether the peer should send less: it is late, or the link's queue has begun to drain.
+// A queue that stands is left alone, because it shows that the link is still below its capacity.
+func (s *Session) NeedsRelief() bool {
+	delay := s.getQueueDelay()
+	return s.reason == ReasonPeerLate || (delay > plan.MaxLateness && s.degrade.peakQueueDelay-delay > plan.MaxLateness)
 }

@@ -15,9 +15,9 @@ const (
 	activeHelloInterval = 3 * time.Millisecond
 	// HelloInterval is for an end that is neither active nor idle. It is also the longest time between two calls of Poll.
 	HelloInterval = 8 * time.Millisecond
-	// idleHelloInterval is for a healthy link without streams in either direction. It also spaces the
+	// IdleHelloInterval is for a healthy link without streams in either direction. It also spaces the
 	// hellos of a link that is never silent, which feed the peer's MTU and round-trip monitors.
-	idleHelloInterval = 3 * HelloInterval
+	IdleHelloInterval = 3 * HelloInterval
 
 	// An end is active for activeTime after a stream packet. It is not idle for lossyTime after
 	// a lost datagram, because a few lost hellos in a row would take the link down.
@@ -30,11 +30,10 @@ const (
 // helloTimers is the sending side of liveness.
 type helloTimers struct {
 	sentAt, helloSentAt, probeSentAt monotime.Time
-	peerOverloadedAt                 monotime.Time
 	largestSent                      int
 	isProbeRequested                 bool
 	isOverloaded, isPeerOverloaded   bool
-	isShortOfCPU, isPeerShortOfCPU   bool
+	load, peerLoad                   wire.Load
 	isLate                           bool
 	probeInterval                    time.Duration
 	packetSentAt                     monotime.Time
@@ -43,29 +42,38 @@ type helloTimers struct {
 	isIdle, isPeerIdle bool
 	// activeInterval is activeHelloInterval, or more on a thin link.
 	activeInterval time.Duration
+	// minInterval is the argument of SetMinInterval.
+	minInterval time.Duration
 	// probe is a full-size plaintext: a Hello, then zeros.
 	probe []byte
 }
 
-// SetLoad sets whether the local node lacks CPU time, and whether it is behind its
-// guarantees on this link. The next Poll tells the peer of a change.
-func (s *Session) SetLoad(isOverloaded, isLate bool) {
-	if isOverloaded != s.isOverloaded || isLate != s.isLate {
-		s.isOverloaded, s.isLate, s.helloSentAt = isOverloaded, isLate, 0
+// SetLoad sets the local node's load, whether it lacks CPU time, and whether it is
+// behind its guarantees on this link. The next Poll tells the peer of a change.
+func (s *Session) SetLoad(load wire.Load, isOverloaded, isLate bool) {
+	if load != s.load || isOverloaded != s.isOverloaded || isLate != s.isLate {
+		s.load, s.isOverloaded, s.isLate, s.helloSentAt = load, isOverloaded, isLate, 0
 	}
 }
 
-// SetShortOfCPU sets whether the local node is close to an overload. The next hello tells the peer.
-func (s *Session) SetShortOfCPU(isShortOfCPU bool) { s.isShortOfCPU = isShortOfCPU }
+// SetMinInterval sets the least time between two calls of Poll, at most HelloInterval. No hello advertises less.
+func (s *Session) SetMinInterval(interval time.Duration) { s.minInterval = interval }
 
-// HasEndShortOfCPU reports whether either node is close to an overload.
-func (s *Session) HasEndShortOfCPU() bool { return s.isShortOfCPU || s.isPeerShortOfCPU }
+// GetLoad returns the higher of the two ends' values for each field.
+func (s *Session) GetLoad() wire.Load {
+	own, peer := &s.load, &s.peerLoad
+	return wire.Load{
+		LagMs: max(own.LagMs, peer.LagMs), YieldedFeedRank: max(own.YieldedFeedRank, peer.YieldedFeedRank), MinPrecedence: max(own.MinPrecedence, peer.MinPrecedence),
+	}
+}
+
+// GetLag returns the higher of the lags that the two ends advertise.
+func (s *Session) GetLag() time.Duration {
+	return time.Duration(max(s.load.LagMs, s.peerLoad.LagMs)) * time.Millisecond
+}
 
 // HasOverloadedEnd reports whether either node lacks CPU time.
 func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOverloaded }
-
-// WasPeerOverloadedAfter reports whether a hello that arrived after start reported an overload.
-func (s *Session) WasPeerOverloadedAfter(start monotime.Time) bool { return s.peerOverloadedAt > start }
 
 // computeActiveInterval returns the shortest interval at which hellos take at most half of a link's control share.
 func computeActiveInterval(capacityBps int64) time.Duration {
@@ -81,9 +89,9 @@ func (s *Session) selectInterval(now monotime.Time) {
 	interval, isIdle := HelloInterval, s.health == Up && !isActive && !isLossy && !s.isOverloaded
 	switch {
 	case isActive:
-		interval = s.activeInterval
+		interval = max(s.activeInterval, s.minInterval)
 	case isIdle && s.isPeerIdle:
-		interval = idleHelloInterval
+		interval = IdleHelloInterval
 	}
 	if interval != s.interval || isIdle != s.isIdle {
 		s.interval, s.isIdle, s.helloSentAt = interval, isIdle, 0
@@ -93,7 +101,7 @@ func (s *Session) selectInterval(now monotime.Time) {
 // getHelloDeadline rounds down, so that one wake-up serves several of a node's links.
 func (s *Session) getHelloDeadline() monotime.Time {
 	alignment := (s.interval / 2).Truncate(time.Millisecond)
-	return min(s.sentAt.Add(s.interval).Truncate(alignment), s.helloSentAt.Add(idleHelloInterval).Truncate(idleHelloInterval))
+	return min(s.sentAt.Add(s.interval).Truncate(alignment), s.helloSentAt.Add(IdleHelloInterval).Truncate(IdleHelloInterval))
 }
 
 func (s *Session) pollHello(now monotime.Time) monotime.Time {
@@ -118,7 +126,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		RequestProbe: s.mtu.missingSize > 0,
 		IsOverloaded: s.isOverloaded,
 		IsLate:       s.isLate,
-		IsShortOfCPU: s.isShortOfCPU,
+		Load:         s.load,
 		IsIdle:       s.isIdle,
 		IntervalMs:   uint8(s.interval.Milliseconds()),
 		LargestSent:  uint16(s.largestSent),
@@ -126,6 +134,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		Echo:         s.roundTrip.getEcho(now),
 	}.Append(s.probe[:0])
 	if isProbe {
+		clear(s.probe[len(frame):])
 		frame = s.probe
 	}
 	s.Send(now, frame)
@@ -145,10 +154,7 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	}
 	s.helloCounter = counter
 	hello := wire.ParseHello(frame)
-	s.isProbeRequested, s.isPeerOverloaded, s.isPeerShortOfCPU = hello.RequestProbe, hello.IsOverloaded, hello.IsShortOfCPU
-	if hello.IsOverloaded {
-		s.peerOverloadedAt = now
-	}
+	s.isProbeRequested, s.isPeerOverloaded, s.peerLoad = hello.RequestProbe, hello.IsOverloaded, hello.Load
 	s.isPeerIdle, s.suspicion.interval = hello.IsIdle, time.Duration(hello.IntervalMs)*time.Millisecond
 	s.roundTrip.observe(now, hello)
 	if s.health != Down {

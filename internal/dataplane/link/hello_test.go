@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 )
 
 func TestHelloIntervalFollowsTheUseOfTheLink(t *testing.T) {
@@ -14,9 +16,9 @@ func TestHelloIntervalFollowsTheUseOfTheLink(t *testing.T) {
 		{"sending", func(l *testLink) { l.isSilent[0] = false }, activeHelloInterval},
 		{"sending on a thin link", func(l *testLink) { l.isSilent[0] = false; l.ends[0].SetPath(1500, 10e6) }, 6 * time.Millisecond},
 		{"receiving", func(l *testLink) { l.isSilent[1] = false }, HelloInterval},
-		{"overloaded peer", func(l *testLink) { l.ends[1].SetLoad(true, false) }, HelloInterval},
+		{"overloaded peer", func(l *testLink) { l.ends[1].SetLoad(wire.Load{}, true, false) }, HelloInterval},
 		{"recent loss", func(l *testLink) { l.ends[0].sendCounter++ }, HelloInterval},
-		{"idle", func(*testLink) {}, idleHelloInterval},
+		{"idle", func(*testLink) {}, IdleHelloInterval},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			l := newTestLink(t)

@@ -93,24 +93,23 @@ func TestFlappingLinkIsDamped(t *testing.T) {
 	}
 }
 
-func TestSuspicionAdaptsToRecurringStalls(t *testing.T) {
+func TestStallsAtMostDoubleTheSuspicionTimeout(t *testing.T) {
 	l := newTestLink(t)
-	suspicionCount := 0
 	for range 50 {
 		l.inFlight[1][0].arrival = l.now.Add(33 * time.Millisecond) // The later datagrams wait behind it.
-		if l.run(32 * time.Millisecond); l.ends[1].Health() == Suspected {
-			suspicionCount++
-		}
-		l.run(200 * time.Millisecond)
+		l.run(232 * time.Millisecond)
 	}
-	if suspicionCount != 1 || len(l.downReasons[1]) > 0 {
-		t.Fatalf("%d suspicions and down reasons %v, expected 1 and none", suspicionCount, l.downReasons[1])
+	if len(l.downReasons[1]) > 0 {
+		t.Fatalf("down reasons are %v, expected none", l.downReasons[1])
 	}
-	for _, test := range []struct{ quietTime, timeout time.Duration }{{2 * time.Second, 18 * time.Millisecond}, {30 * time.Second, 6 * time.Millisecond}} {
+	for _, test := range []struct{ quietTime, timeout time.Duration }{{0, 12 * time.Millisecond}, {30 * time.Second, 6 * time.Millisecond}} {
 		l.filter = nil
 		l.run(test.quietTime)
 		l.filter = dropRandomly(1)
-		if l.run(test.timeout); l.ends[1].Health() != Suspected {
+		if l.run(test.timeout - time.Millisecond); l.ends[1].Health() != Up {
+			t.Errorf("after %v without a silence, one of less than %v caused a suspicion", test.quietTime, test.timeout)
+		}
+		if l.run(time.Millisecond); l.ends[1].Health() != Suspected {
 			t.Errorf("after %v without a silence, one of %v caused no suspicion", test.quietTime, test.timeout)
 		}
 	}
@@ -128,20 +127,18 @@ func TestShortCutDoesNotCountAsAStall(t *testing.T) {
 	}
 }
 
-func TestFalseSuspicionsLengthenTheTimeout(t *testing.T) {
-	// A second apart, each silence has left the part of the timeout that follows stalls.
-	const silenceCount = 20
-	l, suspicionCount := newTestLink(t), 0
-	for range silenceCount {
-		l.filter = dropRandomly(1)
-		if l.run(28 * time.Millisecond); l.ends[1].Health() == Suspected {
-			suspicionCount++
-		}
-		l.filter = nil
+func TestAdvertisedLagLengthensTheSuspicionTimeout(t *testing.T) {
+	for _, test := range []struct {
+		lagMs    uint16
+		expected Health
+	}{{0, Suspected}, {20, Up}} {
+		l := newTestLink(t)
+		l.ends[0].SetLoad(wire.Load{LagMs: test.lagMs}, false, false)
 		l.run(time.Second)
-	}
-	if suspicionCount < 2 || suspicionCount > silenceCount*3/4 {
-		t.Errorf("%d of %d silences caused a suspicion, expected from 2 to three quarters", suspicionCount, silenceCount)
+		l.filter = dropRandomly(1)
+		if l.run(28 * time.Millisecond); l.ends[1].Health() != test.expected {
+			t.Errorf("health is %d with a lag of %d ms, expected %d", l.ends[1].Health(), test.lagMs, test.expected)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // One iteration stops reading at either limit, so that a flood cannot delay the
@@ -53,7 +54,9 @@ func (n *Node) waitForWork(deadline monotime.Time) (monotime.Time, error) {
 func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	startedAt := monotime.Now()
 	now, isDrained := n.readSocket()
-	n.engine.SetUnreadDatagrams(!isDrained)
+	if pause := n.engine.GetPause(now); pause > plan.DetectionTime && n.options.OnStall != nil {
+		n.options.OnStall(now.Add(-pause), now)
+	}
 	n.stepTableChannel(now)
 	for range len(n.commands) {
 		(<-n.commands)(now)
@@ -68,7 +71,6 @@ func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	if deadline, hasBacklog = now, !isDrained || gatewayDeadline <= now; !hasBacklog {
 		deadline = max(now, min(gatewayDeadline, engineDeadline, n.socket.GetDeadline()))
 	}
-	n.detectStall(startedAt, deadline.Sub(now))
 	return deadline, hasBacklog
 }
 
@@ -89,13 +91,18 @@ func (n *Node) stepGateway(now monotime.Time) monotime.Time {
 // readSocket reports whether it has read every waiting datagram. It reads the clock before
 // the socket, so the engine has then seen all that arrived until now when it measures a silence.
 func (n *Node) readSocket() (now monotime.Time, isDrained bool) {
+	oldestArrival := monotime.Never
 	for byteCount, messageCount := 0, 0; !isDrained && messageCount < maxReadMessageCount && byteCount < maxReadBytes; {
 		var messages []udpbatch.Message
 		now = monotime.Now()
 		messages, isDrained = n.socket.Read(now)
+		for index := range messages {
+			oldestArrival = min(oldestArrival, messages[index].ArrivedAt)
+		}
 		byteCount += n.receiveMessages(now, messages)
 		messageCount += max(len(messages), 1)
 	}
+	n.engine.RecordRead(oldestArrival, isDrained)
 	return now, isDrained
 }
 

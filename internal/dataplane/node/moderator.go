@@ -16,12 +16,6 @@ const (
 	maxRelayInterval   = 2 * time.Millisecond
 	maxGatewayInterval = MaxPeriod
 
-	// A node is short of CPU time for shortageHoldTime after an iteration has taken shortageLoadPercent of
-	// that limit, and the wait for a core shortageWaitPercent. A lightly loaded node would have little to save.
-	shortageLoadPercent = 10
-	shortageWaitPercent = 20
-	shortageHoldTime    = 10 * time.Second
-
 	// Both times are averages over about smoothingCount samples.
 	smoothingCount = 64
 	// minInterval is about the cost of a wake-up.
@@ -38,8 +32,6 @@ type moderator struct {
 	iterationTime, wakeLatency time.Duration
 	// nextAt is the earliest start of the next iteration.
 	nextAt monotime.Time
-	// shortageEnd is the time until which the node is short of CPU time.
-	shortageEnd monotime.Time
 }
 
 func newModerator(period time.Duration, isGateway bool) moderator {
@@ -57,13 +49,9 @@ func updateAverage(average *time.Duration, sample time.Duration) {
 // recordWakeLatency takes the time from the expiration of the loop's timer until the loop ran.
 func (m *moderator) recordWakeLatency(latency time.Duration) { updateAverage(&m.wakeLatency, latency) }
 
-// recordIteration moves nextAt by one interval. A loop that has been idle has credit for two further iterations.
-func (m *moderator) recordIteration(startedAt monotime.Time, duration time.Duration) {
+// recordIteration moves nextAt by interval. A loop that has been idle has credit for two further iterations.
+func (m *moderator) recordIteration(startedAt monotime.Time, duration, interval time.Duration) {
 	updateAverage(&m.iterationTime, duration)
-	if 100*m.iterationTime >= shortageLoadPercent*m.maxInterval && 100*m.wakeLatency >= shortageWaitPercent*m.maxInterval {
-		m.shortageEnd = startedAt.Add(shortageHoldTime)
-	}
-	interval := m.computeInterval()
 	nextAt := min(max(m.nextAt.Add(interval), startedAt.Add(-interval)), startedAt.Add(interval))
 	// Intervals end at their multiples on the host's clock, so the nodes of one host share timer interrupts.
 	m.nextAt = nextAt.Add(-nextAt.ConvertToHostClock() % interval)

@@ -25,36 +25,12 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 			limiter, now := newModerator(DefaultRelayPeriod, test.isGateway), monotime.Now()
 			for index := range 20 * smoothingCount {
 				limiter.recordWakeLatency(test.wakeLatency)
-				limiter.recordIteration(now, test.iterationTime)
+				limiter.recordIteration(now, test.iterationTime, limiter.computeInterval())
 				spacing := max(test.eventSpacing, limiter.nextAt.Sub(now))
 				if now = now.Add(spacing); index > 10*smoothingCount && spacing != test.expectedSpacing {
 					t.Fatalf("iteration %d follows after %v, expected %v", index, spacing, test.expectedSpacing)
 				}
 			}
 		})
-	}
-}
-
-func TestOnlyABusyNodeThatWaitsForACoreIsShortOfCPU(t *testing.T) {
-	const short, long = 50 * time.Microsecond, 600 * time.Microsecond
-	for name, test := range map[string]struct {
-		iterationTime, wakeLatency time.Duration
-		iterationCount             int
-		isExpected                 bool
-	}{
-		"busy":               {long, short, 1000, false},
-		"contended":          {short, long, 1000, false},
-		"one stall":          {time.Second, time.Second, 1, false},
-		"busy and contended": {long, long, 1000, true},
-	} {
-		limiter, now := newModerator(DefaultRelayPeriod, false), monotime.Now()
-		for range test.iterationCount {
-			now = now.Add(time.Millisecond)
-			limiter.recordWakeLatency(test.wakeLatency)
-			limiter.recordIteration(now, test.iterationTime)
-		}
-		if isShort := now < limiter.shortageEnd; isShort != test.isExpected {
-			t.Errorf("%s: short of CPU time is %t, expected %t", name, isShort, test.isExpected)
-		}
 	}
 }

@@ -99,8 +99,6 @@ type Node struct {
 	rates       rateMeter
 	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
 	recordSendError func(netip.AddrPort, error)
-	// dueAt is the latest time for the start of the next iteration.
-	dueAt monotime.Time
 	// drainingStreams is the gateway's list after its latest step.
 	drainingStreams []uint32
 }
@@ -120,7 +118,7 @@ func New(options Options) (*Node, error) {
 	}
 	socket, err := options.Listen(options.Address, udpbatch.Options{
 		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
-		DontFragment: true, Destinations: true, CountQueueDrops: true,
+		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open overlay socket: %w", err)
@@ -128,12 +126,9 @@ func New(options Options) (*Node, error) {
 	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
 		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
 	}
-	events, err := poller.New()
+	events, err := poller.New(socket.Descriptor())
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
-	}
-	if err := events.AddSocket(socket.Descriptor()); err != nil {
-		return nil, errors.Join(err, events.Close(), socket.Close())
 	}
 	node := &Node{
 		options: options, socket: socket, transmitter: startTransmitter(socket),
@@ -148,7 +143,7 @@ func New(options Options) (*Node, error) {
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
-		IsGateway: options.NewGateway != nil, Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
+		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine, events)

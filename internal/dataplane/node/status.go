@@ -9,7 +9,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // LoopCounters describes the event loop since the node started.
@@ -24,16 +23,7 @@ type LoopCounters struct {
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
-	n.moderator.recordIteration(startedAt, duration)
-	n.engine.SetShortOfCPU(startedAt < n.moderator.shortageEnd)
-}
-
-// detectStall compares the start of an iteration with when it was due. The next one is due maxSleepTime later.
-func (n *Node) detectStall(startedAt monotime.Time, maxSleepTime time.Duration) {
-	if startedAt.Sub(n.dueAt) > plan.DetectionTime && n.dueAt != 0 && n.options.OnStall != nil {
-		n.options.OnStall(n.dueAt, startedAt)
-	}
-	n.dueAt = startedAt.Add(maxSleepTime)
+	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
 }
 
 // Status is a consistent view of a node's counters and links.

@@ -38,7 +38,7 @@ func (n *Node) stepTableChannel(now monotime.Time) {
 		return
 	}
 	if n.gateway != nil {
-		tables.isGatewayHeld = tables.port.CheckHold(now)
+		tables.isGatewayHeld = tables.port.CheckHold(n.engine.GetPause(now))
 		n.gateway.SetHeld(now, tables.isGatewayHeld)
 	}
 	tables.port.SendFrames(now)

@@ -2,8 +2,8 @@
 // goroutine has work for it, or a deadline has come.
 //
 // The loop parks in the Go runtime's poller, so it holds no processor while it sleeps. The
-// runtime watches one epoll instance, which contains a timerfd, an eventfd and a second
-// instance with the sockets. One system call thus mutes all sockets. The runtime's own
+// runtime watches one epoll instance, which contains a timerfd, an eventfd, the links' socket and a
+// second instance with the other sockets. One system call thus mutes all of those. The runtime's own
 // timers would round up to a millisecond. See journal/event-loop.md.
 package poller
 
@@ -27,7 +27,7 @@ type Poller struct {
 	file       *os.File
 	connection syscall.RawConn
 	// These are file descriptors.
-	root, sockets, timer, wakeEvent int
+	root, sockets, timer, wakeEvent, linkSocket int
 
 	// deadline is the setting of the timer.
 	deadline monotime.Time
@@ -40,9 +40,9 @@ type Poller struct {
 	closeMutex sync.Mutex
 }
 
-// New returns a Poller without sockets.
-func New() (*Poller, error) {
-	p := &Poller{}
+// New returns a Poller that watches linkSocket, the descriptor of the socket with the most traffic.
+func New(linkSocket int) (*Poller, error) {
+	p := &Poller{linkSocket: linkSocket}
 	var rootErr, socketsErr, timerErr, wakeErr error
 	p.root, rootErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.sockets, socketsErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -107,11 +107,16 @@ func (p *Poller) Wait(deadline monotime.Time) error {
 	return p.park(deadline, unix.EPOLLIN)
 }
 
-func (p *Poller) hasEvent() bool { return p.isWoken.Load() || hasReadyDescriptor(p.sockets) }
+func (p *Poller) hasEvent() bool { return p.isWoken.Load() || isReadable(p.linkSocket, p.sockets) }
 
 func (p *Poller) park(deadline monotime.Time, socketEvents uint32) error {
 	if socketEvents != p.socketEvents {
-		if err := controlEpoll(p.root, unix.EPOLL_CTL_MOD, p.sockets, socketEvents); err != nil {
+		// Even a muted socket calls into epoll for each datagram, so the busiest one leaves the instance.
+		operation := unix.EPOLL_CTL_ADD
+		if socketEvents == 0 {
+			operation = unix.EPOLL_CTL_DEL
+		}
+		if err := errors.Join(controlEpoll(p.root, operation, p.linkSocket, socketEvents), controlEpoll(p.root, unix.EPOLL_CTL_MOD, p.sockets, socketEvents)); err != nil {
 			return fmt.Errorf("set the sockets' event mask: %w", err)
 		}
 		p.socketEvents = socketEvents

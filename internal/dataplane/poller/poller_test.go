@@ -14,14 +14,14 @@ const (
 	longTimeout  = 30 * time.Second
 )
 
-// newTestPoller returns a poller with one socket, and a function that makes the socket readable.
-func newTestPoller(t *testing.T) (*Poller, func()) {
+// newTestPoller returns a poller with two connected sockets, and a function that makes the link socket or the other one readable.
+func newTestPoller(t *testing.T) (*Poller, func(isLinkSocket bool)) {
 	t.Helper()
-	poller, err := New()
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	poller, err := New(pair[1])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -29,7 +29,13 @@ func newTestPoller(t *testing.T) (*Poller, func()) {
 	if err := poller.AddSocket(pair[0]); err != nil {
 		t.Fatal(err)
 	}
-	return poller, func() { _, _ = unix.Write(pair[1], []byte{1}) }
+	return poller, func(isLinkSocket bool) {
+		sender := pair[1]
+		if isLinkSocket {
+			sender = pair[0]
+		}
+		_, _ = unix.Write(sender, []byte{1})
+	}
 }
 
 func reachesDeadline(t *testing.T, block func(monotime.Time) error, timeout time.Duration) bool {
@@ -42,10 +48,11 @@ func reachesDeadline(t *testing.T, block func(monotime.Time) error, timeout time
 }
 
 func TestEventEndsWaitButNotSleep(t *testing.T) {
-	for _, kind := range []string{"datagram", "wake"} {
+	for _, kind := range []string{"datagram", "link datagram", "wake"} {
 		start := func(t *testing.T) *Poller {
 			t.Helper()
-			poller, raiseEvent := newTestPoller(t)
+			poller, sendDatagram := newTestPoller(t)
+			raiseEvent := func() { sendDatagram(kind == "link datagram") }
 			if kind == "wake" {
 				raiseEvent = poller.Wake
 			}

@@ -14,9 +14,9 @@ func controlEpoll(instance, operation, descriptor int, events uint32) error {
 	return unix.EpollCtl(instance, operation, descriptor, &unix.EpollEvent{Events: events})
 }
 
-func hasReadyDescriptor(instance int) bool {
-	var event unix.EpollEvent
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
+func isReadable(first, second int) bool {
+	descriptors, timeout := [...]unix.PollFd{{Fd: int32(first), Events: unix.POLLIN}, {Fd: int32(second), Events: unix.POLLIN}}, unix.Timespec{}
+	count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&descriptors)), uintptr(len(descriptors)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	return errno == 0 && count > 0
 }
 

@@ -1,7 +1,7 @@
 // Package protection holds the state machines of failover, in the vocabulary of
 // linear protection switching (RFC 6378 and RFC 7271):
 //
-//   - A node has a LoadState and a NodeState (node.go).
+//   - A node has a NodeState (node.go).
 //   - Each of its subscriptions to a parent has a SubscriptionState (subscription.go).
 //   - Each route, which is its part of one plan generation, has a RouteState (route.go).
 //

@@ -42,17 +42,13 @@ func runScript[State, Input ~uint8](t *testing.T, table transitions[State, Input
 	}
 }
 
-func TestLoad(t *testing.T) {
-	runScript(t, loadTransitions, "OnTime Overloaded Backlogged Saturated", "LoopOnTime LoopLate SocketBacklog BacklogTimeout")
-}
-
 func TestNode(t *testing.T) {
 	runScript(t, nodeTransitions, "Isolated Rejoining Stalled Joined", "LastLinkDown LinkUp Stall RejoinTimeout")
 }
 
 func TestSubscription(t *testing.T) {
 	runScript(t, subscriptionTransitions, "Unsubscribed Blocked Resuming Joining Unanswered Accepted Delivering",
-		"NoDemand DemandWithoutLink DemandWithPosition DemandWithoutPosition Acknowledgement AcknowledgementTimeout Delivery")
+		"NoDemand DemandWithoutLink DemandWithPosition DemandWithoutPosition DemandAfterOutage Acknowledgement AcknowledgementTimeout Delivery")
 }
 
 func TestRoute(t *testing.T) {

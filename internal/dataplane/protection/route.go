@@ -51,6 +51,7 @@ const (
 var routeTransitions = transitions[RouteState, Request]{
 	Normal: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade, Suspicion: Suspecting,
+		Unsynchronized: Reverting,
 	},
 	Suspecting: {
 		SignalFail: ProtectingFailure, LocalFail: ProtectingLocalFailure, SignalDegrade: ProtectingDegrade,
@@ -65,7 +66,7 @@ var routeTransitions = transitions[RouteState, Request]{
 		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	ProtectingDegrade: {
-		SignalFail:     ProtectingFailure,
+		SignalFail: ProtectingFailure, NoFeed: Reverting,
 		Unsynchronized: Reverting, Unstable: WaitingToRestore, NoRequest: Normal, Lockout: Normal,
 	},
 	Reverting: {

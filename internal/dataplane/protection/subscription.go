@@ -34,6 +34,8 @@ const (
 	DemandWithPosition
 	// DemandWithoutPosition is the demand of a child that does not.
 	DemandWithoutPosition
+	// DemandAfterOutage is the demand of a child that the parent was serving when their link went down, and whose packets it still holds.
+	DemandAfterOutage
 	// Acknowledgement is the parent's answer to the latest request.
 	Acknowledgement
 	// AcknowledgementTimeout means that no answer has come for plan.MaxGap.
@@ -44,7 +46,7 @@ const (
 
 var subscriptionTransitions = transitions[SubscriptionState, SubscriptionInput]{
 	Unsubscribed: {DemandWithoutLink: Blocked, DemandWithPosition: Resuming, DemandWithoutPosition: Joining},
-	Blocked:      {NoDemand: Unsubscribed, DemandWithPosition: Joining, DemandWithoutPosition: Joining},
+	Blocked:      {NoDemand: Unsubscribed, DemandAfterOutage: Resuming, DemandWithPosition: Joining, DemandWithoutPosition: Joining},
 	Resuming:     {NoDemand: Unsubscribed, DemandWithoutLink: Blocked, Acknowledgement: Accepted, AcknowledgementTimeout: Unanswered, DemandWithoutPosition: Joining},
 	Joining:      {NoDemand: Unsubscribed, DemandWithoutLink: Blocked, Acknowledgement: Accepted, AcknowledgementTimeout: Unanswered},
 	Unanswered:   {NoDemand: Unsubscribed, DemandWithoutLink: Blocked, Acknowledgement: Accepted},

@@ -6,6 +6,7 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 
@@ -36,12 +37,15 @@ type Scheduler struct {
 	// chargedBytes counts all that pacer was charged, and chargedBeforeRun is its value at the start of the latest Run.
 	chargedBytes, chargedBeforeRun uint64
 	// active holds each class's flows that may have a backlog, in round-robin order.
-	active               [Standby + 1][]*Flow
-	spare                []*Flow
-	borrowers            flowHeap
-	virtualTime          float64
-	ranAt                monotime.Time
-	servesOnlyGuarantees bool
+	active      [Standby + 1][]*Flow
+	spare       []*Flow
+	borrowers   flowHeap
+	virtualTime float64
+	ranAt       monotime.Time
+	// While hasLendingLimit is set, lending meters idle capacity at lendingLimit times the rates of the flows that borrow.
+	hasLendingLimit bool
+	lendingLimit    float64
+	lending         Bucket
 	// isStandbyContended is set if the previous Run left Standby flows unserved. Only then does their order matter.
 	isStandbyContended bool
 }
@@ -52,14 +56,22 @@ func (s *Scheduler) SetCapacity(capacityBps int64, maxDepthBytes int) {
 	s.idlePacer.Rate = s.pacer.Rate * idleShareLimit
 }
 
-// SetLending sets whether flows may use idle capacity, as they do at first.
-func (s *Scheduler) SetLending(isLending bool) { s.servesOnlyGuarantees = !isLending }
+// SetLendingLimit limits the idle capacity that flows borrow to limit times the sum of their rates. It
+// is infinite at first. Standby flows do not count against it, but get nothing while it is zero.
+func (s *Scheduler) SetLendingLimit(limit float64) {
+	if s.hasLendingLimit = !math.IsInf(limit, 1); s.hasLendingLimit {
+		s.lendingLimit = limit
+	}
+}
+
+func (s *Scheduler) isLending() bool { return !s.hasLendingLimit || s.lendingLimit > 0 }
 
 // Configure sets a flow's class and its positive wire rate.
 func (s *Scheduler) Configure(flow *Flow, class Class, rateBps int64) {
 	if flow.isActive && flow.class != class {
 		s.active[flow.class] = slices.DeleteFunc(s.active[flow.class], func(other *Flow) bool { return other == flow })
 		s.active[class] = append(s.active[class], flow)
+		flow.refill(s.ranAt, idleCreditSeconds) // The new class owes nothing for the wait in the old one.
 	}
 	flow.class, flow.guarantee.Rate = class, float64(rateBps)/8
 }
@@ -128,7 +140,7 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 && !s.servesOnlyGuarantees {
+	if s.idlePacer.Tokens > 0 && s.isLending() {
 		s.shareIdleCapacity(now)
 		s.serveStandby(now)
 	}
@@ -177,21 +189,28 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 
 // shareIdleCapacity is start-time fair queueing over the flows of all classes but Standby.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
-	s.borrowers = s.borrowers[:0]
+	s.borrowers, s.lending.Rate = s.borrowers[:0], 0
 	for _, flows := range s.active[:Standby] {
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
-			s.borrowers = append(s.borrowers, flow)
+			s.borrowers, s.lending.Rate = append(s.borrowers, flow), s.lending.Rate+flow.guarantee.Rate*s.lendingLimit
 		}
 	}
 	if len(s.borrowers) == 0 {
 		return
 	}
 	heap.Init(&s.borrowers)
-	for len(s.borrowers) > 0 && s.idlePacer.Tokens > 0 {
+	if s.hasLendingLimit {
+		s.lending.Refill(now, s.lending.Rate*maxBurstSeconds)
+	}
+	for len(s.borrowers) > 0 && s.idlePacer.Tokens > 0 && (!s.hasLendingLimit || s.lending.Tokens > 0) {
 		flow := s.borrowers[0]
 		s.virtualTime = flow.virtualTime
-		if flow.virtualTime += s.send(now, flow) / flow.guarantee.Rate; flow.isActive {
+		size := s.send(now, flow)
+		if s.hasLendingLimit {
+			s.lending.Tokens -= size
+		}
+		if flow.virtualTime += size / flow.guarantee.Rate; flow.isActive {
 			flow.Sender.Prefetch(PrefetchLevelCount - 1)
 			heap.Fix(&s.borrowers, 0)
 		} else {
@@ -228,8 +247,12 @@ func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
 func (s *Scheduler) getDeadline() monotime.Time {
 	deadline := monotime.Never
 	for class, flows := range &s.active {
-		if len(flows) > 0 && !s.servesOnlyGuarantees {
-			deadline = min(deadline, s.idlePacer.GetReadyTime())
+		if len(flows) > 0 && s.isLending() {
+			readyAt := s.idlePacer.GetReadyTime()
+			if s.hasLendingLimit && s.lending.Rate > 0 && Class(class) < Standby {
+				readyAt = max(readyAt, s.lending.GetReadyTime())
+			}
+			deadline = min(deadline, readyAt)
 		}
 		if Class(class) >= Opportunistic {
 			continue

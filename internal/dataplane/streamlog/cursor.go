@@ -1,6 +1,11 @@
 package streamlog
 
-import "github.com/palomar-broadcast/treecast/internal/monotime"
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
 
 // maxResendRun bounds the resends between two new packets. A long repair for one
 // receiver must not stall the others behind the same child.
@@ -14,10 +19,11 @@ type Cursor struct {
 	next  uint64
 	// resends holds the sequences below next that go before new packets, and
 	// deferred those below deferredEnd, which go after them.
-	resends     rangeSet
-	resendRun   int
-	deferred    rangeSet
-	deferredEnd uint64
+	resends        rangeSet
+	resendRun      int
+	deferred       rangeSet
+	deferredEnd    uint64
+	deferredReadAt monotime.Time
 }
 
 // MoveTo moves the cursor to sequence and drops its resends.
@@ -35,6 +41,13 @@ func (c *Cursor) SkipTo(sequence uint64) {
 
 // DeferBefore makes later resends of the packets before sequence wait until no new packet does.
 func (c *Cursor) DeferBefore(sequence uint64) { c.deferredEnd = max(c.deferredEnd, sequence) }
+
+// ResumeFrom undoes DeferBefore for the packets from sequence on. Repair must queue them again.
+func (c *Cursor) ResumeFrom(sequence uint64) {
+	if sequence < c.deferredEnd {
+		c.deferredEnd, c.deferred = sequence, slices.DeleteFunc(c.deferred, func(r Range) bool { return r.To > sequence })
+	}
+}
 
 // Next returns the first sequence that the cursor has not passed.
 func (c *Cursor) Next() uint64 { return c.next }
@@ -72,15 +85,24 @@ func (c *Cursor) Resend(sequence uint64) {
 }
 
 // ReadResend returns the oldest queued packet that log still has. It returns nil
-// if there is none, or if it is the turn of ReadNext.
-func (c *Cursor) ReadResend(log *Log) (sequence uint64, packet []byte) {
+// if there is none, or if it is the turn of ReadNext. Deferred packets wait for the others, unless those are
+// late already. One leaves in each plan.DetectionTime regardless, so that a busy link cannot starve them.
+func (c *Cursor) ReadResend(now monotime.Time, log *Log) (sequence uint64, packet []byte) {
 	if c.resendRun >= maxResendRun && c.next < log.next {
 		return 0, nil
 	}
-	if sequence, packet = c.resends.takePacket(log); packet != nil {
+	if len(c.deferred) > 0 {
+		first := max(c.resends.getMinimum(c.next), log.base)
+		if first >= log.next || now.Sub(log.SeenAt(first)) > plan.MaxGap || now.Sub(c.deferredReadAt) > plan.DetectionTime {
+			c.deferredReadAt = now
+			sequence, packet = c.deferred.takePacket(log)
+		}
+	}
+	if packet == nil {
+		sequence, packet = c.resends.takePacket(log)
+	}
+	if packet != nil {
 		c.resendRun++
-	} else if c.next >= log.next {
-		sequence, packet = c.deferred.takePacket(log)
 	}
 	return sequence, packet
 }

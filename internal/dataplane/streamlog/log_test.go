@@ -32,7 +32,7 @@ func insertPackets(log *Log, now monotime.Time, sequences ...uint64) {
 
 func readAll(cursor *Cursor, log *Log) (sequences []uint64) {
 	for cursor.HasBacklog(log) {
-		_, packet := cursor.ReadResend(log)
+		_, packet := cursor.ReadResend(0, log)
 		if packet == nil {
 			_, packet = cursor.ReadNext(log)
 		}

@@ -1,6 +1,7 @@
 package tablesync
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -57,6 +58,7 @@ type testNode struct {
 	openPeers   map[string]bool
 	isPaused    bool
 	isHeld      bool
+	steppedAt   monotime.Time
 	table       plainTable
 	errors      []error
 }
@@ -230,7 +232,8 @@ func (n *testNode) updateWatch() {
 
 func (n *testNode) step() {
 	now := n.network.now
-	n.port.CheckHold(now)
+	n.port.CheckHold(now.Sub(cmp.Or(n.steppedAt, now)))
+	n.steppedAt = now
 	n.HandleEvents(now, n.port.TakeEvents())
 	output := n.Step(now)
 	if n.errors = append(n.errors, output.Errors...); output.Update != nil {
@@ -238,7 +241,7 @@ func (n *testNode) step() {
 	}
 	n.port.Accept(&output)
 	n.port.SendFrames(now)
-	n.isHeld = n.port.CheckHold(now)
+	n.isHeld = n.port.CheckHold(0)
 }
 
 func (n *testNode) SendTable(_ monotime.Time, peerID string, body []byte) bool {

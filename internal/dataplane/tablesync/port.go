@@ -3,15 +3,17 @@ package tablesync
 import (
 	"bytes"
 	"slices"
+	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
-	// maxStall is the longest time between two iterations of the event loop after which no neighbour
-	// can have reported the node as down. The managers acknowledge changes without a node that is down.
-	maxStall = plan.DetectionTime * 3 / 4
+	// maxPause is the longest pause after which no neighbour can have reported the node
+	// as down. The managers acknowledge changes without a node that is down.
+	maxPause = plan.DetectionTime - link.IdleHelloInterval - link.HelloInterval
 	// Frames beyond these limits are dropped, and the replicas repeat them.
 	maxEventCount       = 4096
 	maxQueuedFrameCount = 3 * windowSize
@@ -49,7 +51,6 @@ type Port struct {
 	channels []*channel
 	// query counts as the Replica does. The gateway is held until answeredQuery equals it.
 	query, answeredQuery uint64
-	checkedAt            monotime.Time
 }
 
 // channel is an open channel and the frames that the engine has not taken yet.
@@ -92,12 +93,11 @@ func (p *Port) interrupt() {
 }
 
 // CheckHold reports whether a gateway must hold its inputs and outputs. A gateway calls it in
-// each iteration of its event loop before it moves a message, which is how the port detects a pause.
-func (p *Port) CheckHold(now monotime.Time) bool {
-	if p.checkedAt != 0 && now.Sub(p.checkedAt) > maxStall {
+// each iteration of its event loop before it moves a message, with its forwarding.Engine.GetPause.
+func (p *Port) CheckHold(pause time.Duration) bool {
+	if pause > maxPause {
 		p.interrupt()
 	}
-	p.checkedAt = now
 	return len(p.channels) == 0 || p.answeredQuery != p.query
 }
 

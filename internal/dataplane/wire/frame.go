@@ -23,6 +23,7 @@ const (
 	FrameRouted
 	FrameMeterQuery
 	FrameMeterResponse
+	FrameLateMarker
 )
 
 const frameHeaderSize = 3
@@ -31,6 +32,7 @@ const frameHeaderSize = 3
 var minFrameSizes = [1 << 8]uint8{
 	FrameHello:         HelloSize,
 	FrameMarker:        MarkerSize,
+	FrameLateMarker:    MarkerSize,
 	FrameSubscribe:     subscribeSize,
 	FrameSubscribeAck:  subscribeAckSize,
 	FrameRepairRequest: repairRequestSize,

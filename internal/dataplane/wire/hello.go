@@ -1,8 +1,11 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
-// HelloSize is the size of an encoded Hello.
+// HelloSize is the size of an encoded Hello with the zero Load, which is not sent.
 const HelloSize = frameHeaderSize + 17
 
 // SessionState is one end's state in the three-way handshake of RFC 5880.
@@ -24,8 +27,6 @@ type Hello struct {
 	IsOverloaded bool
 	// IsLate signals a degrade: the sender has fallen behind its guarantees on this link.
 	IsLate bool
-	// IsShortOfCPU asks the peer to send no standby feed.
-	IsShortOfCPU bool
 	// IsIdle allows the peer its longest hello interval.
 	IsIdle bool
 	// IntervalMs is the longest time for which the sender will be silent until its next Hello.
@@ -36,21 +37,31 @@ type Hello struct {
 	Timestamp uint32
 	// Echo is the peer's latest Timestamp plus the time since it arrived, or zero.
 	Echo uint32
+	Load Load
 }
 
 // Append appends the encoded frame to buffer.
 func (h Hello) Append(buffer []byte) []byte {
-	buffer = appendFrameHeader(buffer, FrameHello, HelloSize)
+	hasLoad := h.Load != Load{}
+	buffer = appendFrameHeader(buffer, FrameHello, HelloSize+int(encodeBool(hasLoad))*loadSize)
 	buffer = append(buffer, byte(h.State), encodeBool(h.RequestProbe), encodeBool(h.IsOverloaded), encodeBool(h.IsLate))
 	buffer = binary.BigEndian.AppendUint16(buffer, h.LargestSent)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Timestamp)
 	buffer = binary.BigEndian.AppendUint32(buffer, h.Echo)
-	return append(buffer, encodeBool(h.IsIdle), h.IntervalMs, encodeBool(h.IsShortOfCPU))
+	// Version 3 has no Load, but a flag that stops all standby feeds.
+	if buffer = append(buffer, encodeBool(h.IsIdle), h.IntervalMs, encodeBool(h.Load.YieldedFeedRank > 0)); hasLoad {
+		return h.Load.append(buffer)
+	}
+	return buffer
 }
 
 // ParseHello decodes a Hello frame.
 func ParseHello(frame []byte) Hello {
 	fields := frame[frameHeaderSize:]
+	load := Load{YieldedFeedRank: min(fields[16], 1) * math.MaxUint8}
+	if binary.BigEndian.Uint16(frame[1:]) >= HelloSize-frameHeaderSize+loadSize {
+		load = parseLoad(frame[HelloSize:])
+	}
 	return Hello{
 		State:        SessionState(fields[0]),
 		RequestProbe: fields[1] != 0,
@@ -61,6 +72,6 @@ func ParseHello(frame []byte) Hello {
 		Echo:         binary.BigEndian.Uint32(fields[10:]),
 		IsIdle:       fields[14] != 0,
 		IntervalMs:   fields[15],
-		IsShortOfCPU: fields[16] != 0,
+		Load:         load,
 	}
 }

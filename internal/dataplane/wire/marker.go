@@ -13,11 +13,17 @@ type Marker struct {
 	Generation uint32
 	// Serial numbers the source's markers, so that a node forwards each once.
 	Serial uint64
+	// IsLate is set if the marker has crossed a link on which the stream has a backlog. It selects FrameLateMarker, which version 3 skips.
+	IsLate bool
 }
 
 // Append appends the encoded frame to buffer.
 func (m Marker) Append(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(m.Next.append(buffer, FrameMarker, MarkerSize), m.Generation)
+	frameType := FrameMarker
+	if m.IsLate {
+		frameType = FrameLateMarker
+	}
+	buffer = binary.BigEndian.AppendUint32(m.Next.append(buffer, frameType, MarkerSize), m.Generation)
 	return binary.BigEndian.AppendUint64(buffer, m.Serial)
 }
 
@@ -27,5 +33,6 @@ func ParseMarker(frame []byte) Marker {
 		Next:       parsePacketID(frame),
 		Generation: binary.BigEndian.Uint32(frame[packetIDEnd:]),
 		Serial:     binary.BigEndian.Uint64(frame[packetIDEnd+4:]),
+		IsLate:     FrameType(frame[0]) == FrameLateMarker,
 	}
 }

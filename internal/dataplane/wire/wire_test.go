@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,8 +14,9 @@ type appender interface{ Append([]byte) []byte }
 var (
 	sampleID     = PacketID{Stream: 0x01020304, Epoch: 0x05060708, Sequence: 0x090a0b0c0d0e0f10}
 	sampleFrames = []appender{
-		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsShortOfCPU: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
+		Hello{State: StateInit, RequestProbe: true, IsOverloaded: true, IsLate: true, IsIdle: true, IntervalMs: 3, LargestSent: 1452, Timestamp: 7, Echo: 9},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
+		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40, IsLate: true},
 		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, StandbyRank: 7, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true, Purpose: RepairSharedCatchUp},
@@ -30,6 +32,7 @@ func parseFrame(frameType FrameType, frame []byte) appender {
 	parse := map[FrameType]func() appender{
 		FrameHello:         func() appender { return ParseHello(frame) },
 		FrameMarker:        func() appender { return ParseMarker(frame) },
+		FrameLateMarker:    func() appender { return ParseMarker(frame) },
 		FrameSubscribe:     func() appender { return ParseSubscribe(frame) },
 		FrameSubscribeAck:  func() appender { return ParseSubscribeAck(frame) },
 		FrameRepairRequest: func() appender { return ParseRepairRequest(frame) },
@@ -65,6 +68,18 @@ func TestFramesRoundTrip(t *testing.T) {
 func resizeFrame(frame []byte, sizeChange int) []byte {
 	size := len(frame) + sizeChange
 	return append(append(appendFrameHeader(nil, FrameType(frame[0]), size), frame[frameHeaderSize:]...), "trailing"...)[:size]
+}
+
+func TestHelloCarriesTheLoadToBothVersions(t *testing.T) {
+	hello := Hello{Load: Load{LagMs: 30, YieldedFeedRank: 20, MinPrecedence: NewPrecedence(-1, 5)}}
+	frame := hello.Append(nil)
+	if actual := ParseHello(frame); actual != hello {
+		t.Errorf("parsed %+v, expected %+v", actual, hello)
+	}
+	appendFrameHeader(frame[:0], FrameHello, HelloSize) // what remains is a hello of version 3, with padding
+	if actual, expected := ParseHello(frame).Load, (Load{YieldedFeedRank: math.MaxUint8}); actual != expected {
+		t.Errorf("the fields of version 3 give %+v, expected %+v", actual, expected)
+	}
 }
 
 func TestUnknownFramesAndTrailingFieldsAreSkipped(t *testing.T) {

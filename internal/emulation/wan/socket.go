@@ -151,7 +151,7 @@ func (s *socket) offerMessage(now monotime.Time, from *source, message *udpbatch
 	for datagram := range message.Datagrams() {
 		if from.link.Offer(now, message.ArrivedAt, datagram) {
 			prefetch.Bytes(&datagram[0], uintptr(wire.Packet.GetPayloadOffset())) // A retained message has left the cache.
-			s.deliverDatagram(now, from, datagram)
+			s.deliverDatagram(from.link.lastDueAt, from, datagram)
 		}
 	}
 }
@@ -159,13 +159,13 @@ func (s *socket) offerMessage(now monotime.Time, from *source, message *udpbatch
 // dequeueDatagrams reports whether the current Read has a message to return.
 func (s *socket) dequeueDatagrams(now monotime.Time) bool {
 	for _, from := range s.sources {
-		for datagram, ok := from.link.Dequeue(now); ok; datagram, ok = from.link.Dequeue(now) {
-			s.deliverDatagram(now, from, datagram)
+		for dueAt := from.link.GetDeadline(); dueAt <= now; dueAt = from.link.GetDeadline() {
+			s.deliverDatagram(dueAt, from, from.link.inFlight.pop())
 		}
 	}
 	return len(s.due) > 0
 }
 
-func (s *socket) deliverDatagram(now monotime.Time, from *source, datagram []byte) {
-	s.due = append(s.due, udpbatch.Message{Data: datagram, SegmentSize: len(datagram), Source: from.address, ArrivedAt: now})
+func (s *socket) deliverDatagram(dueAt monotime.Time, from *source, datagram []byte) {
+	s.due = append(s.due, udpbatch.Message{Data: datagram, SegmentSize: len(datagram), Source: from.address, ArrivedAt: dueAt})
 }

@@ -44,6 +44,15 @@ func TestCheckRecord(t *testing.T) {
 	take := func(r *Record) {
 		r.Streams[1].Create, r.Streams[1].Delete, r.Streams[1].TakesOutputs = newRequest(4), newRequest(6), true
 	}
+	handOver := func(gap time.Duration) func(*Record) {
+		return func(r *Record) {
+			r.Streams[0].EndAt = 4 * time.Second
+			r.Streams[1].Programme, r.Streams[1].Create, r.Streams[1].StartAt = r.Streams[0].Programme, newRequest(0), 4*time.Second+gap
+		}
+	}
+	stopPrimary := func(r *Record) {
+		r.Streams[0].Programme.Gateways, r.Streams[0].Programme.IsSwitched = []string{"in-b"}, true
+	}
 	fail := func(gateway string, isSwitched bool) func(*Record) {
 		return func(r *Record) {
 			r.Faults, r.Streams[0].Programme.IsSwitched = []*Fault{{StartAt: 4 * time.Second, EndAt: 5 * time.Second, Gateway: gateway}}, isSwitched
@@ -67,14 +76,23 @@ func TestCheckRecord(t *testing.T) {
 		"extension does not end":    {extendLate, []run{{end: 400}, {first: 520, end: 810}}, "forbidden"},
 		"take":                      {take, []run{{end: 402}, {stream: 1, first: 402, end: 602}, {first: 602, end: 1000}}, ""},
 		"take returns late":         {take, []run{{end: 402}, {stream: 1, first: 402, end: 602}, {first: 640, end: 1000}}, "gap"},
+		"taker pauses":              {take, []run{{end: 402}, {stream: 1, first: 402, end: 420}, {stream: 1, first: 460, end: 602}, {first: 602, end: 1000}}, "gap"},
+		"taker fails over before it is active": {
+			func(r *Record) { take(r); fail("", false)(r) }, []run{{end: 402}, {stream: 1, first: 402, end: 420}, {stream: 1, first: 460, end: 602}, {first: 602, end: 1000}}, "",
+		},
+		"handover":                 {handOver(0), []run{{end: 1000}}, ""},
+		"handover loses":           {handOver(0), []run{{end: 402}, {first: 403, end: 1000}}, "lost"},
+		"bookings are 20 ms apart": {handOver(2 * spacing), []run{{end: 402}, {first: 403, end: 1000}}, ""},
 		"take is interleaved": {
 			take, []run{{end: 402}, {stream: 1, first: 402, end: 403}, {first: 402, end: 403}, {stream: 1, first: 403, end: 602}, {first: 602, end: 1000}}, "interleaved",
 		},
-		"takeover":               {fail("out-a", false), []run{{end: 382}, {first: 380, end: 1000, isFromPartner: true}}, ""},
-		"takeover repeats 50 ms": {fail("out-a", false), []run{{end: 386}, {first: 380, end: 1000, isFromPartner: true}}, "repeated"},
-		"takeover repeats twice": {fail("out-a", false), []run{{end: 382}, {first: 381, end: 400, isFromPartner: true}, {first: 399, end: 1000}}, "repeated"},
-		"switch":                 {fail("in-a", true), []run{{end: 400}, {first: 412, end: 1000}}, ""},
-		"merge loses":            {fail("in-a", false), []run{{end: 400}, {first: 412, end: 1000}}, "lost"},
+		"takeover":                       {fail("out-a", false), []run{{end: 382}, {first: 380, end: 1000, isFromPartner: true}}, ""},
+		"takeover repeats 50 ms":         {fail("out-a", false), []run{{end: 386}, {first: 380, end: 1000, isFromPartner: true}}, "repeated"},
+		"takeover repeats twice":         {fail("out-a", false), []run{{end: 382}, {first: 381, end: 400, isFromPartner: true}, {first: 399, end: 1000}}, "repeated"},
+		"switch":                         {fail("in-a", true), []run{{end: 400}, {first: 412, end: 1000}}, ""},
+		"only the backup encoder sends":  {stopPrimary, []run{{first: 135, end: 1000}}, ""},
+		"the backup encoder starts late": {stopPrimary, []run{{first: 145, end: 1000}}, "lost"},
+		"merge loses":                    {fail("in-a", false), []run{{end: 400}, {first: 412, end: 1000}}, "lost"},
 	} {
 		output := &Output{Name: "out", Gateways: []string{"out-a", "out-b"}}
 		record := &Record{Outputs: []*Output{output}}

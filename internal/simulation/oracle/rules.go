@@ -109,6 +109,9 @@ func (r *outputRules) isBlackedOut(stream *Stream, delivery Delivery) bool {
 // P3 covers a stream only once it is active, so a fault during its setup postpones that.
 func (r *outputRules) computeReadyTime(stream *Stream, request Request, setupTime time.Duration) time.Duration {
 	readyAt := request.AnsweredAt + setupTime
+	if programme := stream.Programme; programme.IsSwitched && len(programme.Gateways) == 1 && setupTime > 0 {
+		readyAt = max(readyAt, request.AnsweredAt+standbyTime+maxGap) // It starts with a switch to its only encoder.
+	}
 	for _, fault := range r.faults {
 		setup := interval{request.SentAt, readyAt}
 		if fault.hitsInput(stream.Programme) && setupTime > 0 {
@@ -139,7 +142,15 @@ func (r *outputRules) isOnAir(stream *Stream, at time.Duration) bool {
 
 // isScheduled reports whether some stream must carry the message of sentAt, wherever its ingest time falls.
 func (r *outputRules) isScheduled(programme *Programme, sentAt time.Duration) bool {
-	for _, at := range [...]time.Duration{sentAt - programme.getTolerance(), sentAt, sentAt + programme.getTolerance()} {
+	tolerance := programme.getTolerance()
+	// No stream is off air for less than twice the tolerance, but the time between two streams can be that short.
+	step := time.Millisecond
+	if slices.ContainsFunc(r.streams, func(s *Stream) bool {
+		return s.Programme == programme && r.isOnAir(s, sentAt-tolerance) && r.isOnAir(s, sentAt+tolerance)
+	}) {
+		step = tolerance
+	}
+	for at := sentAt - tolerance; at <= sentAt+tolerance; at += step {
 		if !slices.ContainsFunc(r.streams, func(s *Stream) bool { return s.Programme == programme && r.isOnAir(s, at) }) {
 			return false
 		}

@@ -150,12 +150,14 @@ func assessStream(cluster view.View, token state.Token, input *objectRead) (view
 	result := cluster.AssessStream(stream)
 	if !token.Role.Includes(api.RoleOperator) {
 		result.Stream, result.Row = redactStreamIDs(result.Stream), redactRow(result.Row)
-		result.Receivers = convertValues(result.Receivers, func(condition view.Condition) view.Condition {
-			condition.Reason = endpoint.RedactStreamIDs(condition.Reason)
-			return condition
-		})
+		result.Inputs, result.Receivers = convertItems(result.Inputs, redactCondition), convertValues(result.Receivers, redactCondition)
 	}
 	return result, nil
+}
+
+func redactCondition(condition view.Condition) view.Condition {
+	condition.Reason = endpoint.RedactStreamIDs(condition.Reason)
+	return condition
 }
 
 func redactRow(row view.StreamRow) view.StreamRow { return row.RedactReasons(endpoint.RedactStreamIDs) }

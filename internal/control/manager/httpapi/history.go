@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -54,7 +57,9 @@ type linkHistoryInput struct {
 
 func (s *Server) registerHistoryRoutes() {
 	register(s, api.RouteGetStreamHistory, "Get stream history", s.getStreamHistory)
-	register(s, api.RouteListStreamHistory, "List stream histories", s.listStreamHistories)
+	listOperation := s.describeOperation(api.RouteListStreamHistory, "List stream histories")
+	listOperation.Responses["200"] = describeResponse[api.StreamHistoryList](s, "OK", "application/json")
+	registerOperation(s, api.RouteListStreamHistory, listOperation, s.listStreamHistories)
 	register(s, api.RouteGetLinkHistory, "Get link history", s.getLinkHistory)
 	registerRead(s, api.RouteListAlarms, "List alarms", s.listAlarms)
 	s.addRoute(http.MethodPost, nodeapi.HistoryPath, handlerFunc(s.storeRecords))
@@ -93,13 +98,19 @@ func (s *Server) getStreamHistory(ctx context.Context, input *streamHistoryInput
 	return report, cmp.Or(err, s.checkReportedSite(input.Site, len(report.Receivers) > 0))
 }
 
-func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInput) (list api.StreamHistoryList, err error) {
+func (s *Server) listStreamHistories(ctx context.Context, input *listHistoryInput) (*huma.StreamResponse, error) {
 	input.From = cmp.Or(input.From, cmp.Or(input.To, s.config.Replica.GetTime()).Add(-defaultListPeriod))
 	query, err := input.buildQuery(s.config.Replica.GetTime())
-	if query.Site, query.Labels, query.MaxIncidentCount = input.Site, input.Labels, input.Limit; err == nil {
-		list.Streams, err = history.ListStreamHistories(ctx, s.config.Archive, s.config.Store.Load(), query)
-	}
-	return api.NewStreamHistoryList(list.Streams), cmp.Or(err, s.checkReportedSite(input.Site, len(list.Streams) > 0))
+	query.Site, query.Labels, query.MaxIncidentCount = input.Site, input.Labels, input.Limit
+	writeList := handlerFunc(func(response http.ResponseWriter, _ *http.Request) error {
+		writer := newHistoryListWriter(response)
+		err := history.VisitStreamHistories(ctx, s.config.Archive, s.config.Store.Load(), query, writer.writeStream)
+		return writer.finishList(cmp.Or(err, s.checkReportedSite(input.Site, writer.streamCount > 0)))
+	})
+	return &huma.StreamResponse{Body: func(operation huma.Context) {
+		request, response := humago.Unwrap(operation)
+		writeList.ServeHTTP(response, request)
+	}}, err
 }
 
 func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (api.LinkHistory, error) {

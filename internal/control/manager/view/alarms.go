@@ -24,7 +24,7 @@ type Managers struct {
 }
 
 // ListLoggedAlarms returns the alarms whose events come from alarm.DiffEvents. The leader
-// calls it twice a second, so it must not read the nodes' measurements, which are costly to decode.
+// calls it twice a second, so it must not read the receivers' statuses, which are costly to decode.
 func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 	return slices.Concat(
 		v.listReportedAlarms(),
@@ -42,7 +42,7 @@ func (v View) ListAlarms(managers Managers) []api.Alarm {
 		}
 		return v.listStreamAlarms(v.judgeStream(stream))
 	}
-	alarms.Add(slices.Concat(convertInParallel(v.State.ListStreams(), listStreamAlarms)...)...)
+	alarms.Add(slices.Concat(convertStreams(v, v.State.ListStreams(), listStreamAlarms)...)...)
 	for _, collision := range v.State.ListSharedOutputs(v.now) {
 		for _, stream := range []*state.Stream{collision.Stream, collision.Other} {
 			alarms.Add(api.Alarm{Kind: api.AlarmSharedOutput, Stream: stream.ID, Message: "stream " + collision.Stream.ID + ": " + collision.Describe()})

@@ -26,6 +26,45 @@ func (s *streamVerdict) describeInput() Condition {
 	}
 }
 
+// describeInputs returns the condition of each input. A fault of the one that the stream does not use is only a warning.
+func (s *streamVerdict) describeInputs() (conditions []Condition) {
+	for _, input := range s.inputs {
+		condition := s.describeInput()
+		switch {
+		case input.name == s.source.name:
+		case input.Flow == verdict.Unmeasured:
+			condition = badgeUnknown.withReason("its gateway has no recent report")
+		case input.Flow != verdict.Flowing && (s.source.Flow == verdict.Flowing || s.source.Flow == verdict.Unmeasured):
+			condition = badgeStandbyLost.withReason(input.detail)
+		case input.Flow != verdict.Flowing:
+			condition.Reason = input.detail
+		case input.status.HealthCause != "":
+			condition = Badge{string(input.status.HealthCause), SeverityWarning}.withReason(input.status.HealthDetail)
+		case input.status.ExcessBps > 0:
+			condition = Badge{string(api.CauseOverRate), SeverityWarning}.withReason(input.status.Warning)
+		default:
+			condition = badgeOnAir.withReason("")
+		}
+		if condition.Badge == badgeOnAir {
+			condition.Badge = badgeReceiving
+		}
+		conditions = append(conditions, condition)
+	}
+	return conditions
+}
+
+// describeReceivers returns the condition of each site and of each gateway, by id.
+func (s *streamVerdict) describeReceivers() map[string]Condition {
+	conditions := map[string]Condition{}
+	for _, site := range s.sites {
+		for _, gateway := range site.gateways {
+			conditions[gateway.measured.id] = s.describeReceiver(&gateway)
+		}
+		conditions[site.id] = s.describeReceiver(&site.receiverVerdict)
+	}
+	return conditions
+}
+
 // describeReceiver returns the condition of a site or of one of its gateways.
 func (s *streamVerdict) describeReceiver(receiver *receiverVerdict) Condition {
 	outputs, measured := classifyOutputs(receiver.status.Outputs), &receiver.measured

@@ -35,6 +35,7 @@ type Badge struct {
 // The badges whose severity does not depend on a verdict.
 var (
 	badgeOnAir         = Badge{"on-air", SeverityHealthy}
+	badgeReceiving     = Badge{"receiving", SeverityHealthy}
 	badgeUnknown       = Badge{"unknown", SeverityUnknown}
 	badgeWaiting       = Badge{"waiting", SeverityNeutral}
 	badgeScheduled     = Badge{"scheduled", SeverityNeutral}
@@ -48,6 +49,7 @@ var (
 	badgeOneGateway    = Badge{"one-gateway", SeverityWarning}
 	badgeNotConnected  = Badge{"not-connected", SeverityWarning}
 	badgeBackupInput   = Badge{"backup-input", SeverityWarning}
+	badgeStandbyLost   = Badge{string(api.AlarmStandbyLost), SeverityWarning}
 	badgeSwitchPending = Badge{"switch-pending", SeverityWarning}
 	badgeWarning       = Badge{"warning", SeverityWarning}
 )
@@ -101,20 +103,23 @@ func (r *StreamRow) addCondition(condition Condition, site string) {
 type StreamAssessment struct {
 	Stream api.Stream `json:"stream"`
 	Row    StreamRow  `json:"row"`
+	// Inputs has the input and then any backup input. It is empty outside the stream's period.
+	Inputs []Condition `json:"inputs"`
 	// Receivers has each receiving site, and also each gateway of a pair.
 	Receivers map[string]Condition `json:"receivers"`
 }
 
-// AssessStream returns the conditions of stream and of each of its receivers.
+// AssessStream returns the conditions of stream and of each of its inputs and receivers.
 func (v View) AssessStream(stream *state.Stream) StreamAssessment {
-	receivers := map[string]Condition{}
-	return StreamAssessment{Stream: v.DescribeStream(stream), Row: v.newAssessor().assessStream(stream, receivers), Receivers: receivers}
+	result := StreamAssessment{Stream: v.DescribeStream(stream), Inputs: []Condition{}, Receivers: map[string]Condition{}}
+	result.Row = v.newAssessor().assessStream(stream, &result)
+	return result
 }
 
 // AssessStreams returns a row for every stream, in order of severity and then of id.
 func (v View) AssessStreams() []StreamRow {
 	assessor := v.newAssessor()
-	rows := convertInParallel(v.State.ListStreams(), func(stream *state.Stream) StreamRow { return assessor.assessStream(stream, nil) })
+	rows := convertStreams(v, v.State.ListStreams(), func(stream *state.Stream) StreamRow { return assessor.assessStream(stream, nil) })
 	slices.SortFunc(rows, func(a, b StreamRow) int {
 		return cmp.Or(compareConditions(a.Conditions[0], b.Conditions[0]), compareNumberedIDs(a.ID, b.ID))
 	})
@@ -136,8 +141,8 @@ type assessor struct {
 
 func (v View) newAssessor() *assessor { return &assessor{View: v, linkFailures: v.listLinkFailures()} }
 
-// assessStream also fills receivers, unless that is nil.
-func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condition) StreamRow {
+// assessStream also fills the Inputs and Receivers of details, unless that is nil.
+func (a *assessor) assessStream(stream *state.Stream, details *StreamAssessment) StreamRow {
 	document := a.State.SummarizeStream(stream)
 	row := StreamRow{
 		ID: stream.ID, Source: document.Source, RateMbps: document.RateMbps, Labels: document.Labels,
@@ -160,7 +165,9 @@ func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condi
 		}
 		verdicts := a.judgeStream(stream)
 		verdicts.addInputStatuses(&document)
-		a.assessDelivery(&row, verdicts, receivers)
+		if a.assessDelivery(&row, verdicts); details != nil {
+			details.Inputs, details.Receivers = verdicts.describeInputs(), verdicts.describeReceivers()
+		}
 	}
 	if len(document.ExposedFailures) > 0 {
 		row.addCondition(badgeExposed.withReason(""), "")
@@ -178,17 +185,11 @@ func (a *assessor) assessStream(stream *state.Stream, receivers map[string]Condi
 }
 
 // assessDelivery adds the conditions of the input and the receivers. The stream is on air only if every receiver that is due is.
-func (a *assessor) assessDelivery(row *StreamRow, s *streamVerdict, receivers map[string]Condition) {
+func (a *assessor) assessDelivery(row *StreamRow, s *streamVerdict) {
 	input, failovers, dueCount := s.describeInput(), a.findFailovers(s.stream), len(s.sites)
 	for index := range s.sites {
 		site := &s.sites[index]
 		condition := s.describeReceiver(&site.receiverVerdict)
-		if receivers != nil {
-			for _, gateway := range site.gateways {
-				receivers[gateway.measured.id] = s.describeReceiver(&gateway)
-			}
-			receivers[site.id] = condition
-		}
 		switch {
 		case site.IsDelivering():
 			row.OnAirCount++

@@ -23,12 +23,10 @@ func (v View) fillStartTimes(alarms []api.Alarm) {
 	}
 	for index := range alarms {
 		active := &alarms[index]
-		key := alarm.GetEventKey(*active)
-		if key.Kind == api.AlarmStandbyLost {
-			key.Kind = api.AlarmInputLost
-		}
-		if start := startEvents[key]; start != nil {
-			active.Since = cmp.Or(active.Since, start.Time)
+		for _, key := range v.listStartKeys(active) {
+			if start := startEvents[key]; start != nil {
+				active.Since = cmp.Or(active.Since, start.Time)
+			}
 		}
 		if active.Since.IsZero() {
 			active.Since = oldestAt
@@ -39,6 +37,22 @@ func (v View) fillStartTimes(alarms []api.Alarm) {
 			}
 		}
 	}
+}
+
+// listStartKeys returns the keys under which the event log may have the start of active, in order of preference.
+func (v View) listStartKeys(active *api.Alarm) []alarm.EventKey {
+	key := alarm.GetEventKey(*active)
+	switch link, isLink := v.State.Graph().FindLink(active.Target); {
+	case key.Kind == api.AlarmStandbyLost:
+		key.Kind = api.AlarmInputLost
+	case key.Kind == api.AlarmNodeUnreachable:
+		key.Kind = api.AlarmNodeDown
+	case key.Kind == api.AlarmLinkDown && isLink:
+		// The failure of a node's last link has only the node's event.
+		ends := v.State.Graph().Link(link)
+		return []alarm.EventKey{key, {Kind: api.AlarmNodeDown, Subject: ends.A}, {Kind: api.AlarmNodeDown, Subject: ends.B}}
+	}
+	return []alarm.EventKey{key}
 }
 
 // listSubjects returns the ids of the stream, nodes and links whose changes can start active.

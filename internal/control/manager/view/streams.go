@@ -30,17 +30,13 @@ type StreamFilter struct {
 // ListStreams returns the streams that match filter, in order of id. A summary
 // omits the plans and the status of each receiver.
 func (v View) ListStreams(filter StreamFilter, isSummary bool) []api.Stream {
-	documents := []api.Stream{}
-	for _, stream := range v.State.ListStreams() {
-		switch {
-		case !v.matchesFilter(stream, filter):
-		case isSummary:
-			documents = append(documents, v.addMeasurements(v.State.SummarizeStream(stream), stream))
-		default:
-			documents = append(documents, v.DescribeStream(stream))
+	matches := slices.DeleteFunc(slices.Clone(v.State.ListStreams()), func(stream *state.Stream) bool { return !v.matchesFilter(stream, filter) })
+	return convertStreams(v, matches, func(stream *state.Stream) api.Stream {
+		if isSummary {
+			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
 		}
-	}
-	return documents
+		return v.DescribeStream(stream)
+	})
 }
 
 // DescribeStream returns the document of stream with its plan and its on-air status.

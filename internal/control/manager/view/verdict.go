@@ -196,7 +196,7 @@ func (v View) measureReceiver(s *streamVerdict, gateway topology.NodeIndex) (gat
 	if measured.Flow != verdict.Unmeasured {
 		return measured, api.ReceiverStatus{State: api.EndpointLost, Error: measured.detail, Path: "none"}
 	}
-	status := v.getMeasurements(gateway).Receivers[s.stream.Number]
+	status := v.getReceivers(gateway)[s.stream.Number]
 	measured.Flow, measured.since = endpointFlows[status.State], v.subtractAge(gateway, status.FaultMs)
 	outputs := classifyOutputs(status.Outputs)
 	switch measured.IsStandby = outputs.isStandby; {

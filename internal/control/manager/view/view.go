@@ -64,10 +64,23 @@ func (v View) BuildStatus() api.Status {
 	return status
 }
 
-// getMeasurements returns empty measurements for a node without a recent report.
+func (v View) hasRecentReport(node topology.NodeIndex) bool {
+	_, receivedAt := v.health.GetReport(node)
+	return v.now.Sub(receivedAt) < admission.ReportTimeout
+}
+
+// getMeasurements returns empty measurements for a node without a recent report. They never have Receivers.
 func (v View) getMeasurements(node topology.NodeIndex) nodeapi.Measurements {
-	if _, receivedAt := v.health.GetReport(node); v.now.Sub(receivedAt) >= admission.ReportTimeout {
+	if !v.hasRecentReport(node) {
 		return nodeapi.Measurements{}
 	}
 	return v.health.GetMeasurements(node)
+}
+
+// getReceivers returns nil for a node without a recent report.
+func (v View) getReceivers(node topology.NodeIndex) map[uint32]api.ReceiverStatus {
+	if !v.hasRecentReport(node) {
+		return nil
+	}
+	return v.health.GetReceivers(node)
 }

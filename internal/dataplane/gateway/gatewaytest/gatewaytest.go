@@ -132,7 +132,12 @@ func (i *Input) ExpectMessages(expected ...string) {
 // ExpectWakeUp requires that send wakes an event loop that waits for the input.
 func (i *Input) ExpectWakeUp(send func()) {
 	i.t.Helper()
-	events, err := poller.New()
+	linkSocket, err := udpbatch.Listen("127.0.0.1:0", udpbatch.Options{}) // It stays idle.
+	if err != nil {
+		i.t.Fatal(err)
+	}
+	defer linkSocket.Close()
+	events, err := poller.New(linkSocket.Descriptor())
 	if err != nil {
 		i.t.Fatal(err)
 	}

@@ -59,6 +59,7 @@ type Subscriber struct {
 
 	// The outbox's mutex guards the remaining fields.
 	pending       Batch
+	pushedCount   uint64
 	hasStarted    bool
 	hasOverflowed bool
 }
@@ -117,6 +118,7 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 		subscriber.hasStarted = true
 		if subscriber.pending.Size() < maxSize {
 			subscriber.pending.Push(record, message)
+			subscriber.pushedCount += uint64(min(len(message), 1))
 			subscriber.hasOverflowed = false
 			continue
 		}
@@ -178,6 +180,13 @@ func (s *Subscriber) TakeBatch(ctx context.Context) (*Batch, error) {
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// CountMessages returns the number of messages, without events, that have entered the subscriber's queue.
+func (s *Subscriber) CountMessages() uint64 {
+	s.outbox.mutex.Lock()
+	defer s.outbox.mutex.Unlock()
+	return s.pushedCount
 }
 
 // Release removes the subscriber from its outbox.

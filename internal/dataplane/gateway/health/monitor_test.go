@@ -39,3 +39,19 @@ func TestPauseIsAFaultOnlyIfUnusualForTheSender(t *testing.T) {
 		}
 	}
 }
+
+func TestSignalTimeoutFollowsOnlyRecurringPauses(t *testing.T) {
+	for outageCount, expected := range []Score{ScoreFailed, ScoreFailed, ScoreDegraded} {
+		var monitor Monitor
+		now := monotime.Time(time.Hour)
+		for index := range 500 {
+			if now = now.Add(10 * time.Millisecond); index >= 500-outageCount {
+				now = now.Add(400 * time.Millisecond)
+			}
+			monitor.Record(now, []byte("message"))
+		}
+		if score := monitor.GetScore(now.Add(2*minSignalTimeout), true); score != expected {
+			t.Errorf("after %d outages, a silence of %v has the score %d, expected %d", outageCount, 2*minSignalTimeout, score, expected)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -16,10 +15,17 @@ const (
 	pauseWindow = 2500 * time.Millisecond
 )
 
+// longestPauses holds the two longest of some pauses.
+type longestPauses struct{ first, second time.Duration }
+
+func (p *longestPauses) addPause(pause time.Duration) {
+	p.first, p.second = max(p.first, pause), max(p.second, min(p.first, pause))
+}
+
 // pauseTracker learns how long one sender pauses when it works: an encoder sends each picture in a burst.
 type pauseTracker struct {
-	// longestPauses holds the longest pause since windowStartedAt, and in each of the windows before.
-	longestPauses   [4]time.Duration
+	// windows holds the pauses since windowStartedAt, and those of each window before.
+	windows         [4]longestPauses
 	windowStartedAt monotime.Time
 	// pauseLimit follows the sender's steadiest window. It never rises, so pauses that grow slowly exceed it too.
 	pauseLimit time.Duration
@@ -31,14 +37,20 @@ func (t *pauseTracker) recordPause(arrival monotime.Time, pause time.Duration) {
 		*t = pauseTracker{windowStartedAt: arrival, pauseLimit: LossTimeout}
 		return
 	}
-	if t.longestPauses[0] = max(t.longestPauses[0], pause); arrival.Sub(t.windowStartedAt) >= pauseWindow {
-		t.pauseLimit = min(t.pauseLimit, max(pauseFactor*t.longestPauses[0], plan.MaxGap))
-		copy(t.longestPauses[1:], t.longestPauses[:])
-		t.longestPauses[0], t.windowStartedAt = 0, arrival
+	if t.windows[0].addPause(pause); arrival.Sub(t.windowStartedAt) >= pauseWindow {
+		t.pauseLimit = min(t.pauseLimit, max(pauseFactor*t.windows[0].first, plan.MaxGap))
+		copy(t.windows[1:], t.windows[:])
+		t.windows[0], t.windowStartedAt = longestPauses{}, arrival
 	}
 }
 
-// getSignalTimeout returns the silence after which the sender has probably failed.
+// getSignalTimeout returns the silence after which the sender has probably failed. It follows
+// only a pause that has recurred, so one outage does not delay the detection of the next.
 func (t *pauseTracker) getSignalTimeout() time.Duration {
-	return min(max(pauseFactor*slices.Max(t.longestPauses[:]), minSignalTimeout), LossTimeout)
+	var recent longestPauses
+	for _, window := range t.windows {
+		recent.addPause(window.first)
+		recent.addPause(window.second)
+	}
+	return min(max(pauseFactor*recent.second, minSignalTimeout), LossTimeout)
 }

@@ -124,6 +124,15 @@ func TestBacklogIsReleasedAtCatchUpSpeed(t *testing.T) {
 	}
 }
 
+func TestLatencyRecoversFromABacklogAtTheStart(t *testing.T) {
+	var buffer Buffer
+	// The first 2 s of messages arrive 2 s late, and the next 2 s of them at once.
+	latencies := scenario{latency, interval, 10 * time.Second, newDelayBetween(0, 2*time.Second, 2*time.Second), nil}.run(&buffer)
+	if last := latencies[len(latencies)-1]; last > latency+backlogThreshold {
+		t.Errorf("the last latency is %v, expected at most %v", last, latency+backlogThreshold)
+	}
+}
+
 func TestStoredMessagesKeepTheirTimesAcrossSourceRestart(t *testing.T) {
 	var buffer Buffer
 	buffer.Configure(Config{Latency: latency, RateBps: 8e6})

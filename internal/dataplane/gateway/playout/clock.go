@@ -16,6 +16,8 @@ const (
 	// fastSlewDivisor removes excess latency above fastSlewThreshold at 2%.
 	fastSlewDivisor   = 50
 	fastSlewThreshold = 50 * time.Millisecond
+	// An excess above backlogThreshold means that the stream started with a backlog, which leaves at catchUpSpeed like any other.
+	backlogThreshold = 300 * time.Millisecond
 )
 
 // sourceClock maps the clock of one run of the source gateway to the local one.
@@ -61,6 +63,8 @@ func (c *sourceClock) moveOffset(now monotime.Time, target time.Duration) {
 	switch {
 	case !c.isLocked:
 		c.offset = target
+	case c.offset-target > backlogThreshold:
+		c.offset = max(target, c.offset-elapsed+elapsed/catchUpSpeed)
 	case c.offset-target > fastSlewThreshold:
 		c.offset = max(target, c.offset-elapsed/fastSlewDivisor)
 	default:

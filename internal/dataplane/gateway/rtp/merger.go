@@ -97,6 +97,9 @@ func (m *Merger) Resume(now monotime.Time, last ID, maxLag time.Duration) {
 // GetLast returns the latest media packet that the sink has got.
 func (m *Merger) GetLast() ID { return m.buffer.last }
 
+// HasWaitingPackets reports whether packets wait behind a hole.
+func (m *Merger) HasWaitingPackets() bool { return len(m.buffer.waiting) > 0 }
+
 // GetSkew returns the time between the two copies of a packet, or zero unless both inputs have had the flow for a second.
 func (m *Merger) GetSkew(now monotime.Time) time.Duration { return m.duplicates.getSkew(now) }
 

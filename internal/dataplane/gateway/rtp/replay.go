@@ -50,8 +50,22 @@ func (f *ReplayFilter) FilterMessage(ingest uint32, message []byte) (isNew, foll
 	return true, followsGap
 }
 
+// IsRecentCopy reports whether message is one of the latest that the filter has passed. It takes the first
+// messages of another stream of the same flow, whose ingest times cannot be compared.
+func (f *ReplayFilter) IsRecentCopy(message []byte) bool {
+	class := f.classifier.Classify(message)
+	if class.Kind == KindAuxiliary {
+		return slices.Contains(f.auxiliaryChecksums, computeAuxiliaryChecksum(message))
+	}
+	return class.ID.IsValid && (class.ID == f.last || f.last.FollowsWithin(class.ID, maxDropout))
+}
+
+func computeAuxiliaryChecksum(packet []byte) uint32 {
+	return crc32.ChecksumIEEE(packet[:min(len(packet), auxiliaryHeaderSize)])
+}
+
 func (f *ReplayFilter) filterAuxiliary(packet []byte) (isNew bool) {
-	checksum := crc32.ChecksumIEEE(packet[:min(len(packet), auxiliaryHeaderSize)])
+	checksum := computeAuxiliaryChecksum(packet)
 	if f.isReplaying && slices.Contains(f.auxiliaryChecksums, checksum) {
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 	srt "github.com/datarhei/gosrt"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -289,4 +290,29 @@ func TestInputCountsTheMessagesWithinItsLatency(t *testing.T) {
 	opened, _ := f.openInput("mode=listener&latency=9000").Input.(*input)
 	f.dialAndSend("", "first", "second", "third")
 	gatewaytest.WaitUntil(t, "the input holds 3 messages", func() bool { return opened.CountBuffered() == 3 })
+	if latency := opened.GetLatency(); latency.Milliseconds() != 9000 {
+		t.Errorf("the input's latency is %v, expected 9s", latency)
+	}
+}
+
+func TestOutputCountsMessagesUntilTheyHaveLeft(t *testing.T) {
+	f := newFixture(t)
+	sender := f.openOutput("mode=listener")
+	peer := f.dialAndSend("")
+	opened, _ := f.waitForConnections(sender, 1).Output.(*output)
+	sender.WriteMessages("first")
+	_, _ = peer.Read(make([]byte, srt.MAX_PAYLOAD_SIZE))
+	for _, size := range []int{100, 2000, 100} { // the second needs two packets
+		opened.Write(monotime.Now(), make([]byte, size))
+	}
+	if count := opened.CountUnsent(); count != 3 {
+		t.Errorf("%d messages are unsent before Flush, expected 3", count)
+	}
+	opened.Flush(monotime.Now())
+	gatewaytest.WaitUntil(t, "no message is unsent", func() bool { return opened.CountUnsent() == 0 })
+	for key := range f.driver.sockets.Range {
+		if socket, _ := key.(*proxy.Conn); socket.GetStatistics().Accumulated.PktSentUnique != 5 {
+			t.Errorf("the library has sent %d packets, expected 5", socket.GetStatistics().Accumulated.PktSentUnique)
+		}
+	}
 }

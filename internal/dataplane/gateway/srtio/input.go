@@ -107,6 +107,13 @@ func (i *input) CountBuffered() (messageCount uint64) {
 	return messageCount + i.inbox.CountQueued()
 }
 
+func (i *input) GetLatency() time.Duration {
+	if connected := i.current.Load(); connected != nil {
+		return getReceiveLatency(new(connected.socket.GetStatistics()))
+	}
+	return 0
+}
+
 func (i *input) Close() {
 	i.service.stop()
 	i.inbox.Close()

@@ -33,7 +33,7 @@ type peerFailure struct {
 	at    monotime.Time
 }
 
-// output implements gateway.Output.
+// output implements gateway.QueueingOutput.
 type output struct {
 	handoff.Outbox
 	service   service
@@ -43,6 +43,8 @@ type output struct {
 	// acknowledge, and the messages of a caller that has no connection.
 	dropCount atomic.Uint64
 	failure   atomic.Pointer[peerFailure]
+	// trackers has a *sendTracker as the key for each connected peer.
+	trackers sync.Map
 }
 
 func (o *output) Write(now monotime.Time, message []byte) {
@@ -91,6 +93,9 @@ func (o *output) servePeer(_ context.Context, _ string, connect func() (*connect
 // the time to deliver the last message. A peer discards what still waits for its latency at a shutdown.
 func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscriber) error {
 	var lastSendTime time.Time
+	tracker := &sendTracker{socket: connected.socket, subscriber: subscriber}
+	o.trackers.Store(tracker, nil)
+	defer o.trackers.Delete(tracker)
 	for {
 		batch, err := subscriber.TakeBatch(connected.ctx)
 		if err != nil {
@@ -104,6 +109,9 @@ func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscri
 				if o.dropCount.Add(1); errors.Is(err, proxy.ErrMessageTooLarge) {
 					o.failure.Store(&peerFailure{err, monotime.Now()})
 				}
+			}
+			if len(message) > 0 {
+				tracker.recordWrite()
 			}
 		}
 		lastSendTime = time.Now()
@@ -121,6 +129,15 @@ func sendMessage(socket *proxy.Conn, message []byte) error {
 		}
 	}
 	return nil
+}
+
+func (o *output) CountUnsent() (messageCount int) {
+	for key := range o.trackers.Range {
+		if tracker, isTracker := key.(*sendTracker); isTracker {
+			messageCount = max(messageCount, tracker.countUnsent())
+		}
+	}
+	return messageCount
 }
 
 func (o *output) FillStatus(status *api.OutputStatus) {

@@ -1,7 +1,8 @@
 // Opens the form that a button's data-action attribute names.
 
 import { ChangeDialog } from "./dialog.js";
-import { buildDerateForm, buildDrainForm, buildEndDeratingForm, buildLinkTestForm, buildUndrainForm } from "./network-forms.js";
+import { buildChangeDrainForm, buildDerateForm, buildDrainForm, buildEndDeratingForm, buildLinkTestForm, buildUndrainForm } from "./network-forms.js";
+import { getDrainKey } from "./network.js";
 import {
   buildCreateForm, buildDeleteByLabelForm, buildDeleteForm, buildEditForm, buildExtendForm, buildResumeForm, buildSuspendForm, buildSwitchForm,
 } from "./stream-forms.js";
@@ -14,6 +15,7 @@ import {
  */
 export function openActionForm({ action = "", argument = "" }, details, network, drains) {
   const [stream, link] = [details?.assessment?.stream, network?.linksById.get(details?.id ?? "")];
+  const drain = drains.find((candidate) => candidate.target === details?.id && getDrainKey(candidate) === argument);
   /** @type {Record<string, () => import("./dialog.js").ChangeForm<any> | null | undefined>} */
   const formBuilders = {
     "create-stream": buildCreateForm,
@@ -24,8 +26,9 @@ export function openActionForm({ action = "", argument = "" }, details, network,
     suspend: () => stream && buildSuspendForm(stream, argument),
     resume: () => stream && buildResumeForm(stream, argument),
     "delete-stream": () => stream && buildDeleteForm(stream),
-    drain: () => details && buildDrainForm(details, drains.find(({ target }) => target === details.id)),
-    undrain: () => details && buildUndrainForm(details),
+    drain: () => details && buildDrainForm(details),
+    "change-drain": () => details && drain && buildChangeDrainForm(details, drain),
+    undrain: () => details && drain && buildUndrainForm(details, drain),
     derate: () => link && buildDerateForm(link),
     "end-derating": () => details && buildEndDeratingForm(details),
     "test-link": () => details && buildLinkTestForm(details),

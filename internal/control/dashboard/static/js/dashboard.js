@@ -68,7 +68,7 @@ export class Dashboard {
       [["schedule-hours", "schedule-from"], "change", () => this.#schedule.resetValue()],
       [["timeline-minutes", "timeline-to"], "change", () => this.#history.resetValue()],
       [["timeline-stream"], "change", (id) => selectTarget({ kind: "stream", id })],
-      [["sign-out"], "click", signOut],
+      [["sign-out"], "click", () => signOut("")],
     ];
     for (const [ids, eventType, handleEvent] of listeners) {
       for (const control of ids.map((id) => /** @type {HTMLInputElement} */ (getElement(id)))) {

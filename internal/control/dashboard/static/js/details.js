@@ -7,7 +7,7 @@ import {
 import { formatPairs, formatPercent, formatRate, formatTime, joinParts } from "./format.js";
 import { computeFailureLoad } from "./map-overlay.js";
 import { createElementTable } from "./network-tables.js";
-import { assessDrain, formatLinkEnds, hasRecentReport, listElementConditions } from "./network.js";
+import { assessDerating, assessDrain, formatLinkEnds, getDrainKey, hasRecentReport, listElementConditions } from "./network.js";
 import { getTarget } from "./selection.js";
 import { describeStream } from "./stream-details.js";
 
@@ -19,10 +19,15 @@ const listedArcCount = 8;
  */
 export async function readDetails(signal) {
   const target = getTarget();
+  const id = encodeURIComponent(target?.id ?? "");
   /** @type {(kind: Target["kind"], path: string) => Promise<any> | undefined} */
-  const readIfSelected = (kind, path) => (
-    target?.kind === kind ? readDocument(path + encodeURIComponent(target.id), {}, signal).catch((error) => ignoreStatus(error, 404)) : undefined);
-  return target && { ...target, assessment: await readIfSelected("stream", "/dashboard/v1/streams/"), whatIf: await readIfSelected("failure", "/v1/what-if/") };
+  const readIfSelected = (kind, path) => (target?.kind === kind ? readDocument(path, {}, signal).catch((error) => ignoreStatus(error, 404)) : undefined);
+  return target && {
+    ...target,
+    assessment: await readIfSelected("stream", `/dashboard/v1/streams/${id}`),
+    whatIf: await readIfSelected("failure", `/v1/what-if/${id}`),
+    derating: await readIfSelected("link", `/v1/links/${id}/derating`),
+  };
 }
 
 /**
@@ -45,7 +50,7 @@ export function renderDetails(details, network, drains) {
  * @param {Drain[]} drains
  * @returns {HTMLElement[]}
  */
-function describeTarget({ kind, id, assessment, whatIf }, network, drains) {
+function describeTarget({ kind, id, assessment, whatIf, derating }, network, drains) {
   const [node, link, members] = [network.nodesById.get(id), network.linksById.get(id), network.riskGroups.get(id)];
   if (assessment) {
     return describeStream(assessment);
@@ -57,26 +62,43 @@ function describeTarget({ kind, id, assessment, whatIf }, network, drains) {
     return describeNode(node, network, drains);
   }
   if (kind === "link" && link) {
-    return describeLink(link, network, drains);
+    return describeLink(link, derating, network, drains);
   }
   if (kind === "group" && members) {
-    const conditions = drains.filter(({ target }) => target === id).map(assessDrain);
-    return [createElement("p", listElementControls(id, drains)), createElement("p", [createConditionList(conditions)]), createElementTable("Member", members, drains)];
+    return [createElement("p", listElementControls(id)), createDrainTable(id, drains), createElementTable("Member", members, drains)];
   }
   return [createElement("p", [`${id} does not exist now. `, kind === "stream" ? createReference(kind, id, "Timeline", "timeline") : ""])];
 }
 
 /**
  * @param {string} id the id of a node, a link or a risk group
- * @param {Drain[]} drains
  * @param {boolean} [isDrainable]
- * @returns {HTMLElement[]}
+ * @returns {Content[]}
  */
-function listElementControls(id, drains, isDrainable = true) {
-  const buttons = drains.some(({ target }) => target === id)
-    ? [createActionButton("drain", "Change drain"), createActionButton("undrain", "Undrain")]
-    : [createActionButton("drain", "Drain")];
-  return [...(isDrainable ? buttons : []), createReference("failure", id, "What if it fails?", "map")];
+function listElementControls(id, isDrainable = true) {
+  return [isDrainable ? createActionButton("drain", "Drain") : "", createReference("failure", id, "What if it fails?", "map")];
+}
+
+/**
+ * @param {string} id the id of a node, a link or a risk group
+ * @param {Drain[]} drains every drain of the cluster
+ * @returns {HTMLElement} a row with controls for each drain and maintenance window of id
+ */
+function createDrainTable(id, drains) {
+  return createTable(["Drain", ""], drains.filter(({ target }) => target === id).map((drain) => {
+    const key = getDrainKey(drain);
+    const buttons = [createActionButton("change-drain", "Change", key), " ", createActionButton("undrain", "Undrain", key)];
+    return createRow([createConditionList([assessDrain(drain)]), createElement("div", buttons, "nowrap")], key);
+  }));
+}
+
+/**
+ * @param {NetworkNode | Link} element
+ * @param {Drain[]} drains every drain of the cluster
+ * @returns {HTMLElement} the conditions of element, without those in its table of drains
+ */
+function createStateList(element, drains) {
+  return createConditionList(listElementConditions(element, drains.filter(({ target }) => target !== element.id)));
 }
 
 /**
@@ -88,9 +110,9 @@ function listElementControls(id, drains, isDrainable = true) {
 function describeNode(node, network, drains) {
   const partner = network.nodes.find(({ id, site }) => site && site === node.site && id !== node.id);
   return [
-    createElement("p", listElementControls(node.id, drains, node.role === "relay" || Boolean(partner))),
+    createElement("p", listElementControls(node.id, node.role === "relay" || Boolean(partner))),
     createPropertyList({
-      State: createConditionList(listElementConditions(node, drains)),
+      State: createStateList(node, drains),
       Role: node.site ? `gateway of the site ${node.site}` : node.role,
       "Paired with": partner && [createReference("node", partner.id), createConditionList(listElementConditions(partner, drains))],
       "Risk groups": listReferences("group", node.risk_groups),
@@ -99,17 +121,19 @@ function describeNode(node, network, drains) {
       Outgoing: joinParts([hasRecentReport(node) && `${formatRate(node.measured_bps)} measured`, `${formatRate(node.reserved_bps)} reserved`]),
       "Last report": joinParts([node.last_report_at ? formatTime(node.last_report_at) : "none", node.version]),
     }),
+    createDrainTable(node.id, drains),
     createElementTable("Link", network.links.filter((link) => link.a === node.id || link.b === node.id), drains),
   ];
 }
 
 /**
  * @param {Link} link
+ * @param {Derating | undefined} derating
  * @param {Network} network
  * @param {Drain[]} drains
  * @returns {HTMLElement[]}
  */
-function describeLink(link, network, drains) {
+function describeLink(link, derating, network, drains) {
   /** @type {[string, Exclude<keyof Arc, "derated_bps">][]} */
   const fields = [["Capacity", "capacity_bps"], ["Usable", "usable_bps"], ["Primary", "primary_bps"], ["Spare", "spare_bps"], ["Free", "free_bps"]];
   /** @type {(sender: string, arc: Arc) => string} */
@@ -120,15 +144,17 @@ function describeLink(link, network, drains) {
       createActionButton("test-link", "Test"),
       createActionButton("derate", "Derate"),
       (link.a_to_b.derated_bps ?? link.b_to_a.derated_bps) ? createActionButton("end-derating", "End derating") : "",
-      ...listElementControls(link.id, drains),
+      ...listElementControls(link.id),
       createReference("link", link.id, "Timeline", "timeline"),
     ]),
     createPropertyList({
-      State: createConditionList(listElementConditions(link, drains)),
+      State: createStateList(link, drains),
+      Derating: derating?.derated ? createConditionList([assessDerating(derating)]) : "",
       Ends: listReferences("node", [link.a, link.b]),
       Delay: joinParts([`${link.delay_ms} ms one way`, link.measured_delay_ms && `${link.measured_delay_ms.toFixed(1)} ms measured`]),
       "Risk groups": listReferences("group", link.risk_groups),
     }),
+    createDrainTable(link.id, drains),
     createTable(["", `${link.a} → ${link.b}`, `${link.b} → ${link.a}`], [
       ...fields.map(([name, field]) => createRow([name, formatRate(link.a_to_b[field]), formatRate(link.b_to_a[field])])),
       createRow(["Measured", formatMeasured(link.a, link.a_to_b), formatMeasured(link.b, link.b_to_a)]),

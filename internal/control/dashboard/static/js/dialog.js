@@ -4,7 +4,7 @@
 import { ApiError, hasStatus, sendChange } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createFields, parseTexts, readTexts } from "./fields.js";
-import { formatError, formatIds, formatTime, joinParts } from "./format.js";
+import { formatError, joinParts, localizeTimes } from "./format.js";
 
 /** @typedef {import("./fields.js").Values} Values */
 
@@ -17,10 +17,10 @@ import { formatError, formatIds, formatTime, joinParts } from "./format.js";
  * @property {import("./fields.js").Field[]} [fields]
  * @property {Values} [values] the initial values of the fields
  * @property {boolean} [omitsUnchanged] whether buildChange gets only the fields that the user has edited
- * @property {(values: Values) => import("./api.js").Change} buildChange
+ * @property {(values: Values, preview: T | null) => import("./api.js").Change} buildChange preview is the dry run that the form shows, if any
  * @property {(response: T) => string} [describePreview] adds a button for a dry run
  * @property {boolean} [requiresPreview] whether the user must see the dry run of the current values first
- * @property {(response: T) => string} [describeResult] text for a notice that stays until the user dismisses it
+ * @property {(response: T) => string} [describeResult] text, unless empty, for a notice that stays until the user dismisses it
  * @property {(response: T) => void} [handleSuccess] is called only if the dialog is still open
  */
 
@@ -35,12 +35,14 @@ export class ChangeDialog {
   #dialog = document.createElement("dialog");
   #form = Object.assign(document.createElement("form"), { className: "card" });
   #fieldset = Object.assign(document.createElement("fieldset"), { className: "columns" });
-  #result = Object.assign(document.createElement("p"), { role: "alert" });
+  #result = Object.assign(document.createElement("p"), { role: "alert", tabIndex: -1 });
   #submitButton = Object.assign(document.createElement("button"), { value: "submit", className: "primary" });
   #previewButton = Object.assign(document.createElement("button"), { value: "preview", textContent: "Preview" });
   #closeButton = Object.assign(document.createElement("button"), { value: "close", type: "button", textContent: "Cancel" });
   /** Counts edits and requests. A preview is shown only if neither has happened since it was requested. */
   #revision = 0;
+  /** @type {T | null} */
+  #preview = null;
 
   /** @param {ChangeForm<T>} options */
   constructor(options) {
@@ -77,20 +79,29 @@ export class ChangeDialog {
   #discardVerdict() {
     this.#revision++;
     this.#showResult("");
-    this.#submitButton.disabled = Boolean(this.#options.requiresPreview);
+    this.#setPreview(null);
+  }
+
+  /** @param {T | null} preview */
+  #setPreview(preview) {
+    this.#preview = preview;
+    this.#submitButton.disabled = Boolean(this.#options.requiresPreview) && preview === null;
   }
 
   /** @param {boolean} isPreview */
   async #handleSubmit(isPreview) {
     const revision = ++this.#revision;
+    if (isPreview) {
+      this.#setPreview(null);
+    }
     try {
       const texts = readTexts(this.#form, this.#fields);
       const fields = this.#fields.filter(({ name }) => !this.#options.omitsUnchanged || texts[name] !== this.#initialTexts[name]);
-      const change = this.#options.buildChange(parseTexts(fields, texts));
+      const change = this.#options.buildChange(parseTexts(fields, texts), this.#preview);
       await (isPreview ? this.#previewChange(change, revision) : this.#commitChange(change));
     } catch (error) {
       if (revision === this.#revision) {
-        this.#showResult(describeError(error), "error");
+        this.#showResult(this.#describeError(error), "error");
       }
     }
   }
@@ -105,7 +116,7 @@ export class ChangeDialog {
     const response = await sendChange(change, true);
     if (revision === this.#revision) {
       this.#showResult(this.#options.describePreview?.(response) ?? "");
-      this.#submitButton.disabled = false;
+      this.#setPreview(response);
     }
   }
 
@@ -113,14 +124,18 @@ export class ChangeDialog {
   async #commitChange(change) {
     const { title, describeResult, handleSuccess } = this.#options;
     const subject = joinParts([title, readTexts(this.#form, this.#fields).stream_id], " ");
+    const focused = document.activeElement;
     this.#setPending(true);
     this.#showResult("The request is sent and cannot be cancelled. If you close this form, its result appears at the top of the page.", "muted");
+    // Enter does nothing there, so a second press cannot close the form.
+    this.#result.focus();
     try {
       /** @type {T} */
       const response = await sendChange(change, false);
       window.dispatchEvent(new Event(changeEventType));
-      if (describeResult || !this.#dialog.open) {
-        showNotice(`${subject}: ${describeResult?.(response) ?? "done."}`);
+      const resultText = describeResult?.(response);
+      if (resultText || !this.#dialog.open) {
+        showNotice(`${subject}: ${resultText || "done."}`);
       }
       if (this.#dialog.open) {
         this.#dialog.close();
@@ -128,13 +143,16 @@ export class ChangeDialog {
       }
     } catch (error) {
       const isRejected = error instanceof ApiError && !error.problem.type.endsWith(":outcome-unknown");
-      const message = isRejected ? describeError(error) : `The outcome is unknown, so the change may have taken effect: ${formatError(error)}`;
+      const message = isRejected ? this.#describeError(error) : `The outcome is unknown, so the change may have taken effect: ${formatError(error)}`;
       this.#showResult(message, "error");
+      this.#setPending(false);
+      this.#setPreview(hasStatus(error, 412) ? null : this.#preview);
+      if (focused instanceof HTMLElement) {
+        focused.focus();
+      }
       if (!this.#dialog.open) {
         showNotice(`${subject}: ${isRejected ? "failed: " : ""}${message}`, () => this.showModal());
       }
-    } finally {
-      this.#setPending(false);
     }
   }
 
@@ -142,34 +160,28 @@ export class ChangeDialog {
   #setPending(isPending) {
     this.#fieldset.disabled = this.#submitButton.disabled = this.#previewButton.disabled = isPending;
     this.#closeButton.textContent = "Close";
-    this.#closeButton.focus();
   }
 
   /**
-   * @param {string} textContent
+   * @param {string} text
    * @param {string} [className]
    */
-  #showResult(textContent, className = "") {
-    Object.assign(this.#result, { textContent, className });
+  #showResult(text, className = "") {
+    Object.assign(this.#result, { textContent: localizeTimes(text), className });
   }
-}
 
-/**
- * @param {unknown} error
- * @returns {string} the message and, for a refusal, what would fit
- */
-function describeError(error) {
-  if (hasStatus(error, 412)) {
-    return "The stream has changed since this form was opened, so nothing was applied. Close the form and open it again.";
+  /**
+   * @param {unknown} error
+   * @returns {string} the message, which for a refusal has a line for each remedy
+   */
+  #describeError(error) {
+    if (hasStatus(error, 412)) {
+      return this.#options.requiresPreview
+        ? "The result would no longer be that of the preview, so nothing was applied. Preview it again."
+        : "The stream has changed since this form was opened, so nothing was applied. Close the form and open it again.";
+    }
+    return error instanceof ApiError && error.problem.refusal ? formatError(error).replaceAll("; ", ";\n") : formatError(error);
   }
-  const refusal = error instanceof ApiError ? error.problem.refusal : undefined;
-  return joinParts([
-    formatError(error),
-    refusal?.blocking_streams && `The capacity is held by ${formatIds(refusal.blocking_streams)}`,
-    refusal?.max_rate_mbps && `A rate of ${refusal.max_rate_mbps} Mbit/s would fit`,
-    refusal?.min_latency_ms && `A latency limit of ${refusal.min_latency_ms} ms would fit`,
-    refusal?.nearest_start_at && `A start at ${formatTime(refusal.nearest_start_at)} would fit`,
-  ], ". ");
 }
 
 /**

@@ -1,7 +1,7 @@
 // Builds elements. Strings always become text nodes, so users' text is never parsed as HTML.
 // Elements that updateChildren manages have no listeners: they are links, or have data attributes that dashboard.js acts on.
 
-import { compareIds, formatIds, formatTime, joinParts } from "./format.js";
+import { compareIds, formatIds, formatTime, joinParts, localizeTimes } from "./format.js";
 import { formatFragment } from "./selection.js";
 
 const maxReferenceCount = 200;
@@ -66,7 +66,7 @@ export function createTime(time) {
 export function createConditionList(conditions) {
   const badges = [...Map.groupBy(conditions, ({ kind }) => kind).values()].map(([{ severity, kind }]) => createBadge(severity, kind));
   const notes = conditions.map(({ sites, site_count, reason, kind }) => joinParts([sites && formatIds(sites, site_count), reason ?? (sites && kind)], ": "));
-  return createElement("div", [...badges, ...notes.filter(Boolean).map(createNote)]);
+  return createElement("div", [...badges, ...notes.filter(Boolean).map(localizeTimes).map(createNote)]);
 }
 
 /**

@@ -2,11 +2,11 @@
 
 import { hasQuorum } from "./api.js";
 import { createBadge, createElement, createReference, createRow, createTime, getElement, updateChildren } from "./dom.js";
-import { joinParts } from "./format.js";
+import { joinParts, localizeTimes } from "./format.js";
 import { createElementReference } from "./network-tables.js";
 
 const criticalEventKind = /-(down|lost|over-rate|errors|preempted|expired|abandoned|overbooked)$/;
-const warningEventKind = /^(failover|shedding-started)$|-(refused|degraded|replaced|expiring|mismatch|ending)$/;
+const warningEventKind = /^(failover|shedding-started)$|-(refused|degraded|replaced|expiring|mismatch|ending|raised|switched)$/;
 const streamEventKind = /^(stream|input|change)-/;
 
 /**
@@ -21,7 +21,7 @@ export function renderAlarms({ rows, count, critical_count }, network) {
   ]);
   updateChildren("alarm-rows", rows.map(({ kind, severity, stream, target, message, since }) => {
     const subjects = [stream ? createReference("stream", stream) : "", " ", createElementReference(network, target ?? "")];
-    const description = createElement("div", [createBadge(severity, kind), " ", ...subjects, " ", message]);
+    const description = createElement("div", [createBadge(severity, kind), " ", ...subjects, " ", localizeTimes(message)]);
     return createRow([createTime(since), description], [kind, stream, target].join());
   }));
 }
@@ -38,7 +38,7 @@ export function renderEvents(events, network) {
       createBadge(criticalEventKind.test(kind) ? "critical" : severity, kind),
       " ",
       streamEventKind.test(kind) ? createReference("stream", subject) : createElementReference(network, subject),
-      actor ? ` ${message} (by ${actor})` : ` ${message}`,
+      ` ${joinParts([localizeTimes(message), actor && `(by ${actor})`], " ")}`,
     ]);
     return createRow([createTime(time), description], String(sequence));
   }));

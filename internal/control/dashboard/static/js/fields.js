@@ -54,7 +54,8 @@ function createControl({ type, placeholder = "", suggestions }, value) {
     case "checkbox":
       return Object.assign(input, { type, checked: Boolean(value) });
     case "time":
-      return Object.assign(input, { type: "datetime-local", step: "1", value: value ? formatLocalTime(value) : "" });
+      // With this step, the control has seconds only if its initial value has some.
+      return Object.assign(input, { type: "datetime-local", step: "any", max: "9999-12-31T23:59", value: value ? formatLocalTime(value) : "" });
     default:
       return Object.assign(input, { type, step: "any", value: value ?? "" });
   }
@@ -79,7 +80,14 @@ export function readTexts(form, fields) {
  * @throws {SyntaxError} if a text is not valid
  */
 export function parseTexts(fields, texts) {
-  return Object.fromEntries(fields.map((field) => [field.name, parseText(field, texts[field.name])]));
+  return Object.fromEntries(fields.map((field) => {
+    const value = parseText(field, texts[field.name]);
+    // The browser's own check accepts a text of only separators.
+    if (field.isRequired && (value === undefined || (Array.isArray(value) && value.length === 0))) {
+      throw new SyntaxError(`${field.name} is empty, must have a value`);
+    }
+    return [field.name, value];
+  }));
 }
 
 /**

@@ -7,6 +7,8 @@ const timeFormat = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 /** The Swedish locale writes dates as ISO 8601 does. */
 const dateFormat = new Intl.DateTimeFormat("sv-SE");
 const maxListedIdCount = 8;
+/** Matches an RFC 3339 time that is a word of its own, and so no part of a URL or a label. */
+const embeddedTimePattern = /(?<=^|[ (])\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)/g;
 
 export const timeZone = timeFormat.resolvedOptions().timeZone;
 
@@ -42,6 +44,14 @@ export function formatTime(time) {
  */
 export function formatLocalTime(time) {
   return `${dateFormat.format(new Date(time))}T${timeFormat.format(new Date(time))}`;
+}
+
+/**
+ * @param {string} text a message of the manager
+ * @returns {string} text with each of its times in the browser's zone
+ */
+export function localizeTimes(text) {
+  return text.replace(embeddedTimePattern, (time) => (Number.isNaN(Date.parse(time)) ? time : formatTime(time)));
 }
 
 /**
@@ -96,7 +106,7 @@ export function joinParts(parts, separator = ", ") {
  * @returns {string}
  */
 export function formatError(error) {
-  return error instanceof Error ? error.message : String(error);
+  return localizeTimes(error instanceof Error ? error.message : String(error));
 }
 
 /**

@@ -23,7 +23,7 @@ export function createAxis(range) {
   const [from, to] = [Date.parse(range.from), Date.parse(range.to)];
   return createLane([createElement("span", [timeZone], "muted")], Array.from({ length: tickCount }, (_, index) => {
     const tick = createElement("span", [formatTime(from + ((to - from) * index) / tickCount)]);
-    tick.style.left = `${(100 * index) / tickCount}%`;
+    Object.assign(tick.style, { left: `${(100 * index) / tickCount}%`, width: `${100 / tickCount}%` });
     return tick;
   }), "axis");
 }

@@ -4,7 +4,7 @@ import { checkToken } from "./api.js";
 import { Dashboard } from "./dashboard.js";
 import { getElement } from "./dom.js";
 import { formatError } from "./format.js";
-import { getToken, removeToken, requestOpenerToken, saveToken } from "./token.js";
+import { getToken, removeToken, requestOpenerToken, saveToken, takeSignOutReason } from "./token.js";
 
 const signInForm = getElement("sign-in", HTMLFormElement);
 
@@ -28,6 +28,7 @@ function signIn(token) {
 
 if (getToken() === null) {
   signInForm.hidden = false;
+  getElement("sign-in-error").textContent = takeSignOutReason();
   signInForm.querySelector("input")?.focus();
   signInForm.addEventListener("submit", (event) => {
     event.preventDefault();

@@ -1,35 +1,51 @@
 // The forms that drain nodes, links and risk groups, and that test and derate links.
 
-import { formatRate, joinParts } from "./format.js";
-import { describeDrainProgress } from "./network.js";
+import { formatPeriod, formatRate, joinParts } from "./format.js";
+import { describeDrainProgress, getDrainKey } from "./network.js";
+
+/** @type {import("./fields.js").Field} */
+const endField = { name: "end_at", label: "End", type: "time" };
+/** @type {import("./fields.js").Field} */
+const allowExposedField = { name: "allow_exposed", label: "Also move streams that lose protection", type: "checkbox" };
 
 /**
  * @param {Target} target
- * @param {Drain | undefined} existing
  * @returns {import("./dialog.js").ChangeForm<Drain>}
  */
-export function buildDrainForm(target, existing) {
+export function buildDrainForm(target) {
   return {
-    title: `Drain ${target.id}`, submitLabel: "Drain", explanation: "Streams move off it without loss. With times, this books a maintenance window.",
-    fields: [
-      { name: "start_at", label: "Start", type: "time" },
-      { name: "end_at", label: "End", type: "time" },
-      { name: "allow_exposed", label: "Also move streams that lose protection", type: "checkbox" },
-    ],
-    values: existing,
+    title: `Drain ${target.id}`, submitLabel: "Drain",
+    explanation: "Streams move off it without loss. With times, this books a maintenance window. Drains with another start remain.",
+    fields: [{ name: "start_at", label: "Start", type: "time" }, endField, allowExposedField],
     buildChange: (query) => ({ method: "PUT", path: formatPath(target, "drain"), query }),
     describePreview: (drain) => joinParts([`It would ${drain.safe_to_power_off ? "" : "not "}become safe to power off`, describeDrainProgress(drain)], "; "),
   };
 }
 
 /**
+ * The start identifies a drain, so this form cannot change it.
  * @param {Target} target
+ * @param {Drain} drain
  * @returns {import("./dialog.js").ChangeForm<Drain>}
  */
-export function buildUndrainForm(target) {
+export function buildChangeDrainForm(target, drain) {
   return {
-    title: `Undrain ${target.id}`, submitLabel: "Undrain", explanation: "This returns it to service, or cancels its maintenance window.",
-    buildChange: () => ({ method: "DELETE", path: formatPath(target, "drain") }),
+    ...buildDrainForm(target), title: `Change the drain of ${target.id}`, submitLabel: "Apply", explanation: `It lasts ${formatPeriod(drain)}.`,
+    fields: (drain.start_at ?? drain.end_at) ? [endField, allowExposedField] : [allowExposedField], values: drain,
+    buildChange: (values) => ({ method: "PUT", path: formatPath(target, "drain"), query: { ...values, start_at: drain.start_at } }),
+  };
+}
+
+/**
+ * @param {Target} target
+ * @param {Drain} drain
+ * @returns {import("./dialog.js").ChangeForm<Drain>}
+ */
+export function buildUndrainForm(target, drain) {
+  return {
+    title: `Undrain ${target.id}`, submitLabel: "Undrain",
+    explanation: `This ${drain.drained ? "ends the drain" : "cancels the maintenance window"} ${formatPeriod(drain)}. Any other drain of ${target.id} remains.`,
+    buildChange: () => ({ method: "DELETE", path: formatPath(target, "drain"), query: { start_at: getDrainKey(drain) } }),
   };
 }
 

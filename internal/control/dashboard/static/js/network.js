@@ -99,8 +99,12 @@ export function listElementConditions(element, drains) {
   const impairments = listImpairments(element);
   const severity = element.state === "up" && impairments.length > 0 ? "neutral" : getHealthSeverity(element.state);
   const reason = "role" in element ? "" : joinParts([element.down_reason, element.down_detail], ": ");
+  /** @type {Condition} */
+  const health = "role" in element && element.unreachable
+    ? { kind: "unreachable", severity, reason: "it runs, but all its links are down" }
+    : { kind: element.state, severity, reason };
   const ownDrains = drains.filter(({ target }) => target === element.id || element.risk_groups?.includes(target));
-  return [{ kind: element.state, severity, reason }, ...impairments, ...ownDrains.map(assessDrain)];
+  return [health, ...impairments, ...ownDrains.map(assessDrain)];
 }
 
 /**
@@ -118,6 +122,24 @@ export function assessDrain(drain) {
   return drain.safe_to_power_off
     ? { kind: "drained, safe to power off", severity: "neutral", reason }
     : { kind: "draining, do not power off", severity: "warning", reason };
+}
+
+/**
+ * @param {Drain} drain
+ * @returns {string} the start_at that selects drain among those of its target
+ */
+export function getDrainKey(drain) {
+  return drain.start_at ?? "0001-01-01T00:00:00Z";
+}
+
+/**
+ * @param {Derating} derating
+ * @returns {Condition}
+ */
+export function assessDerating(derating) {
+  const moved = derating.moved_streams.length > 0 ? `moved: ${formatIds(derating.moved_streams)}` : "no stream has moved";
+  const reason = joinParts([moved, describeDrainProgress(derating)], "; ");
+  return derating.fits ? { kind: "the reservations fit", severity: "neutral", reason } : { kind: "the reservations do not fit", severity: "warning", reason };
 }
 
 /**

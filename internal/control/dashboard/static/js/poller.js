@@ -2,6 +2,7 @@
 
 import { ApiError, hasStatus, readTimeoutMs } from "./api.js";
 import { getElement } from "./dom.js";
+import { formatError } from "./format.js";
 import { signOut } from "./token.js";
 
 /** A document is out of date when the time since its arrival, or since its request, exceeds the interval by this much. */
@@ -91,9 +92,9 @@ export class Poller {
       this.problem = "";
     } catch (error) {
       if (hasStatus(error, 401)) {
-        signOut();
+        signOut(`You were signed out: ${formatError(error)}.`);
       } else if (!controller.signal.aborted) {
-        this.problem = error instanceof ApiError ? error.message : "";
+        this.problem = error instanceof ApiError ? formatError(error) : "";
         console.warn(error);
       }
     } finally {

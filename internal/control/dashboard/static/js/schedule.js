@@ -68,7 +68,7 @@ function createCapacityCharts(schedule) {
   const fullest = steps.reduce((peak, step) => (step.fullest_load > peak.fullest_load ? step : peak));
   const linkChart = createChart(schedule, (step) => [step.fullest_load, step.fullest_link], [
     link ? `Link ${link}` : "Fullest link",
-    createNote(`0 to 100%. Peak of ${formatPercent(fullest.fullest_load)} from ${formatTime(fullest.start_at)}`),
+    createNote(`0 to 100%. Peak of ${formatPercent(fullest.fullest_load)} from ${formatTime(schedule.peak_at)}`),
     fullest.fullest_link && !link ? createReference("link", fullest.fullest_link) : "",
   ]);
   return link ? [linkChart] : [linkChart, createChart(schedule, (step) => [step.reserved_bps / step.reservable_bps, formatRate(step.reserved_bps)], [

@@ -3,7 +3,7 @@
 import {
   createActionButton, createBadge, createConditionList, createElement, createNote, createPropertyList, createReference, createRow, createTable, listReferences,
 } from "./dom.js";
-import { compareIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts } from "./format.js";
+import { compareIds, formatPairs, formatPeriod, formatRate, getOwnValue, joinParts, localizeTimes } from "./format.js";
 
 /** Bounds the time to render. The receivers that need attention come first. */
 const maxReceiverCount = 200;
@@ -15,7 +15,7 @@ const severityOrder = ["critical", "warning", "unknown", "neutral", "healthy"];
  * @returns {HTMLElement[]}
  */
 export function describeStream(assessment) {
-  const { stream, row } = assessment;
+  const { stream, row, inputs } = assessment;
   const otherWarnings = (stream.warnings ?? []).filter((warning) => !row.conditions.some(({ reason }) => reason === warning));
   return [
     createElement("p", [
@@ -29,14 +29,14 @@ export function describeStream(assessment) {
     ]),
     createPropertyList({
       State: createConditionList(row.conditions),
-      Warnings: otherWarnings.map((warning) => createElement("div", [warning])),
+      Warnings: otherWarnings.map((warning) => createElement("div", [localizeTimes(warning)])),
       Booked: (stream.start_at ?? stream.end_at) && formatPeriod(stream),
-      Input: describeInput(stream, stream.source, stream.input, stream.input_status),
-      "Backup input": stream.backup_source && describeInput(stream, stream.backup_source, stream.backup_input, stream.backup_input_status),
+      Input: describeInput(stream.source, stream.input, stream.input_status, inputs[0]),
+      "Backup input": stream.backup_source && describeInput(stream.backup_source, stream.backup_input, stream.backup_input_status, inputs[1]),
       Rate: `${formatRate(stream.rate_mbps * 1e6)}, ${formatRate(stream.reserved_bps)} reserved`,
       Delivery: joinParts([
         stream.mode, `${stream.protection} protection`, `${Math.round(stream.latency_ms ?? 0)} ms latency`,
-        stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && "merged inputs",
+        stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && `merged inputs with a skew of at most ${stream.max_skew_ms} ms`,
       ]),
       Priority: joinParts([stream.priority, stream.preemptible && "preemptible"]),
       "Exposed to": listReferences("failure", stream.exposed_failures),
@@ -47,30 +47,21 @@ export function describeStream(assessment) {
 }
 
 /**
- * @param {Stream} stream
  * @param {string} source
  * @param {string | undefined} url
  * @param {InputStatus | undefined} status
+ * @param {Condition | undefined} condition
  * @returns {Content[]}
  */
-function describeInput(stream, source, url, status) {
-  const address = `${source}, ${url ?? "native protocol"}`;
-  if (!status) {
-    return [stream.state === "active" ? createBadge("unknown", "unknown") : "", address];
-  }
-  const measurements = [status.error, status.sender && `from ${status.sender}`, formatRate(status.offered_bps), `${status.policer_drop_count} policer drops`];
-  return [createInputBadge(status), status.standby ? createBadge("neutral", "standby") : "", address, createNote(joinParts(measurements))];
-}
-
-/**
- * @param {InputStatus} status
- * @returns {HTMLElement}
- */
-function createInputBadge({ state, excess_bps }) {
-  if (state !== "on-air") {
-    return createBadge(state === "waiting" ? "neutral" : "critical", state);
-  }
-  return excess_bps > 0 ? createBadge("critical", "over-rate") : createBadge("healthy", "receiving");
+function describeInput(source, url, status, condition) {
+  const measurements = status ? [
+    status.sender && `from ${status.sender}`, formatRate(status.offered_bps), `${status.policer_drop_count} policer drops`,
+    status.skew_ms && `skew ${Math.round(status.skew_ms)} ms`,
+  ] : [];
+  return [
+    condition ? createBadge(condition.severity, condition.kind) : "", status?.standby ? createBadge("neutral", "standby") : "",
+    `${source}, ${url ?? "native protocol"}`, createNote(joinParts([condition?.reason, ...measurements])),
+  ];
 }
 
 /**
@@ -81,7 +72,7 @@ function createReceiverTable({ stream, row, receivers }) {
   const siteConditions = Map.groupBy(row.conditions.flatMap(({ sites = [], ...condition }) => sites.map((site) => ({ ...condition, site }))), ({ site }) => site);
   const entries = stream.receivers.map((site) => {
     const own = getOwnValue(receivers, site);
-    const conditions = own ? [own, ...(siteConditions.get(site) ?? []).filter(({ kind }) => kind !== own.kind)] : [];
+    const conditions = [...(own ? [own] : []), ...(siteConditions.get(site) ?? []).filter(({ kind }) => kind !== own?.kind)];
     return { site, conditions, rank: Math.min(severityOrder.length, ...conditions.map(({ severity }) => severityOrder.indexOf(severity))) };
   });
   entries.sort((first, second) => first.rank - second.rank || compareIds(first.site, second.site));
@@ -102,9 +93,10 @@ function createReceiverTable({ stream, row, receivers }) {
  * @returns {HTMLElement} the gateway's measured outputs, or its configured ones if it reports none
  */
 function describeGateway(stream, site, gateway, condition) {
-  const status = condition?.kind === "gateway-down" ? undefined : getOwnValue(stream.receiver_status, gateway);
-  const outputs = status?.outputs?.map(({ url, standby, drop_count }) => joinParts([url, standby && "standby", drop_count && `${drop_count} dropped`]))
-    ?? [...new Set([site, gateway])].flatMap((key) => getOwnValue(stream.outputs, key) ?? []);
+  const status = ["gateway-down", "unreachable"].includes(condition?.kind ?? "") ? undefined : getOwnValue(stream.receiver_status, gateway);
+  const outputs = status?.outputs?.map(({ url, standby, taken_by, drop_count }) => joinParts([
+    url, standby && "standby", taken_by && `taken by ${taken_by}`, drop_count && `${drop_count} dropped`,
+  ])) ?? [...new Set([site, gateway])].flatMap((key) => getOwnValue(stream.outputs, key) ?? []);
   const measurements = status && joinParts([
     formatRate(status.rate_bps), `longest gap ${Math.round(status.max_gap_ms)} ms`,
     status.repair_count && `${status.repair_count} repairs`, status.discontinuity_count && `${status.discontinuity_count} discontinuities`,

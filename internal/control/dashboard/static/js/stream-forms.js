@@ -9,8 +9,15 @@ import { selectTarget } from "./selection.js";
 
 /** @type {Field} */
 const receiversField = { name: "receivers", label: "Receivers: sites or KEY=VALUE site labels, separated by commas or spaces", type: "list", isRequired: true };
-/** @type {Field} */
-const preemptField = { name: "preempt", label: "Displace preemptible streams of lower priority", type: "checkbox" };
+/**
+ * These are query parameters, and no part of a stream.
+ * @type {Field[]}
+ */
+const displacementFields = [
+  { name: "preempt", label: "Preempt: displace preemptible streams of lower priority", type: "checkbox", isWide: true },
+  { name: "take_outputs", label: "Take outputs: take their addresses from the streams that have them", type: "checkbox", isWide: true },
+];
+const defaultMaxSkewMs = 150;
 
 /** @type {Field[]} */
 const streamFields = [
@@ -37,11 +44,12 @@ const streamFields = [
     { name: "backup_source", label: "Backup site or gateway", type: "text", suggestions: "source-ids" },
     { name: "backup_input", label: "Backup input URL", type: "text" },
     { name: "source_mode", label: "Source mode", type: ["switch", "merge"] },
+    { name: "max_skew_ms", label: "Maximum skew of a merge (ms)", type: "number", placeholder: `${defaultMaxSkewMs}` },
   ]),
-  ...assignSection("Priority", [
+  ...assignSection("Priority and displacement", [
     { name: "priority", label: "Priority", type: "number", placeholder: "0" },
     { name: "preemptible", label: "Preemptible", type: "checkbox" },
-    preemptField,
+    ...displacementFields,
   ]),
 ];
 
@@ -53,15 +61,15 @@ const immutableFieldNames = ["stream_id", "source", "mode", "max_delay_ms"];
  */
 const clearingPatches = {
   input: { input: "" }, backup_source: { backup_source: "" }, backup_input: { backup_input: "" }, end_at: { open_ended: true },
-  latency_ms: { automatic_latency: true }, max_latency_ms: { max_latency_ms: 0 }, priority: { priority: 0 },
+  latency_ms: { automatic_latency: true }, max_latency_ms: { max_latency_ms: 0 }, priority: { priority: 0 }, max_skew_ms: { max_skew_ms: defaultMaxSkewMs },
 };
 
 /** @returns {StreamForm} */
 export function buildCreateForm() {
   return {
-    title: "New stream", submitLabel: "Create", fields: streamFields, describePreview: describeFit,
-    buildChange: ({ stream_id, preempt, labels, source_mode, ...specification }) => ({
-      method: "PUT", path: formatStreamPath(stream_id), query: { preempt },
+    title: "New stream", submitLabel: "Create", fields: streamFields, describePreview: describeFit, describeResult: describeDisplacement,
+    buildChange: ({ stream_id, preempt, take_outputs, labels, source_mode, ...specification }) => ({
+      method: "PUT", path: formatStreamPath(stream_id), query: { preempt, take_outputs },
       body: { ...specification, labels: selectLastValues(labels), source_mode: specification.backup_input && source_mode },
     }),
     handleSuccess: ({ id }) => selectTarget({ kind: "stream", id }),
@@ -75,8 +83,9 @@ export function buildCreateForm() {
 export function buildEditForm(stream) {
   return {
     title: `Edit ${stream.id}`, submitLabel: "Apply", explanation: "Only what you edit is sent. A URL that you edit needs its secrets again.",
-    fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true, describePreview: describeFit,
-    buildChange: ({ preempt, ...edited }) => ({ ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt }, etag: stream.etag }),
+    fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true,
+    describePreview: describeFit, describeResult: describeDisplacement,
+    buildChange: ({ preempt, take_outputs, ...edited }) => ({ ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt, take_outputs }, etag: stream.etag }),
   };
 }
 
@@ -87,13 +96,14 @@ export function buildEditForm(stream) {
 export function buildExtendForm(stream) {
   return {
     title: `Extend ${stream.id}`, submitLabel: "Extend", explanation: `It is booked ${formatPeriod(stream)}.`,
-    fields: [{ name: "minutes", label: "Further minutes", type: "number", isRequired: true }, preemptField], values: { minutes: 15 }, describePreview: describeFit,
-    buildChange: ({ minutes, preempt }) => {
+    fields: [{ name: "minutes", label: "Further minutes", type: "number", isRequired: true }, ...displacementFields], values: { minutes: 15 },
+    describePreview: describeFit, describeResult: describeDisplacement,
+    buildChange: ({ minutes, preempt, take_outputs }) => {
       if (minutes <= 0) {
         throw new RangeError(`minutes is ${minutes}, must be positive`);
       }
       const end_at = new Date(Date.parse(stream.end_at ?? "") + minutes * 60_000);
-      return { ...buildUpdate(stream, { end_at }), query: { preempt }, etag: stream.etag };
+      return { ...buildUpdate(stream, { end_at }), query: { preempt, take_outputs }, etag: stream.etag };
     },
   };
 }
@@ -141,18 +151,18 @@ export function buildResumeForm(stream, sites) {
 export function buildDeleteForm(stream) {
   return {
     title: `Delete ${stream.id}`, submitLabel: "Delete", explanation: `This ends the stream to ${formatIds(stream.receivers)}, and releases its capacity.`,
-    buildChange: () => ({ method: "DELETE", path: formatStreamPath(stream.id) }),
+    buildChange: () => ({ method: "DELETE", path: formatStreamPath(stream.id), etag: stream.etag }),
   };
 }
 
-/** @returns {import("./dialog.js").ChangeForm<{streams: Stream[]}>} */
+/** @returns {import("./dialog.js").ChangeForm<StreamDeletion>} */
 export function buildDeleteByLabelForm() {
   /** @type {(streams: Stream[]) => string} */
   const formatStreams = (streams) => streams.map(({ id }) => id).join(", ") || "no stream";
   return {
     title: "Delete streams by label", submitLabel: "Delete", explanation: "Preview the list first.", requiresPreview: true,
     fields: [{ name: "label", label: "KEY or KEY=VALUE", type: "text", isRequired: true, isWide: true }],
-    buildChange: (query) => ({ method: "DELETE", path: "/v1/streams", query }),
+    buildChange: ({ label }, preview) => ({ method: "DELETE", path: "/v1/streams", query: { label, selection: preview?.selection } }),
     describePreview: ({ streams }) => `This would delete ${formatStreams(streams)}.`,
     describeResult: ({ streams }) => `deleted ${formatIds(streams.map(({ id }) => id)) || "no stream"}.`,
   };
@@ -198,10 +208,21 @@ function diffRecords(before, after) {
 function describeFit(stream) {
   return joinParts([
     stream.preempted_streams ? `The stream fits only by displacing ${stream.preempted_streams.join(", ")}.` : "The stream fits.",
+    stream.taken_from && `It would take output addresses from ${stream.taken_from.join(", ")}.`,
     `It would reserve ${formatRate(stream.reserved_bps)} on each link of its tree, ${formatPeriod(stream)}, with a latency of ${Math.round(stream.latency_ms ?? 0)} ms.`,
     stream.exposed_failures.length > 0 && `It would be exposed to the failure of ${formatIds(stream.exposed_failures)}.`,
     stream.warnings && `Warnings: ${stream.warnings.join("; ")}.`,
   ], " ");
+}
+
+/**
+ * @param {Stream} stream the result of a create or an update
+ * @returns {string} empty if it affects no other stream
+ */
+function describeDisplacement({ preempted_streams, taken_from }) {
+  return joinParts([
+    preempted_streams && `it displaces ${preempted_streams.join(", ")}`, taken_from && `it takes output addresses from ${taken_from.join(", ")}`,
+  ], "; ");
 }
 
 /**

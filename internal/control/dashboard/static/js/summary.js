@@ -4,6 +4,7 @@ import { hasQuorum } from "./api.js";
 import { createBadge, createElement, getElement, updateChildren } from "./dom.js";
 import { joinParts } from "./format.js";
 import { assessDrain, assessManagers, getHealthSeverity, listImpairments } from "./network.js";
+import { probeManager } from "./probe.js";
 import { formatFragment, getTarget } from "./selection.js";
 
 /**
@@ -37,12 +38,25 @@ export function renderConnectionError(overview) {
     overview.isStale() && overview.describeAge(),
     !hasQuorum && "This manager reaches no quorum, so it shows its saved state and has no measurements. Admitted streams do not need the managers.",
   ], " ");
-  const buttons = (overview.value?.status.managers ?? []).filter(({ address }) => address !== location.host).flatMap(({ id, address }) => {
+  updateChildren("connection-error", message ? [message, ...(overview.value ? listOtherManagers(overview.value.status) : [])] : []);
+}
+
+/**
+ * The manager that serves the page may be the one that is cut off, so its own view of the others is no guide.
+ * @param {ClusterStatus} status
+ * @returns {Content[]} a button for each other manager that answers this browser, and the ids of those that do not
+ */
+function listOtherManagers({ managers, replica }) {
+  // Without a quorum, replica serves the page, whichever name the browser has for it.
+  const others = managers.filter(({ id, address }) => address !== location.host && (hasQuorum || id !== replica))
+    .map((manager) => ({ ...manager, health: probeManager(manager.address) }));
+  const silentIds = others.filter(({ health }) => health === "down").map(({ id }) => id);
+  const buttons = others.filter(({ health }) => health === "up").flatMap(({ id, address }) => {
     const button = createElement("button", [`Open ${id}`]);
     button.dataset.manager = address;
     return [" ", button];
   });
-  updateChildren("connection-error", message ? [message, ...buttons] : []);
+  return [silentIds.length > 0 ? ` No answer from ${silentIds.join(", ")}.` : "", ...buttons];
 }
 
 /**
@@ -53,6 +67,7 @@ function createStreamBadges({ kind_counts, severity_counts }) {
   /** @type {[search: string, text: string, severity: Severity][]} */
   const categories = [
     ["on-air", "on air", "healthy"], ["critical", "critical", "critical"], ["unknown", "unknown", "unknown"], ["failover", "failed over", "warning"],
+    ["backup-input", "on backup input", "warning"], ["switch-pending", "waiting to switch", "warning"],
     ["exposed", "exposed", "warning"], ["no-output", "without output", "warning"], ["not-connected", "not connected", "warning"],
     ["waiting", "waiting", "neutral"], ["scheduled", "scheduled", "neutral"],
   ];

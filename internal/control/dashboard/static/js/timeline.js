@@ -82,7 +82,7 @@ function createReceiverLanes(history) {
  * @returns {HTMLElement}
  */
 function createLinkLane(history) {
-  const seconds = { down: history.down_s, degraded: history.degraded_s, unknown: history.unknown_s };
+  const seconds = { down: history.down_s, degraded: history.degraded_s, maintenance: history.maintenance_s, unknown: history.unknown_s };
   return createLane(describeAvailability(history.id, history.availability, history.monitored_s, seconds), createIncidentBars(history, history.outages));
 }
 
@@ -117,5 +117,8 @@ function createIncidentBars(range, incidents) {
  * @returns {Severity}
  */
 function getCauseSeverity(cause) {
-  return ["failover", "degraded", "node-down"].includes(cause) ? "warning" : "critical";
+  if (["suspended", "maintenance"].includes(cause)) {
+    return "neutral";
+  }
+  return ["failover", "no-output", "degraded", "node-down"].includes(cause) ? "warning" : "critical";
 }

@@ -1,6 +1,7 @@
 // Keeps the token in this browser tab, and passes it to a tab that the user opens on another manager.
 
 const tokenKey = "treecast-token";
+const signOutReasonKey = "treecast-sign-out-reason";
 const tokenRequest = "treecast-token-request";
 
 /** @returns {string | null} */
@@ -17,9 +18,18 @@ export function removeToken() {
   sessionStorage.removeItem(tokenKey);
 }
 
-export function signOut() {
+/** @param {string} reason text for the sign-in form, which may be empty */
+export function signOut(reason) {
   removeToken();
+  sessionStorage.setItem(signOutReasonKey, reason);
   location.reload();
+}
+
+/** @returns {string} the reason of the latest signOut, once */
+export function takeSignOutReason() {
+  const reason = sessionStorage.getItem(signOutReasonKey);
+  sessionStorage.removeItem(signOutReasonKey);
+  return reason ?? "";
 }
 
 /**

@@ -51,6 +51,7 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, clo
 			trailerSize += crypto.TagSize
 		}
 	}
+	relay.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
 	return &Conn{
 		library: library, session: relay,
 		Close: sync.OnceFunc(func() {
@@ -88,6 +89,16 @@ func (c *Conn) WriteMessage(message []byte) error {
 		c.nextSequence++
 	}
 	return nil
+}
+
+// GetWriteEnd returns the sequence number that follows the packets of the latest WriteMessage. Only that method's goroutine may call it.
+func (c *Conn) GetWriteEnd() circular.Number { return newSequence(c.nextSequence) }
+
+// GetSentEnd returns the sequence number that follows the packets which have left for the peer. gosrt sends every 10 ms.
+func (c *Conn) GetSentEnd() circular.Number { return newSequence(c.session.sentEnd.Load()) }
+
+func newSequence(value uint32) circular.Number {
+	return circular.New(value&packet.MAX_SEQUENCENUMBER, packet.MAX_SEQUENCENUMBER)
 }
 
 // CanStall reports whether one unrecovered packet can stop the peer's delivery for good. libsrt

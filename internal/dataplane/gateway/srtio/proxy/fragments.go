@@ -9,9 +9,10 @@ import (
 
 // The second word of a data packet holds flags and the message number.
 const (
-	messageWordOffset = 4
-	firstPacketFlag   = 1 << 31
-	lastPacketFlag    = 1 << 30
+	messageWordOffset  = 4
+	firstPacketFlag    = 1 << 31
+	lastPacketFlag     = 1 << 30
+	retransmissionFlag = 1 << 26
 )
 
 // fragment is the position of a packet in its message. The zero value is a whole message.

@@ -43,7 +43,9 @@ type session struct {
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
 	windowEnd         atomic.Uint32
-	hasPeerLeft       atomic.Bool
+	// sentEnd follows the sequence number of the latest data packet that has gone to the peer for the first time.
+	sentEnd     atomic.Uint32
+	hasPeerLeft atomic.Bool
 
 	mutex     sync.Mutex
 	handshake handshake
@@ -101,6 +103,9 @@ func (s *session) forwardToPeer(onHandshake func()) {
 			onHandshake()
 		}
 		s.toPeer.sendDatagram(datagram) // No peer can confirm that the host's segmentation offload works.
+		if isData(datagram) && binary.BigEndian.Uint32(datagram[messageWordOffset:])&retransmissionFlag == 0 {
+			s.sentEnd.Store(binary.BigEndian.Uint32(datagram) + 1)
+		}
 	}
 	for err := error(nil); !errors.Is(err, net.ErrClosed); {
 		err = reader.readBatch(forward)

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"log/slog"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// environment is the part of a Gateway that both pipelines read. It refers to no stream.
+type environment struct {
+	engine   *forwarding.Engine
+	options  Options
+	partners *lease.Set
+	clock    managerClock
+
+	isHeld, isDrained bool
+	// unheldAt is the latest time at which the gateway was not held.
+	unheldAt monotime.Time
+	// playedAt is the time of the latest Step in which the playout buffers ran.
+	playedAt monotime.Time
+}
+
+// canPlay reports whether the playout buffers may release messages. They continue on a
+// gateway that is cut off, because hiding that is their purpose. After a pause that the
+// network has noticed, their messages are overdue, and the outputs may have passed on.
+func (e *environment) canPlay(now monotime.Time) bool {
+	return !e.isHeld || now.Sub(e.playedAt) < plan.DetectionTime
+}
+
+// streamState is the part of a stream that both pipelines and the schedules read.
+type streamState struct {
+	info      StreamInfo
+	env       *environment
+	logger    *slog.Logger
+	forwarder *forwarding.Stream
+	period
+}

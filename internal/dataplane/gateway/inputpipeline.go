@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// inputPipeline takes one stream from its inputs to the engine. It has no source at a gateway that only receives.
+type inputPipeline struct {
+	*streamState
+	schedules      *bindingSet[Input, *source]
+	source, backup *source
+	selector       *selector
+	marks          markWriter
+	// predecessor is the booking that has handed its input to this one, while awaitsPredecessor holds. successor is the reverse.
+	predecessor, successor *inputPipeline
+	// loopback, if set, gets each packet that the pipeline publishes.
+	loopback func(now monotime.Time, payload []byte)
+}
+
+func (p *inputPipeline) appendInputs(inputs []*source) []*source {
+	for _, input := range [...]*source{p.source, p.backup} {
+		if input != nil {
+			inputs = append(inputs, input)
+		}
+	}
+	return inputs
+}
+
+// readBacklogs follows a change of the period and precedes the other changes, so
+// what has already arrived is policed under the old settings. hadEnded is the previous hasEnded.
+func (p *inputPipeline) readBacklogs(now monotime.Time, hadEnded bool) {
+	if !p.hasEnded {
+		p.successor = nil
+	}
+	for _, input := range p.appendInputs(nil) {
+		if p.hasEnded != hadEnded {
+			input.drainTime = input.computeDrainTime()
+		}
+		input.readBacklog(now)
+	}
+}
+
+func (p *inputPipeline) configure(now monotime.Time, entry *nodeapi.Stream) {
+	if entry.Input != nil {
+		if p.source == nil {
+			p.source = newSource(p, entry.MTU)
+		}
+		p.source.configure(now, entry.Input)
+	}
+	p.configureBackup(now, entry)
+	p.configureSelector(now, entry)
+	for _, input := range p.appendInputs(nil) {
+		input.recorder.Configure(now, p.env.options.History, entry)
+	}
+}
+
+func (p *inputPipeline) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
+	if entry.BackupInput != nil {
+		if p.backup == nil {
+			p.backup = newSource(p, entry.MTU)
+		}
+		p.backup.configure(now, entry.BackupInput)
+	} else if p.backup != nil {
+		p.backup.recorder.Stop(now)
+		p.backup.input.remove()
+		p.backup = nil
+	}
+}
+
+func (p *inputPipeline) configureSelector(now monotime.Time, entry *nodeapi.Stream) {
+	local := cmp.Or(p.source, p.backup)
+	if p.selector != nil && p.backup == nil {
+		p.selector.selectInput(p.selector.local)
+	}
+	if entry.Selection == nil || local == nil {
+		p.selector = nil
+		return
+	}
+	if p.selector == nil || p.selector.local != local {
+		p.selector = &selector{pipeline: p, local: local, selected: local}
+	}
+	p.selector.configure(now, entry)
+}
+
+func (p *inputPipeline) close() {
+	for _, input := range p.appendInputs(nil) {
+		input.input.remove()
+	}
+	p.source, p.backup, p.selector = nil, nil, nil
+}

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"log/slog"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// Options configures a Gateway.
+type Options struct {
+	// Drivers maps an endpoint scheme to its driver.
+	Drivers map[string]Driver
+	// Poller is for each AsyncInput. It is nil if the caller steps the gateway periodically.
+	Poller Poller
+	// DisablePolicer lets every sender exceed its rate. It is off because the excess
+	// then displaces the stream's own packets. Turn it on only to test that relays
+	// isolate streams by themselves (I8). See journal/gateway-framing.md.
+	DisablePolicer bool
+	// Checkpoint is what the previous process passed to SaveCheckpoint, which Close calls if it is set.
+	Checkpoint     Checkpoint
+	SaveCheckpoint func(Checkpoint)
+	// History gets the records of the streams. It may be nil.
+	History *recording.Log
+	// Logger is called from the event loop. Nil discards the log.
+	Logger *slog.Logger
+}
+
+// Checkpoint holds the playout buffers of a gateway that has closed. Its next process plays
+// them out, and asks the network for the packets that follow, so a restart loses no message.
+type Checkpoint struct {
+	// TakenAt is on the clock of the process that has the checkpoint. Whoever stores it must convert that.
+	TakenAt monotime.Time
+	Streams []StreamCheckpoint
+}
+
+// StreamCheckpoint is one stream's part of a Checkpoint.
+type StreamCheckpoint struct {
+	Number   uint32
+	ID       string
+	Messages []playout.SavedMessage
+	// Fragments is the start of a message that the packet at Next continues.
+	Fragments []byte
+	Next      streampos.Position
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// maxProgressSkew is how far one gateway's playout may be behind its partner's. A handover then pauses the outputs well within P3.
+const maxProgressSkew = plan.MaxGap / 2
+
+// progressMonitor compares a standby's playout with the holder's progress. It finds a gateway
+// that is alive but late, whatever the cause: its loop, its path or the backlog of an outage.
+type progressMonitor struct {
+	// playedThrough is how far the playout buffer has released the stream.
+	playedThrough streampos.Position
+	// sample was the progress at sampledAt. matchedAt is the sampledAt of the latest sample that playedThrough has reached.
+	sample               streampos.Position
+	sampledAt, matchedAt monotime.Time
+	// progress has not changed since advancedAt, and this gateway has not been the sender since then.
+	progress   streampos.Position
+	advancedAt monotime.Time
+}
+
+// compareProgress takes the messages that the playout buffer has just released.
+func (s *siteOutputs) compareProgress(now monotime.Time, released []playout.Message) {
+	m := &s.monitor
+	if s.receiver.playout.Len() == 0 {
+		m.playedThrough = s.receiver.position
+	} else if len(released) > 0 {
+		m.playedThrough = released[len(released)-1].Position
+	}
+	isMatched := s.timeline.Covers(m.playedThrough, m.sample)
+	if isMatched {
+		m.matchedAt = m.sampledAt
+	}
+	hasClaim := s.lease.HasCurrentClaim()
+	if hasClaim && (isMatched || now.Sub(m.sampledAt) > maxProgressSkew) {
+		m.sample, m.sampledAt = s.sentThrough, now
+	}
+	if s.sentThrough != m.progress || s.isSending || !hasClaim {
+		m.progress, m.advancedAt = s.sentThrough, now
+	}
+}
+
+// isBehindHolder reports whether a handover to this gateway could pause the outputs for more than maxProgressSkew.
+func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
+	return s.sentThrough.Offset != 0 && now.Sub(s.monitor.matchedAt) > maxProgressSkew
+}
+
+// isHolderStalled reports whether the partner has sent nothing for maxProgressSkew, although this gateway could have.
+func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
+	return min(now.Sub(s.monitor.advancedAt), s.queue.GetDelay(now)-s.handoverDelay) > maxProgressSkew
+}
+
+// unsentMessage is a message that the holder has written to its outputs, and that a QueueingOutput may still hold.
+type unsentMessage struct {
+	// previous is the progress ahead of the message.
+	previous  streampos.Position
+	writtenAt monotime.Time
+}
+
+// computeClaimedProgress leaves out the messages that would end with this process. The
+// partner then sends them again. An output that is stuck delays the claim by plan.MaxLateness at most.
+func (s *siteOutputs) computeClaimedProgress(now monotime.Time) streampos.Position {
+	unsentCount := 0
+	for _, output := range s.outputs {
+		if queueing, isQueueing := output.handle.(QueueingOutput); isQueueing && len(s.unsent) > 0 {
+			unsentCount = max(unsentCount, queueing.CountUnsent())
+		}
+	}
+	for len(s.unsent) > unsentCount || (len(s.unsent) > 0 && now.Sub(s.unsent[0].writtenAt) > plan.MaxLateness) {
+		s.unsent = s.unsent[1:]
+	}
+	if len(s.unsent) > 0 && s.isSending {
+		return s.unsent[0].previous
+	}
+	return s.sentThrough
+}
+
+// hasQueueingOutput reports whether the claimed progress trails the writes. A takeover repeats that much
+// more, so the holder makes up for it: it pauses at the first late echo, and not when the contact ends.
+func (s *siteOutputs) hasQueueingOutput() bool {
+	for _, output := range s.outputs {
+		if _, isQueueing := output.handle.(QueueingOutput); isQueueing {
+			return true
+		}
+	}
+	return false
+}
+
+// recordProgress takes the messages that the holder is about to write.
+func (s *siteOutputs) recordProgress(now monotime.Time, messages []playout.Message) {
+	isQueueing := s.hasQueueingOutput()
+	for _, message := range messages {
+		if isQueueing {
+			s.unsent = append(s.unsent, unsentMessage{previous: s.sentThrough, writtenAt: now})
+		}
+		s.sentThrough = message.Position
+	}
+	// This lets a partner that joined an idle stream see that it lacks nothing, and one that joined earlier discard its lead.
+	if s.recordIdlePosition(s.receiver.position); s.timeline.Covers(s.idleThrough, s.sentThrough) {
+		s.sentThrough = s.idleThrough
+	}
+}
+
+// recordIdlePosition takes a position that precedes every message which is yet to enter the playout buffer.
+func (s *siteOutputs) recordIdlePosition(position streampos.Position) {
+	if s.receiver.playout.Len()+s.queue.Len() == 0 {
+		s.idleThrough = position
+	}
+}
