@@ -4,6 +4,8 @@ package nodeapi
 const (
 	// ClusterVersion2 enables what the build 79b422b does not support.
 	ClusterVersion2 = 2
+	// ClusterVersion3 enables what the build 78c6add does not support.
+	ClusterVersion3 = 3
 	// MaxClusterVersion is the highest cluster version that this build supports. A new cluster starts with it.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
