@@ -91,7 +91,7 @@ func TestNetworkCommands(t *testing.T) {
 		{"node undrain r9 --wait", 1, `"r9"`},
 		{"status", 0, "(up to cluster version 3) on 1 managers, 4 relays and 3 gateways"},
 		{"cluster raise-version", 0, "The cluster version is 3."},
-		{"cluster raise-version --to 3", 1, "not supported by, or no report has come from: east, manager-1"},
+		{"cluster raise-version --to 4", 1, "not supported by, or no report has come from: east, manager-1"},
 		{"cluster raise-version --to 0", 2, "must not be below"},
 		{"node revoke west", 0, "west is revoked"},
 		{"topology export", 0, "version: 1"},
