@@ -50,7 +50,7 @@ func (r Drain) buildDrain(in Input) (state.Drain, error) {
 	case len(others) > 0:
 		err = in.RequireClusterVersion(nodeapi.ClusterVersion2, fmt.Sprintf("%s has a drain%s, which undrain cancels; a second one", drain.Target, describeTimes(others[0].StartAt, others[0].EndAt)))
 	}
-	drain.IsPending = drain.StartAt.Sub(in.Now) > drainLead
+	drain.IsPending = drain.StartAt.Sub(in.Now) > state.DrainLead
 	return drain, err
 }
 

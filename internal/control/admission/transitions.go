@@ -11,8 +11,6 @@ import (
 const (
 	// endWarningLead is how long before the end of a stream on air an event warns of it.
 	endWarningLead = 5 * time.Minute
-	// drainLead is how long before its window a booked drain moves the streams without times.
-	drainLead = 10 * time.Minute
 )
 
 // recordTransitions commits what the passage of time has done to the bookings and to one booked drain.
@@ -76,7 +74,7 @@ func (in Input) addDrainTransition(command *state.Command) {
 		case in.hasPassed(drain.EndAt, 0):
 			in.addUndrain(command, drain, "returned to service at the end of its window")
 			return
-		case drain.IsPending && in.hasPassed(drain.StartAt, -drainLead):
+		case drain.IsPending && in.hasPassed(drain.StartAt, -state.DrainLead):
 			drain.IsPending, command.Drain = false, &drain
 			command.Events = append(command.Events, in.newDrainEvent(drain))
 			return

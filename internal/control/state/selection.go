@@ -61,10 +61,14 @@ func (s *State) SelectConditions(stream *Stream) *State {
 	return selection
 }
 
-// AppliesTo reports whether stream must avoid the drain's target.
+// DrainLead is how long before its window a drain comes into force.
+const DrainLead = 10 * time.Minute
+
+// AppliesTo reports whether stream must avoid the drain's target. Once a window is in force,
+// its target may be powered off, so that includes the bookings that end during DrainLead.
 func (d Drain) AppliesTo(stream *Stream) bool {
-	if stream.Period.IsPermanent() {
-		return !d.IsPending
+	if d.IsPending {
+		return !stream.Period.IsPermanent() && stream.Period.Reserved.Overlaps(d.getInterval())
 	}
-	return stream.Period.Reserved.Overlaps(ledger.NewInterval(d.StartAt, d.EndAt))
+	return stream.Period.GetReserved().Overlaps(d.getInterval().Extend(DrainLead, 0))
 }

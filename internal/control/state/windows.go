@@ -14,7 +14,9 @@ import (
 // iterateWindowOutages yields each maintenance window in which stream runs and that its base plan cannot avoid, with what may be powered off then.
 func (s *State) iterateWindowOutages(stream *Stream) iter.Seq2[Drain, *coverage.Outage] {
 	return func(yield func(Drain, *coverage.Outage) bool) {
-		windows := s.selectDrains(func(drain Drain) bool { return drain.getInterval() != ledger.AllTime && drain.AppliesTo(stream) })
+		windows := s.selectDrains(func(drain Drain) bool {
+			return drain.getInterval() != ledger.AllTime && drain.AppliesTo(stream) && stream.Period.GetReserved().Overlaps(drain.getInterval())
+		})
 		for _, window := range windows {
 			if failure, _ := s.graph.FindFailure(window.Target); !coverage.UsesFailure(s.graph, stream.Base().Plan, failure) {
 				continue

@@ -18,7 +18,8 @@ func (v View) ListLinks() []api.Link { return v.ListLinksAt(time.Time{}) }
 
 // ListLinksAt is ListLinks with the reservations at t. A time in the past stands for now.
 func (v View) ListLinksAt(t time.Time) []api.Link {
-	v.State = v.State.SelectInstant(slices.MaxFunc([]time.Time{t, v.now}, time.Time.Compare))
+	allTime := v.State
+	v.State = allTime.SelectInstant(slices.MaxFunc([]time.Time{t, v.now}, time.Time.Compare))
 	graph := v.State.Graph()
 	links := make([]api.Link, graph.LinkCount())
 	for offset, configured := range graph.Topology().Links {
@@ -29,7 +30,7 @@ func (v View) ListLinksAt(t time.Time) []api.Link {
 		link.Drained = v.State.IsElementDrained(graph.LinkFailure(index))
 		link.Drains = state.DescribeDrains(v.State.ListElementDrains(graph.LinkFailure(index)))
 		link.AToB, link.BToA = v.describeArc(index.Arcs()[0]), v.describeArc(index.Arcs()[1])
-		link.MeasuredDelayMs, link.Warnings = v.health.GetMeasuredDelayMs(index), v.health.ListLinkWarnings(v.State, index)
+		link.MeasuredDelayMs, link.Warnings = v.health.GetMeasuredDelayMs(index), v.health.ListLinkWarnings(allTime, index)
 		links[offset] = link
 	}
 	return links
