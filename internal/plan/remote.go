@@ -85,10 +85,10 @@ func (p *Plan) validateRemoteParts(graph *topology.Graph) error {
 		return errors.New("a plan with a contribution must have a remote backup source")
 	}
 	for _, part := range p.ListParts()[1:] {
-		if err := part.Validate(graph); err != nil {
+		if _, _, err := part.expandValidTrees(graph); err != nil {
 			return fmt.Errorf("from the backup source: %w", err)
 		}
-		if part.Source != p.RemoteBackup.Source || p.IsAtSource(graph, part.Source) || part.RemoteBackup != nil || part.HasBackupSource || p.HasBackupSource {
+		if part.Source != p.RemoteBackup.Source || part.Source == p.Source || part.RemoteBackup != nil || part.HasBackupSource || p.HasBackupSource {
 			return fmt.Errorf("remote backup source %s must be the only backup source, and at another site than the source", graph.NodeID(part.Source))
 		}
 	}

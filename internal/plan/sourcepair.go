@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/palomar-broadcast/treecast/internal/topology"
+import (
+	"fmt"
+
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
 
 // A receiving pair is two ordinary nodes of a plan. A sending pair is its root: the source's partner has
 // the arc from the source on both trees. With Plan.HasBackupSource, either of the two may originate the stream.
@@ -8,13 +12,27 @@ import "github.com/palomar-broadcast/treecast/internal/topology"
 // When their link fails, the gateway that does not originate the stream gets it back from one of its primary
 // children, along that child's detour. Those arcs would close cycles, so they are derived and not stored.
 
-// FindSourcePairArc returns the arc from the source to its partner, if the plan includes that gateway.
+// FindSourcePairArc returns the arc from the source to its partner, if both trees include it.
 func (p *Plan) FindSourcePairArc(graph *topology.Graph) (topology.ArcIndex, bool) {
 	if partner, isPaired := graph.FindPartner(p.Source); isPaired {
-		node, found := p.FindNode(partner)
-		return node.PrimaryArc, found
+		if node, _ := p.FindNode(partner); node.PrimaryArc != topology.NoArc && node.BackupArc == node.PrimaryArc && graph.IsPairArc(node.PrimaryArc) {
+			return node.PrimaryArc, true
+		}
 	}
 	return topology.NoArc, false
+}
+
+// CheckSourceSites returns an error if the plan has the partner of one of its sources as a gateway of another site.
+// That is the result of a topology that pairs the two after the plan was made.
+func (p *Plan) CheckSourceSites(graph *topology.Graph) error {
+	for _, part := range p.ListParts() {
+		partner, isPaired := graph.FindPartner(part.Source)
+		_, isIncluded := part.FindNode(partner)
+		if _, hasPairArc := part.FindSourcePairArc(graph); isPaired && isIncluded && !hasPairArc {
+			return fmt.Errorf("gateway %s is the partner of plan source %s, so it must have that as its parent on both trees", graph.NodeID(partner), graph.NodeID(part.Source))
+		}
+	}
+	return nil
 }
 
 // IsAtSource reports whether node is the source or its partner.

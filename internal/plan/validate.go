@@ -12,11 +12,14 @@ import (
 // value. A receiver's two paths may share only what ListExposedFailures returns,
 // so a valid plan without exposed failures meets I1 in full.
 func (p *Plan) Validate(graph *topology.Graph) error {
-	_, _, err := p.expandValidTrees(graph)
-	return err
+	if _, _, err := p.expandValidTrees(graph); err != nil {
+		return err
+	}
+	return p.CheckSourceSites(graph)
 }
 
 // Analyze returns the results of ComputeReservations, ListExposedFailures and Validate, which share most of their work.
+// It omits CheckSourceSites.
 func (g Generation) Analyze(graph *topology.Graph) (Reservations, []topology.FailureIndex, error) {
 	t, exposed, err := g.Plan.expandValidTrees(graph)
 	if err != nil {
@@ -72,9 +75,7 @@ func (p *Plan) validateIndices(graph *topology.Graph) error {
 	if !found || graph.IsRelay(p.Source) || source.PrimaryArc != topology.NoArc || source.BackupArc != topology.NoArc {
 		return fmt.Errorf("plan source index %d must be a site of the plan without parents", p.Source)
 	}
-	partnerIndex, _ := graph.FindPartner(p.Source)
-	if partner, found := p.FindNode(partnerIndex); (found || p.HasBackupSource) &&
-		(partner.PrimaryArc == topology.NoArc || !graph.IsPairArc(partner.PrimaryArc) || partner.BackupArc != partner.PrimaryArc) {
+	if _, found := p.FindSourcePairArc(graph); p.HasBackupSource && !found {
 		return fmt.Errorf("the partner of plan source %s must have it as its parent on both trees", graph.NodeID(p.Source))
 	}
 	return nil

@@ -58,7 +58,7 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 		return placed.Scheme == endpoint.SchemeProbe && in.Options.AllowProbes
 	})
 	if len(added) == 0 {
-		return nil
+		return checkNewLoop(in.State, id, previous, spec)
 	}
 	nodes := indexNodeAddresses(in.State.Graph())
 	for _, placed := range added {
@@ -72,8 +72,15 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 			return api.NewProblem(api.ProblemAddressInUse, "%s uses the address of node %s; choose another port", placed.describe(), nodeID)
 		}
 	}
-	search := loopSearch{current: in.State, inputs: listInputs(in.State.Graph(), spec), isVisited: map[string]bool{id: true}}
-	if steps := search.findLoop(spec); steps != nil {
+	return checkNewLoop(in.State, id, previous, spec)
+}
+
+// checkNewLoop refuses spec if its outputs lead back to its inputs, unless those of previous do. New times can close a loop too.
+func checkNewLoop(current *state.State, id string, previous, spec api.StreamSpec) error {
+	findLoop := func(spec api.StreamSpec) []string {
+		return loopSearch{current: current, inputs: listInputs(current.Graph(), spec), isVisited: map[string]bool{id: true}}.findLoop(spec)
+	}
+	if steps := findLoop(spec); steps != nil && findLoop(previous) == nil {
 		return newInvalidProblem("messages would loop: %s", strings.Join(steps, ", whose "))
 	}
 	return nil

@@ -98,6 +98,9 @@ func Decide(in Input, request Request) (Decision, error) {
 	decision, err := request.decide(in)
 	if decision.Command != nil {
 		decision.Command.TopologyVersion = in.State.TopologyVersion()
+		if changes := decision.Command.Streams; len(changes) > 0 {
+			decision.Command.Precondition = newStreamPrecondition(in.State, changes)
+		}
 	}
 	return decision, err
 }

@@ -55,6 +55,9 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 	}
 	if len(stream.Generations) > 0 {
 		request.Previous, request.Held = stream.Base().Plan, stream.ComputeReservations(graph)
+		if request.Previous.CheckSourceSites(graph) != nil {
+			request.Previous = nil
+		}
 	}
 	return request
 }

@@ -60,12 +60,16 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	), nil
 }
 
-func checkNewStream(current *state.State, spec api.StreamSpec) error {
-	if len(current.ListStreams()) >= MaxStreamCount {
+func checkStreamCount(current *state.State) error {
+	if len(current.ListReservedStreams()) >= MaxStreamCount && len(current.ListStreams()) >= MaxStreamCount {
 		return api.NewProblem(api.ProblemRefused, "the cluster has its maximum of %d streams", MaxStreamCount)
 	}
+	return nil
+}
+
+func checkNewStream(current *state.State, spec api.StreamSpec) error {
 	source, _ := current.Graph().ResolveSources(spec.Source, spec.BackupSource)
-	return validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...)
+	return cmp.Or(checkStreamCount(current), validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...))
 }
 
 // computeStreamMTU returns a packet size that every link carries, so that any later plan can use any link.

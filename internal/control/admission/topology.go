@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"bytes"
 	"cmp"
-	"reflect"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -62,13 +64,44 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	command := state.Command{TopologyVersion: version, Topology: &next, ControlShare: plan.GetControlShare()}
-	if err := in.State.Clone().Apply(state.PendingPosition, &command); err != nil {
-		if buildDrainedState(in.State).Apply(state.PendingPosition, &command) == nil {
+	after, err := tryTopology(in.State, &command)
+	if err != nil {
+		if _, drainedErr := tryTopology(buildDrainedState(in.State), &command); drainedErr == nil {
 			return in.awaitDeletions(r, in.State.ListDeletedStreams())
 		}
 		return Decision{}, api.NewProblem(api.ProblemRefused, "%v", err)
 	}
+	command.Precondition = newTopologyPrecondition(in.State, after)
 	return commitWithEvent(command, in.newEvent(api.EventTopologyChanged, "", "version %d: %s", version+1, summary)), nil
+}
+
+// tryTopology returns the state that command would lead to.
+func tryTopology(current *state.State, command *state.Command) (*state.State, error) {
+	next := current.Clone()
+	if err := next.Apply(state.PendingPosition, command); err != nil {
+		return nil, err
+	}
+	return next, checkStreamsStayValid(current, next, current.ListReservedStreams())
+}
+
+// checkStreamsStayValid returns an error if a plan or a specification of streams is valid in current, but not on the topology of next.
+func checkStreamsStayValid(current, next *state.State, streams []*state.Stream) error {
+	graph := current.Graph()
+	for _, stream := range streams {
+		for _, generation := range stream.Generations {
+			reindexed, err := generation.Plan.Reindex(graph, next.Graph())
+			if err == nil && generation.Plan.CheckSourceSites(graph) == nil {
+				err = reindexed.CheckSourceSites(next.Graph())
+			}
+			if err != nil {
+				return fmt.Errorf("stream %s: %w; remove that receiver or backup source from the stream first", stream.ID, err)
+			}
+		}
+		if err := validateSpec(next, stream.Spec); err != nil && !stream.IsDeleted && validateSpec(current, stream.Spec) == nil {
+			return fmt.Errorf("stream %s would become invalid, so update or delete it first: %w", stream.ID, err)
+		}
+	}
+	return nil
 }
 
 func (r ApplyTopology) completeTopology(current *topology.Graph) api.Topology {
@@ -114,38 +147,53 @@ func diffNodes(from, to *topology.Graph) (added, changed []string) {
 	for node := range topology.NodeIndex(to.NodeCount()) {
 		if previous, found := from.FindNode(to.NodeID(node)); !found {
 			added = append(added, to.NodeID(node))
-		} else if !reflect.DeepEqual(from.Node(previous), to.Node(node)) || from.IsRelay(previous) != to.IsRelay(node) {
+		} else if !haveEqualJSON(listNodeEntries(from, previous), listNodeEntries(to, node)) {
 			changed = append(changed, to.NodeID(node))
 		}
 	}
 	return added, changed
 }
 
+// listNodeEntries returns the topology's entry for a relay, or those for a gateway and for its site, without the partner.
+func listNodeEntries(graph *topology.Graph, node topology.NodeIndex) []api.TopologyNode {
+	if graph.IsRelay(node) {
+		return []api.TopologyNode{graph.Node(node)}
+	}
+	site := graph.Site(graph.NodeSite(node))
+	if site.Gateways = nil; site.ID == graph.NodeID(node) {
+		site = api.TopologyNode{ID: site.ID} // The gateway inherits the other fields, and a new partner does not change it.
+	}
+	return []api.TopologyNode{graph.Node(node), site}
+}
+
 func diffLinks(from, to *topology.Graph) (added, changed []string) {
 	for link := range topology.LinkIndex(to.LinkCount()) {
-		previous, found := from.FindLink(to.LinkID(link))
-		if !found {
+		if previous, found := from.FindLink(to.LinkID(link)); !found {
 			added = append(added, to.LinkID(link))
-			continue
-		}
-		if arcs := link.Arcs(); !hasEqualArc(from, to, arcs[0]) || !hasEqualArc(from, to, arcs[1]) ||
-			from.AllowsStandbyFeeds(previous) != to.AllowsStandbyFeeds(link) ||
-			!slices.Equal(from.Link(previous).RiskGroups, to.Link(link).RiskGroups) {
+		} else if !haveEqualJSON(normalizeLink(from, previous), normalizeLink(to, link)) {
 			changed = append(changed, to.LinkID(link))
 		}
 	}
 	return added, changed
 }
 
-// hasEqualArc reports whether from has an arc of to with the same settings.
-func hasEqualArc(from, to *topology.Graph, arc topology.ArcIndex) bool {
-	previous, found := from.TranslateArc(to, arc)
-	if !found {
-		return false
+// normalizeLink returns the topology's entry for a link with its defaults filled in, and its ends in order of id.
+func normalizeLink(graph *topology.Graph, index topology.LinkIndex) api.TopologyLink {
+	link := graph.Link(index)
+	link.ID, link.MTU, link.StandbyFeeds = topology.GetExplicitID(link), cmp.Or(link.MTU, topology.DefaultMTU), new(graph.AllowsStandbyFeeds(index))
+	link.ReverseCapacityMbps = cmp.Or(link.ReverseCapacityMbps, new(link.CapacityMbps))
+	if link.A > link.B {
+		link.A, link.B, link.AAddress, link.BAddress = link.B, link.A, link.BAddress, link.AAddress
+		link.CapacityMbps, link.ReverseCapacityMbps = *link.ReverseCapacityMbps, new(link.CapacityMbps)
 	}
-	before, after := from.BuildTableLink(previous), to.BuildTableLink(arc)
-	before.Address = after.Address // It is the address of a node, or the LocalAddress of the reverse arc.
-	return before == after
+	return link
+}
+
+// haveEqualJSON compares values as the log stores them, so an empty list or map equals an absent one.
+func haveEqualJSON(a, b any) bool {
+	first, firstErr := json.Marshal(a)
+	second, secondErr := json.Marshal(b)
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
 }
 
 // summarizeDiff returns "" for an empty diff.

@@ -145,13 +145,21 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 		return spec, newInvalidProblem("latency_ms and automatic_latency exclude each other")
 	}
 	graph := current.Graph()
-	patched := normalizeSpec(applyPatch(graph, applySourcePatch(spec, r.Patch), r.Patch))
+	patched := normalizeSpec(applyPatch(graph, applySourcePatch(omitUnknownSites(graph, spec), r.Patch), r.Patch))
 	source, _ := graph.ResolveSources(spec.Source, spec.BackupSource)
 	if moved, _ := graph.ResolveSources(patched.Source, patched.BackupSource); moved != source {
 		patched.Source = graph.NodeID(source) // another backup source must not move the input
 	}
 	return patched, cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
 		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...))
+}
+
+// omitUnknownSites returns spec without the receivers and outputs that an earlier release has let leave the topology.
+func omitUnknownSites(graph *topology.Graph, spec api.StreamSpec) api.StreamSpec {
+	isUnknown := func(id string) bool { return graph.FindGateways(id) == nil }
+	spec.Receivers, spec.Outputs = slices.DeleteFunc(slices.Clone(spec.Receivers), isUnknown), maps.Clone(spec.Outputs)
+	maps.DeleteFunc(spec.Outputs, func(id string, _ api.URLList) bool { return isUnknown(id) })
+	return spec
 }
 
 // applyPatch merges outputs by site and labels by key. An empty list or a nil value removes that entry.

@@ -31,19 +31,32 @@ func (s *State) Apply(position nodeapi.Position, commands ...*Command) error {
 	return nil
 }
 
-// Stage is the Apply of a leader that has not proposed commands yet. It also rejects two streams that have
-// one address. That check depends on this build's URL parser, so the replicas must not repeat it.
+// Stage is the Apply of a leader that has not proposed commands yet. It also checks each command's Precondition,
+// and rejects two streams that have one address. Those checks depend on this build, so the replicas must not repeat them.
 func (s *State) Stage(commands ...*Command) error {
 	next := s.Clone()
-	if err := next.Apply(PendingPosition, commands...); err != nil {
-		return err
-	}
+	next.metadata.Applied = PendingPosition
 	for _, command := range commands {
-		if err := s.checkAddresses(next, command); err != nil {
+		before := next.Clone()
+		before.ledger, before.ledgerEditor = nil, nil // The commands share one editor.
+		if err := next.applyCommand(command); err != nil {
+			return err
+		}
+		if err := cmp.Or(command.checkPrecondition(before), before.checkAddresses(next, command)); err != nil {
 			return err
 		}
 	}
+	next.ledgerEditor = nil
 	*s = *next
+	return nil
+}
+
+func (c *Command) checkPrecondition(before *State) error {
+	if c.Precondition != nil {
+		if err := c.Precondition(before); err != nil {
+			return fmt.Errorf("%w: %s", ErrConflict, err.Error())
+		}
+	}
 	return nil
 }
 
@@ -238,6 +251,9 @@ func (s *State) changeGenerations(stream *Stream, change StreamChange) error {
 		analysis := generation.getAnalysis(s.graph)
 		if analysis.err != nil {
 			return analysis.err
+		}
+		if err := analysis.plan.CheckSourceSites(s.graph); err != nil {
+			return err
 		}
 		stream.LastGeneration++
 		generation.Number, generation.CommittedAt = stream.LastGeneration, s.metadata.Applied

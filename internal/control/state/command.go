@@ -48,6 +48,10 @@ type Command struct {
 	SkipEventsTo uint64 `json:"skip_events_to,omitempty"`
 	// Events get their sequence numbers on apply.
 	Events []api.Event `json:"events,omitempty"`
+
+	// Precondition, unless nil, returns an error if the decision is not valid in the state
+	// that the command meets. Only Stage calls it, with a state that has no ledger.
+	Precondition func(*State) error `json:"-"`
 }
 
 // StreamChange creates, modifies or deletes one stream.

@@ -50,6 +50,9 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if unreached := s.ListUnreachedReceivers(stream, s.outage); len(unreached) > 0 {
 		document.Warnings = append(document.Warnings, "failures have cut off "+strings.Join(unreached, ", "))
 	}
+	if err := stream.Base().Plan.CheckSourceSites(s.graph); err != nil {
+		document.Warnings = append(document.Warnings, "the plan predates a pairing of its gateways; delete the stream and create it again: "+err.Error())
+	}
 	for _, generation := range stream.ListTargets() {
 		document.Warnings = append(document.Warnings, s.CheckTiming(stream, generation).Warnings...)
 	}
