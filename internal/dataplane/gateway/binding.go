@@ -34,9 +34,10 @@ type binding[T closer, Owner any] struct {
 	isOver, isRemoved bool
 	// isStandby keeps the endpoint closed, because the site's other gateway has its connection.
 	isStandby bool
-	// takeRank is above that of each output interval that this one displaces, once hasCut is set.
-	takeRank uint64
-	hasCut   bool
+	// takeRank is above that of each output interval that this one displaces. cutRank is the rank in effect, which is lower until the take cuts.
+	takeRank, cutRank uint64
+	// isTailTaken is set once a take has displaced the stream after its end.
+	isTailTaken bool
 
 	stream *streamState
 	// owner is the pipeline's state for this interval.

@@ -106,7 +106,7 @@ func (r *receiver) computeBacklogLimit() int {
 // writeBatch does with messages what the schedule of output says. It returns when the output needs the next call.
 func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages []playout.Message) monotime.Time {
 	if output.access != accessGranted {
-		if output.awaitPeer(now); output.access != accessQueued {
+		if output.awaitPeer(now); output.access != accessQueued && !output.isAwaitingReturn(now) {
 			output.backlog.Clear()
 			return monotime.Never
 		}

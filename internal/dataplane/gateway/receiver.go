@@ -66,6 +66,8 @@ type receiver struct {
 	held    holdQueue[heldRecord]
 	playout playout.Buffer
 	batch   []playout.Message
+	// releasedMark is the mark of the latest message that has left playout.
+	releasedMark nodeapi.Mark
 }
 
 func newReceiver(owner *streamState, set *receiverSet) *receiver {
@@ -305,6 +307,9 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 	r.batch, deadline = r.batch[:0], monotime.Never
 	if r.env.canPlay(now) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
+	}
+	if len(r.batch) > 0 {
+		r.releasedMark = r.batch[len(r.batch)-1].Mark
 	}
 	if r.site != nil {
 		deadline = min(deadline, r.site.step(now, r.batch))

@@ -26,6 +26,9 @@ func (s *bindingSet[T, Owner]) add(b *binding[T, Owner]) {
 // is then lost and an SRT peer stays connected. Otherwise it closes. binding.ensureOpen opens those that are missing.
 func (s *bindingSet[T, Owner]) reconcile() {
 	for _, b := range s.bindings {
+		b.isTailTaken = b.stream.hasEnded && (b.isTailTaken || slices.ContainsFunc(b.rivals, b.isTakenBy))
+	}
+	for _, b := range s.bindings {
 		b.access, b.holder = b.decideAccess()
 	}
 	for _, b := range s.bindings {

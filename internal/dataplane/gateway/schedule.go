@@ -18,9 +18,9 @@ func (b *binding[T, Owner]) decideAccess() (result access, holder *binding[T, Ow
 			if result != accessQueued || rival.precedes(holder) {
 				result, holder = accessQueued, rival
 			}
-		case rival.takeRank > b.takeRank && rival.hasCut:
+		case rival.takeRank > b.takeRank && rival.cutRank > b.cutRank:
 			return accessDisplaced, rival
-		case rival.takeRank < b.takeRank && !b.hasCut && result == accessGranted:
+		case rival.takeRank < b.takeRank && rival.cutRank >= b.cutRank && result == accessGranted:
 			result, holder = accessDisplaced, rival
 		}
 	}
@@ -33,11 +33,17 @@ func (b *binding[T, Owner]) precedes(other *binding[T, Owner]) bool {
 	own, rival := b.stream, other.stream
 	switch {
 	case own.isBookedBefore(&rival.period):
-		return b.takeRank >= other.takeRank // a take does not wait for the playout of what it outranks
+		return !b.isTailTaken || b.takeRank >= other.takeRank // a displaced stream does not return between two takes
 	case rival.isBookedBefore(&own.period) || !own.hasEnded || b.takeRank != other.takeRank:
 		return false
 	}
 	return !rival.hasEnded || cmp.Or(cmp.Compare(own.endedAt, rival.endedAt), cmp.Compare(own.info.Number, rival.info.Number)) < 0
+}
+
+// isTakenBy reports whether rival is concurrent with b and has cut at a higher rank.
+func (b *binding[T, Owner]) isTakenBy(rival *binding[T, Owner]) bool {
+	isConcurrent := !b.stream.isBookedBefore(&rival.stream.period) && !rival.stream.isBookedBefore(&b.stream.period)
+	return isConcurrent && !rival.isOver && rival.cutRank > b.takeRank
 }
 
 // getTakerID returns api.OutputStatus.TakenBy.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -17,23 +18,33 @@ const takeSetupTimeout = 2 * time.Second
 type takeTimer struct {
 	// dueAt is when it cuts, unless a message comes first. It is zero until the stream is on air.
 	dueAt monotime.Time
-	// setupDeadline is set until the source has the stream. A silence is not the encoder's before that, so dueAt follows the clock.
+	// setupDeadline is set until the source has the stream and the output's start.
+	// A silence is not the encoder's before that, so dueAt follows the clock.
 	setupDeadline monotime.Time
 }
 
-func (o *streamOutput) isTakePending() bool { return o.takeRank > 0 && !o.hasCut }
+func (o *streamOutput) isTakePending() bool { return o.cutRank < o.takeRank }
 
 func (o *streamOutput) isTakeDue(now monotime.Time) bool {
 	return o.isTakePending() && o.dueAt != 0 && now >= o.dueAt
 }
 
-func (o *streamOutput) resetTake(rank uint64) {
-	o.takeRank, o.hasCut, o.takeTimer = rank, false, takeTimer{}
+// setTakeRank keeps the effect of an earlier cut, which may be that of the URL that o replaces.
+func (o *streamOutput) setTakeRank(rank uint64) {
+	for _, rival := range o.rivals {
+		if rival.stream == o.stream {
+			o.cutRank = max(o.cutRank, rival.cutRank)
+		}
+	}
+	if o.cutRank > 0 && o.access != accessDisplaced {
+		o.cutRank = rank // no concurrent stream is on air at the address, so the cut has nothing to wait for
+	}
+	o.takeRank, o.cutRank, o.takeTimer = rank, min(o.cutRank, rank), takeTimer{}
 }
 
 func (r *receiver) configureTake(now monotime.Time, output *streamOutput, rank uint64, latency time.Duration) {
 	if output.takeRank != rank {
-		output.resetTake(rank)
+		output.setTakeRank(rank)
 	}
 	switch {
 	case !output.isTakePending() || !r.stream.isOnAir():
@@ -42,6 +53,7 @@ func (r *receiver) configureTake(now monotime.Time, output *streamOutput, rank u
 	case r.env.isHeld: // the take may have begun long ago
 		output.dueAt = now
 	default:
+		latency = max(latency, r.playout.GetLatency()) // a running stream reaches a lower latency only gradually
 		output.dueAt, output.setupDeadline = now.Add(latency+plan.MaxGap), now.Add(latency+takeSetupTimeout)
 	}
 }
@@ -51,16 +63,16 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 	deadline := monotime.Never
 	for _, output := range outputs {
 		switch {
-		case output.hasCut && !hasMessage && r.hasEndedAtSourceOnly():
-			output.resetTake(output.takeRank)
+		case output.cutRank > 0 && !hasMessage && r.hasEndedAtSourceOnly():
+			output.cutRank, output.takeTimer = 0, takeTimer{}
 			r.set.schedules.reconcile()
 		case !output.isTakePending():
 		// One that follows another take cuts at once, so that the displaced stream does not return in between.
-		case hasMessage || (output.dueAt != 0 && output.access == accessQueued):
+		case hasMessage && r.releasedMark >= output.start, output.dueAt != 0 && output.access == accessQueued && !output.holder.owner.isTakePending():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
 		case output.setupDeadline != 0:
 			output.dueAt = max(output.dueAt, min(now.Add(r.playout.GetLatency()+plan.MaxGap/2), output.setupDeadline))
-			if r.forwarder.GetEpoch() != 0 {
+			if r.forwarder.GetEpoch() != 0 && !r.isReceivingBefore(now, output.start) {
 				output.setupDeadline = 0
 			}
 		}
@@ -69,6 +81,11 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 		}
 	}
 	return deadline
+}
+
+// isReceivingBefore reports whether the stream is flowing, and its source has yet to mark a message with start.
+func (r *receiver) isReceivingBefore(now monotime.Time, start nodeapi.Mark) bool {
+	return r.marks.mark < start && now.Sub(r.marks.undelayedArrival) < plan.MaxGap
 }
 
 // cutIfDue leaves the cut of a site's output to the gateway that sends the displaced stream, so that the two
@@ -85,7 +102,7 @@ func (r *receiver) cutIfDue(now monotime.Time, output *streamOutput) {
 		isDue = hasPartnerCut || (isDue && site.lease.GetTerm() != 0) // without a term, neither gateway could send the taker
 	}
 	if isDue {
-		output.hasCut = true
+		output.cutRank = output.takeRank
 		r.set.schedules.reconcile()
 	}
 }
@@ -121,4 +138,14 @@ func (s *siteOutputs) cutTakes(now monotime.Time) monotime.Time {
 // isAwaitingCut reports whether the taker's first messages wait for the partner's cut. A partner that lacks the table delays them by plan.MaxGap at most.
 func (o *streamOutput) isAwaitingCut(now monotime.Time) bool {
 	return o.isTakeDue(now) && now.Sub(o.dueAt) < plan.MaxGap
+}
+
+// isAwaitingReturn reports whether the messages that are now due at o were ingested after its taker's end, and only
+// the taker's backlog precedes them. They then wait, like those of a booking behind its predecessor.
+func (o *streamOutput) isAwaitingReturn(now monotime.Time) bool {
+	if o.access != accessDisplaced || o.holder.takeRank < o.takeRank {
+		return false
+	}
+	taker := o.holder.owner.receiver
+	return taker.stream.hasEnded && now.Sub(taker.stream.endedAt) >= o.receiver.playout.GetLatency() && taker.playout.Len() == 0 && taker.hasMessages()
 }

@@ -135,3 +135,89 @@ func TestEndedTakerWithAFailedSourceReturnsTheOutput(t *testing.T) {
 	n.advance(time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "121"}, plan.MaxGap)
 }
+
+// setTakeInterval sets the interval of both outputs that buildTaker takes.
+func setTakeInterval(entry *nodeapi.Stream, interval nodeapi.OutputInterval) {
+	editOutput(entry, func(output *nodeapi.Output) {
+		output.Intervals = map[string]nodeapi.OutputInterval{timedURL: interval, siteURL: interval}
+	})
+}
+
+func TestTakeByARunningStreamDoesNotPause(t *testing.T) {
+	const start = nodeapi.Mark(1e18)
+	for _, sourceDelay := range []time.Duration{0, time.Second} {
+		t.Run(fmt.Sprint("the source learns after ", sourceDelay), func(t *testing.T) {
+			n := newTakeNetwork(t)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				taker := buildTaker(streams[0], networkLatency)
+				editOutput(&taker, func(output *nodeapi.Output) {
+					output.URLs, output.SiteURLs = []string{"udp://127.0.0.1:6010"}, []string{"udp://127.0.0.1:6012"}
+				})
+				return append(streams, taker)
+			})
+			n.advance(2 * time.Second)
+			for _, node := range n.nodes {
+				node.table.ManagerClockOrigin = time.Unix(0, int64(start)-int64(node.readClock()))
+			}
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				setTakeInterval(&streams[1], nodeapi.OutputInterval{Start: start, TakeRank: 1})
+				output := streams[1].Output
+				output.URLs, output.SiteURLs = append(output.URLs, timedURL), append(output.SiteURLs, siteURL)
+				return streams
+			}, "a", "b")
+			n.advance(sourceDelay)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].LatestStart = start; return streams }, "s")
+			n.advance(2 * time.Second)
+			packetCount := n.finish()
+			for _, decoder := range []string{siteURL, "a " + timedURL} {
+				n.expectReception(decoder, packetCount, reception{ssrcs: "12"}, 20*time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestTakerWaitsForTheBookingBeforeIt(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.addNextBooking(2*time.Second, 200*time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		setTakeInterval(&streams[1], nodeapi.OutputInterval{TakeRank: 1})
+		return streams
+	})
+	n.advance(time.Second)
+	n.startNextBooking()
+	n.advance(4 * time.Second)
+	packetCount := n.finish()
+	for _, decoder := range []string{siteURL, "a " + timedURL} {
+		n.expectReception(decoder, packetCount, reception{ssrcs: "1"}, 50*time.Millisecond)
+	}
+}
+
+func TestSuspendedTakerKeepsTheOutputThroughAChange(t *testing.T) {
+	for name, change := range map[string]func(*nodeapi.Stream){
+		"a higher rank": func(taker *nodeapi.Stream) { setTakeInterval(taker, nodeapi.OutputInterval{TakeRank: 3}) },
+		"another option": func(taker *nodeapi.Stream) {
+			editOutput(taker, func(output *nodeapi.Output) {
+				output.URLs = []string{timedURL + "?ttl=9"}
+				output.Intervals = map[string]nodeapi.OutputInterval{output.URLs[0]: {TakeRank: 1}, siteURL: {TakeRank: 1}}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTakeNetwork(t)
+			n.advance(time.Second)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { return append(streams, buildTaker(streams[0], 0)) })
+			n.advance(500 * time.Millisecond)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				editOutput(&streams[1], func(output *nodeapi.Output) { output.IsSuspended = true })
+				change(&streams[1])
+				return streams
+			})
+			packetCount := n.finish()
+			for _, decoder := range []string{siteURL, "a " + timedURL} {
+				if ssrcs := n.summarizeReception(decoder, packetCount).ssrcs; ssrcs != "12" {
+					t.Errorf("%s got the encoders %s, expected 12", decoder, ssrcs)
+				}
+			}
+		})
+	}
+}
