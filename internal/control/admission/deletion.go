@@ -118,7 +118,7 @@ func (h *Health) canRelease(stream *state.Stream, isOverdue bool) bool {
 			return false
 		}
 		if isOverdue {
-			return !h.isDelivered(delivery{node: gateway, position: stream.EndpointsChangedAt})
+			return !h.isDelivered(delivery{node: gateway, position: stream.EndpointsChangedAt, stream: stream})
 		}
 		report, _ := h.GetReport(gateway)
 		return h.isLagging(gateway, stream.EndpointsChangedAt) || slices.Contains(report.DrainingStreams, stream.Number)

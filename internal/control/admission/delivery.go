@@ -18,6 +18,8 @@ type delivery struct {
 	position nodeapi.Position
 	// plan is set for a new generation. Only a relay's neighbours in it hold a copy of the relay's entry.
 	plan *plan.Plan
+	// stream is nil for a change that concerns every node.
+	stream *state.Stream
 }
 
 // listDeliveries returns the table changes that the unconfirmed changes of stream depend on.
@@ -26,16 +28,16 @@ func listDeliveries(graph *topology.Graph, stream *state.Stream) []delivery {
 	for _, generation := range stream.ListTargets() {
 		if generation.Number > stream.ConfirmedGeneration && !stream.IsDeleted {
 			for _, node := range generation.Plan.ListAllNodes() {
-				deliveries = append(deliveries, delivery{node.Index, generation.CommittedAt, generation.Plan})
+				deliveries = append(deliveries, delivery{node.Index, generation.CommittedAt, generation.Plan, stream})
 			}
 		}
 	}
 	for _, removed := range listRemovedGateways(graph, stream) {
-		deliveries = append(deliveries, delivery{node: removed, position: stream.Base().CommittedAt})
+		deliveries = append(deliveries, delivery{node: removed, position: stream.Base().CommittedAt, stream: stream})
 	}
 	if stream.EndpointsChangedAt != (nodeapi.Position{}) {
 		for _, gateway := range listGateways(graph, stream.Base().Plan) {
-			deliveries = append(deliveries, delivery{node: gateway, position: stream.EndpointsChangedAt})
+			deliveries = append(deliveries, delivery{node: gateway, position: stream.EndpointsChangedAt, stream: stream})
 		}
 	}
 	return deliveries
@@ -47,7 +49,7 @@ func listScheduleDeliveries(stream *state.Stream) (deliveries []delivery) {
 	}
 	for _, generation := range stream.Generations {
 		for _, node := range generation.Plan.ListAllNodes() {
-			deliveries = append(deliveries, delivery{node.Index, stream.ScheduleChangedAt, generation.Plan})
+			deliveries = append(deliveries, delivery{node.Index, stream.ScheduleChangedAt, generation.Plan, stream})
 		}
 	}
 	return deliveries
@@ -78,11 +80,14 @@ func (d delivery) listHolders(graph *topology.Graph) []topology.Neighbor {
 	})
 }
 
-// isDelivered reports whether d needs no manager any more: its node has installed
-// it or is not live, or the node has live neighbours and they all hold its copy.
+// isDelivered reports whether d needs no manager any more: its node has installed it or cannot
+// be carrying the stream, or the node has live neighbours and they all hold its copy.
 func (h *Health) isDelivered(d delivery) bool {
-	if !h.isLagging(d.node, d.position) || !h.getLiveNodes()[d.node] {
+	if !h.isLagging(d.node, d.position) {
 		return true
+	}
+	if !h.getLiveNodes()[d.node] {
+		return d.stream == nil || !h.mayCarryInIsolation(d.node, d.stream)
 	}
 	holders := slices.DeleteFunc(d.listHolders(h.graph), func(holder topology.Neighbor) bool { return !h.mayBeUp(holder.Arc) })
 	return len(holders) > 0 && h.getNodeKey(h.graph.NodeID(d.node)) != nil && !slices.ContainsFunc(holders, func(holder topology.Neighbor) bool {
@@ -103,25 +108,53 @@ func (h *Health) mayBeUp(arc topology.ArcIndex) bool {
 	return !h.outage.BlocksArc(arc) && (link.state == api.HealthUp || !link.isStarting)
 }
 
-// markLiveNodes returns, by node index, whether a node may be part of the running network: it has a recent
-// report, or links that may be up connect it to a node that has. A new leader lacks reports, so until
-// hasAllReports is true, every node that is not known to be down counts as live.
-func (h *Health) markLiveNodes(now time.Time, hasAllReports bool) []bool {
-	isLive := make([]bool, len(h.records))
-	var visit func(node topology.NodeIndex)
-	visit = func(node topology.NodeIndex) {
-		isLive[node] = true
+// mayCarryInIsolation reports whether the component of node includes a source and a receiver of stream.
+// The managers cannot tell a component that is dead from one that is cut off and still on air.
+func (h *Health) mayCarryInIsolation(node topology.NodeIndex, stream *state.Stream) bool {
+	components := h.getComponents()
+	isConnected := func(other topology.NodeIndex) bool {
+		return components[other] == components[node] && !h.isKnownDown(other)
+	}
+	return isConnected(node) && slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
+		return slices.ContainsFunc(generation.Plan.ListOrigins(h.graph), isConnected) && slices.ContainsFunc(generation.Plan.ListReceivers(h.graph), isConnected)
+	})
+}
+
+// labelComponents returns, by node index, the lowest node to which links that may be up connect each node.
+func (h *Health) labelComponents() []topology.NodeIndex {
+	components := slices.Repeat([]topology.NodeIndex{topology.NoNode}, len(h.records))
+	var visit func(node, root topology.NodeIndex)
+	visit = func(node, root topology.NodeIndex) {
+		if components[node] != topology.NoNode {
+			return
+		}
+		components[node] = root
 		for _, neighbor := range h.graph.Neighbors(node) {
-			if !isLive[neighbor.Node] && h.mayBeUp(neighbor.Arc) {
-				visit(neighbor.Node)
+			if h.mayBeUp(neighbor.Arc) {
+				visit(neighbor.Node, root)
 			}
 		}
 	}
-	for node := range topology.NodeIndex(len(h.records)) {
-		isReporting := h.records[node] != nil && now.Sub(h.records[node].receivedAt) < ReportTimeout
-		if (isReporting || !hasAllReports) && !h.isKnownDown(node) {
-			visit(node)
+	for node := range topology.NodeIndex(len(components)) {
+		visit(node, node)
+	}
+	return components
+}
+
+// markLiveNodes returns, by node index, whether a node may be part of the running network: it has a recent
+// report, or links that may be up connect it to a node that has. Only a report shows that a node is cut off. So every node
+// that is not known to be down counts as live while no node reports, and on a new leader until hasAllReports is true.
+func (h *Health) markLiveNodes(now time.Time, hasAllReports bool) []bool {
+	isReporting := func(record *nodeRecord) bool { return record != nil && now.Sub(record.receivedAt) < ReportTimeout }
+	lacksReports := !hasAllReports || !slices.ContainsFunc(h.records, isReporting)
+	components, isLive := h.getComponents(), make([]bool, len(h.records))
+	for node := range topology.NodeIndex(len(isLive)) {
+		if (lacksReports || isReporting(h.records[node])) && !h.isKnownDown(node) {
+			isLive[components[node]] = true
 		}
+	}
+	for node, root := range components {
+		isLive[node] = isLive[root]
 	}
 	return isLive
 }

@@ -25,6 +25,8 @@ type Health struct {
 	stalledRelays []string
 	// getLiveNodes returns the result of markLiveNodes.
 	getLiveNodes func() []bool
+	// getComponents returns the result of labelComponents.
+	getComponents func() []topology.NodeIndex
 	// getNodeKey is State.GetNodeKey.
 	getNodeKey func(nodeID string) []byte
 }

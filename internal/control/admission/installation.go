@@ -27,6 +27,8 @@ type Installation struct {
 	graph    *topology.Graph
 	pending  []delivery
 	deadline time.Time
+	// tokenStreams holds the streams on which a revoked token may have connections.
+	tokenStreams []*state.Stream
 	// awaitedReport is the result of GetAwaitedReport.
 	awaitedReport <-chan struct{}
 }
@@ -49,6 +51,9 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 	case clusterWideRequest:
 		for node := range topology.NodeIndex(i.graph.NodeCount()) {
 			i.pending = append(i.pending, delivery{node: node, position: applied.Position()})
+		}
+		if _, revokesToken := request.(RevokeToken); revokesToken {
+			i.tokenStreams = applied.ListStreams()
 		}
 	}
 	return i
@@ -137,11 +142,18 @@ func reportsLinkUp(report nodeapi.Report, peerID string) bool {
 	return slices.ContainsFunc(report.Links, func(link nodeapi.LinkState) bool { return link.Up && link.Peer == peerID })
 }
 
+// mayKeepConnection reports whether the node of d is cut off, and may still serve a stream to the revoked token.
+func (i *Installation) mayKeepConnection(health *Health, d delivery) bool {
+	return health.isLagging(d.node, d.position) && !health.getLiveNodes()[d.node] && slices.ContainsFunc(i.tokenStreams, func(stream *state.Stream) bool {
+		return stream.IsInTables() && health.mayCarryInIsolation(d.node, stream)
+	})
+}
+
 func (i *Installation) listLateNodes(health *Health) []string {
 	var late []topology.NodeIndex
 	for _, d := range i.pending {
 		// After a change of the topology the indices differ, and only a repeated request can succeed.
-		if health.graph != i.graph || !health.isDelivered(d) {
+		if health.graph != i.graph || !health.isDelivered(d) || i.mayKeepConnection(health, d) {
 			late = append(late, d.node)
 		}
 	}

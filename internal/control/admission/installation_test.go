@@ -110,9 +110,6 @@ func TestAnswerDoesNotFailForNodesThatAreNotLive(t *testing.T) {
 		"a dead receiver":                     {down: []string{"east"}, expectedDelay: stepInterval},
 		"a dead site behind two dead relays":  {down: []string{"e1", "e2", "east"}, expectedDelay: admission.InstallationTimeout},
 		"a dead neighbour of a late receiver": {down: []string{"e1"}, late: []string{"east"}, expectedDelay: admission.InstallationTimeout},
-		"no relay or gateway is running at all": {
-			down: []string{"t1", "t2", "t3", "w1", "w2", "e1", "e2", "spur", "west", "east", "north"}, expectedDelay: admission.InstallationTimeout,
-		},
 	} {
 		c := newTwoReceiverCluster(t)
 		c.down = test.down
@@ -191,5 +188,34 @@ func TestAnswerWaitsForTheDeletionThatIncludesItsChange(t *testing.T) {
 	c.mustSubmit(admission.DeleteStream{ID: "s"})
 	if delay, _ := c.awaitAnswer(request); delay != admission.InstallationTimeout {
 		t.Errorf("the answer took %v, expected it to wait %v for east", delay, admission.InstallationTimeout)
+	}
+}
+
+func TestAnswerIsUnknownWhileSilentNodesMayCarryTheStream(t *testing.T) {
+	planIDs := []string{"t1", "t2", "t3", "w1", "w2", "e1", "e2", "west", "east", "north"}
+	for name, isolate := range map[string]func(*cluster){
+		"no node reports": func(c *cluster) { c.dropReports(append([]string{"spur"}, planIDs...)...) },
+		"the only reporting node has lost its link to the others": func(c *cluster) { c.down = planIDs },
+	} {
+		for _, request := range []admission.Request{
+			admission.UpdateStream{ID: "s", Patch: api.StreamPatch{SuspendReceivers: []string{"east"}}},
+			admission.UpdateStream{ID: "s", Patch: api.StreamPatch{RemoveReceivers: []string{"north"}}},
+			admission.DeleteStream{ID: "s"},
+			admission.RevokeToken{Name: "guest", Signer: newSigner(t)},
+		} {
+			c := newTwoReceiverCluster(t)
+			c.mustSubmit(admission.CreateToken{Spec: api.TokenSpec{Name: "guest", Role: api.RoleOperator}, Secret: "secret"})
+			isolate(c)
+			for _, attempt := range []string{"first", "repeated"} {
+				c.runFor(10 * time.Second)
+				if _, err := c.awaitAnswer(request); !api.IsProblem(err, api.ProblemUnknownOutcome) {
+					t.Errorf("%s: the answer to the %s %T is %v, expected an unknown outcome", name, attempt, request, err)
+				}
+			}
+			c.down, c.editReport = nil, nil
+			if _, err := c.awaitAnswer(request); err != nil {
+				t.Errorf("%s: the answer to %T is %v after the nodes returned, expected success", name, request, err)
+			}
+		}
 	}
 }

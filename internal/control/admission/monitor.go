@@ -158,6 +158,7 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 	hasAllReports := now.Sub(m.firstAssessedAt) >= InstallationTimeout
 	m.mutex.Unlock()
 	health := newHealth(now, current, records, unresponsiveRelays)
+	health.getComponents = sync.OnceValue(health.labelComponents)
 	health.getLiveNodes = sync.OnceValue(func() []bool { return health.markLiveNodes(now, hasAllReports) })
 	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
 	m.latest.Store(&assessment{health, now, current.Unavailable()})

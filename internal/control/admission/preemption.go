@@ -88,7 +88,7 @@ func (h *Health) listRunningNodes(stream *state.Stream) (running []topology.Node
 	for _, generation := range stream.Generations {
 		for _, node := range generation.Plan.ListAllNodes() {
 			if isLagging(node.Index) && (hasLaggingTail(node.PrimaryArc) || hasLaggingTail(node.BackupArc) ||
-				!h.isDelivered(delivery{node.Index, stream.ScheduleChangedAt, generation.Plan})) {
+				!h.isDelivered(delivery{node.Index, stream.ScheduleChangedAt, generation.Plan, stream})) {
 				running = append(running, node.Index)
 			}
 		}

@@ -90,7 +90,7 @@ func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex 
 	}
 	// Only the older generations name a removed receiver, and a repeated request must still find it (I10).
 	for _, removed := range listRemovedGateways(h.graph, stream) {
-		if !h.isDelivered(delivery{node: removed, position: stream.Base().CommittedAt}) {
+		if !h.isDelivered(delivery{node: removed, position: stream.Base().CommittedAt, stream: stream}) {
 			pending = append(pending, removed)
 		}
 	}
