@@ -82,6 +82,10 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	if epoch.RespondingRelayCount == 0 && f.minEpoch == 0 {
 		cmd.PrintErrf("Warning: no relay responded. If the cluster has reached epoch %d before, repeat with a higher --min-epoch.\n", epoch.Epoch)
 	}
+	if len(epoch.UnansweredRelays) > 0 {
+		cmd.PrintErrf("Warning: these relays did not answer, and may still support the previous epoch: %s. Start %s before the other managers.\n",
+			formatIDList(epoch.UnansweredRelays), node.ID)
+	}
 	return recoveryResult{
 		RestorePreview: manager.PreviewRestore(cmd.Context(), recovered.Load(), credentials),
 		RecoveryResult: epoch,

@@ -64,19 +64,33 @@ func (c *Client) findUsable(ctx context.Context, term Term, nodes []Node) ([]Mem
 	return members, ctx.Err()
 }
 
-// FindHighestEpoch returns the highest cluster epoch that any of nodes has seen,
-// and how many of them responded.
-func (c *Client) FindHighestEpoch(ctx context.Context, nodes []Node) (epoch uint64, responseCount int) {
-	results := c.probeNodes(ctx, nodes)
-	for _, result := range results {
+// FindHighestEpoch returns the highest cluster epoch that any of nodes has seen.
+func (c *Client) FindHighestEpoch(ctx context.Context, nodes []Node) (epoch uint64) {
+	for _, result := range c.probeNodes(ctx, nodes) {
 		epoch = max(epoch, result.response.getEpoch())
 	}
-	return epoch, len(results)
+	return epoch
+}
+
+// ReserveEpoch makes nodes reject every term of an earlier epoch, and returns the ids of those that responded.
+// It fails with a *SupersededError if one of them has already accepted epoch or a later one.
+func (c *Client) ReserveEpoch(ctx context.Context, nodes []Node, epoch uint64) (respondingIDs []string, err error) {
+	for _, result := range c.collectOutcomes(ctx, nodes, request{Operation: operationClaim, Term: Term{Epoch: epoch}}) {
+		if !result.response.Accepted {
+			return nil, &SupersededError{Term: result.response.Mark.Term}
+		}
+		respondingIDs = append(respondingIDs, result.node.ID)
+	}
+	return respondingIDs, ctx.Err()
 }
 
 // probeNodes returns the outcomes of the nodes that respond, fastest first.
 func (c *Client) probeNodes(ctx context.Context, nodes []Node) []outcome {
-	outcomes := c.broadcastRequest(ctx, nodes, request{Operation: operationCheck})
+	return c.collectOutcomes(ctx, nodes, request{Operation: operationCheck})
+}
+
+func (c *Client) collectOutcomes(ctx context.Context, nodes []Node, message request) []outcome {
+	outcomes := c.broadcastRequest(ctx, nodes, message)
 	var results []outcome
 	for range nodes {
 		select {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,8 +42,10 @@ type Recovery struct {
 // RecoveryResult describes a new epoch.
 type RecoveryResult struct {
 	Epoch uint64 `json:"epoch"`
-	// RespondingRelayCount is the number of relays that reported their epoch.
+	// RespondingRelayCount is the number of relays that have reserved the epoch.
 	RespondingRelayCount int `json:"responding_relay_count"`
+	// UnansweredRelays holds the ids of the others. If they run, they may still be witnesses of the previous epoch.
+	UnansweredRelays []string `json:"unanswered_relays,omitempty"`
 	// ArchiveDirectory holds the replica's previous storage.
 	ArchiveDirectory string `json:"archive_directory"`
 }
@@ -53,14 +56,17 @@ func (r Recovery) RestoreBackup(ctx context.Context, backup io.Reader) (Recovery
 	if err != nil {
 		return RecoveryResult{}, err
 	}
+	var previous logSummary
 	switch store, stored, err := openStorage(r.getStorageDirectory()); {
 	case errors.Is(err, errStorageLocked):
 		return RecoveryResult{}, err
 	case err == nil:
 		defer store.Close()
 		position.Epoch = max(position.Epoch, stored.getLastPosition().Epoch)
+		previous = summarizeStored(stored)
 	}
-	return r.writeEpoch(ctx, position)
+	previous.Position = position
+	return r.writeEpoch(ctx, previous)
 }
 
 // RecoverLog starts a new epoch with the replica's own snapshot and whole log,
@@ -78,7 +84,18 @@ func (r Recovery) RecoverLog(ctx context.Context) (RecoveryResult, error) {
 	if err := replayLog(stored, newApplier(r.StateMachine)); err != nil {
 		return RecoveryResult{}, err
 	}
-	return r.writeEpoch(ctx, position)
+	previous := summarizeStored(stored)
+	previous.Position = position
+	return r.writeEpoch(ctx, previous)
+}
+
+// summarizeStored returns the summary of as much of the log as this program can read.
+func summarizeStored(stored logUpdate) logSummary {
+	summary, _, _ := readSnapshotHeader(bytes.NewReader(stored.snapshot.GetData()))
+	for _, entry := range stored.entries {
+		summary, _ = summary.addEntry(entry)
+	}
+	return summary
 }
 
 func (r Recovery) getStorageDirectory() string {
@@ -99,8 +116,8 @@ func replayLog(stored logUpdate, target *applier) error {
 	return nil
 }
 
-// writeEpoch replaces the storage with a snapshot of the state machine, which is at position previous.
-func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (RecoveryResult, error) {
+// writeEpoch replaces the storage with a snapshot of the state machine, which is at previous.Position.
+func (r Recovery) writeEpoch(ctx context.Context, previous logSummary) (RecoveryResult, error) {
 	members, err := newMembership(r.Members)
 	if err != nil {
 		return RecoveryResult{}, err
@@ -108,7 +125,15 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 	if !slices.ContainsFunc(r.Members, func(member api.TopologyManager) bool { return member.ID == r.ID }) {
 		return RecoveryResult{}, fmt.Errorf("%w: the managers of the new epoch do not include %s", ErrInvalidMembership, r.ID)
 	}
-	result := r.selectEpoch(ctx, previous.Epoch, members)
+	client := witness.NewClient("", nil, r.Dial, r.ClientTLS, nil)
+	defer client.Close()
+	if local := members[members.findIndex(r.ID)].getWitness(); client.CountResponding(ctx, []witness.Node{local}) > 0 {
+		return RecoveryResult{}, fmt.Errorf("manager %s is running at %s; stop every manager first", r.ID, local.Address)
+	}
+	relays := r.listKnownRelays(previous)
+	// The other nodes are asked too, because the same backup may have been restored before.
+	lastEpoch := max(previous.Position.Epoch, client.FindHighestEpoch(ctx, slices.Concat(relays, members.listVoters())))
+	result := RecoveryResult{Epoch: max(lastEpoch+1, r.MinEpoch)}
 	if err := ctx.Err(); err != nil {
 		return RecoveryResult{}, err
 	}
@@ -125,9 +150,20 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 		return RecoveryResult{}, err
 	}
 	defer os.RemoveAll(staging)
-	if err := r.writeSnapshot(staging, nodeapi.Position{Epoch: result.Epoch, Term: 1, Index: previous.Index + 1}, members); err != nil {
+	if err := r.writeSnapshot(staging, nodeapi.Position{Epoch: result.Epoch, Term: 1, Index: selectFirstIndex(previous.Position.Index)}, members); err != nil {
 		return RecoveryResult{}, err
 	}
+	// The reservation stops the previous epoch for good, so it follows each step that may be refused, and is not interrupted.
+	respondingIDs, err := client.ReserveEpoch(context.WithoutCancel(ctx), slices.Concat(relays, members.listVoters()), result.Epoch)
+	if err != nil {
+		return RecoveryResult{}, fmt.Errorf("reserve epoch %d: %w; run only one restore or new-epoch at a time", result.Epoch, err)
+	}
+	for _, relay := range relays {
+		if !slices.Contains(respondingIDs, relay.ID) {
+			result.UnansweredRelays = append(result.UnansweredRelays, relay.ID)
+		}
+	}
+	result.RespondingRelayCount = len(relays) - len(result.UnansweredRelays)
 	// A crash between the renames leaves an empty disk, which is safe.
 	result.ArchiveDirectory = r.getStorageDirectory() + time.Now().UTC().Format(".replaced-20060102T150405.000Z")
 	if err := os.Rename(r.getStorageDirectory(), result.ArchiveDirectory); err != nil {
@@ -136,13 +172,31 @@ func (r Recovery) writeEpoch(ctx context.Context, previous nodeapi.Position) (Re
 	return result, durable.Rename(staging, r.getStorageDirectory())
 }
 
-// selectEpoch asks the other nodes too, because the same backup may have been restored before.
-func (r Recovery) selectEpoch(ctx context.Context, knownEpoch uint64, members membership) RecoveryResult {
-	client := witness.NewClient("", nil, r.Dial, r.ClientTLS, nil)
-	defer client.Close()
-	managerEpoch, _ := client.FindHighestEpoch(ctx, members.listVoters())
-	relayEpoch, relayCount := client.FindHighestEpoch(ctx, listRelayWitnesses(r.StateMachine))
-	return RecoveryResult{Epoch: max(max(knownEpoch, managerEpoch, relayEpoch)+1, r.MinEpoch), RespondingRelayCount: relayCount}
+// listKnownRelays returns the relays of the recovered state, and those that have become witnesses in previous since.
+func (r Recovery) listKnownRelays(previous logSummary) []witness.Node {
+	addresses := map[string]string{}
+	for _, relay := range listRelayWitnesses(r.StateMachine) {
+		addresses[relay.ID] = relay.Address
+	}
+	for _, member := range slices.Concat(previous.Witnesses.Members, previous.Witnesses.Next) {
+		if previous.Members.findIndex(member.ID) < 0 {
+			addresses[member.ID] = member.Address
+		}
+	}
+	for _, manager := range r.Members {
+		delete(addresses, manager.ID)
+	}
+	var relays []witness.Node
+	for _, id := range slices.Sorted(maps.Keys(addresses)) {
+		relays = append(relays, witness.Node{ID: id, Address: addresses[id]})
+	}
+	return relays
+}
+
+// selectFirstIndex returns the time in Unix milliseconds, unless previousIndex has reached that. Two recoveries
+// get the same epoch if no witness remembers the first. The later one then has the longer log, and replaces the other.
+func selectFirstIndex(previousIndex uint64) uint64 {
+	return max(previousIndex+1, uint64(min(max(time.Now().UnixMilli(), 0), counterMask/2)))
 }
 
 func (r Recovery) writeSnapshot(directory string, position nodeapi.Position, members membership) error {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -57,6 +58,10 @@ func TestRestoreReplacesLongerLogsOfTheOldEpoch(t *testing.T) {
 		c.commitUntilCompacted()
 		_, err := c.buildRecovery("m2").RestoreBackup(t.Context(), bytes.NewReader(backup))
 		requireErrorText(t, err, "running manager")
+		elsewhere := c.buildRecovery("m2")
+		elsewhere.DataDirectory = t.TempDir()
+		_, err = elsewhere.RestoreBackup(t.Context(), bytes.NewReader(backup))
+		requireErrorText(t, err, "m2 is running")
 
 		c.stopReplicas("m1", "m2", "m3")
 		result, err := c.buildRecovery("m2").RestoreBackup(t.Context(), bytes.NewReader(backup))
@@ -118,5 +123,59 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 				t.Errorf("ReadBackup with byte %d changed restored %q", offset, machine.listCommands())
 			}
 		}
+	})
+}
+
+func TestPreviousEpochElectsNoLeaderAfterARestore(t *testing.T) {
+	for name, knownRelayCount := range map[string]int{"the backup knows the witnesses": 4, "only the replaced log knows them": 0} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+				backup := c.takeBackup()
+				c.stopReplicas("m1", "m2", "m3")
+				recovery := c.buildRecovery("m3")
+				recovery.StateMachine = &listMachine{relays: c.relays[:knownRelayCount]}
+				_, err := recovery.RestoreBackup(t.Context(), bytes.NewReader(backup))
+				c.require(err)
+				c.startReplicas("m1", "m2")
+				c.requireNoLeader()
+				c.startReplicas("m3")
+				c.commit("in the new epoch")
+				c.waitForConvergence()
+			})
+		})
+	}
+}
+
+func TestLaterRecoveryReplacesOneThatHasNotStarted(t *testing.T) {
+	for name, relayCount := range map[string]int{"with relays": 4, "without relays": 0} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, 3, relayCount, func(t *testing.T, c *testCluster) {
+				backup, backedUp := c.takeBackup(), slices.Clone(c.acknowledged)
+				c.commit("after the backup")
+				c.waitForConvergence()
+				c.stopReplicas("m1", "m2", "m3")
+				_, err := c.buildRecovery("m2").RecoverLog(t.Context())
+				c.require(err)
+				time.Sleep(time.Second)
+				_, err = c.buildRecovery("m1").RestoreBackup(t.Context(), bytes.NewReader(backup))
+				c.require(err)
+				c.acknowledged = backedUp
+				c.startReplicas("m2", "m3", "m1")
+				c.commit("in the new epoch")
+				c.waitForConvergence()
+			})
+		})
+	}
+}
+
+func TestRegrownClusterSurvivesItsLeaderAtOnce(t *testing.T) {
+	runClusterTest(t, 1, 3, func(t *testing.T, c *testCluster) {
+		c.startReplicas("m2", "m3")
+		for _, id := range []string{"m2", "m3"} {
+			c.require(c.replicas["m1"].AddMember(t.Context(), makeMember(id)))
+		}
+		c.waitForConvergence()
+		c.stopReplicas("m1")
+		c.commit("without the first leader")
 	})
 }

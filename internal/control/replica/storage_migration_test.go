@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -108,10 +109,10 @@ func TestDamagedVersion1StorageIsNotMigrated(t *testing.T) {
 
 func TestVersion1BackupIsRestored(t *testing.T) {
 	runClusterTest(t, 1, 4, func(t *testing.T, c *testCluster) {
-		position := c.loadVersion1Cluster("compacted")
+		c.loadVersion1Cluster("compacted")
 		backup := must.Get(os.ReadFile(filepath.Join(c.directory, "backup")))
 		_, err := c.buildRecovery("m1").RestoreBackup(t.Context(), bytes.NewReader(backup))
 		c.require(err)
-		c.requireMigratedState(nodeapi.Position{Epoch: 1, Term: 1, Index: position.Index + 1})
+		c.requireMigratedState(nodeapi.Position{Epoch: 1, Term: 1, Index: uint64(time.Now().UnixMilli())})
 	})
 }
