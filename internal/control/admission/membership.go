@@ -11,6 +11,14 @@ import (
 // readmissionTimeout is how long a removed manager is accepted without being a member, if the request that adds it is interrupted.
 const readmissionTimeout = time.Minute
 
+// CheckManagerID refuses an id that is malformed or belongs to a relay or a gateway.
+func CheckManagerID(current *state.State, id string) error {
+	if _, found := current.Graph().FindNode(id); found {
+		return newInvalidProblem("%s is a relay or a site, not a manager; to revoke it, use 'treecast node revoke'", id)
+	}
+	return validateName("id", id)
+}
+
 // BeginManagerRemoval precedes the removal of a member. If no RevokeManager follows that, ReviewRevocations revokes it.
 type BeginManagerRemoval struct {
 	ID          string
@@ -18,6 +26,9 @@ type BeginManagerRemoval struct {
 }
 
 func (r BeginManagerRemoval) decide(in Input) (Decision, error) {
+	if _, found := in.State.Graph().FindNode(r.ID); found {
+		return Decision{}, nil // An earlier build has made a relay a member. It leaves, and keeps its credentials.
+	}
 	change := &state.CredentialChange{BeginRemoval: &state.ManagerRemoval{ID: r.ID, Actor: in.Actor, IsPermanent: r.IsPermanent}}
 	return Decision{Command: &state.Command{Credentials: change}}, nil
 }
@@ -32,11 +43,8 @@ type RevokeManager struct {
 func (RevokeManager) reachesEveryNode() {}
 
 func (r RevokeManager) decide(in Input) (Decision, error) {
-	if err := validateName("id", r.ID); err != nil {
+	if err := CheckManagerID(in.State, r.ID); err != nil {
 		return Decision{}, err
-	}
-	if _, found := in.State.Graph().FindNode(r.ID); found {
-		return Decision{}, newInvalidProblem("%s is a relay or a site, not a manager; use 'treecast node revoke'", r.ID)
 	}
 	added, event := in.describeRemoval(state.ManagerRemoval{ID: r.ID, Actor: in.Actor, IsPermanent: r.IsPermanent})
 	if in.State.IsRevoked(r.ID) || in.State.GetRevocations().Includes(added) {

@@ -88,6 +88,12 @@ func (r ReviewRevocations) decide(in Input) (Decision, error) {
 	return Decision{}, nil
 }
 
+// ListLostNodes returns the ids of the nodes that the request would revoke because of r.Reports.
+func (r ReviewRevocations) ListLostNodes(current *state.State) []string {
+	lost, _ := Input{State: current}.findLostRevocations(r.Signer, r.Reports)
+	return lost.Nodes
+}
+
 // findLostRevocations returns what the nodes know to be revoked and the state does not, and an event for
 // each node and each existing token in that. It ignores lists that no manager has signed.
 func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]nodeapi.CredentialReport) (nodeapi.Revocations, []api.Event) {

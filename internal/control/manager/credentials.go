@@ -35,7 +35,9 @@ func (m *manager) reviewCredentials(ctx context.Context, session *leader.Session
 		review.Reports[m.Node.ID] = m.Credentials.BuildReport()
 		// The membership may have changed during the fetch.
 		review.MemberIDs = m.listMemberIDs()
-		session.SubmitPeriodicRequest(ctx, review)
+		if m.replica.ReleaseWitnesses(ctx, review.ListLostNodes(m.store.Load())...) == nil {
+			session.SubmitPeriodicRequest(ctx, review)
+		}
 		session.SubmitPeriodicRequest(ctx, admission.CommandFunc(func(in admission.Input) *state.Command {
 			return certificate.Review(in.Now, in.State, review.MemberIDs, review.Reports)
 		}))

@@ -49,9 +49,14 @@ type fixture struct {
 
 func startFixture(t *testing.T, managerCount int) fixture {
 	t.Helper()
+	return startFixtureWithOptions(t, managertest.Options{ManagerCount: managerCount})
+}
+
+func startFixtureWithOptions(t *testing.T, options managertest.Options) fixture {
+	t.Helper()
 	t.Parallel()
-	network := must.Get(topology.Parse("mesh", []byte(meshTopology)))
-	cluster := managertest.StartCluster(t, managertest.Options{Topology: network, ManagerCount: managerCount})
+	options.Topology = must.Get(topology.Parse("mesh", []byte(meshTopology)))
+	cluster := managertest.StartCluster(t, options)
 	transport := &http.Transport{TLSClientConfig: pki.NewAnonymousTLSConfig(must.Get(pki.LoadRoots(cluster.Config.CAFile)), "")}
 	t.Cleanup(transport.CloseIdleConnections)
 	return fixture{cluster, t, &http.Client{Transport: transport}, "manager-1", must.Get(config.ReadToken(cluster.Config.TokenFile))}

@@ -102,15 +102,16 @@ func (m *manager) openReplica(ctx context.Context) error {
 		return fmt.Errorf("raft_listen_address: %w", err)
 	}
 	m.replica, err = replica.Open(replica.Config{
-		ID:            m.Node.ID,
-		DataDirectory: m.Node.DataDirectory,
-		Listener:      listener,
-		ServerTLS:     m.Credentials.NewServerTLSConfig(pki.RoleManager),
-		ClientTLS:     func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
-		VerifyPeer:    m.Credentials.VerifyPeer,
-		StateMachine:  m.store,
-		ReadHostClock: m.ReadHostClock,
-		Logger:        m.Logger,
+		ID:             m.Node.ID,
+		DataDirectory:  m.Node.DataDirectory,
+		Listener:       listener,
+		ServerTLS:      m.Credentials.NewServerTLSConfig(pki.RoleManager),
+		ClientTLS:      func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		VerifyPeer:     m.Credentials.VerifyPeer,
+		StateMachine:   m.store,
+		IsRelayDrained: m.store.IsNodeDrained,
+		ReadHostClock:  m.ReadHostClock,
+		Logger:         m.Logger,
 	})
 	return err
 }

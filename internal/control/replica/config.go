@@ -53,6 +53,8 @@ type Config struct {
 	// cheap. An error closes the connection, which is how a revocation reaches open connections.
 	VerifyPeer   func(tls.ConnectionState) error
 	StateMachine StateMachine
+	// IsRelayDrained, if set, excludes a relay from the witnesses, so that it can be powered off. It is called from any goroutine.
+	IsRelayDrained func(id string) bool
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Dial opens connections to managers and relays. It defaults to a net.Dialer.
@@ -72,6 +74,9 @@ func (c Config) applyDefaults() Config {
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, defaultSnapshotThreshold)
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
+	}
+	if c.IsRelayDrained == nil {
+		c.IsRelayDrained = func(string) bool { return false }
 	}
 	if c.ReadHostClock == nil {
 		c.ReadHostClock = time.Now

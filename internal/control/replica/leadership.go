@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,10 @@ type leadership struct {
 	cancel   context.CancelCauseFunc
 	roundDue wakeup
 
+	// witnessMutex serializes the changes of the witnesses, and guards releasedRelays. It is taken before the node's mutex.
+	witnessMutex   sync.Mutex
+	releasedRelays map[string]bool
+
 	// The node's mutex guards the other fields.
 
 	// quorum has the last witnesses and voters in the log, committed or not.
@@ -51,6 +56,8 @@ func (n *node) startLeadership(won claim) {
 		quorum:    won.quorum,
 		gate:      commitGate{firstIndex: packCounter(won.last.Epoch, won.last.Index) + 1, storedIndices: map[uint64]uint64{}},
 		proposals: map[uint64]chan<- applyResult{},
+
+		releasedRelays: map[string]bool{},
 	}
 	l.lifetime, l.cancel = context.WithCancelCause(n.lifetime)
 	n.leadership = l

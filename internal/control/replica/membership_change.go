@@ -94,7 +94,18 @@ func (r *Replica) changeMembership(change func(*leadership, membership) error) e
 	if previousIndex > committed.Index {
 		return errChangeInProgress // Its caller has stopped waiting.
 	}
-	return change(leader, committed.Members)
+	if err := change(leader, committed.Members); err != nil {
+		return err
+	}
+	// The new members tolerate a failure only once they are the witnesses. A leader that has removed itself leaves that to the next.
+	if err := leader.updateWitnesses(); err != nil && slices.ContainsFunc(r.ListMembers(), r.isLocalMember) {
+		return newUnknownOutcome(err)
+	}
+	return nil
+}
+
+func (r *Replica) isLocalMember(manager api.TopologyManager) bool {
+	return manager.ID == r.node.config.ID
 }
 
 func (l *leadership) commitMembership(ctx context.Context, members membership) error {

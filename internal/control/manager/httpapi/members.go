@@ -27,6 +27,9 @@ func (s *Server) addManager(ctx context.Context, input *addManagerInput) (api.St
 	if input.Body.ID != input.ID {
 		return api.Status{}, api.NewProblem(api.ProblemInvalid, "id is %.80q in the body and %.80q in the path", input.Body.ID, input.ID)
 	}
+	if err := admission.CheckManagerID(s.config.Store.Load(), input.ID); err != nil {
+		return api.Status{}, err
+	}
 	wasRevoked := s.config.Store.Load().GetRevocations().RejectsNode(input.ID)
 	if wasRevoked {
 		if err := submitRequest(ctx, admission.ReadmitManager{ID: input.ID, Signer: s.config.Credentials}); err != nil {

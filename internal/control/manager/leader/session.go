@@ -35,6 +35,8 @@ type Log interface {
 	Propose(ctx context.Context, entry []byte) (any, nodeapi.Position, error)
 	// ConfirmLeadership makes a following read of the store linearizable.
 	ConfirmLeadership(ctx context.Context) error
+	// ReleaseWitnesses returns once no quorum depends on relayIDs, or on a relay that is drained or has left the topology.
+	ReleaseWitnesses(ctx context.Context, relayIDs ...string) error
 	// GetTime returns the managers' time.
 	GetTime() time.Time
 }

@@ -269,3 +269,5 @@ func TestDeleteDoesNotQueueBehindCreates(t *testing.T) {
 		}
 	})
 }
+
+func (*manualLog) ReleaseWitnesses(context.Context, ...string) error { return nil }

@@ -99,6 +99,21 @@ func (s *Session) commitChange(ctx context.Context, change Change) error {
 		return s.changeStream(ctx, request.ID, change, s.requestPool)
 	case admission.DeleteStream:
 		return s.changeStream(ctx, request.ID, change, nil)
+	case admission.RevokeNode:
+		// The managers reject a revoked witness at once, and could not replace it without a quorum.
+		if err := s.config.Log.ReleaseWitnesses(ctx, request.ID); err != nil {
+			return newNoQuorumProblem(err)
+		}
+		return s.executeChange(ctx, change, nil)
+	case admission.Drain, admission.ApplyTopology:
+		if err := s.executeChange(ctx, change, nil); err != nil {
+			return err
+		}
+		// The operator may power off a drained or removed relay as soon as the request is answered.
+		if err := s.config.Log.ReleaseWitnesses(ctx); err != nil {
+			return newUnknownOutcomeProblem(err)
+		}
+		return nil
 	default:
 		return s.executeChange(ctx, change, nil)
 	}

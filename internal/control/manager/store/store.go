@@ -141,6 +141,13 @@ func (s *Store) ListRelays() []api.TopologyNode {
 	return relays
 }
 
+// IsNodeDrained reports whether the node id is drained, by itself or with a risk group.
+func (s *Store) IsNodeDrained(id string) bool {
+	current := s.Load()
+	element, found := current.Graph().FindFailure(id)
+	return found && current.IsElementDrained(element)
+}
+
 func (s *Store) publishState(next *state.State) {
 	close(s.current.Swap(&version{next, make(chan struct{})}).replaced)
 }
