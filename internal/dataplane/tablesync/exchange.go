@@ -24,11 +24,13 @@ type neighbor struct {
 
 	isStatusDue  bool
 	statusSentAt monotime.Time
-	// echo is the neighbour's query that the next status answers.
+	// echo is the neighbour's latest query.
 	echo   uint64
 	answer answer
 	// hasStayedConnected is true if the channel has been open since the node was last current.
 	hasStayedConnected bool
+	// isLeaf is status.IsLeaf of the latest status.
+	isLeaf bool
 }
 
 func (r *Replica) receiveFrame(now monotime.Time, sender *neighbor, body []byte) {
@@ -50,21 +52,25 @@ func (r *Replica) receiveFrame(now monotime.Time, sender *neighbor, body []byte)
 
 func (r *Replica) receiveStatus(now monotime.Time, sender *neighbor, received *status) {
 	sender.own.offered, sender.held.offered = received.ReceiverTable, received.SenderTable
+	sender.isLeaf = received.IsLeaf
 	if r.installed.hasLink(sender.id) || r.own.getTable() == nil {
 		r.clock.addNeighborSample(now, received)
 	}
 	if received.Query != 0 {
 		sender.echo, sender.isStatusDue = received.Query, true
 	}
-	if received.Echo == r.query.number && sender.answer.receivedAt == 0 {
-		sender.answer = answer{now, received.ReceiverTable}
+	if received.Echo == r.query.number && !sender.answer.isFinal() {
+		sender.answer = answer{now, received.ReceiverTable, received.CatchUpPosition, received.IsHeld}
 	}
 }
 
 func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
-	needsAnswer := !r.IsCurrent() && peer.answer.receivedAt == 0
+	needsAnswer := !r.IsCurrent() && !peer.answer.isFinal()
 	if peer.isStatusDue || (needsAnswer && now.Sub(peer.statusSentAt) >= pollInterval) {
-		sent := &status{ReceiverTable: r.held[peer.id].getPosition(), Echo: peer.echo}
+		sent := &status{ReceiverTable: r.held[peer.id].getPosition(), Echo: peer.echo, IsLeaf: r.reachability.isLeaf, IsHeld: r.reachability.isHeld}
+		if r.config.IsGateway {
+			sent.CatchUpPosition = r.catchUpPosition
+		}
 		if r.canOfferOwnTable(peer.id) {
 			sent.SenderTable = r.position
 		}
@@ -73,7 +79,7 @@ func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
 		}
 		r.clock.fillStatus(now, sent)
 		r.sendMessage(peer, message{Status: sent})
-		peer.isStatusDue, peer.statusSentAt, peer.echo = false, now, 0
+		peer.isStatusDue, peer.statusSentAt = false, now
 	}
 	r.pollFetchers(now, peer)
 	r.serveRequest(peer, &peer.heldUpload)

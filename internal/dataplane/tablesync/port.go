@@ -51,6 +51,7 @@ type Port struct {
 	channels []*channel
 	// query counts as the Replica does. The gateway is held until answeredQuery equals it.
 	query, answeredQuery uint64
+	isCutOff             bool
 }
 
 // channel is an open channel and the frames that the engine has not taken yet.
@@ -98,7 +99,7 @@ func (p *Port) CheckHold(pause time.Duration) bool {
 	if pause > maxPause {
 		p.interrupt()
 	}
-	return len(p.channels) == 0 || p.answeredQuery != p.query
+	return len(p.channels) == 0 || p.isCutOff || p.answeredQuery != p.query
 }
 
 // TakeEvents returns the events since the previous call, for Replica.HandleEvents.
@@ -111,6 +112,10 @@ func (p *Port) TakeEvents() []Event {
 // Accept takes the result of a Replica.Step, whose Update the node has installed.
 func (p *Port) Accept(output *Output) {
 	p.answeredQuery = max(p.answeredQuery, output.AnsweredQuery)
+	if output.IsCutOff != p.isCutOff {
+		p.isCutOff = output.IsCutOff
+		p.interrupt()
+	}
 	for _, frame := range output.Frames {
 		for _, c := range p.channels {
 			if c.peer == frame.Peer && len(c.frames) < maxQueuedFrameCount {

@@ -1,6 +1,7 @@
 package tablesync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -21,12 +22,36 @@ type query struct {
 	isAnswered bool
 	// managerPosition is the answer of a manager, or nil.
 	managerPosition *nodeapi.Position
+	// startPosition is the node's position when it was last current.
+	startPosition nodeapi.Position
 }
 
 // answer is a neighbour's answer to the query in progress. The zero value means that there is none.
 type answer struct {
 	receivedAt monotime.Time
 	position   nodeapi.Position
+	// These are the fields of the status.
+	catchUpPosition nodeapi.Position
+	isHeld          bool
+}
+
+func (a answer) isFinal() bool { return a.receivedAt != 0 && !a.isHeld }
+
+// isInconclusive reports whether the answer is that of a partner which may have missed the same changes as a node at position.
+func (a answer) isInconclusive(position nodeapi.Position) bool {
+	return a.isHeld || position.Compare(a.catchUpPosition) < 0
+}
+
+// reachability is what a node must tell its neighbours and its Port without delay.
+type reachability struct{ isLeaf, isHeld, isCutOff bool }
+
+func (r *Replica) computeReachability() reachability {
+	result := reachability{isLeaf: len(r.neighbors) == 1}
+	if r.config.IsGateway {
+		result.isCutOff = len(r.neighbors) > 0 && !slices.ContainsFunc(r.neighbors, func(n *neighbor) bool { return !n.isLeaf })
+		result.isHeld = result.isCutOff || !r.IsCurrent()
+	}
+	return result
 }
 
 // IsCurrent reports whether the node has caught up since it started or was last interrupted.
@@ -47,7 +72,10 @@ func (r *Replica) startQuery() {
 		neighbor.hasStayedConnected = neighbor.hasStayedConnected || r.IsCurrent()
 		neighbor.answer, neighbor.isStatusDue = answer{}, true
 	}
-	r.query = query{number: r.query.number + 1}
+	if r.IsCurrent() {
+		r.query.startPosition = r.position
+	}
+	r.query = query{number: r.query.number + 1, startPosition: r.query.startPosition}
 }
 
 func (r *Replica) evaluateQuery(now monotime.Time) {
@@ -57,6 +85,9 @@ func (r *Replica) evaluateQuery(now monotime.Time) {
 	hasManagerAnswer := r.query.managerPosition != nil && r.position.Compare(*r.query.managerPosition) >= 0
 	if hasManagerAnswer || r.haveNeighborsAnswered(now) {
 		r.query.isAnswered, r.output.AnsweredQuery = true, r.query.number
+		if r.position != r.query.startPosition {
+			r.catchUpPosition = r.position
+		}
 	}
 }
 
@@ -71,6 +102,9 @@ func (r *Replica) haveNeighborsAnswered(now monotime.Time) bool {
 		case neighbor == nil:
 			hasDownLink = true
 		case neighbor.answer.receivedAt != 0 && r.getFetchedPosition(neighbor).Compare(neighbor.answer.position) >= 0:
+			if neighbor.answer.isInconclusive(r.position) {
+				continue // It is not missing either, or the gateways of a pair would wait for each other.
+			}
 			firstAnswerAt = min(firstAnswerAt, neighbor.answer.receivedAt)
 			hasStayedConnected = hasStayedConnected || neighbor.hasStayedConnected
 		case neighbor.own.download != nil && now.Sub(neighbor.own.download.progressAt) < answerTimeout+2*link.Delay:

@@ -43,6 +43,8 @@ type Output struct {
 	Frames []Frame
 	// AnsweredQuery is zero, except in the Step in which the node becomes current.
 	AnsweredQuery uint64
+	// IsCutOff is true while no channel of a gateway leads beyond its neighbour.
+	IsCutOff bool
 	// NeedsSave is true if the result of ListTables has changed in more than its positions.
 	NeedsSave bool
 	// Errors describes the frames and tables that were rejected.
@@ -60,6 +62,9 @@ type Replica struct {
 	// position is the latest one whose changes are all in the node's table. A relay's
 	// manifest is ahead of it until the relay has the records of all its neighbours.
 	position nodeapi.Position
+	// catchUpPosition is where the node was after it last caught up with entries that it had
+	// missed. A copy in held that is older may lack a change that the managers have acknowledged.
+	catchUpPosition nodeapi.Position
 	// held has the copies of the neighbours' tables, by owner.
 	held      map[string]tableCopy
 	installed installedTable
@@ -72,6 +77,7 @@ type Replica struct {
 	neighbors      []*neighbor
 	lastTransferID uint64
 	statusDueAt    monotime.Time
+	reachability   reachability
 	output         Output
 }
 
@@ -109,7 +115,10 @@ func (r *Replica) HandleEvents(now monotime.Time, events []Event) {
 func (r *Replica) Step(now monotime.Time) Output {
 	r.installTable()
 	r.evaluateQuery(now)
-	isStatusDue := now >= r.statusDueAt
+	previous := r.reachability
+	r.reachability = r.computeReachability()
+	r.output.IsCutOff = r.reachability.isCutOff
+	isStatusDue := now >= r.statusDueAt || r.reachability != previous
 	if isStatusDue {
 		r.statusDueAt = now.Add(statusInterval)
 	}
