@@ -149,7 +149,7 @@ func (o *output) Write(_ monotime.Time, message []byte) {
 	o.checkChangeOfSender(receiver, message)
 	if index := binary.BigEndian.Uint64(message[indexOffset:]); !o.hasWritten {
 		o.hasWritten = true
-		receiver.startOutput(index)
+		receiver.startOutput()
 	} else if o.isUDP && index > receiver.nextIndex {
 		o.gapCount++
 		o.node.outputsWithGaps, receiver.isSkipAnnounced = append(o.node.outputsWithGaps, o), true

@@ -87,12 +87,9 @@ func (r *receiver) isLossAllowed(sentAt monotime.Time) bool {
 	})
 }
 
-// startOutput precedes the first message, with index, of an output that has just opened. It may start anywhere.
-func (r *receiver) startOutput(index uint64) {
+// startOutput precedes the first message of an output that has just opened. It may skip messages, but must repeat none.
+func (r *receiver) startOutput() {
 	r.isSkipAnnounced = true
-	if areExempt(r.site, r.partner) {
-		r.nextIndex = min(r.nextIndex, index) // A gateway that has restarted does not know what it delivered before.
-	}
 	if r.playoutLatency > 0 {
 		r.playoutOffset = r.stream.network.now.Sub(r.stream.receivers[r.site.id].sentAt)
 	}

@@ -90,3 +90,33 @@ func TestAFeedThatWasNeverSentDoesNotDelayItsDetour(t *testing.T) {
 	}
 	checkPromises(t, network)
 }
+
+// The backup access link is the shorter one, so it comes up first, and the gateway joins through its detour.
+func TestRestartedGatewayRepeatsNothingFromAnUnsentFeed(t *testing.T) {
+	t.Parallel()
+	for _, laggingID := range []string{"b1", "b2"} {
+		description := api.Topology{
+			Relays: []api.TopologyNode{{ID: "a1"}, {ID: "b1"}, {ID: "b2"}, {ID: "b3"}},
+			Sites:  []api.TopologyNode{{ID: "in"}, {ID: "out"}},
+			Links: []api.TopologyLink{
+				{A: "in", B: "a1", DelayMs: 1}, {A: "a1", B: "out", DelayMs: 20}, {A: "a1", B: "b1", DelayMs: 8},
+				{A: "in", B: "b1", DelayMs: 8}, {A: "b1", B: "b2", DelayMs: 8}, {A: "b2", B: "b3", DelayMs: 8}, {A: "b3", B: "out", DelayMs: 1},
+			},
+		}
+		for index := range description.Links {
+			description.Links[index].CapacityMbps = 50
+		}
+		network := startNetwork(t, description, 1)
+		spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 1, MaxDelayMs: new(22.0)}
+		submitRequest(t, network, admission.CreateStream{ID: "video", Spec: spec})
+		waitUntilActive(t, network)
+		network.getNode(laggingID).minLag = feedLag
+		network.Run(feedYieldTime + 2*time.Second)
+		network.ExemptSite("out")
+		network.Restart("out", true)
+		network.Run(time.Second)
+		network.ReinstateSite("out")
+		network.WaitForRecovery()
+		checkPromises(t, network)
+	}
+}

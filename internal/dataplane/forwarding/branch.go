@@ -85,6 +85,15 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 
 func (b *branch) activate(now monotime.Time) { b.peer.scheduler.Activate(now, &b.flow) }
 
+// skipBacklog makes the branch continue like a new one. A marker must not
+// overtake its next packet, because the log may end far behind the live edge.
+func (b *branch) skipBacklog() {
+	b.cursor.SkipTo(b.stream.log.Next())
+	for _, arc := range b.listSubscribedArcs() {
+		arc.markers = markerQueue{}
+	}
+}
+
 // listSubscribedArcs yields the peer's active subscriptions in all generations.
 func (b *branch) listSubscribedArcs() iter.Seq2[*route, *child] {
 	return func(yield func(*route, *child) bool) {

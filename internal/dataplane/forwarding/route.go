@@ -37,6 +37,8 @@ type child struct {
 	serial      uint64
 	demand      wire.Demand
 	markers     markerQueue
+	// isJoining is wire.Subscribe.IsJoining of the latest request.
+	isJoining bool
 	// interruptedAt is when the link went down under the peer's subscription. It is zero once the peer has subscribed again.
 	interruptedAt monotime.Time
 }

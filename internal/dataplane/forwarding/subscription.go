@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/protection"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -54,6 +55,15 @@ func (s *subscription) observeParent(now monotime.Time) {
 	if s.upstream != nil && s.upstream.receivedAt > s.activatedAt {
 		s.state = s.state.Next(protection.Delivery)
 	}
+}
+
+// getRefreshTime returns when to repeat an acknowledged request. Even an idle stream has markers, so
+// a silent parent may have lost the subscription, as it does if its table lacks the stream for a while.
+func (s *subscription) getRefreshTime() monotime.Time {
+	if !s.demand.Active {
+		return monotime.Never
+	}
+	return max(s.upstream.receivedAt, s.retryAt).Add(epochTimeout)
 }
 
 // handleLinkDown forgets the request, as the parent does.
@@ -118,12 +128,16 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		}
 	}
 	if parent.pendingSerial == 0 {
-		return monotime.Never
+		if refreshAt := parent.getRefreshTime(); now < refreshAt {
+			return refreshAt
+		}
+		stream.engine.subscribeSerial++
+		parent.pendingSerial, parent.changedAt = stream.engine.subscribeSerial, now
 	}
 	if now >= parent.retryAt {
 		request := wire.Subscribe{
 			From: wire.PacketID{Stream: stream.number}, Generation: r.entry.Generation,
-			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand,
+			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand, IsJoining: r.areDetoursJoining(),
 		}
 		if parent.state == protection.Resuming {
 			request.From = stream.getPacketID(stream.log.Next())
@@ -133,6 +147,22 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		parent.retryAt = now.Add(peer.session.RoundTrip() + plan.RetryMargin + min(now.Sub(parent.changedAt)/4, maxSubscribeBackoff))
 	}
 	return parent.retryAt
+}
+
+// areDetoursJoining reports whether the route has detours, and all of them start at nodes without a position.
+// Such a node may be a restarted gateway, whose previous process has delivered the backlog already.
+func (r *route) areDetoursJoining() (isJoining bool) {
+	if r.state != protection.Normal {
+		return r.stream.epoch == 0
+	}
+	for index := range r.children {
+		if _, hasDetour := r.children[index].demand.GetPriority(); hasDetour {
+			if isJoining = r.children[index].isJoining; !isJoining {
+				break
+			}
+		}
+	}
+	return isJoining
 }
 
 func (s *Stream) receiveSubscribeAck(now monotime.Time, peer *peer, ack wire.SubscribeAck) {
@@ -161,8 +191,11 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 	}
 	ack := wire.SubscribeAck{Stream: s.number, Generation: request.Generation, Serial: request.Serial}
 	peer.control.enqueue(now, ack.Append(s.engine.sendBuffer[:0]))
-	arc.serial, arc.demand = request.Serial, request.Demand
+	arc.serial, arc.demand, arc.isJoining = request.Serial, request.Demand, request.IsJoining
 	if branch := s.findBranch(peer); branch != nil {
+		if request.IsJoining && branch.flow.Class() == scheduler.Standby {
+			branch.skipBacklog()
+		}
 		branch.reconfigure()
 		branch.activate(now) // a standby feed that was not sent has a backlog
 	} else if request.Demand.Active {

@@ -5,6 +5,8 @@ import "encoding/binary"
 const (
 	subscribeSize    = packetIDEnd + 15 + priorityCount
 	subscribeAckSize = frameHeaderSize + 16
+	// joiningFlag shares the byte of Demand.Active, which earlier releases only compare with zero.
+	joiningFlag = 2
 )
 
 // Tree selects a plan's primary or backup tree.
@@ -61,13 +63,19 @@ type Subscribe struct {
 	Serial uint64
 	Tree   Tree
 	Demand Demand
+	// IsJoining tells that the detours in Demand need no backlog that an unsent standby feed has left.
+	IsJoining bool
 }
 
 // Append appends the encoded frame to buffer.
 func (s Subscribe) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(s.From.append(buffer, FrameSubscribe, subscribeSize), s.Generation)
 	buffer = binary.BigEndian.AppendUint64(buffer, s.Serial)
-	return append(append(buffer, byte(s.Tree), encodeBool(s.Demand.Active), s.Demand.StandbyRank), s.Demand.Hops[:]...)
+	flags := encodeBool(s.Demand.Active)
+	if s.Demand.Active && s.IsJoining {
+		flags |= joiningFlag
+	}
+	return append(append(buffer, byte(s.Tree), flags, s.Demand.StandbyRank), s.Demand.Hops[:]...)
 }
 
 // ParseSubscribe decodes a Subscribe frame.
@@ -79,6 +87,7 @@ func ParseSubscribe(frame []byte) Subscribe {
 		Serial:     binary.BigEndian.Uint64(fields[4:]),
 		Tree:       Tree(fields[12]),
 		Demand:     Demand{Active: fields[13] != 0, StandbyRank: fields[14], Hops: [priorityCount]uint8(fields[15:])},
+		IsJoining:  fields[13]&joiningFlag != 0,
 	}
 }
 

@@ -18,6 +18,7 @@ var (
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40},
 		Marker{Next: sampleID, Generation: 3, Serial: 1 << 40, IsLate: true},
 		Subscribe{From: sampleID, Generation: 3, Serial: 1 << 41, Tree: BackupTree, Demand: Demand{Active: true, StandbyRank: 7, Hops: [priorityCount]uint8{1, 2, 3, 5}}},
+		Subscribe{From: sampleID, Demand: Demand{Active: true}, IsJoining: true},
 		SubscribeAck{Stream: 1, Generation: 2, Serial: 1 << 42},
 		RepairRequest{From: sampleID, Count: 70_000, WasUnreadable: true, Purpose: RepairSharedCatchUp},
 		Expired{Floor: sampleID},
