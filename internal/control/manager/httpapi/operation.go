@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,6 +76,8 @@ func registerRead[Input, Body any](s *Server, route api.Route, summary string, d
 func registerOperation[Input, Output any](
 	s *Server, route api.Route, operation huma.Operation, handle func(context.Context, *Input) (*Output, error),
 ) {
+	// Huma adds the parameters and the body of Input to its own copy of operation.
+	s.operations.OpenAPI().OnAddOperation = []huma.AddOpFunc{func(_ *huma.OpenAPI, completed *huma.Operation) { operation = *completed }}
 	huma.Register(s.operations, operation, func(ctx context.Context, input *Input) (*Output, error) {
 		result, err := handle(ctx, input)
 		if err == nil {
@@ -88,7 +89,7 @@ func registerOperation[Input, Output any](
 		}
 		return nil, problem
 	})
-	handler := s.routeRequest(route, s.requireRole(route.Role, s.operations.Adapter()))
+	handler := s.routeRequest(route, &operation, s.requireRole(route.Role, s.serveOperation(&operation)))
 	s.addRoute(route.Method, route.Path, s.config.Metrics.InstrumentHandler(operation.OperationID, handler))
 }
 
@@ -107,19 +108,19 @@ func (s *Server) addRoute(method, path string, handler http.Handler) {
 
 // routeRequest calls next on this replica for a stale read, and for a read of the history while
 // it has no leader. It calls next on the leader for any other request.
-func (s *Server) routeRequest(route api.Route, next handlerFunc) handlerFunc {
+func (s *Server) routeRequest(route api.Route, operation *huma.Operation, next handlerFunc) handlerFunc {
 	onLeader := s.routeToLeader(next)
 	return func(response http.ResponseWriter, request *http.Request) error {
 		if _, err := getBearerSecret(request); err != nil {
 			return err
 		}
-		query, err := parseQuery(request)
-		if err != nil {
-			return err
-		}
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
 		request = request.WithContext(ctx)
+		query, err := validateRequest(route, operation, request)
+		if err != nil {
+			return err
+		}
 		// Every body is JSON, although 'curl --data' labels it as a form.
 		request.Header.Del("Content-Type")
 		if isStale, _ := strconv.ParseBool(query.Get(api.QueryStale)); isStale && request.Method == http.MethodGet {
@@ -132,24 +133,19 @@ func (s *Server) routeRequest(route api.Route, next handlerFunc) handlerFunc {
 	}
 }
 
-// parseQuery rejects what huma would ignore: a second value of a parameter, and an empty dry_run, which would commit the change.
-func parseQuery(request *http.Request) (url.Values, error) {
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return nil, api.NewProblem(api.ProblemMalformed, "query: %v", err)
-	}
-	if query.Has(api.QueryDryRun) && query.Get(api.QueryDryRun) == "" {
-		return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must be true or false", api.QueryDryRun)
-	}
-	for name, values := range query {
-		if request.Method == http.MethodDelete && values[0] == "" && (name == api.QuerySelection || name == api.QueryStartAt) {
-			return nil, api.NewProblem(api.ProblemInvalid, "query.%s is empty, must have a value or be omitted", name)
+// serveOperation reads the whole request, and passes it to huma.
+func (s *Server) serveOperation(operation *huma.Operation) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		body, err := bufferBody(request, operation.MaxBodyBytes)
+		if err != nil {
+			return err
 		}
-		if len(values) > 1 && name != "label" {
-			return nil, api.NewProblem(api.ProblemInvalid, "query.%.80s has %d values, must have 1", name, len(values))
+		if err := s.validateBodyFields(operation, body); err != nil {
+			return err
 		}
+		s.operations.Adapter().ServeHTTP(response, request)
+		return nil
 	}
-	return query, nil
 }
 
 // readView is linearizable except in a stale read.
