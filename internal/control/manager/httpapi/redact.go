@@ -12,12 +12,8 @@ func redactForViewer(ctx huma.Context, _ string, body any) (any, error) {
 	if getToken(ctx.Context()).Role.Includes(api.RoleOperator) {
 		return body, nil
 	}
-	switch body := body.(type) {
-	case api.Stream:
-		return redactStreamIDs(body), nil
-	case api.StreamList:
-		body.Streams = convertItems(body.Streams, redactStreamIDs)
-		return body, nil
+	if stream, isStream := body.(api.Stream); isStream {
+		return redactStreamIDs(stream), nil
 	}
 	return body, nil
 }

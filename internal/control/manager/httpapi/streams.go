@@ -7,7 +7,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
 type listStreamsInput struct {
@@ -73,23 +72,13 @@ func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id
 }
 
 func (s *Server) registerStreamRoutes() {
-	registerRead(s, api.RouteListStreams, "List streams", listStreams)
+	s.registerStreamList()
 	registerOperation(s, api.RouteGetStream, s.describeOperation(api.RouteGetStream, "Get stream"), s.getStream)
 	registerOperation(s, api.RouteCreateStream, describeCreation[api.Stream](s, api.RouteCreateStream, "Create stream"), createStream)
 	registerOperation(s, api.RouteUpdateStream, s.describeOperation(api.RouteUpdateStream, "Update stream"), updateStream)
 	register(s, api.RouteDeleteStreams, "Delete streams", deleteStreams)
 	register(s, api.RouteDeleteStream, "Delete stream", deleteStream)
 	register(s, api.RouteCreateTicket, "Create ticket", s.createTicket)
-}
-
-func listStreams(cluster view.View, input *listStreamsInput) (api.StreamList, error) {
-	if input.Site != "" && cluster.State.HasTopology() {
-		if err := admission.ValidateSite(cluster.State, "query.site", input.Site); err != nil {
-			return api.StreamList{}, err
-		}
-	}
-	filter := view.StreamFilter{Labels: input.Labels, Site: input.Site, State: input.State}
-	return api.StreamList{Streams: cluster.ListStreams(filter, input.Summary)}, nil
 }
 
 func (s *Server) getStream(ctx context.Context, input *objectRead) (*streamOutput, error) {

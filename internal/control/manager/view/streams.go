@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -30,7 +31,25 @@ type StreamFilter struct {
 // ListStreams returns the streams that match filter, in order of id. A summary
 // omits the plans and the status of each receiver.
 func (v View) ListStreams(filter StreamFilter, isSummary bool) []api.Stream {
-	matches := slices.DeleteFunc(slices.Clone(v.State.ListStreams()), func(stream *state.Stream) bool { return !v.matchesFilter(stream, filter) })
+	return v.describeMatches(v.State.ListStreams(), filter, isSummary)
+}
+
+// IterateStreams yields the result of ListStreams, and holds only a few of its documents at a time.
+func (v View) IterateStreams(filter StreamFilter, isSummary bool) iter.Seq[api.Stream] {
+	const streamsPerChunk = 32
+	return func(yield func(api.Stream) bool) {
+		for chunk := range slices.Chunk(v.State.ListStreams(), streamsPerChunk) {
+			for _, stream := range v.describeMatches(chunk, filter, isSummary) {
+				if !yield(stream) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (v View) describeMatches(streams []*state.Stream, filter StreamFilter, isSummary bool) []api.Stream {
+	matches := slices.DeleteFunc(slices.Clone(streams), func(stream *state.Stream) bool { return !v.matchesFilter(stream, filter) })
 	return convertStreams(v, matches, func(stream *state.Stream) api.Stream {
 		if isSummary {
 			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
