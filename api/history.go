@@ -213,7 +213,9 @@ type EventFilter struct {
 // Matches reports whether the filter selects event.
 func (f EventFilter) Matches(event Event) bool {
 	isStreamEvent := event.IsAboutStream()
-	return (f.Stream == "" || (isStreamEvent && event.Subject == f.Stream)) && (f.Target == "" || (!isStreamEvent && event.Subject == f.Target)) &&
+	a, b, _ := strings.Cut(f.Target, ":")
+	isTarget := event.Subject == f.Target || event.Subject == b+":"+a // A link's ends may be in either order.
+	return (f.Stream == "" || (isStreamEvent && event.Subject == f.Stream)) && (f.Target == "" || (!isStreamEvent && isTarget)) &&
 		!event.Time.Before(f.Since) && (f.Until.IsZero() || event.Time.Before(f.Until))
 }
 

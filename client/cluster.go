@@ -22,13 +22,18 @@ func (c *Client) ListEvents(ctx context.Context, limit int) ([]api.Event, error)
 }
 
 // ListEventsAfter returns one page of the events that follow sequence, oldest first.
-// If there is none, it waits up to maxWait, in whole seconds, for one.
+// If there is none, it waits up to maxWait, in whole seconds, for one. A failure ends the wait and starts the retry timeout.
 func (c *Client) ListEventsAfter(ctx context.Context, sequence uint64, maxWait time.Duration) ([]api.Event, error) {
 	query := url.Values{
 		api.QueryAfter:       {strconv.FormatUint(sequence, 10)},
 		api.QueryWaitSeconds: {strconv.Itoa(int(maxWait.Seconds()))},
 	}
-	list, err := callJSON[api.EventList](ctx, c, request{route: api.RouteListEvents, query: query})
+	call := request{route: api.RouteListEvents, query: query}
+	list, err := callJSON[api.EventList](ctx, c.WithRetryTimeout(0), call)
+	if err != nil && c.retryTimeout > 0 && isRetryable(err, true) {
+		query.Del(api.QueryWaitSeconds) // Waiting must not use up the retry timeout.
+		list, err = callJSON[api.EventList](ctx, c, call)
+	}
 	return list.Events, err
 }
 

@@ -79,10 +79,18 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 			}
 		}
 		if isOutcomeUnknown {
-			err = fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
+			err = markOutcomeUnknown(err)
 		}
 		return nil, err
 	}
+}
+
+// markOutcomeUnknown replaces a problem whose type states that the request had no effect, because that holds only for the last attempt.
+func markOutcomeUnknown(err error) error {
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.IsRetryable() {
+		*problem = *api.NewProblem(api.ProblemUnknownOutcome, "%s", problem.Detail)
+	}
+	return fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
 }
 
 // formatTarget returns the path and the query of a request.

@@ -201,3 +201,29 @@ func TestNewRejectsPlainHTTP(t *testing.T) {
 		t.Errorf("error is %v", err)
 	}
 }
+
+func TestNoQuorumAfterLostResponseIsAnUnknownOutcome(t *testing.T) {
+	replica := &fakeReplica{}
+	replica.handler = func(response http.ResponseWriter, request *http.Request) {
+		if replica.requestCount.Load() == 1 {
+			abortResponse(response, request)
+		}
+		respondWithProblem(api.ProblemNoQuorum)(response, request)
+	}
+	_, err := startReplicas(t, replica).WithRetryTimeout(300*time.Millisecond).DeleteStream(t.Context(), "s")
+	if api.IsProblem(err, api.ProblemNoQuorum) || !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("error is %#v, expected an unknown outcome", err)
+	}
+}
+
+func TestWaitForEventsDoesNotUseUpRetryTimeout(t *testing.T) {
+	const retryTimeout = 100 * time.Millisecond
+	failing := &fakeReplica{handler: func(response http.ResponseWriter, request *http.Request) {
+		time.Sleep(retryTimeout)
+		abortResponse(response, request)
+	}}
+	apiClient := startReplicas(t, failing, &fakeReplica{handler: respondWith(api.EventList{})}).WithRetryTimeout(retryTimeout)
+	if _, err := apiClient.ListEventsAfter(t.Context(), 1, time.Minute); err != nil {
+		t.Errorf("error is %v, expected the answer of the second replica", err)
+	}
+}

@@ -58,6 +58,15 @@ const waitUntilCommitted = "the change is committed (this command always does)"
 // isWaiting reports whether the command must wait for the effect of its change.
 func (f *apiFlags) isWaiting() bool { return f.shouldWait && !f.isDryRun }
 
+// wrapWaitError returns the error of a wait that follows a committed change, or nil. It does not
+// wrap err, because the problem of a read, such as no-quorum, would state that the change had no effect.
+func wrapWaitError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return api.NewProblem(api.ProblemUnknownOutcome, "the change is committed, and --wait has failed: %v", err)
+}
+
 // getResultVerb returns the verb of a sentence that states the result of a change.
 func (f *apiFlags) getResultVerb() string {
 	if f.isDryRun {

@@ -86,6 +86,7 @@ func runDrain(cmd *cobra.Command, flags *apiFlags, kind drainTargetKind, target 
 		drain, err := apiClient.StartDrain(ctx, target, options)
 		if err == nil && flags.isWaiting() {
 			drain, err = apiClient.WaitUntilDrainedAt(ctx, target, drain.StartAt)
+			err = wrapWaitError(err)
 		}
 		isSafe = drain.SafeToPowerOff || (!flags.isDryRun && isBookedWithoutConflict(drain))
 		return drain, err
@@ -170,7 +171,7 @@ func endDrain(ctx context.Context, apiClient *client.Client, target string, star
 		return drain, err
 	}
 	if err := apiClient.WaitUntilInService(ctx, target); err != nil {
-		return drain, fmt.Errorf("%s is in service, but %w", drain.Target, err)
+		return drain, wrapWaitError(fmt.Errorf("%s is in service, but %w", drain.Target, err))
 	}
 	return drain, nil
 }

@@ -84,6 +84,7 @@ exit status is 0 only if the reservations fit.`,
 					derating, err = apiClient.EndDerating(ctx, arguments[0])
 				} else if derating, err = apiClient.DerateLink(ctx, arguments[0], spec); err == nil && flags.isWaiting() {
 					derating, err = apiClient.WaitUntilDerated(ctx, arguments[0])
+					err = wrapWaitError(err)
 				}
 				return derating, err
 			})

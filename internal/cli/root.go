@@ -6,6 +6,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -28,7 +29,7 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 		if err := cmd.ValidateRequiredFlags(); err != nil {
 			return err
 		}
-		err := cmd.ValidateFlagGroups()
+		err := errors.Join(cmd.ValidateFlagGroups(), validateNonEmptyFlags(cmd))
 		isUsageValid = err == nil
 		return err
 	}
@@ -43,6 +44,16 @@ func Execute(ctx context.Context, arguments []string, stdin io.Reader, stdout, s
 		return exitUsage
 	}
 	return getExitStatus(err)
+}
+
+// validateNonEmptyFlags rejects an empty value, such as an unset shell variable, where that would lift a restriction.
+func validateNonEmptyFlags(cmd *cobra.Command) error {
+	for _, name := range []string{"if-match", "token-file", "config", "dir", "file", "site", "state", "stream", "target"} {
+		if flag := cmd.Flag(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty, must have a value or be omitted", name)
+		}
+	}
+	return nil
 }
 
 func newRootCommand() *cobra.Command {

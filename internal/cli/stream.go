@@ -91,7 +91,7 @@ func newStreamDeleteCommand() *cobra.Command {
 			return runAPICall(cmd, &flags, writeText, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
 				stream, err := apiClient.DeleteStreamIfMatch(ctx, arguments[0], etag)
 				if err == nil && flags.isWaiting() {
-					err = apiClient.WaitUntilReleased(ctx, arguments[0])
+					err = wrapWaitError(apiClient.WaitUntilReleased(ctx, arguments[0]))
 				}
 				return stream, err
 			})
@@ -122,7 +122,7 @@ func deleteStreamsByLabel(cmd *cobra.Command, flags *apiFlags, selectors []strin
 		deletion, err := apiClient.DeleteSelectedStreams(ctx, selection, selectors...)
 		for _, stream := range deletion.Streams {
 			if err == nil && flags.isWaiting() {
-				err = apiClient.WaitUntilReleased(ctx, stream.ID)
+				err = wrapWaitError(apiClient.WaitUntilReleased(ctx, stream.ID))
 			}
 		}
 		return deletion, err

@@ -108,7 +108,8 @@ func (f *streamFlags) runChange(cmd *cobra.Command, submit func(context.Context,
 		if err != nil || !f.isWaiting() || stream.State == api.StreamScheduled || stream.State == api.StreamPreempted {
 			return stream, err
 		}
-		return apiClient.WaitUntilActive(ctx, stream.ID)
+		stream, err = apiClient.WaitUntilActive(ctx, stream.ID)
+		return stream, wrapWaitError(err)
 	})
 }
 
