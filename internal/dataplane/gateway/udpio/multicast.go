@@ -17,6 +17,9 @@ import (
 
 func openGroupSocket(group netip.AddrPort, address endpoint.Endpoint) (*net.UDPConn, error) {
 	multicastInterface, err := findMulticastInterface(group.Addr(), address.Socket)
+	if err == nil && multicastInterface == nil && group.Addr().Is6() {
+		multicastInterface, err = findRouteInterface(group)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +53,11 @@ func bindGroup(group netip.AddrPort, multicastInterface *net.Interface) (*net.UD
 	}
 	file := os.NewFile(uintptr(descriptor), group.String())
 	defer file.Close()
+	if group.Addr().Is6() { // Linux matches an IPv6 membership by its group alone, whichever interface has the datagram.
+		err = unix.BindToDevice(descriptor, multicastInterface.Name)
+	}
 	if err := errors.Join(
+		err,
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		// ip(7): otherwise the socket also gets what other sockets have joined on other interfaces.
 		unix.SetsockoptInt(descriptor, level, allGroupsOption, 0),
@@ -67,11 +74,19 @@ func newGroupAddress(group netip.AddrPort, multicastInterface *net.Interface) un
 	if group.Addr().Is4() {
 		return &unix.SockaddrInet4{Addr: group.Addr().As4(), Port: int(group.Port())}
 	}
-	address := &unix.SockaddrInet6{Addr: group.Addr().As16(), Port: int(group.Port())}
-	if multicastInterface != nil {
-		address.ZoneId = uint32(multicastInterface.Index)
+	return &unix.SockaddrInet6{Addr: group.Addr().As16(), Port: int(group.Port()), ZoneId: uint32(multicastInterface.Index)}
+}
+
+// findRouteInterface returns the interface to which the routing table leads an IPv6 group.
+// The source address for a group is always one of that interface (RFC 6724, section 4).
+func findRouteInterface(group netip.AddrPort) (*net.Interface, error) {
+	connection, err := net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(group))
+	if err != nil {
+		return nil, fmt.Errorf("find the route to group %s (option interface or localaddr selects the network): %w", group.Addr(), err)
 	}
-	return address
+	defer connection.Close()
+	local, _ := connection.LocalAddr().(*net.UDPAddr)
+	return findMulticastInterface(group.Addr(), endpoint.SocketOptions{Interface: local.Zone, LocalAddress: local.AddrPort().Addr()})
 }
 
 // findMulticastInterface returns nil when the URL leaves the choice to the routing table.

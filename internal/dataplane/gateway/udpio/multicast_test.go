@@ -100,3 +100,43 @@ func TestOutputSetsTTL(t *testing.T) {
 		}
 	}
 }
+
+func TestWildcardInputGetsNoGroupOfAnotherStream(t *testing.T) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
+		return
+	}
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
+	for index, test := range []struct{ wildcard, unicast, group string }{
+		{"0.0.0.0", "192.0.2.1", "239.1.1.1"}, {"", "192.0.2.1", "239.1.1.2"}, {"[::]", "[fd00::1]", "[ff15::1]"}, {"", "[fd00::1]", "[ff15::2]"},
+	} {
+		driver, port := NewDriver(), 5000+index
+		gatewaytest.OpenInput(t, driver, fmt.Sprintf("udp://%s:6000?interface=lan0", test.group))
+		receiver := gatewaytest.OpenInput(t, driver, fmt.Sprintf("udp://%s:%d", test.wildcard, port))
+		gatewaytest.OpenOutput(t, driver, fmt.Sprintf("udp://%s:%d?interface=lan0", test.group, port)).WriteMessages("group")
+		gatewaytest.OpenOutput(t, driver, fmt.Sprintf("udp://%s:%d", test.unicast, port)).WriteMessages("unicast")
+		receiver.ExpectMessages("unicast")
+	}
+}
+
+func TestOneGroupOnTwoInterfacesStaysSeparate(t *testing.T) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
+		return
+	}
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands+`
+		link add lan2 type veth peer name lan3
+		link set lan3 up
+		link set lan2 up
+		address add 198.51.100.1/24 dev lan2
+		address add fd02::1/64 dev lan2 nodad
+		route replace multicast ff00::/8 dev lan2 table local metric 2`)
+	for _, url := range []string{"udp://239.1.1.1:5000", "udp://[ff15::1]:5000"} {
+		driver, otherURL := NewDriver(), url+"?interface=lan2"
+		routed, other := gatewaytest.OpenInput(t, driver, url), gatewaytest.OpenInput(t, driver, otherURL)
+		gatewaytest.OpenOutput(t, driver, otherURL).WriteMessages("lan2")
+		gatewaytest.OpenOutput(t, driver, url).WriteMessages("lan0")
+		routed.ExpectMessages("lan0")
+		if other.ExpectMessages("lan2"); other.PollStatus().RejectedCount > 0 {
+			t.Errorf("%s got the datagram of lan0", otherURL)
+		}
+	}
+}

@@ -52,6 +52,8 @@ func setOptions(descriptor int, isIPv6 bool, address endpoint.Endpoint) (err err
 			err = errors.Join(err, unix.SetsockoptInt(descriptor, unix.IPPROTO_IPV6, ipv6Name, value))
 		}
 	}
+	// ip(7): by default a wildcard socket also gets every group on its port that any socket of the host has joined.
+	setOption(unix.IP_MULTICAST_ALL, unix.IPV6_MULTICAST_ALL, 0)
 	options := address.Socket
 	setOption(unix.IP_TOS, unix.IPV6_TCLASS, options.TOS)
 	if options.TTL > 0 {
