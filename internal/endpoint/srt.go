@@ -211,6 +211,10 @@ func (e *Endpoint) validateSRT() error {
 // CanShareListener reports whether one listening SRT socket can serve both
 // endpoints: no caller matches both stream ids, and their other options agree.
 func (e Endpoint) CanShareListener(other Endpoint) bool {
-	return ParseStreamID(e.SRT.StreamID).excludes(ParseStreamID(other.SRT.StreamID)) &&
-		e.SRT.SRTTransport == other.SRT.SRTTransport && e.Socket == other.Socket
+	return ParseStreamID(e.SRT.StreamID).excludes(ParseStreamID(other.SRT.StreamID)) && e.CanShareSocket(other)
+}
+
+// CanShareSocket reports whether two SRT listeners agree in the options that belong to their socket.
+func (e Endpoint) CanShareSocket(other Endpoint) bool {
+	return e.SRT.SRTTransport == other.SRT.SRTTransport && e.Socket == other.Socket
 }

@@ -223,10 +223,11 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 
 func (s *siteOutputs) startSending(now monotime.Time) {
 	s.setSending(true)
-	if s.sentThrough.Offset == 0 {
+	hasSent := s.sentThrough.Offset != 0
+	if !hasSent && !s.lease.WasTakenOver() {
 		return
 	}
-	isExact := !s.lease.WasTakenOver() && s.isComplete()
+	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete())
 	if !isExact {
 		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
 	}

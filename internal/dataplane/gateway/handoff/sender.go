@@ -20,6 +20,8 @@ type Sender struct {
 	finished chan struct{}
 	// isTruncated is set once a message was discarded because the sender had left. It belongs to the event loop.
 	isTruncated bool
+	// hasStarted is set from the first message that the stream has taken. It belongs to the event loop.
+	hasStarted bool
 
 	// The inbox's mutex guards the remaining fields.
 	activity gateway.SenderActivity
@@ -75,6 +77,13 @@ func (s *Sender) ReportLoss() {
 	s.inbox.mutex.Lock()
 	defer s.inbox.mutex.Unlock()
 	s.hasLoss = true
+}
+
+// RecordActivity keeps a sender from timing out while its protocol holds messages that it cannot push yet.
+func (s *Sender) RecordActivity(now monotime.Time) {
+	s.inbox.mutex.Lock()
+	defer s.inbox.mutex.Unlock()
+	s.activity.Record(now)
 }
 
 // WaitForCredit waits until the sender's credit limit has risen, and returns it. Push does

@@ -15,6 +15,8 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// libraryIdleTimeout leaves a silent peer to connection.monitor, which first delivers what has arrived.
 	libraryIdleTimeout = 30 * 24 * time.Hour
+	// minKeyRefreshRate is the fewest packets in which a key can be retired, and the next one announced.
+	minKeyRefreshRate = 3
 )
 
 // newConfig returns gosrt's settings without those that select one stream of a listener.
@@ -32,7 +34,7 @@ func newConfig(options endpoint.SRTOptions) srt.Config {
 	config.UDPReceiveBufferSize = proxy.SocketBufferSize
 
 	config.PBKeylen, config.CryptoMode = options.KeyLength, options.CryptoMode
-	config.KMRefreshRate = cmp.Or(uint64(options.KeyRefreshRate), config.KMRefreshRate)
+	config.KMRefreshRate = max(cmp.Or(uint64(options.KeyRefreshRate), config.KMRefreshRate), minKeyRefreshRate)
 	config.KMPreAnnounce = min(cmp.Or(uint64(options.KeyPreAnnounce), config.KMPreAnnounce), (config.KMRefreshRate-1)/2)
 	return config
 }

@@ -73,7 +73,7 @@ func (d *Driver) startService(s *service, stream *gateway.StreamInfo, address en
 		return err
 	}
 	maps.DeleteFunc(d.listeners, func(_ netip.AddrPort, candidate *listener) bool { return candidate.ctx.Err() != nil })
-	if s.listener = d.listeners[local]; s.listener != nil && !s.listener.closeIfUnused() {
+	if s.listener = d.listeners[local]; s.listener != nil {
 		return s.listener.addService(s)
 	}
 	s.listener = newListener(local, s)

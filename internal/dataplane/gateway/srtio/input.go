@@ -32,6 +32,8 @@ type input struct {
 	lostCount    atomic.Uint64
 	// current is nil without a sender.
 	current atomic.Pointer[connection]
+	// previous is the latest connection that has delivered a packet.
+	previous atomic.Pointer[connection]
 }
 
 func (i *input) shareStreamInfo() {
@@ -59,8 +61,17 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	i.current.Store(connected)
 	defer i.current.CompareAndSwap(connected, nil)
 	context.AfterFunc(sender.Context(), func() { connected.close(context.Cause(sender.Context())) })
+	var dataPacketCount uint64
+	var releasedBy monotime.Time
 	go connected.monitor(func(statistics *proxy.Statistics) error {
-		return checkReceiveBuffer(statistics, i.computeBufferLimit(getReceiveLatency(statistics)))
+		now, latency := monotime.Now(), getReceiveLatency(statistics)
+		if statistics.DataPacketCount > dataPacketCount {
+			dataPacketCount, releasedBy = statistics.DataPacketCount, now.Add(latency)
+		}
+		if now < releasedBy {
+			sender.RecordActivity(now)
+		}
+		return checkReceiveBuffer(statistics, i.computeBufferLimit(latency))
 	})
 	return i.receiveMessages(connected, sender)
 }
@@ -71,7 +82,7 @@ func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) e
 	cause := connected.readPackets(func(received packet.Packet) error {
 		arrival := clock.computeArrival(monotime.Now(), received.Header())
 		message, lostCount := messages.addPacket(received.Header(), received.Data())
-		if lostCount > 0 {
+		if previous := i.previous.Swap(connected); lostCount > 0 || (previous != nil && previous != connected && !previous.isComplete()) {
 			i.lostCount.Add(lostCount)
 			sender.ReportLoss()
 		}

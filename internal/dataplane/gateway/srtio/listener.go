@@ -15,6 +15,7 @@ import (
 	"github.com/datarhei/gosrt/packet"
 
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -140,9 +141,13 @@ func (l *listener) reportRejection(rejection proxy.Rejection) {
 	}
 }
 
+// addService returns gateway.ErrPending if added needs another socket, and this one only delivers the last messages of closed outputs.
 func (l *listener) addService(added *service) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if len(l.services) == 0 && (l.ctx.Err() != nil || !added.address.CanShareSocket(l.address)) {
+		return gateway.ErrPending
+	}
 	for _, other := range l.services {
 		if !added.address.CanShareListener(other.address) {
 			return fmt.Errorf("address already in use by %s", other.address)
@@ -166,24 +171,10 @@ func (l *listener) addOutputPeers(count int) {
 	l.closeIfIdle()
 }
 
-// closeIfUnused frees the address for a new service, even if a closed output still has peers.
-func (l *listener) closeIfUnused() (isClosed bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.services) == 0 {
-		l.close()
-	}
-	return len(l.services) == 0
-}
-
-// closeIfIdle and close need l.mutex.
+// closeIfIdle needs l.mutex. The address is free once l.ctx has ended.
 func (l *listener) closeIfIdle() {
 	if len(l.services) == 0 && l.outputPeerCount == 0 {
-		l.close()
+		l.socket.CloseWithCause(net.ErrClosed)
+		l.cancel()
 	}
-}
-
-func (l *listener) close() {
-	l.cancel()
-	l.socket.CloseWithCause(net.ErrClosed)
 }

@@ -14,6 +14,8 @@
 //     wait for their latency. The proxy withholds both; see Conn.HasPeerLeft.
 //   - gosrt sends a message above the negotiated segment size as several messages.
 //     The proxy marks those packets as the parts of one; see fragmentTable.
+//   - gosrt changes to a key that the peer has not confirmed. The proxy repeats the
+//     announcement in place of the packets that need that key; see keyRefresh.
 //
 // journal/gateway-srt.md has the cost of the additional hop.
 package proxy

@@ -39,6 +39,7 @@ type session struct {
 	// library is the address of gosrt's socket. A caller's session learns it from the first datagram.
 	library   atomic.Pointer[netip.AddrPort]
 	fragments fragmentTable
+	keys      keyRefresh
 
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
@@ -77,6 +78,8 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		if ack := new(packet.CIFACK); ack.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) == nil && !ack.IsLite {
 			s.windowEnd.Store(ack.LastACKPacketSequenceNumber.Add(ack.AvailableBufferSize).Val())
 		}
+	case isExtension(datagram, packet.EXTTYPE_KMRSP):
+		s.keys.handleResponse(datagram)
 	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
 		s.hasPeerLeft.Store(true)
 		return
@@ -95,7 +98,13 @@ func (s *session) forwardToPeer(onHandshake func()) {
 		}
 		switch {
 		case isData(datagram):
+			if request := s.keys.findRequiredRequest(datagram); request != nil {
+				s.toPeer.sendDatagram(request)
+				return
+			}
 			s.fragments.markPacket(datagram)
+		case isExtension(datagram, packet.EXTTYPE_KMREQ):
+			s.keys.handleRequest(datagram)
 		case isControl(datagram, packet.CTRLTYPE_DROPREQ) && !s.doesPeerDropLatePackets():
 			return
 		case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
@@ -161,6 +170,10 @@ func isData(datagram []byte) bool { return binary.BigEndian.Uint16(datagram)&con
 
 func isControl(datagram []byte, controlType packet.CtrlType) bool {
 	return binary.BigEndian.Uint16(datagram) == controlFlag|uint16(controlType)
+}
+
+func isExtension(datagram []byte, subtype packet.CtrlSubType) bool {
+	return isControl(datagram, packet.CTRLTYPE_USER) && binary.BigEndian.Uint16(datagram[2:]) == uint16(subtype)
 }
 
 func getAddrPort(address net.Addr) netip.AddrPort {

@@ -1,0 +1,100 @@
+package srtio
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/testwait"
+)
+
+func TestSenderWhoseMessagesWaitForTheLatencyIsNotDisplaced(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener&latency=4000")
+	f.dialAndSend("", "first")
+	if _, err := f.dial("", ""); err == nil {
+		t.Fatal("a second caller was accepted")
+	}
+	receiver.ExpectMessages("first")
+}
+
+func TestOnlyABrokenConnectionIsALoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	closing := f.dialAndSend("", "closes")
+	receiver.ExpectMessages("closes")
+	_ = closing.Close()
+	f.dialAndSend("", "falls silent")
+	if receiver.ExpectMessages("falls silent"); len(receiver.LossIndices) > 0 {
+		t.Fatalf("LossIndices is %v after an orderly end, expected none", receiver.LossIndices)
+	}
+	f.dialAndSend("", "reconnects")
+	if receiver.ExpectMessages("reconnects"); !slices.Equal(receiver.LossIndices, []int{0}) {
+		t.Errorf("LossIndices is %v, expected one loss ahead of the new connection's message", receiver.LossIndices)
+	}
+}
+
+func TestClosedOutputDeliversItsLastMessageWhenItsPortIsReused(t *testing.T) {
+	for _, nextLatency := range []string{"1000", "200"} {
+		t.Run("latency="+nextLatency, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			first, decoder := f.openOutput("mode=listener&latency=1000"), f.openInput("mode=caller")
+			f.waitForConnections(first, 1).WriteMessages("last")
+			first.Close()
+			var next gateway.Output
+			var err error
+			address := gatewaytest.ParseEndpoint(t, "srt://"+f.address+"?mode=listener&latency="+nextLatency, endpoint.Output)
+			gatewaytest.WaitUntil(t, "the next output is not pending", func() bool {
+				next, err = f.driver.OpenOutput(monotime.Now(), gatewaytest.NewStreamInfo(), address)
+				return !errors.Is(err, gateway.ErrPending)
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer next.Close()
+			decoder.ExpectMessages("last")
+			f.waitForConnections(gatewaytest.Output{Output: next}, 1).WriteMessages("next")
+			decoder.ExpectMessages("next")
+		})
+	}
+}
+
+func TestLostKeyAnnouncementsCorruptNoMessage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var isLosing atomic.Bool
+	isLosing.Store(true)
+	path := f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool {
+		return isLosing.Load() && bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3})
+	}})
+	receiver := f.openInput("mode=listener&latency=1500&passphrase=" + passphrase)
+	sender := gatewaytest.OpenOutput(t, f.driver, "srt://"+path+"?kmrefreshrate=100&kmpreannounce=20&passphrase="+passphrase)
+	messages := gatewaytest.BuildMessages("m", 110, 100)
+	f.waitForConnections(sender, 1).WriteMessages(messages...)
+	opened, _ := receiver.Input.(*input)
+	gatewaytest.WaitUntil(t, "the sender has changed its key", func() bool { return opened.CountBuffered() >= 100 })
+	isLosing.Store(false)
+	testwait.PollUntil(t, gatewaytest.Timeout, 50*time.Millisecond, "a later packet has revealed the withheld ones", func() bool {
+		messages = append(messages, "later")
+		sender.WriteMessages("later")
+		return opened.CountBuffered() > 100
+	})
+	receiver.ExpectMessages(messages...)
+}
+
+func TestLowestKeyRefreshRateCanBeOpened(t *testing.T) {
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener&kmrefreshrate=1&passphrase=" + passphrase)
+	f.waitForConnections(f.openOutput("kmrefreshrate=1&passphrase="+passphrase), 1).WriteMessages("message")
+	receiver.ExpectMessages("message")
+}
