@@ -1,9 +1,12 @@
 package host
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
@@ -39,19 +42,31 @@ func measureNode(n *node) *instrument.Measurement {
 	return nil
 }
 
+// getAllowedCores returns the process's affinity at the first measurement, which precedes any fault that changes it.
+var getAllowedCores = sync.OnceValues(func() (cores unix.CPUSet, err error) {
+	err = unix.SchedGetaffinity(0, &cores)
+	return cores, err
+})
+
 func measureProcessors() (history.HostSample, error) {
+	cores, affinityErr := getAllowedCores()
 	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
+	if err := errors.Join(affinityErr, err); err != nil {
 		return history.HostSample{}, err
 	}
 	statistics, err := fileSystem.Stat()
-	total := statistics.CPUTotal
+	return sumCoreTimes(statistics.CPU, &cores, monotime.ReadHostClock().Seconds()), err
+}
+
+func sumCoreTimes(times map[int64]procfs.CPUStat, cores *unix.CPUSet, uptimeSeconds float64) (sample history.HostSample) {
+	for index, core := range times {
+		if cores.IsSet(int(index)) {
+			sample.CoreCount++
+			sample.IdleSeconds += core.Idle + core.Iowait
+		}
+	}
 	// The kernel measures idle time exactly, but samples busy time at its own tick,
 	// which has a fixed phase against the nodes' ticks.
-	idleSeconds := total.Idle + total.Iowait
-	return history.HostSample{
-		CoreCount:   len(statistics.CPU),
-		BusySeconds: float64(len(statistics.CPU))*monotime.ReadHostClock().Seconds() - idleSeconds,
-		IdleSeconds: idleSeconds,
-	}, err
+	sample.BusySeconds = float64(sample.CoreCount)*uptimeSeconds - sample.IdleSeconds
+	return sample
 }
