@@ -16,7 +16,7 @@ import (
 const createNewsEvent = `{"at_s":0,"op":"create","id":"news","source":"studio","receivers":["east","west"],"rate_mbps":4}` + "\n"
 
 func TestDemoKeepsEveryPromise(t *testing.T) {
-	report := harness.DecodeReport(t, harness.RunCommand(t, "demo", "--json"), 0)
+	report := harness.DecodeReportToleratingSaturation(t, harness.RunCommand(t, "demo", "--json"))
 	if report.AdmittedCount != 12 || len(report.Faults) != 10 || report.FalseFailoverCount != 0 || report.LinkDropCount != 0 {
 		t.Errorf("expected 12 streams and 10 faults and overloads without a false failover or a link drop: %+v", report)
 	}

@@ -178,7 +178,10 @@ func (f *Flow) buildDatagram(index int64) []byte {
 
 func (f *Flow) sendDatagrams(ctx context.Context, connection net.Conn) {
 	defer connection.Close()
+	// After a stall, a sender that caught up on more than burst_ms would exceed its reservation, and be policed.
+	maxBacklog := time.Duration(*f.Stream.BurstMs*float64(time.Millisecond)) * 9 / 10
 	for dueAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(dueAt)) {
+		dueAt = dueAt.Add(max(0, time.Since(dueAt)-maxBacklog))
 		index := f.sentCount.Load()
 		if _, err := connection.Write(f.buildDatagram(index)); err != nil {
 			if ctx.Err() == nil {
