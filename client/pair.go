@@ -38,6 +38,8 @@ type leg struct {
 	head     legEvent
 	previous streampos.Position
 	gap      api.DiscontinuityReason
+	// hasReportedGap is set once the gateway has sent a discontinuity.
+	hasReportedGap bool
 	// isConnected is false at first, and from err on.
 	isConnected bool
 	err         error
@@ -223,11 +225,14 @@ func (l *leg) getOpenEvents() <-chan legEvent {
 func (l *leg) accept(event legEvent) {
 	switch l.isConnected, l.err = event.err == nil, event.err; {
 	case event.position.IsRecord():
-		l.head = event
+		// A leg that starts with the stream's first packet has missed nothing, however often it has reconnected.
+		if l.head = event; !l.previous.IsRecord() && !l.hasReportedGap && event.position.GetSequence() == 0 {
+			l.gap = ""
+		}
 	case event.err != nil:
 		l.gap = api.DiscontinuityReconnect
 	case event.frameType == native.FrameDiscontinuity:
-		l.gap = cmp.Or(l.gap, api.DiscontinuityReason(event.payload))
+		l.gap, l.hasReportedGap = cmp.Or(l.gap, api.DiscontinuityReason(event.payload)), true
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/native"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
@@ -13,13 +14,16 @@ import (
 func TestPairPassesOnEachRecordOnce(t *testing.T) {
 	// A word is a record as "epoch.sequence", or the reason of a discontinuity. Each leg fails after its last.
 	for name, test := range map[string]struct{ first, second, expected string }{
-		"a gateway dies":               {"1.1 1.2", "1.1 1.2 1.3", "1.1 1.2 1.3"},
-		"each lacks another record":    {"1.1 loss 1.3 1.4 1.5", "1.1 1.2 1.3 loss 1.5", "1.1 1.2 1.3 1.4 1.5"},
-		"both lack a record":           {"1.1 loss 1.4", "1.1 loss 1.3 1.4", "1.1 loss 1.3 1.4"},
-		"the survivor joined in time":  {"join 1.2 1.3", "1.1 1.2", "1.1 1.2 1.3"},
-		"the survivor joined too late": {"join 1.4", "1.1 1.2", "1.1 1.2 join 1.4"},
-		"a new epoch":                  {"1.8 1.9 2.0", "1.8 1.9 2.0 2.1", "1.8 1.9 2.0 2.1"},
-		"a switch at both":             {"1.9 source-switch 2.0", "1.9 source-switch 2.0 2.1", "1.9 source-switch 2.0 2.1"},
+		"a gateway dies":                {"1.1 1.2", "1.1 1.2 1.3", "1.1 1.2 1.3"},
+		"each lacks another record":     {"1.1 loss 1.3 1.4 1.5", "1.1 1.2 1.3 loss 1.5", "1.1 1.2 1.3 1.4 1.5"},
+		"both lack a record":            {"1.1 loss 1.4", "1.1 loss 1.3 1.4", "1.1 loss 1.3 1.4"},
+		"the survivor joined in time":   {"join 1.2 1.3", "1.1 1.2", "1.1 1.2 1.3"},
+		"the survivor joined too late":  {"join 1.4", "1.1 1.2", "1.1 1.2 join 1.4"},
+		"both restart before a sender":  {"error 1.0 1.1", "error 1.0 1.1", "1.0 1.1"},
+		"both restart and miss a start": {"error 1.1", "error 1.1", "reconnect 1.1"},
+		"both join in the first packet": {"error join 1.0", "error join 1.0", "reconnect 1.0"},
+		"a new epoch":                   {"1.8 1.9 2.0", "1.8 1.9 2.0 2.1", "1.8 1.9 2.0 2.1"},
+		"a switch at both":              {"1.9 source-switch 2.0", "1.9 source-switch 2.0 2.1", "1.9 source-switch 2.0 2.1"},
 	} {
 		pair := &pairConnection{ctx: t.Context()}
 		for index, words := range []string{test.first, test.second} {
@@ -29,6 +33,10 @@ func TestPairPassesOnEachRecordOnce(t *testing.T) {
 				var epoch, sequence uint32
 				if _, err := fmt.Sscanf(word, "%d.%d", &epoch, &sequence); err == nil {
 					event.frameType, event.position = native.FrameMessage, streampos.New(epoch, uint64(sequence)).SelectRecord(1)
+				}
+				if word == "error" { // The leg has failed and reconnected while the other one was connected.
+					pair.legs[index].accept(legEvent{err: errors.New("closed")})
+					event = legEvent{}
 				}
 				events <- event
 			}
@@ -42,5 +50,24 @@ func TestPairPassesOnEachRecordOnce(t *testing.T) {
 		if strings.Join(got, " ") != test.expected {
 			t.Errorf("%s: got %v, expected %s", name, got, test.expected)
 		}
+	}
+}
+
+func TestPairThatRestartsDuringAPauseReportsNoDiscontinuity(t *testing.T) {
+	pair := &pairConnection{ctx: t.Context(), last: streampos.New(1, 1).SelectRecord(1)}
+	for index := range pair.legs {
+		pair.legs[index].previous = pair.last
+		pair.legs[index].accept(legEvent{err: errors.New("closed")})
+		pair.legs[index].accept(legEvent{})
+		pair.legs[index].accept(legEvent{frameType: native.FrameMessage, position: streampos.New(1, 2).SelectRecord(1)})
+	}
+	var symptom error
+	frameType, payload, err := pair.readFrame()
+	if frameType == native.FrameDiscontinuity {
+		symptom = fmt.Errorf("a discontinuity (%s) precedes the next message", payload)
+		frameType, _, err = pair.readFrame()
+	}
+	if knownbug.ExpectFailure(t, "pair-receiver-false-discontinuity", symptom); frameType != native.FrameMessage {
+		t.Errorf("got frame type %d and error %v, expected the message", frameType, err)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -23,6 +24,12 @@ type Receiver struct {
 	connect    func() (frameSource, error)
 	ctx        context.Context
 	cancel     context.CancelFunc
+	// hasSenderFinished asks the managers.
+	hasSenderFinished func(context.Context) bool
+	// mayHaveMissedEnd is set if the latest result was a discontinuity that can include the end of a transmission.
+	mayHaveMissedEnd bool
+	// pendingFrame is set while another goroutine reads the next frame.
+	pendingFrame chan frame
 }
 
 // frameSource is a receiver's connection to the one or two gateways of its site.
@@ -56,7 +63,8 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 		cancel()
 		return nil, err
 	}
-	return &Receiver{connection: connection, connect: connect, ctx: ctx, cancel: cancel}, nil
+	hasSenderFinished := func(ctx context.Context) bool { return c.hasSenderFinished(ctx, id) }
+	return &Receiver{connection: connection, connect: connect, ctx: ctx, cancel: cancel, hasSenderFinished: hasSenderFinished}, nil
 }
 
 // Receive waits for the next message, which is valid until the next call. It
@@ -64,25 +72,35 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 // missing messages. After either, the next call continues with the stream. A broken
 // connection is reopened and reported as a discontinuity.
 func (r *Receiver) Receive() ([]byte, error) {
-	frameType, payload, err := r.connection.readFrame()
-	switch {
-	case err != nil:
-		return nil, r.reconnect(err)
-	case frameType == native.FrameEnd:
+	next := r.waitForFrame()
+	switch r.mayHaveMissedEnd = next.err != nil; {
+	case next.err != nil:
+		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
+	case next.frameType == native.FrameEnd:
 		return nil, io.EOF
-	case frameType == native.FrameDiscontinuity:
-		return nil, &DiscontinuityError{Reason: api.DiscontinuityReason(payload)}
+	case next.frameType == native.FrameDiscontinuity:
+		reason := api.DiscontinuityReason(next.payload)
+		r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort
+		return nil, &DiscontinuityError{Reason: reason}
 	default:
-		return payload, nil
+		return next.payload, nil
 	}
 }
 
 // IsReady reports whether Receive can return without waiting. A caller that
 // buffers its output flushes when it is false.
-func (r *Receiver) IsReady() bool { return r.connection.hasFrame() }
+func (r *Receiver) IsReady() bool { return r.pendingFrame == nil && r.connection.hasFrame() }
 
 // Close ends the connection.
 func (r *Receiver) Close() { r.cancel() }
+
+// convertToUnexpectedEOF keeps a connection that ends during its handshake from looking like a finished transmission.
+func convertToUnexpectedEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: %w", err.Error(), io.ErrUnexpectedEOF)
+	}
+	return err
+}
 
 func (r *Receiver) reconnect(cause error) error {
 	if r.ctx.Err() != nil {

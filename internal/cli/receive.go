@@ -23,8 +23,8 @@ func newReceiveCommand() *cobra.Command {
 		Long: `Write a stream from a receiving gateway to standard output.
 
 The command waits for the sender, and returns when 'treecast send' has finished or on
-Ctrl-C. It reports each discontinuity on standard error and continues. If the sender
-finishes and the output is incomplete, the exit status is 1.`,
+Ctrl-C. It reports each discontinuity on standard error and continues. After a
+discontinuity, the exit status is 1.`,
 		Example: `  treecast receive match-1 --site lax-1 --dir /tmp/cluster > match.ts
   treecast receive match-1 --site lax-1 --dir /tmp/cluster --follow | ffplay -`,
 		Args: cobra.ExactArgs(1),
@@ -54,7 +54,7 @@ func copyMessages(cmd *cobra.Command, output *bufio.Writer, receiver *client.Rec
 			byteCount += int64(len(message))
 			_, err = output.Write(message)
 		case cmd.Context().Err() != nil:
-			return nil
+			return firstDiscontinuity
 		case errors.As(err, new(*client.DiscontinuityError)):
 			cmd.PrintErrf("Warning: %v at byte %d.\n", err, byteCount)
 			firstDiscontinuity = cmp.Or(firstDiscontinuity, fmt.Errorf("the output is incomplete: first %w at byte %d", err, byteCount))

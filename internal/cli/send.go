@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"unsafe"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
@@ -36,6 +39,9 @@ message is sent after 100 ms.`,
 			if messageSize < 1 || messageSize > api.MaxMessageSize {
 				return newUsageError("--message-size is %d, must be 1 to %d", messageSize, api.MaxMessageSize)
 			}
+			if err := restoreDefaultSignalActions(); err != nil {
+				return err
+			}
 			return runTransfer(cmd, &flags, func(ctx context.Context, apiClient *client.Client) (*client.Sender, error) {
 				return apiClient.OpenSender(ctx, arguments[0])
 			}, func(sender *client.Sender) error {
@@ -46,6 +52,20 @@ message is sent after 100 ms.`,
 	flags.addConnectionFlags(cmd, "connecting")
 	cmd.Flags().IntVar(&messageSize, "message-size", defaultMessageSize, "largest message in `bytes`, which is the datagram size at a UDP output")
 	return cmd
+}
+
+// restoreDefaultSignalActions makes the kernel end the process as soon as it is sent SIGINT or SIGTERM. These signals also
+// end the other commands of a pipeline, and a handler can lose the race against the resulting end of the input,
+// which would finish the transmission. signal.Reset does not suffice, because it keeps the runtime's handler.
+func restoreDefaultSignalActions() error {
+	const signalSetSize = 8
+	var defaultAction [4]uint64 // a struct sigaction of zeros is SIG_DFL
+	for _, signal := range []unix.Signal{unix.SIGINT, unix.SIGTERM} {
+		if _, _, errno := unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(signal), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetSize, 0, 0); errno != 0 {
+			return fmt.Errorf("restore the default action of signal %d: %w", signal, errno)
+		}
+	}
+	return nil
 }
 
 // sendUntilEnd also returns if the connection ends while a read from input blocks.

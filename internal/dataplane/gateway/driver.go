@@ -106,6 +106,8 @@ type Ingress interface {
 	ComputeAdmissionTime(size int) monotime.Time
 	// ReportLoss tells the receivers that the input has lost messages since the latest Offer.
 	ReportLoss()
+	// StartTransmission precedes the first Offer of a sender that will be followed by EndTransmission.
+	StartTransmission()
 	// EndTransmission tells the receivers that the sender has left. isComplete is
 	// false if the sender may have had more to send.
 	EndTransmission(isComplete bool)
@@ -134,6 +136,13 @@ type QueueingOutput interface {
 	CountUnsent() int
 }
 
+// TransmissionOutput is an Output that tells each of its peers whether it has joined in mid-transmission.
+type TransmissionOutput interface {
+	Output
+	// StartTransmission precedes the first message of a native sender.
+	StartTransmission()
+}
+
 // RefusableOutput is an Output that learns only now and then that its peer refuses messages, and so cannot count them.
 type RefusableOutput interface {
 	Output
@@ -157,7 +166,7 @@ const (
 	// EventSenderAbort follows the last message of a native sender whose connection broke.
 	EventSenderAbort
 	// EventJoin precedes the first message of a receiver that starts in mid-stream:
-	// an added receiver, or a restarted gateway.
+	// an added receiver, or a restarted gateway. It also replaces the messages that a suspension withholds.
 	EventJoin
 	// EventOverflow replaces messages that an output's own peer was too slow to take.
 	EventOverflow

@@ -36,6 +36,8 @@ type receiver struct {
 	// isActive is set while the receiver is in set.active.
 	isActive    bool
 	isSuspended bool
+	// isJoinReported is set while EventJoin is the latest that the direct outputs have got.
+	isJoinReported bool
 	// The outputs get no message that was ingested before start, or that would have arrived before resumedAt.
 	start     nodeapi.Mark
 	resumedAt monotime.Time
@@ -104,9 +106,6 @@ func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 		r.recorder.Stop(now)
 		if !hasNewStart { // Below cluster version 2 the managers do not record the time.
 			r.resumedAt = now.Add(entry.PathDelay)
-		}
-		for _, output := range r.openOutputs {
-			output.Notify(now, EventJoin)
 		}
 	}
 	r.isSuspended, r.start, r.marks.latestStart = entry.IsSuspended, entry.Start, entry.Start
@@ -241,9 +240,10 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	r.drain.hasEndSignal = false
 	r.marks.observe(now, r.position.Epoch, ingest, r.unpacker.GetMark(), r.env.clock, r.info)
 	if r.isSuspended || r.marks.mark < r.start || r.precedesResumption(now) {
+		r.reportWithheldMessage(now)
 		return
 	}
-	r.position = r.position.SelectRecord(r.unpacker.GetRecordNumber())
+	r.position, r.isJoinReported = r.position.SelectRecord(r.unpacker.GetRecordNumber()), false
 	r.maxGap = max(r.maxGap, r.delivered.record(now, len(message)))
 	if r.site != nil {
 		r.site.recordArrival(r.position)
@@ -256,6 +256,17 @@ func (r *receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 		output.Write(now, message)
 	}
 	r.position = r.position.SelectRecord(0)
+}
+
+// reportWithheldMessage tells only the direct outputs, once for each run. An operator has asked for this gap, so it is no loss.
+func (r *receiver) reportWithheldMessage(now monotime.Time) {
+	if r.isJoinReported {
+		return
+	}
+	r.isJoinReported = true
+	for _, output := range r.openOutputs {
+		output.Notify(now, EventJoin)
+	}
 }
 
 // precedesResumption judges the latest message by the source's timestamps, for as long as it could be that old.
@@ -272,6 +283,13 @@ func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
 	switch signal {
 	case framing.SignalSourceSwitched:
 		r.notifySourceSwitch(now)
+	case framing.SignalSenderStarted:
+		r.isJoinReported = false
+		for _, output := range r.openOutputs {
+			if output, hasTransmissions := output.(TransmissionOutput); hasTransmissions {
+				output.StartTransmission()
+			}
+		}
 	case framing.SignalSenderFinished:
 		r.delivered.isActive = false
 		r.notifyOutputs(now, EventEnd)
@@ -289,6 +307,7 @@ func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
 
 func (r *receiver) notifyOutputs(now monotime.Time, event Event) {
 	r.unpacker.Reset()
+	r.isJoinReported = event == EventJoin
 	if r.recordEvent(now, event); event != EventEnd {
 		r.eventCount++
 	}

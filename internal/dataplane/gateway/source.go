@@ -205,6 +205,11 @@ func (s *source) signalLoss() {
 	}
 }
 
+// StartTransmission implements Ingress.
+func (s *source) StartTransmission() {
+	s.acceptRecord(inputRecord{arrival: s.now, signal: framing.SignalSenderStarted}, nil)
+}
+
 // EndTransmission implements Ingress.
 func (s *source) EndTransmission(isComplete bool) {
 	signal := framing.SignalSenderAborted

@@ -63,6 +63,8 @@ const (
 	SignalSourceSwitched
 	// SignalReplayStarted opens an epoch that continues the previous one's RTP flow and clock, and repeats its end.
 	SignalReplayStarted
+	// SignalSenderStarted precedes the first message of a native sender.
+	SignalSenderStarted
 )
 
 // Timestamp is the source gateway's monotonic clock in microseconds. It wraps every 71 minutes.

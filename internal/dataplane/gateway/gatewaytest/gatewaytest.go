@@ -68,6 +68,8 @@ func ParseEndpoint(t testing.TB, url string, direction endpoint.Direction) endpo
 // Recorder is a gateway.Ingress that keeps what it is offered.
 type Recorder struct {
 	Messages []string
+	// StartIndices holds the length of Messages at each StartTransmission.
+	StartIndices []int
 	// Ends holds the argument of each EndTransmission.
 	Ends []bool
 	// LossIndices holds the length of Messages at each ReportLoss.
@@ -87,6 +89,9 @@ func (r *Recorder) ComputeAdmissionTime(int) monotime.Time { return r.AdmissionT
 
 // ReportLoss implements gateway.Ingress.
 func (r *Recorder) ReportLoss() { r.LossIndices = append(r.LossIndices, len(r.Messages)) }
+
+// StartTransmission implements gateway.Ingress.
+func (r *Recorder) StartTransmission() { r.StartIndices = append(r.StartIndices, len(r.Messages)) }
 
 // EndTransmission implements gateway.Ingress.
 func (r *Recorder) EndTransmission(isComplete bool) { r.Ends = append(r.Ends, isComplete) }

@@ -151,3 +151,38 @@ func TestSubscriberCountIsLimited(t *testing.T) {
 		t.Errorf("subscriber %d was accepted", MaxSubscriberCount+1)
 	}
 }
+
+func TestJoinDependsOnTheTransmissionAndNotOnTime(t *testing.T) {
+	now := monotime.Now()
+	for name, test := range map[string]struct {
+		prepare  func(*Outbox)
+		expected []gateway.Event
+	}{
+		"new stream":               {func(*Outbox) {}, nil},
+		"paused sender":            {func(o *Outbox) { o.Write(now, []byte("missed")) }, []gateway.Event{gateway.EventJoin}},
+		"gateway joined":           {func(o *Outbox) { o.Notify(now, gateway.EventJoin) }, []gateway.Event{gateway.EventJoin}},
+		"gateway joined when idle": {func(o *Outbox) { o.Notify(now, gateway.EventJoin); o.StartTransmission() }, nil},
+		"sender finished":          {func(o *Outbox) { o.Write(now, []byte("old")); o.Notify(now, gateway.EventEnd) }, nil},
+	} {
+		outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
+		test.prepare(outbox)
+		subscriber := must.Get(outbox.Subscribe())
+		outbox.Write(now.Add(time.Hour), []byte("seen"))
+		if _, events := takeRecords(t, subscriber); !slices.Equal(events, test.expected) {
+			t.Errorf("%s: the events are %v, expected %v", name, events, test.expected)
+		}
+	}
+}
+
+func TestEachNativeSenderStartsOneTransmission(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{}
+	for range 2 {
+		sender := must.Get(inbox.Claim(t.Context(), "a"))
+		_, _ = sender.Push(monotime.Now(), []byte("first")), sender.Push(monotime.Now(), []byte("second"))
+		inbox.Poll(monotime.Now(), &recorder)
+		sender.Release()
+	}
+	if !slices.Equal(recorder.StartIndices, []int{0, 2}) {
+		t.Errorf("StartIndices is %v, expected [0 2]", recorder.StartIndices)
+	}
+}

@@ -182,6 +182,10 @@ func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.
 		case record.sender.isTruncated:
 			// No message may follow one that was discarded.
 		case ingress.ComputeAdmissionTime(len(message)) <= now:
+			if !record.sender.hasStarted {
+				record.sender.hasStarted = true
+				ingress.StartTransmission()
+			}
 			ingress.Offer(now, message)
 		case record.sender.ctx.Err() != nil:
 			record.sender.isTruncated = true

@@ -22,8 +22,6 @@ const (
 	// A subscriber may lag by the stream's burst plus maxLag, and at least by minQueueSize.
 	maxLag       = 2 * time.Second
 	minQueueSize = 4 << 20
-	// idleTimeout is the silence after which a new subscriber does not count as joining in mid-stream.
-	idleTimeout = 5 * time.Second
 )
 
 // Batch holds what a Subscriber has not yet handled. An empty message stands for its event.
@@ -38,10 +36,11 @@ type Record struct {
 // Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
 // own bounded queue, so a slow one affects no other.
 type Outbox struct {
-	// stream, lastWriteAt and needsFlush belong to the event loop.
-	stream      *gateway.StreamInfo
-	lastWriteAt monotime.Time
-	needsFlush  bool
+	// stream, needsFlush and isMidTransmission belong to the event loop.
+	stream     *gateway.StreamInfo
+	needsFlush bool
+	// isMidTransmission is set unless the next message is known to be the first of its sender.
+	isMidTransmission bool
 	// hasSubscribers lets an unused output skip the mutex.
 	hasSubscribers atomic.Bool
 
@@ -88,16 +87,17 @@ func (o *Outbox) Write(now monotime.Time, message []byte) {
 	if o.hasSubscribers.Load() {
 		o.publish(now, 0, message)
 	}
-	o.lastWriteAt = now
+	o.isMidTransmission = true
 }
 
 // Notify implements gateway.Output.
 func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
 	o.publish(now, event, nil)
-	if event == gateway.EventEnd || event == gateway.EventSenderAbort {
-		o.lastWriteAt = 0
-	}
+	o.isMidTransmission = event != gateway.EventEnd && event != gateway.EventSenderAbort
 }
+
+// StartTransmission implements gateway.TransmissionOutput.
+func (o *Outbox) StartTransmission() { o.isMidTransmission = false }
 
 func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
 	o.needsFlush = true
@@ -112,7 +112,7 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, subscriber := range o.subscribers {
-		if !subscriber.hasStarted && now.Sub(o.lastWriteAt) < idleTimeout {
+		if !subscriber.hasStarted && o.isMidTransmission && event != gateway.EventJoin {
 			subscriber.pending.Push(Record{Event: gateway.EventJoin}, nil)
 		}
 		subscriber.hasStarted = true
