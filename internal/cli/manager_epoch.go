@@ -66,7 +66,7 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	if err != nil {
 		return recoveryResult{}, err
 	}
-	recovered := store.New()
+	recovered, stored := store.New(), manager.ReadStoredState(node.DataDirectory)
 	var summary manager.EpochSummary
 	epoch, err := start(replica.Recovery{
 		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch,
@@ -87,7 +87,7 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 			formatIDList(epoch.UnansweredRelays), node.ID)
 	}
 	return recoveryResult{
-		RestorePreview: manager.PreviewRestore(cmd.Context(), recovered.Load(), credentials),
+		RestorePreview: manager.PreviewRestore(cmd.Context(), recovered.Load(), stored, credentials),
 		RecoveryResult: epoch,
 		EpochSummary:   summary,
 		StreamCount:    len(recovered.Load().ListStreams()),

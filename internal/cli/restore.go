@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -15,7 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/tablediff"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -57,7 +58,7 @@ With --dry-run it does only that, whether or not the managers run.`,
 
 // verifiedBackup is a backup file that has been read once.
 type verifiedBackup struct {
-	state *state.State
+	store *store.Store
 	// encodedState is the start of the file. The pages of the history follow it.
 	encodedState []byte
 	// historyRecordCount is zero unless the file has a complete history.
@@ -72,7 +73,7 @@ func verifyBackup(cmd *cobra.Command, file io.Reader) (verifiedBackup, error) {
 	if _, err := replica.ReadBackup(reader, restored); err != nil {
 		return verifiedBackup{}, err
 	}
-	backup := verifiedBackup{state: restored.Load(), encodedState: start.Next(start.Len() - reader.Buffered())}
+	backup := verifiedBackup{store: restored, encodedState: start.Next(start.Len() - reader.Buffered())}
 	if recordCount, err := archive.ReadPages(io.MultiReader(&start, file), func([]archive.Entry) error { return nil }); err == nil {
 		backup.historyRecordCount = recordCount
 	} else {
@@ -105,12 +106,17 @@ type backupPreview struct {
 }
 
 func (f *recoveryFlags) previewBackup(cmd *cobra.Command, backup verifiedBackup) error {
-	_, credentials, err := f.node.loadNode(pki.RoleManager)
+	node, credentials, err := f.node.loadNode(pki.RoleManager)
 	if err != nil {
 		return err
 	}
+	if _, err := manager.PrepareEpoch(cmd.Context(), backup.store, credentials, node.Managers, backup.store.Load().Position().Epoch+1); err != nil {
+		return err
+	}
+	restored := backup.store.Load()
+	preview := manager.PreviewRestore(cmd.Context(), restored, manager.ReadStoredState(node.DataDirectory), credentials)
 	cmd.PrintErrln("Dry run: nothing was changed.")
-	return f.writeResult(cmd, backupPreview{manager.PreviewRestore(cmd.Context(), backup.state, credentials), len(backup.state.ListStreams()), backup.historyRecordCount})
+	return f.writeResult(cmd, backupPreview{preview, len(restored.ListStreams()), backup.historyRecordCount})
 }
 
 func (p backupPreview) formatText() string {
@@ -121,14 +127,39 @@ func formatRestorePreview(preview manager.RestorePreview) string {
 	var text strings.Builder
 	if len(preview.Changes) > 0 {
 		text.WriteString("Changes on air when the managers start with this state:\n")
-	} else if len(preview.UnansweredGateways) == 0 {
+	} else if len(preview.UnansweredGateways)+len(preview.OutdatedGateways)+len(preview.NodeChanges) == 0 {
 		text.WriteString("Nothing on air changes.\n")
 	}
 	for _, change := range preview.Changes {
 		fmt.Fprintf(&text, "  %s, at %s\n", escapeText(change.Stream+" "+change.Effect), formatIDList(change.Gateways))
 	}
+	if len(preview.OutputChanges) > 0 {
+		text.WriteString("Outputs whose content changes:\n")
+	}
+	for _, change := range preview.OutputChanges {
+		fmt.Fprintf(&text, "  %s\n", escapeText(formatOutputChange(change)))
+	}
+	if len(preview.NodeChanges) > 0 {
+		text.WriteString("Changes of the network:\n")
+	}
+	for _, change := range preview.NodeChanges {
+		fmt.Fprintf(&text, "  %s\n", escapeText(change.Node+" "+change.Effect))
+	}
+	if preview.LacksStoredState {
+		text.WriteString("The changes of bookings that no gateway has yet are unknown, because this manager has no readable state.\n")
+	}
+	if len(preview.OutdatedGateways) > 0 {
+		fmt.Fprintf(&text, "Only the streams' settings were compared at these gateways, because their build reports no paths: %s\n", formatIDList(preview.OutdatedGateways))
+	}
 	if len(preview.UnansweredGateways) > 0 {
 		fmt.Fprintf(&text, "The changes at these gateways are unknown, because they did not answer: %s\n", formatIDList(preview.UnansweredGateways))
 	}
 	return text.String()
+}
+
+func formatOutputChange(change tablediff.OutputChange) string {
+	if change.Before == change.After {
+		return fmt.Sprintf("%s at %s: another input of %s", change.URL, change.Gateway, change.After)
+	}
+	return fmt.Sprintf("%s at %s: from %s to %s", change.URL, change.Gateway, cmp.Or(change.Before, "no stream"), cmp.Or(change.After, "no stream"))
 }

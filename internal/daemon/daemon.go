@@ -86,13 +86,8 @@ func buildNodeOptions(options Options) node.Options {
 // runServices runs the event loop, the agent, the history and the HTTP servers, and stops all when one fails.
 func runServices(ctx context.Context, options Options, history *historyRecorder, routes *http.ServeMux) error {
 	settings, dataPlane := options.Config, history.Node
-	var tableTarget agent.Node = history
-	if settings.Role == pki.RoleGateway {
-		installed := newInstalledStreams(history)
-		routes.Handle("GET "+nodeapi.InstalledStreamsPath, options.Credentials.RequireManager(installed))
-		tableTarget = installed
-	}
-	managerAgent := newAgent(options, history, tableTarget)
+	managerAgent := newAgent(options, history)
+	addTableRoutes(routes, options, managerAgent)
 	history.agent = managerAgent
 	history.spool = spool.New(spool.Options{Path: filepath.Join(settings.DataDirectory, spoolFileName), Upload: managerAgent.UploadHistory, Logger: options.Logger})
 	monitor := &monitor{history: history, node: dataPlane, agent: managerAgent, getCertificateExpiry: options.Credentials.Expiry}
@@ -123,13 +118,13 @@ func runServices(ctx context.Context, options Options, history *historyRecorder,
 	return group.Wait()
 }
 
-func newAgent(options Options, dataPlane *historyRecorder, tableTarget agent.Node) *agent.Agent {
+func newAgent(options Options, dataPlane *historyRecorder) *agent.Agent {
 	urls := make([]string, len(options.Config.Managers))
 	for index, manager := range options.Config.Managers {
 		urls[index] = "https://" + manager.Address
 	}
 	return agent.New(agent.Options{
-		Node: tableTarget, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
+		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
 		Client: agent.NewClient(options.Credentials), Credentials: options.Credentials,
 
 		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},

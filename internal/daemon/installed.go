@@ -1,50 +1,25 @@
 package daemon
 
 import (
-	"context"
 	"encoding/json"
-	"maps"
 	"net/http"
-	"slices"
-	"sync"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
+	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// installedStreams is an agent.Node that remembers the entries that it has installed. A restore
-// compares them with its backup, because the managers may have lost every later state.
-type installedStreams struct {
-	agent.Node
-	mutex   sync.Mutex
-	entries map[uint32]nodeapi.Stream
-}
-
-func newInstalledStreams(node agent.Node) *installedStreams {
-	return &installedStreams{Node: node, entries: map[uint32]nodeapi.Stream{}}
-}
-
-// Apply implements agent.Node.
-func (s *installedStreams) Apply(ctx context.Context, update *nodeapi.Update) error {
-	s.mutex.Lock()
-	if update.Snapshot {
-		clear(s.entries)
+// addTableRoutes serves the node's table to the managers. A restore compares it with its backup, because they may have lost every later state.
+func addTableRoutes(routes *http.ServeMux, options Options, source *agent.Agent) {
+	addRoute := func(path string, selectDocument func(*nodeapi.Update) any) {
+		routes.Handle("GET "+path, options.Credentials.RequireManager(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			table := source.BuildTable()
+			if options.Config.Role == pki.RoleRelay {
+				table.Streams = nil
+			}
+			_ = json.NewEncoder(response).Encode(selectDocument(table)) // A write fails only if the client has gone.
+		})))
 	}
-	for _, entry := range update.Streams {
-		entry.Routes, entry.ContributionRoutes = nil, nil
-		s.entries[entry.Number] = entry
-	}
-	for _, number := range update.RemovedStreams {
-		delete(s.entries, number)
-	}
-	s.mutex.Unlock()
-	return s.Node.Apply(ctx, update)
-}
-
-// ServeHTTP serves nodeapi.InstalledStreamsPath.
-func (s *installedStreams) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
-	s.mutex.Lock()
-	entries := slices.Collect(maps.Values(s.entries))
-	s.mutex.Unlock()
-	_ = json.NewEncoder(response).Encode(entries) // A write fails only if the client has gone.
+	addRoute(nodeapi.InstalledTablePath, func(table *nodeapi.Update) any { return table })
+	addRoute(nodeapi.InstalledStreamsPath, func(table *nodeapi.Update) any { return table.Streams })
 }

@@ -36,6 +36,9 @@ func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
 	}
 }
 
+// versionsPerEpoch is the step by which a restore raises the topology's version.
+const versionsPerEpoch = 1_000_000_000
+
 // The subtests share the relays and gateways, and each starts and stops its own managers.
 func checkFixture(f fixture) {
 	if f.clusterVersion > 0 {
@@ -121,7 +124,9 @@ func (f fixture) expectRecordedState() *client.Client {
 		return []any{node.TopologyNode, node.Drained, node.Revoked, node.StreamCount}
 	})
 	expectEqual(f, "tokens", must.Get(admin.ListTokens(ctx)), readExpected[api.TokenList](f, "token.json")[0].Tokens, selectAllFields)
-	expectEqual(f, "topology", []api.Topology{must.Get(admin.GetTopology(ctx))}, readExpected[api.Topology](f, "topology.json"), selectAllFields)
+	expectedTopology := readExpected[api.Topology](f, "topology.json")
+	expectedTopology[0].Version = max(expectedTopology[0].Version, must.Get(admin.GetStatus(ctx)).Epoch*versionsPerEpoch)
+	expectEqual(f, "topology", []api.Topology{must.Get(admin.GetTopology(ctx))}, expectedTopology, selectAllFields)
 	events, expectedEvents := must.Get(admin.ListEvents(ctx, 1000)), readExpected[api.Event](f, "events.json")
 	expectEqual(f, "events", events[:min(len(events), len(expectedEvents))], expectedEvents, selectAllFields)
 

@@ -17,9 +17,12 @@ const eventsPerEpoch = 10_000_000_000
 // that still held that generation would take the new one for it, and would not subscribe to its parent again.
 const generationsPerEpoch = 100_000
 
+// versionsPerEpoch keeps an ETag or a topology version that a restore has undone from matching a later value.
+const versionsPerEpoch = 1_000_000_000
+
 // BeginEpoch amends a state that was recovered from a backup or from one disk, before any manager
 // serves it. That state may lack changes whose effects must not be undone: it gets the revocations
-// that the nodes report, and its event log continues above every number that a reader has seen.
+// that the nodes report, and its event log and versions continue above every number that a reader has seen.
 type BeginEpoch struct {
 	Epoch uint64
 	// Reports is keyed by node id.
@@ -40,10 +43,23 @@ func (r BeginEpoch) decide(in Input) (Decision, error) {
 	command.Events = append(command.Events, revocationEvents...)
 	command.SkipEventsTo, command.Credentials.CancelRemovals = r.Epoch*eventsPerEpoch, true
 	command.SkipGenerationsTo = uint32(min(r.Epoch, math.MaxUint32/generationsPerEpoch-1) * generationsPerEpoch)
+	command.SkipVersionsTo, command.Streams = r.Epoch*versionsPerEpoch, in.publishDueBookings()
 	if !in.keepsPermanentAdmin(lost) {
 		spec := api.TokenSpec{Name: fmt.Sprintf("admin-epoch-%d", r.Epoch), Role: api.RoleAdmin}
 		command.CreateToken = in.newToken(spec, state.HashSecret(r.AdminSecret))
 		command.Events = append(command.Events, in.newTokenEvent(spec))
 	}
 	return decision, nil
+}
+
+// publishDueBookings puts the bookings that the nodes may already have into the epoch's first tables. It leaves
+// the later transitions to the leader, because they cannot be undone and in.Now is the clock of only one host.
+func (in Input) publishDueBookings() (changes []state.StreamChange) {
+	for _, stream := range in.State.ListStreams() {
+		if next := stream.Schedule; next.Phase == state.PhaseDeferred && in.hasPassed(stream.Spec.StartAt, -publicationLead) {
+			next.Phase = state.PhaseScheduled
+			changes = append(changes, state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: &next})
+		}
+	}
+	return changes
 }

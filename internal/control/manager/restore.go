@@ -5,46 +5,88 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/control/tablediff"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// RestorePreview tells how a state differs from what the gateways have on air.
+// RestorePreview tells how a state differs from the nodes' tables and from the bookings that a manager has stored.
 type RestorePreview struct {
-	Changes []tablediff.Change `json:"changes"`
+	tablediff.Preview
 	// UnansweredGateways holds the gateways whose changes are unknown.
 	UnansweredGateways []string `json:"unanswered_gateways,omitempty"`
+	// OutdatedGateways holds the gateways whose build reports neither links nor routes.
+	OutdatedGateways []string `json:"outdated_gateways,omitempty"`
+	// LacksStoredState is true if the bookings that no gateway has yet could not be compared.
+	LacksStoredState bool `json:"lacks_stored_state,omitempty"`
 }
 
-// PreviewRestore compares restored with the tables of its gateways. It needs no manager.
-func PreviewRestore(ctx context.Context, restored *state.State, credentials *pki.Credentials) RestorePreview {
-	var preview RestorePreview
-	var gatewayIDs, addresses []string
-	for node := topology.NodeIndex(0); restored.HasTopology() && int(node) < restored.Graph().NodeCount(); node++ {
-		if graph := restored.Graph(); !graph.IsRelay(node) {
-			gatewayIDs, addresses = append(gatewayIDs, graph.NodeID(node)), append(addresses, graph.Node(node).Address)
-		}
+// ReadStoredState returns the state in a manager's data directory, or nil if that is empty or cannot be read.
+func ReadStoredState(dataDirectory string) *state.State {
+	stored := store.New()
+	if replica.ReadStoredState(dataDirectory, stored) != nil || !stored.Load().HasTopology() {
+		return nil
 	}
-	fetcher := newReportFetcher[[]nodeapi.Stream](credentials, pki.AnyNode, nodeapi.InstalledStreamsPath, recoveryFetchTimeout)
-	defer fetcher.client.CloseIdleConnections()
-	installed, replacements := fetcher.fetchReports(ctx, addresses), map[string][]nodeapi.Stream{}
-	for _, id := range gatewayIDs {
-		if _, hasAnswered := installed[id]; !hasAnswered {
+	return stored.Load()
+}
+
+// PreviewRestore compares restored with the nodes' tables, and with the result of ReadStoredState. It needs no manager.
+func PreviewRestore(ctx context.Context, restored, stored *state.State, credentials *pki.Credentials) RestorePreview {
+	preview, network := RestorePreview{LacksStoredState: stored == nil}, tablediff.Network{Stored: cmp.Or(stored, restored)}
+	gateways, relays := collectNodeAddresses(restored, network.Stored)
+	var relayFetch sync.WaitGroup
+	relayFetch.Go(func() {
+		network.Relays = fetchFromNodes[nodeapi.Update](ctx, credentials, nodeapi.InstalledTablePath, relays)
+	})
+	network.Gateways = fetchFromNodes[nodeapi.Update](ctx, credentials, nodeapi.InstalledTablePath, gateways)
+	maps.DeleteFunc(gateways, func(id, _ string) bool { return network.Gateways[id].Snapshot })
+	outdated := fetchFromNodes[[]nodeapi.Stream](ctx, credentials, nodeapi.InstalledStreamsPath, gateways)
+	for _, id := range slices.Sorted(maps.Keys(gateways)) {
+		if entries, hasAnswered := outdated[id]; hasAnswered {
+			network.Gateways[id], preview.OutdatedGateways = nodeapi.Update{Streams: entries}, append(preview.OutdatedGateways, id)
+		} else {
 			preview.UnansweredGateways = append(preview.UnansweredGateways, id)
 		}
-		replacements[id] = restored.ListBookedEntries(id)
 	}
-	preview.Changes = tablediff.ListChanges(time.Now(), installed, replacements)
+	relayFetch.Wait()
+	preview.Preview = network.PreviewState(time.Now(), restored)
 	return preview
+}
+
+// collectNodeAddresses returns the addresses of the nodes of both states, by id, except those that restored has revoked.
+func collectNodeAddresses(restored, stored *state.State) (gateways, relays map[string]string) {
+	gateways, relays = map[string]string{}, map[string]string{}
+	for _, graph := range []*topology.Graph{restored.Graph(), stored.Graph()} {
+		for node := topology.NodeIndex(0); graph != nil && int(node) < graph.NodeCount(); node++ {
+			switch id := graph.NodeID(node); {
+			case restored.IsRevoked(id):
+			case graph.IsRelay(node):
+				relays[id] = graph.Node(node).Address
+			default:
+				gateways[id] = graph.Node(node).Address
+			}
+		}
+	}
+	return gateways, relays
+}
+
+func fetchFromNodes[Report any](ctx context.Context, credentials *pki.Credentials, path string, addresses map[string]string) map[string]Report {
+	fetcher := newReportFetcher[Report](credentials, pki.AnyNode, path, recoveryFetchTimeout)
+	defer fetcher.client.CloseIdleConnections()
+	return fetcher.fetchReports(ctx, slices.Collect(maps.Values(addresses)))
 }
 
 // ImportHistory merges the history pages of a backup into the database of a stopped manager. The others copy them from there.

@@ -98,6 +98,24 @@ func summarizeStored(stored logUpdate) logSummary {
 	return summary
 }
 
+// ReadStoredState gives machine the state that RecoverLog would. It reads a copy, so it changes nothing and the replica may be running.
+func ReadStoredState(dataDirectory string, machine StateMachine) error {
+	directory, err := os.MkdirTemp("", "treecast-storage-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	if err := os.CopyFS(directory, os.DirFS(filepath.Join(dataDirectory, storageDirectoryName))); err != nil {
+		return fmt.Errorf("copy the storage in %s: %w", dataDirectory, err)
+	}
+	store, stored, err := openStorage(directory)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return replayLog(stored, newApplier(machine))
+}
+
 func (r Recovery) getStorageDirectory() string {
 	return filepath.Join(r.DataDirectory, storageDirectoryName)
 }

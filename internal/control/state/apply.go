@@ -73,6 +73,7 @@ func (s *State) applyCommand(command *Command) error {
 		}
 	}
 	s.skipGenerationsTo(command.SkipGenerationsTo)
+	s.skipVersionsTo(command.SkipVersionsTo)
 	s.events.lastSequence = max(s.events.lastSequence, command.SkipEventsTo)
 	for _, event := range command.Events {
 		s.events.appendEvent(event)
@@ -104,6 +105,13 @@ func (s *State) SkipTo(position nodeapi.Position) {
 func (s *State) skipGenerationsTo(number uint32) {
 	if number != 0 {
 		s.editStreams(func(stream *Stream) { stream.LastGeneration = max(stream.LastGeneration, number) })
+	}
+}
+
+func (s *State) skipVersionsTo(version uint64) {
+	if version != 0 {
+		s.metadata.TopologyVersion = max(s.metadata.TopologyVersion, version)
+		s.editStreams(func(stream *Stream) { stream.UpdateCount = max(stream.UpdateCount, version) })
 	}
 }
 

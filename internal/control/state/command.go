@@ -44,6 +44,8 @@ type Command struct {
 	Degrades *DegradeChange `json:"degrades,omitempty"`
 	// SkipGenerationsTo makes the number of each stream's next generation exceed it.
 	SkipGenerationsTo uint32 `json:"skip_generations_to,omitempty"`
+	// SkipVersionsTo raises the topology's version and each stream's UpdateCount. It is never in a log, so it needs no cluster version.
+	SkipVersionsTo uint64 `json:"skip_versions_to,omitempty"`
 	// SkipEventsTo makes the sequence number of the next event exceed it.
 	SkipEventsTo uint64 `json:"skip_events_to,omitempty"`
 	// Events get their sequence numbers on apply.

@@ -3,7 +3,6 @@ package tablediff
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
-// Change is one difference of a stream that is on air before or afterwards.
+// Change is one difference of a stream that is on air or booked, before or afterwards.
 type Change struct {
 	Stream string `json:"stream"`
 	// Effect is a sentence without its subject, the stream. It holds no secret.
@@ -24,11 +23,11 @@ type Change struct {
 func ListChanges(now time.Time, before, after map[string][]nodeapi.Stream) []Change {
 	gatewaysByChange := map[[2]string][]string{}
 	for _, gateway := range slices.Sorted(maps.Keys(before)) {
-		previous, next := selectOnAir(now, before[gateway]), selectOnAir(now, after[gateway])
-		either := maps.Clone(previous)
-		maps.Copy(either, next)
+		previous, next := newTable(now, before[gateway]), newTable(now, after[gateway])
+		either := maps.Clone(previous.entries)
+		maps.Copy(either, next.entries)
 		for id := range either {
-			for _, effect := range listEffects(previous[id], next[id]) {
+			for _, effect := range listEffects(id, previous, next) {
 				key := [2]string{id, effect}
 				gatewaysByChange[key] = append(gatewaysByChange[key], gateway)
 			}
@@ -42,57 +41,89 @@ func ListChanges(now time.Time, before, after map[string][]nodeapi.Stream) []Cha
 	return changes
 }
 
-// selectOnAir returns the entries that have started and not ended, by stream id.
-func selectOnAir(now time.Time, entries []nodeapi.Stream) map[string]*nodeapi.Stream {
-	onAir := map[string]*nodeapi.Stream{}
-	for index, entry := range entries {
-		if !entry.IsDeleted && !entry.StartAt.After(now) && (entry.EndAt.IsZero() || entry.EndAt.After(now)) {
-			onAir[entry.ID] = &entries[index]
-		}
-	}
-	return onAir
+// table holds one gateway's entries that have not ended at now, by stream id.
+type table struct {
+	now     time.Time
+	entries map[string]*nodeapi.Stream
+	takes   []take
 }
 
-// listEffects takes nil for a stream that is not on air.
-func listEffects(before, after *nodeapi.Stream) (effects []string) {
-	switch {
-	case after == nil:
-		return []string{"goes off air"}
-	case before == nil && isSuspended(after):
-		return nil
-	case before == nil:
-		return []string{"goes on air"}
-	}
-	addEffect := func(applies bool, format string, arguments ...any) {
-		if applies {
-			effects = append(effects, fmt.Sprintf(format, arguments...))
+// take is an output with a take rank, of a stream that is on air.
+type take struct {
+	output endpoint.Endpoint
+	rank   uint64
+}
+
+func newTable(now time.Time, entries []nodeapi.Stream) table {
+	t := table{now: now, entries: map[string]*nodeapi.Stream{}}
+	for index, entry := range entries {
+		if !entry.IsDeleted && (entry.EndAt.IsZero() || entry.EndAt.After(now)) {
+			t.entries[entry.ID] = &entries[index]
 		}
 	}
-	addEffect(before.Number != after.Number, "is replaced by another stream with its id")
-	addEffect(isSuspended(before) && !isSuspended(after), "is no longer suspended")
-	addEffect(!isSuspended(before) && isSuspended(after), "is suspended")
-	addEffect(!before.EndAt.Equal(after.EndAt), "changes its end from %s to %s", formatEnd(before.EndAt), formatEnd(after.EndAt))
-	addEffect(before.RateBps != after.RateBps, "changes its rate from %v to %v Mbit/s", float64(before.RateBps)/1e6, float64(after.RateBps)/1e6)
-	if before.Output != nil && after.Output != nil {
-		addEffect(before.Output.Latency != after.Output.Latency, "changes its latency from %v to %v", before.Output.Latency, after.Output.Latency)
+	for id, entry := range t.entries {
+		for _, url := range listOutputURLs(entry) {
+			if rank := entry.Output.Intervals[url].TakeRank; rank > 0 && t.isOnAir(id) {
+				output, _ := endpoint.ParseOutput(url) // The managers have validated each URL.
+				t.takes = append(t.takes, take{output, rank})
+			}
+		}
 	}
-	previous, next := listEndpoints(before), listEndpoints(after)
-	for _, address := range previous {
-		addEffect(!slices.Contains(next, address), "loses the %v", address)
+	return t
+}
+
+func (t table) isOnAir(id string) bool {
+	return t.entries[id] != nil && !t.entries[id].StartAt.After(t.now)
+}
+
+// listEffects describes how the stream id differs between two tables, of which at least one has it.
+func listEffects(id string, previous, next table) []string {
+	before, after := previous.entries[id], next.entries[id]
+	switch wasOnAir, isOnAir := previous.isOnAir(id), next.isOnAir(id); {
+	case wasOnAir && after == nil:
+		return []string{"goes off air"}
+	case wasOnAir && !isOnAir:
+		return []string{"goes off air until " + formatTime(after.StartAt)}
+	case isOnAir && !wasOnAir && isSuspended(after):
+		return []string{"returns, but is suspended"}
+	case isOnAir && !wasOnAir:
+		return []string{"goes on air"}
+	case after == nil:
+		return []string{"is no longer booked for " + formatTime(before.StartAt)}
+	case before == nil:
+		return []string{"is booked for " + formatTime(after.StartAt)}
 	}
-	for _, address := range next {
-		addEffect(!slices.Contains(previous, address), "gets the %v", address)
+	return append(compareEntries(previous.now, before, after), compareEndpoints(id, previous, next)...)
+}
+
+func compareEndpoints(id string, previous, next table) (effects effectList) {
+	before, after := previous.listEndpoints(id), next.listEndpoints(id)
+	for _, address := range before {
+		effects.addIf(!slices.Contains(after, address), "loses the %v", address)
+	}
+	for _, address := range after {
+		effects.addIf(!slices.Contains(before, address), "gets the %v", address)
+	}
+	// An output that is displaced, or that a booking will take, can differ without an effect until then.
+	for _, url := range listDistinct(listOutputURLs(previous.entries[id]), listOutputURLs(next.entries[id])) {
+		address := endpointAddress{"output", url}
+		hasChanged := getClaim(previous.entries[id], url) != getClaim(next.entries[id], url)
+		effects.addIf(hasChanged && slices.Contains(before, address) == slices.Contains(after, address), "changes its precedence at the %v", address)
 	}
 	return effects
 }
 
+func listDistinct(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
 func isSuspended(entry *nodeapi.Stream) bool { return entry.Output != nil && entry.Output.IsSuspended }
 
-func formatEnd(endAt time.Time) string {
-	if endAt.IsZero() {
+func formatTime(at time.Time) string {
+	if at.IsZero() {
 		return "none"
 	}
-	return endAt.UTC().Format(time.RFC3339)
+	return at.UTC().Format(time.RFC3339)
 }
 
 // endpointAddress is an input or an output.
@@ -105,17 +136,42 @@ func (a endpointAddress) String() string {
 	return a.role + " " + endpoint.Redact(a.url)
 }
 
-func listEndpoints(entry *nodeapi.Stream) (addresses []endpointAddress) {
+// listEndpoints omits the outputs that another stream has taken.
+func (t table) listEndpoints(id string) (addresses []endpointAddress) {
+	entry := t.entries[id]
 	if entry.Input != nil {
 		addresses = append(addresses, endpointAddress{"input", entry.Input.URL})
 	}
 	if entry.BackupInput != nil {
 		addresses = append(addresses, endpointAddress{"backup input", entry.BackupInput.URL})
 	}
-	if entry.Output != nil {
-		for _, url := range slices.Concat(entry.Output.URLs, entry.Output.SiteURLs) {
+	for _, url := range listOutputURLs(entry) {
+		if !t.isTaken(entry, url) {
 			addresses = append(addresses, endpointAddress{"output", url})
 		}
 	}
 	return addresses
+}
+
+func listOutputURLs(entry *nodeapi.Stream) []string {
+	if entry.Output == nil {
+		return nil
+	}
+	return slices.Concat(entry.Output.URLs, entry.Output.SiteURLs)
+}
+
+// getClaim returns zero if entry lacks the output url, and otherwise one more than its take rank.
+func getClaim(entry *nodeapi.Stream, url string) uint64 {
+	if !slices.Contains(listOutputURLs(entry), url) {
+		return 0
+	}
+	return entry.Output.Intervals[url].TakeRank + 1
+}
+
+// isTaken reports whether entry is on air, and a stream with a higher take rank sends to the address of its output url.
+func (t table) isTaken(entry *nodeapi.Stream, url string) bool {
+	return t.isOnAir(entry.ID) && slices.ContainsFunc(t.takes, func(other take) bool {
+		own, _ := endpoint.ParseOutput(url) // The managers have validated each URL.
+		return other.rank > entry.Output.Intervals[url].TakeRank && own.SharesAddress(other.output)
+	})
 }

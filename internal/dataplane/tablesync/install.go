@@ -54,6 +54,9 @@ func (t *installedTable) markTable(table *sealedtable.Table) {
 // CountStreams returns the number of streams in the node's sealed table.
 func (r *Replica) CountStreams() int { return len(r.installed.entries) }
 
+// BuildTable returns a snapshot of the node's table, with the bookings that have not started.
+func (r *Replica) BuildTable() *nodeapi.Update { return r.installed.buildSnapshot() }
+
 // installTable outputs the difference between the sealed table and the installed one: a
 // snapshot if the settings have changed, and otherwise a delta.
 func (r *Replica) installTable() {

@@ -177,6 +177,6 @@ func (g *commandGenerator) drawClusterCommand() *state.Command {
 		{Credentials: &state.CredentialChange{Certificates: map[string]*state.CertificateRecord{name: drawElement(g, nil, &state.CertificateRecord{})}}},
 		{Credentials: &state.CredentialChange{BeginRemoval: &state.ManagerRemoval{ID: name, NotBefore: g.now}}},
 		{Credentials: &state.CredentialChange{CancelRemovals: true}},
-		{SkipGenerationsTo: g.random.Uint32N(100), SkipEventsTo: g.random.Uint64N(1000), Events: []api.Event{{Time: g.now, Message: name}}},
+		{SkipGenerationsTo: g.random.Uint32N(100), SkipVersionsTo: 2, SkipEventsTo: g.random.Uint64N(1000), Events: []api.Event{{Time: g.now, Message: name}}},
 	}...)
 }
