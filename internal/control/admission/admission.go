@@ -57,6 +57,8 @@ type Input struct {
 	awaitedDeletions []uint32
 	// mustFitDeratings refuses a plan that stays on an overbooked arc.
 	mustFitDeratings bool
+	// isSimulated is set in simulateRemainder.
+	isSimulated bool
 }
 
 // Request is a change that an operator or the Reconciler asks for.
@@ -73,6 +75,11 @@ type Decision struct {
 	// waits at most ComputeAwaitTimeout until State.IsSettled(Await), and then decides Retry.
 	Retry Request
 	Await []string
+	// Claim, unless nil, replaces the request's claim from Command on.
+	Claim *Claim
+
+	// requesterID is set if Command prepares a create or an update of that stream, and starts a new series of commands for it.
+	requesterID string
 }
 
 // ComputeAwaitTimeout returns how long the streams in d.Await may take to settle.
@@ -91,6 +98,7 @@ func (d Decision) ComputeAwaitTimeout(current *state.State) time.Duration {
 }
 
 // Decide answers request. An error that the client caused is an *api.Problem.
+// A create or update that takes several commands is refused before the first one.
 func Decide(in Input, request Request) (Decision, error) {
 	if _, isBootstrap := request.(Bootstrap); !isBootstrap && !in.State.HasTopology() {
 		return Decision{}, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
@@ -100,6 +108,11 @@ func Decide(in Input, request Request) (Decision, error) {
 		decision.Command.TopologyVersion = in.State.TopologyVersion()
 		if changes := decision.Command.Streams; len(changes) > 0 {
 			decision.Command.Precondition = newStreamPrecondition(in.State, changes)
+		}
+		if decision.requesterID != "" && decision.Retry != nil && !in.isSimulated {
+			if decision.Claim, err = in.simulateRemainder(decision); err != nil {
+				return Decision{}, err
+			}
 		}
 	}
 	return decision, err

@@ -169,28 +169,6 @@ func tryChanges(current *state.State, changes ...state.StreamChange) (*state.Sta
 	return next, next.Apply(state.PendingPosition, &state.Command{TopologyVersion: current.TopologyVersion(), Streams: changes})
 }
 
-// moveBeforeExtension gives a stream on air a plan that also fits in period, and decides request again once that carries it.
-// Both in one command would leave the old plan running without a reservation, if the managers died before they retired it.
-func (in Input) moveBeforeExtension(request Request, previous *state.Stream, period ledger.Period) (Decision, error) {
-	extended := new(*previous)
-	if extended.Period = period; !period.IsPermanent() {
-		extended.Period.Reserved.End = max(period.Reserved.End, previous.Period.GetReserved().End)
-	}
-	extended.Spec.Priority = in.subject.Spec.Priority // The request pre-empts with the priority that it sets.
-	in = in.selectStream(extended)
-	generations, refused := in.planRequested(extended)
-	if refused != nil {
-		return in.defragmentOrRefuse(request, refused)
-	}
-	if in.retryCount > maxRetryCount+1 {
-		return Decision{}, api.NewProblem(api.ProblemOverloaded, "stream %s has not yet moved to a plan that is free until the new end; retry later", previous.ID)
-	}
-	generations[0].Kind = state.Moved
-	decision := commitChanges(state.StreamChange{ID: previous.ID, Expected: previous.Version, Add: generations})
-	decision.Retry, decision.Await = in.newRetry(request, nil), []string{previous.ID}
-	return decision, nil
-}
-
 func listGenerationNumbers(stream *state.Stream) (numbers []uint32) {
 	for _, generation := range stream.Generations {
 		numbers = append(numbers, generation.Number)

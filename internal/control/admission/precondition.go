@@ -22,7 +22,10 @@ func newStreamPrecondition(basis *state.State, changes []state.StreamChange) fun
 				continue
 			}
 			stored := cmp.Or(current.FindStream(change.ID), new(state.Stream))
-			if err := checkNewExclusions(basis, current, slices.Concat(stored.Generations, change.Add)); err != nil {
+			if current.HasOtherRevocations(basis) {
+				return errors.New("a credential was revoked")
+			}
+			if err := checkNewDrains(basis, current, slices.Concat(stored.Generations, change.Add)); err != nil {
 				return err
 			}
 			if err := recheckDefinition(current, stored, change); err != nil {
@@ -33,11 +36,8 @@ func newStreamPrecondition(basis *state.State, changes []state.StreamChange) fun
 	}
 }
 
-// checkNewExclusions returns an error if current has a revocation that basis lacks, or such a drain of something that generations use.
-func checkNewExclusions(basis, current *state.State, generations []state.Generation) error {
-	if current.HasOtherRevocations(basis) {
-		return errors.New("a credential was revoked")
-	}
+// checkNewDrains returns an error if current has a drain that basis lacks, of something that generations use.
+func checkNewDrains(basis, current *state.State, generations []state.Generation) error {
 	if slices.Equal(current.ListDrains(), basis.ListDrains()) {
 		return nil
 	}

@@ -36,12 +36,19 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
 		if cleared, moves := in.findMoves(refused, refusal); cleared != nil {
-			return moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
+			decision, err := moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
+			if !IsPlanningRequest(request) {
+				decision.requesterID = refused.streamID
+			}
+			return decision, err
 		}
 	}
 	if refusal.Reason == planner.ReasonCapacity && in.mayPreempt && in.retryCount <= maxRetryCount {
 		if cleared, victims := in.findVictims(refused, refusal); cleared != nil {
-			return in.stopVictims(request, cleared, victims), nil
+			in, victims = in.skipUntilFirstConflict(plan.Generation{Plan: cleared, ReservedBps: plan.ComputeReservedBps(refused.request.PayloadBps)}, victims)
+			decision := in.stopVictims(request, cleared, victims)
+			decision.requesterID = refused.streamID
+			return decision, nil
 		}
 	}
 	return Decision{}, in.explainRefusal(refused, refusal)

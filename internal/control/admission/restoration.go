@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
@@ -57,7 +59,7 @@ func (r restoration) decide(in Input) (decision Decision, err error) {
 	return decision, err
 }
 
-// restoreVictim gives a pre-empted stream its whole period back if that fits.
+// restoreVictim gives a pre-empted stream its whole period back if that fits, and otherwise postpones its pre-emption if it can.
 type restoreVictim struct {
 	id       string
 	expected state.Version
@@ -71,31 +73,95 @@ func (r restoreVictim) decide(in Input) (Decision, error) {
 }
 
 func (in Input) restoreStream(previous *state.Stream) Decision {
+	if decision := in.restoreUntil(previous, time.Time{}); decision.Command != nil {
+		return decision
+	}
+	if preemptAt := in.findLaterPreemptAt(previous); !preemptAt.IsZero() {
+		if decision := in.restoreUntil(previous, preemptAt); decision.Command != nil {
+			return decision
+		}
+	}
+	if previous.Phase == state.PhaseStopping && previous.IsActive {
+		return commitChanges(state.StreamChange{ID: previous.ID, Expected: previous.Version, Schedule: new(buildReleasedSchedule(previous))})
+	}
+	return Decision{}
+}
+
+// restoreUntil gives a victim its capacity until preemptAt, or until its own end if that is zero. It has no command if that does not fit.
+func (in Input) restoreUntil(previous *state.Stream, preemptAt time.Time) Decision {
 	stream := new(*previous)
-	stream.Phase, stream.PreemptedBy, stream.PreemptAt = in.computePhase(stream.Spec.StartAt, !previous.IsDormant()), "", time.Time{}
-	stream.Period = computePeriod(stream)
+	stream.Phase, stream.PreemptedBy, stream.PreemptAt = in.computePhase(stream.Spec.StartAt, !previous.IsDormant()), "", preemptAt
+	if stream.Period = computePeriod(stream); !preemptAt.IsZero() {
+		stream.PreemptedBy = findDisplacerID(in.State, previous, stream.Period.Reserved.End)
+	}
 	in = in.selectStream(stream)
 	in.mustFitDeratings = true
 	change := state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: &stream.Schedule}
 	if previous.IsPreempted() || !in.fitsWithoutReplanning() {
-		if in.mayBeOnAir(previous) || in.hasPassed(stream.Spec.EndAt, 0) {
+		if in.hasPassed(stream.Spec.EndAt, 0) {
 			return Decision{}
 		}
 		generations, refused := in.planRequested(stream)
-		if refused != nil && previous.Phase == state.PhaseStopping && previous.IsActive {
-			change.Schedule = new(buildReleasedSchedule(previous))
-			return commitChanges(change)
-		} else if refused != nil {
+		if refused != nil {
 			return Decision{}
+		}
+		if in.mayBeOnAir(previous) {
+			return in.moveBeforeRestoration(previous, generations)
 		}
 		change.Retire, change.Add = listGenerationNumbers(previous), generations
 	}
 	if in.startIntervals(previous, stream); stream.LatestStart != previous.LatestStart { // A gateway can miss a whole pre-emption.
 		change.Definition = &stream.Definition
 	}
-	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}},
-		in.newEvent(api.EventStreamRestored, stream.ID, "has its capacity again after the pre-emption by stream %s", previous.PreemptedBy))
+	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}}, in.newEvent(api.EventStreamRestored, stream.ID,
+		"has its capacity again after the pre-emption by stream %s%s", previous.PreemptedBy, describeTimes(time.Time{}, preemptAt)))
 }
+
+// moveBeforeRestoration is moveBeforeExtension for a victim that is still on air. The move's confirmation causes the next attempt.
+func (in Input) moveBeforeRestoration(stream *state.Stream, generations []state.Generation) Decision {
+	if !stream.IsActive || generations[0].Plan.Equal(stream.Base().Plan) || len(listCutOffReceivers(in.State, stream, generations)) > 0 {
+		return Decision{}
+	}
+	generations[0].Kind = state.Moved
+	return commitChanges(state.StreamChange{ID: stream.ID, Expected: stream.Version, Add: generations})
+}
+
+// findLaterPreemptAt returns how long the plan of a victim is free, or the zero Time if that gains nothing.
+// A victim that has gone off air for a stream that has started returns only for all its remaining time.
+func (in Input) findLaterPreemptAt(stream *state.Stream) time.Time {
+	displacer := in.State.FindStream(stream.PreemptedBy)
+	if stream.Phase == state.PhasePreempted && !stream.Spec.StartAt.After(in.Now) && (displacer == nil || !displacer.Spec.StartAt.After(in.Now)) {
+		return time.Time{}
+	}
+	graph, whole := in.State.Graph(), new(*stream)
+	whole.Schedule = state.Schedule{}
+	whole.Period = computePeriod(whole)
+	conflictAt, found := in.State.Ledger().Replace(stream.ComputeHolding(graph), ledger.Holding{}).FindFirstShortfall(whole.ComputeHolding(graph))
+	preemptAt := conflictAt.ToTime().Add(-computeEndMargin(stream))
+	isLater := preemptAt.After(slices.MaxFunc([]time.Time{stream.PreemptAt, stream.Spec.StartAt, in.Now}, time.Time.Compare))
+	if !found || !isLater {
+		return time.Time{}
+	}
+	return preemptAt
+}
+
+// findDisplacerID returns the latest stream that has pre-empted victim, according to the event log, and holds capacity
+// at instant. Without one, it returns victim.PreemptedBy.
+func findDisplacerID(current *state.State, victim *state.Stream, instant ledger.Instant) string {
+	id := victim.PreemptedBy
+	for event := range current.IterateEvents() {
+		if event.Kind != api.EventStreamPreempted || event.Subject != victim.ID {
+			continue
+		}
+		otherID, _, _ := strings.Cut(strings.TrimPrefix(event.Message, displacementPrefix), " ")
+		if other := current.FindStream(otherID); other != nil && other.Period.CompetesWith(ledger.NewInstantPeriod(instant)) {
+			id = otherID
+		}
+	}
+	return id
+}
+
+const displacementPrefix = "displaced by stream "
 
 // restorationSchedule tries each version of a victim once, and again whenever capacity may have been released.
 type restorationSchedule struct {
@@ -118,7 +184,8 @@ func (s *restorationSchedule) listDue(now time.Time, applied *state.State) []Req
 	s.attempts = map[state.Version]restorationAttempt{}
 	for _, stream := range listVictims(applied) {
 		attempt := cmp.Or(previous[stream.Version], restorationAttempt{firstSeenAt: now})
-		isReleased := buildReleasedSchedule(stream) == stream.Schedule
+		displacer := applied.FindStream(stream.PreemptedBy) // An extension takes the capacity only after its move has settled.
+		isReleased := buildReleasedSchedule(stream) == stream.Schedule && (displacer == nil || displacer.Base().Number <= displacer.ConfirmedGeneration)
 		if attempt.conditions != conditions && (isReleased || now.Sub(attempt.firstSeenAt) >= releaseTimeout+stream.Burst()) {
 			attempt.conditions, due = conditions, append(due, stream)
 		}

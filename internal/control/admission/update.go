@@ -53,6 +53,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
 	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
 	changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), updateSuspensions(stream, r.Patch))
+	if stream.OutputTemplate != previous.OutputTemplate {
+		changes = append(changes, "changed the output template")
+	}
 	in.startIntervals(previous, stream)
 	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs)
 	if err != nil {
@@ -98,7 +101,7 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		case !canAddGenerations(stream):
 			return r.awaitEarlierChanges(in)
 		case !fits && in.mayBeOnAir(previous):
-			return in.moveBeforeExtension(r, previous, stream.Period)
+			return r.moveBeforeExtension(in, previous, needsPlan)
 		case !fits:
 			change.Retire = listGenerationNumbers(previous)
 		}

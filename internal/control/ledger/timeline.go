@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -114,6 +115,31 @@ func (l *Ledger) ComputePeakOnArcs(holding Holding) *Ledger {
 // CheckHolding is Check at every instant of holding.Period.
 func (l *Ledger) CheckHolding(holding Holding) []Shortfall {
 	return l.ComputePeakOnArcs(holding).Check(holding.Reservations)
+}
+
+// ListShortfallsOf returns the shortfalls on the arcs of holding during its period. l includes holding.
+func (l *Ledger) ListShortfallsOf(holding Holding) []Shortfall {
+	return slices.DeleteFunc(l.ComputePeakOnArcs(holding).ListShortfalls(), func(shortfall Shortfall) bool {
+		_, isHeld := holding.Reservations.FindArc(shortfall.Arc)
+		return !isHeld
+	})
+}
+
+// FindFirstShortfall returns the first instant at which holding does not fit. The load rises only where a booking starts.
+func (l *Ledger) FindFirstShortfall(holding Holding) (Instant, bool) {
+	window := holding.Period.GetReserved()
+	starts := []Instant{window.Start}
+	for _, booking := range cmp.Or(l.timeline, new(timeline)).bookings {
+		if start := booking.Period.Reserved.Start; window.Start < start && start < window.End {
+			starts = append(starts, start)
+		}
+	}
+	slices.Sort(starts)
+	index := sort.Search(len(starts), func(index int) bool {
+		holding.Period.Reserved = Interval{window.Start, starts[index] + 1}
+		return len(l.CheckHolding(holding)) > 0
+	})
+	return append(starts, window.End)[index], index < len(starts)
 }
 
 // getAllTimeLoadBps returns the highest LoadBps of arc at any instant.

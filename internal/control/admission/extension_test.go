@@ -1,0 +1,126 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
+)
+
+func (c *cluster) newExtension(end time.Duration) admission.UpdateStream {
+	return admission.UpdateStream{ID: "news", Patch: api.StreamPatch{EndAt: c.now.Add(end)}, Preempt: true}
+}
+
+// expectPreemptAt requires that stream id is not stopped, and yields to displacer just before that starts.
+func (c *cluster) expectPreemptAt(id, displacerID string, startAt time.Time) {
+	c.t.Helper()
+	if stream := c.getStream(id); stream.State == api.StreamPreempted || stream.PreemptedBy != displacerID || startAt.Sub(stream.PreemptAt) != 7*time.Second {
+		c.t.Errorf("stream %s is %s and yields to %q at %v, expected %s 7 s before %v", id, stream.State, stream.PreemptedBy, stream.PreemptAt, displacerID, startAt)
+	}
+	c.requireNoOverbooking()
+}
+
+func TestRefusedExtensionChangesNothing(t *testing.T) {
+	for name, links := range map[string]string{"after a pre-emption": "", "after a move": " S:c,12,9 c:R,12,9 a:c b:c"} {
+		c := newCluster(t, topologytest.BuildTopology(t, "S:a,12 S:b,12 a:R b:R a:b a:B,2 b:B,2"+links))
+		c.createPreemptible("promo", 4, 0)
+		c.mustSubmit(c.newUrgentRequest(4, 0, time.Hour))
+		c.mustSubmit(c.newBooking("show", 4, 2*time.Hour, 3*time.Hour))
+		if links != "" {
+			c.mustSubmit(admission.Drain{Target: c.getStream("news").Plan.Primary["R"], StartAt: c.now.Add(4 * time.Hour), EndAt: c.now.Add(5 * time.Hour)})
+		}
+		c.runFor(3 * time.Second)
+		request, position := c.newExtension(6*time.Hour), c.Position()
+		request.Patch.AddReceivers = []string{"B"}
+		if c.expectProblem(request, api.ProblemRefused); c.Position() != position {
+			t.Errorf("%s: the refused request committed %d commands", name, c.Position().Index-position.Index)
+		}
+	}
+}
+
+func TestExtensionStopsItsVictimOnlyAtTheConflict(t *testing.T) {
+	c := newFullCluster(t)
+	c.createPreemptible("promo", 4, 0)
+	c.mustSubmit(c.newUrgentRequest(4, 0, time.Hour))
+	show := c.newBooking("show", 4, 5*time.Hour, 7*time.Hour)
+	c.mustSubmit(show)
+	c.mustSubmit(c.newExtension(6 * time.Hour))
+	c.expectPreemptAt("promo", "news", show.Spec.StartAt)
+}
+
+func TestExtensionPreemptsOnlyForItsNewRate(t *testing.T) {
+	for _, test := range []struct {
+		oldMbps, newMbps, showMbps float64
+		expected                   []string
+	}{{5, 2, 3, nil}, {2, 5, 4, []string{"fast"}}} {
+		c := newFullCluster(t)
+		c.createPreemptible("slow", 1, 0)
+		c.createPreemptible("fast", 4, 0)
+		c.mustSubmit(c.newUrgentRequest(test.oldMbps, 0, time.Hour))
+		c.mustSubmit(c.newBooking("show", test.showMbps, 2*time.Hour, 3*time.Hour))
+		request := c.newExtension(4 * time.Hour)
+		request.Patch.RateMbps, request.IfMatch = &test.newMbps, c.getStream("news").ETag
+		c.mustSubmit(request)
+		expectIDs(t, "victims", c.listEventSubjects(api.EventStreamPreempted), test.expected...)
+		if news := c.getStream("news"); news.RateMbps != test.newMbps || !news.EndAt.Equal(request.Patch.EndAt) {
+			t.Errorf("the stream has %v Mbit/s until %v, expected the whole patch", news.RateMbps, news.EndAt)
+		}
+		c.requireNoOverbooking()
+	}
+}
+
+func TestVictimFollowsAPostponedBooking(t *testing.T) {
+	for _, victimStart := range []time.Duration{0, 150 * time.Minute} {
+		c := newFullCluster(t)
+		promo := c.newBooking("promo", 6, victimStart, 0)
+		promo.Spec.Preemptible = true
+		c.mustSubmit(promo)
+		c.mustSubmit(c.newUrgentRequest(6, 2*time.Hour, 3*time.Hour))
+		request := c.newExtension(25 * time.Hour)
+		request.Patch.StartAt = c.now.Add(24 * time.Hour)
+		c.mustSubmit(request)
+		c.runFor(2 * time.Second)
+		c.expectPreemptAt("promo", "news", request.Patch.StartAt)
+	}
+}
+
+func TestVictimOfACancelledPreemptionYieldsOnlyToTheLaterOne(t *testing.T) {
+	for _, isDeleted := range []bool{true, false} {
+		c := newFullCluster(t)
+		c.createPreemptible("promo", 6, 0)
+		tomorrow := c.newUrgentRequest(6, 24*time.Hour, 25*time.Hour)
+		tomorrow.ID = "tomorrow"
+		if c.mustSubmit(tomorrow); isDeleted {
+			c.mustSubmit(c.newUrgentRequest(6, time.Minute, time.Hour))
+			c.mustSubmit(admission.DeleteStream{ID: "news"})
+		} else {
+			must.Get(admission.Execute(c.newInput(), c.newUrgentRequest(6, 0, time.Hour)))
+			c.replaceLeader()
+		}
+		c.runFor(8 * time.Second)
+		c.expectPreemptAt("promo", "tomorrow", tomorrow.Spec.StartAt)
+	}
+}
+
+func TestVictimOnAirMovesToAPathThatHasBecomeFree(t *testing.T) {
+	const links = "S:a,12 S:b,12 a:R b:R a:b"
+	c := newCluster(t, topologytest.BuildTopology(t, links))
+	c.createPreemptible("promo", 6, 0)
+	c.mustSubmit(c.newUrgentRequest(6, 2*time.Hour, 3*time.Hour))
+	c.mustSubmit(admission.ApplyTopology{Topology: topologytest.BuildTopology(t, links+" S:c S:d c:R d:R c:d b:c")})
+	c.runFor(5 * time.Second)
+	expectIDs(t, "restored streams", c.listEventSubjects(api.EventStreamRestored), "promo")
+}
+
+func TestPatchOfOnlyTheOutputTemplateIsStored(t *testing.T) {
+	const template = "udp://{site}.example:5000"
+	c, spec := newFullCluster(t), newSpec(1, "S", "R")
+	spec.Outputs = map[string]api.URLList{"R": {"udp://R.example:5000"}}
+	c.createActiveStream("feed", spec)
+	if c.mustSubmit(admission.UpdateStream{ID: "feed", Patch: api.StreamPatch{OutputTemplate: template}}); c.FindStream("feed").OutputTemplate != template {
+		t.Errorf("the template is %q, expected %q", c.FindStream("feed").OutputTemplate, template)
+	}
+}
