@@ -12,7 +12,10 @@ import (
 
 // A pre-emption takes two commands. The first stops the victims, which keep their capacity. Once the
 // nodes have confirmed that, the second releases the capacity and admits the request, so nothing else
-// can take it in between. If no second command follows, the Reconciler restores the victims.
+// can take it in between. A Claim keeps the rest of what the request needs. If no second command follows, the Reconciler restores the victims.
+
+// displacementPrefix precedes the displacing stream's id in the message of api.EventStreamPreempted.
+const displacementPrefix = "displaced by stream "
 
 // stopVictims returns the first command.
 func (in Input) stopVictims(request Request, cleared *plan.Plan, victims []victim) Decision {
@@ -22,7 +25,7 @@ func (in Input) stopVictims(request Request, cleared *plan.Plan, victims []victi
 		decision.Await = append(decision.Await, v.ID)
 		decision.Command.Streams = append(decision.Command.Streams, state.StreamChange{ID: v.ID, Expected: v.Version, Schedule: &schedule})
 		decision.Command.Events = append(decision.Command.Events, in.newEvent(api.EventStreamPreempted, v.ID,
-			"displaced by stream %s with priority %d%s", in.subject.ID, in.subject.Spec.Priority, describeTimes(schedule.PreemptAt, time.Time{})))
+			displacementPrefix+"%s with priority %d%s", in.subject.ID, in.subject.Spec.Priority, describeTimes(schedule.PreemptAt, time.Time{})))
 	}
 	decision.Retry = releaseVictims{victimIDs: decision.Await, requesterID: in.subject.ID, retry: in.newRetry(request, cleared)}
 	return decision
@@ -77,6 +80,8 @@ func (r releaseVictims) decide(in Input) (decision Decision, err error) {
 	if decision, err = r.retry.decide(in); err == nil {
 		decision.Command = cmp.Or(decision.Command, new(state.Command))
 		decision.Command.Streams = append(releases, decision.Command.Streams...)
+	} else if api.IsProblem(err, api.ProblemRefused) && !in.isSimulated { // A refusal would mean that nothing has changed.
+		err = api.NewProblem(api.ProblemOverloaded, "the cluster changed during the pre-emption, whose victims return; retry later: %v", err)
 	}
 	return decision, err
 }

@@ -161,8 +161,6 @@ func findDisplacerID(current *state.State, victim *state.Stream, instant ledger.
 	return id
 }
 
-const displacementPrefix = "displaced by stream "
-
 // restorationSchedule tries each version of a victim once, and again whenever capacity may have been released.
 type restorationSchedule struct {
 	attempts map[state.Version]restorationAttempt

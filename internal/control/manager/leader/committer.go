@@ -60,6 +60,7 @@ type committer struct {
 	// staged is replaced under mutex, and read without it so that planners do not wait for other commands.
 	staged atomic.Pointer[stagedState]
 	open   *batch
+	claims claimSet
 }
 
 // stagedState is immutable. Its state becomes the applied state when the batch last is done.
@@ -71,7 +72,7 @@ type stagedState struct {
 func newCommitter(log Log, applied *store.Store) *committer {
 	c := &committer{
 		log: log, store: applied, wakeups: make(chan struct{}, 1), backgroundWakeups: make(chan struct{}, 1),
-		open: newBatch(), queuedCreates: make(chan *stagingRequest, maxStagingGroupSize),
+		open: newBatch(), queuedCreates: make(chan *stagingRequest, maxStagingGroupSize), claims: newClaimSet(),
 	}
 	last := newBatch()
 	last.finish(nil)
@@ -88,6 +89,7 @@ func (c *committer) getStagedState() (*state.State, *batch) {
 // stagingRequest is a call of stageCommand. Its results are set under committer.mutex.
 type stagingRequest struct {
 	command *state.Command
+	owner   *claimOwner
 	outcome Outcome
 	batch   *batch
 	err     error
@@ -95,8 +97,8 @@ type stagingRequest struct {
 
 // stageCommand adds command to the open batch, unless the staged state rejects it. The creates
 // that wait for the mutex are staged together, which copies each row of the ledger once for all of them.
-func (c *committer) stageCommand(command *state.Command, isBackground bool) (Outcome, *batch, error) {
-	request := &stagingRequest{command: command}
+func (c *committer) stageCommand(command *state.Command, owner *claimOwner, isBackground bool) (Outcome, *batch, error) {
+	request := &stagingRequest{command: command, owner: owner}
 	isCreate := len(command.Streams) == 1 && command.Streams[0].Expected == state.Version{}
 	if isCreate {
 		c.queuedCreates <- request
@@ -128,7 +130,14 @@ func (c *committer) stageRequests(requests ...*stagingRequest) {
 	}
 	before, last := c.getStagedState()
 	outcome := Outcome{Before: before, After: before.Clone()}
-	switch err := outcome.After.Stage(commands...); {
+	owner, err := requests[0].owner, outcome.After.Stage(commands...)
+	if len(requests) > 1 {
+		owner = new(claimOwner) // A group must respect every claim.
+	}
+	if err == nil {
+		err = c.claims.admitOutcome(owner, outcome)
+	}
+	switch {
 	case err == nil:
 		c.open.commands = append(c.open.commands, commands...)
 		c.staged.Store(&stagedState{outcome.After, c.open})

@@ -30,7 +30,7 @@ func TestGroupOfCreatesRejectsOnlyThoseThatDoNotFit(t *testing.T) {
 		c.mutex.Lock()
 		for index, rateMbps := range test.ratesMbps {
 			decision := must.Get(admission.Decide(admission.Input{State: log.store.Load()}, newCreate(fmt.Sprint("s", index), rateMbps)))
-			calls.Go(func() { _, _, errs[index] = c.stageCommand(decision.Command, false) })
+			calls.Go(func() { _, _, errs[index] = c.stageCommand(decision.Command, nil, false) })
 			testwait.PollUntil(t, time.Minute, time.Millisecond, "the create is queued", func() bool { return len(c.queuedCreates) > index })
 		}
 		c.mutex.Unlock()

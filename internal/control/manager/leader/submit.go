@@ -30,6 +30,8 @@ type Change struct {
 
 	// isBackground marks a request of the reconciler, whose commit may be delayed.
 	isBackground bool
+	// owner is nil for the reconciler's requests that do not plan. The requests with claims wait for those.
+	owner *claimOwner
 }
 
 func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
@@ -149,10 +151,20 @@ func (s *Session) changeStream(ctx context.Context, id string, change Change, po
 
 // executeChange repeats a request for as long as other streams move or drain to make room for it.
 func (s *Session) executeChange(ctx context.Context, change Change, pool *plannerPool) error {
+	if !change.isBackground || pool != nil {
+		change.owner = new(claimOwner)
+		defer s.committer.releaseClaim(change.owner)
+	}
 	for {
 		var staged stagedDecision
 		if err := pool.run(ctx, func() { staged = s.stageDecision(ctx, change) }); err != nil {
 			return err
+		}
+		if claimed, isClaimed := errors.AsType[claimedError](staged.err); isClaimed {
+			if err := s.waitForClaims(ctx, change.owner, claimed); err != nil {
+				return err
+			}
+			continue
 		}
 		if err := s.waitUntilFinal(ctx, staged); err != nil {
 			return err
@@ -191,7 +203,10 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			return stagedDecision{Decision: decision, batch: pending}
 		}
 		decision.Command.Analyze(basis)
-		outcome, pending, err := s.committer.stageCommand(decision.Command, change.isBackground)
+		if change.owner != nil {
+			change.owner.requested = decision.Claim
+		}
+		outcome, pending, err := s.committer.stageCommand(decision.Command, change.owner, change.isBackground)
 		switch {
 		case err == nil:
 			change.describeOutcome(decision, outcome)
