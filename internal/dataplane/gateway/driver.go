@@ -59,6 +59,9 @@ func computeByteCount(rateBps int64, duration time.Duration) int {
 // It equals the retention of the stream logs.
 const MaxInputStallTime = 2 * time.Second
 
+// MaxPeerLatency is the highest latency that a gateway allows for if only the SRT peer asks for it.
+const MaxPeerLatency = 10 * time.Second
+
 // Input is a source of messages.
 type Input interface {
 	// Poll passes the messages that are ready to ingress. The gateway calls it in
@@ -141,6 +144,13 @@ type TransmissionOutput interface {
 	Output
 	// StartTransmission precedes the first message of a native sender.
 	StartTransmission()
+}
+
+// RoutedOutput is an Output that can lose its host's interface or route while it is open.
+type RoutedOutput interface {
+	Output
+	// HasRoute is false from a send that failed for that reason, until a Flush finds the route again.
+	HasRoute() bool
 }
 
 // RefusableOutput is an Output that learns only now and then that its peer refuses messages, and so cannot count them.

@@ -85,7 +85,10 @@ func (r *receiver) bindOutputs(previous []*streamOutput, urls []string) (outputs
 }
 
 // awaitPeer makes an output that continues the work of another gateway, process or stream keep its messages until it can send them.
-func (o *streamOutput) awaitPeer(now monotime.Time) { o.peerDeadline = now.Add(maxHoldTime) }
+// An SRT peer stays with its previous connection for the latency.
+func (o *streamOutput) awaitPeer(now monotime.Time) {
+	o.peerDeadline = now.Add(maxHoldTime + o.address.SRT.PeerLatency)
+}
 
 func isAwaitingPeer(now monotime.Time, output *streamOutput) bool {
 	if now < output.peerDeadline && output.isOpen {

@@ -97,7 +97,7 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 
 // configureIntervals edits the schedules of the receiver's outputs. A suspended receiver keeps its subscription and its addresses.
 func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) {
-	hasNewStart := entry.Start != r.start
+	hasNewStart := entry.Start > r.start // A restore can lower it, which withholds nothing.
 	switch {
 	case entry.IsSuspended:
 		r.discardMessages()

@@ -212,7 +212,8 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	case leader != nil && leader.isHeldByPartner():
 		return rankImpaired
 	case slices.ContainsFunc(s.outputs, func(output *streamOutput) bool {
-		return output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT
+		routed, isRouted := output.handle.(RoutedOutput)
+		return (output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT) || (isRouted && !routed.HasRoute())
 	}):
 		return rankImpaired
 	case s.isHolderStalled(now):
@@ -232,7 +233,10 @@ func (s *siteOutputs) startSending(now monotime.Time) {
 		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
 	}
 	for _, output := range s.outputs {
-		output.awaitPeer(now)
+		if output.awaitPeer(now); !s.lease.WasTakenOver() && output.address.Scheme == endpoint.SchemeSRT && !output.address.IsListener() {
+			// The partner keeps its connection for the latency that it has negotiated, and a decoder may take only one.
+			output.peerDeadline = max(output.peerDeadline, now.Add(maxHoldTime+MaxPeerLatency))
+		}
 	}
 	s.receiver.stream.logger.Info("gateway now sends the site's outputs", "partner", s.lease.entry.ID, "is_exact", isExact)
 }

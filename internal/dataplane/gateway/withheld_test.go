@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -24,13 +24,16 @@ func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
 	}
 }
 
-func TestTakeoverBeforeTheFirstMessageAwaitsTheDecoder(t *testing.T) {
-	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
-	n.advance(networkLatency / 2)
-	n.getNode("a").isStopped = true
-	successor := n.getNode("b")
-	site := successor.gateway.streams[0].receiver.site
-	site.outputs[0].retryAt = successor.readClock().Add(time.Second) // stands for an SRT decoder's reconnection
-	n.advance(4 * time.Second)
-	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, smoothGap)
+func TestLowerStartAfterARestoreDiscardsNothing(t *testing.T) {
+	p := newPair(t, 500*time.Millisecond)
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	p.setManagerClock(p.source, 0)
+	p.setManagerClock(p.receiver, 0)
+	for _, mark := range []nodeapi.Mark{start, 0} {
+		p.source.entry.LatestStart, p.receiver.entry.Output.Start = mark, mark
+		p.changeStream(func(*nodeapi.Stream) {})
+		p.send(rateBps/4, time.Second, 1316)
+	}
+	p.advance(time.Second)
+	p.expectAllDelivered(timedURL, directURL)
 }

@@ -15,11 +15,10 @@ import (
 )
 
 // A sender may fill the receive buffer to minBufferLimit plus bufferLimitFactor
-// times what the policer admits within the latency. A peer cannot raise that latency above maxLatency.
+// times what the policer admits within the latency. A peer cannot raise that latency above gateway.MaxPeerLatency.
 const (
 	minBufferLimit    = 4 << 20
 	bufferLimitFactor = 4
-	maxLatency        = 10 * time.Second
 )
 
 // input implements gateway.AsyncInput and gateway.BufferingInput.
@@ -44,7 +43,7 @@ func (i *input) shareStreamInfo() {
 }
 
 func (i *input) computeBufferLimit(latency time.Duration) int {
-	latency = min(latency, max(maxLatency, i.service.address.SRT.ReceiveLatency))
+	latency = min(latency, max(gateway.MaxPeerLatency, i.service.address.SRT.ReceiveLatency))
 	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeQueueLimit(latency)
 }
 

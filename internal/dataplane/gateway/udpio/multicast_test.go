@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // expectSeparateGroups sends to two groups on one port. urlFormat takes a group's number and the port.
@@ -137,6 +138,26 @@ func TestOneGroupOnTwoInterfacesStaysSeparate(t *testing.T) {
 		routed.ExpectMessages("lan0")
 		if other.ExpectMessages("lan2"); other.PollStatus().RejectedCount > 0 {
 			t.Errorf("%s got the datagram of lan0", otherURL)
+		}
+	}
+}
+
+func TestOutputReportsALostRouteUntilItReturns(t *testing.T) {
+	if !gatewaytest.EnterNetworkNamespace(t) {
+		return
+	}
+	gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
+	for _, url := range []string{"udp://239.1.1.1:5000?interface=lan0&localport=6000", "udp://192.0.2.2:5000", "udp://[ff12::1%25lan0]:5000?localaddr=fd00::1"} {
+		sender := gatewaytest.OpenOutput(t, NewDriver(), url)
+		opened, _ := sender.Output.(*output)
+		gatewaytest.RunIPCommands(t, "link set lan0 down")
+		if sender.WriteMessages("lost"); opened.HasRoute() {
+			t.Errorf("%s has a route while its interface is down", url)
+		}
+		gatewaytest.RunIPCommands(t, "link delete lan0")
+		gatewaytest.RunIPCommands(t, gatewaytest.CreateInterfaceCommands)
+		if opened.Flush(monotime.Now().Add(reopenInterval)); !opened.HasRoute() {
+			t.Errorf("%s has no route after its interface has returned", url)
 		}
 	}
 }

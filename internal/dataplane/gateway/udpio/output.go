@@ -36,6 +36,7 @@ type output struct {
 	unreachableErr error
 	unreachableAt  monotime.Time
 	refusals       refusalCounter
+	route          routeMonitor
 }
 
 // openSocket replaces the output's socket. After an error the socket is closed, and counts each message as dropped.
@@ -88,9 +89,10 @@ func (o *output) sendOrReopen(now monotime.Time, message []byte) {
 
 func (o *output) Notify(monotime.Time, gateway.Event) {}
 
-func (o *output) Flush(monotime.Time) {
+func (o *output) Flush(now monotime.Time) {
 	o.isBatchOpen = false
 	o.writer.Flush()
+	o.checkRoute(now)
 	if o.unreachableErr == nil {
 		o.refusals.endSeries()
 	}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+type unroutableOutput struct{ Output }
+
+func (unroutableOutput) Write(monotime.Time, []byte) {}
+func (unroutableOutput) HasRoute() bool              { return false }
+
+func TestHolderWithoutARouteHandsItsLeaseOver(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
+	n.advance(2 * time.Second)
+	output := n.getNode("a").gateway.streams[0].receiver.site.outputs[0]
+	output.handle = unroutableOutput{output.handle}
+	messageCount := len(n.decoders[siteURL].messages)
+	if n.advance(plan.MaxGap); len(n.decoders[siteURL].messages) == messageCount {
+		t.Errorf("the decoder got no message in %v", plan.MaxGap)
+	}
+}
+
+// exclusiveDecoder is a Driver for an SRT decoder that takes one connection at a time. A closed one stays for lingerTime.
+type exclusiveDecoder struct {
+	Driver
+	networkOutput
+	lingerTime time.Duration
+	freeAt     monotime.Time
+}
+
+func (d *exclusiveDecoder) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+	return d, nil
+}
+
+func (d *exclusiveDecoder) Close() { d.freeAt = d.network.now.Add(d.lingerTime) }
+
+func (d *exclusiveDecoder) Write(now monotime.Time, message []byte) {
+	if d.network.now >= d.freeAt {
+		d.networkOutput.Write(now, message)
+	}
+}
+
+func (d *exclusiveDecoder) FillStatus(status *api.OutputStatus) {
+	if d.network.now >= d.freeAt {
+		status.ConnectionCount = 1
+	}
+}
+
+const exclusiveDecoderURL = "srt://192.0.2.1:9000"
+
+func newNetworkWithExclusiveDecoder(t *testing.T) (*network, *exclusiveDecoder) {
+	const url = exclusiveDecoderURL
+	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
+	n.stopEncoders(true)
+	n.decoders[url] = &memoryEndpoint{}
+	decoder := &exclusiveDecoder{networkOutput: networkOutput{memoryOutput{n.decoders[url]}, n}, lingerTime: 3 * time.Second}
+	for _, id := range []string{"a", "b"} {
+		n.getNode(id).gateway.options.Drivers[endpoint.SchemeSRT] = decoder
+		n.getEntry(id).Output.SiteURLs = []string{url}
+		n.getNode(id).applyTable()
+	}
+	n.advance(time.Second)
+	n.stopEncoders(false)
+	n.packetCount = 0
+	return n, decoder
+}
+
+func TestTakeoverBeforeTheFirstMessageAwaitsTheDecoder(t *testing.T) {
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.advance(networkLatency / 2)
+	n.getNode("a").isStopped, decoder.freeAt = true, n.now.Add(time.Second)
+	n.advance(4 * time.Second)
+	n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, smoothGap)
+}
+
+func TestHandoverWaitsUntilThePartnerHasLeftTheSRTDecoder(t *testing.T) {
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.advance(time.Second)
+	n.getNode("a").table.IsDrained = true
+	n.getNode("a").applyTable()
+	n.advance(8 * time.Second)
+	if n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap); decoder.freeAt == 0 {
+		t.Error("the drained gateway has not closed its connection")
+	}
+}
+
+func TestRestartOfASiteThatReceivesItsOwnStreamIsADiscontinuity(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
+	n.getEntry("s").Output = &nodeapi.Output{Mode: api.ModeReliable, URLs: []string{timedURL}, Latency: networkLatency}
+	n.getNode("s").applyTable()
+	n.advance(time.Second)
+	gatewayFaults["kill"](n, "s", time.Second)
+	n.advance(2 * time.Second)
+	var symptom error
+	if status := n.getNode("s").measure().Receivers[1]; status.State != api.EndpointOnAir {
+		t.Fatalf("the receiver's status is %+v, expected it on air", status)
+	} else if status.DiscontinuityCount == 0 {
+		symptom = errors.New("discontinuity_count is 0")
+	}
+	knownbug.ExpectFailure(t, "own-site-restart-is-not-counted", symptom)
+}
