@@ -4,8 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +57,10 @@ that the result can be restored. The file holds SRT passphrases, so it gets mode
 
 // saveBackup replaces path only with a complete, verified backup.
 func saveBackup(ctx context.Context, apiClient *client.Client, path string, appendHistory func(io.Writer) (recordCount int, err error)) (backupResult, error) {
+	target, err := resolveBackupFile(path)
+	if err != nil {
+		return backupResult{}, err
+	}
 	data, err := apiClient.GetBackup(ctx)
 	if err != nil {
 		return backupResult{}, err
@@ -63,7 +71,7 @@ func saveBackup(ctx context.Context, apiClient *client.Client, path string, appe
 		return backupResult{}, err
 	}
 	result := backupResult{File: path, Position: position, StreamCount: len(restored.Load().ListStreams())}
-	err = durable.WriteStream(path, 0o600, func(file io.Writer) (err error) {
+	err = durable.WriteStream(target, 0o600, func(file io.Writer) (err error) {
 		if _, err = file.Write(data); err == nil {
 			result.HistoryRecordCount, err = appendHistory(file)
 		}
@@ -73,6 +81,17 @@ func saveBackup(ctx context.Context, apiClient *client.Client, path string, appe
 		return backupResult{}, fmt.Errorf("write %s: %w", path, err)
 	}
 	return result, nil
+}
+
+// resolveBackupFile returns the file that a backup to path replaces or creates.
+func resolveBackupFile(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return "", newUsageError("%s is not a regular file", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // copyHistory verifies each page of the history and writes it to file.

@@ -3,11 +3,16 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"strings"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
@@ -65,10 +70,28 @@ func checkManagers(ctx context.Context, node *config.Node, credentials *pki.Cred
 		finding := newFinding("connection to "+manager.ID, Passed, "authenticated at %s", manager.Address)
 		if err := connectToNode(ctx, credentials, manager.ID, manager.Address); err != nil {
 			finding = newFinding(finding.Check, Warning, "%v", err)
+		} else if isRevoked(ctx, credentials, manager.ID, manager.Address) {
+			finding = newFinding(finding.Check, Failed, "the credentials of %s are revoked", node.ID)
 		}
 		findings = append(findings, finding)
 	}
 	return findings
+}
+
+// isRevoked sends an empty request, because a manager completes the handshake of a revoked node and refuses only its requests.
+func isRevoked(ctx context.Context, credentials *pki.Credentials, managerID, address string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+nodeapi.HistoryPath, nil)
+	if err != nil {
+		return false
+	}
+	transport := &http.Transport{TLSClientConfig: credentials.NewClientTLSConfig(pki.FormatServerName(managerID)), DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport, Timeout: connectTimeout}).Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	var problem api.Problem
+	return json.NewDecoder(response.Body).Decode(&problem) == nil && strings.Contains(problem.Detail, "are "+pki.ErrRevoked.Error())
 }
 
 // describeLoopback names the first of a node's addresses that resolves to a loopback address, if the
