@@ -61,6 +61,9 @@ func (s *Stream) IsPublishing() bool { return s.source != nil }
 // GetEpoch returns the epoch that the node follows, or zero.
 func (s *Stream) GetEpoch() wire.Epoch { return s.epoch }
 
+// GetReceiveTime returns when a packet or marker of the current epoch last arrived from a parent, or zero.
+func (s *Stream) GetReceiveTime() monotime.Time { return s.receivedAt }
+
 // GetShaperDelay returns how long the oldest packet in the shaper has waited.
 func (s *Stream) GetShaperDelay(now monotime.Time) time.Duration {
 	if s.source == nil || s.source.shaper.countPackets() == 0 {

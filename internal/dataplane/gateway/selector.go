@@ -45,10 +45,13 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		s.lease = nil
 	case s.lease == nil || s.lease.entry.ID != entry.Partner.ID:
 		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
+		// The partner may have got its table first, and taken term 2.
 		if s.publishedTerm = 0; isFirst && s.pipeline.forwarder.IsPublishing() {
-			s.publishedTerm = s.pipeline.forwarder.GetEpoch().GetTerm() | 1
+			s.publishedTerm = max(s.pipeline.forwarder.GetEpoch().GetTerm(), 2) | 1
 		}
-		s.lease = s.pipeline.openLease(now, entry.Partner, isFirst, s.publishedTerm)
+		if s.lease = s.pipeline.openLease(now, entry.Partner, isFirst, s.publishedTerm); !isFirst {
+			s.lease.PartnerActedAt = now // the stream has had no time to arrive
+		}
 	default:
 		s.lease.entry = entry.Partner
 	}
@@ -148,7 +151,10 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 
 // updateLease starts and stops publishing. A holder need not know that it is the only one, because no node takes a lower term.
 func (s *selector) updateLease(now monotime.Time) {
-	forwarder := s.pipeline.forwarder
+	forwarder, isBackup := s.pipeline.forwarder, s.pipeline.source == nil
+	if isBackup { // only the source publishes without a lease
+		s.lease.PartnerActedAt = max(s.lease.PartnerActedAt, forwarder.GetReceiveTime())
+	}
 	if s.merge != nil {
 		s.merge.followPartner(now)
 	} else {
@@ -172,7 +178,11 @@ func (s *selector) updateLease(now monotime.Time) {
 			s.recordSwitch(now, s.local)
 		}
 		s.local.packer.Reset()
-		forwarder.StartPublishing(now, term)
+		if isBackup && !s.lease.HasPartnerClaimed() {
+			forwarder.StartPublishing(now, 0) // The source may be on air without a lease. An epoch without a term replaces only a silent one.
+		} else {
+			forwarder.StartPublishing(now, term)
+		}
 		if s.merge != nil {
 			s.merge.start(now)
 		}

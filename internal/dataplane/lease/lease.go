@@ -30,6 +30,8 @@ type Lease struct {
 	// The user sets Progress and ClockOffset for the next Claim.
 	Progress    streampos.Position
 	ClockOffset uint32
+	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
+	PartnerActedAt monotime.Time
 
 	session *session
 	stream  uint32
@@ -38,7 +40,8 @@ type Lease struct {
 	sent   Claim
 	sentAt monotime.Time
 
-	// partnerRun identifies the process that sent partner.
+	// partnerRun identifies the process that sent partner, which arrived at claimedAt.
+	claimedAt  monotime.Time
 	partner    Claim
 	partnerRun uint32
 	// hasClaim is set while partner is current, which it is until claimDeadline at most.
@@ -67,6 +70,9 @@ func (l *Lease) IsAcknowledged() bool { return !l.hasClaim || l.partner.Term == 
 // HasCurrentClaim reports whether the partner's claim is recent, and follows any absence of this gateway.
 func (l *Lease) HasCurrentClaim() bool { return l.hasClaim }
 
+// HasPartnerClaimed reports whether the partner has ever sent a claim for this lease.
+func (l *Lease) HasPartnerClaimed() bool { return l.claimedAt != 0 }
+
 // IsEchoLate reports whether an echo is taking longer than the previous one. It is the first sign of a lost contact, and often a false one.
 func (l *Lease) IsEchoLate(now monotime.Time) bool {
 	return l.session.contact.getWaitTime(now) > l.session.contact.roundTrip
@@ -82,6 +88,9 @@ func (l *Lease) Update(now monotime.Time, rank Rank) (isExclusive bool) {
 		l.rank, l.claimDeadline = 0, now.Add(claimTimeout)
 	}
 	status := l.getPartnerStatus(now, rank)
+	if status == partnerAbsent && l.isPartnerActingAlone(now) {
+		status = partnerUnknown
+	}
 	if status == partnerAbsent {
 		l.hasClaim, l.claimDeadline, l.partner.Rank = false, 0, 0
 	}
@@ -109,10 +118,17 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 	return status
 }
 
+// isPartnerActingAlone reports whether the partner's work continues without claims. Its table then has no
+// lease for the stream, because one of the two tables is out of date.
+func (l *Lease) isPartnerActingAlone(now monotime.Time) bool {
+	hasOutlastedClaims := l.claimedAt == 0 || l.PartnerActedAt.Sub(l.claimedAt) > claimTimeout/2
+	return !l.IsHolder() && hasOutlastedClaims && l.PartnerActedAt != 0 && now.Sub(l.PartnerActedAt) < claimTimeout
+}
+
 func (l *Lease) receiveClaim(now monotime.Time, claim Claim) {
 	run := getRun(l.session.latest.Serial)
 	l.adoptTerm(claim.Term, run != l.partnerRun)
-	if l.partner, l.partnerRun = claim, run; l.session.state == partnerUp {
+	if l.partner, l.partnerRun, l.claimedAt = claim, run, now; l.session.state == partnerUp {
 		l.hasClaim, l.claimDeadline = true, now.Add(claimTimeout)
 	}
 }

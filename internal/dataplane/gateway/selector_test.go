@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+// removeBackupSource is the edit of the source gateway's table.
+func removeBackupSource(streams []nodeapi.Stream) []nodeapi.Stream {
+	streams[0].Partner, streams[0].Selection = nil, nil
+	return streams
+}
+
+func subscribeToBothSources(streams []nodeapi.Stream) []nodeapi.Stream {
+	streams[0].Routes[0].Hitless = true
+	return streams
+}
+
+func TestRemovedBackupSourceWithAnOldTableStaysOffAir(t *testing.T) {
+	for _, location := range []backupLocation{atPartner, atOtherSite} {
+		t.Run(string(location), func(t *testing.T) {
+			n := newNetwork(t, api.SourceModeSwitch, location)
+			n.encoders[1].isStopped = true // so that s has the lease
+			n.advance(time.Second)
+			n.encoders[1].isStopped = false
+			n.editTables(subscribeToBothSources, "r1", "r2", "r3", "r4", "a", "b")
+			n.editTables(removeBackupSource, "s")
+			for restartCount := range 2 {
+				if n.advance(2 * time.Second); n.getNode("t").engine.FindStream(1).IsPublishing() {
+					t.Errorf("the removed backup source publishes after %d restarts", restartCount)
+				}
+				n.getNode("t").start()
+			}
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, smoothGap)
+		})
+	}
+}
+
+func TestAddedBackupSourceDoesNotDisplaceASourceWithAnOldTable(t *testing.T) {
+	for _, hasFeed := range []bool{true, false} {
+		t.Run(fmt.Sprint("the backup source receives the stream: ", hasFeed), func(t *testing.T) {
+			n := newNetwork(t, api.SourceModeSwitch, atOtherSite)
+			n.stopEncoders(true)
+			source, backup := *n.getEntry("s"), *n.getEntry("t")
+			source.Number, backup.Number = 2, 2
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return nil }, "t")
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return removeBackupSource([]nodeapi.Stream{source}) }, "s")
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				streams[0].Number = 2
+				return subscribeToBothSources(streams)
+			}, "r1", "r2", "r3", "r4", "a", "b")
+			if hasFeed {
+				n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].Number = 2; return streams }, "r5")
+			}
+			n.advance(500 * time.Millisecond)
+			n.packetCount = 0
+			n.stopEncoders(false)
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{backup} }, "t")
+			n.advance(2 * time.Second)
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{source} }, "s")
+			n.advance(time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, smoothGap)
+		})
+	}
+}
