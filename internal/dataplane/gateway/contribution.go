@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -19,7 +22,7 @@ type contribution struct {
 	unpacker framing.Unpacker
 	health   health.Monitor
 	// received holds messages and their arrivals until the next step, because a Sink must not publish.
-	received holdQueue[monotime.Time]
+	received holdQueue[rtp.Origin]
 }
 
 func (c *contribution) configure(merge *mergePoint, mtu int) {
@@ -39,18 +42,18 @@ func (c *contribution) configure(merge *mergePoint, mtu int) {
 }
 
 func (c *contribution) send(now, arrival monotime.Time, message []byte) {
-	if c.packer != nil {
+	if c.packer != nil && now.Sub(arrival) < maxTimestampStep {
 		owner := c.merge.selector.pipeline
 		c.packer.SetMark(now, owner.marks.getMark(arrival, owner.env.clock, &owner.info))
-		c.packer.Append(now, framing.NewTimestamp(now), message)
+		c.packer.Append(now, framing.NewTimestamp(arrival), message)
 	}
 }
 
 func (c *contribution) step(now monotime.Time) monotime.Time {
 	// The backup source can start a booking slightly earlier or later than this gateway.
 	for owner := c.merge.selector.pipeline; c.received.Len() > 0 && !owner.isScheduled && !owner.awaitsPredecessor(now); {
-		arrival, message := c.received.Pop()
-		c.merge.acceptPacket(now, backupIndex, arrival, message)
+		origin, message := c.received.Pop()
+		c.merge.acceptPacket(now, origin, message)
 	}
 	if c.packer == nil {
 		return monotime.Never
@@ -72,7 +75,7 @@ func (c *contribution) Deliver(now monotime.Time, payload []byte) {
 func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacker.Reset() }
 
 // HandleMessage implements framing.Handler.
-func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, message []byte) {
+func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
 	// While the stream depends on the backup source, only that knows whether a message follows the latest start.
 	if selector := c.merge.selector; c.unpacker.GetMark() < selector.pipeline.marks.start && selector.local.health.GetScore(now, true) != health.ScoreGood {
 		selector.pipeline.marks.certainAt = now + 1
@@ -84,7 +87,16 @@ func (c *contribution) HandleMessage(now monotime.Time, _ framing.Timestamp, mes
 		c = &next.contribution
 	}
 	c.health.Record(now, message)
-	c.received.add(&c.merge.selector.pipeline.info, now, message)
+	c.received.add(&c.merge.selector.pipeline.info, rtp.Origin{InputIndex: backupIndex, Arrival: now, Delay: c.computeDelay(now, ingest)}, message)
+}
+
+// computeDelay returns how long ago the backup source received a message. ingest is on that gateway's clock.
+func (c *contribution) computeDelay(now monotime.Time, ingest framing.Timestamp) time.Duration {
+	shared := c.merge.selector.lease
+	if shared == nil || !shared.HasPartnerClaimed() {
+		return 0
+	}
+	return max(time.Duration(int32(framing.NewTimestamp(now)+framing.Timestamp(shared.GetPartnerClockOffset())-ingest))*time.Microsecond, 0)
 }
 
 // HandleSignal implements framing.Handler.

@@ -36,6 +36,8 @@ type mergePoint struct {
 	merger       *rtp.Merger
 	contribution contribution
 	inputs       [rtp.InputCount]mergeInput
+	// ignored has the packets of an input without a programme.
+	ignored rtp.CopyCounter
 
 	// safe is the latest packet that needs no replay, as of safeAt. history holds the later ones.
 	safe    rtp.ID
@@ -93,22 +95,23 @@ func (m *mergePoint) getHealth(inputIndex int) *health.Monitor {
 
 // acceptInput takes a message of one of this gateway's inputs.
 func (m *mergePoint) acceptInput(from *source, arrival monotime.Time, message []byte) {
-	if m.acceptPacket(from.now, m.getInputIndex(from), arrival, message) && m.merger == nil {
+	if m.acceptPacket(from.now, rtp.Origin{InputIndex: m.getInputIndex(from), Arrival: arrival}, message) && m.merger == nil {
 		m.contribution.send(from.now, arrival, message)
 	}
 }
 
-// acceptPacket returns false unless packet is RTP or RTCP.
-func (m *mergePoint) acceptPacket(now monotime.Time, inputIndex int, arrival monotime.Time, packet []byte) bool {
-	input := &m.inputs[inputIndex]
-	origin := rtp.Origin{Class: input.classifier.Classify(packet), InputIndex: inputIndex, Arrival: arrival}
+// acceptPacket takes an origin without its Class. It returns false unless packet is RTP or RTCP.
+func (m *mergePoint) acceptPacket(now monotime.Time, origin rtp.Origin, packet []byte) bool {
+	input := &m.inputs[origin.InputIndex]
+	origin.Class = input.classifier.Classify(packet)
 	if input.notRTPAt = 0; origin.Kind == rtp.KindOther {
-		input.notRTPAt = arrival
+		input.notRTPAt = origin.Arrival
 		input.rejectedCount++
 		return false
 	}
-	// Padding may have the sequence numbers of the other input's programme.
-	if m.getHealth(inputIndex).HasOnlyPadding() && m.getHealth(1-inputIndex).GetScore(now, true) != health.ScoreFailed {
+	// Padding may have the sequence numbers of the other input's programme. It belongs to the flow if both inputs have it.
+	isIgnored := m.getHealth(origin.InputIndex).HasOnlyPadding() && m.getHealth(1-origin.InputIndex).GetScore(now, true) != health.ScoreFailed
+	if isIgnored && !m.ignored.MatchPacket(now, rtp.Packet{Origin: origin, Data: packet}) {
 		return true
 	}
 	if m.selector.lease != nil {
@@ -250,7 +253,7 @@ func (m *mergePoint) trimHistory(now monotime.Time) {
 		isNext := origin.ID.Follows(m.safe) || (origin.Kind == rtp.KindAuxiliary && origin.ID == m.safe)
 		// Any other packet ahead of safe follows a hole or starts a flow. If safe does not reach it in time, it is an outlier or precedes a restart.
 		isAhead := origin.ID.IsAfter(m.safe) || !origin.ID.IsSameFlow(m.safe)
-		if isNext || (isAhead && now.Sub(origin.Arrival) < highestMaxSkew+plan.MaxGap) {
+		if isNext || (isAhead && now.Sub(origin.GetIngestTime()) < highestMaxSkew+plan.MaxGap) {
 			return
 		}
 		m.history.Pop()

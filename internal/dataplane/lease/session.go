@@ -105,8 +105,8 @@ func (s *session) receiveHeader(now monotime.Time, header Header, pathDelay time
 		return false
 	}
 	s.latest = header
-	// The heartbeat that queued least gives the highest sample.
-	if sample := header.Timestamp - formatTimestamp(now.Add(-s.paths.minDelay)); !isSameRun || int32(sample-s.clockOffset) > -clockDecay {
+	// The heartbeat that queued least gives the highest sample. The clock of a partner that was down may have stood still.
+	if sample := header.Timestamp - formatTimestamp(now.Add(-s.paths.minDelay)); !isSameRun || s.state == partnerDown || int32(sample-s.clockOffset) > -clockDecay {
 		s.clockOffset = sample
 	} else {
 		s.clockOffset -= clockDecay

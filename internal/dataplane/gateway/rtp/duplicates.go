@@ -18,9 +18,8 @@ const (
 // duplicateDetector recognizes the second copy of a packet, and measures the time between the two.
 type duplicateDetector struct {
 	media expiringMap[ID, mediaEntry]
-	// auxiliary holds, by checksum, how often each input has had a packet. Sequence numbers cannot
-	// identify these: RTCP has none, and the row and column FEC of ST 2022-1 use the same ones.
-	auxiliary expiringMap[uint32, [InputCount]uint32]
+	// Sequence numbers cannot identify auxiliary packets: RTCP has none, and the row and column FEC of ST 2022-1 use the same ones.
+	auxiliary CopyCounter
 	// epoch counts the sender's restarts, and inputEpochs holds the latest one that each input has reached.
 	epoch       uint32
 	inputEpochs [InputCount]uint32
@@ -66,12 +65,23 @@ func (d *duplicateDetector) matchMedia(now monotime.Time, packet Packet, maxSkew
 	return true
 }
 
-// matchAuxiliary records an auxiliary packet, and reports whether the other input has had it first.
-func (d *duplicateDetector) matchAuxiliary(now monotime.Time, packet Packet) bool {
+// hasOtherTimestamp reports whether addMedia has had the ID of packet with another timestamp.
+func (d *duplicateDetector) hasOtherTimestamp(now monotime.Time, packet Packet) bool {
+	entry, isFound := d.media.get(now, packet.ID)
+	return isFound && entry.timestamp != parseTimestamp(packet.Data)
+}
+
+// CopyCounter counts, by checksum, how often each input has recently had a packet. The zero value is empty.
+type CopyCounter struct {
+	counts expiringMap[uint32, [InputCount]uint32]
+}
+
+// MatchPacket records packet, and reports whether the other input has had it first.
+func (c *CopyCounter) MatchPacket(now monotime.Time, packet Packet) bool {
 	checksum := crc32.ChecksumIEEE(packet.Data)
-	counts, _ := d.auxiliary.get(now, checksum)
+	counts, _ := c.counts.get(now, checksum)
 	counts[packet.InputIndex]++
-	d.auxiliary.set(now, checksum, counts)
+	c.counts.set(now, checksum, counts)
 	return counts[packet.InputIndex] <= counts[1-packet.InputIndex]
 }
 

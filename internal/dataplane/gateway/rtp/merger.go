@@ -19,6 +19,8 @@ const (
 	maxDropout  = 3000
 	// mismatchTime outlasts a restart that reaches the inputs at different times.
 	mismatchTime = time.Second
+	// A packet that was ingested maxBacklogAge before one that the sink has got is obsolete. That is twice the highest skew.
+	maxBacklogAge = time.Second
 )
 
 // Origin tells where and when a packet was received, and its Class there.
@@ -26,7 +28,12 @@ type Origin struct {
 	Class
 	InputIndex int
 	Arrival    monotime.Time
+	// Delay is how long before Arrival another gateway received the packet.
+	Delay time.Duration
 }
+
+// GetIngestTime returns when the packet's input received it.
+func (o Origin) GetIngestTime() monotime.Time { return o.Arrival.Add(-o.Delay) }
 
 // Packet is a media or auxiliary packet of one input.
 type Packet struct {
@@ -62,7 +69,8 @@ type Merger struct {
 	// acceptedAt is when the latest of acceptedCount media packets joined the flow.
 	acceptedAt    monotime.Time
 	acceptedCount uint64
-	// Until resumeDeadline, earlier packets of the flow are copies of what another Merger has passed on.
+	// Until resumeDeadline, packets up to resumedAfter are copies of what another Merger has passed on.
+	resumedAfter   ID
 	resumeDeadline monotime.Time
 }
 
@@ -89,7 +97,7 @@ func (i *mergerInput) raiseHighest(id ID) {
 // Resume continues a flow that another Merger has passed on up to last. An input may lag behind that by maxLag.
 func (m *Merger) Resume(now monotime.Time, last ID, maxLag time.Duration) {
 	m.buffer.last, m.acceptedAt, m.resumeDeadline = last, now, now.Add(maxLag)
-	if last.IsValid {
+	if m.resumedAfter = last; last.IsValid {
 		m.acceptedCount = maxMediaVoteCount
 	}
 }
@@ -118,7 +126,10 @@ func (m *Merger) Release(now monotime.Time) monotime.Time { return m.buffer.rele
 
 // Push takes an input's next packet. It does not retain packet.Data.
 func (m *Merger) Push(now monotime.Time, packet Packet) {
-	m.dispatchPacket(now, packet)
+	// The sequence numbers of an old backlog would pass for a restart, or after a wrap for the end of a hole.
+	if m.buffer.lastIngest.Sub(packet.GetIngestTime()) < maxBacklogAge {
+		m.dispatchPacket(now, packet)
+	}
 	m.Release(now)
 }
 
@@ -128,7 +139,7 @@ func (m *Merger) dispatchPacket(now monotime.Time, packet Packet) {
 	if packet.Kind == KindAuxiliary {
 		if len(input.probation) > 0 && packet.Arrival.Sub(input.probation[0].Arrival) < mismatchTime {
 			input.addToProbation(packet)
-		} else {
+		} else if now >= m.resumeDeadline || !m.resumedAfter.IsAfter(packet.ID) {
 			m.acceptAuxiliary(now, packet)
 		}
 		return
@@ -138,6 +149,9 @@ func (m *Merger) dispatchPacket(now monotime.Time, packet Packet) {
 	}
 	lead, isMissing := m.buffer.locatePacket(packet.ID)
 	switch {
+	case m.buffer.replaceOutlier(packet):
+		m.Sink.RejectPacket(packet.InputIndex)
+		m.duplicates.addMedia(now, packet)
 	case m.duplicates.matchMedia(now, packet, m.MaxSkew):
 		m.endProbation(now, input)
 		input.raiseHighest(packet.ID)
@@ -145,6 +159,9 @@ func (m *Merger) dispatchPacket(now monotime.Time, packet Packet) {
 		// The Classifier took the first packets for media, and they were auxiliary.
 		m.buffer.reset(m.Sink)
 		m.acceptMedia(now, packet)
+	case isMissing && m.hasSteppedBack(now, input, packet.ID):
+		input.addToProbation(packet)
+		m.restartFlow(now, packet.InputIndex)
 	case isMissing && (lead <= maxMisorder || len(input.probation) > 0):
 		m.endProbation(now, input)
 		m.acceptMedia(now, packet)
@@ -156,6 +173,13 @@ func (m *Merger) dispatchPacket(now monotime.Time, packet Packet) {
 			m.restartFlow(now, packet.InputIndex)
 		}
 	}
+}
+
+// hasSteppedBack reports whether next continues a run on probation that has the flow's sequence numbers and other
+// timestamps. The sender has then restarted less than restartTimeout behind the flow.
+func (m *Merger) hasSteppedBack(now monotime.Time, input *mergerInput, next ID) bool {
+	count := len(input.probation)
+	return count > 1 && next.Follows(input.probation[count-1].ID) && input.probation[0].Kind == KindMedia && m.duplicates.hasOtherTimestamp(now, input.probation[0])
 }
 
 // acceptMedia adds packet to the flow, if that still lacks it.
@@ -177,7 +201,7 @@ func (m *Merger) acceptMedia(now monotime.Time, packet Packet) {
 func (m *Merger) acceptAuxiliary(now monotime.Time, packet Packet) {
 	if m.IsMismatched(now, packet.InputIndex) {
 		m.Sink.RejectPacket(packet.InputIndex)
-	} else if !m.duplicates.matchAuxiliary(now, packet) {
+	} else if !m.duplicates.auxiliary.MatchPacket(now, packet) {
 		m.buffer.addAuxiliary(packet, m.Sink)
 	}
 }

@@ -60,7 +60,7 @@ func (f *mergeFixture) pushPackets(packets ...timedPacket) {
 	for _, packet := range packets {
 		f.now = startTime.Add(packet.offset)
 		f.Release(f.now)
-		f.Push(f.now, Packet{Origin{f.classifiers[packet.inputIndex].Classify(packet.data), packet.inputIndex, f.now}, packet.data})
+		f.Push(f.now, Packet{Origin{f.classifiers[packet.inputIndex].Classify(packet.data), packet.inputIndex, f.now, 0}, packet.data})
 	}
 }
 
@@ -285,4 +285,35 @@ func FuzzMerger(f *testing.F) {
 			t.Errorf("got %d packets from %d", len(packets), len(script)/4)
 		}
 	})
+}
+
+func TestRestartThatStepsBackBrieflyLosesNothing(t *testing.T) {
+	for _, stepCount := range []int{2, 10, 40, 70} {
+		for _, skew := range []time.Duration{0, 7 * time.Millisecond, 100 * time.Millisecond} {
+			var sender testSender
+			sender.sendMedia(0, 0, 1000)
+			sender.sendMedia(1000-stepCount, 7, 1000)
+			fixture := newMergeFixture(defaultMaxSkew)
+			fixture.pushPackets(sender.copyToInputs(skew, nil)...)
+			if packets, skipCount := fixture.finishOutput(); !sender.isEqualTo(packets) || skipCount != 1 {
+				t.Errorf("%d packets back, skew %v: got %d packets and %d skips, expected the %d sent and 1", stepCount, skew, len(packets), skipCount, len(sender.packets))
+			}
+		}
+	}
+}
+
+func TestNearOutlierDoesNotReplaceThePacket(t *testing.T) {
+	for _, distance := range []int{2, 5, maxMisorder} {
+		for _, skew := range []time.Duration{0, 100 * time.Millisecond} {
+			var sender testSender
+			sender.sendMedia(0, 0, 2000)
+			outlier := testSender{offset: 1000*packetInterval + time.Millisecond}
+			outlier.sendPacket(buildPacket(mediaType, 1000+distance, 5, 7))
+			fixture := newMergeFixture(defaultMaxSkew)
+			fixture.pushPackets(append(sender.copyToInputs(skew, nil), outlier.copyToInputs(skew, nil)...)...)
+			if packets, skipCount := fixture.finishOutput(); !sender.isEqualTo(packets) || skipCount != 0 {
+				t.Errorf("distance %d, skew %v: got %d packets and %d skips, expected the %d sent and none", distance, skew, len(packets), skipCount, len(sender.packets))
+			}
+		}
+	}
 }

@@ -10,11 +10,14 @@ import (
 
 // reorderBuffer passes on the packets of one flow in the order of their sequence numbers. The zero value starts at any packet.
 type reorderBuffer struct {
-	// last is the latest media packet passed on, and lastArrival the latest arrival that the sink got.
-	last        ID
-	lastArrival monotime.Time
+	// last is the latest media packet passed on, and lastArrival and lastIngest are the latest times among all packets passed on.
+	last                    ID
+	lastArrival, lastIngest monotime.Time
 	// waiting is in order of sequence.
 	waiting []waitingPacket
+	// hasSuspect is set if the input of the last waiting packet has continued behind it. That is then reordered or an
+	// outlier, and it waits for the next packet, which shows which.
+	hasSuspect bool
 }
 
 type waitingPacket struct {
@@ -46,6 +49,11 @@ func (b *reorderBuffer) findIndex(id ID) (index int, isFound bool) {
 // addMedia takes a packet that locatePacket reports as missing.
 func (b *reorderBuffer) addMedia(packet Packet, deadline monotime.Time, sink Sink) {
 	index, isDuplicate := b.findIndex(packet.ID)
+	if index == len(b.waiting) {
+		b.hasSuspect = false
+	} else if highest := &b.waiting[len(b.waiting)-1]; !isDuplicate && highest.InputIndex == packet.InputIndex {
+		b.hasSuspect, highest.deadline = true, deadline
+	}
 	switch {
 	case isDuplicate:
 	case !b.last.IsValid || packet.ID.Follows(b.last):
@@ -57,6 +65,19 @@ func (b *reorderBuffer) addMedia(packet Packet, deadline monotime.Time, sink Sin
 		packet.Data = bytes.Clone(packet.Data)
 		b.waiting = slices.Insert(b.waiting, index, waitingPacket{Packet: packet, deadline: deadline})
 	}
+}
+
+// replaceOutlier reports whether packet has replaced a suspect with its ID and another timestamp.
+func (b *reorderBuffer) replaceOutlier(packet Packet) bool {
+	if !b.hasSuspect || len(b.waiting) == 0 {
+		return false
+	}
+	suspect := &b.waiting[len(b.waiting)-1]
+	if suspect.ID != packet.ID || parseTimestamp(suspect.Data) == parseTimestamp(packet.Data) {
+		return false
+	}
+	suspect.Packet = Packet{packet.Origin, bytes.Clone(packet.Data)}
+	return true
 }
 
 // addAuxiliary keeps packet behind the media packet that it followed.
@@ -72,10 +93,11 @@ func (b *reorderBuffer) addAuxiliary(packet Packet, sink Sink) {
 func (b *reorderBuffer) release(now monotime.Time, sink Sink) monotime.Time {
 	for len(b.waiting) > 0 {
 		next := b.waiting[0]
-		if !next.ID.Follows(b.last) {
-			if now < next.deadline {
-				return next.deadline
-			}
+		followsHole := !next.ID.Follows(b.last)
+		if now < next.deadline && (followsHole || (b.hasSuspect && len(b.waiting) == 1)) {
+			return next.deadline
+		}
+		if followsHole {
 			sink.SkipPackets()
 		}
 		b.waiting = b.waiting[1:]
@@ -94,6 +116,7 @@ func (b *reorderBuffer) reset(sink Sink) {
 }
 
 func (b *reorderBuffer) writePacket(packet Packet, sink Sink) {
+	b.lastIngest = max(b.lastIngest, packet.GetIngestTime())
 	// A packet from the later input gets the time of its neighbours, so that it does not delay their playout.
 	if len(b.waiting) > 0 {
 		packet.Arrival = min(packet.Arrival, b.waiting[0].Arrival)
