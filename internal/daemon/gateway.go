@@ -27,6 +27,8 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options,
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
 	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
 	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
+	selections := selectionFile{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}
+	gatewayOptions.SpentSelections, gatewayOptions.SaveSpentSelections = selections.loadSelections(), selections.startWriter(ctx)
 	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
 		gatewayOptions.Poller, gatewayOptions.History = events, history.log
 		history.gateway = gateway.New(engine, gatewayOptions)

@@ -58,15 +58,18 @@ func applySourcePatch(spec api.StreamSpec, patch api.StreamPatch) api.StreamSpec
 	return spec
 }
 
-// selectInput records an operator's selection in stream, and describes it.
+// selectInput records an operator's selection in stream, and describes it. A stream that is no longer switched loses its selection.
 func selectInput(stream *state.Stream, selected api.InputName) (changes []string, err error) {
+	if stream.Spec.SourceMode != api.SourceModeSwitch {
+		stream.SelectionRevision, stream.SelectsBackup = 0, false
+	}
 	switch {
 	case selected == "":
 		return nil, nil
 	case stream.Spec.SourceMode != api.SourceModeSwitch:
 		return nil, newInvalidProblem("select_input needs a stream with a backup input and the source_mode %q", api.SourceModeSwitch)
 	}
-	stream.SelectionRevision++
+	stream.SelectionRevision = max(stream.SelectionRevision, stream.UpdateCount) + 1 // above each one that it has lost
 	stream.SelectsBackup = selected == api.InputBackup
 	return []string{"selected the " + string(selected) + " input"}, validateChoice("select_input", selected, api.InputPrimary, api.InputBackup)
 }

@@ -23,3 +23,20 @@ func TestMaxSkewIsOnlyForMergeAndRaisesTheLatency(t *testing.T) {
 	}
 	c.expectProblem(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{MaxSkewMs: new(400.0)}}, api.ProblemInvalid)
 }
+
+func TestNewBackupInputHasNoEarlierSelection(t *testing.T) {
+	c := newCluster(t, newRemoteTopology(1))
+	spec := newRemoteSpec(5, api.SourceModeSwitch, "east")
+	c.createActiveStream("news", spec)
+	selection := admission.UpdateStream{ID: "news", Patch: api.StreamPatch{SelectInput: api.InputBackup}}
+	c.mustSubmit(selection)
+	firstRevision := c.FindStream("news").SelectionRevision
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{BackupInput: new("")}})
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{BackupSource: &spec.BackupSource, BackupInput: &spec.BackupInput, SourceMode: &spec.SourceMode}})
+	if entry := c.BuildTable(spec.Source).Streams[0].Selection; entry.Revision != 0 || entry.SelectsBackup {
+		t.Errorf("the source has the selection %+v, expected none", entry)
+	}
+	if c.mustSubmit(selection); c.FindStream("news").SelectionRevision <= firstRevision {
+		t.Errorf("the next selection has the revision %d, expected more than %d", c.FindStream("news").SelectionRevision, firstRevision)
+	}
+}

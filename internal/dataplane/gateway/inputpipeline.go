@@ -18,6 +18,7 @@ type inputPipeline struct {
 	predecessor, successor *inputPipeline
 	// loopback, if set, gets each packet that the pipeline publishes.
 	loopback func(now monotime.Time, payload []byte)
+	change   mergeChange
 }
 
 func (p *inputPipeline) appendInputs(inputs []*source) []*source {
@@ -76,6 +77,7 @@ func (p *inputPipeline) configureSelector(now monotime.Time, entry *nodeapi.Stre
 		p.selector.selectInput(p.selector.local)
 	}
 	if entry.Selection == nil || local == nil {
+		p.endMerge(now)
 		p.selector = nil
 		return
 	}
@@ -89,5 +91,5 @@ func (p *inputPipeline) close() {
 	for _, input := range p.appendInputs(nil) {
 		input.input.remove()
 	}
-	p.source, p.backup, p.selector = nil, nil, nil
+	p.source, p.backup, p.selector, p.change = nil, nil, nil, mergeChange{}
 }

@@ -64,8 +64,7 @@ type publicationMark struct {
 func (m *mergePoint) configure(now monotime.Time, mtu int) {
 	m.contribution.configure(m, mtu)
 	if m.merger == nil && m.selector.pipeline.forwarder.IsPublishing() {
-		m.hasStreamClock = false
-		m.start(now)
+		m.startOnAir(now)
 	} else if m.merger != nil {
 		m.merger.MaxSkew = m.getMaxSkew()
 	}

@@ -82,6 +82,7 @@ type networkNode struct {
 	gateway    *Gateway
 	inputs     memoryDriver
 	checkpoint Checkpoint
+	selections []SpentSelection
 	isStopped  bool
 	// datagram is what the engine is writing for arc.
 	datagram []byte
@@ -277,6 +278,7 @@ func (n *networkNode) start() {
 	n.gateway = New(n.engine, Options{
 		Drivers:    map[string]Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
 		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved Checkpoint) { n.checkpoint = saved },
+		SpentSelections: n.selections, SaveSpentSelections: func(saved []SpentSelection) { n.selections = saved },
 	})
 	n.inputs, n.isStopped = memoryDriver{}, false
 	n.applyTable()

@@ -22,6 +22,9 @@ type Options struct {
 	// Checkpoint is what the previous process passed to SaveCheckpoint, which Close calls if it is set.
 	Checkpoint     Checkpoint
 	SaveCheckpoint func(Checkpoint)
+	// SpentSelections is the latest list that a previous process passed to SaveSpentSelections, which may be nil and must not block.
+	SpentSelections     []SpentSelection
+	SaveSpentSelections func([]SpentSelection)
 	// History gets the records of the streams. It may be nil.
 	History *recording.Log
 	// Logger is called from the event loop. Nil discards the log.

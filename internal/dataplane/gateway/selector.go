@@ -34,12 +34,15 @@ type selector struct {
 	stoppedAt     monotime.Time
 	// followedRevision is the latest manual selection that has taken effect.
 	followedRevision uint64
+	// isSpent is set if the selection in entry is among Options.SpentSelections.
+	isSpent bool
 	// isForced is set while the stream uses a degraded input because an operator has selected it.
 	isForced bool
 }
 
 func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 	s.entry = *entry.Selection
+	s.restoreSelection()
 	switch isFirst := s.pipeline.source != nil; {
 	case entry.Partner == nil:
 		s.lease = nil
@@ -56,11 +59,12 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		s.lease.entry = entry.Partner
 	}
 	if s.entry.Mode != api.SourceModeMerge {
+		s.pipeline.endMerge(now)
 		s.merge = nil
 		return
 	}
 	if s.merge == nil {
-		s.merge = &mergePoint{selector: s}
+		s.merge, s.selected = &mergePoint{selector: s}, s.local
 	}
 	s.merge.configure(now, entry.MTU)
 }
@@ -74,7 +78,7 @@ func (s *selector) acceptRecord(from *source, record inputRecord, message []byte
 	case s.merge != nil && record.signal != framing.SignalStreamEnded:
 		// The other input may make up for what has happened to this one.
 	case from == s.selected && s.pipeline.forwarder.IsPublishing():
-		s.local.appendRecord(record, message)
+		s.pipeline.publishUnmerged(s.local, from, record, message)
 	}
 }
 
@@ -97,6 +101,7 @@ func (s *selector) step(now monotime.Time) monotime.Time {
 	if s.isInUse(s.selected) && s.rankInput(now, s.selected) == rankPreferred {
 		s.followedRevision, s.isForced = s.entry.Revision, true
 	}
+	s.saveSpentSelection()
 	s.isForced = s.isForced && s.isInUse(s.selected) && s.selected.health.GetScore(now, false) != health.ScoreGood
 	return s.local.packer.Flush(now)
 }
@@ -104,7 +109,7 @@ func (s *selector) step(now monotime.Time) monotime.Time {
 func (s *selector) selectInput(input *source) {
 	if s.selected != input {
 		s.selected = input
-		s.local.appendRecord(inputRecord{arrival: s.local.now, signal: framing.SignalSourceSwitched}, nil)
+		s.pipeline.publishUnmerged(s.local, input, inputRecord{arrival: s.local.now, signal: framing.SignalSourceSwitched}, nil)
 		s.pipeline.logger.Info("stream changed its input", "is_backup", input == s.pipeline.backup)
 	}
 }
@@ -127,11 +132,13 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 	score := input.health.GetScore(now, isInUse)
 	isPreferred := s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == isBackup
 	if s.merge != nil {
+		// Until its partner has claimed a packet, the source does not know where a replay must start.
+		isPreferred = !isBackup && (isInUse || (score != health.ScoreFailed && now.Sub(s.stoppedAt) >= waitToRestoreTime && s.merge.safe.IsValid))
 		if isInUse {
 			score = max(score, s.merge.contribution.health.GetScore(now, true))
+		} else if !isBackup { // The history would not outlast the qualification, and the backup input may have no signal.
+			score = max(score, min(input.health.GetScore(now, true), health.ScoreDegraded))
 		}
-		// Until its partner has claimed a packet, the source does not know where a replay must start.
-		isPreferred = !isBackup && (isInUse || (now.Sub(s.stoppedAt) >= waitToRestoreTime && s.merge.safe.IsValid))
 	}
 	if input.input.access == accessQueued { // the next booking starts with the input that is on air
 		if score, isPreferred = health.ScoreFailed, false; input.isUsedByHolder() {

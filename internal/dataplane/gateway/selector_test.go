@@ -67,3 +67,27 @@ func TestAddedBackupSourceDoesNotDisplaceASourceWithAnOldTable(t *testing.T) {
 		})
 	}
 }
+
+func TestSelectionTakesEffectOnceAcrossARestart(t *testing.T) {
+	for _, location := range []backupLocation{atSameGateway, atPartner} {
+		t.Run(string(location), func(t *testing.T) {
+			n := newNetwork(t, api.SourceModeSwitch, location)
+			sourceIDs := []string{"s", n.encoders[1].gatewayID}
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch, Revision: 1, SelectsBackup: true}
+				return streams
+			}, sourceIDs...)
+			n.advance(1200 * time.Millisecond)
+			n.encoders[1].isStopped = true
+			n.advance(300 * time.Millisecond)
+			n.encoders[1].isStopped = false
+			for _, id := range sourceIDs {
+				n.getNode(id).start()
+			}
+			n.advance(2 * time.Second)
+			if ssrcs := n.summarizeReception(siteURL, n.finish()).ssrcs; ssrcs != "121" {
+				t.Errorf("the output got the encoders %s, expected 121", ssrcs)
+			}
+		})
+	}
+}

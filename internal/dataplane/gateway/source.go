@@ -121,7 +121,7 @@ func (s *source) step(now monotime.Time) monotime.Time {
 			return !s.pipeline.precedesStart(record.arrival) && !s.followsEnd(record.arrival)
 		})
 	}
-	return min(s.input.ensureOpen(now), s.pollInput(now), s.completeInputDrain(now), s.signalStreamEnd(now), s.packer.Flush(now))
+	return min(s.input.ensureOpen(now), s.pollInput(now), s.pipeline.change.stepMerge(now), s.completeInputDrain(now), s.signalStreamEnd(now), s.packer.Flush(now))
 }
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
@@ -225,7 +225,7 @@ func (s *source) packRecord(record inputRecord, message []byte) {
 	if selector := s.pipeline.selector; selector != nil {
 		selector.acceptRecord(s, record, message)
 	} else {
-		s.appendRecord(record, message)
+		s.pipeline.publishUnmerged(s, s, record, message)
 	}
 }
 
