@@ -76,6 +76,9 @@ func findDrain(drains []state.Drain, startAt *time.Time) (state.Drain, bool) {
 	return state.Drain{}, false
 }
 
+// undrainMessage is the message of the event for a request that has ended the last drain in force.
+const undrainMessage = "returned to service"
+
 // Undrain ends or cancels one drain of a relay, a link or a risk group.
 type Undrain struct {
 	Target string
@@ -91,7 +94,7 @@ func (r Undrain) decide(in Input) (Decision, error) {
 	target := in.State.Graph().FailureID(failure)
 	drains := in.State.ListTargetDrains(target)
 	drain, found := findDrain(drains, r.StartAt)
-	message := "returned to service"
+	message := undrainMessage
 	switch {
 	case !found && r.StartAt != nil:
 		return Decision{}, api.NewProblem(api.ProblemNotFound, "%s has no drain that starts at %s%s", target, formatTime(*r.StartAt), describeStarts(drains))
@@ -99,12 +102,26 @@ func (r Undrain) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	case drain.IsPending && len(drains) > 1 && r.StartAt == nil:
 		return Decision{}, newInvalidProblem("start_at (--start) must select one of the %d maintenance windows of %s%s", len(drains), target, describeStarts(drains))
+	case drain.IsPending && r.StartAt == nil && followsUndrain(in.State, target):
+		return Decision{}, nil
 	case drain.IsPending:
 		message = "cancelled a drain" + describeTimes(drain.StartAt, drain.EndAt)
 	}
 	command := &state.Command{}
 	in.addUndrain(command, drain, message)
 	return Decision{Command: command}, nil
+}
+
+// followsUndrain reports whether the last change of target's drains was a request that ended one in force.
+// An Undrain without a start is then a repetition of that request.
+func followsUndrain(current *state.State, target string) bool {
+	drainKinds := []api.EventKind{api.EventDrained, api.EventDrainBooked, api.EventDrainRemoved, api.EventUndrained}
+	for _, event := range slices.Backward(current.ListEvents(0, state.MaxEventCount)) {
+		if event.Subject == target && slices.Contains(drainKinds, event.Kind) {
+			return event.Message == undrainMessage
+		}
+	}
+	return false
 }
 
 // addUndrain removes drain. Its event has message, unless another drain of the target remains in force.

@@ -1,0 +1,12 @@
+# A repeated undrain cancelled tomorrow's window
+
+A tester of the API sent `DELETE /v1/nodes/r2/drain` twice. The first ended the drain, and the second cancelled the relay's maintenance window.
+
+**Cause.** Without a start, an undrain ends the drain in force, or else the only window. That is not idempotent.
+
+**Fix.** If the last change of the target's drains was a request that returned it to service, an undrain without a start changes nothing. The event log shows that, at every cluster version.
+Never cancelling a window without a start would be simpler, but the released manual and CLI rely on it.
+
+**Test.** `TestRepeatedUndrainKeepsWindow`.
+
+**Limit.** With two drains in force, two such requests still end one each, unless they share an `Idempotency-Key`.
