@@ -34,6 +34,7 @@ const (
 )
 
 // QuerySelection limits a deletion by label to the streams of the dry run that returned this StreamDeletion.Selection.
+// It limits the streams that a create or an update displaces to those of the dry run that returned this Stream.Selection.
 const QuerySelection = "selection"
 
 // StreamDeletion is the result, or the preview, of a deletion by label.

@@ -25,6 +25,7 @@ const (
 	ProblemAddressInUse     ProblemType = "urn:treecast:problem:address-in-use"
 	ProblemStaleVersion     ProblemType = "urn:treecast:problem:stale-version"
 	ProblemPrecondition     ProblemType = "urn:treecast:problem:precondition-failed"
+	ProblemAttemptExpired   ProblemType = "urn:treecast:problem:attempt-expired"
 	ProblemTooLarge         ProblemType = "urn:treecast:problem:request-too-large"
 	ProblemInvalid          ProblemType = "urn:treecast:problem:invalid-request"
 	ProblemRateLimited      ProblemType = "urn:treecast:problem:rate-limited"
@@ -45,6 +46,7 @@ var problemTemplates = map[ProblemType]Problem{
 	ProblemAddressInUse:     {Status: http.StatusConflict, Title: "The address is in use"},
 	ProblemStaleVersion:     {Status: http.StatusConflict, Title: "The change is based on a stale version"},
 	ProblemPrecondition:     {Status: http.StatusPreconditionFailed, Title: "If-Match does not match"},
+	ProblemAttemptExpired:   {Status: http.StatusPreconditionRequired, Title: "The attempt has expired"},
 	ProblemTooLarge:         {Status: http.StatusRequestEntityTooLarge, Title: "Request too large"},
 	ProblemInvalid:          {Status: http.StatusUnprocessableEntity, Title: "Invalid request"},
 	ProblemRateLimited:      {Status: http.StatusTooManyRequests, Title: "Request rate limit exceeded"},

@@ -92,6 +92,9 @@ const (
 	QueryWaitSeconds = "wait_s"
 )
 
+// HeaderIdempotencyKey holds a unique value that all attempts of one change share, so that only one of them takes effect.
+const HeaderIdempotencyKey = "Idempotency-Key"
+
 // Paths that each replica serves by itself.
 const (
 	HealthPath    = "/healthz"

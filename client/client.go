@@ -2,7 +2,7 @@
 //
 // A Client calls the managers' HTTP API. It retries each request on the other
 // replicas until one gives a final response. An error response is returned as an
-// error that wraps *api.Problem.
+// error that wraps *api.Problem. A change takes effect at most once, and never after its call has succeeded.
 package client
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -41,6 +42,7 @@ type Client struct {
 	caFile    string
 	// replicaIndex selects the element of baseURLs that the next attempt uses. Copies of a Client share it.
 	replicaIndex *atomic.Int64
+	leaderClock  *fence.ClockEstimate
 
 	retryTimeout time.Duration
 	isDryRun     bool
@@ -85,7 +87,7 @@ func New(cluster api.ClusterConfig) (*Client, error) {
 	}
 	return &Client{
 		transport: transport, baseURLs: baseURLs, token: token, caFile: cluster.CAFile,
-		replicaIndex: new(atomic.Int64), retryTimeout: DefaultRetryTimeout,
+		replicaIndex: new(atomic.Int64), leaderClock: new(fence.ClockEstimate), retryTimeout: DefaultRetryTimeout,
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -63,10 +65,16 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 	}
 	deadline := time.Now().Add(c.retryTimeout)
 	target := c.formatTarget(call)
+	sender := &fence.Sender{Transport: c.transport, LeaderClock: c.leaderClock}
+	transport, header := http.RoundTripper(c.transport), http.Header{}
+	if call.route.Method != http.MethodGet {
+		transport = sender
+		header.Set(api.HeaderIdempotencyKey, rand.Text())
+	}
 	isOutcomeUnknown := false
 	for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
 		index := c.replicaIndex.Load()
-		result := c.sendAttempt(ctx, call.route.Method, c.baseURLs[index]+target, body)
+		result := c.sendAttempt(ctx, transport, call.route.Method, c.baseURLs[index]+target, header, body)
 		if result.err == nil {
 			return result.body, nil
 		}
@@ -79,6 +87,7 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 			}
 		}
 		if isOutcomeUnknown {
+			_ = sender.WaitForExpiry(ctx) // If ctx ends first, ErrOutcomeUnknown covers the attempt.
 			err = markOutcomeUnknown(err)
 		}
 		return nil, err
@@ -138,13 +147,14 @@ type attemptResult struct {
 }
 
 // sendAttempt sends one HTTP request. It follows no redirect, so the token reaches only a manager.
-func (c *Client) sendAttempt(ctx context.Context, method, target string, body []byte) attemptResult {
+func (c *Client) sendAttempt(ctx context.Context, transport http.RoundTripper, method, target string, header http.Header, body []byte) attemptResult {
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	httpRequest, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
 		return attemptResult{err: err}
 	}
+	maps.Copy(httpRequest.Header, header)
 	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
 	if c.ifMatch != "" {
 		httpRequest.Header.Set("If-Match", c.ifMatch)
@@ -152,11 +162,13 @@ func (c *Client) sendAttempt(ctx context.Context, method, target string, body []
 	if body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	response, err := c.transport.RoundTrip(httpRequest)
+	response, err := transport.RoundTrip(httpRequest)
 	if err != nil {
-		return attemptResult{err: fmt.Errorf("manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: isConnected.Load()}
+		mayBeExecuted := isConnected.Load() && !api.IsProblem(err, api.ProblemNoQuorum)
+		return attemptResult{err: fmt.Errorf("manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: mayBeExecuted}
 	}
 	defer response.Body.Close()
+	c.leaderClock.AddSample(response.Header)
 	isError := response.StatusCode >= http.StatusMultipleChoices
 	var reader io.Reader = response.Body
 	if isError {

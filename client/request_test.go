@@ -227,3 +227,21 @@ func TestWaitForEventsDoesNotUseUpRetryTimeout(t *testing.T) {
 		t.Errorf("error is %v, expected the answer of the second replica", err)
 	}
 }
+
+func TestAttemptsOfOneChangeShareAKey(t *testing.T) {
+	keys := make(chan string, 3)
+	apiClient := startReplicas(t, &fakeReplica{handler: func(response http.ResponseWriter, request *http.Request) {
+		if keys <- request.Header.Get(api.HeaderIdempotencyKey); len(keys) == 1 {
+			abortResponse(response, request)
+		}
+		respondWith(api.Stream{})(response, request)
+	}})
+	for range 2 {
+		if _, err := apiClient.DeleteStream(t.Context(), "s"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if first, retry, next := <-keys, <-keys, <-keys; first != retry || first == next {
+		t.Errorf("the keys are %q, %q and %q, expected only the first two to be equal", first, retry, next)
+	}
+}

@@ -131,7 +131,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
 	var status api.Status
 	err := pollUntil(ctx, func() (err error) {
 		for _, baseURL := range c.baseURLs {
-			if err := c.sendAttempt(ctx, http.MethodGet, baseURL+api.ReadinessPath, nil).err; err != nil {
+			if err := c.sendAttempt(ctx, c.transport, http.MethodGet, baseURL+api.ReadinessPath, nil, nil).err; err != nil {
 				return newPendingError("%s is not ready (%v)", baseURL, err)
 			}
 		}

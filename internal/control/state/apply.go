@@ -67,7 +67,7 @@ func (s *State) applyCommand(command *Command) error {
 	if command.Topology == nil && !s.HasTopology() {
 		return errors.New("the first command must hold a topology")
 	}
-	for _, applyPart := range []func(*Command) error{s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyExclusions, s.applyDerating, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
+	for _, applyPart := range []func(*Command) error{s.applyRequest, s.applyTopology, s.applyClusterVersion, s.applyNodeKey, s.applyExclusions, s.applyDerating, s.applyTokens, s.applyCredentials, s.applyStreams, s.applyOutage} {
 		if err := applyPart(command); err != nil {
 			return err
 		}

@@ -15,8 +15,10 @@ import (
 // Command is one atomic change. Its parts are applied in the order of the fields.
 type Command struct {
 	// TopologyVersion is the version that the command was decided on.
-	TopologyVersion uint64        `json:"topology_version"`
-	Topology        *api.Topology `json:"topology,omitempty"`
+	TopologyVersion uint64 `json:"topology_version"`
+	// Request is set in the command that completes a request with an id. It needs cluster version 3.
+	Request  *RequestRecord `json:"request,omitempty"`
+	Topology *api.Topology  `json:"topology,omitempty"`
 	// ControlShare applies to the arcs of Topology.
 	ControlShare plan.ControlShare `json:"control_share,omitzero"`
 	// ClusterVersion raises the cluster version, unless it is lower.

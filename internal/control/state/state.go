@@ -61,6 +61,8 @@ type metadata struct {
 
 	NodeKeys    map[string][]byte  `json:"node_keys,omitempty"`
 	Credentials credentialMetadata `json:"credentials,omitzero"`
+	// Requests holds the newest records in chunks, oldest first.
+	Requests [][]RequestRecord `json:"requests,omitempty"`
 }
 
 // New returns the state of an empty log.

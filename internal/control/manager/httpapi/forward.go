@@ -15,6 +15,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -56,19 +57,20 @@ func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
 // routeToLeader calls next on the leader, and forwards the request on any other
 // replica. A request is forwarded at most once, so it cannot loop, and a deposed
 // leader does not pass on a request that its sender has long since retried.
-func (s *Server) routeToLeader(next handlerFunc) handlerFunc {
+func (s *Server) routeToLeader(next handlerFunc, forwardRequest forwarder) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
 		ctx, cancel := context.WithTimeout(request.Context(), leaderTimeout)
 		defer cancel()
 		for {
 			if session := s.config.GetSession(); session != nil {
+				session.GetClock().WriteTime(response.Header())
 				return next(response, addContextValue(request, sessionKey{}, session))
 			}
 			if leader, found := s.config.Replica.GetLeader(); found && leader.ID != s.config.Credentials.ID {
 				if s.isFromReplica(request) {
 					return api.NewProblem(api.ProblemNoQuorum, "%s is no longer the leader; retry the request", s.config.Credentials.ID)
 				}
-				if canRetry, err := s.forwardRequest(response, request, leader); !canRetry {
+				if canRetry, err := forwardRequest(response, request, leader); !canRetry {
 					return err
 				}
 			}
@@ -79,8 +81,38 @@ func (s *Server) routeToLeader(next handlerFunc) handlerFunc {
 	}
 }
 
-// forwardRequest writes the leader's response. canRetry is true if it has failed without any effect.
-func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (canRetry bool, err error) {
+// forwarder writes the leader's response. canRetry is true if it has failed without any effect.
+type forwarder func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (canRetry bool, err error)
+
+func (s *Server) newForwarder(transport http.RoundTripper) forwarder {
+	return func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (bool, error) {
+		return s.forwardRequest(response, request, leader, transport)
+	}
+}
+
+// newChangeForwarder returns a forwarder that fails only after its attempt has expired, unless the client fences its own attempts.
+func (s *Server) newChangeForwarder(maxBytes int64) forwarder {
+	return func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (bool, error) {
+		if fence.HasDeadline(request.Header) {
+			return s.forwardRequest(response, request, leader, s.changeTransport)
+		}
+		// A second attempt needs a copy of the body, for which only a known token may use memory.
+		secret, _ := getBearerSecret(request)
+		if _, isKnown := s.config.Store.Load().FindToken(secret); isKnown && request.GetBody == nil {
+			if _, err := bufferBody(request, maxBytes); err != nil {
+				return false, err
+			}
+		}
+		sender := &fence.Sender{Transport: s.changeTransport, LeaderClock: &s.leaderClock}
+		canRetry, err := s.forwardRequest(response, request, leader, sender)
+		_ = sender.WaitForExpiry(context.WithoutCancel(request.Context())) // That context never ends.
+		return canRetry, err
+	}
+}
+
+func (s *Server) forwardRequest(
+	response http.ResponseWriter, request *http.Request, leader api.TopologyManager, transport http.RoundTripper,
+) (canRetry bool, err error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	// A paused or partitioned leader closes no connection. Most requests end before this timer fires.
@@ -89,20 +121,24 @@ func (s *Server) forwardRequest(response http.ResponseWriter, request *http.Requ
 	var mayBeSent atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { mayBeSent.Store(true) }}
 	proxy := httputil.ReverseProxy{
-		Transport:  s.transport,
+		Transport:  transport,
 		BufferPool: &s.copyBuffers,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(&url.URL{Scheme: "https", Host: s.config.Replica.GetForwardingAddress(leader)})
 			sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 			proxied.Out.Header.Set(forwardedNodeHeader, sender.ID)
 		},
+		ModifyResponse: func(answer *http.Response) error {
+			s.leaderClock.AddSample(answer.Header)
+			return nil
+		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 		ErrorLog:     slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
 	}
 	proxy.ServeHTTP(response, request.WithContext(httptrace.WithClientTrace(ctx, trace)))
 	switch {
-	case err == nil:
-		return false, nil
+	case err == nil || api.IsProblem(err, api.ProblemNoQuorum):
+		return false, err
 	case !mayBeSent.Load() || request.Method == http.MethodGet:
 		return true, err
 	}

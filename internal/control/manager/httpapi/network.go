@@ -118,7 +118,10 @@ func describeChangedDrain(ctx context.Context, outcome leader.Outcome, target st
 
 func (s *Server) revokeNode(ctx context.Context, input *objectChange) (api.Node, error) {
 	return submitChange(ctx, input.DryRun, admission.RevokeNode{ID: input.ID, Signer: s.config.Credentials}, func(outcome leader.Outcome) api.Node {
-		index, _ := outcome.After.Graph().FindNode(input.ID)
+		index, found := outcome.After.Graph().FindNode(input.ID)
+		if !found {
+			return api.Node{TopologyNode: api.TopologyNode{ID: input.ID}} // It was removed after an earlier attempt of this request.
+		}
 		return getSession(ctx).BuildView(outcome.After).ListNodes()[index]
 	})
 }

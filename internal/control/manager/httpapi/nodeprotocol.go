@@ -41,7 +41,7 @@ func (s *Server) routeNodeToLeader(next func(response http.ResponseWriter, reque
 		}
 		return s.routeToLeader(func(response http.ResponseWriter, request *http.Request) error {
 			return next(response, request, nodeID)
-		})(response, request)
+		}, s.newForwarder(s.nodeTransport))(response, request)
 	}
 }
 

@@ -89,7 +89,7 @@ func registerOperation[Input, Output any](
 		}
 		return nil, problem
 	})
-	handler := s.routeRequest(route, &operation, s.requireRole(route.Role, s.serveOperation(&operation)))
+	handler := s.routeRequest(route, &operation, s.requireRole(route.Role, s.serveOperation(route, &operation)))
 	s.addRoute(route.Method, route.Path, s.config.Metrics.InstrumentHandler(operation.OperationID, handler))
 }
 
@@ -109,7 +109,6 @@ func (s *Server) addRoute(method, path string, handler http.Handler) {
 // routeRequest calls next on this replica for a stale read, and for a read of the history while
 // it has no leader. It calls next on the leader for any other request.
 func (s *Server) routeRequest(route api.Route, operation *huma.Operation, next handlerFunc) handlerFunc {
-	onLeader := s.routeToLeader(next)
 	return func(response http.ResponseWriter, request *http.Request) error {
 		if _, err := getBearerSecret(request); err != nil {
 			return err
@@ -129,12 +128,15 @@ func (s *Server) routeRequest(route api.Route, operation *huma.Operation, next h
 		if slices.Contains(historyRoutes, route) && !s.config.Replica.IsCurrent() {
 			return next(response, request)
 		}
-		return onLeader(response, request)
+		if isChange(route, request) {
+			return s.routeToLeader(next, s.newChangeForwarder(operation.MaxBodyBytes))(response, request)
+		}
+		return s.routeToLeader(next, s.newForwarder(s.readTransport))(response, request)
 	}
 }
 
 // serveOperation reads the whole request, and passes it to huma.
-func (s *Server) serveOperation(operation *huma.Operation) handlerFunc {
+func (s *Server) serveOperation(route api.Route, operation *huma.Operation) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
 		body, err := bufferBody(request, operation.MaxBodyBytes)
 		if err != nil {
@@ -142,6 +144,9 @@ func (s *Server) serveOperation(operation *huma.Operation) handlerFunc {
 		}
 		if err := s.validateBodyFields(operation, body); err != nil {
 			return err
+		}
+		if isChange(route, request) {
+			return s.serveAttempt(response, request, body)
 		}
 		s.operations.Adapter().ServeHTTP(response, request)
 		return nil
@@ -166,9 +171,13 @@ func (s *Server) readView(ctx context.Context) (view.View, error) {
 func submitChange[Result any](
 	ctx context.Context, isDryRun bool, request admission.Request, describe func(leader.Outcome) Result,
 ) (result Result, err error) {
-	err = getSession(ctx).Submit(ctx, leader.Change{
-		Request: request, Actor: getActor(ctx), IsDryRun: isDryRun,
-		Describe: func(outcome leader.Outcome) { result = describe(outcome) },
-	})
+	return submitDescribedChange(ctx, leader.Change{Request: request, IsDryRun: isDryRun}, describe)
+}
+
+// submitDescribedChange sets the id, the actor and the Describe function of change, and submits it.
+func submitDescribedChange[Result any](ctx context.Context, change leader.Change, describe func(leader.Outcome) Result) (result Result, err error) {
+	change.ID, change.Actor = getRequestID(ctx), getActor(ctx)
+	change.Describe = func(outcome leader.Outcome) { result = describe(outcome) }
+	err = getSession(ctx).Submit(ctx, change)
 	return result, err
 }

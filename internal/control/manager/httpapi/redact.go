@@ -42,8 +42,8 @@ func redactStreamIDs(stream api.Stream) api.Stream {
 	return stream
 }
 
-func convertItems[Item any](items []Item, convert func(Item) Item) []Item {
-	converted := make([]Item, len(items))
+func convertItems[Item, Result any](items []Item, convert func(Item) Result) []Result {
+	converted := make([]Result, len(items))
 	for index, item := range items {
 		converted[index] = convert(item)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -45,17 +46,19 @@ type Server struct {
 	operations huma.API
 	// allowedMethods is keyed by the path of a route.
 	allowedMethods map[string][]string
-	// transport connects to the other replicas.
-	transport   *http.Transport
-	copyBuffers bufferPool
-	rateLimits  rateLimits
+	// Each transport has its own connection to the leader, so that one kind of request cannot use up the streams or the flow-control window of another.
+	readTransport, changeTransport, nodeTransport *http.Transport
+	leaderClock                                   fence.ClockEstimate
+	copyBuffers                                   bufferPool
+	rateLimits                                    rateLimits
 }
 
 // NewServer returns a Server with every route.
 func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, mux: http.NewServeMux(), operations: newOperationRegistry(),
-		allowedMethods: map[string][]string{}, transport: newReplicaTransport(config.Credentials),
+		allowedMethods: map[string][]string{}, readTransport: newReplicaTransport(config.Credentials),
+		changeTransport: newReplicaTransport(config.Credentials), nodeTransport: newReplicaTransport(config.Credentials),
 	}
 	s.registerStreamRoutes()
 	s.registerNetworkRoutes()
@@ -82,7 +85,11 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 }
 
 // Close closes the idle connections to other replicas.
-func (s *Server) Close() { s.transport.CloseIdleConnections() }
+func (s *Server) Close() {
+	for _, transport := range []*http.Transport{s.readTransport, s.changeTransport, s.nodeTransport} {
+		transport.CloseIdleConnections()
+	}
+}
 
 type (
 	sessionKey struct{}

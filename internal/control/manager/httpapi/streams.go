@@ -3,10 +3,13 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 )
 
 type listStreamsInput struct {
@@ -46,8 +49,9 @@ type deleteStreamsInput struct {
 
 // DisplacementParameters is embedded in the input of each change that may need capacity or an output address.
 type DisplacementParameters struct {
-	Preempt     bool `query:"preempt" doc:"Displace preemptible streams of lower priority if nothing else makes room."`
-	TakeOutputs bool `query:"take_outputs" doc:"Take the output addresses from the streams that have them, until this stream releases them."`
+	Preempt     bool   `query:"preempt" doc:"Displace preemptible streams of lower priority if nothing else makes room."`
+	TakeOutputs bool   `query:"take_outputs" doc:"Take the output addresses from the streams that have them, until this stream releases them."`
+	Selection   string `query:"selection" doc:"Displace only the streams of the dry run that returned this selection."`
 }
 
 type streamOutput struct {
@@ -61,6 +65,9 @@ func newStreamOutput(stream api.Stream) *streamOutput {
 }
 
 func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id string) *streamOutput {
+	if outcome.After.FindStream(id) == nil {
+		return newStreamOutput(api.Stream{ID: id}) // It was deleted after an earlier attempt of this request.
+	}
 	stream := outcome.After.DescribeStream(outcome.After.FindStream(id))
 	if p.Preempt {
 		stream.PreemptedStreams = admission.ListVictimIDs(outcome.After, id)
@@ -68,7 +75,33 @@ func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id
 	if p.TakeOutputs {
 		stream.TakenFrom = admission.ListDisplacedIDs(outcome.After, id)
 	}
+	if p.Preempt || p.TakeOutputs {
+		stream.Selection = admission.FormatSelection(convertItems(slices.Concat(stream.PreemptedStreams, stream.TakenFrom), func(id string) *state.Stream {
+			streams := outcome.After.ListStreamsWithID(id)
+			return streams[len(streams)-1]
+		}))
+	}
 	return newStreamOutput(stream)
+}
+
+// buildChange returns the change of stream id for request, which fails if it would displace other streams than those of p.Selection.
+func (p DisplacementParameters) buildChange(id string, request admission.Request, isDryRun bool) leader.Change {
+	change := leader.Change{Request: request, IsDryRun: isDryRun}
+	if p.Selection == "" {
+		return change
+	}
+	change.Precondition = func(after *state.State) error {
+		if !p.Preempt && !p.TakeOutputs {
+			return api.NewProblem(api.ProblemInvalid, "query.selection is %.80q, which needs query.preempt or query.take_outputs", p.Selection)
+		}
+		stream := p.describeChangedStream(leader.Outcome{After: after}, id).Body
+		if ids := slices.Concat(stream.PreemptedStreams, stream.TakenFrom); len(ids) > 0 && stream.Selection != p.Selection {
+			return api.NewProblem(api.ProblemPrecondition,
+				"the request would displace %s, and not the streams of selection %.80s; repeat the dry run", idlist.Format(ids), p.Selection)
+		}
+		return nil
+	}
+	return change
 }
 
 func (s *Server) registerStreamRoutes() {
@@ -95,9 +128,9 @@ func (s *Server) getStream(ctx context.Context, input *objectRead) (*streamOutpu
 
 func createStream(ctx context.Context, input *createStreamInput) (*streamOutput, error) {
 	request := admission.CreateStream{ID: input.ID, Spec: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs}
-	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
+	return submitDescribedChange(ctx, input.buildChange(input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
 		result := input.describeChangedStream(outcome, input.ID)
-		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun {
+		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun && outcome.Record == nil {
 			result.Status = http.StatusCreated
 		}
 		return result
@@ -106,13 +139,16 @@ func createStream(ctx context.Context, input *createStreamInput) (*streamOutput,
 
 func updateStream(ctx context.Context, input *updateStreamInput) (*streamOutput, error) {
 	request := admission.UpdateStream{ID: input.ID, Patch: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs, IfMatch: input.IfMatch}
-	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *streamOutput {
+	return submitDescribedChange(ctx, input.buildChange(input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
 		return input.describeChangedStream(outcome, input.ID)
 	})
 }
 
 func deleteStream(ctx context.Context, input *deleteStreamInput) (api.Stream, error) {
 	return submitChange(ctx, input.DryRun, admission.DeleteStream{ID: input.ID, IfMatch: input.IfMatch}, func(outcome leader.Outcome) api.Stream {
+		if outcome.Record != nil {
+			return api.Stream{ID: input.ID}
+		}
 		return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID))
 	})
 }
@@ -120,6 +156,10 @@ func deleteStream(ctx context.Context, input *deleteStreamInput) (api.Stream, er
 func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamDeletion, error) {
 	request := admission.DeleteStreams{Selectors: input.Labels, Selection: input.Selection}
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.StreamDeletion {
+		if outcome.Record != nil {
+			streams := convertItems(outcome.Record.DeletedStreams, func(id string) api.Stream { return api.Stream{ID: id} })
+			return api.StreamDeletion{Streams: streams, Selection: input.Selection}
+		}
 		selected := request.SelectStreams(outcome.Before.ListStreams())
 		list := api.StreamDeletion{Streams: []api.Stream{}, Selection: admission.FormatSelection(selected)}
 		for _, stream := range selected {

@@ -28,7 +28,10 @@ func listTokens(cluster view.View, _ *ReadParameters) (api.TokenList, error) {
 
 func createToken(ctx context.Context, input *createTokenInput) (*output[api.Token], error) {
 	request := admission.CreateToken{Spec: input.Body, Secret: rand.Text()}
-	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *output[api.Token] {
+	result, err := submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) *output[api.Token] {
+		if outcome.Record != nil {
+			return nil
+		}
 		token, _ := outcome.After.FindTokenByName(input.Body.Name)
 		if input.DryRun {
 			return &output[api.Token]{Status: http.StatusOK, Body: token.Token}
@@ -36,6 +39,10 @@ func createToken(ctx context.Context, input *createTokenInput) (*output[api.Toke
 		token.Secret = request.Secret
 		return &output[api.Token]{Status: http.StatusCreated, Body: token.Token}
 	})
+	if result == nil && err == nil {
+		err = api.NewProblem(api.ProblemConflict, "an earlier attempt has created token %s, and only its response held the secret; revoke it and create it again", input.Body.Name)
+	}
+	return result, err
 }
 
 func (s *Server) revokeToken(ctx context.Context, input *objectChange) (api.Token, error) {
@@ -45,6 +52,9 @@ func (s *Server) revokeToken(ctx context.Context, input *objectChange) (api.Toke
 	}
 	request := admission.RevokeToken{Name: input.ID, Signer: s.config.Credentials}
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.Token {
+		if outcome.Record != nil {
+			return api.Token{TokenSpec: api.TokenSpec{Name: input.ID}}
+		}
 		token, _ := outcome.Before.FindTokenByName(input.ID)
 		return token.Token
 	})

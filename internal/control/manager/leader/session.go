@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 )
 
 const (
@@ -59,7 +61,11 @@ type Session struct {
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	requestPool, replanPool *plannerPool
 	streamLocks             keyedLocks
+	attemptLocks            keyedLocks
+	clock                   fence.LeaderClock
 	linkTests               linkTests
+	// stagingMutex is shared while a command is staged. A decision that holds it exclusively meets the state that it was made on.
+	stagingMutex sync.RWMutex
 	// lifetime ends with Run's context, and ends the requests that wait for nodes or other streams.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -72,6 +78,7 @@ func NewSession(config Config) *Session {
 		lifetime:    lifetime,
 		endLifetime: endLifetime,
 		config:      config,
+		clock:       fence.NewLeaderClock(),
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay),
 		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),

@@ -21,17 +21,23 @@ const (
 // Change is an operator's request.
 type Change struct {
 	Request admission.Request
+	// ID, unless empty, is the same in all attempts of the request. At most one of them takes effect.
+	ID string
 	// Actor is the name of the operator's token.
 	Actor    string
 	IsDryRun bool
 	// Describe, unless nil, builds the response. It is called before the commit, so that
 	// waiting requests keep no state in memory. Its result is valid only if Submit succeeds.
 	Describe func(Outcome)
+	// Precondition, unless nil, gets the state that the request would lead to, and refuses the request with an error.
+	Precondition func(after *state.State) error
 
 	// isBackground marks a request of the reconciler, whose commit may be delayed.
 	isBackground bool
 	// owner is nil for the reconciler's requests that do not plan. The requests with claims wait for those.
 	owner *claimOwner
+	// hasEarlierCommand is true once a decision with a Retry has changed the state.
+	hasEarlierCommand bool
 }
 
 func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
@@ -44,6 +50,8 @@ func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
 // They are the same value if the request changed nothing. Those of a create may also differ by other creates.
 type Outcome struct {
 	Before, After *state.State
+	// Record is set if an earlier attempt has taken effect. Both states then follow it, and later changes may have undone it.
+	Record *state.RequestRecord
 }
 
 // Submit decides change and returns once its command is applied and has reached the nodes (I10).
@@ -51,7 +59,7 @@ type Outcome struct {
 func (s *Session) Submit(ctx context.Context, change Change) error {
 	if change.IsDryRun {
 		return s.Preview(ctx, func(in admission.Input) error {
-			after, err := admission.DryRun(in, change.Request)
+			after, err := change.predictState(in)
 			if err == nil {
 				change.describeOutcome(admission.Decision{}, Outcome{Before: in.State, After: after})
 			}
@@ -177,7 +185,7 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 		s.config.Store.WaitUntil(awaitCtx, func(current *state.State) bool { return current.IsSettled(staged.Await) })
 		stopWatching()
 		cancel()
-		change.Request = staged.Retry
+		change.Request, change.hasEarlierCommand = staged.Retry, change.hasEarlierCommand || staged.Command != nil
 	}
 }
 
@@ -189,9 +197,20 @@ type stagedDecision struct {
 }
 
 func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecision {
+	stageCommand := s.stageConcurrentCommand
+	// The command of a deletion by label would not conflict with a new stream that matches.
+	if _, selectsStreams := change.Request.(admission.DeleteStreams); selectsStreams {
+		s.stagingMutex.Lock()
+		defer s.stagingMutex.Unlock()
+		stageCommand = s.committer.stageCommand
+	}
 	for conflictCount := 0; ; conflictCount++ {
 		basis, pending := s.committer.getStagedState()
-		decision, err := admission.Decide(s.buildInput(basis, change.Actor), change.Request)
+		if record := change.findRecord(basis); record != nil {
+			change.describeOutcome(admission.Decision{}, Outcome{Before: basis, After: basis, Record: record})
+			return stagedDecision{batch: pending}
+		}
+		decision, err := change.decideRequest(s.buildInput(basis, change.Actor))
 		switch {
 		case err != nil:
 			return stagedDecision{err: err, batch: pending}
@@ -206,7 +225,7 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 		if change.owner != nil {
 			change.owner.requested = decision.Claim
 		}
-		outcome, pending, err := s.committer.stageCommand(decision.Command, change.owner, change.isBackground)
+		outcome, pending, err := stageCommand(decision.Command, change.owner, change.isBackground)
 		switch {
 		case err == nil:
 			change.describeOutcome(decision, outcome)
@@ -218,6 +237,12 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			return stagedDecision{err: err, batch: pending}
 		}
 	}
+}
+
+func (s *Session) stageConcurrentCommand(command *state.Command, owner *claimOwner, isBackground bool) (Outcome, *batch, error) {
+	s.stagingMutex.RLock()
+	defer s.stagingMutex.RUnlock()
+	return s.committer.stageCommand(command, owner, isBackground)
 }
 
 // waitUntilFinal waits for the commands that a decision is based on. A decision
