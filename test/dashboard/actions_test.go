@@ -19,6 +19,8 @@ func TestOperatorActions(t *testing.T) {
 	f.runSubtest(t, "EditStream", checkEditStream)
 	f.runSubtest(t, "Booking", checkBooking)
 	f.runSubtest(t, "Preemption", checkPreemption)
+	f.runSubtest(t, "ChangedVictim", checkChangedVictim)
+	f.runSubtest(t, "EditKeepsEncryptedOutput", checkEditKeepsEncryptedOutput)
 	f.runSubtest(t, "InputSwitch", checkInputSwitch)
 	f.runSubtest(t, "DrainWithExposedStream", checkDrainWithExposedStream)
 	f.runSubtest(t, "SeveralDrains", checkSeveralDrains)

@@ -2,13 +2,16 @@ package dashboard_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	srt "github.com/datarhei/gosrt"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/testwait"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -57,6 +60,54 @@ func checkDeletionOfReplacedStream(f fixture) {
 	f.createStream("slot", newSpec("west"))
 	f.submitRefusedForm("has changed since this form was opened")
 	f.requireStreamIDs("slot")
+}
+
+func checkChangedVictim(f fixture) {
+	spec := newSpec("east")
+	spec.RateMbps, spec.Preemptible, spec.Priority = 30, true, 1
+	f.createStream("promo", spec)
+	spec.Priority = 2
+	f.createStream("talk", spec)
+	f.deleteStreamAtEnd("breaking")
+	f.openForm("create-stream", fieldValues{"stream_id": "breaking", "source": "studio", "receivers": "east", "rate_mbps": "30", "priority": "5"})
+	f.clickElement("dialog details:last-of-type summary")
+	f.clickElement("dialog [name=preempt]")
+	f.previewForm("only by displacing promo.")
+	_, err := f.cluster.Client.UpdateStream(f.test.Context(), "promo", api.StreamPatch{Preemptible: new(false)})
+	requireSuccess(f.test, err)
+	f.submitRefusedForm("Preview it again")
+	f.waitForCount("dialog [value=submit]:disabled", 1)
+	if victim := f.getStream("talk"); victim.PreemptedBy != "" {
+		f.test.Errorf("stream talk is pre-empted by %s, although no preview showed that", victim.PreemptedBy)
+	}
+	f.previewForm("only by displacing talk.")
+	f.submitForm()
+	f.waitForText("#notices", "it displaces talk")
+}
+
+func checkEditKeepsEncryptedOutput(f fixture) {
+	address, decoderConfig, spec := harness.FindFreeUDPAddress(f.test), srt.DefaultConfig(), newSpec("east")
+	decoderConfig.Passphrase = "0123456789ab"
+	spec.Input = "udp://" + startEncoder(f.test, harness.FindFreeUDPAddress(f.test)).address
+	spec.Outputs = map[string]api.URLList{"east": {"srt://" + address + "?mode=listener&passphrase=" + decoderConfig.Passphrase}}
+	f.createStream("secure", spec)
+	f.cluster.WaitUntilActive("secure")
+	decoder, err := srt.Dial("srt", address, decoderConfig)
+	requireSuccess(f.test, err)
+	defer decoder.Close()
+	var messageCount atomic.Int64
+	go func() {
+		for _, err := decoder.ReadPacket(); err == nil; _, err = decoder.ReadPacket() {
+			messageCount.Add(1)
+		}
+	}()
+
+	f.setFragment("stream=secure")
+	f.openForm("edit-stream", fieldValues{"rate_mbps": "3", "labels": "edited=yes"})
+	f.submitForm()
+	f.cluster.WaitUntilActive("secure")
+	expectedCount := messageCount.Load() + 50
+	testwait.PollUntil(f.test, time.Minute, 20*time.Millisecond, "the decoder's connection delivers one more second", func() bool { return messageCount.Load() >= expectedCount })
 }
 
 func checkBlankID(f fixture) {

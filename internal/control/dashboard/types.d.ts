@@ -118,6 +118,7 @@ interface Stream {
   preemptible?: boolean;
   preempted_streams?: string[];
   taken_from?: string[];
+  selection?: string;
   state: string;
   exposed_failures: string[];
   reserved_bps: number;

@@ -43,10 +43,13 @@ export class ChangeDialog {
   #revision = 0;
   /** @type {T | null} */
   #preview = null;
+  /** Becomes true once a preview has turned out to be outdated. */
+  #requiresPreview;
 
   /** @param {ChangeForm<T>} options */
   constructor(options) {
     this.#options = options;
+    this.#requiresPreview = Boolean(options.requiresPreview);
     this.#fields = options.fields ?? [];
     this.#fieldset.append(...createFields(this.#fields, options.values ?? {}));
     this.#submitButton.textContent = options.submitLabel;
@@ -85,7 +88,7 @@ export class ChangeDialog {
   /** @param {T | null} preview */
   #setPreview(preview) {
     this.#preview = preview;
-    this.#submitButton.disabled = Boolean(this.#options.requiresPreview) && preview === null;
+    this.#submitButton.disabled = this.#requiresPreview && preview === null;
   }
 
   /** @param {boolean} isPreview */
@@ -146,6 +149,7 @@ export class ChangeDialog {
       const message = isRejected ? this.#describeError(error) : `The outcome is unknown, so the change may have taken effect: ${formatError(error)}`;
       this.#showResult(message, "error");
       this.#setPending(false);
+      this.#requiresPreview ||= isOutdatedPreview(error);
       this.#setPreview(hasStatus(error, 412) ? null : this.#preview);
       if (focused instanceof HTMLElement) {
         focused.focus();
@@ -176,12 +180,20 @@ export class ChangeDialog {
    */
   #describeError(error) {
     if (hasStatus(error, 412)) {
-      return this.#options.requiresPreview
+      return isOutdatedPreview(error)
         ? "The result would no longer be that of the preview, so nothing was applied. Preview it again."
         : "The stream has changed since this form was opened, so nothing was applied. Close the form and open it again.";
     }
     return error instanceof ApiError && error.problem.refusal ? formatError(error).replaceAll("; ", ";\n") : formatError(error);
   }
+}
+
+/**
+ * @param {unknown} error
+ * @returns {boolean} whether the condition that failed is the selection of a dry run, and not an ETag
+ */
+function isOutdatedPreview(error) {
+  return hasStatus(error, 412) && formatError(error).endsWith("repeat the dry run");
 }
 
 /**

@@ -68,8 +68,8 @@ const clearingPatches = {
 export function buildCreateForm() {
   return {
     title: "New stream", submitLabel: "Create", fields: streamFields, describePreview: describeFit, describeResult: describeDisplacement,
-    buildChange: ({ stream_id, preempt, take_outputs, labels, source_mode, ...specification }) => ({
-      method: "PUT", path: formatStreamPath(stream_id), query: { preempt, take_outputs },
+    buildChange: ({ stream_id, preempt, take_outputs, labels, source_mode, ...specification }, preview) => ({
+      method: "PUT", path: formatStreamPath(stream_id), query: { preempt, take_outputs, selection: preview?.selection },
       body: { ...specification, labels: selectLastValues(labels), source_mode: specification.backup_input && source_mode },
     }),
     handleSuccess: ({ id }) => selectTarget({ kind: "stream", id }),
@@ -85,7 +85,9 @@ export function buildEditForm(stream) {
     title: `Edit ${stream.id}`, submitLabel: "Apply", explanation: "Only what you edit is sent. A URL that you edit needs its secrets again.",
     fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true,
     describePreview: describeFit, describeResult: describeDisplacement,
-    buildChange: ({ preempt, take_outputs, ...edited }) => ({ ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt, take_outputs }, etag: stream.etag }),
+    buildChange: ({ preempt, take_outputs, ...edited }, preview) => ({
+      ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt, take_outputs, selection: preview?.selection }, etag: stream.etag,
+    }),
   };
 }
 
@@ -98,12 +100,12 @@ export function buildExtendForm(stream) {
     title: `Extend ${stream.id}`, submitLabel: "Extend", explanation: `It is booked ${formatPeriod(stream)}.`,
     fields: [{ name: "minutes", label: "Further minutes", type: "number", isRequired: true }, ...displacementFields], values: { minutes: 15 },
     describePreview: describeFit, describeResult: describeDisplacement,
-    buildChange: ({ minutes, preempt, take_outputs }) => {
+    buildChange: ({ minutes, preempt, take_outputs }, preview) => {
       if (minutes <= 0) {
         throw new RangeError(`minutes is ${minutes}, must be positive`);
       }
       const end_at = new Date(Date.parse(stream.end_at ?? "") + minutes * 60_000);
-      return { ...buildUpdate(stream, { end_at }), query: { preempt, take_outputs }, etag: stream.etag };
+      return { ...buildUpdate(stream, { end_at }), query: { preempt, take_outputs, selection: preview?.selection }, etag: stream.etag };
     },
   };
 }
