@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,6 +107,32 @@ func TestLatencyAndBurstChangeGraduallyWithoutLoss(t *testing.T) {
 		checkLatency(initial - 100*time.Millisecond)
 		network.Run(6 * time.Second)
 		checkLatency(target)
+	}
+	checkPromises(t, network)
+}
+
+func TestMaxLatencyHoldsAcrossManyBusyRelays(t *testing.T) {
+	t.Parallel()
+	const relayCount, maxLatency = 7, 200 * time.Millisecond
+	description := api.Topology{Sites: []api.TopologyNode{{ID: "nyc-1"}, {ID: "lax-1"}}}
+	for _, prefix := range []string{"a", "b"} {
+		parentID := "nyc-1"
+		for index := range relayCount + 1 {
+			id := "lax-1"
+			if index < relayCount {
+				id = fmt.Sprint(prefix, index)
+				description.Relays = append(description.Relays, api.TopologyNode{ID: id})
+			}
+			description.Links, parentID = append(description.Links, api.TopologyLink{A: parentID, B: id, CapacityMbps: 100, DelayMs: 2}), id
+		}
+	}
+	network := startNetworkWithOptions(t, description, Options{Seed: 1})
+	submitRequest(t, network, newInterview(new(float64(maxLatency.Milliseconds()))))
+	waitUntilActive(t, network)
+	network.Run(time.Second)
+	output := network.getStream("interview").receivers["lax-1:6000"]
+	if latency := output.deliveredAt.Sub(output.sentAt); latency > maxLatency || latency <= 0 {
+		t.Errorf("the latency is %v, expected at most %v", latency, maxLatency)
 	}
 	checkPromises(t, network)
 }

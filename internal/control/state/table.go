@@ -138,7 +138,7 @@ func (s *State) buildRoute(stream *Stream, generation Generation, node plan.Node
 }
 
 func (s *State) addOutput(entry *nodeapi.Stream, stream *Stream, receiver topology.NodeIndex) {
-	output := &nodeapi.Output{Mode: stream.Spec.Mode, PathDelay: s.computePathDelay(stream.Base().Plan, receiver)}
+	output := &nodeapi.Output{Mode: stream.Spec.Mode, PathDelay: s.computePathDelay(stream, receiver)}
 	entry.Output = output
 	s.addOutputURLs(entry, stream, receiver)
 	// The automatic latency is for decoders, so a site without URLs releases at once.
@@ -147,10 +147,19 @@ func (s *State) addOutput(entry *nodeapi.Stream, stream *Stream, receiver topolo
 	}
 }
 
-func (s *State) computePathDelay(p *plan.Plan, receiver topology.NodeIndex) time.Duration {
-	var delay time.Duration
+// maxHopTime is the batch interval of a busy relay's event loop.
+const maxHopTime = 2 * plan.HopTime
+
+// computePathDelay returns the age that a receiver assumes for its fastest message. Whatever
+// that omits adds to the latency, so under max_latency_ms it includes the time in the nodes.
+func (s *State) computePathDelay(stream *Stream, receiver topology.NodeIndex) time.Duration {
+	var delay, hopTime time.Duration
+	if stream.Spec.MaxLatencyMs != nil {
+		hopTime = maxHopTime
+	}
+	p := stream.Base().Plan
 	for node, _ := p.FindNode(receiver); node.Index != p.Source; node, _ = p.FindNode(s.graph.Arc(node.PrimaryArc).From) {
-		delay += s.graph.Arc(node.PrimaryArc).Delay
+		delay += s.graph.Arc(node.PrimaryArc).Delay + hopTime
 	}
 	return delay
 }
