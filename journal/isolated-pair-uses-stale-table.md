@@ -15,3 +15,7 @@ or that caught up to a position which the gateway has not reached. Earlier relea
 **Tests.** `TestUnreachablePairSendsNothingToTheWrongStream`, and `TestGatewayWithoutAnAccessLinkBecomesCurrentThroughItsPartner` for the opposite case.
 
 **Cost.** If a pair missed a log entry and only one access link returns, the other gateway holds until its own link or a manager is reachable.
+
+**The same mistake elsewhere.** A gateway that is cut off together with its relays cannot tell that from dead managers, so it must not hold (P4).
+A change of its input is therefore answered with `outcome-unknown` until the region returns: `TestInputChangeIsUnknownWhileItsSourceIsCutOffWithItsRelays`.
+The managers cannot tell such a region from a dead one, so a gateway that died with one of its relays gets that answer too.

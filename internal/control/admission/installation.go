@@ -29,6 +29,8 @@ type Installation struct {
 	deadline time.Time
 	// tokenStreams holds the streams on which a revoked token may have connections.
 	tokenStreams []*state.Stream
+	// changesInput is set if the request frees an input's address for another stream.
+	changesInput bool
 	// awaitedReport is the result of GetAwaitedReport.
 	awaitedReport <-chan struct{}
 }
@@ -41,6 +43,7 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 	case CreateStream:
 		i.addStreamOrDeletion(applied, request.ID)
 	case UpdateStream:
+		i.changesInput = request.Patch.Input != nil || request.Patch.BackupInput != nil
 		i.addStreamOrDeletion(applied, request.ID)
 	case DeleteStream:
 		i.addDeletion(applied, request.ID)
@@ -149,11 +152,21 @@ func (i *Installation) mayKeepConnection(health *Health, d delivery) bool {
 	})
 }
 
+// mayKeepInput reports whether the node of d is a source that is cut off together with a relay. It
+// then does not hold its inputs (I11), and its log reaches the old receivers when the region returns.
+func (i *Installation) mayKeepInput(health *Health, d delivery) bool {
+	if !i.changesInput || !health.isLagging(d.node, d.position) || health.getLiveNodes()[d.node] || health.isKnownDown(d.node) {
+		return false
+	}
+	components := health.getComponents()
+	return slices.Contains(d.stream.Base().Plan.ListOrigins(i.graph), d.node) && slices.Contains(components[:i.graph.RelayCount()], components[d.node])
+}
+
 func (i *Installation) listLateNodes(health *Health) []string {
 	var late []topology.NodeIndex
 	for _, d := range i.pending {
 		// After a change of the topology the indices differ, and only a repeated request can succeed.
-		if health.graph != i.graph || !health.isDelivered(d) || i.mayKeepConnection(health, d) {
+		if health.graph != i.graph || !health.isDelivered(d) || i.mayKeepConnection(health, d) || i.mayKeepInput(health, d) {
 			late = append(late, d.node)
 		}
 	}

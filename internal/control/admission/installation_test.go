@@ -219,3 +219,19 @@ func TestAnswerIsUnknownWhileSilentNodesMayCarryTheStream(t *testing.T) {
 		}
 	}
 }
+
+func TestInputChangeIsUnknownWhileItsSourceIsCutOffWithItsRelays(t *testing.T) {
+	c := newTwoReceiverCluster(t)
+	c.down = []string{"w1", "w2", "west"}
+	c.runFor(10 * time.Second)
+	request := admission.UpdateStream{ID: "s", Patch: api.StreamPatch{Input: new("udp://127.0.0.1:5999")}}
+	for _, attempt := range []string{"first", "repeated"} {
+		if _, err := c.awaitAnswer(request); !api.IsProblem(err, api.ProblemUnknownOutcome) {
+			t.Errorf("the answer to the %s request is %v, expected an unknown outcome", attempt, err)
+		}
+	}
+	c.down = nil
+	if _, err := c.awaitAnswer(request); err != nil {
+		t.Errorf("the answer is %v after the nodes returned, expected success", err)
+	}
+}
