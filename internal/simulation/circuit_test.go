@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // startWithCircuit returns a network in which the stream "video" crosses circuit, the link a1:a2, on its primary path.
@@ -112,6 +114,25 @@ func TestLinkTestMeasuresACircuitAndDisturbsNoStream(t *testing.T) {
 			checkPromises(t, network)
 		})
 	}
+}
+
+func TestLinkTestLosesNothingBehindAThinPolicer(t *testing.T) {
+	t.Parallel()
+	const maxAddedLatency = 50 * time.Millisecond
+	var symptom error
+	for index := range 6 {
+		circuit := api.TopologyLink{CapacityMbps: 20, DelayMs: 5, BurstBytes: 15_000}
+		network := startWithCircuit(t, circuit, api.StreamSpec{RateMbps: 0.2, Mode: api.ModeBestEffort})
+		network.arcs[0].SetConditions(wan.Conditions{CapacityPercent: 3})
+		network.Run(3*time.Second + time.Duration(index)*14*time.Millisecond)
+		usualLatency := network.TakeExtremes().Latency
+		runLinkTest(t, network)
+		if addedLatency := network.TakeExtremes().Latency - usualLatency; addedLatency > maxAddedLatency {
+			symptom = fmt.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
+		}
+		checkPromises(t, network)
+	}
+	knownbug.ExpectFailure(t, "link-test-on-thin-circuit", symptom)
 }
 
 func TestLinkTestFindsAnOverloadedCircuitAndDeratingMovesItsStream(t *testing.T) {

@@ -57,6 +57,10 @@ func (d *congestionDetector) observe(now monotime.Time, response wire.MeterRespo
 func (d *congestionDetector) getQueueDelay() time.Duration { return slices.Min(d.queueDelays[:]) }
 
 // isCongested ignores a delay below packetTime, which a query can have behind one packet on an idle link.
-func (d *congestionDetector) isCongested(packetTime time.Duration) bool {
+// A thin link repairs slowly, so its first loss counts, unless isLossy tells that it loses datagrams at any load.
+func (d *congestionDetector) isCongested(packetTime time.Duration, isLossy bool) bool {
+	if d.lossScore > 0 && !isLossy && maxLossScore*packetTime > maxQueueDelay {
+		return true
+	}
 	return d.getQueueDelay() > d.jitter+max(maxQueueDelay, packetTime) || d.lossScore > maxLossScore || d.unansweredCount > maxUnansweredCount
 }

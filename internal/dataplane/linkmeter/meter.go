@@ -74,6 +74,8 @@ type Meter struct {
 	startedAt, phaseStartedAt monotime.Time
 	queriedAt                 monotime.Time
 	wasDown                   bool
+	// hasPolicer is set once a trial has ended with loss.
+	hasPolicer bool
 
 	detector congestionDetector
 	mtu      mtuSearch
@@ -176,8 +178,8 @@ func (m *Meter) startTrial(now monotime.Time) {
 }
 
 func (m *Meter) updateTrial(now monotime.Time) {
-	if m.detector.isCongested(m.search.getPacketTime()) {
-		m.previousTrial = period{}
+	if m.detector.isCongested(m.search.getPacketTime(), m.result.LostCount > 0) {
+		m.previousTrial, m.hasPolicer = period{}, m.hasPolicer || m.detector.lossScore > 0
 		m.search.recordFailure()
 		m.enterPhase(now, pausing)
 		return
@@ -246,6 +248,9 @@ func (m *Meter) GetPaddingSize(now monotime.Time, sentBytes uint64) int {
 	m.chargedBytes = sentBytes
 	if m.load.Refill(now, m.load.Rate*paddingBurstTime.Seconds()); m.load.Tokens <= 0 {
 		return 0
+	}
+	if m.hasPolicer { // Small packets would take its tokens before a stream's packet has enough.
+		return m.config.PacketSize
 	}
 	return min(max(int(m.load.Rate*paddingPacketTime.Seconds()), minPaddingSize), m.config.PacketSize)
 }
