@@ -66,3 +66,8 @@ func TestGatewayWithoutAnAccessLinkBecomesCurrentThroughItsPartner(t *testing.T)
 		}
 	}
 }
+
+func TestAGatewayWithABacklogGivesUpANewLease(t *testing.T) {
+	t.Parallel()
+	runCombinedSchedule(t, 6329)
+}

@@ -50,8 +50,10 @@ func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
 }
 
 // isHolderStalled reports whether the partner has sent nothing for maxProgressSkew, although this gateway could have.
+// The first holder got the lease without a comparison, and may be advancing through a backlog that precedes the outputs' start.
 func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
-	return min(now.Sub(s.monitor.advancedAt), s.queue.GetDelay(now)-s.handoverDelay) > maxProgressSkew
+	isAdvancing := now.Sub(s.monitor.advancedAt) <= maxProgressSkew && s.lease.GetTerm() != 1
+	return !isAdvancing && s.queue.GetDelay(now)-s.handoverDelay > maxProgressSkew
 }
 
 // unsentMessage is a message that the holder has written to its outputs, and that a QueueingOutput may still hold.
