@@ -44,8 +44,11 @@ func (n *node) checkBranches() {
 		if branch.Class > scheduler.Degraded {
 			return
 		}
-		// The Degraded class yields to these, and a booking sends nothing before its start, so neither can overbook an arc.
-		if branch.Class <= scheduler.Backup && !network.streams[branch.Stream].spec.StartAt.After(network.readWallClock()) {
+		// The Degraded class yields to these, and a booking that has sent nothing uses no capacity, so neither can overbook an arc.
+		stream := network.streams[branch.Stream]
+		hasMessages := branch.HasPackets && stream.committed != nil // The packets of a deleted booking only signal its end.
+		isInSetup := !hasMessages && stream.spec.StartAt.After(network.readWallClock())
+		if branch.Class <= scheduler.Backup && !isInSetup {
 			n.claimedBps[branch.Peer] += branch.RateBps
 		}
 		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {

@@ -18,6 +18,8 @@ const (
 	maxLatencyBeyondBurst = 500 * time.Millisecond
 	// switchoverTime is how long before and after MarkSwitchover a best-effort message may be lost.
 	switchoverTime = time.Second
+	// A playout buffer that releases at twice the stream's rate gains at least 1 s in offsetDecayDivisor seconds.
+	offsetDecayDivisor = 2
 )
 
 // Extremes holds the worst values at the receivers that are not exempt, ahead of any playout buffer.
@@ -54,7 +56,7 @@ type receiver struct {
 	id string
 	// playoutLatency is zero for a native output, which is ahead of the playout buffer.
 	playoutLatency time.Duration
-	// playoutOffset is how far the stream was behind when the playout buffer set its clock.
+	// playoutOffset is how far the stream was behind when the playout buffer set its clock. It must end with that backlog.
 	playoutOffset time.Duration
 	// isListed is true while the committed stream has the output, and removedAt is when its removal was acknowledged.
 	isListed  bool
@@ -91,8 +93,13 @@ func (r *receiver) isLossAllowed(sentAt monotime.Time) bool {
 func (r *receiver) startOutput() {
 	r.isSkipAnnounced = true
 	if r.playoutLatency > 0 {
-		r.playoutOffset = r.stream.network.now.Sub(r.stream.receivers[r.site.id].sentAt)
+		r.playoutOffset = r.measureBacklog()
 	}
+}
+
+// measureBacklog returns the age of the latest message that has entered the playout buffer.
+func (r *receiver) measureBacklog() time.Duration {
+	return r.stream.network.now.Sub(r.stream.receivers[r.site.id].sentAt)
 }
 
 func (r *receiver) checkMessage(message []byte) {
@@ -124,10 +131,12 @@ func (r *receiver) checkTiming() {
 	r.minLatency = min(r.minLatency, latency)
 	// A gap includes the spacing of an evenly paced sender, but not a longer pause of the sender.
 	gap := min(network.now.Sub(r.deliveredAt), latency-r.minLatency+r.stream.maxSpacing+Period)
-	r.deliveredAt = network.now
 	if r.playoutLatency == 0 {
 		r.recordExtremes(gap, latency)
+	} else {
+		r.playoutOffset = min(r.playoutOffset, max(r.measureBacklog(), r.playoutOffset-network.now.Sub(r.deliveredAt)/offsetDecayDivisor))
 	}
+	r.deliveredAt = network.now
 	if min(gap, network.now.Sub(network.gapCheckStart)) > plan.MaxGap {
 		r.recordBrokenPromise("gap", "waited %v for message %d", gap, r.nextIndex-1)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -159,12 +161,30 @@ func (s *overloadSchedule) checkRecovery() {
 }
 
 func TestPrioritiesUnderLastingOverload(t *testing.T) {
-	runSeeds(t, *priorityScheduleCount, runPrioritySchedule)
+	runSeeds(t, *priorityScheduleCount, checkPrioritySchedule)
+}
+
+func TestPrioritySeedsThatFoundDefects(t *testing.T) {
+	t.Parallel()
+	checkPrioritySchedule(t, 7)  // a slow gateway paces its outputs below their rates
+	checkPrioritySchedule(t, 16) // the backlog of detours overloads a neighbour of the overloaded relay
+}
+
+func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", runPrioritySchedule(t, 45))
+}
+
+func checkPrioritySchedule(t *testing.T, seed uint64) {
+	if err := runPrioritySchedule(t, seed); err != nil {
+		t.Error(err)
+	}
 }
 
 // runPrioritySchedule gives one host 1.25 times the load that it can carry. That limit is
 // without standby feeds, and with a quarter of the wake-ups and hellos: one iteration in about 8 ms.
-func runPrioritySchedule(t *testing.T, seed uint64) {
+// The result describes the streams that broke a promise although they fit.
+func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	const overloadFactor, priorityCount = 1.25, 3
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
 	s.addHosts(1, 0.5)
@@ -184,17 +204,18 @@ func runPrioritySchedule(t *testing.T, seed uint64) {
 	}
 	t.Logf("%d of %d streams kept every promise; by ascending priority %v of %v", len(keptIDs), len(streams), keptCounts, streamCounts)
 	if 2*len(keptIDs) < len(streams) {
-		t.Error("fewer than half of the streams kept every promise")
+		err = errors.New("fewer than half of the streams kept every promise")
 	}
 	for priority := 1; priority < priorityCount; priority++ {
 		// A stream of a lower priority may avoid every node that lacks CPU time.
 		if keptCounts[priority]*streamCounts[priority-1] < keptCounts[priority-1]*streamCounts[priority] {
-			t.Errorf("priority %d kept a smaller share of its streams than priority %d", priority, priority-1)
+			err = errors.Join(err, fmt.Errorf("priority %d kept a smaller share of its streams than priority %d", priority, priority-1))
 		}
 	}
 	if top := priorityCount - 1; keptCounts[top] < streamCounts[top] {
-		t.Errorf("%d streams of the highest priority broke a promise", streamCounts[top]-keptCounts[top])
+		err = errors.Join(err, fmt.Errorf("%d streams of the highest priority broke a promise", streamCounts[top]-keptCounts[top]))
 	}
+	return err
 }
 
 // runLastingOverload limits host to coreCount for 10 s, and returns the streams that kept every promise.
@@ -220,8 +241,8 @@ func runLastingOverload(t *testing.T, network *Network, host *Host, coreCount fl
 
 func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 	t.Parallel()
-	const streamCount = 20
-	for gatewayID, minKeptCount := range map[string]int{"in": 0, "out": 12} {
+	const streamCount, fittingCount = 20, 12
+	for gatewayID, minKeptCount := range map[string]int{"in": 6, "out": fittingCount} {
 		t.Run(gatewayID, func(t *testing.T) {
 			description := buildTwoPaths(5)
 			for index := range description.Links {
@@ -240,6 +261,8 @@ func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 			keptIDs := runLastingOverload(t, network, host, host.GetCPUTime().Seconds()*2/3)
 			if t.Logf("%d of %d streams kept every promise: %v", len(keptIDs), streamCount, keptIDs); len(keptIDs) < minKeptCount {
 				t.Errorf("expected at least %d", minKeptCount)
+			} else if len(keptIDs) < fittingCount {
+				knownbug.TolerateFailure(t, "lasting-overload-hurts-too-many-streams", fmt.Errorf("%d streams fit", fittingCount))
 			}
 		})
 	}

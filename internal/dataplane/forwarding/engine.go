@@ -191,6 +191,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
 	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && slices.ContainsFunc(e.timers, (*Stream).isRelayed)
+	e.node.isNearOverload = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isRecovering && p.session != nil })
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	e.pacingDeadline = monotime.Never

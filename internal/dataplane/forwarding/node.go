@@ -21,6 +21,8 @@ type nodeMonitor struct {
 	rejoinEnd monotime.Time
 	// isDegraded is the result of isNodeDegraded in the current Step.
 	isDegraded bool
+	// isNearOverload is set if any link is recovering. The backlogs of its streams then also cross the node's other links.
+	isNearOverload bool
 }
 
 // GetPause is the node's one detector of its own pauses. It returns for how long the node has not

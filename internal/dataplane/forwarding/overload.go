@@ -26,6 +26,8 @@ import (
 const (
 	feedLag     = 2 * time.Millisecond
 	overloadLag = 2 * link.HelloInterval
+	// A node with less than advertisedLag counts as having none.
+	advertisedLag = 2 * feedLag
 
 	// streamGain keeps the loop stable with the longest round trips. Feeds may overshoot, which costs no promise.
 	feedGain, streamGain = 1, 0.1
@@ -111,14 +113,17 @@ func (p *peer) applyLoad(now monotime.Time) {
 	load := &p.engine.load
 	p.session.SetMinInterval(load.batchInterval)
 	p.session.SetLoad(load.advertised, load.isOverloaded(), p.engine.node.isDegraded || p.scheduler.GetLateness() > plan.MaxLateness)
-	if p.load = p.session.GetLoad(); p.session.HasOverloadedEnd() && p.health != link.Down {
-		p.overloadedAt = now
+	wasOverloaded := p.isOverloaded
+	p.load, p.isOverloaded = p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
+	// The return of deferred streams is already part of the recovery, which must end in time for the next failure (P3).
+	if p.isOverloaded && (!wasOverloaded || int64(p.load.LagMs) >= overloadLag.Milliseconds()) {
+		p.laggedAt = now
 	}
 	lendingLimit := math.Inf(1)
-	p.isRecovering = p.overloadedAt != 0 && now.Sub(p.overloadedAt) < retentionTime
-	if p.overloadedAt == now || (p.test != nil && p.test.meter.IsRecoveringFromLoss()) {
+	p.isRecovering = p.isOverloaded || (p.laggedAt != 0 && now.Sub(p.laggedAt) < retentionTime)
+	if p.isOverloaded || (p.test != nil && p.test.meter.IsRecoveringFromLoss()) {
 		lendingLimit = 0
-	} else if p.isRecovering || p.load.LagMs > 0 {
+	} else if p.isRecovering || p.engine.node.isNearOverload || p.load.LagMs > 0 {
 		lendingLimit = catchUpShare
 	}
 	p.scheduler.SetLendingLimit(lendingLimit)
@@ -137,7 +142,7 @@ func (e *Engine) updateLoad(now monotime.Time) {
 	waitTime := min(max(0, age-m.batchInterval), 2*overloadLag)
 	weight := float64(min(now.Sub(e.steppedAt), controlInterval)) / float64(lagAveragingTime)
 	m.meanLag += time.Duration(weight * float64(waitTime-m.meanLag))
-	if m.standingLag = min(m.standingLag, m.lag); m.isOverloaded() {
+	if m.standingLag = min(m.standingLag, max(m.lag, e.measureSendLag())); m.isOverloaded() {
 		e.counters.OverloadTime += now.Sub(e.steppedAt)
 	}
 	elapsed := now.Sub(m.controlledAt)
@@ -149,11 +154,25 @@ func (e *Engine) updateLoad(now monotime.Time) {
 		m.feeds.share, m.feeds.integral = 1, 1
 	}
 	m.advertised = wire.Load{YieldedFeedRank: e.findYieldedFeedRank(m.feeds.share), MinPrecedence: e.findMinPrecedence(m.streams.share)}
-	if lag := max(m.standingLag, m.meanLag); lag >= 2*feedLag {
+	if lag := max(m.standingLag, m.meanLag); lag >= advertisedLag {
 		m.advertised.LagMs = uint16(min(lag.Milliseconds(), math.MaxUint16))
 	}
 	m.controlledAt, m.standingLag = now, math.MaxInt64
 	e.reportShedStreams(now)
+}
+
+// measureSendLag returns by how much a link is later than plan.MaxLateness, if the node's long iterations explain
+// that. A pacer saves little credit between them, so a source can drain its sockets and still not keep up.
+func (e *Engine) measureSendLag() (lag time.Duration) {
+	if e.load.meanLag < advertisedLag {
+		return 0
+	}
+	for _, peer := range e.peers {
+		if peer.health != link.Down {
+			lag = max(lag, peer.scheduler.GetLateness()-plan.MaxLateness)
+		}
+	}
+	return lag
 }
 
 // findYieldedFeedRank returns the highest rank among the given share of the node's feeds, taken from the lowest rank.

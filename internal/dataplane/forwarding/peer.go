@@ -23,9 +23,11 @@ type peer struct {
 	diagnosis             link.Diagnosis
 	hasFailedSegmentation bool
 	health                link.Health
-	// load is the session's at the latest transmit, and overloadedAt is when an end was last overloaded.
+	// load and isOverloaded are the session's at the latest transmit.
 	load         wire.Load
-	overloadedAt monotime.Time
+	isOverloaded bool
+	// laggedAt is when an overload of either end last began, or had a lag of overloadLag.
+	laggedAt monotime.Time
 	// isRecovering is set until retentionTime after that, while the logs may still hold a backlog.
 	isRecovering bool
 	// Until verificationEnd, a relay authenticates every payload from the neighbour.

@@ -55,7 +55,7 @@ func (b *Backlog) Release(now monotime.Time) ([]Message, monotime.Time) {
 		if releaseAt > now {
 			return b.batch, releaseAt
 		}
-		b.pacer.recordRelease(now, releaseAt)
+		b.pacer.recordRelease(now, releaseAt, entry.dueAt)
 		b.releasedDueAt, b.batch = entry.dueAt, append(b.batch, Message{entry.Header, data})
 	}
 	return b.batch, monotime.Never

@@ -169,7 +169,7 @@ func (b *Buffer) Release(now monotime.Time, batch []Message) ([]Message, monotim
 			return batch, max(dueAt, now)
 		}
 		b.queue.Pop()
-		b.pacer.recordRelease(now, pacedAt)
+		b.pacer.recordRelease(now, pacedAt, readyAt)
 		b.released, entry.clock.isLocked = entry, true
 		batch = append(batch, Message{entry.header, message})
 	}

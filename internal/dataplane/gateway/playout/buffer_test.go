@@ -157,3 +157,28 @@ func TestBufferIsBounded(t *testing.T) {
 		t.Errorf("the buffer holds %d bytes, counters are %+v", size, buffer.Counters())
 	}
 }
+
+func TestAnInitialBacklogLeavesNoExtraLatency(t *testing.T) {
+	for _, backlog := range []time.Duration{40 * time.Millisecond, 800 * time.Millisecond} {
+		getBacklog := func(ingest time.Duration) time.Duration { return max(0, backlog-ingest/20) }
+		latencies := scenario{latency, interval, 20*backlog + time.Second, getBacklog, nil}.run(new(Buffer))
+		if last := latencies[len(latencies)-1]; (last - latency).Abs() > 3*time.Millisecond {
+			t.Errorf("1 s after a backlog of %v has drained, the latency is %v, expected %v", backlog, last, latency)
+		}
+	}
+}
+
+func TestASlowEventLoopReleasesAtTheStreamsRate(t *testing.T) {
+	const iterationTime = 30 * time.Millisecond
+	var buffer Buffer
+	buffer.Configure(Config{RateBps: 8e6, Burst: time.Second})
+	for now, ingestAt := startTime, startTime; now < startTime.Add(2*time.Second); now = now.Add(iterationTime) {
+		for ; ingestAt <= now; ingestAt = ingestAt.Add(interval) {
+			buffer.Push(now, framing.NewTimestamp(ingestAt), Header{}, make([]byte, 1316))
+		}
+		buffer.Release(now, nil)
+	}
+	if backlog := time.Duration(buffer.Len()) * interval; backlog > iterationTime {
+		t.Errorf("the backlog is %v, expected at most %v", backlog, iterationTime)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	fastSlewThreshold = 50 * time.Millisecond
 	// An excess above backlogThreshold means that the stream started with a backlog, which leaves at catchUpSpeed like any other.
 	backlogThreshold = 300 * time.Millisecond
+	// So does any excess above jitterThreshold, until the clock has had none for windowDuration.
+	jitterThreshold = 3 * time.Millisecond
 )
 
 // sourceClock maps the clock of one run of the source gateway to the local one.
@@ -30,6 +32,8 @@ type sourceClock struct {
 	offset time.Duration
 	// isLocked is set from the first release. Then offset only slews, which keeps the spacing.
 	isLocked bool
+	// settledAt is when jitterThreshold ceases to apply.
+	settledAt monotime.Time
 
 	lastTransit                     time.Duration
 	currentMinimum, previousMinimum time.Duration
@@ -62,9 +66,9 @@ func (c *sourceClock) moveOffset(now monotime.Time, target time.Duration) {
 	c.updatedAt = now
 	switch {
 	case !c.isLocked:
-		c.offset = target
-	case c.offset-target > backlogThreshold:
-		c.offset = max(target, c.offset-elapsed+elapsed/catchUpSpeed)
+		c.offset, c.settledAt = target, now.Add(windowDuration)
+	case c.offset-target > backlogThreshold || (now < c.settledAt && c.offset-target > jitterThreshold):
+		c.offset, c.settledAt = max(target, c.offset-elapsed+elapsed/catchUpSpeed), now.Add(windowDuration)
 	case c.offset-target > fastSlewThreshold:
 		c.offset = max(target, c.offset-elapsed/fastSlewDivisor)
 	default:

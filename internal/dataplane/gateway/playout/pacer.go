@@ -29,6 +29,9 @@ type pacer struct {
 	nanosecondsPerByte float64
 	// position is the virtual release time of the previous message.
 	position monotime.Time
+	// lateness is how long after it was due the batch of releasedAt began, and extraCredit adds to pacerCredit for that batch.
+	releasedAt            monotime.Time
+	lateness, extraCredit time.Duration
 }
 
 func (p *pacer) setRate(rateBps int64) {
@@ -45,6 +48,11 @@ func (p *pacer) computeReleaseTime(spacing, minSpacing time.Duration) monotime.T
 	return p.position.Add(max(min(spacing/catchUpSpeed, maxCatchUpSpacing), minSpacing))
 }
 
-func (p *pacer) recordRelease(now, releaseAt monotime.Time) {
-	p.position = max(releaseAt, now.Add(-pacerCredit))
+func (p *pacer) recordRelease(now, releaseAt, readyAt monotime.Time) {
+	if now != p.releasedAt {
+		// A loop that is late in every iteration needs larger batches to keep the stream's rate. One stall earns no credit.
+		lateness := now.Sub(max(releaseAt, readyAt, p.releasedAt))
+		p.releasedAt, p.lateness, p.extraCredit = now, lateness, min(lateness, p.lateness)/catchUpSpeed
+	}
+	p.position = max(releaseAt, now.Add(-pacerCredit-p.extraCredit))
 }

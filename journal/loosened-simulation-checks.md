@@ -1,0 +1,12 @@
+# Checks of the simulation that had been loosened
+
+**Found by** a review of the tests.
+
+| Exemption | Now |
+| --- | --- |
+| Any repeat after a restart | Removed. It hid [a bug](restarted-gateway-repeats-unsent-feed.md) |
+| A gateway with any fault may play on after a suspension | Removed |
+| A booking does not count toward overbooking before its start | Only while it has sent no packet, or has been deleted |
+| An output may keep its initial backlog | Only [while that lasts](output-keeps-initial-backlog.md) |
+
+The third cannot go altogether. The nodes subscribe 15 s before a start, while the previous booking still has the capacity, and send only markers.
