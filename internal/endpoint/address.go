@@ -27,9 +27,34 @@ func (e Endpoint) hasSameDestination(other Endpoint) bool {
 	case e.Scheme == SchemeSRT && other.Scheme == SchemeSRT:
 		return maps.Equal(ParseStreamID(e.SRT.StreamID), ParseStreamID(other.SRT.StreamID))
 	case e.IP.IsMulticast():
-		return mayBeEqual(e.Socket.Interface, other.Socket.Interface) && mayBeEqual(e.Socket.LocalAddress, other.Socket.LocalAddress)
+		return e.mayShareInterface(other)
 	}
 	return true
+}
+
+func (e Endpoint) mayShareInterface(other Endpoint) bool {
+	return mayBeEqual(e.Socket.Interface, other.Socket.Interface) && mayBeEqual(e.Socket.LocalAddress, other.Socket.LocalAddress)
+}
+
+// getSource returns the address that a sender or a caller binds, as a listener. Its port is zero if the kernel chooses it.
+func (e Endpoint) getSource() Endpoint {
+	source := Endpoint{Scheme: SchemeUDP, Direction: Input, IP: e.Socket.LocalAddress, Port: uint16(e.Socket.LocalPort)}
+	if source.IP.IsValid() {
+		source.Host = source.IP.String()
+	}
+	return source
+}
+
+// ConflictsBySourcePort reports whether the source port of either endpoint keeps one gateway from binding the other.
+// Two outputs with one destination do not conflict, because they are never open together.
+func (e Endpoint) ConflictsBySourcePort(other Endpoint) bool {
+	getBound := func(e Endpoint) Endpoint {
+		if e.IsListener() {
+			return e
+		}
+		return e.getSource()
+	}
+	return (!e.IsListener() || !other.IsListener()) && !e.hasSameDestination(other) && getBound(e).Port != 0 && getBound(e).ConflictsWith(getBound(other))
 }
 
 func (e Endpoint) isSender() bool { return e.Direction == Output && e.Port != 0 && !e.IsListener() }

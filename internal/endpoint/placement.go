@@ -35,10 +35,7 @@ func (p Placement) Occupies(node NodeAddress) bool {
 		isLocal := p.Gateway.sharesMachineWith(node)
 		return p.reaches(nodeSocket) || isLocal && p.Port == nodeSocket.Port && p.coversHostOf(node.socket)
 	}
-	source := Endpoint{Scheme: SchemeUDP, Direction: Input, IP: p.Socket.LocalAddress, Port: uint16(p.Socket.LocalPort)}
-	if source.IP.IsValid() {
-		source.Host = source.IP.String()
-	}
+	source := p.getSource()
 	return p.reaches(nodeSocket) || source.Port != 0 && Placement{source, p.Gateway}.Occupies(node)
 }
 
@@ -62,7 +59,7 @@ func (p Placement) reaches(listener Placement) bool {
 		return false
 	case p.IP.IsMulticast():
 		// Sites commonly use one group on their separate networks.
-		return isLocal && p.IP == listener.IP && p.Socket.Interface == listener.Socket.Interface && p.Socket.LocalAddress == listener.Socket.LocalAddress
+		return isLocal && p.IP == listener.IP && p.mayShareInterface(listener.Endpoint)
 	case p.IP.IsLoopback():
 		return isLocal && listener.coversHostOf(p.Endpoint)
 	default:

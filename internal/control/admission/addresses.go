@@ -72,6 +72,9 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 			return api.NewProblem(api.ProblemAddressInUse, "%s uses the address of node %s; choose another port", placed.describe(), nodeID)
 		}
 	}
+	if err := checkSourcePorts(in.State, id, spec, added); err != nil {
+		return err
+	}
 	return checkNewLoop(in.State, id, previous, spec)
 }
 

@@ -95,3 +95,17 @@ func TestRemovalOfUnknownSiteIsRefused(t *testing.T) {
 		t.Errorf("receivers are %v, expected both", receivers)
 	}
 }
+
+func TestEndpointsThatCannotWorkTogetherAreRefused(t *testing.T) {
+	c := newCluster(t, newAddressedTopology("192.0.2.1:7402"))
+	c.expectProblemDetail(newURLRequest("loop", "west", "udp://239.1.1.1:5000", "east", "udp://239.1.1.1:5000?interface=lan"), api.ProblemInvalid, "own input")
+	c.mustSubmit(newURLRequest("first", "west", "udp://:5002", "east", "udp://192.0.2.50:6000?localport=5004"))
+	for _, request := range []admission.CreateStream{
+		newURLRequest("second", "east", "", "west", "udp://192.0.2.50:6002?localport=5002"),
+		newURLRequest("second", "east", "udp://:5004", "west", ""),
+		newURLRequest("second", "west", "", "east", "srt://192.0.2.50:6002?port=5004"),
+	} {
+		c.expectProblemDetail(request, api.ProblemAddressInUse, "stream first")
+	}
+	c.mustSubmit(newURLRequest("second", "west", "udp://:5004", "east", "udp://192.0.2.50:6002?localport=5002"))
+}
