@@ -9,6 +9,7 @@ import (
 
 	"github.com/datarhei/gosrt/packet"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 )
 
@@ -76,6 +77,8 @@ func (c *connection) monitor(check func(*proxy.Statistics) error) {
 		case err != nil:
 			c.close(err)
 		case !c.isDrained(&statistics) && silence < getReceiveLatency(&statistics)+drainTimeout:
+		case statistics.Instantaneous.PktRecvBuf > 0 && silence < getReceiveLatency(&statistics)+gateway.MaxPeerLatency:
+			// gosrt adds any delay of the first packet to the latency of all the others.
 		case hasPeerLeft:
 			c.close(errPeerClosed)
 		case silence >= c.idleTimeout:

@@ -3,7 +3,9 @@ package srtio
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
@@ -97,4 +100,30 @@ func TestLowestKeyRefreshRateCanBeOpened(t *testing.T) {
 	receiver := f.openInput("mode=listener&kmrefreshrate=1&passphrase=" + passphrase)
 	f.waitForConnections(f.openOutput("kmrefreshrate=1&passphrase="+passphrase), 1).WriteMessages("message")
 	receiver.ExpectMessages("message")
+}
+
+func TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Second
+	f := newFixture(t)
+	delayOnce := sync.OnceFunc(func() { time.Sleep(delay) })
+	receiver := f.openInput("mode=listener&latency=120")
+	f.address = f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool {
+		if bytes.Contains(datagram, []byte("first")) {
+			delayOnce()
+		}
+		return false
+	}})
+	peer := f.dialAndSend("", "first")
+	receiver.ExpectMessages("first")
+	sentAt := time.Now()
+	_, _ = peer.Write([]byte("last"))
+	opened, _ := receiver.Input.(*input)
+	gatewaytest.WaitUntil(t, "the input has the message", func() bool { return opened.CountBuffered() > 0 })
+	_ = peer.Close()
+	var symptom error
+	if receiver.ExpectMessages("last"); time.Since(sentAt) > delay*3/4 {
+		symptom = fmt.Errorf("a later message took %v", time.Since(sentAt))
+	}
+	knownbug.ExpectFailure(t, "srt-first-packet-delay", symptom)
 }
