@@ -5,6 +5,6 @@ script edited the backup's times and its one real-time run lost nothing. The sim
 
 **Cause.** In the backup the booking was not yet in the nodes' tables. A node that fetched its table before the new leader's first reconciliation removed the stream, so it was a race.
 
-**Fix.** A new epoch puts every booking that is due into its first tables. It applies no other transition: a wrong clock on a new host could otherwise end bookings for good.
+**Fix.** A new epoch puts every booking that is due into its first tables, unless its source gateway answers that it lacks it. It applies no other transition: a wrong clock on a new host could otherwise end bookings for good.
 
 **Test.** `TestRestoreChangesExactlyThePreviewedOutputs`.

@@ -30,6 +30,8 @@ type BeginEpoch struct {
 	Signer  RevocationSigner
 	// AdminSecret becomes a new admin token if each one in the state expires or has been revoked.
 	AdminSecret string
+	// IsAbsent, if set, reports whether the nodes are known to lack a booking.
+	IsAbsent func(*state.Stream) bool
 }
 
 func (r BeginEpoch) decide(in Input) (Decision, error) {
@@ -43,7 +45,7 @@ func (r BeginEpoch) decide(in Input) (Decision, error) {
 	command.Events = append(command.Events, revocationEvents...)
 	command.SkipEventsTo, command.Credentials.CancelRemovals = r.Epoch*eventsPerEpoch, true
 	command.SkipGenerationsTo = uint32(min(r.Epoch, math.MaxUint32/generationsPerEpoch-1) * generationsPerEpoch)
-	command.SkipVersionsTo, command.Streams = r.Epoch*versionsPerEpoch, in.publishDueBookings()
+	command.SkipVersionsTo, command.Streams = r.Epoch*versionsPerEpoch, r.publishDueBookings(in)
 	if !in.keepsPermanentAdmin(lost) {
 		spec := api.TokenSpec{Name: fmt.Sprintf("admin-epoch-%d", r.Epoch), Role: api.RoleAdmin}
 		command.CreateToken = in.newToken(spec, state.HashSecret(r.AdminSecret))
@@ -54,9 +56,9 @@ func (r BeginEpoch) decide(in Input) (Decision, error) {
 
 // publishDueBookings puts the bookings that the nodes may already have into the epoch's first tables. It leaves
 // the later transitions to the leader, because they cannot be undone and in.Now is the clock of only one host.
-func (in Input) publishDueBookings() (changes []state.StreamChange) {
+func (r BeginEpoch) publishDueBookings(in Input) (changes []state.StreamChange) {
 	for _, stream := range in.State.ListStreams() {
-		if next := stream.Schedule; next.Phase == state.PhaseDeferred && in.hasPassed(stream.Spec.StartAt, -publicationLead) {
+		if next := stream.Schedule; next.Phase == state.PhaseDeferred && in.hasPassed(stream.Spec.StartAt, -publicationLead) && (r.IsAbsent == nil || !r.IsAbsent(stream)) {
 			next.Phase = state.PhaseScheduled
 			changes = append(changes, state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: &next})
 		}

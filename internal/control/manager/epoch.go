@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -45,6 +47,14 @@ func PrepareEpoch(
 	fetcher := newReportFetcher[nodeapi.CredentialReport](credentials, pki.AnyNode, nodeapi.CredentialsPath, recoveryFetchTimeout)
 	defer fetcher.client.CloseIdleConnections()
 	request := admission.BeginEpoch{Epoch: epoch, Reports: fetcher.fetchReports(ctx, addresses), Signer: credentials, AdminSecret: rand.Text()}
+	fetchEntries := sync.OnceValue(func() map[string][]nodeapi.Stream {
+		gateways, _ := collectNodeAddresses(before, before)
+		return fetchFromNodes[[]nodeapi.Stream](ctx, credentials, nodeapi.InstalledStreamsPath, gateways)
+	})
+	request.IsAbsent = func(booking *state.Stream) bool {
+		entries, hasAnswered := fetchEntries()[before.Graph().NodeID(booking.Base().Plan.Source)]
+		return hasAnswered && !slices.ContainsFunc(entries, func(entry nodeapi.Stream) bool { return entry.Number == booking.Number })
+	}
 	if err := applyRequest(recovered, request); err != nil {
 		return EpochSummary{}, fmt.Errorf("begin epoch %d: %w", epoch, err)
 	}
