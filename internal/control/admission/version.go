@@ -3,6 +3,7 @@ package admission
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -14,6 +15,8 @@ type RaiseClusterVersion struct {
 	Version uint32
 	// ManagerBuilds has an entry for each manager, which is zero if its build is not known.
 	ManagerBuilds map[string]api.Build
+	// RequestedAt is when the request arrived. A node may have been rolled back since any earlier report.
+	RequestedAt time.Time
 }
 
 func (r RaiseClusterVersion) decide(in Input) (Decision, error) {
@@ -23,7 +26,7 @@ func (r RaiseClusterVersion) decide(in Input) (Decision, error) {
 	case r.Version < current:
 		return Decision{}, newInvalidProblem("cluster_version is %d, must not be below the current version %d", r.Version, current)
 	}
-	builds := in.Health.CollectBuilds(in.State)
+	builds := in.Health.CollectBuilds(in.State, r.RequestedAt)
 	maps.Copy(builds, r.ManagerBuilds)
 	maps.DeleteFunc(builds, func(_ string, build api.Build) bool { return build.MaxClusterVersion >= r.Version })
 	if len(builds) > 0 {
@@ -42,11 +45,15 @@ func (in Input) RequireClusterVersion(version uint32, feature string) error {
 		feature, version, in.State.ClusterVersion())
 }
 
-// CollectBuilds returns the build of each relay and gateway that is not revoked, by id. It is zero for a node without a report.
-func (h *Health) CollectBuilds(current *state.State) map[string]api.Build {
+// CollectBuilds returns the build of each relay and gateway that is not revoked, by id. It is zero for a node without a report since reportedSince.
+func (h *Health) CollectBuilds(current *state.State, reportedSince time.Time) map[string]api.Build {
 	builds := map[string]api.Build{}
 	for node := range topology.NodeIndex(h.graph.NodeCount()) {
-		if report, _ := h.GetReport(node); !current.IsRevoked(h.graph.NodeID(node)) {
+		report, receivedAt := h.GetReport(node)
+		if receivedAt.Before(reportedSince) {
+			report.Build = api.Build{}
+		}
+		if !current.IsRevoked(h.graph.NodeID(node)) {
 			builds[h.graph.NodeID(node)] = report.Build
 		}
 	}

@@ -42,3 +42,20 @@ func TestClusterVersionRisesOnlyWithTheSupportOfEveryProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestReportFromBeforeTheRequestDoesNotProveABuild(t *testing.T) {
+	const version = nodeapi.MaxClusterVersion + 1
+	c := newCluster(t, newTransitTopology(100))
+	var request admission.RaiseClusterVersion
+	for _, silentID := range []string{"", "east"} {
+		request = admission.RaiseClusterVersion{Version: version, RequestedAt: c.now.Add(1)}
+		c.editReport = func(nodeID string, report *nodeapi.Report) bool {
+			report.Build.MaxClusterVersion = version
+			return nodeID != silentID
+		}
+		c.runFor(2 * stepInterval)
+	}
+	if _, err := admission.Decide(c.newInput(), request); !api.IsProblem(err, api.ProblemRefused) || !strings.Contains(err.Error(), ": east;") {
+		t.Errorf("Decide returned %v, expected a refusal that names east", err)
+	}
+}

@@ -28,8 +28,8 @@ func (s *Server) registerVersionRoutes() {
 // raiseClusterVersion refuses only once each process that runs has had the time to report its build.
 func (s *Server) raiseClusterVersion(ctx context.Context, input *raiseClusterVersionInput) (api.ClusterVersion, error) {
 	const pollInterval = 100 * time.Millisecond
-	for start := time.Now(); ; {
-		request := admission.RaiseClusterVersion{Version: input.Body.ClusterVersion, ManagerBuilds: s.config.Consistency.CollectBuilds(s.listMemberIDs())}
+	for start, requestedAt := time.Now(), s.config.Replica.GetTime(); ; {
+		request := admission.RaiseClusterVersion{Version: input.Body.ClusterVersion, ManagerBuilds: s.config.Consistency.CollectBuilds(s.listMemberIDs()), RequestedAt: requestedAt}
 		result, err := submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.ClusterVersion {
 			return api.ClusterVersion{ClusterVersion: outcome.After.ClusterVersion()}
 		})

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
 
 // CountBuilds returns how many managers, relays and gateways run each build, in order of version. It omits those without a report.
 func (v View) CountBuilds(managerBuilds map[string]api.Build) []api.BuildCount {
-	builds, counts := v.health.CollectBuilds(v.State), map[api.Build]api.BuildCount{}
+	builds, counts := v.health.CollectBuilds(v.State, time.Time{}), map[api.Build]api.BuildCount{}
 	maps.Copy(builds, managerBuilds)
 	for id, build := range builds {
 		count := counts[build]
