@@ -23,6 +23,8 @@ type Status struct {
 	Relays                HealthCounts `json:"relays"`
 	Gateways              HealthCounts `json:"gateways"`
 	Links                 HealthCounts `json:"links"`
+	// OldestReportAgeMs is the age of the oldest of the nodes' reports on which these counts are based.
+	OldestReportAgeMs int64 `json:"oldest_report_age_ms,omitempty"`
 	// DrainingStreams holds the ids of the deleted streams that are still delivering what they accepted.
 	DrainingStreams []string `json:"draining_streams,omitempty"`
 	// Drains holds every drain and maintenance window.

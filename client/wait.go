@@ -129,19 +129,29 @@ func listMembers(nodes []api.Node, links []api.Link, target string) (ids []strin
 // stream is active and has recovered its protection, or ctx ends. It keeps polling while the managers are unreachable.
 func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
 	var status api.Status
+	start := time.Now()
 	err := pollUntil(ctx, func() (err error) {
 		for _, baseURL := range c.baseURLs {
 			if err := c.sendAttempt(ctx, c.transport, http.MethodGet, baseURL+api.ReadinessPath, nil, nil).err; err != nil {
 				return newPendingError("%s is not ready (%v)", baseURL, err)
 			}
 		}
+		elapsed := time.Since(start)
 		if status, err = c.GetStatus(ctx); err != nil {
 			return err
+		}
+		for _, manager := range status.ManagerStates {
+			if manager.State != api.ManagerUp {
+				return newPendingError("manager %s is %s", manager.ID, manager.State)
+			}
 		}
 		nodeCount := status.Relays.Down + status.Relays.Unknown + status.Gateways.Down + status.Gateways.Unknown
 		linkCount := status.Links.Down + status.Links.Unknown
 		if nodeCount+linkCount+status.InstallingStreamCount > 0 {
 			return newPendingError("%d nodes and %d links are not up, and %d streams are installing", nodeCount, linkCount, status.InstallingStreamCount)
+		}
+		if status.OldestReportAgeMs > elapsed.Milliseconds() { // That node may have stopped just before the call.
+			return cmp.Or(checkProtection(status), newPendingError("a node has not reported for %d ms", status.OldestReportAgeMs))
 		}
 		return checkProtection(status)
 	})

@@ -31,7 +31,7 @@ func (in Input) planBypass(stream *state.Stream, base state.Generation) (state.G
 func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base state.Generation) (state.Generation, error) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
-	request.PrefersHeldArcs = true
+	request.PrefersHeldArcs, request.AllowLateTakeover = true, hasLateTakeover(in.State.Graph(), base)
 	// Neither limit is a reason to leave the stream without protection against a second failure.
 	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)

@@ -37,7 +37,9 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed
 		if isReverting || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
-			return paths.canAvoid(stream, failure)
+			// The planner has found that the links' delays allow no timely failover.
+			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
+			return !isUnavoidablyLate && paths.canAvoid(stream, failure)
 		})) {
 			ids = append(ids, stream.ID)
 		}

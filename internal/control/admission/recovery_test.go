@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 func (c *cluster) listRecoveringStreams() []string {
@@ -97,10 +98,36 @@ func TestHigherDelayIsReplannedOrReported(t *testing.T) {
 				t.Error("the stream has no warning right after the change")
 			}
 			c.runFor(5 * time.Second)
+			expectIDs(t, "recovering streams", c.listRecoveringStreams())
 			expectHonestExposure()
 			if warning := findWarning(c.getStream("s")); !strings.Contains(warning, test.expectedWarning) || (warning == "") != (test.expectedWarning == "") {
 				t.Errorf("the warning after 5 s is %q, expected %q", warning, test.expectedWarning)
 			}
 		})
+	}
+}
+
+func TestRollingRestartCompletesWithADistantSendingPair(t *testing.T) {
+	c, spec := newCluster(t, topology.ConvertToPairs(newTransitTopology(100), "west")), newSpec(8, "west", "east")
+	spec.Input, spec.BackupSource, spec.BackupInput = "udp://:5000", "west", "udp://:5002"
+	c.createActiveStream("s", spec)
+	slower := c.ExportTopology()
+	for offset, link := range slower.Links {
+		if strings.HasPrefix(link.A, "west") != strings.HasPrefix(link.B, "west") {
+			slower.Links[offset].DelayMs = 120
+		}
+	}
+	c.mustSubmit(admission.ApplyTopology{Topology: slower})
+	hasRecovered := func() bool { return len(c.listRecoveringStreams()) == 0 }
+	c.runUntil(10*time.Second, "the recovery from the higher delay", hasRecovered)
+	exposed := c.getStream("s").ExposedFailures
+	for _, id := range []string{"w1", "e1", c.getPrimaryTransit("s")} {
+		c.mustSubmit(admission.Drain{Target: id, AllowExposed: true})
+		c.runUntil(10*time.Second, "the drain of "+id, func() bool { return c.getDrain(id).SafeToPowerOff })
+		c.mustSubmit(admission.Undrain{Target: id})
+		c.runUntil(10*time.Second, "the recovery from the drain of "+id, hasRecovered)
+		if c.FindStream("s").Base().IsExposed || len(c.getStream("s").ExposedFailures) > len(exposed) {
+			t.Errorf("after the drain of %s, exposed_failures is %v, expected at most %v", id, c.getStream("s").ExposedFailures, exposed)
+		}
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -121,6 +123,7 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	}
 	request := newPlanRequest(graph, stream)
 	request.Avoid, request.AllowExposed = listDecommissioned(in.State), true
+	request.AllowLateTakeover = hasLateTakeover(graph, base)
 	if usesDecommissioned(in.State, stream) {
 		request.Previous = cmp.Or(in.clearedPlan, request.Previous)
 		moved, err := in.findGeneration(state.Moved, request)
@@ -134,18 +137,32 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	}
 	if in.State.CheckTiming(stream, base).Exists() || len(in.State.ListOmittedGateways(base.Plan)) > 0 {
 		moved, refused := in.planBase(stream)
-		if refused != nil {
-			return nil, refused
+		if refused == nil {
+			moved.Kind = state.Moved
+			return []state.Generation{moved}, nil
 		}
-		moved.Kind = state.Moved
-		return []state.Generation{moved}, nil
+		if lessExposed := in.planLessExposure(base, request); lessExposed != nil {
+			return lessExposed, nil
+		}
+		return nil, refused
 	}
-	if base.IsExposed {
+	return in.planLessExposure(base, request), nil
+}
+
+// hasLateTakeover reports whether the sending pair of base already misses I2, as after an upgrade or
+// a higher delay_ms. That must not keep the stream on a relay that is drained or down.
+func hasLateTakeover(graph *topology.Graph, base state.Generation) bool {
+	return base.Plan.HasBackupSource && base.Plan.ComputeTiming(graph, base.RateBps).TakeoverGap > plan.MaxGap
+}
+
+// planLessExposure returns a generation that fewer failures can interrupt than base, or nil.
+func (in Input) planLessExposure(base state.Generation, request planner.Request) []state.Generation {
+	if graph := in.State.Graph(); base.IsExposed {
 		request.Previous = nil // an edit would keep the exposure
 		moved, err := in.findGeneration(state.Moved, request)
 		if err == nil && len(moved.Plan.ListExposedFailures(graph)) < len(base.Plan.ListExposedFailures(graph)) {
-			return []state.Generation{moved}, nil
+			return []state.Generation{moved}
 		}
 	}
-	return nil, nil
+	return nil
 }

@@ -44,6 +44,8 @@ type Request struct {
 	Hitless bool
 	// AllowExposed admits receivers that lack two disjoint paths.
 	AllowExposed bool
+	// AllowLateTakeover waives the limit on plan.Timing.TakeoverGap for a sending pair.
+	AllowLateTakeover bool
 	// MaxDelay limits each receiver's primary path. Zero selects DefaultDelayAllowance.
 	MaxDelay time.Duration
 	// MaxLatency, if positive, limits plan.Timing.MaxLatency. The plan is hitless if no shared one meets it.

@@ -127,7 +127,7 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 			return nil, refusal
 		}
 	}
-	if refusal := checkTakeoverGap(s.graph, p, s.request.PayloadBps); refusal != nil {
+	if refusal := checkTakeoverGap(s.graph, p, s.request.PayloadBps); refusal != nil && !s.request.AllowLateTakeover {
 		return nil, refusal
 	}
 	if s.hasPairs() && !s.request.AllowExposed {

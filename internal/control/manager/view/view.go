@@ -48,6 +48,9 @@ func (v View) BuildStatus() api.Status {
 	status.Drains = state.DescribeDrains(v.State.ListDrains())
 	status.RecoveringStreamCount = len(v.health.ListRecoveringStreams(v.State))
 	for node := range topology.NodeIndex(graph.NodeCount()) {
+		if _, receivedAt := v.health.GetReport(node); v.hasRecentReport(node) {
+			status.OldestReportAgeMs = max(status.OldestReportAgeMs, v.now.Sub(receivedAt).Milliseconds())
+		}
 		if graph.IsRelay(node) {
 			status.Relays.Add(v.health.GetNodeHealth(node))
 		} else {
