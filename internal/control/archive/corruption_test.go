@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -89,4 +90,26 @@ func TestEntriesOfABuildWithoutChecksumsGetThem(t *testing.T) {
 	replicas[0].repair(t.Context())
 	replica.editFile(t, replaceText("value-0150", "value-0151"))
 	replica.expectRepair(t, entries)
+}
+
+// A read would follow such a pointer until the memory is exhausted, so the file must be replaced when it is opened.
+func TestCyclicPagePointerIsDetectedAtTheStart(t *testing.T) {
+	for _, childIndex := range []int{0, 1} {
+		replicas, entries := startReplicas(t), newEntries(1000)
+		requireSuccess(t, replicas[0].config.Database.Put(t.Context(), entries))
+		replicas[1].repair(t.Context())
+		var rootID int
+		requireSuccess(t, replicas[1].config.Database.view(func(transaction *bbolt.Tx) error {
+			rootID = int(transaction.Bucket(changesBucket).Root())
+			return nil
+		}))
+		replicas[1].editFile(t, func(data []byte) []byte {
+			const firstPointerOffset, elementSize = 24, 16
+			binary.NativeEndian.PutUint64(data[rootID*os.Getpagesize()+firstPointerOffset+childIndex*elementSize:], uint64(rootID))
+			return data
+		})
+		_, err := os.Stat(replicas[1].config.Database.path + ".corrupt")
+		requireSuccess(t, err)
+		replicas[1].expectRepair(t, entries)
+	}
 }

@@ -24,6 +24,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/palomar-broadcast/treecast/internal/boltfile"
 	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
@@ -109,7 +110,7 @@ func OpenDatabase(path string, limits Limits, logger *slog.Logger) (*Database, e
 
 func (d *Database) openFile() error {
 	return recoverCorruption(func() error {
-		opened, err := bbolt.Open(d.path, fileMode, &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType})
+		opened, err := boltfile.Open(d.path, fileMode, lockTimeout)
 		if err != nil {
 			return err
 		}

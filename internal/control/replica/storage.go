@@ -14,6 +14,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/palomar-broadcast/treecast/internal/boltfile"
 	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
@@ -68,8 +69,7 @@ func (s *storage) openDatabase() (err error) {
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
-	options := &bbolt.Options{Timeout: lockTimeout, FreelistType: bbolt.FreelistMapType}
-	s.database, err = bbolt.Open(filepath.Join(s.directory, databaseFileName), 0o600, options)
+	s.database, err = boltfile.Open(filepath.Join(s.directory, databaseFileName), 0o600, lockTimeout)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return errStorageLocked
 	}
