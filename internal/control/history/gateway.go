@@ -23,6 +23,8 @@ type gatewayHistory struct {
 	known, onAir intervalSet
 	// waiting is the time before a span's first message arrived, and finished the part of it that follows a native sender's end.
 	waiting, finished intervalSet
+	// unused is the time in which only the site's other gateway had output URLs.
+	unused intervalSet
 	// down is the time of the gateway's outages, whether or not the stream was flowing.
 	down      intervalSet
 	incidents []incident
@@ -41,6 +43,11 @@ func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *ga
 	for _, stored := range b.records[id] {
 		if stored.Kind == nodeapi.RecordReceiverSpan {
 			g.spans = append(g.spans, stored)
+		}
+	}
+	for index, v := range b.versions {
+		if slices.Contains(v.UnusedGateways, id) {
+			g.unused = g.unused.appendInterval(b.versions.getPeriod(index, b.end))
 		}
 	}
 	g.addSpans()
@@ -155,7 +162,7 @@ func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 		template := incident{cause: api.CauseGatewayDown, target: g.id, detail: effect.detail, isOngoing: outage.isOngoing}
 		periods := expected.clip(interval{outage.start, effect.end})
 		if known = append(known, periods...); !g.onAir.overlaps(interval{outage.start - 2*second, outage.start}) {
-			periods = periods.intersect(g.builder.source.flowing)
+			periods = periods.intersect(g.builder.source.flowing).subtract(g.collectPartnerLatencies())
 		}
 		for _, period := range periods {
 			template.interval, template.lostCount = period, estimateLoss(effect.messageRate, interval{period.start, period.end - int64(effect.recovered)})
@@ -165,6 +172,26 @@ func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 	g.down = newIntervalSet(known...)
 	g.known = g.known.union(g.down)
 	return newIntervalSet(offAir...)
+}
+
+// collectPartnerLatencies returns the times from the source's first message until it left the site's other gateway. No output was due then.
+func (g *gatewayHistory) collectPartnerLatencies() intervalSet {
+	var periods []interval
+	for id, site := range g.builder.sites {
+		if id == g.id || site != g.builder.sites[g.id] {
+			continue
+		}
+		for _, span := range g.builder.records[id] {
+			if span.Kind != nodeapi.RecordReceiverSpan || span.OnAirAt == 0 {
+				continue
+			}
+			earliest := span.OnAirAt - int64(span.PlayoutDelay) - deathTolerance
+			if flowing := g.builder.source.flowing.clip(interval{earliest, span.OnAirAt}); len(flowing) > 0 && flowing[0].start > earliest {
+				periods = append(periods, interval{flowing[0].start, span.OnAirAt})
+			}
+		}
+	}
+	return newIntervalSet(periods...)
 }
 
 // outageEffect is what an outage of the gateway did to the stream.

@@ -51,6 +51,47 @@ func FindLostPeriods(ctx context.Context, store LocalStore, nodeID string, recor
 	return lost, nil
 }
 
+func isLostPeriod(stored nodeapi.HistoryRecord) bool {
+	return stored.Kind == nodeapi.RecordOverflow && stored.Sequence == uint64(stored.EndAt)
+}
+
+// FindLostSilences returns an incident for each silence at nodeID that was in progress when one of lostPeriods began.
+// The store has such a silence only in its span, whose next revision omits it, and the node's own incident is lost.
+func FindLostSilences(ctx context.Context, store Store, current *state.State, nodeID string, lostPeriods []nodeapi.HistoryRecord) ([]nodeapi.HistoryRecord, error) {
+	var silences []nodeapi.HistoryRecord
+	for _, lost := range lostPeriods {
+		streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool { return stream.Phase == state.PhaseDeferred })
+		ranges := make([]archive.Range, len(streams))
+		for index, stream := range streams {
+			prefix := formatStreamKey(streamRecordPrefix, stream.ID, stream.Number) + nodeID + separator + formatNumbers(lost.Boot)
+			ranges[index] = archive.Range{Prefix: prefix, MinEndAt: lost.StartAt}
+		}
+		results, err := store.Scan(ctx, ranges)
+		if err != nil {
+			return nil, err
+		}
+		for index, stream := range streams {
+			for _, span := range decodeEntries[record](results[index]) {
+				if span.IsOpen && span.SilentSince != 0 && span.SilentSince < lost.StartAt {
+					silences = append(silences, buildSilenceIncident(stream, span, lost.StartAt))
+				}
+			}
+		}
+	}
+	return silences, nil
+}
+
+func buildSilenceIncident(stream *state.Stream, span record, endAt int64) nodeapi.HistoryRecord {
+	silence := nodeapi.HistoryRecord{
+		RecordID: nodeapi.RecordID{Boot: span.Boot, Sequence: uint64(span.SilentSince)}, Revision: 1, StreamID: stream.ID, StreamNumber: stream.Number,
+		Kind: nodeapi.RecordReceiverIncident, StartAt: span.SilentSince, EndAt: endAt, // A report takes its cause from the source's records.
+	}
+	if span.Kind == nodeapi.RecordInputSpan {
+		silence.Kind, silence.Cause = nodeapi.RecordInputIncident, api.CauseInputLost
+	}
+	return silence
+}
+
 // BackfillVersions returns versions for the past of each stream that has none in store. Time that a restore has lost is then unknown, and not absent.
 func BackfillVersions(ctx context.Context, store Store, current *state.State, now time.Time) (entries []archive.Entry, err error) {
 	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool { return stream.Spec.StartAt.After(now) })

@@ -17,7 +17,7 @@ const (
 
 // nodeHistory tells when one node ran.
 type nodeHistory struct {
-	runs []*record
+	runs, overflows []*record
 	// running is the union of the runs, and recorded is that without the time whose records were lost.
 	running, recorded, lost intervalSet
 	bootEnds                map[uint64]int64
@@ -53,7 +53,7 @@ func newNetwork(runEntries []archive.Entry) network {
 		var runs, overflows []interval
 		for _, stored := range records {
 			if period := (interval{stored.StartAt, stored.EndAt}); stored.Kind == nodeapi.RecordOverflow {
-				overflows = append(overflows, period)
+				node.overflows, overflows = append(node.overflows, stored), append(overflows, period)
 			} else {
 				node.runs, runs = append(node.runs, stored), append(runs, period)
 				node.bootEnds[stored.Boot] = max(node.bootEnds[stored.Boot], stored.EndAt)
@@ -86,6 +86,12 @@ func (n network) getPeriod(stored *record) (period interval, isOngoing bool) {
 		return interval{stored.StartAt, stored.EndAt}, false
 	}
 	node := n.getNode(stored.Node)
+	for _, lost := range node.overflows {
+		// After a loss the node uploads its open records again. Any other one was closed in the lost period.
+		if lost.Boot == stored.Boot && stored.EndAt < lost.EndAt && stored.ReceivedAt < lost.ReceivedAt-lossTolerance {
+			return interval{stored.StartAt, max(stored.EndAt, lost.StartAt)}, false
+		}
+	}
 	end := max(stored.EndAt, node.bootEnds[stored.Boot])
 	return interval{stored.StartAt, end}, end >= node.getLastSeen()
 }

@@ -50,6 +50,9 @@ type Store interface {
 type record struct {
 	Node string `cbor:"0,keyasint"`
 	nodeapi.HistoryRecord
+	// ReceivedAt is the managers' time of the upload. It is set for an open record and for a result of FindLostPeriods.
+	// It is encoded last, so of two uploads of one revision the archive keeps the later.
+	ReceivedAt int64 `cbor:"99,keyasint,omitempty"`
 }
 
 // EncodeRecords returns the archive's entries for an upload of nodeID. It omits an
@@ -77,7 +80,11 @@ func EncodeRecords(now time.Time, nodeID string, records []nodeapi.HistoryRecord
 		}
 		uploaded.StreamID, uploaded.StreamNumber, uploaded.ConfirmedUntil = "", 0, 0
 		uploaded.Detail = strings.ToValidUTF8(uploaded.Detail[:min(len(uploaded.Detail), maxTextSize)], "")
-		entries = appendEntry(entries, entry, record{nodeID, uploaded})
+		stored := record{Node: nodeID, HistoryRecord: uploaded}
+		if uploaded.IsOpen || isLostPeriod(uploaded) {
+			stored.ReceivedAt = now.UnixNano()
+		}
+		entries = appendEntry(entries, entry, stored)
 	}
 	return entries
 }

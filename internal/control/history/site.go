@@ -155,6 +155,8 @@ func (s *siteHistory) listRecordedIncidents() (incidents []incident) {
 		for _, partner := range s.gateways {
 			if partner != g {
 				partnerDelivery = partnerDelivery.union(partner.onAir.subtract(collectPeriods(partner.incidents, partner.isOwnFault)))
+				lacksOutput := func(fault *incident) bool { return fault.cause == api.CauseNoOutput }
+				partnerDelivery = partnerDelivery.subtract(partner.unused.intersect(collectPeriods(partner.incidents, lacksOutput)))
 			}
 		}
 		for _, fault := range g.incidents {
@@ -174,7 +176,7 @@ func (s *siteHistory) listRecordedIncidents() (incidents []incident) {
 func (s *siteHistory) listBoundaries() (times []int64) {
 	sets := []intervalSet{s.due, s.booked, s.suspended, s.preempted}
 	for _, g := range s.gateways {
-		sets = append(sets, g.known, g.onAir, g.waiting, g.finished, g.down)
+		sets = append(sets, g.known, g.onAir, g.waiting, g.finished, g.down, g.unused)
 		for _, fault := range g.faults {
 			sets = append(sets, fault.periods)
 		}
@@ -208,6 +210,7 @@ func (s *siteHistory) listSegments() (segments []segment) {
 			if measurements[offset] = g.measure(next.start); isOnAir || measurements[offset].IsSettling {
 				source.Flow = verdict.Flowing
 			}
+			measurements[offset].IsUnused = g.unused.containsInstant(next.start)
 		}
 		var deciding int
 		if next.Verdict, deciding = verdict.Judge(schedule, source, measurements...); schedule == verdict.OnDemand || schedule == verdict.Booked {

@@ -22,6 +22,8 @@ type sourceHistory struct {
 	sharedIncidents, redundantIncidents []incident
 	// silences, discards and switches, which are sorted, explain the pauses that the receivers have measured.
 	silences, discards, switches []incident
+	// removals holds the instant at which each input was closed by a gateway that kept running.
+	removals []incident
 	// outages is keyed by gateway.
 	outages     map[string]intervalSet
 	messageRate float32
@@ -39,6 +41,9 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 				if spans = append(spans, period); stored.OnAirAt != 0 {
 					onAir = append(onAir, interval{stored.OnAirAt, cmp.Or(stored.SilentSince, period.end)})
 					started = append(started, interval{stored.OnAirAt, period.end})
+				}
+				if !stored.IsOpen && b.nodes.getNode(gateway).wasRunningAt(stored.EndAt) {
+					source.removals = append(source.removals, incident{interval: interval{stored.EndAt, stored.EndAt}, target: gateway})
 				}
 				source.messageRate = cmp.Or(stored.MessageRate, source.messageRate)
 			case nodeapi.RecordInputIncident:
@@ -61,6 +66,7 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 	}
 	source.silent = monitored.subtract(source.flowing)
 	source.stopped = source.silent.intersect(newIntervalSet(started...))
+	sortIncidents(source.removals)
 	sortIncidents(source.switches)
 	sortIncidents(source.silences)
 	sortIncidents(source.discards)
@@ -122,7 +128,10 @@ func (s *sourceHistory) explain(incidents []incident, fault incident, delay time
 			fault.detail = latest.detail
 		}
 	}
-	switch {
+	switch removal := findLatest(s.removals, ingest.end+deathTolerance); {
+	// To a receiver, the epoch with which the remaining input starts looks like a restart.
+	case gateway == "" && fault.cause == api.CauseGatewayDown && len(s.outages) > 1 && removal.end > ingest.start-deathTolerance:
+		fault.cause, fault.target, fault.lostCount, fault.detail = api.CauseSourceSwitch, removal.target, 0, "the input in use was removed"
 	case gateway != "" && fault.cause == api.CauseSourceSwitch:
 		fault.target = gateway
 	case gateway != "" && (!fault.isNetworkFault() || outage.start < ingest.start+second):

@@ -33,6 +33,8 @@ type version struct {
 	PendingPreemptor string   `cbor:"11,keyasint,omitempty"`
 	BookedEndAt      int64    `cbor:"12,keyasint,omitempty"`
 	SuspendedSites   []string `cbor:"13,keyasint,omitempty"`
+	// UnusedGateways holds the receiving gateways for which verdict.Gateway.IsUnused is set.
+	UnusedGateways []string `cbor:"14,keyasint,omitempty"`
 }
 
 // hop is one node of a version.
@@ -110,6 +112,11 @@ func newVersionWithoutHops(graph *topology.Graph, stream *state.Stream) version 
 		ID: stream.ID, Number: stream.Number, Labels: stream.Spec.Labels,
 		Source: graph.NodeID(tree.Source), SourceSite: graph.Site(graph.NodeSite(tree.Source)).ID,
 		StartAt: convertToNanoseconds(stream.Spec.StartAt), EndAt: convertToNanoseconds(stream.GetEndAt()), SuspendedSites: stream.SuspendedReceivers,
+	}
+	for _, receiver := range tree.ListReceivers(graph) {
+		if stream.HasOutputsOnlyAtPartner(graph, receiver) {
+			v.UnusedGateways = append(v.UnusedGateways, graph.NodeID(receiver))
+		}
 	}
 	if stream.IsPreempted() {
 		v.PreemptedBy, v.EndAt = stream.PreemptedBy, convertToNanoseconds(stream.Spec.EndAt)

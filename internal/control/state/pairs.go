@@ -41,6 +41,13 @@ func ListOutputURLs(graph *topology.Graph, spec api.StreamSpec) (outputs []Place
 	return outputs
 }
 
+// HasOutputsOnlyAtPartner reports whether the other gateway of a pair has output URLs, and gateway has none.
+func (s *Stream) HasOutputsOnlyAtPartner(graph *topology.Graph, gateway topology.NodeIndex) bool {
+	partner, isPaired := graph.FindPartner(gateway)
+	outputs := s.Spec.Outputs
+	return isPaired && len(outputs[graph.NodeID(partner)]) > 0 && len(outputs[graph.NodeID(gateway)])+len(outputs[graph.Site(graph.NodeSite(gateway)).ID]) == 0
+}
+
 // ListURLs returns the inputs and then the outputs of spec.
 func ListURLs(graph *topology.Graph, spec api.StreamSpec) []PlacedURL {
 	return append(ListInputURLs(graph, spec), ListOutputURLs(graph, spec)...)

@@ -55,6 +55,8 @@ type Gateway struct {
 	IsSourceFault bool
 	// IsStandby is set while the site's other gateway sends all outputs.
 	IsStandby bool
+	// IsUnused is set if only the site's other gateway has output URLs.
+	IsUnused bool
 	// IsSettling is set while the gateway has lacked messages that are due for less than SettleTime.
 	IsSettling bool
 }
@@ -100,7 +102,7 @@ func Judge(schedule Schedule, source Gateway, gateways ...Gateway) (result Verdi
 	case OnDemand, Booked:
 	}
 	for index, gateway := range gateways {
-		if next := judgeGateway(schedule, source, gateway); index == 0 || next.computePrecedence() > result.computePrecedence() {
+		if next := judgeGateway(schedule, source, gateway); index == 0 || next.computePrecedence(gateway) > result.computePrecedence(gateways[decidingIndex]) {
 			result, decidingIndex = next, index
 		}
 	}
@@ -109,8 +111,10 @@ func Judge(schedule Schedule, source Gateway, gateways ...Gateway) (result Verdi
 
 // computePrecedence ranks the verdicts of a pair. One gateway makes up for the other's
 // death or network, but not for a fault of the source or of the other's outputs.
-func (v Verdict) computePrecedence() int {
+func (v Verdict) computePrecedence(gateway Gateway) int {
 	switch {
+	case gateway.IsUnused && !v.IsDelivering():
+		return -2
 	case v.IsErrored() && (v.IsSourceFault || v.Cause == api.CauseOutputFailed):
 		return 5
 	case v.State == OnAir:
@@ -119,10 +123,12 @@ func (v Verdict) computePrecedence() int {
 		return 3
 	case v.State == Unknown, v.Cause == api.CauseNoOutput:
 		return 2
-	case v.State == OffAir, v.Cause == "":
+	case v.Cause == "":
 		return 1
+	case v.State == OffAir:
+		return 0
 	}
-	return 0
+	return -1
 }
 
 func judgeGateway(schedule Schedule, source, receiver Gateway) Verdict {

@@ -148,8 +148,9 @@ func (s *Server) storeRecords(response http.ResponseWriter, request *http.Reques
 		return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 	}
 	lost, err := history.FindLostPeriods(request.Context(), s.config.Archive, nodeID, records)
-	if err == nil {
-		err = s.config.Archive.Put(request.Context(), history.EncodeRecords(s.config.Replica.GetTime(), nodeID, slices.Concat(lost, records)))
+	silences, silenceErr := history.FindLostSilences(request.Context(), s.config.Archive, s.config.Store.Load(), nodeID, lost)
+	if err = cmp.Or(err, silenceErr); err == nil {
+		err = s.config.Archive.Put(request.Context(), history.EncodeRecords(s.config.Replica.GetTime(), nodeID, slices.Concat(lost, silences, records)))
 	}
 	if err != nil {
 		return api.NewProblem(api.ProblemNoQuorum, "%v", err)

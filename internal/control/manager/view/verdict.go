@@ -182,6 +182,7 @@ func (v View) judgeSite(s *streamVerdict, id string) siteVerdict {
 	for _, node := range v.State.Graph().FindGateways(id) {
 		var gateway receiverVerdict
 		gateway.measured, gateway.status = v.measureReceiver(s, node)
+		gateway.measured.IsUnused = s.stream.HasOutputsOnlyAtPartner(v.State.Graph(), node)
 		gateway.Verdict, _ = verdict.Judge(schedule, s.source.Gateway, gateway.measured.Gateway)
 		site.gateways, measurements = append(site.gateways, gateway), append(measurements, gateway.measured.Gateway)
 	}

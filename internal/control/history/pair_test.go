@@ -1,0 +1,59 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+// newPairFixture has a stream to the pair east. Its encoder starts at 10 s, and east-b plays it from 14 s until 100 s.
+func newPairFixture(t *testing.T, unusedGateways ...string) *fixture {
+	f := newFixture(t)
+	f.stream = version{ID: "match", Number: 1, Source: "studio", SourceSite: "studio", UnusedGateways: unusedGateways}
+	f.stream.Hops = []hop{{Node: "studio", Parent: noParent}, {Node: "backup"}, {Node: "east-a", Site: "east"}, {Node: "east-b", Site: "east"}}
+	f.addVersion(0, f.stream)
+	f.addVersion(100, version{})
+	for _, node := range []string{"studio", "backup", "east-b"} {
+		f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+	}
+	f.addRecord("studio", 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+	for _, node := range []string{"east-a", "east-b"} {
+		f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverSpan, OnAirAt: f.getTime(14).UnixNano(), PlayoutDelay: 4 * time.Second})
+	}
+	return f
+}
+
+func (f *fixture) addStall(node string, start, end float64) {
+	f.addRecord(node, 0, start, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+	f.addRecord(node, end, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+}
+
+func TestPartnerWithoutOutputsDoesNotMakeUpForAnOutage(t *testing.T) {
+	f := newPairFixture(t, "east-b")
+	f.addRecord("east-b", 14, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseNoOutput})
+	f.addStall("east-a", 40, 50)
+	if actual, expected := f.formatReport(), "86 10 0, gateway-down east-a 10000"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}
+
+func TestOutageBeforeTheFirstMessageIsDueIsAFailover(t *testing.T) {
+	for _, start := range []float64{5, 11} {
+		f := newPairFixture(t)
+		f.addStall("east-a", start, 20)
+		if actual, expected := f.formatReport(), "86 0 0, failover east-a 0"; actual != expected {
+			t.Errorf("with a stall from %v s: got %q, expected %q", start, actual, expected)
+		}
+	}
+}
+
+func TestRemovalOfTheInputInUseIsASwitch(t *testing.T) {
+	f := newPairFixture(t)
+	f.addRecord("backup", 0, 40, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+	f.addRecord("east-b", 44, 44.05, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseGatewayDown})
+	if actual, expected := f.formatReport(), "86 1 14, source-switch backup 50"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}
