@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
@@ -125,4 +127,23 @@ func TestLauncherCommandsRejectInvalidUse(t *testing.T) {
 			t.Errorf("%v: result is %+v, expected status %d and %q", test.arguments, result, test.expectedStatus, test.expectedError)
 		}
 	}
+}
+
+func TestUpResumesAfterItsFirstStartWasInterrupted(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	cluster.Stop(syscall.SIGTERM)
+	cluster.Directory = t.TempDir()
+	first := harness.NewCommand(t, "up", "--dir", cluster.Directory, "--topology", harness.WriteFile(t, "topology.yaml", []byte(harness.MeshTopology)))
+	log := bufio.NewScanner(must.Get(first.StderrPipe()))
+	if err := first.Start(); err != nil {
+		t.Fatal(err)
+	}
+	for log.Scan() {
+		if strings.Contains(log.Text(), "starting nodes") {
+			_ = first.Process.Signal(syscall.SIGINT) // It fails only if the process has ended.
+		}
+	}
+	t.Logf("the first start has the error %v", first.Wait())
+	cluster.Start()
+	cluster.CreateStream("news", newMeshStreamSpec())
 }

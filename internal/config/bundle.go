@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
+
+const stagingDirectoryName = "bundle.incomplete"
 
 // WriteBundles creates a cluster in directory: a certificate authority, the first admin
 // token, and a bundle for each node of topology, which must have managers and addresses.
@@ -108,12 +111,22 @@ func (w *bundleWriter) writeBundle(node Node) error {
 	if err != nil {
 		return fmt.Errorf("encode %s of %s: %w", NodeFileName, node.ID, err)
 	}
-	return createFiles(GetBundleDirectory(w.directory, node.ID), append(files,
+	return w.createBundleFiles(node.ID, append(files,
 		fileContent{CAFileName, w.caCertificate, publicFileMode},
 		fileContent{KeyFileName, pair.PrivateKey, secretFileMode},
 		fileContent{CertificateFileName, pair.Certificate, publicFileMode},
 		fileContent{NodeFileName, nodeJSON, publicFileMode},
 	))
+}
+
+// createBundleFiles creates the bundle of the node id whole or not at all.
+func (w *bundleWriter) createBundleFiles(id string, contents []fileContent) error {
+	staging, bundle := filepath.Join(w.directory, stagingDirectoryName), GetBundleDirectory(w.directory, id)
+	defer os.RemoveAll(staging)
+	if err := cmp.Or(os.RemoveAll(staging), os.MkdirAll(filepath.Dir(bundle), directoryMode), createFiles(staging, contents)); err != nil {
+		return err
+	}
+	return durable.Rename(staging, bundle)
 }
 
 type fileContent struct {

@@ -14,6 +14,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
+// incompleteFileName exists until a new cluster has all its bundles.
+const incompleteFileName = "init.incomplete"
+
 // BundleSummary describes one bundle of a cluster directory.
 type BundleSummary struct {
 	ID            string    `json:"id"`
@@ -40,12 +43,7 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 	if err != nil {
 		return nil, err
 	}
-	var writer *bundleWriter
-	if isMissing(filepath.Join(directory, CAFileName)) && isMissing(filepath.Join(directory, CAKeyFileName)) {
-		writer, err = createAuthority(directory, topology)
-	} else {
-		writer, err = loadAuthority(directory)
-	}
+	writer, err := openAuthority(directory, topology)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +53,32 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 			return nil, err
 		}
 	}
+	if err := os.RemoveAll(filepath.Join(directory, incompleteFileName)); err != nil {
+		return nil, err
+	}
 	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
+}
+
+// openAuthority returns a writer for the cluster in directory. It creates the cluster, or continues a creation that has failed.
+func openAuthority(directory string, topology api.Topology) (*bundleWriter, error) {
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	writer, err := loadAuthority(directory)
+	switch isIncomplete := !isMissing(getPath(incompleteFileName)); {
+	case isIncomplete && isMissing(getPath(nodesDirectoryName)): // No bundle depends on the authority yet.
+		err = errors.Join(os.RemoveAll(getPath(CAFileName)), os.RemoveAll(getPath(CAKeyFileName)), os.RemoveAll(getPath(TokenFileName)))
+	case isIncomplete && err == nil:
+		adminToken, readErr := ReadToken(getPath(TokenFileName))
+		writer.bootstrap, err = encodeBootstrap(topology, adminToken)
+		return writer, errors.Join(readErr, err)
+	case isMissing(getPath(CAFileName)) && isMissing(getPath(CAKeyFileName)) && isMissing(getPath(TokenFileName)):
+		err = createFiles(directory, []fileContent{{incompleteFileName, nil, publicFileMode}})
+	default:
+		return writer, err
+	}
+	if err != nil {
+		return nil, err
+	}
+	return createAuthority(directory, topology)
 }
 
 // syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty.

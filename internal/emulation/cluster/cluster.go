@@ -156,11 +156,15 @@ func (c *Cluster) startNodes(ctx context.Context, isNew bool) error {
 	for _, id := range listNodeIDs(c.saved.Launched) {
 		group.Go(func() error { return c.startNode(ctx, id, isNew) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || !c.saved.NeedsBootstrap {
+		return err
+	}
+	c.saved.NeedsBootstrap = false
+	return c.writeSavedState()
 }
 
 func (c *Cluster) startNode(ctx context.Context, id string, isNew bool) error {
-	spec, err := host.NodeSpec{ID: id}, ctx.Err()
+	spec, err := host.NodeSpec{ID: id, NeedsBootstrap: isNew || c.saved.NeedsBootstrap}, ctx.Err()
 	if isNew && err == nil {
 		spec.Bundle, err = host.ReadBundle(c.Directory, id)
 	}

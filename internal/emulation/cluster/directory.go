@@ -37,6 +37,8 @@ type savedState struct {
 	Initial api.Topology `json:"initial"`
 	// Launched has no links. It lists every node with a bundle, also those that were added later.
 	Launched api.Topology `json:"launched"`
+	// NeedsBootstrap is true until every node has been started once.
+	NeedsBootstrap bool `json:"needs_bootstrap,omitempty"`
 }
 
 func readSavedState(directory string) (savedState, error) {
@@ -156,7 +158,7 @@ func (c *Cluster) createFiles(ctx context.Context) error {
 	if _, err := config.WriteBundles(c.Directory, c.Topology); err != nil {
 		return err
 	}
-	c.saved = savedState{Version: stateVersion, Initial: c.Topology, Launched: c.Topology}
+	c.saved = savedState{Version: stateVersion, Initial: c.Topology, Launched: c.Topology, NeedsBootstrap: true}
 	c.saved.Launched.Links = nil
 	return c.writeSavedState()
 }

@@ -63,8 +63,10 @@ type Description struct {
 // NodeSpec is the request of StartNode.
 type NodeSpec struct {
 	ID string
-	// Bundle holds the files of a node that is new to the host, by name. A new manager is bootstrapped.
+	// Bundle holds the files of a node that is new to the host, by name.
 	Bundle map[string][]byte
+	// NeedsBootstrap is set for a node that may never have started. If that is a manager, it is bootstrapped.
+	NeedsBootstrap bool
 }
 
 // NodeFault is the request of ApplyNodeFault.

@@ -130,13 +130,13 @@ func (s *service) installNode(spec NodeSpec) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch n.role = settings.Role; {
-	case spec.Bundle == nil:
-		return n, s.leaseSavedAddresses(settings.ListenAddress, settings.RaftListenAddress)
-	case n.role == pki.RoleManager:
-		return n, n.bootstrapManager()
+	if n.role = settings.Role; spec.Bundle == nil {
+		err = s.leaseSavedAddresses(settings.ListenAddress, settings.RaftListenAddress)
 	}
-	return n, nil
+	if err == nil && spec.NeedsBootstrap && n.role == pki.RoleManager {
+		err = n.bootstrapManager()
+	}
+	return n, err
 }
 
 func (s *service) leaseSavedAddresses(addresses ...string) error {

@@ -1,0 +1,32 @@
+package config_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
+)
+
+func TestRepeatedInitCompletesAClusterWhoseCreationFailed(t *testing.T) {
+	for _, failingPath := range []string{config.TokenFileName, "nodes/manager-1", "nodes/nyc"} {
+		directory := t.TempDir()
+		// A dangling symbolic link looks like a missing file, but its path cannot be created.
+		link := filepath.Join(directory, failingPath)
+		setupErr := errors.Join(os.MkdirAll(filepath.Dir(link), 0o700), os.Symlink("missing", link))
+		_, err := config.SyncBundles(directory, newTopology(), 0)
+		if setupErr = errors.Join(setupErr, os.Remove(link)); setupErr != nil || err == nil {
+			t.Fatalf("%s: the setup returned %v and SyncBundles %v, expected only the second to fail", failingPath, setupErr, err)
+		}
+		must.Get(config.SyncBundles(directory, newTopology(), 0))
+		token := must.Get(config.ReadToken(filepath.Join(directory, config.TokenFileName)))
+		bootstrap := must.Get(config.LoadBootstrap(must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-1"))).BootstrapFile))
+		if bootstrap.AdminTokenSHA256 != fmt.Sprintf("%x", sha256.Sum256([]byte(token))) {
+			t.Errorf("%s: bootstrap.json does not have the admin token's hash", failingPath)
+		}
+	}
+}
