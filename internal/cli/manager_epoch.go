@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/manager"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
@@ -60,9 +62,21 @@ func (f *recoveryFlags) addTo(cmd *cobra.Command) {
 	addJSONFlag(cmd, &f.isJSON)
 }
 
+// loadManager refuses the default data directory in the package's layout, because the unit does not use it.
+func (f *recoveryFlags) loadManager() (*config.Node, *pki.Credentials, error) {
+	const packagedDefault, unitDirectory = "/etc/treecast/manager/data", "/var/lib/treecast/manager"
+	node, credentials, err := f.node.loadNode(pki.RoleManager)
+	if err == nil && f.node.dataDirectory == "" && node.DataDirectory == packagedDefault {
+		if _, statErr := os.Stat(packagedDefault); statErr != nil {
+			err = newUsageError("--data-dir is required, because the default %s does not exist; the package's unit uses %s", packagedDefault, unitDirectory)
+		}
+	}
+	return node, credentials, err
+}
+
 // startEpoch calls start for the manager that the flags select.
 func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recovery) (replica.RecoveryResult, error)) (recoveryResult, error) {
-	node, credentials, err := f.node.loadNode(pki.RoleManager)
+	node, credentials, err := f.loadManager()
 	if err != nil {
 		return recoveryResult{}, err
 	}
@@ -81,6 +95,9 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	}
 	if epoch.RespondingRelayCount == 0 && f.minEpoch == 0 {
 		cmd.PrintErrf("Warning: no relay responded. If the cluster has reached epoch %d before, repeat with a higher --min-epoch.\n", epoch.Epoch)
+	}
+	if stored == nil {
+		cmd.PrintErrf("Warning: %s had no readable state. This has an effect only if %s is started with that data directory.\n", node.DataDirectory, node.ID)
 	}
 	if len(epoch.UnansweredRelays) > 0 {
 		cmd.PrintErrf("Warning: these relays did not answer, and may still support the previous epoch: %s. Start %s before the other managers.\n",

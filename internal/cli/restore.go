@@ -17,7 +17,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/tablediff"
-	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -106,7 +105,7 @@ type backupPreview struct {
 }
 
 func (f *recoveryFlags) previewBackup(cmd *cobra.Command, backup verifiedBackup) error {
-	node, credentials, err := f.node.loadNode(pki.RoleManager)
+	node, credentials, err := f.loadManager()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 const (
@@ -108,4 +110,12 @@ func (c *Client) collectOutcomes(ctx context.Context, nodes []Node, message requ
 // CountResponding returns how many of nodes respond.
 func (c *Client) CountResponding(ctx context.Context, nodes []Node) int {
 	return len(c.probeNodes(ctx, nodes))
+}
+
+// ListStoredPositions returns the position of the log or the table of each of nodes that responds.
+func (c *Client) ListStoredPositions(ctx context.Context, nodes []Node) (positions []nodeapi.Position) {
+	for _, result := range c.probeNodes(ctx, nodes) {
+		positions = append(positions, result.response.Stored)
+	}
+	return positions
 }

@@ -65,7 +65,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stopLogging()
 	config.Logger = logger
 	m := &manager{Config: config, store: store.New()}
-	if err := m.openReplica(ctx); err != nil {
+	recovery := replica.Recovery{DataDirectory: m.Node.DataDirectory, Members: m.Node.Managers, ClientTLS: m.buildClientTLS}
+	if err = m.openReplica(ctx); errors.Is(err, replica.ErrUnreadableStorage) && recovery.DiscardStorageForNewEpoch(ctx) {
+		m.Logger.Warn("a new epoch replaces this manager's storage", "error", err)
+		err = m.openReplica(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.replica.Close()) }()
@@ -106,7 +111,7 @@ func (m *manager) openReplica(ctx context.Context) error {
 		DataDirectory:  m.Node.DataDirectory,
 		Listener:       listener,
 		ServerTLS:      m.Credentials.NewServerTLSConfig(pki.RoleManager),
-		ClientTLS:      func(peerID string) *tls.Config { return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
+		ClientTLS:      m.buildClientTLS,
 		VerifyPeer:     m.Credentials.VerifyPeer,
 		StateMachine:   m.store,
 		IsRelayDrained: m.store.IsNodeDrained,
@@ -114,6 +119,10 @@ func (m *manager) openReplica(ctx context.Context) error {
 		Logger:         m.Logger,
 	})
 	return err
+}
+
+func (m *manager) buildClientTLS(peerID string) *tls.Config {
+	return m.Credentials.NewClientTLSConfig(pki.FormatServerName(peerID))
 }
 
 // runSessions runs a session whenever this replica leads. It returns when ctx ends or the replica stops.

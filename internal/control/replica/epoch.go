@@ -15,9 +15,13 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
+
+// recoveryTerm is the term of an epoch's first snapshot. Its first leader has a higher one.
+const recoveryTerm = 1
 
 // Recovery starts a new cluster epoch on one stopped replica. The epoch outranks
 // every earlier mark and position. Once all of Members run, that replica becomes
@@ -168,7 +172,7 @@ func (r Recovery) writeEpoch(ctx context.Context, previous logSummary) (Recovery
 		return RecoveryResult{}, err
 	}
 	defer os.RemoveAll(staging)
-	if err := r.writeSnapshot(staging, nodeapi.Position{Epoch: result.Epoch, Term: 1, Index: selectFirstIndex(previous.Position.Index)}, members); err != nil {
+	if err := r.writeSnapshot(staging, nodeapi.Position{Epoch: result.Epoch, Term: recoveryTerm, Index: selectFirstIndex(previous.Position.Index)}, members); err != nil {
 		return RecoveryResult{}, err
 	}
 	// The reservation stops the previous epoch for good, so it follows each step that may be refused, and is not interrupted.
@@ -183,11 +187,34 @@ func (r Recovery) writeEpoch(ctx context.Context, previous logSummary) (Recovery
 	}
 	result.RespondingRelayCount = len(relays) - len(result.UnansweredRelays)
 	// A crash between the renames leaves an empty disk, which is safe.
-	result.ArchiveDirectory = r.getStorageDirectory() + time.Now().UTC().Format(".replaced-20060102T150405.000Z")
-	if err := os.Rename(r.getStorageDirectory(), result.ArchiveDirectory); err != nil {
+	if result.ArchiveDirectory, err = r.archiveStorage(); err != nil {
 		return RecoveryResult{}, err
 	}
 	return result, durable.Rename(staging, r.getStorageDirectory())
+}
+
+func (r Recovery) archiveStorage() (archiveDirectory string, err error) {
+	archiveDirectory = r.getStorageDirectory() + time.Now().UTC().Format(".replaced-20060102T150405.000Z")
+	return archiveDirectory, os.Rename(r.getStorageDirectory(), archiveDirectory)
+}
+
+// DiscardStorageForNewEpoch follows ErrUnreadableStorage. It archives the storage, and returns true, if
+// a member has a new epoch that has not started. That needs every replica, and replaces their logs anyway.
+func (r Recovery) DiscardStorageForNewEpoch(ctx context.Context) bool {
+	members, err := newMembership(r.Members)
+	client := witness.NewClient("", nil, r.Dial, r.ClientTLS, nil)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, networkTimeout) // The members may be starting together.
+	defer cancel()
+	for ; err == nil; err = ctxtime.Sleep(ctx, retryInterval) {
+		for _, stored := range client.ListStoredPositions(ctx, members.listVoters()) {
+			if stored.Epoch > 0 && stored.Term == recoveryTerm {
+				_, err := r.archiveStorage()
+				return err == nil
+			}
+		}
+	}
+	return false
 }
 
 // listKnownRelays returns the relays of the recovered state, and those that have become witnesses in previous since.

@@ -11,12 +11,17 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
+	"syscall"
 )
 
 // ErrClosed is the result of Replica.Err after Close.
 var ErrClosed = errors.New("the replica is closed")
+
+// ErrUnreadableStorage is part of the error of Open for storage that is corrupt or has an unknown version.
+var ErrUnreadableStorage = errors.New("unreadable storage")
 
 // Replica is one member of the cluster. It is safe for concurrent use.
 type Replica struct {
@@ -30,6 +35,9 @@ type Replica struct {
 func Open(config Config) (*Replica, error) {
 	store, stored, err := openStorage(filepath.Join(config.DataDirectory, storageDirectoryName))
 	if err != nil {
+		if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError && !errors.Is(err, errStorageLocked) {
+			err = fmt.Errorf("%w: %w", ErrUnreadableStorage, err)
+		}
 		return nil, errors.Join(err, config.Listener.Close())
 	}
 	n, err := newNode(config.applyDefaults(), store, stored)

@@ -1,0 +1,53 @@
+package manager_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/internal/cli"
+	"github.com/palomar-broadcast/treecast/internal/config"
+	"github.com/palomar-broadcast/treecast/internal/must"
+)
+
+func runNewEpoch(t *testing.T, nodeFile string) (status int, stderr string) {
+	var output strings.Builder
+	status = cli.Execute(t.Context(), []string{"manager", "new-epoch", "--config", nodeFile}, nil, io.Discard, &output)
+	return status, output.String()
+}
+
+func TestNewEpochReplacesACorruptLog(t *testing.T) {
+	f := startFixture(t, 3)
+	members := f.GetStatus().Managers
+	for _, member := range members {
+		f.Stop(member.ID)
+	}
+	if err := os.WriteFile(filepath.Join(f.LoadNode("manager-2").DataDirectory, "raft", "log.db"), make([]byte, 1<<16), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if status, stderr := runNewEpoch(t, f.getNodeFile("manager-1")); status != 0 {
+		t.Fatalf("new-epoch exited with %d: %s", status, stderr)
+	}
+	for _, member := range members {
+		f.StartManager(member.ID)
+	}
+	f.waitForResponse("GET /v1/status", `"epoch":1`)
+}
+
+func TestRecoveryInThePackageLayoutNeedsTheDataDirectory(t *testing.T) {
+	f := startFixture(t, 1)
+	nodeFile := f.getNodeFile("manager-1")
+	text := strings.Replace(string(must.Get(os.ReadFile(nodeFile))), `"data"`, `"/etc/treecast/manager/data"`, 1)
+	if err := os.WriteFile(nodeFile, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if status, stderr := runNewEpoch(t, nodeFile); status != 2 || !strings.Contains(stderr, "--data-dir is required") {
+		t.Errorf("new-epoch exited with %d and %q, expected a usage error", status, stderr)
+	}
+}
+
+func (f fixture) getNodeFile(id string) string {
+	return filepath.Join(filepath.Dir(f.LoadNode(id).KeyFile), config.NodeFileName)
+}
