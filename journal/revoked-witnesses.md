@@ -15,3 +15,5 @@ I first wanted to readmit a relay when its revocation failed. A request that tim
 **Cost.** Such a request takes two more log entries if it concerns a witness, and up to 2 s more while other relays drop packets.
 
 **Tests.** `TestRevokingEveryRelayWitnessKeepsTheQuorum`, `TestDrainedRelaysCanStopTogether`, `TestRegrownClusterSurvivesItsLeaderAtOnce`, `TestRelayIsNotAddedAsAManager`.
+
+**A bug of the fix.** Its lock is held across a commit. A wait for a `sync.Mutex` stops virtual time, so `TestRandomFaultsLoseNoAcknowledgedCommand` hung. The lock is now a channel.

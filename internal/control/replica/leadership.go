@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,7 +29,7 @@ type leadership struct {
 	roundDue wakeup
 
 	// witnessMutex serializes the changes of the witnesses, and guards releasedRelays. It is taken before the node's mutex.
-	witnessMutex   sync.Mutex
+	witnessMutex   channelMutex
 	releasedRelays map[string]bool
 
 	// The node's mutex guards the other fields.
@@ -57,6 +56,7 @@ func (n *node) startLeadership(won claim) {
 		gate:      commitGate{firstIndex: packCounter(won.last.Epoch, won.last.Index) + 1, storedIndices: map[uint64]uint64{}},
 		proposals: map[uint64]chan<- applyResult{},
 
+		witnessMutex:   make(channelMutex, 1),
 		releasedRelays: map[string]bool{},
 	}
 	l.lifetime, l.cancel = context.WithCancelCause(n.lifetime)

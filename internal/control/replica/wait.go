@@ -30,6 +30,13 @@ func (c *condition) broadcast() {
 	}
 }
 
+// channelMutex is a mutex that may be held across a network round trip, also in the
+// virtual time of tests, which a wait for a sync.Mutex stops. Create it with a capacity of one.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
 // wakeup tells one goroutine that it has work. Create it with a capacity of one.
 type wakeup chan struct{}
 
