@@ -71,10 +71,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 			stream.receiveMarker(now, peer, marker)
 		}
 	case wire.FrameSubscribe:
-		subscribe := wire.ParseSubscribe(frame)
-		if stream := e.streams[subscribe.From.Stream]; stream != nil {
-			stream.receiveSubscribe(now, peer, subscribe)
-		}
+		e.receiveSubscribe(now, peer, wire.ParseSubscribe(frame))
 	case wire.FrameSubscribeAck:
 		ack := wire.ParseSubscribeAck(frame)
 		if stream := e.streams[ack.Stream]; stream != nil {
@@ -116,6 +113,14 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	default: // padding, or a frame of a later version
 	}
 	return rest, err
+}
+
+func (e *Engine) receiveSubscribe(now monotime.Time, peer *peer, subscribe wire.Subscribe) {
+	if stream := e.streams[subscribe.From.Stream]; stream != nil && stream.findRoute(subscribe.Generation) != nil {
+		stream.receiveSubscribe(now, peer, subscribe)
+	} else if slices.Max(subscribe.Demand.Hops[:]) > 0 && e.tableHandler != nil {
+		e.tableHandler.HandleUnknownDetour()
+	}
 }
 
 // receivePacket takes a packet from a parent. A relay forwards it without

@@ -24,6 +24,8 @@ func (r *tableRecorder) HandleTableChannel(_ monotime.Time, peerID string, isOpe
 	r.changes = append(r.changes, fmt.Sprint(peerID, " ", isOpen))
 }
 
+func (*tableRecorder) HandleUnknownDetour() {}
+
 func (r *tableRecorder) ReceiveTable(_ monotime.Time, _ string, body []byte) {
 	r.byteCount += len(body)
 }

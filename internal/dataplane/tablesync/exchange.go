@@ -24,6 +24,8 @@ type neighbor struct {
 
 	isStatusDue  bool
 	statusSentAt monotime.Time
+	// needsOffer makes the next status ask for one in return.
+	needsOffer bool
 	// echo is the neighbour's latest query.
 	echo   uint64
 	answer answer
@@ -74,12 +76,12 @@ func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {
 		if r.canOfferOwnTable(peer.id) {
 			sent.SenderTable = r.position
 		}
-		if needsAnswer {
+		if needsAnswer || peer.needsOffer {
 			sent.Query = r.query.number
 		}
 		r.clock.fillStatus(now, sent)
 		r.sendMessage(peer, message{Status: sent})
-		peer.isStatusDue, peer.statusSentAt = false, now
+		peer.isStatusDue, peer.needsOffer, peer.statusSentAt = false, false, now
 	}
 	r.pollFetchers(now, peer)
 	r.serveRequest(peer, &peer.heldUpload)

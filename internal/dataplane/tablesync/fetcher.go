@@ -64,7 +64,18 @@ func (r *Replica) isDownloadDue(now monotime.Time, f *fetcher, position nodeapi.
 	if f.download != nil || now < f.retryAt || position.Compare(f.offered) >= 0 {
 		return false
 	}
-	return !r.IsCurrent() || now.Sub(min(f.awaitedSince, r.watch.receivedAt)) >= maxWatchLag
+	return !r.IsCurrent() || now < r.expediteDeadline || now.Sub(min(f.awaitedSince, r.watch.receivedAt)) >= maxWatchLag
+}
+
+// expediteFetch asks the neighbours for their positions, at most once in each statusInterval.
+func (r *Replica) expediteFetch(now monotime.Time) {
+	if now < r.expediteDeadline {
+		return
+	}
+	r.expediteDeadline = now.Add(statusInterval)
+	for _, peer := range r.neighbors {
+		peer.isStatusDue, peer.needsOffer = true, true
+	}
 }
 
 func (r *Replica) newDownload(now monotime.Time, first request) *download {

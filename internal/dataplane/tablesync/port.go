@@ -29,6 +29,8 @@ const (
 	FrameReceived
 	// Interrupted means that the gateway was paused or cut off, so that it may have missed a change.
 	Interrupted
+	// UnknownDetour means that a failover waits for an entry which the table lacks.
+	UnknownDetour
 )
 
 // Event is an input of a Replica.
@@ -81,6 +83,13 @@ func (p *Port) HandleTableChannel(_ monotime.Time, peerID string, isOpen bool) {
 func (p *Port) ReceiveTable(_ monotime.Time, peerID string, body []byte) {
 	if len(p.events) < maxEventCount {
 		p.events = append(p.events, Event{Kind: FrameReceived, Peer: peerID, Body: bytes.Clone(body)})
+	}
+}
+
+// HandleUnknownDetour implements forwarding.TableHandler.
+func (p *Port) HandleUnknownDetour() {
+	if len(p.events) < maxEventCount {
+		p.events = append(p.events, Event{Kind: UnknownDetour})
 	}
 }
 

@@ -79,6 +79,8 @@ type Replica struct {
 	statusDueAt    monotime.Time
 	reachability   reachability
 	output         Output
+	// Until expediteDeadline, the node fetches a newer table without waiting for its watch.
+	expediteDeadline monotime.Time
 }
 
 // NewReplica returns the replica of a node that has just started. It has no table and is not current.
@@ -107,6 +109,8 @@ func (r *Replica) HandleEvents(now monotime.Time, events []Event) {
 			}
 		case Interrupted:
 			r.startQuery()
+		case UnknownDetour:
+			r.expediteFetch(now)
 		}
 	}
 }

@@ -110,11 +110,7 @@ func (c outputChecker) checkGaps() {
 		isOutage := c.hasFault(interval{sendTimes.start, delivery.At}, func(f *Fault) bool {
 			return f.hitsAll(c.output.Gateways) || f.hitsAll(previous.Programme.Gateways) || f.hitsAll(delivery.Programme.Gateways)
 		})
-		// P3 covers a taker only once it is active, whatever it has displaced.
-		isFailover := previous.Programme == delivery.Programme && c.hasFault(interval{sendTimes.start, delivery.At}, func(*Fault) bool { return true })
-		if !isOutage && slices.ContainsFunc(c.streams, func(s *Stream) bool {
-			return (!isFailover || s.Programme == delivery.Programme) && c.isOnAirThroughout(s, sendTimes)
-		}) {
+		if !isOutage && slices.ContainsFunc(c.streams, func(s *Stream) bool { return c.isOnAirThroughout(s, sendTimes) }) {
 			c.addViolation("gap", "got %v after %v", delivery, previous)
 		}
 	}

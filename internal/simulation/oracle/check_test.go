@@ -78,7 +78,7 @@ func TestCheckRecord(t *testing.T) {
 		"take returns late":         {take, []run{{end: 402}, {stream: 1, first: 402, end: 602}, {first: 640, end: 1000}}, "gap"},
 		"taker pauses":              {take, []run{{end: 402}, {stream: 1, first: 402, end: 420}, {stream: 1, first: 460, end: 602}, {first: 602, end: 1000}}, "gap"},
 		"taker fails over before it is active": {
-			func(r *Record) { take(r); fail("", false)(r) }, []run{{end: 402}, {stream: 1, first: 402, end: 420}, {stream: 1, first: 460, end: 602}, {first: 602, end: 1000}}, "",
+			func(r *Record) { take(r); fail("", false)(r) }, []run{{end: 402}, {stream: 1, first: 402, end: 420}, {stream: 1, first: 460, end: 602}, {first: 602, end: 1000}}, "gap",
 		},
 		"handover":                 {handOver(0), []run{{end: 1000}}, ""},
 		"handover loses":           {handOver(0), []run{{end: 402}, {first: 403, end: 1000}}, "lost"},
