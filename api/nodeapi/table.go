@@ -3,6 +3,7 @@
 package nodeapi
 
 import (
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -141,4 +142,19 @@ type Output struct {
 	Start Mark `json:"start,omitempty" cbor:"7,keyasint,omitempty"`
 	// Intervals is keyed by the elements of URLs and SiteURLs, and omits zero values.
 	Intervals map[string]OutputInterval `json:"intervals,omitempty" cbor:"8,keyasint,omitempty"`
+	// PartnerURLChecksums identifies the URLs of the site's other gateway, so that this one can tell a change of a URL's key from its removal.
+	PartnerURLChecksums []uint32 `json:"partner_url_checksums,omitempty" cbor:"9,keyasint,omitempty"`
+}
+
+// SetPartnerURLs sets PartnerURLChecksums.
+func (o *Output) SetPartnerURLs(urls []string) {
+	o.PartnerURLChecksums = nil
+	for _, url := range urls {
+		o.PartnerURLChecksums = append(o.PartnerURLChecksums, crc32.ChecksumIEEE([]byte(url)))
+	}
+}
+
+// HasPartnerURL reports whether SetPartnerURLs has had url.
+func (o *Output) HasPartnerURL(url string) bool {
+	return slices.Contains(o.PartnerURLChecksums, crc32.ChecksumIEEE([]byte(url)))
 }

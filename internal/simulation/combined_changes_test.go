@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -69,8 +70,7 @@ func (c *channel) selectOutputs(siteID string) ([]*oracle.Output, map[string]api
 	return slices.DeleteFunc(slices.Clone(c.outputs), func(o *oracle.Output) bool { return !strings.HasPrefix(o.Name, siteID) }), urls
 }
 
-// runChannel draws a channel, the life cycle of its streams, and the changes that fall into it.
-func (p *process) runChannel() {
+func (p *process) drawChannel() *channel {
 	var siteIDs []string
 	for _, index := range p.random.Perm(5) {
 		siteIDs = append(siteIDs, fmt.Sprint("g", index))
@@ -78,6 +78,12 @@ func (p *process) runChannel() {
 	c := p.addChannel(siteIDs[0], drawElement(p.random, "", siteIDs[0], siteIDs[0], siteIDs[1]))
 	p.addReceiver(c, siteIDs[2])
 	p.addReceiver(c, siteIDs[3])
+	return c
+}
+
+// runChannel draws a channel, the life cycle of its streams, and the changes that fall into it.
+func (p *process) runChannel() {
+	c := p.drawChannel()
 	for _, change := range []func(*process, *channel){(*process).runBlackout, (*process).runTake, (*process).changeLatency} {
 		if p.random.IntN(5) < 2 {
 			p.startProcess(func(p *process) { change(p, c) })
@@ -89,7 +95,7 @@ func (p *process) runChannel() {
 // createStream completes request with an id, the channel's specification and a latency. It returns nil after a refusal.
 func (p *process) createStream(c *channel, startAt, endAt time.Duration, request admission.CreateStream) *oracle.Stream {
 	request.ID, request.Spec = fmt.Sprint(c.programme.Name, "-", len(c.streams)), c.spec
-	request.Spec.LatencyMs = drawElement(p.random, nil, new(0.0), new(150.0), new(400.0), new(float64(p.highLatency.Milliseconds())))
+	request.Spec.LatencyMs = cmp.Or(c.spec.LatencyMs, drawElement(p.random, nil, new(0.0), new(150.0), new(400.0), new(float64(p.highLatency.Milliseconds()))))
 	description := "create " + request.ID
 	if startAt > 0 {
 		request.Spec.StartAt, description = convertToWallClock(startAt), fmt.Sprint(description, " from ", startAt)
@@ -230,13 +236,18 @@ func (p *process) runBlackout(c *channel) {
 	}
 }
 
-// runTake gives the outputs of one site to another programme for a time, by a booking or by two requests.
-func (p *process) runTake(c *channel) {
-	p.sleepUntil(p.instants[0] - 2500*time.Millisecond)
-	order := p.random.Perm(2)
+// addTakerChannel returns a channel from the receiver of c at index order[0] to the outputs of that at order[1].
+func (p *process) addTakerChannel(c *channel, order []int) *channel {
 	news := p.addChannel(c.spec.Receivers[order[0]], "")
 	news.spec.Receivers = []string{c.spec.Receivers[order[1]]}
 	news.outputs, news.spec.Outputs = c.selectOutputs(news.spec.Receivers[0])
+	return news
+}
+
+// runTake gives the outputs of one site to another programme for a time, by a booking or by two requests.
+func (p *process) runTake(c *channel) {
+	p.sleepUntil(p.instants[0] - 2500*time.Millisecond)
+	news := p.addTakerChannel(c, p.random.Perm(2))
 	startAt, endAt := p.drawTime(0), p.drawTime(1)
 	if p.random.IntN(2) == 0 {
 		endAt = max(endAt, startAt+time.Second)

@@ -72,6 +72,9 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a restarted gateway sends a taker beside its partner":    8176,
 		"a paused receiver misses a whole pre-emption":            8448,
 		"an ended booking follows its successor from the partner": 5396,
+		"a holder that reads slowly keeps its lease":              172,
+		"a failover waits for a relay's table":                    208,
+		"a merge's replay repeats across a handover":              941,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -81,6 +84,11 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 }
 
 func runCombinedSchedule(t *testing.T, seed uint64) {
+	runCombinedChannels(t, seed, (*process).runChannel)
+}
+
+// runCombinedChannels runs three channels beside the faults.
+func runCombinedChannels(t *testing.T, seed uint64, runChannel func(*process)) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.Fatalf("panic: %v\n%s", cause, debug.Stack())
@@ -94,7 +102,7 @@ func runCombinedSchedule(t *testing.T, seed uint64) {
 	s.instants[0] = s.network.Elapsed() + leadTime + s.drawMilliseconds(4000, 4500)
 	s.instants[1] = s.instants[0] + drawElement(s.random, s.drawMilliseconds(50, 500), s.drawMilliseconds(500, 3000), s.drawMilliseconds(2000, 3000))
 	for range 3 {
-		s.startProcess((*process).runChannel)
+		s.startProcess(runChannel)
 	}
 	s.startProcess((*process).injectDataFault)
 	s.startProcess((*process).injectManagerFault)

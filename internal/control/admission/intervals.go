@@ -28,9 +28,10 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 	for key, urls := range stream.Spec.Outputs {
 		removed := subtractIDs(previous.Spec.Outputs[key], urls)
 		for _, url := range urls {
-			interval := previous.OutputIntervals[key][url]
+			previousKey, isContinued := in.findPreviousKey(previous, key, url)
+			interval := previous.OutputIntervals[previousKey][url]
 			switch {
-			case slices.Contains(previous.Spec.Outputs[key], url):
+			case isContinued:
 			case len(removed) == 0:
 				interval.Start, stream.LatestStart = start, start
 			default:
@@ -39,6 +40,17 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 			stream.OutputIntervals.Set(key, url, interval)
 		}
 	}
+}
+
+// findPreviousKey returns the key under which previous has url: key, or one that shares a gateway with it.
+func (in Input) findPreviousKey(previous *state.Stream, key, url string) (previousKey string, isFound bool) {
+	graph := in.State.Graph()
+	for _, candidate := range append([]string{key, findSiteID(graph, key)}, listNodeIDs(graph, graph.FindGateways(key))...) {
+		if slices.Contains(previous.Spec.Outputs[candidate], url) {
+			return candidate, true
+		}
+	}
+	return key, false
 }
 
 func listServedSites(stream *state.Stream) []string {

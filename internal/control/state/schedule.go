@@ -157,6 +157,9 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 		return
 	}
 	output.IsSuspended, output.Start = slices.Contains(stream.SuspendedReceivers, siteID), stream.ReceiverStarts[siteID]
+	if partner, isPaired := s.graph.FindPartner(node); isPaired && s.graph.NodeID(partner) != siteID {
+		output.SetPartnerURLs(stream.Spec.Outputs[s.graph.NodeID(partner)])
+	}
 	if ofSite, ofGateway := stream.OutputIntervals[siteID], stream.OutputIntervals[s.graph.NodeID(node)]; len(ofSite)+len(ofGateway) > 0 {
 		output.Intervals = maps.Collect(maps.All(ofSite))
 		maps.Copy(output.Intervals, ofGateway)

@@ -66,7 +66,7 @@ func handOverOutput(earlier, later *outputBinding) bool {
 }
 
 // bindOutputs returns a binding for each of urls. It reuses those of previous, and removes the others.
-func (r *receiver) bindOutputs(previous []*streamOutput, urls []string) (outputs []*streamOutput) {
+func (r *receiver) bindOutputs(now monotime.Time, previous []*streamOutput, urls []string) (outputs []*streamOutput) {
 	for _, output := range previous {
 		if slices.Contains(urls, output.url) {
 			outputs = append(outputs, output)
@@ -74,17 +74,20 @@ func (r *receiver) bindOutputs(previous []*streamOutput, urls []string) (outputs
 			output.remove()
 		}
 	}
+	isReplacement := len(outputs) < len(previous)
 	for _, url := range urls {
 		if !slices.ContainsFunc(outputs, func(output *streamOutput) bool { return output.url == url }) {
 			added := newStreamOutput(r, url)
-			r.set.schedules.add(&added.outputBinding)
+			if r.set.schedules.add(&added.outputBinding); isReplacement {
+				added.awaitPeer(now)
+			}
 			outputs = append(outputs, added)
 		}
 	}
 	return outputs
 }
 
-// awaitPeer makes an output that continues the work of another gateway, process or stream keep its messages until it can send them.
+// awaitPeer makes an output that continues the work of another gateway, process, stream or URL keep its messages until it can send them.
 // An SRT peer stays with its previous connection for the latency.
 func (o *streamOutput) awaitPeer(now monotime.Time) {
 	o.peerDeadline = now.Add(maxHoldTime + o.address.SRT.PeerLatency)
@@ -115,6 +118,9 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 		}
 	}
 	deadline := output.ensureOpen(now)
+	if isOpening := deadline != monotime.Never && output.openErr == nil; isOpening && output.peerDeadline == 0 {
+		output.awaitPeer(now)
+	}
 	if mustWait := isAwaitingPeer(now, output); mustWait || output.backlog.Len() > 0 {
 		output.dropCount += output.backlog.Push(now, messages, r.computeBacklogLimit())
 		releaseAt := now.Add(pendingRetryInterval)

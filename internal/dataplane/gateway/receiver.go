@@ -58,6 +58,7 @@ type receiver struct {
 	recorder  receiverRecorder
 
 	directOutputs []*streamOutput
+	move          outputMove
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
 	eventCount                uint64
@@ -79,7 +80,12 @@ func newReceiver(owner *streamState, set *receiverSet) *receiver {
 }
 
 func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
-	r.setOutputs(entry.URLs)
+	entry, partner = r.deferMoves(now, entry, partner)
+	r.applyEntry(now, entry, partner)
+}
+
+func (r *receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
+	r.setOutputs(now, entry.URLs)
 	info := r.info
 	r.playout.Configure(playout.Config{
 		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
@@ -91,7 +97,7 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 		}
 	}
 	r.configureIntervals(now, entry)
-	r.onlyFlushes = false
+	r.onlyFlushes, r.move.applied = false, entry
 	r.activate()
 }
 
@@ -130,11 +136,11 @@ func (r *receiver) discardMessages() {
 	}
 }
 
-func (r *receiver) setOutputs(urls []string) {
+func (r *receiver) setOutputs(now monotime.Time, urls []string) {
 	if r.env.options.Drivers[endpoint.SchemeNative] != nil {
 		urls = append([]string{""}, urls...)
 	}
-	outputs := r.bindOutputs(slices.Concat(r.timedOutputs, r.directOutputs), urls)
+	outputs := r.bindOutputs(now, slices.Concat(r.timedOutputs, r.directOutputs), urls)
 	r.timedOutputs, r.directOutputs = nil, nil
 	for _, output := range outputs {
 		r.addOutput(output)
@@ -322,6 +328,9 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 			output.Flush(now)
 		}
 		return monotime.Never
+	}
+	if r.move.entry != nil {
+		r.completeMoves(now)
 	}
 	r.batch, deadline = r.batch[:0], monotime.Never
 	if r.env.canPlay(now) {

@@ -45,22 +45,33 @@ func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entr
 	urls := output.SiteURLs
 	hasSite := len(urls) > 0 && entry != nil
 	if r.site != nil && (!hasSite || entry.ID != r.site.lease.entry.ID) {
-		r.bindOutputs(r.site.outputs, nil)
+		r.bindOutputs(now, r.site.outputs, nil)
 		r.site = nil
 	}
 	if !hasSite {
 		return
 	}
 	if r.site == nil {
-		r.site = &siteOutputs{receiver: r, lease: r.stream.openLease(now, entry, r.env.engine.GetNodeID() < entry.ID, 0)}
+		r.site = newSiteOutputs(now, r, entry, r.position.Epoch != 0 && slices.ContainsFunc(urls, r.move.wasOwnURL))
 		// An output that has just been added needs none of the messages that have passed.
 		if r.playout.Len() == 0 && slices.ContainsFunc(urls, func(url string) bool { return output.Intervals[url].Start <= r.marks.mark }) {
 			r.site.recordGap(r.position)
 		}
 	}
 	r.site.lease.entry = entry
-	r.site.outputs = r.bindOutputs(r.site.outputs, urls)
+	r.site.outputs = r.bindOutputs(now, r.site.outputs, urls)
 	r.site.setSending(r.site.isSending)
+}
+
+// newSiteOutputs gives the lease to a gateway that already sends an output, in a term above the one that its partner may have taken.
+func newSiteOutputs(now monotime.Time, r *receiver, partner *nodeapi.Partner, isSending bool) *siteOutputs {
+	isFirst, term := r.env.engine.GetNodeID() < partner.ID, uint32(0)
+	if isSending && isFirst {
+		term = 3
+	} else if isSending {
+		term = 4
+	}
+	return &siteOutputs{receiver: r, lease: r.stream.openLease(now, partner, isFirst, term), isSending: isSending}
 }
 
 // setSending keeps the standby's SRT outputs closed, because an SRT peer connects to one gateway only.
@@ -129,12 +140,17 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 
 // updateLease never hands the lease over ahead of the leader's, because the partner may lack the leader's entry.
 func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
+	isAlone := !s.lease.HasPartnerClaimed()
+	if isAlone && now < s.receiver.move.deadline {
+		s.lease.PartnerActedAt = now // the partner still sends a URL under its own key
+	}
 	if leader := s.findLeader(); s.isSending && leader != nil && !leader.isHeldByPartner() {
 		isExclusive = s.lease.Update(now, math.MaxUint8)
 	} else {
 		isExclusive = s.lease.update(now, s.getRank(now))
 	}
-	isExclusive = isExclusive && s.receiver.env.canPlay(now)
+	hasSentWithoutLease := isAlone && s.isSending && !s.lease.WasTakenOver()
+	isExclusive = (isExclusive || hasSentWithoutLease) && s.receiver.env.canPlay(now)
 	for _, output := range s.outputs {
 		output.mayPartnerSend = !isExclusive
 	}
@@ -207,7 +223,7 @@ func (s *siteOutputs) findLeader() *siteOutputs {
 
 func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	switch leader := s.findLeader(); {
-	case !s.isSending && (!s.isComplete() || s.isBehindHolder(now)):
+	case (!s.isSending || !s.lease.IsHolder()) && (!s.isComplete() || s.isBehindHolder(now)):
 		return rankUnready
 	case leader != nil && leader.isHeldByPartner():
 		return rankImpaired
@@ -216,7 +232,7 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 		return (output.openErr != nil && output.address.Scheme != endpoint.SchemeSRT) || (isRouted && !routed.HasRoute())
 	}):
 		return rankImpaired
-	case s.isHolderStalled(now):
+	case s.isHolderStalled(now), s.receiver.move.isOwner:
 		return rankPreferred
 	}
 	return rankReady

@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// moveTimeout lets the partner get its table from this gateway, if it cannot reach a manager.
+const moveTimeout = maxHoldTime
+
+// outputMove moves a URL between the key of one gateway of a pair, its owner, and the key of their site. The two get their
+// tables at different times, so each keeps the URL's old key until the owner holds the lease. The change then moves no sender (I4).
+type outputMove struct {
+	// applied is the entry in effect. While a move waits, entry and partner are those of the table.
+	applied, entry *nodeapi.Output
+	partner        *nodeapi.Partner
+	isOwner        bool
+	deadline       monotime.Time
+}
+
+func (m *outputMove) wasOwnURL(url string) bool {
+	return m.applied != nil && slices.Contains(m.applied.URLs, url)
+}
+
+// deferMoves returns entry and partner without the moves that must wait for the lease.
+func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) (*nodeapi.Output, *nodeapi.Partner) {
+	move := &r.move
+	if move.applied == nil {
+		return entry, partner
+	}
+	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
+	hasMoves := len(entering)+len(leaving) > 0
+	if hasMoves && move.entry == nil {
+		move.deadline = now.Add(moveTimeout)
+	}
+	if move.entry, move.isOwner = nil, false; !hasMoves || r.site == nil { // newSiteOutputs gives a new lease to the owner
+		return entry, partner
+	}
+	isUnmoved := func(url string) bool { return !slices.Contains(entering, url) && !slices.Contains(leaving, url) }
+	ownUnmoved, ownEntering, deferred := filterURLs(entry.URLs, isUnmoved), filterURLs(entering, move.wasOwnURL), *entry
+	deferred.URLs, deferred.SiteURLs = slices.Concat(ownUnmoved, ownEntering), slices.Concat(filterURLs(entry.SiteURLs, isUnmoved), leaving)
+	deferred.PartnerURLChecksums, deferred.Intervals = move.applied.PartnerURLChecksums, map[string]nodeapi.OutputInterval{}
+	for _, url := range leaving {
+		deferred.Intervals[url] = move.applied.Intervals[url]
+	}
+	if maps.Copy(deferred.Intervals, entry.Intervals); len(entry.URLs)+len(entry.SiteURLs) == 0 {
+		deferred.Latency = move.applied.Latency // an entry without URLs has no automatic latency
+	}
+	move.entry, move.partner, move.isOwner = entry, partner, len(ownEntering) > 0 || len(ownUnmoved) < len(entry.URLs)
+	return &deferred, r.site.lease.entry
+}
+
+// listMovedURLs returns the URLs that have the site's key in entry, and a gateway's key in other.
+func listMovedURLs(entry, other *nodeapi.Output) []string {
+	return filterURLs(entry.SiteURLs, func(url string) bool {
+		return !slices.Contains(other.SiteURLs, url) && (slices.Contains(other.URLs, url) || other.HasPartnerURL(url))
+	})
+}
+
+func filterURLs(urls []string, isKept func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return !isKept(url) })
+}
+
+// completeMoves applies the table's entry once the lease allows that.
+func (r *receiver) completeMoves(now monotime.Time) {
+	move, site := &r.move, r.site
+	isPartnerAbsent := !site.lease.HasCurrentClaim() && site.lease.GetPartnerClaim().Rank == 0
+	isDue := now >= move.deadline
+	switch {
+	case !move.isOwner:
+		isDue = isDue || isPartnerAbsent || site.isHeldByPartner()
+	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
+		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
+	case isDue:
+		r.eventCount++ // the partner stops at another position
+	}
+	if entry := move.entry; isDue {
+		move.entry, move.isOwner = nil, false
+		r.applyEntry(now, entry, move.partner)
+		r.set.schedules.reconcile()
+	}
+}

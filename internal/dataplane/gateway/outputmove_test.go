@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// setOutputKey gives siteURL the key "site", "a" or "b" in the table of gateway id. original is that gateway's first entry.
+func (n *network) setOutputKey(id string, original nodeapi.Stream, key string, otherSiteURLs []string) {
+	editOutput(&original, func(output *nodeapi.Output) {
+		switch output.URLs, output.SiteURLs = nil, otherSiteURLs; key {
+		case "site":
+			output.SiteURLs = append([]string{siteURL}, otherSiteURLs...)
+		case id:
+			output.URLs = []string{siteURL}
+		default:
+			output.SetPartnerURLs([]string{siteURL})
+		}
+	})
+	if len(original.Output.SiteURLs) == 0 {
+		original.Partner = nil
+	}
+	n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{original} }, id)
+}
+
+func TestOutputChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
+	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {
+		for _, keys := range [][2]string{{"a", "site"}, {"b", "site"}, {"site", "a"}, {"site", "b"}} {
+			for _, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
+				t.Run(fmt.Sprintf("keys %v, order of the tables %v, other outputs %d", keys, ids, len(otherSiteURLs)), func(t *testing.T) {
+					t.Parallel()
+					n := newTakeNetwork(t)
+					originals := [2]nodeapi.Stream{*n.getEntry(ids[0]), *n.getEntry(ids[1])}
+					n.stopEncoders(true)
+					for index, id := range ids {
+						n.setOutputKey(id, originals[index], keys[0], otherSiteURLs)
+						n.getNode(id).start()
+					}
+					n.advance(1500 * time.Millisecond)
+					n.packetCount = 0
+					n.stopEncoders(false)
+					n.advance(networkLatency)
+					for index, id := range ids {
+						n.advance(200 * time.Millisecond)
+						n.setOutputKey(id, originals[index], keys[1], otherSiteURLs)
+					}
+					n.advance(time.Second)
+					n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+				})
+			}
+		}
+	}
+}
+
+// resolvingDriver opens no output before resolvedAt, like a driver that looks up a host name.
+type resolvingDriver struct {
+	Driver
+	resolvedAt monotime.Time
+}
+
+func (d resolvingDriver) OpenOutput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Output, error) {
+	if now < d.resolvedAt {
+		return nil, ErrPending
+	}
+	return d.Driver.OpenOutput(now, stream, address)
+}
+
+func TestReplacingOutputKeepsItsMessagesUntilItOpens(t *testing.T) {
+	p := newPair(t, 150*time.Millisecond)
+	p.send(rateBps/2, 300*time.Millisecond, 1316)
+	p.receiver.gateway.options.Drivers[endpoint.SchemeUDP] = resolvingDriver{p.endpoints, p.now.Add(100 * time.Millisecond)}
+	p.changeStream(func(entry *nodeapi.Stream) {
+		editOutput(entry, func(output *nodeapi.Output) { output.URLs = []string{siteURL} })
+	})
+	p.send(rateBps/2, 300*time.Millisecond, 1316)
+	p.advance(300 * time.Millisecond)
+	p.sent = p.sent[len(p.endpoints[timedURL].messages):]
+	p.expectAllDelivered(siteURL)
+}

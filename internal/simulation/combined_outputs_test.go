@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
+)
+
+var outputScheduleCount = flag.Uint64("output-schedules", 8, "number of combined schedules in which each channel has a take or a change of an output's key")
+
+func TestCombinedSchedulesWithOutputChanges(t *testing.T) {
+	runSeeds(t, *outputScheduleCount, runOutputSchedule)
+}
+
+func runOutputSchedule(t *testing.T, seed uint64) {
+	runCombinedChannels(t, seed, (*process).runOutputChanges)
+}
+
+// runOutputChanges is a runChannel with other changes. Adding them there would change the schedule of each recorded seed.
+func (p *process) runOutputChanges() {
+	c := p.drawChannel()
+	if p.random.IntN(5) < 2 {
+		p.startProcess(func(p *process) { p.changeLatency(c) })
+	}
+	if p.random.IntN(3) == 0 {
+		p.runKeyChange(c)
+		return
+	}
+	take := drawElement(p.random, (*process).runTakeByRunningStream, (*process).runTakeChain)
+	p.startProcess(func(p *process) { take(p, c) })
+	drawElement(p.random, (*process).runPermanent, (*process).runHandover, (*process).runHandoverToTaker)(p, c)
+}
+
+// bookLaterTake books the outputs of c for a time after the run, which raises the rank of the next open-ended take.
+func (p *process) bookLaterTake(c *channel) {
+	request := admission.CreateStream{ID: c.programme.Name + "-later", Spec: c.spec, TakeOutputs: true}
+	request.Spec.Input, request.Spec.StartAt = p.allocateURL(), convertToWallClock(10*time.Minute)
+	request.Spec.BackupSource, request.Spec.BackupInput, request.Spec.SourceMode = "", "", ""
+	p.sendRequest("create "+request.ID, request)
+}
+
+// runHandoverToTaker is runHandover with a second booking that takes its outputs from a third, and so displaces nothing in the run.
+func (p *process) runHandoverToTaker(c *channel) {
+	at := p.drawTime(p.random.IntN(2))
+	p.createStream(c, 0, at, admission.CreateStream{})
+	p.bookLaterTake(c)
+	if next := p.createStream(c, at, oracle.Never, admission.CreateStream{TakeOutputs: true}); next != nil {
+		next.TakesOutputs = false
+	}
+	p.sleepUntil(at)
+	p.extendObservation(time.Second)
+}
+
+// runTakeByRunningStream adds the outputs of one site to a stream that already has other outputs there.
+func (p *process) runTakeByRunningStream(c *channel) {
+	order := p.random.Perm(2)
+	news, siteID := p.addChannel(c.spec.Receivers[order[0]], ""), c.spec.Receivers[order[1]]
+	p.addReceiver(news, siteID)
+	preview := p.createStream(news, 0, oracle.Never, admission.CreateStream{})
+	if preview == nil {
+		return
+	}
+	taken, urls := c.selectOutputs(siteID)
+	for key := range urls {
+		urls[key] = slices.Concat(urls[key], news.spec.Outputs[key])
+	}
+	p.sleepUntil(p.drawTime(0))
+	times, isAccepted := p.sendRequest(preview.ID+": take the outputs of "+c.programme.Name,
+		admission.UpdateStream{ID: preview.ID, Patch: api.StreamPatch{Outputs: urls}, TakeOutputs: true})
+	if !isAccepted {
+		return
+	}
+	taker := *preview
+	taker.Outputs, taker.Create, taker.TakesOutputs = taken, times, true
+	p.sleepUntil(p.drawTime(1))
+	p.deleteStream(preview)
+	taker.Delete, p.record.Streams = preview.Delete, append(p.record.Streams, &taker)
+	p.extendObservation(2 * time.Second)
+}
+
+// runTakeChain books two takes of one site's outputs, of which the second starts when the first ends.
+func (p *process) runTakeChain(c *channel) {
+	p.sleepUntil(p.instants[0] - 2500*time.Millisecond)
+	order := p.random.Perm(2)
+	first, second := p.addTakerChannel(c, order), p.addTakerChannel(c, order)
+	// The second latency is not the higher one, because that handover pauses the output by design.
+	latenciesMs, index := []float64{0, 150, 400, float64(p.highLatency.Milliseconds())}, p.random.IntN(4)
+	first.spec.LatencyMs, second.spec.LatencyMs = &latenciesMs[index], &latenciesMs[p.random.IntN(index+1)]
+	startAt := p.drawTime(0)
+	handoverAt := max(p.drawTime(1), startAt+time.Second)
+	p.createStream(first, startAt, handoverAt, admission.CreateStream{TakeOutputs: true})
+	if p.random.IntN(2) == 0 {
+		p.bookLaterTake(second)
+	}
+	if taker := p.createStream(second, handoverAt, oracle.Never, admission.CreateStream{TakeOutputs: true}); taker != nil {
+		p.sleepUntil(handoverAt + time.Second)
+		p.deleteStream(taker)
+	}
+	p.extendObservation(2 * time.Second)
+}
+
+// runKeyChange moves a URL from the key of one gateway of a pair to that of its site, or the reverse.
+func (p *process) runKeyChange(c *channel) {
+	stream := p.createStream(c, 0, oracle.Never, admission.CreateStream{})
+	siteID := drawPreferredElement(p.random, c.spec.Receivers, func(id string) bool { return len(p.listGateways(id)) == 2 })
+	outputs, urls := c.selectOutputs(siteID)
+	if stream == nil || len(outputs) < 2 {
+		return
+	}
+	from, to := outputs[1].Gateways[0], siteID
+	if p.random.IntN(2) == 0 {
+		from, to, outputs[0].Gateways = to, from, outputs[1].Gateways
+	}
+	urls[from], urls[to] = api.URLList{}, slices.Concat(urls[to], urls[from])
+	p.sleepUntil(p.drawTime(p.random.IntN(2)))
+	p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
+}
