@@ -47,6 +47,28 @@ type mergePoint struct {
 	marks []publicationMark
 	// hasStreamClock is set once the local input's clockOffset gives the timestamps that the receivers know.
 	hasStreamClock bool
+	lag            inputLag
+}
+
+// lagSlewDivisor stretches the spacing of the packets by 2% until inputLag.remaining is zero.
+const lagSlewDivisor = 50
+
+// inputLag backdates the packets of an input that lagged behind the failed source's. The
+// receivers' latency then hides the skew, which their playout would otherwise reproduce as a pause.
+type inputLag struct {
+	// advancedAt is when the partner last claimed a new packet. It is zero once this gateway has published one.
+	advancedAt, lastArrival monotime.Time
+	remaining               time.Duration
+}
+
+func (l *inputLag) measureLag(arrival monotime.Time) time.Duration {
+	if l.remaining -= max(arrival.Sub(l.lastArrival), 0) / lagSlewDivisor; l.advancedAt != 0 {
+		if l.remaining, l.advancedAt = arrival.Sub(l.advancedAt), 0; l.remaining > highestMaxSkew {
+			l.remaining = 0 // the encoder has paused
+		}
+	}
+	l.remaining, l.lastArrival = max(l.remaining, 0), arrival
+	return l.remaining
 }
 
 type mergeInput struct {
@@ -124,7 +146,7 @@ func (m *mergePoint) acceptPacket(now monotime.Time, origin rtp.Origin, packet [
 
 // WritePacket implements rtp.Sink.
 func (m *mergePoint) WritePacket(arrival monotime.Time, packet []byte) {
-	m.selector.local.appendRecord(inputRecord{arrival: arrival}, packet)
+	m.selector.local.appendRecord(inputRecord{arrival: arrival.Add(-m.lag.measureLag(arrival))}, packet)
 }
 
 // SkipPackets implements rtp.Sink.
@@ -224,6 +246,9 @@ func (m *mergePoint) followPartner(now monotime.Time) {
 	id := rtp.ID{SSRC: claim.Progress.Epoch, Sequence: uint16(claim.Progress.Offset), IsValid: claim.Progress.Offset&validSequenceBit != 0}
 	// A claim from before a handover can be behind. Sequence numbers wrap, so only a recent packet shows that.
 	if isBehind := m.safe.IsAfter(id) && now.Sub(m.safeAt) < plan.MaxGap; id.IsValid && !isBehind {
+		if id != m.safe && m.selector.pipeline.source == nil {
+			m.lag.advancedAt = now
+		}
 		m.safe, m.safeAt = id, now
 	}
 }

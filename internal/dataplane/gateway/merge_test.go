@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 func TestMergeIgnoresTheBacklogOfAPausedBackupSource(t *testing.T) {
@@ -44,4 +49,44 @@ func TestMergeDeliversPaddingThatBothInputsReceived(t *testing.T) {
 	n.advance(4 * time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 120*time.Millisecond)
 	n.expectEvents("a")
+}
+
+func TestTakeoverByALaggingInputDoesNotPauseForItsSkew(t *testing.T) {
+	const lagCount = int(450 * time.Millisecond / packetInterval)
+	n := newNetwork(t, api.SourceModeMerge, atPartner)
+	n.getEntry("s").Selection.MaxSkew, n.encoders[1].lagCount = highestMaxSkew, lagCount
+	n.getNode("s").applyTable()
+	n.getNode("t").applyTable()
+	n.advance(2 * time.Second)
+	n.getNode("s").isStopped = true
+	n.advance(2 * time.Second)
+	n.expectReception(siteURL, n.finish()-lagCount, reception{ssrcs: "1"}, plan.DetectionTime)
+}
+
+func TestMergeReplaysAPacketThatWasUnderRepair(t *testing.T) {
+	n := newNetwork(t, api.SourceModeMerge, atPartner)
+	for _, id := range []string{"r1", "r2", "r3", "r4"} {
+		table := &n.getNode(id).table
+		table.Links = table.Links[:len(table.Links)-1]
+	}
+	n.addLinks(90*time.Millisecond, "r1:r3 r2:r4")
+	n.editTables(slices.Clone)
+	n.advance(3 * time.Second)
+	lossyArc := n.arcs[[2]string{"r1", "r3"}]
+	lossyArc.SetConditions(wan.Conditions{MTU: 1000})
+	n.advance(2 * packetInterval)
+	lossyArc.SetConditions(wan.Conditions{})
+	n.advance(60 * time.Millisecond)
+	n.getNode("s").isStopped = true
+	n.advance(time.Second)
+	got := n.summarizeReception("a "+directURL, n.finish())
+	if got.ssrcs != "1" || got.repeatCount > 0 {
+		t.Errorf("the receiver got %+v, expected one flow without repeats", got)
+	}
+	var symptom error
+	if got.lostCount > 0 {
+		n.expectEvents("a", EventLoss)
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "merge-replay-omits-packet-under-repair", symptom)
 }
