@@ -16,7 +16,7 @@ func (s *selector) describeSelection() SpentSelection {
 
 // restoreSelection follows each change of s.entry.
 func (s *selector) restoreSelection() {
-	if s.isSpent = slices.Contains(s.pipeline.env.options.SpentSelections, s.describeSelection()); s.isSpent || s.entry.Revision == 0 {
+	if s.isSpent = slices.Contains(s.pipeline.env.options.SpentSelections, s.describeSelection()); s.isSpent && s.followedRevision == 0 {
 		s.followedRevision = s.entry.Revision
 	}
 }
