@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
@@ -39,6 +41,9 @@ type Config struct {
 type Archive struct {
 	config Config
 	writes chan write
+	// repairer admits one repair or pull at a time, because both move the cursors of the peers.
+	repairer *semaphore.Weighted
+	progress catchUpProgress
 }
 
 type write struct {
@@ -47,7 +52,9 @@ type write struct {
 }
 
 // New returns an Archive. Its Put succeeds only while Run runs.
-func New(config Config) *Archive { return &Archive{config: config, writes: make(chan write)} }
+func New(config Config) *Archive {
+	return &Archive{config: config, writes: make(chan write), repairer: semaphore.NewWeighted(1)}
+}
 
 // Run commits writes, repairs this replica and deletes its old entries, until ctx ends.
 func (a *Archive) Run(ctx context.Context) {
@@ -116,14 +123,22 @@ func (a *Archive) replicate(ctx context.Context, entries []Entry) error {
 			results <- err
 		}()
 	}
+	return waitForCopies(results)
+}
+
+// waitForCopies returns nil once copyCount replicas have succeeded, or all if there are fewer. results has a capacity of one for each replica.
+func waitForCopies(results <-chan error) error {
 	var failures []error
 	storedCount, requiredCount := 0, min(copyCount, cap(results))
-	for range cap(results) {
+	for storedCount < requiredCount && storedCount+len(failures) < cap(results) {
 		if err := <-results; err != nil {
 			failures = append(failures, err)
-		} else if storedCount++; storedCount == requiredCount {
-			return nil
+		} else {
+			storedCount++
 		}
+	}
+	if storedCount == requiredCount {
+		return nil
 	}
 	return fmt.Errorf("%d replicas stored the entries, %d must: %w", storedCount, requiredCount, errors.Join(failures...))
 }
@@ -161,5 +176,10 @@ func (a *Archive) ScanLocally(ranges []Range) ([][]Entry, error) {
 
 // ServeHTTP answers the calls of the other replicas.
 func (a *Archive) ServeHTTP(writer http.ResponseWriter, call *http.Request) {
-	a.config.Database.ServeHTTP(writer, call)
+	serveRequest(writer, call, func(ctx context.Context, decoded request) (response, error) {
+		if len(decoded.PullSourceIDs) > 0 {
+			return response{}, a.pullFromPeers(ctx, decoded.PullSourceIDs)
+		}
+		return a.config.Database.answerRequest(ctx, decoded)
+	})
 }

@@ -17,17 +17,17 @@ func (d *Database) discardFile() error {
 
 // discardCorruptEntries also deletes the cursors of peers, so that the next pull copies everything that this replica lacks.
 // It cannot fetch single entries, because their keys may be corrupt too.
-func (d *Database) discardCorruptEntries(peers []Peer) error {
+func (d *Database) discardCorruptEntries(peers []Peer) (hasDiscarded bool, err error) {
 	var keys [][]byte
 	for key := range d.corruptKeys.Range {
 		d.corruptKeys.Delete(key)
 		keys = append(keys, []byte(key.(string)))
 	}
 	if len(keys) == 0 {
-		return nil
+		return false, nil
 	}
 	d.logger.Error("history entries are corrupt, and will be copied from the other managers", "path", d.path, "entry_count", len(keys))
-	return d.update(func(transaction *bbolt.Tx) (err error) {
+	return true, d.update(func(transaction *bbolt.Tx) (err error) {
 		stored := transaction.Bucket(entriesBucket)
 		for _, key := range keys {
 			if value := stored.Get(key); value == nil {

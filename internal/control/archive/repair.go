@@ -41,20 +41,31 @@ func (d *Database) listChanges(after changeCursor) (entries []Entry, last change
 	return entries, last, err
 }
 
-// repairPeriodically calls repair at once and then periodically, until ctx ends.
+// repairPeriodically calls repair periodically, and as soon as a peer that it has never copied is reachable, until ctx ends.
 func (a *Archive) repairPeriodically(ctx context.Context) {
-	for ctx.Err() == nil {
-		a.repair(ctx)
-		_ = ctxtime.Sleep(ctx, repairInterval) // The loop checks ctx.
+	for repairedAt := (time.Time{}); ctx.Err() == nil; {
+		if time.Since(repairedAt) >= repairInterval || len(a.progress.listPendingPeers(a.config.ListPeers(), false)) > 0 {
+			a.repair(ctx)
+			repairedAt = time.Now()
+		}
+		_ = ctxtime.Sleep(ctx, catchUpInterval) // The loop checks ctx.
 	}
 }
 
 // repair discards what is corrupt, and pulls the changes of each peer.
 func (a *Archive) repair(ctx context.Context) {
+	if a.repairer.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer a.repairer.Release(1)
 	database, peers := a.config.Database, a.config.ListPeers()
-	err := database.discardCorruptEntries(peers)
+	hasDiscarded, err := database.discardCorruptEntries(peers)
+	if hasDiscarded {
+		a.progress.resetCopies()
+	}
 	// The only replica keeps its file, because nothing can replace the intact pages.
 	if len(peers) > 0 && database.hasCorruptPage.Load() {
+		a.progress.resetCopies()
 		err = database.discardFile()
 	}
 	if err = errors.Join(err, database.addChecksums()); err != nil {
@@ -86,6 +97,9 @@ func (a *Archive) pullChanges(ctx context.Context, peer Peer) error {
 			return errors.Join(database.putEntries(transaction, page.Changes),
 				transaction.Bucket(metadataBucket).Put(cursorKey, encodeNumbers(cursor.DatabaseID, cursor.Number)))
 		})
+	}
+	if err == nil {
+		a.progress.recordCopy(peer.ID)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/gob"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 )
@@ -13,10 +14,11 @@ const (
 	// Path is where a replica must serve its Database to the other managers, and to no one else.
 	Path = "/replica/v1/archive"
 
-	callTimeout = 5 * time.Second
+	callTimeout  = 5 * time.Second
+	maxErrorSize = 512
 )
 
-// request is one call from another replica. It stores Entries, scans Ranges, or lists changes.
+// request is one call from another replica. It stores Entries, scans Ranges, lists changes, or pulls them.
 type request struct {
 	Entries []Entry
 	// Digests is parallel to Ranges. The result of a range is empty if it has the same digest.
@@ -25,6 +27,9 @@ type request struct {
 
 	ListsChanges bool
 	After        changeCursor
+
+	// PullSourceIDs names the peers whose changes the replica must pull before it answers.
+	PullSourceIDs []string
 }
 
 type response struct {
@@ -36,12 +41,16 @@ type response struct {
 
 // ServeHTTP answers the calls of the other replicas.
 func (d *Database) ServeHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	serveRequest(writer, httpRequest, d.answerRequest)
+}
+
+func serveRequest(writer http.ResponseWriter, httpRequest *http.Request, answerRequest func(context.Context, request) (response, error)) {
 	var call request
 	if err := gob.NewDecoder(httpRequest.Body).Decode(&call); err != nil || len(call.Digests) != len(call.Ranges) {
 		http.Error(writer, "the body is not a valid archive request", http.StatusBadRequest)
 		return
 	}
-	answer, err := d.answerRequest(httpRequest.Context(), call)
+	answer, err := answerRequest(httpRequest.Context(), call)
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
@@ -70,8 +79,11 @@ func (a *Archive) callPeer(ctx context.Context, peer Peer, call request) (answer
 	if peer.IsUnreachable {
 		return answer, fmt.Errorf("%s is unreachable", peer.ID)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	if len(call.PullSourceIDs) == 0 { // A pull consists of any number of calls.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+	}
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(call); err != nil {
 		return answer, err
@@ -86,7 +98,8 @@ func (a *Archive) callPeer(ctx context.Context, peer Peer, call request) (answer
 	}
 	defer httpResponse.Body.Close()
 	if httpResponse.StatusCode != http.StatusOK {
-		return answer, fmt.Errorf("POST %s: %s", httpRequest.URL, httpResponse.Status)
+		detail, _ := io.ReadAll(io.LimitReader(httpResponse.Body, maxErrorSize)) // The status is the error if the body is incomplete.
+		return answer, fmt.Errorf("POST %s: %s: %s", httpRequest.URL, httpResponse.Status, bytes.TrimSpace(detail))
 	}
 	err = gob.NewDecoder(httpResponse.Body).Decode(&answer)
 	return answer, err

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 )
+
+// historyCopyTimeout is below the CLI's default timeout, so that the operator learns why a removal waits.
+const historyCopyTimeout = 30 * time.Second
 
 type addManagerInput struct {
 	IDParameter
@@ -61,7 +65,23 @@ func (s *Server) removeManager(ctx context.Context, input *IDParameter) (api.Sta
 	if ids := s.listMemberIDs(); !wasMember && !slices.Contains(ids, input.ID) {
 		return api.Status{}, api.NewProblem(api.ProblemNotFound, "%.80q is not a manager; the managers are %s", input.ID, strings.Join(ids, ", "))
 	}
+	if err := s.preserveHistory(ctx, input.ID); err != nil {
+		return api.Status{}, err
+	}
 	return s.removeAndRevoke(ctx, admission.RevokeManager{ID: input.ID, Signer: s.config.Credentials})
+}
+
+// preserveHistory waits until the history does not depend on the member removedID, from which nothing can be copied after its removal.
+func (s *Server) preserveHistory(ctx context.Context, removedID string) error {
+	if !slices.Contains(s.listMemberIDs(), removedID) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, historyCopyTimeout)
+	defer cancel()
+	if err := s.config.Archive.ReplicateBeforeRemoval(ctx, s.config.Credentials.ID, removedID); err != nil {
+		return api.NewProblem(api.ProblemRefused, "manager %s cannot be removed until two others have the whole history; try again later: %v", removedID, err)
+	}
+	return nil
 }
 
 func (s *Server) revokeManager(ctx context.Context, input *IDParameter) (api.Status, error) {

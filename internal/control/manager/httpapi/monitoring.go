@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -27,6 +28,9 @@ func (s *Server) serveReadiness(response http.ResponseWriter, request *http.Requ
 	}
 	if !s.config.Replica.IsCurrent() {
 		return api.NewProblem(api.ProblemNoQuorum, "this replica is catching up or has no contact with a leader")
+	}
+	if ids := s.config.Archive.ListPendingPeers(); len(ids) > 0 {
+		return api.NewProblem(api.ProblemNoQuorum, "this replica is still copying the history of %s", strings.Join(ids, ", "))
 	}
 	serveHealth(response, request)
 	return nil

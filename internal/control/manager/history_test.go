@@ -1,0 +1,35 @@
+package manager_test
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/api"
+)
+
+func TestHistorySurvivesTheLossOfEachCopyInTurn(t *testing.T) {
+	f := startFixture(t, 3)
+	f.createActiveStream("news", newStreamSpec("east"))
+	f.waitForResponse("GET /v1/history", `"id":"news"`)
+	if _, err := f.Client.DeleteStream(t.Context(), "news"); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.Client.WaitUntilReleased(t.Context(), "news"); err != nil {
+		t.Fatal(err)
+	}
+	for f.managerID = range f.Config.API {
+		f.Stop(f.managerID)
+		if err := os.RemoveAll(f.LoadNode(f.managerID).DataDirectory); err != nil {
+			t.Fatal(err)
+		}
+		f.StartManager(f.managerID)
+		f.WaitUntil("every manager is in contact with "+f.managerID, func() bool {
+			answer := f.sendRequest("GET /v1/status?stale=true", "")
+			return strings.Count(answer.body, `"state":"up"`) == len(f.Config.API)
+		})
+		f.waitForResponse("GET "+api.ReadinessPath, "ok\n")
+	}
+	f.expectResponse("GET /v1/streams/news/history?stale=true", "", http.StatusOK)
+}
