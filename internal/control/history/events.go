@@ -11,6 +11,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
+// minEventPageSize bounds the number of scans for a query that skips many events.
+const minEventPageSize = 1000
+
 // storedEvent has the time as an integer, because CBOR's own encoding of a time omits the fraction of a second.
 type storedEvent struct {
 	_        struct{} `cbor:",toarray"`
@@ -46,26 +49,47 @@ type EventQuery struct {
 	SelectsNewest bool
 }
 
+func (q EventQuery) excludesEvent(event api.Event) bool {
+	return !q.Matches(event) || (event.Sequence <= q.After && (q.Since.IsZero() || event.Time.Equal(q.Since)))
+}
+
+// scanEvents reads page and the following ones, until it has query.Limit events that query selects or none can follow.
+func scanEvents(ctx context.Context, store Store, page archive.Range, query EventQuery) (events []api.Event, err error) {
+	for {
+		results, err := store.Scan(ctx, []archive.Range{page})
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		// Beyond the limit, the union lacks the entries of a replica that has reached it.
+		entries := results[0][:min(len(results[0]), cmp.Or(page.Limit, len(results[0])))]
+		for _, stored := range decodeEntries[storedEvent](entries) {
+			event := api.Event{Sequence: stored.Sequence, Time: time.Unix(0, stored.Time).UTC(), Kind: stored.Kind, Actor: stored.Actor, Subject: stored.Subject, Message: stored.Message}
+			if !query.excludesEvent(event) {
+				events = append(events, event)
+			}
+		}
+		if page.Limit == 0 || len(entries) < page.Limit || len(events) >= query.Limit {
+			return events, nil
+		}
+		last := entries[len(entries)-1]
+		if page.Start = last.Key + "\x00"; !query.Until.IsZero() && last.EndAt >= convertToNanoseconds(query.Until) {
+			return events, nil
+		}
+	}
+}
+
 // ListEvents returns the events that query selects, in order of time. current has the newest ones, which the archive may still lack.
 func ListEvents(ctx context.Context, store Store, current *state.State, query EventQuery) ([]api.Event, error) {
-	selected := archive.Range{Prefix: eventPrefix, Limit: query.Limit}
+	selected := archive.Range{Prefix: eventPrefix, Limit: max(query.Limit, minEventPageSize)}
 	if subject := cmp.Or(query.Stream, query.Target); subject != "" {
 		selected = archive.Range{Prefix: formatSubjectPrefix(subject)}
 	}
 	selected.Start = selected.Prefix + formatNumbers(uint64(max(convertToNanoseconds(query.Since), store.GetHorizon())), query.After+1)
-	results, err := store.Scan(ctx, []archive.Range{selected})
+	events, err := scanEvents(ctx, store, selected, query)
 	if err != nil {
 		return nil, err
 	}
-	events := current.ListEvents(0, state.MaxEventCount)
-	for _, stored := range decodeEntries[storedEvent](results[0]) {
-		events = append(events, api.Event{
-			Sequence: stored.Sequence, Time: time.Unix(0, stored.Time).UTC(), Kind: stored.Kind, Actor: stored.Actor, Subject: stored.Subject, Message: stored.Message,
-		})
-	}
-	events = slices.DeleteFunc(events, func(event api.Event) bool {
-		return !query.Matches(event) || (event.Sequence <= query.After && (query.Since.IsZero() || event.Time.Equal(query.Since)))
-	})
+	events = append(events, slices.DeleteFunc(current.ListEvents(0, state.MaxEventCount), query.excludesEvent)...)
 	compare := func(a, b api.Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Sequence, b.Sequence)) }
 	slices.SortFunc(events, compare)
 	events = slices.CompactFunc(events, func(a, b api.Event) bool { return compare(a, b) == 0 })

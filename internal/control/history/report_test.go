@@ -250,3 +250,18 @@ func TestEventsOutlastTheReplicatedLog(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesByUntilAndAfterSkipNoEvent(t *testing.T) {
+	f, events := newFixture(t), make([]api.Event, 2*minEventPageSize)
+	for index := range events {
+		events[index] = api.Event{Sequence: uint64(index + 1), Time: f.getTime(float64(index)).UTC(), Kind: api.EventNodeDown}
+	}
+	f.entries = EncodeEvents(events)
+	f.commit()
+	for expected := range slices.Chunk(events, 300) {
+		query := EventQuery{EventFilter: api.EventFilter{Until: time.Now()}, After: expected[0].Sequence - 1, Limit: 300}
+		if actual := must.Get(ListEvents(t.Context(), f, f.state, query)); !slices.Equal(actual, expected) {
+			t.Errorf("the page after %d has %d events, expected the next %d", query.After, len(actual), len(expected))
+		}
+	}
+}
