@@ -127,6 +127,8 @@ type StreamHistory struct {
 	OmittedIncidentCount int        `json:"omitted_incident_count,omitempty"`
 	// Receivers is keyed by site.
 	Receivers map[string]ReceiverHistory `json:"receivers"`
+	// LabelTotals is set if the id had other labels than Labels for a part of the time. It sums the receivers for the time with each "key=value".
+	LabelTotals map[string]ReceiverHistory `json:"label_totals,omitempty"`
 }
 
 // StreamHistoryList is the response that lists the histories of several streams, ordered by id.
@@ -153,8 +155,13 @@ func (l *StreamHistoryList) AddTotals(stream StreamHistory) {
 	for site, totals := range stream.Receivers {
 		streamTotal, l.SiteTotals[site] = streamTotal.Add(totals), l.SiteTotals[site].Add(totals)
 	}
-	for key, value := range stream.Labels {
-		l.LabelTotals[key+"="+value] = l.LabelTotals[key+"="+value].Add(streamTotal)
+	for label, totals := range stream.LabelTotals {
+		l.LabelTotals[label] = l.LabelTotals[label].Add(totals)
+	}
+	if len(stream.LabelTotals) == 0 {
+		for key, value := range stream.Labels {
+			l.LabelTotals[key+"="+value] = l.LabelTotals[key+"="+value].Add(streamTotal)
+		}
 	}
 	l.Total = l.Total.Add(streamTotal)
 }

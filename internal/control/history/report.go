@@ -3,6 +3,8 @@ package history
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -66,7 +68,7 @@ func BuildStreamHistory(ctx context.Context, store Store, current *state.State, 
 	if len(incarnations) == 0 || incarnations[0][0].ID != id {
 		return api.StreamHistory{}, api.NewProblem(api.ProblemNotFound, "stream %.80q does not exist and has no history", id)
 	}
-	if query.From.IsZero() && query.To.IsZero() {
+	if sortIncarnations(incarnations, current); query.From.IsZero() && query.To.IsZero() {
 		incarnations = incarnations[len(incarnations)-1:]
 	}
 	histories, err := newReportBuilder(store, current, query).buildHistories(ctx, incarnations)
@@ -96,7 +98,9 @@ func VisitStreamHistories(ctx context.Context, store Store, current *state.State
 			// The next page may have more versions of the last id.
 			completeCount = max(0, slices.IndexFunc(pending, func(v version) bool { return v.ID == pending[len(pending)-1].ID }))
 		}
-		histories, err := builder.buildHistories(ctx, slices.DeleteFunc(groupVersions(pending[:completeCount]), builder.isExcluded))
+		incarnations := slices.DeleteFunc(groupVersions(pending[:completeCount]), builder.isExcluded)
+		sortIncarnations(incarnations, current)
+		histories, err := builder.buildHistories(ctx, incarnations)
 		for index := 0; err == nil && index < len(histories); index++ {
 			err = visit(histories[index])
 		}
@@ -106,6 +110,19 @@ func VisitStreamHistories(ctx context.Context, store Store, current *state.State
 		pending = slices.Delete(pending, 0, completeCount)
 	}
 	return nil
+}
+
+// sortIncarnations orders incarnations by id, and puts the one that existed last at the end. After a restore, that need not have the highest number.
+func sortIncarnations(incarnations []incarnation, current *state.State) {
+	getLastTime := func(versions incarnation) int64 {
+		if stream := current.FindStream(versions[0].ID); stream != nil && stream.Number == versions[0].Number {
+			return math.MaxInt64
+		}
+		return versions.getLatestLive().At
+	}
+	slices.SortStableFunc(incarnations, func(a, b incarnation) int {
+		return cmp.Or(strings.Compare(a[0].ID, b[0].ID), cmp.Compare(getLastTime(a), getLastTime(b)))
+	})
 }
 
 // isExcluded reports whether no version has the query's labels and site within its time.
@@ -125,7 +142,8 @@ func (r *reportBuilder) buildHistories(ctx context.Context, incarnations []incar
 	if len(incarnations) == 0 {
 		return nil, nil
 	}
-	var ranges []archive.Range
+	// The first half of ranges selects the records. The second selects each incarnation's first version after the query's time.
+	ranges := make([]archive.Range, 2*len(incarnations))
 	var newNodeIDs []string
 	sites := make([]map[string]string, len(incarnations))
 	for index, versions := range incarnations {
@@ -136,7 +154,9 @@ func (r *reportBuilder) buildHistories(ctx context.Context, incarnations []incar
 			}
 		}
 		prefix := formatStreamKey(streamRecordPrefix, versions[0].ID, versions[0].Number)
-		ranges = append(ranges, archive.Range{Prefix: prefix, MinEndAt: r.window.start - openRecordAge})
+		ranges[index] = archive.Range{Prefix: prefix, MinEndAt: r.window.start - openRecordAge}
+		prefix = formatStreamKey(versionPrefix, versions[0].ID, versions[0].Number)
+		ranges[len(incarnations)+index] = archive.Range{Prefix: prefix, Start: prefix + formatNumbers(uint64(versions[len(versions)-1].At)+1), Limit: 1}
 	}
 	if ranges = append(ranges, listLinkRanges(newNodeIDs, r.window.start)...); r.nodes == nil {
 		ranges = append(ranges, runRange)
@@ -148,13 +168,14 @@ func (r *reportBuilder) buildHistories(ctx context.Context, incarnations []incar
 	if r.nodes == nil {
 		r.nodes = newNetwork(results[len(results)-1])
 	}
-	r.nodes.addLinkRecords(newNodeIDs, results[len(incarnations):])
+	r.nodes.addLinkRecords(newNodeIDs, results[2*len(incarnations):])
 
 	var histories []api.StreamHistory
 	for index := 0; index < len(incarnations); {
 		report := &streamReport{StreamHistory: api.StreamHistory{ID: incarnations[index][0].ID, Receivers: map[string]api.ReceiverHistory{}}}
+		report.totalsByLabel = map[string]api.ReceiverHistory{}
 		for ; index < len(incarnations) && incarnations[index][0].ID == report.ID; index++ {
-			r.addIncarnation(report, incarnations[index], sites[index], results[index])
+			r.addIncarnation(report, incarnations[index], sites[index], results[index], results[len(incarnations)+index])
 		}
 		histories = append(histories, r.completeReport(report))
 	}
@@ -174,6 +195,9 @@ func (r *reportBuilder) completeReport(report *streamReport) api.StreamHistory {
 		report.Incidents = append(report.Incidents, fault.convertToAPI(fault.site))
 	}
 	report.From, report.To = cmp.Or(report.From, convertToTime(r.window.start)), cmp.Or(report.To, convertToTime(r.window.end))
+	if !maps.Equal(report.totalsByLabel, api.NewStreamHistoryList([]api.StreamHistory{report.StreamHistory}).LabelTotals) {
+		report.LabelTotals = report.totalsByLabel
+	}
 	return report.StreamHistory
 }
 

@@ -122,16 +122,17 @@ func (b *streamBuilder) addSite(report *streamReport, id string, gatewayIDs []st
 	}
 	b.addIncidents(report, id, mergeIncidents(incidents, func(a, b uint64) uint64 { return max(a, b) }))
 
-	totals := report.Receivers[id]
-	totals.OnAirSeconds += onAir.clip(b.window).countSeconds()
-	totals.ErroredSeconds += errored.clip(b.window).countSeconds()
 	// The leader and the gateway see the start and the end of a stream at slightly different times.
-	totals.UnknownSeconds += int64(unknown.clip(b.window).selectLong(time.Second).sumDurations().Round(time.Second).Seconds())
-	if totalSeconds := totals.OnAirSeconds + totals.UnknownSeconds; totalSeconds > 0 {
-		totals.Availability = float64(totals.OnAirSeconds-totals.ErroredSeconds) / float64(totalSeconds)
+	unknown = unknown.clip(b.window).selectLong(time.Second)
+	computeTotals := func(period interval) api.ReceiverHistory {
+		return api.ReceiverHistory{
+			OnAirSeconds: onAir.clip(period).countSeconds(), ErroredSeconds: errored.clip(period).countSeconds(),
+			UnknownSeconds: int64(unknown.clip(period).sumDurations().Round(time.Second).Seconds()),
+		}
 	}
 	if times := newIntervalSet(slices.Concat(site.due, site.suspended, onAir)...).clip(b.window); len(times) > 0 {
-		report.Receivers[id] = totals
+		report.Receivers[id] = report.Receivers[id].Add(computeTotals(b.window))
+		b.addLabelTotals(report, computeTotals)
 		report.includeTimes(times)
 	}
 }

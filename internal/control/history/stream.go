@@ -34,6 +34,8 @@ type siteIncident struct {
 type streamReport struct {
 	api.StreamHistory
 	incidents []siteIncident
+	// totalsByLabel is keyed by "key=value". It becomes LabelTotals unless that follows from Labels.
+	totalsByLabel map[string]api.ReceiverHistory
 }
 
 // includeTimes widens StartAt and EndAt to cover times.
@@ -47,13 +49,14 @@ func (r *streamReport) includeTimes(times intervalSet) {
 }
 
 // addIncarnation adds the incidents and the totals of versions to report. entries holds its gateways' records.
-func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnation, sites map[string]string, entries []archive.Entry) {
+// laterVersions starts with the next version, if versions lacks the newest.
+func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnation, sites map[string]string, entries, laterVersions []archive.Entry) {
 	b := &streamBuilder{reportBuilder: r, versions: versions, sites: sites, records: decodeRecords(entries)}
 	maps.DeleteFunc(b.records, func(node string, _ []*record) bool {
 		_, isInStream := sites[node]
 		return !isInStream
 	})
-	b.end = b.findEnd()
+	b.end = b.findEnd(decodeEntries[version](laterVersions))
 	b.source, b.pathFaults = b.buildSourceHistory(), b.collectPathFaults()
 
 	gateways := map[string][]string{}
@@ -69,8 +72,9 @@ func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnatio
 	if r.query.selectsSite(latest.SourceSite) {
 		b.addIncidents(report, latest.SourceSite, b.source.redundantIncidents)
 	}
-	if report.Labels = latest.Labels; r.query.From.IsZero() && report.From.IsZero() {
-		report.From = convertToTime(max(r.window.start, versions[0].At))
+	report.Labels = latest.Labels
+	if from := convertToTime(max(r.window.start, versions[0].At)); r.query.From.IsZero() && (report.From.IsZero() || from.Before(report.From)) {
+		report.From = from
 	}
 	if r.query.To.IsZero() {
 		report.To = convertToTime(b.end)
@@ -78,10 +82,13 @@ func (r *reportBuilder) addIncarnation(report *streamReport, versions incarnatio
 }
 
 // findEnd uses the records for a stream whose deletion has no version, because the leader failed before it stored one.
-func (b *streamBuilder) findEnd() int64 {
+func (b *streamBuilder) findEnd(laterVersions []version) int64 {
 	last := b.versions[len(b.versions)-1]
 	if stream := b.state.FindStream(last.ID); stream != nil && stream.Number == last.Number {
 		return b.query.Now.UnixNano()
+	}
+	if len(laterVersions) > 0 {
+		return laterVersions[0].At
 	}
 	end := last.At
 	for _, records := range b.records {
@@ -90,6 +97,28 @@ func (b *streamBuilder) findEnd() int64 {
 		}
 	}
 	return end
+}
+
+// addLabelTotals adds one receiver's totals to each label, for the time in which the stream had it.
+// Labels change at a whole second, so that no second counts twice.
+func (b *streamBuilder) addLabelTotals(report *streamReport, computeTotals func(interval) api.ReceiverHistory) {
+	labels, start := b.versions[0].Labels, b.window.start
+	addPeriod := func(end int64) {
+		totals := computeTotals(interval{start, min(end, b.window.end)})
+		for key, value := range labels {
+			if start <= b.window.end && end > b.window.start {
+				report.totalsByLabel[key+"="+value] = report.totalsByLabel[key+"="+value].Add(totals)
+			}
+		}
+		start = max(start, end)
+	}
+	for _, v := range b.versions {
+		if len(v.Hops) > 0 && !maps.Equal(v.Labels, labels) {
+			addPeriod(v.At - v.At%second)
+			labels = v.Labels
+		}
+	}
+	addPeriod(b.window.end)
 }
 
 func (b *streamBuilder) addIncidents(report *streamReport, site string, incidents []incident) {
