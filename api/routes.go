@@ -74,6 +74,8 @@ const (
 	QueryDryRun = "dry_run"
 	// QueryAllowExposed, when "true", makes a drain also move the streams that lose protection without its target.
 	QueryAllowExposed = "allow_exposed"
+	// QueryAllowUnknown, when "true", permits revoking a manager of which the cluster has no record.
+	QueryAllowUnknown = "allow_unknown"
 	// QueryStale, when "true", makes a replica answer a read from its own state, without a quorum.
 	QueryStale = "stale"
 	// QueryLabel selects streams by "key" or "key=value". It may be repeated.
@@ -94,6 +96,9 @@ const (
 
 // HeaderIdempotencyKey holds a unique value that all attempts of one change share, so that only one of them takes effect.
 const HeaderIdempotencyKey = "Idempotency-Key"
+
+// HeaderStale is "true" in a report from a replica without a leader, which may lack recent streams and tokens.
+const HeaderStale = "Treecast-Stale"
 
 // Paths that each replica serves by itself.
 const (

@@ -50,6 +50,8 @@ type Client struct {
 	mayPreempt   bool
 	takesOutputs bool
 	ifMatch      string
+	// onStaleAnswer may be nil.
+	onStaleAnswer func()
 }
 
 // Load returns a Client for the cluster that a cluster.json describes.

@@ -73,6 +73,11 @@ func (c *Client) RevokeManager(ctx context.Context, id string) (api.Status, erro
 	return callJSON[api.Status](ctx, c, request{route: api.RouteRevokeManager, id: id})
 }
 
+// RevokeUnknownManager is RevokeManager that also accepts an id of which the cluster has no record.
+func (c *Client) RevokeUnknownManager(ctx context.Context, id string) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, request{route: api.RouteRevokeManager, id: id, query: url.Values{api.QueryAllowUnknown: {"true"}}})
+}
+
 // RaiseClusterVersion sets the cluster version. It is refused unless every manager, relay and gateway supports version.
 func (c *Client) RaiseClusterVersion(ctx context.Context, version uint32) (api.ClusterVersion, error) {
 	return callJSON[api.ClusterVersion](ctx, c, request{route: api.RouteRaiseClusterVersion, body: api.ClusterVersion{ClusterVersion: version}})

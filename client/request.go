@@ -75,6 +75,9 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 	for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
 		index := c.replicaIndex.Load()
 		result := c.sendAttempt(ctx, transport, call.route.Method, c.baseURLs[index]+target, header, body)
+		if result.isStale {
+			result = c.replaceStaleAnswer(ctx, index, target, result)
+		}
 		if result.err == nil {
 			return result.body, nil
 		}
@@ -144,6 +147,8 @@ type attemptResult struct {
 	err  error
 	// isOutcomeUnknown is true if a manager may have executed the request despite err.
 	isOutcomeUnknown bool
+	// isStale is true for a final answer with api.HeaderStale.
+	isStale bool
 }
 
 // sendAttempt sends one HTTP request. It follows no redirect, so the token reaches only a manager.
@@ -178,11 +183,13 @@ func (c *Client) sendAttempt(ctx context.Context, transport http.RoundTripper, m
 	if err != nil {
 		return attemptResult{err: fmt.Errorf("read response of manager at %s: %w", httpRequest.Host, err), isOutcomeUnknown: true}
 	}
+	isStale := response.Header.Get(api.HeaderStale) != ""
 	if isError {
 		problem := decodeProblem(response, data)
-		return attemptResult{err: problem, isOutcomeUnknown: problem.Type == api.ProblemUnknownOutcome || problem.Type == api.ProblemInternal}
+		mayBeExecuted := problem.Type == api.ProblemUnknownOutcome || problem.Type == api.ProblemInternal
+		return attemptResult{err: problem, isOutcomeUnknown: mayBeExecuted, isStale: isStale && !problem.IsRetryable()}
 	}
-	return attemptResult{body: data}
+	return attemptResult{body: data, isStale: isStale}
 }
 
 // decodeProblem returns the problem document of an error response, or one that states only its status.

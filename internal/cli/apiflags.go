@@ -101,7 +101,9 @@ func (f *apiFlags) newClient(cmd *cobra.Command) (*client.Client, error) {
 	if f.isDryRun {
 		apiClient = apiClient.WithDryRun()
 	}
-	return apiClient, nil
+	return apiClient.WithStaleAnswerCallback(func() {
+		cmd.PrintErrln("No manager that responds has a leader, so the answer may be out of date.")
+	}), nil
 }
 
 // runAPICall runs call against the selected cluster, and writes its result to standard

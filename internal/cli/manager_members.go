@@ -39,7 +39,9 @@ func newManagerRemoveCommand() *cobra.Command {
 }
 
 func newManagerRevokeCommand() *cobra.Command {
-	return newManagerRevocationCommand("revoke", "Revoke a manager's id permanently, and remove it if it is a member", (*client.Client).RevokeManager)
+	cmd := newManagerRevocationCommand("revoke", "Revoke a manager's id permanently, and remove it if it is a member", (*client.Client).RevokeManager)
+	cmd.Flags().Bool("allow-unknown", false, "accept an id of which the cluster has no record")
+	return cmd
 }
 
 func newManagerRevocationCommand(name, summary string, call func(*client.Client, context.Context, string) (api.Status, error)) *cobra.Command {
@@ -51,6 +53,9 @@ func newManagerRevocationCommand(name, summary string, call func(*client.Client,
 		Example: "  treecast manager " + name + " manager-2 --config cluster.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
+			if allowsUnknown, _ := cmd.Flags().GetBool("allow-unknown"); allowsUnknown { // Only revoke has this flag.
+				call = (*client.Client).RevokeUnknownManager
+			}
 			return runAPICall(cmd, &flags, writeManagersText, func(ctx context.Context, apiClient *client.Client) (api.Status, error) {
 				return call(apiClient, ctx, arguments[0])
 			})

@@ -126,6 +126,7 @@ func (s *Server) routeRequest(route api.Route, operation *huma.Operation, next h
 			return next(response, request)
 		}
 		if slices.Contains(historyRoutes, route) && !s.config.Replica.IsCurrent() {
+			response.Header().Set(api.HeaderStale, "true")
 			return next(response, request)
 		}
 		if isChange(route, request) {
