@@ -199,3 +199,14 @@ func FuzzLoadNode(f *testing.F) {
 		}
 	})
 }
+
+func TestNodesOfOneHostGetDifferentMetricsPorts(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	network.Sites[0].Address = "192.0.2.1:7411"
+	must.Get(config.SyncBundles(directory, network, 7410))
+	for id, expected := range map[string]string{"nyc": "192.0.2.1:7410", "bos-1": "192.0.2.1:7412"} {
+		if address := must.Get(config.LoadNode(config.GetNodeFile(directory, id))).MetricsAddress; address != expected {
+			t.Errorf("metrics_address of %s is %s, expected %s", id, address, expected)
+		}
+	}
+}

@@ -48,8 +48,9 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 		return nil, err
 	}
 	summaries := make([]BundleSummary, len(nodes))
+	metricsPorts := assignMetricsPorts(nodes, metricsPort)
 	for index, node := range nodes {
-		if summaries[index], err = writer.syncBundle(node, wildcards[node.ID], metricsPort); err != nil {
+		if summaries[index], err = writer.syncBundle(node, wildcards[node.ID], metricsPorts[node.ID]); err != nil {
 			return nil, err
 		}
 	}
@@ -79,6 +80,23 @@ func openAuthority(directory string, topology api.Topology) (*bundleWriter, erro
 		return nil, err
 	}
 	return createAuthority(directory, topology)
+}
+
+// assignMetricsPorts gives each relay and gateway the lowest port from firstPort that is free on its host, or zero if firstPort is zero.
+func assignMetricsPorts(nodes []Node, firstPort uint16) map[string]uint16 {
+	ports, isUsed := map[string]uint16{}, map[string]bool{}
+	for _, node := range nodes {
+		isUsed[node.ListenAddress], isUsed[node.RaftListenAddress] = true, true
+	}
+	for _, node := range nodes {
+		host, _, _ := net.SplitHostPort(node.ListenAddress) // listNodes has validated it.
+		for port := firstPort; port != 0 && node.Role != pki.RoleManager && ports[node.ID] == 0; port++ {
+			if address := net.JoinHostPort(host, strconv.Itoa(int(port))); !isUsed[address] {
+				ports[node.ID], isUsed[address] = port, true
+			}
+		}
+	}
+	return ports
 }
 
 // syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty.
