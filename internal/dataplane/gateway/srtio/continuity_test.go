@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
 func TestSenderWhoseMessagesWaitForTheLatencyIsNotDisplaced(t *testing.T) {
@@ -75,23 +73,22 @@ func TestClosedOutputDeliversItsLastMessageWhenItsPortIsReused(t *testing.T) {
 func TestLostKeyAnnouncementsCorruptNoMessage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	var isLosing atomic.Bool
-	isLosing.Store(true)
+	// The outage lasts from the first announcement until the sender has used the new key for five packets.
+	const keyRefreshRate = 100
+	var dataPacketCount int
+	var hasAnnounced bool
 	path := f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool {
-		return isLosing.Load() && bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3})
+		hasAnnounced = hasAnnounced || bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3})
+		isLost := hasAnnounced && dataPacketCount < keyRefreshRate+5
+		if datagram[0] < 0x80 {
+			dataPacketCount++
+		}
+		return isLost
 	}})
 	receiver := f.openInput("mode=listener&latency=1500&passphrase=" + passphrase)
-	sender := gatewaytest.OpenOutput(t, f.driver, "srt://"+path+"?kmrefreshrate=100&kmpreannounce=20&passphrase="+passphrase)
-	messages := gatewaytest.BuildMessages("m", 110, 100)
+	sender := gatewaytest.OpenOutput(t, f.driver, fmt.Sprintf("srt://%s?kmrefreshrate=%d&kmpreannounce=20&passphrase=%s", path, keyRefreshRate, passphrase))
+	messages := gatewaytest.BuildMessages("m", 150, 100)
 	f.waitForConnections(sender, 1).WriteMessages(messages...)
-	opened, _ := receiver.Input.(*input)
-	gatewaytest.WaitUntil(t, "the sender has changed its key", func() bool { return opened.CountBuffered() >= 100 })
-	isLosing.Store(false)
-	testwait.PollUntil(t, gatewaytest.Timeout, 50*time.Millisecond, "a later packet has revealed the withheld ones", func() bool {
-		messages = append(messages, "later")
-		sender.WriteMessages("later")
-		return opened.CountBuffered() > 100
-	})
 	receiver.ExpectMessages(messages...)
 }
 

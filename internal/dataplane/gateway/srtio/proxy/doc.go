@@ -15,7 +15,7 @@
 //   - gosrt sends a message above the negotiated segment size as several messages.
 //     The proxy marks those packets as the parts of one; see fragmentTable.
 //   - gosrt changes to a key that the peer has not confirmed. The proxy repeats the
-//     announcement in place of the packets that need that key; see keyRefresh.
+//     announcement ahead of each packet that needs that key; see keyRefresh.
 //
 // journal/gateway-srt.md has the cost of the additional hop.
 package proxy

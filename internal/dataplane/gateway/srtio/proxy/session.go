@@ -100,7 +100,6 @@ func (s *session) forwardToPeer(onHandshake func()) {
 		case isData(datagram):
 			if request := s.keys.findRequiredRequest(datagram); request != nil {
 				s.toPeer.sendDatagram(request)
-				return
 			}
 			s.fragments.markPacket(datagram)
 		case isExtension(datagram, packet.EXTTYPE_KMREQ):
