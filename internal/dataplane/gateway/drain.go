@@ -34,8 +34,10 @@ func (d *drainState) update(now monotime.Time, hasEnded bool) {
 }
 
 // hasMessages reports whether the receiver stores a message that an output may still get.
-func (r *receiver) hasMessages() bool {
-	return r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0) || r.hasOutputBacklog()
+func (r *receiver) hasMessages() bool { return r.hasMessagesForAllOutputs() || r.hasOutputBacklog() }
+
+func (r *receiver) hasMessagesForAllOutputs() bool {
+	return r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0)
 }
 
 func (r *receiver) hasOutputBacklog() bool {
@@ -44,7 +46,7 @@ func (r *receiver) hasOutputBacklog() bool {
 
 // completeDrain ends the intervals of the outputs once they have had the last message. It returns when to check again.
 func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
-	if r.drain.startedAt == 0 || r.drain.isComplete || r.hasMessages() {
+	if r.drain.startedAt == 0 || r.drain.isComplete || r.hasMessagesForAllOutputs() {
 		return monotime.Never
 	}
 	if r.env.isHeld { // the silence is then not the source's
@@ -55,12 +57,27 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 		r.yieldOutputs(now)
 		return timeoutAt
 	}
-	r.drain.isComplete = true
+	r.drain.isComplete = !r.hasOutputBacklog()
+	hasChanged := r.drain.isComplete
 	for _, output := range r.listOutputs() {
-		output.isOver = true
+		hasChanged = output.endInterval() || hasChanged
+	}
+	if !hasChanged {
+		return monotime.Never
 	}
 	r.set.schedules.reconcile()
 	return now // the next interval may belong to a receiver that has had its step
+}
+
+// endInterval reports whether this call has ended the interval, which lasts while the output has a backlog.
+// That may wait long for an SRT peer, but for no more than maxHoldTime at the expense of the next stream.
+func (o *streamOutput) endInterval() bool {
+	if slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool { return rival.holder == &o.outputBinding }) {
+		o.peerDeadline = min(o.peerDeadline, o.awaitedAt.Add(maxHoldTime))
+	}
+	wasOver := o.isOver
+	o.isOver = wasOver || o.backlog.Len() == 0
+	return o.isOver != wasOver
 }
 
 // yieldOutputs keeps the failed source of an ended stream from delaying another stream. It ends each
@@ -73,8 +90,7 @@ func (r *receiver) yieldOutputs(now monotime.Time) {
 	for _, output := range r.listOutputs() {
 		if slices.ContainsFunc(output.rivals, func(rival *outputBinding) bool {
 			return rival.holder == &output.outputBinding && rival.owner.receiver.delivered.lastMessageAt > overdueAt
-		}) {
-			output.isOver = true
+		}) && output.endInterval() {
 			r.set.schedules.reconcile()
 		}
 	}

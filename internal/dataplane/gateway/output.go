@@ -28,7 +28,9 @@ type streamOutput struct {
 	// backlog holds the messages that wait for an earlier interval, or until peerDeadline for the endpoint and its SRT peer.
 	backlog      playout.Backlog
 	peerDeadline monotime.Time
-	overlap      overlapFilter
+	// awaitedAt is when that wait began.
+	awaitedAt monotime.Time
+	overlap   overlapFilter
 	// dropCount plus the handle's count, modulo 2^64, is the number of this stream's messages that the output has dropped.
 	dropCount uint64
 	// An output reports a send error only once, so unreportedError keeps that of the history's sample for the next measurement.
@@ -90,7 +92,7 @@ func (r *receiver) bindOutputs(now monotime.Time, previous []*streamOutput, urls
 // awaitPeer makes an output that continues the work of another gateway, process, stream or URL keep its messages until it can send them.
 // An SRT peer stays with its previous connection for the latency.
 func (o *streamOutput) awaitPeer(now monotime.Time) {
-	o.peerDeadline = now.Add(maxHoldTime + o.address.SRT.PeerLatency)
+	o.awaitedAt, o.peerDeadline = now, now.Add(maxHoldTime+o.address.SRT.PeerLatency)
 }
 
 func isAwaitingPeer(now monotime.Time, output *streamOutput) bool {

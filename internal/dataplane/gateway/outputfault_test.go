@@ -108,3 +108,21 @@ func TestRestartOfASiteThatReceivesItsOwnStreamIsADiscontinuity(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "own-site-restart-is-not-counted", symptom)
 }
+
+func TestAbsentSRTDecoderDelaysNoOtherOutputOfAnEndedStream(t *testing.T) {
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	decoder.lingerTime = time.Hour
+	n.advance(time.Second)
+	n.getNode("a").table.IsDrained = true
+	n.getNode("a").applyTable()
+	n.advance(time.Second)
+	for _, node := range n.nodes {
+		n.getEntry(node.id).IsDeleted = true
+		node.applyTable()
+	}
+	n.advance(networkLatency + plan.MaxGap)
+	receiver := n.getNode("b").gateway.streams[0].receiver
+	if isOver, backlogCount := receiver.timedOutputs[0].isOver, receiver.site.outputs[0].backlog.Len(); !isOver || backlogCount == 0 {
+		t.Errorf("the UDP output's isOver is %t and the SRT backlog has %d messages, expected true and a backlog", isOver, backlogCount)
+	}
+}
