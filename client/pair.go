@@ -29,6 +29,8 @@ type pairConnection struct {
 	// last is the latest record passed on.
 	last     streampos.Position
 	timeline streampos.Timeline
+	// isGapReported is set if a discontinuity has followed last.
+	isGapReported bool
 }
 
 // leg is the reader's state for one of the two gateways.
@@ -38,7 +40,7 @@ type leg struct {
 	head     legEvent
 	previous streampos.Position
 	gap      api.DiscontinuityReason
-	// hasReportedGap is set once the gateway has sent a discontinuity.
+	// hasReportedGap is set if the gateway has sent a discontinuity since previous.
 	hasReportedGap bool
 	// isConnected is false at first, and from err on.
 	isConnected bool
@@ -128,7 +130,7 @@ func (p *pairConnection) readFrame() (native.FrameType, []byte, error) {
 	for {
 		if next := p.findNextLeg(); next != nil {
 			record := next.takeHead()
-			p.last = record.position
+			p.last, p.isGapReported = record.position, false
 			p.timeline.Add(p.last)
 			return record.frameType, record.payload, nil
 		}
@@ -137,7 +139,7 @@ func (p *pairConnection) readFrame() (native.FrameType, []byte, error) {
 			earliest, other = other, earliest
 		}
 		if !earliest.hasHead() || (other.isConnected && !other.hasHead()) {
-			hasEvent, err := p.waitForEvent(earliest.hasHead())
+			hasEvent, err := p.waitForEvent(earliest.hasHead() || p.hasGapAtEveryGateway())
 			if err != nil {
 				return 0, nil, err
 			}
@@ -146,9 +148,21 @@ func (p *pairConnection) readFrame() (native.FrameType, []byte, error) {
 			}
 		}
 		reason := cmp.Or(earliest.gap, api.DiscontinuityReconnect)
-		earliest.gap, earliest.previous = "", p.last
-		return native.FrameDiscontinuity, []byte(reason), nil
+		if earliest.hasHead() {
+			earliest.gap, earliest.previous = "", p.last
+		}
+		if !p.isGapReported {
+			p.isGapReported = true
+			return native.FrameDiscontinuity, []byte(reason), nil
+		}
 	}
+}
+
+// hasGapAtEveryGateway finds a new discontinuity that no record may ever follow.
+func (p *pairConnection) hasGapAtEveryGateway() bool {
+	first, second := &p.legs[0], &p.legs[1]
+	return !p.isGapReported && (first.hasReportedGap || second.hasReportedGap) &&
+		(first.hasReportedGap || !first.isConnected) && (second.hasReportedGap || !second.isConnected)
 }
 
 func (p *pairConnection) hasFrame() bool { return p.findNextLeg() != nil }
@@ -238,6 +252,6 @@ func (l *leg) accept(event legEvent) {
 
 func (l *leg) takeHead() (record legEvent) {
 	record, l.head = l.head, legEvent{}
-	l.previous, l.gap = record.position, ""
+	l.previous, l.gap, l.hasReportedGap = record.position, "", false
 	return record
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/native"
@@ -70,4 +72,23 @@ func TestPairThatRestartsDuringAPauseReportsNoDiscontinuity(t *testing.T) {
 	if knownbug.ExpectFailure(t, "pair-receiver-false-discontinuity", symptom); frameType != native.FrameMessage {
 		t.Errorf("got frame type %d and error %v, expected the message", frameType, err)
 	}
+}
+
+func TestPairReportsAGapThatNoRecordFollowsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair, startedAt := &pairConnection{ctx: t.Context()}, time.Now()
+		loss := legEvent{frameType: native.FrameDiscontinuity, payload: []byte("loss")}
+		for index := range pair.legs {
+			events := make(chan legEvent, 1)
+			pair.legs[index] = leg{events: events, isConnected: true}
+			time.AfterFunc(time.Duration(index)*time.Minute, func() { events <- loss })
+		}
+		if _, payload, err := pair.readFrame(); string(payload) != "loss" || time.Since(startedAt) < time.Minute {
+			t.Fatalf("got %q and error %v after %v, expected a loss once both gateways have reported it", payload, err, time.Since(startedAt))
+		}
+		pair.legs[1].events <- legEvent{frameType: native.FrameMessage, payload: []byte("next"), position: streampos.New(1, 9).SelectRecord(1)}
+		if _, payload, err := pair.readFrame(); string(payload) != "next" {
+			t.Errorf("got %q and error %v, expected the next message", payload, err)
+		}
+	})
 }

@@ -12,3 +12,6 @@ Testers of the connectors found four ways, and one more to hide a discontinuity 
 
 Older gateways ignore the new start signal. Behind an older source, a gateway that has joined an idle stream reports one needless `join`.
 An interrupted `send` now ends by its signal, where it had the status 1.
+
+A tester of these fixes found two more faults. At a pair, a gap was reported only with the next record (`TestPairReportsAGapThatNoRecordFollowsOnce`).
+And the kernel discards a signal without a handler for a container's first process, so there `send` keeps its handler.

@@ -58,6 +58,9 @@ message is sent after 100 ms.`,
 // end the other commands of a pipeline, and a handler can lose the race against the resulting end of the input,
 // which would finish the transmission. signal.Reset does not suffice, because it keeps the runtime's handler.
 func restoreDefaultSignalActions() error {
+	if unix.Getpid() == 1 { // The kernel would discard these signals for a container's first process.
+		return nil
+	}
 	const signalSetSize = 8
 	var defaultAction [4]uint64 // a struct sigaction of zeros is SIG_DFL
 	for _, signal := range []unix.Signal{unix.SIGINT, unix.SIGTERM} {
