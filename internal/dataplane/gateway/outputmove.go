@@ -41,6 +41,10 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	}
 	isUnmoved := func(url string) bool { return !slices.Contains(entering, url) && !slices.Contains(leaving, url) }
 	ownUnmoved, ownEntering, deferred := filterURLs(entry.URLs, isUnmoved), filterURLs(entering, move.wasOwnURL), *entry
+	gainsURL := len(ownUnmoved) < len(entry.URLs)
+	if r.env.isHeld && !gainsURL { // the partner has not waited for an absent gateway
+		return entry, partner
+	}
 	deferred.URLs, deferred.SiteURLs = slices.Concat(ownUnmoved, ownEntering), slices.Concat(filterURLs(entry.SiteURLs, isUnmoved), leaving)
 	deferred.PartnerURLChecksums, deferred.Intervals = move.applied.PartnerURLChecksums, map[string]nodeapi.OutputInterval{}
 	for _, url := range leaving {
@@ -49,7 +53,7 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	if maps.Copy(deferred.Intervals, entry.Intervals); len(entry.URLs)+len(entry.SiteURLs) == 0 {
 		deferred.Latency = move.applied.Latency // an entry without URLs has no automatic latency
 	}
-	move.entry, move.partner, move.isOwner = entry, partner, len(ownEntering) > 0 || len(ownUnmoved) < len(entry.URLs)
+	move.entry, move.partner, move.isOwner = entry, partner, len(ownEntering) > 0 || gainsURL
 	return &deferred, r.site.lease.entry
 }
 
@@ -70,8 +74,8 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	isPartnerAbsent := !site.lease.HasCurrentClaim() && site.lease.GetPartnerClaim().Rank == 0
 	isDue := now >= move.deadline
 	switch {
-	case !move.isOwner:
-		isDue = isDue || isPartnerAbsent || site.isHeldByPartner()
+	case !move.isOwner: // An owner that returns in time needs this gateway's progress for a URL that leaves the site.
+		isDue = isDue || site.isHeldByPartner() || (isPartnerAbsent && len(listMovedURLs(move.applied, move.entry)) == 0)
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
 		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
 	case isDue:

@@ -25,8 +25,13 @@ type takeTimer struct {
 
 func (o *streamOutput) isTakePending() bool { return o.cutRank < o.takeRank }
 
+func (o *streamOutput) hasDisplacedRival() bool {
+	return slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool { return rival.isTakenBy(&o.outputBinding) })
+}
+
+// isTakeDue is false behind an earlier take that has yet to cut.
 func (o *streamOutput) isTakeDue(now monotime.Time) bool {
-	return o.isTakePending() && o.dueAt != 0 && now >= o.dueAt
+	return o.isTakePending() && o.dueAt != 0 && now >= o.dueAt && (o.access != accessQueued || !o.holder.owner.isTakePending())
 }
 
 // setTakeRank keeps the effect of an earlier cut, which may be that of the URL that o replaces.
@@ -68,7 +73,7 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 			r.set.schedules.reconcile()
 		case !output.isTakePending():
 		// One that follows another take cuts at once, so that the displaced stream does not return in between.
-		case hasMessage && r.releasedMark >= output.start, output.dueAt != 0 && output.access == accessQueued && !output.holder.owner.isTakePending():
+		case hasMessage && r.releasedMark >= output.start, output.dueAt != 0 && output.access == accessQueued && output.holder.owner.hasDisplacedRival():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
 		case output.setupDeadline != 0:
 			output.dueAt = max(output.dueAt, min(now.Add(r.playout.GetLatency()+plan.MaxGap/2), output.setupDeadline))
