@@ -171,9 +171,13 @@ func (s *selector) updateLease(now monotime.Time) {
 		s.lease.Progress.Offset, s.lease.ClockOffset = s.followedRevision, 0
 	}
 	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
-	switch {
+	switch s.lease.TakeoverDelay = 0; {
 	case !s.pipeline.hasEnded:
-		s.lease.update(now, s.rankInput(now, s.local))
+		rank := s.rankInput(now, s.local)
+		if rank == rankUnready && s.local.health.GetScore(now, true) == health.ScoreFailed {
+			s.lease.TakeoverDelay = s.pipeline.info.Burst + maxHoldTime // a takeover would only discard a stalled partner's backlog
+		}
+		s.lease.update(now, rank)
 	case forwarder.IsPublishing():
 		s.lease.Update(now, math.MaxUint8) // a new epoch would cut off the end of the stream
 	default:

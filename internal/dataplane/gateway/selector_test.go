@@ -91,3 +91,12 @@ func TestSelectionTakesEffectOnceAcrossARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyWithoutASignalWaitsForAStalledSource(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atPartner)
+	n.encoders[1].isStopped = true
+	n.advance(time.Second)
+	gatewayFaults["pause"](n, "s", 300*time.Millisecond)
+	n.advance(2 * time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, networkLatency)
+}

@@ -32,6 +32,8 @@ type Lease struct {
 	ClockOffset uint32
 	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
 	PartnerActedAt monotime.Time
+	// TakeoverDelay is the least time from the partner's latest claim to a takeover of its term.
+	TakeoverDelay time.Duration
 
 	session *session
 	stream  uint32
@@ -78,6 +80,15 @@ func (l *Lease) IsEchoLate(now monotime.Time) bool {
 	return l.session.contact.getWaitTime(now) > l.session.contact.roundTrip
 }
 
+// GetConfirmation returns when the latest heartbeat that has reached a neighbour was sent, and the usual time from an action to such a confirmation.
+func (l *Lease) GetConfirmation() (sentAt monotime.Time, delay time.Duration) {
+	s := l.session
+	if s.contact.latest.IsDirect {
+		return s.contact.latest.SentAt, s.sendAt.Sub(s.requestedAt) + 2*s.paths.minDelay
+	}
+	return s.contact.latest.SentAt, max(s.sendAt, s.relaySendAt).Sub(s.requestedAt) + s.maxRoundTrip
+}
+
 // IsLagging reports whether this gateway is too slow to act, and must therefore claim a lower rank.
 func (l *Lease) IsLagging() bool { return l.session.set.lag.isLagging(l.IsHolder()) }
 
@@ -88,7 +99,7 @@ func (l *Lease) Update(now monotime.Time, rank Rank) (isExclusive bool) {
 		l.rank, l.claimDeadline = 0, now.Add(claimTimeout)
 	}
 	status := l.getPartnerStatus(now, rank)
-	if status == partnerAbsent && l.isPartnerActingAlone(now) {
+	if status == partnerAbsent && (l.isPartnerActingAlone(now) || l.isTakeoverDelayed(now)) {
 		status = partnerUnknown
 	}
 	if status == partnerAbsent {
@@ -116,6 +127,10 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 		return partnerUnknown
 	}
 	return status
+}
+
+func (l *Lease) isTakeoverDelayed(now monotime.Time) bool {
+	return l.term != 0 && !l.IsHolder() && now.Sub(l.claimedAt) < l.TakeoverDelay
 }
 
 // isPartnerActingAlone reports whether the partner's work continues without claims. Its table then has no
