@@ -18,6 +18,19 @@ func TestCombinedSchedulesWithOutputChanges(t *testing.T) {
 	runSeeds(t, *outputScheduleCount, runOutputSchedule)
 }
 
+func TestOutputSeedsThatFoundDefects(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"a gateway that was cut off sends under the old key": 28,
+		"a take cuts while it waits for an earlier booking":  117,
+		"the second take of a chain cuts before the first":   175,
+	} {
+		t.Run(defect, func(t *testing.T) {
+			t.Parallel()
+			runOutputSchedule(t, seed)
+		})
+	}
+}
+
 func runOutputSchedule(t *testing.T, seed uint64) {
 	runCombinedChannels(t, seed, (*process).runOutputChanges)
 }

@@ -35,6 +35,7 @@ type siteOutputs struct {
 	// idleThrough precedes every message that this gateway has yet to send.
 	idleThrough streampos.Position
 	unsent      []unsentMessage
+	unconfirmed []writtenBatch
 	monitor     progressMonitor
 	// hasGap is set from a discontinuity at this gateway to the next message.
 	hasGap    bool
@@ -52,7 +53,8 @@ func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entr
 		return
 	}
 	if r.site == nil {
-		r.site = newSiteOutputs(now, r, entry, r.position.Epoch != 0 && slices.ContainsFunc(urls, r.move.wasOwnURL))
+		isPlaying := r.position.Epoch != 0 && (!r.env.isHeld || now.Sub(r.env.unheldAt) < moveTimeout)
+		r.site = newSiteOutputs(now, r, entry, isPlaying && slices.ContainsFunc(urls, r.move.wasOwnURL))
 		// An output that has just been added needs none of the messages that have passed.
 		if r.playout.Len() == 0 && slices.ContainsFunc(urls, func(url string) bool { return output.Intervals[url].Start <= r.marks.mark }) {
 			r.site.recordGap(r.position)
@@ -127,7 +129,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	s.discardSent(now)
 	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || !s.lease.IsEchoLate(now)) {
 		var releaseAt monotime.Time
-		messages, releaseAt = s.queue.Release(now)
+		messages, releaseAt = s.releaseMessages(now)
 		deadline = min(deadline, releaseAt)
 		s.recordProgress(now, messages)
 	}

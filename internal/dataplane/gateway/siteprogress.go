@@ -1,6 +1,10 @@
 package gateway
 
 import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -54,6 +58,35 @@ func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
 func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
 	isAdvancing := now.Sub(s.monitor.advancedAt) <= maxProgressSkew && s.lease.GetTerm() != 1
 	return !isAdvancing && s.queue.GetDelay(now)-s.handoverDelay > maxProgressSkew
+}
+
+// maxRepeatTime is how much of the stream a takeover may repeat.
+const maxRepeatTime = 20 * time.Millisecond
+
+// writtenBatch describes the messages that the holder has written in one step.
+type writtenBatch struct {
+	firstIngest framing.Timestamp
+	writtenAt   monotime.Time
+}
+
+// releaseMessages keeps the holder within maxRepeatTime of its last confirmed claim, even while a backlog leaves
+// faster than it came. A slow heartbeat path gets the window that a backlog needs.
+func (s *siteOutputs) releaseMessages(now monotime.Time) ([]playout.Message, monotime.Time) {
+	confirmedAt, delay := s.lease.GetConfirmation()
+	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(batch writtenBatch) bool { return batch.writtenAt <= confirmedAt })
+	if !s.lease.HasCurrentClaim() { // no partner could take over
+		return s.queue.Release(now)
+	}
+	return s.queue.ReleaseWhile(now, func(header playout.Header) bool {
+		count := len(s.unconfirmed)
+		if count > 0 && (time.Duration(int32(header.Ingest-s.unconfirmed[0].firstIngest))*time.Microsecond).Abs() >= max(maxRepeatTime, 2*delay) {
+			return false
+		}
+		if count == 0 || s.unconfirmed[count-1].writtenAt != now {
+			s.unconfirmed = append(s.unconfirmed, writtenBatch{header.Ingest, now})
+		}
+		return true
+	})
 }
 
 // unsentMessage is a message that the holder has written to its outputs, and that a QueueingOutput may still hold.

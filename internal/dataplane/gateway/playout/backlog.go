@@ -49,11 +49,19 @@ func (b *Backlog) Push(now monotime.Time, messages []Message, maxSize int) (drop
 
 // Release returns the messages to send now, which are valid until the next Push or Release, and when the next one is due.
 func (b *Backlog) Release(now monotime.Time) ([]Message, monotime.Time) {
+	return b.ReleaseWhile(now, func(Header) bool { return true })
+}
+
+// ReleaseWhile is Release up to the first due message that isAllowed refuses. It then returns monotime.Never.
+func (b *Backlog) ReleaseWhile(now monotime.Time, isAllowed func(Header) bool) ([]Message, monotime.Time) {
 	for b.batch = b.batch[:0]; b.queue.Len() > 0; b.queue.Pop() {
 		entry, data := b.queue.Peek()
 		releaseAt := b.pacer.computeReleaseTime(entry.dueAt.Sub(b.releasedDueAt), 0)
 		if releaseAt > now {
 			return b.batch, releaseAt
+		}
+		if !isAllowed(entry.Header) {
+			break
 		}
 		b.pacer.recordRelease(now, releaseAt, entry.dueAt)
 		b.releasedDueAt, b.batch = entry.dueAt, append(b.batch, Message{entry.Header, data})

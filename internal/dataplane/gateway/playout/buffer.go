@@ -53,6 +53,8 @@ type Counters struct {
 type Header struct {
 	Position streampos.Position
 	Mark     nodeapi.Mark
+	// Push sets Ingest.
+	Ingest framing.Timestamp
 }
 
 // Message is a released message.
@@ -134,6 +136,7 @@ func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, header Header
 		b.clock = &sourceClock{}
 	}
 	b.slewLatency(now)
+	header.Ingest = ingest
 	entry := timing{
 		clock: b.clock, header: header,
 		ingestedAt: b.clock.observe(now, ingest, b.config.PathDelay), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(message)),

@@ -32,7 +32,7 @@ func (b *Buffer) RestoreMessages(now, savedAt monotime.Time, messages []SavedMes
 	localClock := &sourceClock{}
 	for _, saved := range messages {
 		b.queue.Push(timing{
-			clock: localClock, header: Header{saved.Position, saved.Mark},
+			clock: localClock, header: Header{Position: saved.Position, Mark: saved.Mark},
 			ingestedAt: savedAt.Add(saved.DueIn - b.latency), arrivedAt: now, minSpacing: b.pacer.computeMinSpacing(len(saved.Data)),
 		}, saved.Data)
 	}
