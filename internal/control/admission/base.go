@@ -63,7 +63,7 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 }
 
 // planRequested returns the generations that implement stream.Spec: a base, and
-// a bypass if the stream has one now or if the base cannot avoid a drain.
+// a bypass if the stream has one now, if the base cannot avoid a drain, or if the outage cuts the base off.
 func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	base, refused := in.planBase(stream)
 	if refused != nil {
@@ -71,12 +71,23 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 	}
 	generations := []state.Generation{base}
 	hasBypass := len(stream.Generations) > 0 && stream.Newest().Kind == state.Bypass
-	if in.State.Excluded().Intersects(base.Plan) || (hasBypass && in.State.Outage().Intersects(base.Plan)) {
+	if in.State.Excluded().Intersects(base.Plan) || (hasBypass && in.State.Outage().Intersects(base.Plan)) || missesReachableReceiver(in.State, base.Plan) {
 		if bypass, err := in.planBypass(stream, base); err == nil {
 			generations = append(generations, bypass)
 		}
 	}
 	return generations, nil
+}
+
+// missesReachableReceiver reports whether the outage cuts p off from a receiver that has another path.
+func missesReachableReceiver(current *state.State, p *plan.Plan) bool {
+	if !current.Outage().Intersects(p) {
+		return false
+	}
+	isReachable := current.Unavailable().MarkReachable(p.Source)
+	return slices.ContainsFunc(p.ListReceivers(current.Graph()), func(receiver topology.NodeIndex) bool {
+		return isReachable[receiver] && !current.Outage().Delivers(p, receiver)
+	})
 }
 
 // planBase plans on the full topology, whatever is down, and gives up its preferences one at a time.

@@ -38,6 +38,8 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if cutOff := listCutOffReceivers(in.State, stream, generations); moved != nil && len(cutOff) > 0 {
 		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up", formatIDs(cutOff))}
 		generations, err = r.addBypass(in, stream, nil)
+	} else if moved != nil && losesDrainedProtection(in.State, stream, generations) {
+		generations, err = r.addBypass(in, stream, nil)
 	}
 	if refused != nil {
 		err = refused.err
@@ -62,6 +64,18 @@ func listCutOffReceivers(current *state.State, stream *state.Stream, generations
 	moved := new(*stream)
 	moved.Generations = generations
 	return subtractIDs(current.ListUnreachedReceivers(moved, current.Outage()), current.ListUnreachedReceivers(stream, current.Outage()))
+}
+
+// losesDrainedProtection reports whether something drained protects stream during the outage, and generations alone would not.
+func losesDrainedProtection(current *state.State, stream *state.Stream, generations []state.Generation) bool {
+	base, outage := stream.Base().Plan, current.Outage()
+	if !current.Excluded().Intersects(base) || usesDecommissioned(current, stream) || !outage.Intersects(generations[0].Plan) {
+		return false
+	}
+	listExposed := func(generations []state.Generation) []topology.FailureIndex {
+		return outage.ListExposedFailures(state.ListPlans(generations), base.ListReceivers(current.Graph()), nil)
+	}
+	return len(listExposed(generations)) > len(listExposed(stream.Generations))
 }
 
 // succeedsAfterDeletions reports whether only the reservations of deleted streams cause a refusal.
