@@ -43,6 +43,10 @@ type Input struct {
 	Now     time.Time
 	Actor   string
 	Options Options
+	// GetCancellation, unless nil, returns an error once the answer is no longer needed. Decide then returns that error.
+	GetCancellation func() error
+	// IsSuggestionOverdue, unless nil, limits the search for a refusal's other times and victims, which first calls it.
+	IsSuggestionOverdue func() bool
 
 	// After selectStream, State is the selection for subject, and allTime is the state that it came from.
 	allTime *state.State
@@ -104,6 +108,9 @@ func Decide(in Input, request Request) (Decision, error) {
 		return Decision{}, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
 	}
 	decision, err := request.decide(in)
+	if in.isCancelled() { // The searches have given up, so a refusal may be wrong.
+		return Decision{}, in.GetCancellation()
+	}
 	if decision.Command != nil {
 		decision.Command.TopologyVersion = in.State.TopologyVersion()
 		if changes := decision.Command.Streams; len(changes) > 0 {
@@ -117,6 +124,8 @@ func Decide(in Input, request Request) (Decision, error) {
 	}
 	return decision, err
 }
+
+func (in Input) isCancelled() bool { return in.GetCancellation != nil && in.GetCancellation() != nil }
 
 // retriedRequest carries what earlier decisions on a request have found.
 type retriedRequest struct {

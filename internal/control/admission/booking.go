@@ -133,6 +133,9 @@ func (in Input) updateSchedule(previous, stream *state.Stream) error {
 	if stream.Period = computePeriod(stream); previous.IsInTables() && isTruncation(previous.Period, stream.Period) {
 		stream.Period = previous.Period // A gateway that lacks the new end keeps sending, so only the confirmation releases the rest.
 	}
+	if stream.Burst() < previous.Burst() && in.mayBeOnAir(previous) && in.hasPassed(spec.EndAt, -previous.Burst()) && previous.Period.GetReserved().Covers(stream.Period.Reserved) {
+		stream.Period = previous.Period // A burst that the source has already accepted can outlast the new margin.
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -86,8 +87,9 @@ func (c *cluster) checkSnapshotLedger() {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	actual, expected := c.Ledger().ComputePeak(ledger.Period{}), restored.Ledger().ComputePeak(ledger.Period{})
 	for arc := range topology.ArcIndex(c.Graph().ArcCount()) {
-		if c.Ledger().PrimaryBps(arc) != restored.Ledger().PrimaryBps(arc) || !slices.Equal(c.Ledger().ListSpare(arc), restored.Ledger().ListSpare(arc)) {
+		if actual.PrimaryBps(arc) != expected.PrimaryBps(arc) || !slices.Equal(actual.ListSpare(arc), expected.ListSpare(arc)) {
 			c.t.Fatalf("the ledger of link %s is not the sum of the plans", c.Graph().LinkID(arc.Link()))
 		}
 	}

@@ -32,6 +32,8 @@ type cluster struct {
 	lastEntries map[uint32]*state.Stream
 	// retries holds the requests of the Reconciler that wait for other streams. As on a real leader, they do not block a step.
 	retries []pendingRetry
+	// defersPlanning leaves the requests that plan, and all earlier retries, in retries.
+	defersPlanning bool
 	// editReport modifies a node's report, or returns false to drop it.
 	editReport func(nodeID string, report *nodeapi.Report) bool
 }
@@ -183,7 +185,14 @@ func (c *cluster) runStep() {
 		}
 	}
 	for _, request := range c.reconciler.Step(c.now, c.Clone()) {
+		if c.defersPlanning && !admission.IsPlanningRequest(request) {
+			c.mustSubmit(request)
+			continue
+		}
 		c.retries = append(c.retries, pendingRetry{Decision: admission.Decision{Retry: request}})
+	}
+	if c.defersPlanning {
+		return
 	}
 	for index := range c.retries {
 		for retry := &c.retries[index]; retry.Retry != nil && (c.IsSettled(retry.Await) || !c.now.Before(retry.deadline)); {

@@ -37,7 +37,7 @@ func (in Input) explainConflictTime(problem *api.Problem, shortfall ledger.Short
 
 // suggestOtherTimes adds to problem whether only the margins conflict, and the nearest start that fits.
 func (in Input) suggestOtherTimes(problem *api.Problem, request planner.Request, refusal *planner.Refusal) {
-	if !in.allTime.Ledger().HasBookings() {
+	if !in.allTime.Ledger().HasBookings() || in.isCancelled() {
 		return
 	}
 	others, document := in.buildOthersLedger(), problem.Refusal
@@ -72,13 +72,16 @@ func (in Input) findLatestEnd() time.Time {
 	slices.SortFunc(ends, time.Time.Compare)
 	ends = slices.CompactFunc(ends, time.Time.Equal)
 	fittingCount := sort.Search(len(ends), func(index int) bool {
+		if in.isCancelled() {
+			return true
+		}
 		shortened := new(*in.subject)
 		shortened.Spec.EndAt = ends[index]
 		shortened.Period = computePeriod(shortened)
 		_, refused := in.selectStream(shortened).planBase(shortened)
 		return refused != nil
 	})
-	if fittingCount == 0 {
+	if fittingCount == 0 || in.isCancelled() {
 		return time.Time{}
 	}
 	return ends[fittingCount-1]
@@ -101,7 +104,7 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 	requestedAt := slices.MaxFunc([]time.Time{spec.StartAt, in.Now}, time.Time.Compare)
 	reservedLength := in.subject.Period.GetReserved().End - ledger.NewInstant(requestedAt)
 	excludedStarts := []ledger.Interval{{Start: ledger.AllTime.Start, End: ledger.NewInstant(in.Now)}}
-	for range maxStartProbeCount {
+	for probeCount := 0; probeCount < maxStartProbeCount && !in.isCancelled(); probeCount++ {
 		for _, shortfall := range refusal.Shortfalls[:min(len(refusal.Shortfalls), maxTracedShortfallCount)] {
 			for _, step := range others.ListLoadSteps(ledger.Period{}, shortfall) {
 				if step.Bps+plan.ComputeReservedBps(request.PayloadBps) > others.ReservableBps(shortfall.Arc) {
@@ -119,6 +122,10 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 			shifted.Spec.EndAt = start.ToTime().Add(spec.EndAt.Sub(requestedAt))
 		}
 		shifted.Period = computePeriod(shifted)
+		if inUse := in.listAddressConflicts(shifted); len(inUse) > 0 {
+			excludedStarts = append(excludedStarts, inUse...)
+			continue
+		}
 		_, refused := in.selectStream(shifted).planBase(shifted)
 		if refused == nil {
 			return shifted.Spec.StartAt
@@ -128,6 +135,17 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 		}
 	}
 	return time.Time{}
+}
+
+// listAddressConflicts returns, for each stream that has an address of stream at the same time, the starts of stream at which they overlap.
+func (in Input) listAddressConflicts(stream *state.Stream) (starts []ledger.Interval) {
+	onAir := ledger.NewInterval(stream.Spec.StartAt, stream.Spec.EndAt)
+	for _, c := range in.allTime.ListNewCollisions(in.Now, stream) {
+		if other := ledger.NewInterval(c.Other.Spec.StartAt, c.Other.Spec.EndAt); !c.Other.IsDeleted && !c.IsTake() {
+			starts = append(starts, ledger.Interval{Start: other.Start - (onAir.End - onAir.Start) + 1, End: other.End})
+		}
+	}
+	return starts
 }
 
 // findNearestSecond returns the whole second that is nearest to target and in none of excluded.

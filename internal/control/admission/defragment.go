@@ -108,7 +108,7 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 		if !needsDeratedArc && d.clearShortfalls() {
 			return closest, d.moves
 		}
-		if d.trialCount == d.trialLimit {
+		if d.trialCount == d.trialLimit || in.isCancelled() {
 			break
 		}
 	}
@@ -126,7 +126,7 @@ func (d *defragmenter) clearShortfalls() bool {
 		if len(shortfalls) == 0 {
 			return true
 		}
-		if hasForcedArc(d.State.Graph(), shortfalls) {
+		if hasForcedArc(d.State.Graph(), shortfalls) || d.isCancelled() {
 			return false
 		}
 		if isMoved, blocked := d.moveOneHolder(shortfalls[0], d.subject); !isMoved && !d.unblockOneMove(blocked) {
@@ -170,7 +170,9 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, beneficiary *st
 		if !mayReleaseArc(graph, residual, holder, shortfall) {
 			continue
 		}
-		d.trialCount++
+		if d.trialCount++; d.isCancelled() {
+			return false, nil
+		}
 		request := newPlanRequest(graph, holder)
 		request.Avoid, request.Seed, request.IsOptional = d.allTime.SelectConditions(holder).Unavailable().Failures(), d.random.Uint64(), true
 		request.AllowExposed = request.AllowExposed || holder.Base().IsExposed

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
@@ -107,7 +108,14 @@ func newDeletion(stream *state.Stream) state.StreamChange {
 // computeDrainTimeout bounds the time from a deletion until a gateway has sent the stream's last message.
 // A burst waits at the source, and a playout buffer that paces it can hold it for twice the latency.
 func computeDrainTimeout(stream *state.Stream) time.Duration {
-	return stream.Burst() + 2*state.ConvertMsToDuration(stream.LatencyMs()) + drainMargin
+	return max(stream.Burst()+2*state.ConvertMsToDuration(stream.LatencyMs())+drainMargin, stream.EarlierDrainTimeout)
+}
+
+// keepDrainTimeout gives stream, the next version of previous, at least the same time to drain.
+func (in Input) keepDrainTimeout(previous, stream *state.Stream) {
+	if timeout := computeDrainTimeout(previous); timeout > computeDrainTimeout(stream) && in.mayBeOnAir(previous) && in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
+		stream.EarlierDrainTimeout = timeout
+	}
 }
 
 // canRelease reports whether every live gateway of a deleted stream has drained it. Once that is

@@ -44,7 +44,7 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 		}
 	}
 	if refusal.Reason == planner.ReasonCapacity && in.mayPreempt && in.retryCount <= maxRetryCount {
-		if cleared, victims := in.findVictims(refused, refusal); cleared != nil {
+		if cleared, victims := in.findPermittedVictims(refused, refusal); cleared != nil {
 			in, victims = in.skipUntilFirstConflict(plan.Generation{Plan: cleared, ReservedBps: plan.ComputeReservedBps(refused.request.PayloadBps)}, victims)
 			decision := in.stopVictims(request, cleared, victims)
 			decision.requesterID = refused.streamID
@@ -102,9 +102,9 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	if len(document.BlockingStreams) > 0 {
 		problem.Detail += "; the capacity is held by " + formatIDs(document.BlockingStreams)
 	}
-	if !in.Options.DisableRateSearch {
-		in.suggestOtherTimes(problem, refused.request, refusal)
-		in.suggestPreemption(problem, refused, refusal)
+	if !in.Options.DisableRateSearch && !in.isCancelled() {
+		in.limitSuggestions().suggestOtherTimes(problem, refused.request, refusal)
+		in.limitSuggestions().suggestPreemption(problem, refused, refusal)
 		document.MaxRateMbps = topology.ConvertBpsToMbps(in.findMaxRate(refused.request, refusal))
 	}
 	if document.MaxRateMbps > 0 {
@@ -113,14 +113,30 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	return problem
 }
 
+var errSuggestionOverdue = errors.New("the search for suggestions is overdue")
+
+// limitSuggestions returns an input that is also cancelled by IsSuggestionOverdue. Each probe sums all the bookings of a period.
+func (in Input) limitSuggestions() Input {
+	limited := in
+	limited.GetCancellation = func() error {
+		if in.isCancelled() || (in.IsSuggestionOverdue != nil && in.IsSuggestionOverdue()) {
+			return errSuggestionOverdue
+		}
+		return nil
+	}
+	return limited
+}
+
 // suggestPreemption adds to problem the lowest priority, from the request's own, with which pre-emption makes room.
 func (in Input) suggestPreemption(problem *api.Problem, refused *refusedPlan, refusal *planner.Refusal) {
-	document, priority := problem.Refusal, in.subject.Spec.Priority
-	in.subject = new(*in.subject)
-	in.subject.Spec.Priority = MaxPriority
-	_, victims := in.findVictims(refused, refusal)
+	document := problem.Refusal
+	_, victims := in.withPriority(MaxPriority).findVictims(refused, refusal)
+	priority := in.computeRequiredPriority(victims)
+	if len(victims) > 0 {
+		_, victims = in.withPriority(priority).findPermittedVictims(refused, refusal)
+	}
 	for _, v := range victims {
-		document.PreemptibleStreams, priority = append(document.PreemptibleStreams, v.ID), max(priority, v.Spec.Priority+1)
+		document.PreemptibleStreams = append(document.PreemptibleStreams, v.ID)
 	}
 	if slices.Sort(document.PreemptibleStreams); len(victims) > 0 {
 		document.PreemptPriority = priority

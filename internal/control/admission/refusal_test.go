@@ -56,3 +56,16 @@ func TestTooManySelectorsAreRefused(t *testing.T) {
 		c.expectProblem(admission.UpdateStream{ID: "s", Patch: patch}, api.ProblemInvalid)
 	}
 }
+
+func TestRefusalOmitsTheSuggestionsThatAreOverdue(t *testing.T) {
+	c := newFullCluster(t)
+	match := c.newBooking("match", 10, 2*time.Hour, 3*time.Hour)
+	match.Spec.Preemptible = true
+	c.mustSubmit(match)
+	input := c.newInput()
+	input.IsSuggestionOverdue = func() bool { return true }
+	_, err := admission.Decide(input, c.newBooking("news", 10, 0, 0))
+	if refusal := c.requireProblem(err).Refusal; !refusal.LatestEndAt.IsZero() || !refusal.NearestStartAt.IsZero() || refusal.PreemptibleStreams != nil || refusal.Link == "" {
+		t.Errorf("the refusal is %+v, expected its cause without suggestions", refusal)
+	}
+}

@@ -113,7 +113,7 @@ func (in Input) restoreUntil(previous *state.Stream, preemptAt time.Time) Decisi
 	if in.startIntervals(previous, stream); stream.LatestStart != previous.LatestStart { // A gateway can miss a whole pre-emption.
 		change.Definition = &stream.Definition
 	}
-	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}}, in.newEvent(api.EventStreamRestored, stream.ID,
+	return commitWithEvent(state.Command{Streams: []state.StreamChange{change}, Events: in.describeStart(previous, stream)}, in.newEvent(api.EventStreamRestored, stream.ID,
 		"has its capacity again after the pre-emption by stream %s%s", previous.PreemptedBy, describeTimes(time.Time{}, preemptAt)))
 }
 

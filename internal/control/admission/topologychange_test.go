@@ -112,3 +112,15 @@ func TestEveryDifferenceOfATopologyIsStored(t *testing.T) {
 		}
 	}
 }
+
+func TestReorderedLinksOfASourcePairKeepTheLedgerExact(t *testing.T) {
+	c := newCluster(t, pairSites(topologytest.BuildTopology(t, "S:a T:b T:c a:b,100,10 a:c,100,10 b:c,100,10 b:R a:R,100,20 c:B a:B,100,20"), "S", "T"))
+	spec := newSpec(1, "S", "R", "B")
+	spec.MaxDelayMs = new(5.0)
+	c.createActiveStream("match", spec)
+	network := c.ExportTopology()
+	slices.Reverse(network.Links)
+	network.Links[0].CapacityMbps++
+	c.mustSubmit(admission.ApplyTopology{Topology: network})
+	c.checkSnapshotLedger()
+}

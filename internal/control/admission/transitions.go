@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -30,6 +32,18 @@ func (recordTransitions) decide(in Input) (Decision, error) {
 	return Decision{Command: &command}, nil
 }
 
+// BeginLeadership is the first request of a leader. It also records what has started and ended while there was none.
+type BeginLeadership struct {
+	ManagerID string
+}
+
+func (r BeginLeadership) decide(in Input) (Decision, error) {
+	decision, err := recordTransitions{}.decide(in)
+	decision.Command = cmp.Or(decision.Command, new(state.Command))
+	decision.Command.Events = slices.Insert(decision.Command.Events, 0, in.newEvent(api.EventLeaderElected, r.ManagerID, "is the leader"))
+	return decision, err
+}
+
 func stepTransitions(now time.Time, applied *state.State) []Request {
 	if decision, _ := (recordTransitions{}).decide(Input{State: applied, Now: now}); decision.Command == nil {
 		return nil
@@ -48,6 +62,9 @@ func (in Input) addStreamTransition(command *state.Command, stream *state.Stream
 	case next.Phase == state.PhaseDeferred && !in.hasPassed(spec.StartAt, -publicationLead):
 		return
 	case in.hasPassed(spec.EndAt, nodeapi.MaxClockError):
+		if next.Phase == state.PhaseScheduled { // The nodes ran all of it without a leader.
+			command.Events = append(command.Events, in.newStartEvent(stream))
+		}
 		command.Streams = append(command.Streams, newDeletion(stream))
 		command.Events = append(command.Events, in.newEvent(api.EventStreamEnded, stream.ID, "ended at %s", formatTime(spec.EndAt)))
 		return
@@ -55,7 +72,7 @@ func (in Input) addStreamTransition(command *state.Command, stream *state.Stream
 		next.Phase, next.PreemptAt = state.PhasePreempted, time.Time{}
 	case isWaiting && in.hasPassed(spec.StartAt, 0):
 		next.Phase = state.PhaseStarted
-		command.Events = append(command.Events, in.newEvent(api.EventStreamStarted, stream.ID, "started at %s", formatTime(spec.StartAt)))
+		command.Events = append(command.Events, in.newStartEvent(stream))
 	case next.Phase == state.PhaseDeferred:
 		next.Phase = state.PhaseScheduled
 	case next.Phase == state.PhaseStarted && !next.IsEndAnnounced && in.hasPassed(spec.EndAt, -endWarningLead):
@@ -66,6 +83,18 @@ func (in Input) addStreamTransition(command *state.Command, stream *state.Stream
 		return
 	}
 	command.Streams = append(command.Streams, state.StreamChange{ID: stream.ID, Expected: stream.Version, Schedule: new(next)})
+}
+
+func (in Input) newStartEvent(stream *state.Stream) api.Event {
+	return in.newEvent(api.EventStreamStarted, stream.ID, "started at %s", formatTime(stream.Spec.StartAt))
+}
+
+// describeStart returns an event if stream has started and previous, its last version, was still waiting.
+func (in Input) describeStart(previous, stream *state.Stream) []api.Event {
+	if stream.Phase != state.PhaseStarted || previous.GetState() != api.StreamScheduled {
+		return nil
+	}
+	return []api.Event{in.newStartEvent(stream)}
 }
 
 func (in Input) addDrainTransition(command *state.Command) {

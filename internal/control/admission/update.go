@@ -119,8 +119,9 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		!arePointeesEqual(stream.Spec.MaxSkewMs, previous.Spec.MaxSkewMs) {
 		stream.LatencyParts = computeLatencyParts(in.State.Graph(), append(slices.Clip(change.Add), previous.Base())[0], stream.Spec)
 	}
+	in.keepDrainTimeout(previous, stream)
 	return commitWithEvent(
-		state.Command{Streams: []state.StreamChange{change}},
+		state.Command{Streams: []state.StreamChange{change}, Events: in.describeStart(previous, stream)},
 		in.newEvent(api.EventStreamUpdated, r.ID, "%s", strings.Join(changes, "; ")),
 	), nil
 }

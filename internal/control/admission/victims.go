@@ -51,8 +51,38 @@ type victimSearch struct {
 	others  *ledger.Ledger
 }
 
+// findPermittedVictims is findVictims that also tries the search behind a refusal's suggestion.
+// The planner is a heuristic, so with more candidates it may find a plan that needs only permitted ones.
+func (in Input) findPermittedVictims(refused *refusedPlan, refusal *planner.Refusal) (*plan.Plan, []victim) {
+	if found, victims := in.findVictims(refused, refusal); found != nil {
+		return found, victims
+	}
+	if found, victims := in.withPriority(MaxPriority).findVictims(refused, refusal); in.computeRequiredPriority(victims) == in.subject.Spec.Priority {
+		return found, victims
+	}
+	return nil, nil
+}
+
+func (in Input) withPriority(priority int) Input {
+	in.subject = new(*in.subject)
+	in.subject.Spec.Priority = priority
+	return in
+}
+
+// computeRequiredPriority returns the lowest priority, from that of the selected stream, that may displace victims.
+func (in Input) computeRequiredPriority(victims []victim) int {
+	priority := in.subject.Spec.Priority
+	for _, v := range victims {
+		priority = max(priority, v.Spec.Priority+1)
+	}
+	return priority
+}
+
 // findVictims returns a plan for the refused request and the streams that it displaces, or a nil plan.
 func (in Input) findVictims(refused *refusedPlan, refusal *planner.Refusal) (*plan.Plan, []victim) {
+	if in.isCancelled() {
+		return nil, nil
+	}
 	s := victimSearch{Input: in, request: refused.request, others: in.buildOthersLedger()}
 	s.request.Held = nil
 	found, candidates := s.findLowestPriorities(s.listCandidates())
@@ -72,6 +102,9 @@ func (in Input) findVictims(refused *refusedPlan, refusal *planner.Refusal) (*pl
 		if other := s.planWithout(remaining); other != nil {
 			found, victims = other, remaining
 		}
+	}
+	if in.isCancelled() {
+		return nil, nil
 	}
 	return found, victims
 }
@@ -122,6 +155,9 @@ func (s victimSearch) buildLedgerWithout(victims []victim) *ledger.Ledger {
 
 // planWithout returns nil if the request does not fit without victims.
 func (s victimSearch) planWithout(victims []victim) *plan.Plan {
+	if s.isCancelled() {
+		return nil
+	}
 	found, _ := planner.FindPlan(s.buildLedgerWithout(victims).ComputePeak(s.subject.Period), s.request, s.Options.Planner)
 	return found
 }
@@ -154,7 +190,7 @@ func (s victimSearch) selectVictims(p *plan.Plan, candidates []victim) (cheapest
 		slices.SortStableFunc(candidates, func(a, b victim) int {
 			return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(getRank(a), getRank(b)), len(b.Spec.Receivers)-len(a.Spec.Receivers))
 		})
-		if victims := spareInOrder(cleared, needed, candidates); compareCosts(victims, cheapest) < 0 {
+		if victims := s.spareInOrder(cleared, needed, candidates); compareCosts(victims, cheapest) < 0 {
 			cheapest = victims
 		}
 	}
@@ -176,8 +212,11 @@ func listPivots(candidates []victim) []int64 {
 }
 
 // spareInOrder returns each of candidates to cleared unless needed would no longer fit, and returns the others.
-func spareInOrder(cleared *ledger.Ledger, needed ledger.Holding, candidates []victim) (victims []victim) {
+func (s victimSearch) spareInOrder(cleared *ledger.Ledger, needed ledger.Holding, candidates []victim) (victims []victim) {
 	for _, candidate := range candidates {
+		if s.isCancelled() {
+			return candidates
+		}
 		if spared := cleared.Replace(candidate.after, candidate.before); len(spared.CheckHolding(needed)) == 0 {
 			cleared = spared
 		} else {

@@ -79,6 +79,9 @@ type Definition struct {
 	OutputIntervals OutputIntervals         `json:"output_intervals,omitempty"`
 	// OutputTemplate gives a receiver that is added later its output. It is empty below cluster version 2.
 	OutputTemplate string `json:"output_template,omitempty"`
+	// EarlierDrainTimeout is the longest time to drain that the stream needed before its burst or its latency
+	// was lowered on air, which leaves the backlog as it is. It is zero below cluster version 3.
+	EarlierDrainTimeout time.Duration `json:"earlier_drain_timeout,omitempty"`
 }
 
 // OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -32,12 +33,7 @@ func (s *State) applyTopology(command *Command) error {
 		}
 	}
 	s.metadata.ControlShare = command.ControlShare
-	if s.HasTopology() && graph.HasEqualRiskGroups(s.graph) && !s.ledger.HasBookings() {
-		s.ledger = reindexLedger(s.ledger, s.newLedger(graph))
-	} else {
-		s.analyzeStreams(graph)
-	}
-	if err := s.checkCapacity(); err != nil {
+	if err := s.moveLedger(graph); err != nil {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %w", err)}
 	}
 	s.graph = graph
@@ -87,31 +83,39 @@ func (s *State) analyzeStreams(graph *topology.Graph) {
 	s.ledger = editor.Result
 }
 
-func (s *State) newLedger(graph *topology.Graph) *ledger.Ledger {
-	return ledger.NewWithControlShare(graph, cmp.Or(s.metadata.ControlShare, formatOneControlShare))
+func (s *State) getControlShare() plan.ControlShare {
+	return cmp.Or(s.metadata.ControlShare, formatOneControlShare)
 }
 
-// reindexLedger adds the reservations of previous to the empty ledger reindexed, which is far cheaper than summing
-// the plans again. It requires a graph that has the relays and links of every plan, and so of every reservation.
-func reindexLedger(previous, reindexed *ledger.Ledger) *ledger.Ledger {
-	from, to := previous.Graph(), reindexed.Graph()
-	failures := make([]topology.FailureIndex, from.FailureCount())
-	for failure := range topology.FailureIndex(len(failures)) {
-		failures[failure], _ = to.FindFailure(from.FailureID(failure))
-	}
-	for arc := range topology.ArcIndex(from.ArcCount()) {
-		if previous.LoadBps(arc) == 0 {
-			continue
+func (s *State) newLedger(graph *topology.Graph) *ledger.Ledger {
+	return ledger.NewWithControlShare(graph, s.getControlShare())
+}
+
+// moveLedger replaces the ledger by that of the reindexed streams on graph, and checks I3.
+func (s *State) moveLedger(graph *topology.Graph) error {
+	if s.HasTopology() && graph.HasEqualRiskGroups(s.graph) {
+		// Without bookings, replicas of earlier releases keep the reservations whatever happens to the pairs.
+		if previous := s.ledger; haveEqualPairs(s.graph, graph) || (!previous.HasBookings() && !s.HasClusterVersion(nodeapi.ClusterVersion3)) {
+			if s.ledger = previous.Reindex(graph, s.getControlShare()); len(s.ledger.ListShortfallsSince(previous)) == 0 {
+				return nil
+			}
+			return s.checkCapacity()
 		}
-		reservation := plan.ArcReservation{PrimaryBps: previous.PrimaryBps(arc)}
-		reservation.Arc, _ = to.TranslateArc(from, arc)
-		for _, spare := range previous.ListSpare(arc) {
-			reservation.Spare = append(reservation.Spare, plan.SpareReservation{Failure: failures[spare.Failure], Bps: spare.Bps})
-		}
-		slices.SortFunc(reservation.Spare, func(a, b plan.SpareReservation) int { return cmp.Compare(a.Failure, b.Failure) })
-		reindexed.Add(plan.Reservations{reservation})
 	}
-	return reindexed
+	s.analyzeStreams(graph)
+	return s.checkCapacity()
+}
+
+// haveEqualPairs reports whether each gateway of both graphs keeps its partner, and then also
+// the order of its links. The reservations of a stream from a pair depend on that order.
+func haveEqualPairs(from, to *topology.Graph) bool {
+	isSameLink := func(a, b topology.Neighbor) bool { return from.LinkKey(a.Arc) == to.LinkKey(b.Arc) }
+	for node := range topology.NodeIndex(from.NodeCount()) {
+		if next, found := to.FindNode(from.NodeID(node)); found && (from.HasPartner(node) || to.HasPartner(next)) && !slices.EqualFunc(from.Neighbors(node), to.Neighbors(next), isSameLink) {
+			return false
+		}
+	}
+	return true
 }
 
 func checkPlanMTU(graph *topology.Graph, p *plan.Plan, streamMTU int) error {

@@ -38,6 +38,8 @@ type booking struct {
 	phase bookingPhase
 	// isInstalled is false while the node lacks entry.
 	isInstalled bool
+	// drainTime is the highest that entry has needed, because a lower burst or latency leaves the backlog as it is.
+	drainTime time.Duration
 }
 
 // applyBookings puts all the transitions that are due into one update, so that a gateway hands an input over at one instant.
@@ -65,6 +67,7 @@ func (s *bookingSchedule) takeBookings(update *nodeapi.Update) (hasBooking bool)
 	if update == nil {
 		return false
 	}
+	previous := s.bookings
 	if update.Snapshot || s.bookings == nil {
 		s.bookings = map[uint32]*booking{}
 	}
@@ -76,7 +79,14 @@ func (s *bookingSchedule) takeBookings(update *nodeapi.Update) (hasBooking bool)
 			delete(s.bookings, entry.Number)
 			return false
 		}
-		s.bookings[entry.Number], hasBooking = &booking{entry: entry}, true
+		b := &booking{entry: entry, drainTime: entry.Burst}
+		if entry.Output != nil {
+			b.drainTime += 2 * entry.Output.Latency
+		}
+		if earlier := previous[entry.Number]; earlier != nil {
+			b.drainTime = max(b.drainTime, earlier.drainTime)
+		}
+		s.bookings[entry.Number], hasBooking = b, true
 		return true
 	})
 	return hasBooking
@@ -87,7 +97,7 @@ func (s *bookingSchedule) addTransitions(update *nodeapi.Update, managerTime tim
 	for _, number := range slices.Sorted(maps.Keys(s.bookings)) {
 		b, phase, until := s.bookings[number], phaseAbsent, time.Time{}
 		if !managerTime.IsZero() {
-			phase, until = computePhase(&b.entry, managerTime)
+			phase, until = b.computePhase(managerTime)
 		} else if !isGateway {
 			phase = phaseOnAir // A relay without the time forwards whatever the gateways start.
 		}
@@ -107,12 +117,10 @@ func (s *bookingSchedule) addTransitions(update *nodeapi.Update, managerTime tim
 	}
 }
 
-// computePhase returns the phase of entry at managerTime, and when that phase ends, or the zero Time.
-func computePhase(entry *nodeapi.Stream, managerTime time.Time) (phase bookingPhase, until time.Time) {
-	setupAt, teardownAt := entry.StartAt.Add(-nodeapi.SetupTime), entry.EndAt.Add(entry.Burst+teardownDelay)
-	if entry.Output != nil {
-		teardownAt = teardownAt.Add(2 * entry.Output.Latency)
-	}
+// computePhase returns the phase of b at managerTime, and when that phase ends, or the zero Time.
+func (b *booking) computePhase(managerTime time.Time) (phase bookingPhase, until time.Time) {
+	entry := &b.entry
+	setupAt, teardownAt := entry.StartAt.Add(-nodeapi.SetupTime), entry.EndAt.Add(b.drainTime+teardownDelay)
 	switch {
 	case managerTime.Before(setupAt):
 		return phaseAbsent, setupAt

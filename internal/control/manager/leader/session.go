@@ -59,13 +59,17 @@ type Session struct {
 	monitor   admission.Monitor
 	committer *committer
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
-	requestPool, replanPool *plannerPool
-	streamLocks             keyedLocks
-	attemptLocks            keyedLocks
-	clock                   fence.LeaderClock
-	linkTests               linkTests
+	// Previews of drains and deratings replan many streams, so they have a third.
+	requestPool, replanPool, previewPool *plannerPool
+
+	streamLocks  keyedLocks
+	attemptLocks keyedLocks
+	clock        fence.LeaderClock
+	linkTests    linkTests
 	// stagingMutex is shared while a command is staged. A decision that holds it exclusively meets the state that it was made on.
 	stagingMutex sync.RWMutex
+	// begun is closed once the first request has ended. Until then, the state may lack starts and ends that have passed.
+	begun chan struct{}
 	// lifetime ends with Run's context, and ends the requests that wait for nodes or other streams.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -82,6 +86,8 @@ func NewSession(config Config) *Session {
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay),
 		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),
+		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
+		begun:       make(chan struct{}),
 	}
 }
 
@@ -93,7 +99,8 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.committer.run(ctx) })
 	tasks.Go(func() error { return s.committer.forwardBackgroundWakeups(ctx) })
 	tasks.Go(func() error {
-		s.submitOwnRequest(ctx, admission.RecordEvent{Kind: api.EventLeaderElected, Subject: s.config.ID, Message: "is the leader"}, nil)
+		s.submitOwnRequest(ctx, admission.BeginLeadership{ManagerID: s.config.ID}, nil)
+		close(s.begun)
 		store.FillTimingCaches(s.config.Store.Load())
 		s.runReconciler(ctx)
 		return nil
@@ -109,6 +116,11 @@ func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) no
 
 // ConfirmLeadership makes a following read of the store linearizable.
 func (s *Session) ConfirmLeadership(ctx context.Context) error {
+	select {
+	case <-s.begun:
+	case <-ctx.Done():
+		return newNoQuorumProblem(context.Cause(ctx))
+	}
 	if err := s.config.Log.ConfirmLeadership(ctx); err != nil {
 		return newNoQuorumProblem(err)
 	}

@@ -58,7 +58,7 @@ type Outcome struct {
 // Every result, a refusal included, is linearizable, except a problem with status 503.
 func (s *Session) Submit(ctx context.Context, change Change) error {
 	if change.IsDryRun {
-		return s.Preview(ctx, func(in admission.Input) error {
+		return s.runPreview(ctx, s.requestPool, func(in admission.Input) error {
 			after, err := change.predictState(in)
 			if err == nil {
 				change.describeOutcome(admission.Decision{}, Outcome{Before: in.State, After: after})
@@ -131,11 +131,15 @@ func (s *Session) commitChange(ctx context.Context, change Change) error {
 
 // Preview calls compute, which may run the planner, on a linearizable read of the state.
 func (s *Session) Preview(ctx context.Context, compute func(admission.Input) error) error {
+	return s.runPreview(ctx, s.previewPool, compute)
+}
+
+func (s *Session) runPreview(ctx context.Context, pool *plannerPool, compute func(admission.Input) error) error {
 	if err := s.ConfirmLeadership(ctx); err != nil {
 		return err
 	}
 	var computeErr error
-	poolErr := s.requestPool.run(ctx, func() { computeErr = compute(s.buildInput(s.config.Store.Load(), "")) })
+	poolErr := pool.run(ctx, func() { computeErr = compute(limitPlanning(ctx, s.buildInput(s.config.Store.Load(), ""))) })
 	return cmp.Or(poolErr, computeErr)
 }
 
@@ -210,7 +214,7 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			change.describeOutcome(admission.Decision{}, Outcome{Before: basis, After: basis, Record: record})
 			return stagedDecision{batch: pending}
 		}
-		decision, err := change.decideRequest(s.buildInput(basis, change.Actor))
+		decision, err := change.decideRequest(limitPlanning(ctx, s.buildInput(basis, change.Actor)))
 		switch {
 		case err != nil:
 			return stagedDecision{err: err, batch: pending}

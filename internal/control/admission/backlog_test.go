@@ -1,0 +1,33 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+)
+
+func TestDeletionWaitsForTheBacklogOfAnEarlierBurstOrLatency(t *testing.T) {
+	for _, patch := range []api.StreamPatch{{BurstMs: new(10_000.0)}, {LatencyMs: new(10_000.0)}} {
+		c := newCluster(t, newTransitTopology(100))
+		c.createActiveStream("s", newSpec(8, "west", "east"))
+		c.mustSubmit(admission.UpdateStream{ID: "s", Patch: patch})
+		c.mustSubmit(admission.UpdateStream{ID: "s", Patch: api.StreamPatch{BurstMs: new(100.0), LatencyMs: new(0.0)}})
+		c.deleteWithBacklog("s", 10*time.Second)
+		c.restartFromSnapshot()
+		if c.runFor(9 * time.Second); c.Ledger().IsEmpty() {
+			t.Error("the stream was released while its receiver was playing it out")
+		}
+		c.runUntil(2*time.Second, "the release", func() bool { return c.Ledger().IsEmpty() })
+	}
+}
+
+func TestLowerBurstJustBeforeTheEndKeepsTheMargin(t *testing.T) {
+	c := newFullCluster(t)
+	match := c.newBooking("match", 10, 0, 2*time.Second)
+	match.Spec.BurstMs = new(10_000.0)
+	c.mustSubmit(match)
+	c.mustSubmit(admission.UpdateStream{ID: "match", Patch: api.StreamPatch{BurstMs: new(100.0)}})
+	c.expectProblem(c.newBooking("next", 10, 9*time.Second, time.Hour), api.ProblemRefused)
+}
