@@ -14,11 +14,8 @@ import (
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
 
-const (
-	releasedCommit = "79b422b"
-	// releasedBinaryVariable names a build of releasedCommit. Without it the test builds one.
-	releasedBinaryVariable = "TREECAST_RELEASED_BINARY"
-)
+// releasedBinaryPrefix and a commit form the variable that names a build of that commit. Without it the test builds one.
+const releasedBinaryPrefix = "TREECAST_BINARY_"
 
 // releaseTopology is pairTopology with a site that has one gateway.
 var releaseTopology = strings.Replace(pairTopology, "links:", `  - {id: west, address: "192.0.2.35:7402"}`+"\nlinks:", 1) +
@@ -38,7 +35,14 @@ treecast link drain nyc:chi --start +5h --end +6h --allow-exposed
 for delay in 0.1 2.5 0.1 0.1 0.1 0.1 0.1; do echo message > /dev/udp/192.0.2.31/5030; sleep $delay; done
 treecast stream delete interrupted --wait`
 
-func TestReleasedBuildIsUpgradedAndRolledBackOnAir(t *testing.T) {
+func TestReleasedBuildIsUpgradedAndRolledBackOnAir(t *testing.T) { runUpgradeAndRollback(t, "79b422b") }
+
+func TestClusterVersion2IsUpgradedAndRolledBackOnAir(t *testing.T) {
+	runUpgradeAndRollback(t, "78c6add")
+}
+
+func runUpgradeAndRollback(t *testing.T, releasedCommit string) {
+	releasedBinaryVariable := releasedBinaryPrefix + releasedCommit
 	if os.Getenv(isolationVariable) == "" {
 		skipWithoutIsolation(t)
 		buildBinary(t, releasedBinaryVariable, "build-commit", releasedCommit)

@@ -7,6 +7,7 @@
 # SIGKILL), treecast.backup, and expected/ (the binary's own API responses for that state).
 # Each manager has a snapshot and a log tail. The keys protect nothing.
 # A release after c0872c7 also gets a pair, bookings, a history, spooled records and a playout checkpoint.
+# One with cluster version 2 also gets a take, a resumed receiver and a second maintenance window.
 set -euo pipefail
 treecast=$(realpath "$1") archive=$(realpath "$2")
 cd "$(mktemp -d)"
@@ -75,6 +76,12 @@ if ! is_first_release; then
   run_command link drain west:r1 --start +5h --end +6h --allow-exposed
   run_command link derate east:r2 --capacity-mbps 80 --wait
   send_with_pause
+fi
+if "$treecast" status --json | grep -E '"cluster_version": ?[2-9]' > /dev/null; then
+  run_command stream create breaking --source west --receivers east --rate-mbps 1 --output east=udp://127.77.2.2:29001 --take-outputs --wait
+  run_command stream suspend match --receivers west
+  run_command stream resume match --receivers west
+  run_command link drain west:r1 --start +7h --end +8h --allow-exposed
 fi
 sleep 8 # Nodes save their tables within 7.5 s.
 

@@ -77,9 +77,15 @@ func TestLeaderFollowerAndRestoredSnapshotHaveEqualHashes(t *testing.T) {
 	}
 }
 
-// The fixture holds random entries of commandGenerator, and the hashes that a follower of 79b422b had after each.
+// Each fixture holds random entries of commandGenerator, and the hashes that a follower of that release had after each.
 func TestLogOfTheReleasedBuildGivesItsHashes(t *testing.T) {
-	file := must.Get(os.Open("testdata/79b422b.json.gz"))
+	for _, commit := range []string{"79b422b", "78c6add"} {
+		t.Run(commit, func(t *testing.T) { expectRecordedHashes(t, commit) })
+	}
+}
+
+func expectRecordedHashes(t *testing.T, commit string) {
+	file := must.Get(os.Open("testdata/" + commit + ".json.gz"))
 	defer file.Close()
 	var logs [][]struct{ Entry, Hash string }
 	if err := json.NewDecoder(must.Get(gzip.NewReader(file))).Decode(&logs); err != nil || len(logs) == 0 {
@@ -89,7 +95,7 @@ func TestLogOfTheReleasedBuildGivesItsHashes(t *testing.T) {
 		s := New()
 		for _, record := range log {
 			if applyEntry(t, s, []byte(record.Entry)) != record.Hash {
-				t.Fatalf("below cluster version 2, the state must equal that of 79b422b, but it differs after %s", record.Entry)
+				t.Fatalf("at its cluster versions, the state must equal that of %s, but it differs after %s", commit, record.Entry)
 			}
 		}
 	}

@@ -168,10 +168,10 @@ func (g *commandGenerator) drawClusterCommand() *state.Command {
 	name, revocations := fmt.Sprint("name-", g.random.IntN(5)), g.staged.GetRevocations()
 	revocations.Nodes = slices.Compact(slices.Sorted(slices.Values(append([]string{name}, revocations.Nodes...))))
 	return drawElement(g, []*state.Command{
-		{ClusterVersion: g.random.Uint32N(3)},
+		{ClusterVersion: g.random.Uint32N(4)},
 		{NodeKey: &state.NodeKey{NodeID: "r1", PublicKey: []byte(name)}},
 		{CreateToken: &state.Token{Token: api.Token{TokenSpec: api.TokenSpec{Name: name, Role: api.RoleAdmin}}, Hash: state.HashSecret(name)}},
-		{RevokeToken: name},
+		{RevokeToken: name, Request: &state.RequestRecord{ID: name, DeletedStreams: []string{name}}},
 		{RevokeNode: name},
 		{Credentials: &state.CredentialChange{Revocations: &revocations}},
 		{Credentials: &state.CredentialChange{Certificates: map[string]*state.CertificateRecord{name: drawElement(g, nil, &state.CertificateRecord{})}}},
