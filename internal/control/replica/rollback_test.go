@@ -112,6 +112,8 @@ func TestSupersededLeaderNeitherAppliesNorReads(t *testing.T) {
 				var err error
 				successor.handleEvent(func() { later, err = successor.prepareClaim(successor.log.hardState.GetTerm() + 100) })
 				c.require(errors.Join(err, successor.witnesses.ClaimTerm(t.Context(), later.quorum, unpackTerm(later.term), later.last)))
+				// If only a bare quorum had the claim, its restart would make the successor's claim void, and the replicas could rightly substitute.
+				synctest.Wait()
 				c.stopReplicas(followerIDs[0])
 				c.startReplicas(followerIDs[0])
 
