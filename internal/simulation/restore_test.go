@@ -32,6 +32,7 @@ func formatRequest(request admission.Request) []byte { return must.Get(json.Mars
 
 func TestRestoreChangesExactlyThePreviewedOutputs(t *testing.T) {
 	runSeeds(t, *restoreScheduleCount, runRestoreSchedule)
+	t.Run("a receiver has resumed since the backup", func(t *testing.T) { runRestoreSchedule(t, 16) })
 }
 
 func runRestoreSchedule(t *testing.T, seed uint64) {

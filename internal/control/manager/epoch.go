@@ -39,7 +39,8 @@ func PrepareEpoch(
 	if !before.HasTopology() {
 		return EpochSummary{}, nil
 	}
-	credentials.AddRevocations(before.GetRevocations())
+	// A manager that was only removed may have been added again, and may have signed the only list that says so.
+	credentials.AddRevocations(nodeapi.Revocations{Nodes: before.GetRevocations().Nodes})
 	addresses := make([]string, before.Graph().NodeCount())
 	for node := range topology.NodeIndex(len(addresses)) {
 		addresses[node] = before.Graph().Node(node).Address
