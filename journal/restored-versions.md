@@ -9,3 +9,6 @@ A tester of the operator's tools read an ETag, restored, changed the stream, and
 **Cost.** After a restore, a client must read each ETag and the topology again, even if they have not changed.
 
 **Test.** `TestVersionsThatARestoreHasUndoneNeverMatchAgain`.
+
+Another tester found that a `stream switch` after a restore was ignored, because its revision repeated. That revision now exceeds the ETag's
+counter, so the same step covers it (`TestSelectionThatARestoreHasUndoneIsNotReused`).

@@ -84,3 +84,4 @@ would have renumbered events on some replicas of a cluster that was restored bef
 A ticket that was signed with a stolen manager key names no real token, so no revocation closes its connection.
 Closing every connection of a revoked signer would take honest senders off air when a manager is removed. Tables that
 list the valid tokens would solve it, and would also close the connections of a token that a restore has undone.
+`connections-without-tokens.md` has the later fix.

@@ -77,4 +77,13 @@ type CredentialReport struct {
 	// Revocations, in a Report, has the lists with entries that the node's current table lacks.
 	// That happens only after the managers were restored from an earlier state.
 	Revocations []Revocations `json:"revocations,omitempty"`
+	// OpenTickets, in a Report, has the distinct origins of a gateway's native connections.
+	OpenTickets []TicketOrigin `json:"open_tickets,omitempty"`
+}
+
+// TicketOrigin names the API token that asked for a ticket, and the manager that signed it.
+type TicketOrigin struct {
+	Fingerprint string `json:"fingerprint"`
+	TokenName   string `json:"token_name"`
+	SignerID    string `json:"signer"`
 }

@@ -22,6 +22,8 @@ type Credentials struct {
 	current atomic.Pointer[version]
 	// updateMutex orders the replacements of current.
 	updateMutex sync.Mutex
+	// openTickets has a *nodeapi.TicketOrigin as the key for each open native connection.
+	openTickets sync.Map
 }
 
 // version is the immutable content of Credentials between two changes.

@@ -30,7 +30,7 @@ func (c *Credentials) EnforceRevocations(list nodeapi.Revocations) {
 // BuildReport returns the node's status, and the lists with entries that the last list given to AddRevocations lacks.
 func (c *Credentials) BuildReport() nodeapi.CredentialReport {
 	lists := c.current.Load().revocations
-	return nodeapi.CredentialReport{CertificateStatus: c.GetStatus(), Revocations: lists[:max(0, len(lists)-1)]}
+	return nodeapi.CredentialReport{CertificateStatus: c.GetStatus(), Revocations: lists[:max(0, len(lists)-1)], OpenTickets: c.listOpenTickets()}
 }
 
 // IsRevoked reports whether the manager, relay or gateway id is revoked.

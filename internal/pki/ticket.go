@@ -3,11 +3,13 @@ package pki
 import (
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 // Grant is what a ticket allows its holder to do at a gateway.
@@ -17,6 +19,8 @@ type Grant struct {
 	Direction api.Direction `json:"direction"`
 	// Token is the fingerprint of the API token that asked for the ticket.
 	Token string `json:"token,omitempty"`
+	// TokenName is that token's name.
+	TokenName string `json:"token_name,omitempty"`
 }
 
 // ticketAudience names the purpose and the version of a ticket.
@@ -41,9 +45,11 @@ func (c *Credentials) SignTicket(grant Grant, expiry time.Time) (string, error) 
 	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(certificate.PrivateKey)
 }
 
-// VerifyTicket returns the grant of an unexpired ticket that a manager signed for this node.
-func (c *Credentials) VerifyTicket(ticket string) (Grant, error) {
+// OpenTicket returns the grant of an unexpired ticket that a manager signed for this node.
+// The node's reports name the ticket's origin until release is called.
+func (c *Credentials) OpenTicket(ticket string) (grant Grant, release func(), err error) {
 	var claims ticketClaims
+	origin := new(nodeapi.TicketOrigin)
 	getManagerKey := func(*jwt.Token) (any, error) {
 		certificate, err := x509.ParseCertificate(claims.Certificate)
 		if err != nil {
@@ -53,19 +59,31 @@ func (c *Credentials) VerifyTicket(ticket string) (Grant, error) {
 		if err != nil {
 			return nil, err
 		}
+		origin.SignerID = signer.ID
 		return certificate.PublicKey, c.checkRevocation(signer)
 	}
 	if _, err := jwt.ParseWithClaims(ticket, &claims, getManagerKey, jwt.WithAudience(ticketAudience),
 		jwt.WithValidMethods([]string{jwt.SigningMethodES256.Name}), jwt.WithExpirationRequired()); err != nil {
-		return Grant{}, fmt.Errorf("invalid ticket: %w", err)
+		return Grant{}, nil, fmt.Errorf("invalid ticket: %w", err)
 	}
 	if claims.Site != c.ID {
-		return Grant{}, fmt.Errorf("the ticket is for site %q, this is %s", claims.Site, c.ID)
+		return Grant{}, nil, fmt.Errorf("the ticket is for site %q, this is %s", claims.Site, c.ID)
 	}
 	if err := c.AuthorizeGrant(claims.Grant); err != nil {
-		return Grant{}, err
+		return Grant{}, nil, err
 	}
-	return claims.Grant, nil
+	origin.Fingerprint, origin.TokenName = claims.Token, claims.TokenName
+	c.openTickets.Store(origin, nil)
+	return claims.Grant, func() { c.openTickets.Delete(origin) }, nil
+}
+
+func (c *Credentials) listOpenTickets() (origins []nodeapi.TicketOrigin) {
+	for key := range c.openTickets.Range {
+		if origin, _ := key.(*nodeapi.TicketOrigin); !slices.Contains(origins, *origin) {
+			origins = append(origins, *origin)
+		}
+	}
+	return origins
 }
 
 // AuthorizeGrant returns an error if the token of grant is revoked. Only that ends an open

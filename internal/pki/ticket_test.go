@@ -33,7 +33,7 @@ func TestVerifyTicket(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if verified, err := gateway.VerifyTicket(ticket); (err == nil) != test.isValid || (verified == grant) != test.isValid {
+		if verified, _, err := gateway.OpenTicket(ticket); (err == nil) != test.isValid || (verified == grant) != test.isValid {
 			t.Errorf("%s: got grant %+v and error %v", name, verified, err)
 		}
 	}

@@ -56,3 +56,23 @@ func TestRestoreAnnouncesItsChangesAndBringsBackTheHistory(t *testing.T) {
 		t.Errorf("the restored totals are %+v, expected %+v", restored.Receivers[site], recorded.Receivers[site])
 	}
 }
+
+func TestTokenThatARestoreHasRemovedCanBeRevoked(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	cluster.CreateStream("news", api.StreamSpec{Source: "studio", Receivers: []string{"east"}, RateMbps: 1})
+	backupFile := filepath.Join(t.TempDir(), "treecast.backup")
+	cluster.RunCommand("backup", backupFile)
+	token := must.Get(cluster.Client.CreateToken(t.Context(), api.TokenSpec{Name: "guest", Role: api.RoleOperator}))
+	receiver := harness.StartCommand(t, "receive", "news", "--dir", cluster.Directory, "--token-file", harness.WriteFile(t, "guest.token", []byte(token.Secret)))
+	isConnected := func() bool {
+		outputs := must.Get(cluster.Client.GetStream(t.Context(), "news")).ReceiverStatus["east"].Outputs
+		return len(outputs) > 0 && outputs[0].ConnectionCount > 0
+	}
+	harness.WaitUntil(t, "the receiver is connected", isConnected)
+	killManagers(cluster)
+	requireExit(t, 0, "Epoch 1", "restore", "--config", config.GetNodeFile(cluster.Directory, "manager-2"), backupFile)
+	restartFromOneDisk(cluster)
+	harness.WaitUntil(t, "the receiver is still connected", isConnected)
+	cluster.RunCommand("token", "revoke", "guest")
+	harness.WaitUntil(t, "the receiver has ended", receiver.HasExited)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // RevocationSigner is the leader's key. *pki.Credentials implements it.
@@ -32,14 +33,45 @@ type RevokeToken struct {
 
 func (r RevokeToken) decide(in Input) (Decision, error) {
 	token, exists := in.State.FindTokenByName(r.Name)
+	// A restore may have removed an earlier token with this name.
+	added := findUnknownTokens(in.State, in.CollectCredentialReports(), func(origin nodeapi.TicketOrigin) bool { return origin.TokenName == r.Name })
+	if !exists && !added.IsEmpty() {
+		return in.commitRevocations(r.Signer, added, in.newEvent(api.EventTokenRevoked, r.Name, "does not exist, but had native connections"))
+	}
 	if !exists {
 		return Decision{}, api.NewProblem(api.ProblemNotFound, "token %.140q does not exist", r.Name)
 	}
-	added := nodeapi.Revocations{Tokens: []string{token.Fingerprint()}}
+	added = added.Union(nodeapi.Revocations{Tokens: []string{token.Fingerprint()}})
 	if token.IsPermanentAdmin() && !in.keepsPermanentAdmin(added) {
 		return Decision{}, api.NewProblem(api.ProblemRefused, "token %s is the last admin token that does not expire; create another first", r.Name)
 	}
 	return in.commitRevocations(r.Signer, added, in.newEvent(api.EventTokenRevoked, r.Name, "role %s", token.Role))
+}
+
+// CollectCredentialReports returns what each relay and gateway has last reported about credentials, by node id.
+func (in Input) CollectCredentialReports() map[string]nodeapi.CredentialReport {
+	reports := map[string]nodeapi.CredentialReport{}
+	for node := topology.NodeIndex(0); in.Health != nil && int(node) < in.Health.graph.NodeCount(); node++ {
+		report, _ := in.Health.GetReport(node)
+		reports[in.Health.graph.NodeID(node)] = report.Credentials
+	}
+	return reports
+}
+
+// findUnknownTokens returns the fingerprints of the selected native connections that belong to no token, and are not revoked yet.
+func findUnknownTokens(current *state.State, reports map[string]nodeapi.CredentialReport, isSelected func(nodeapi.TicketOrigin) bool) nodeapi.Revocations {
+	var unknown nodeapi.Revocations
+	for _, report := range reports {
+		for _, origin := range report.OpenTickets {
+			if !isSelected(origin) {
+				continue
+			}
+			if _, exists := current.FindTokenFunc(func(token state.Token) bool { return token.Fingerprint() == origin.Fingerprint }); !exists {
+				unknown.Tokens = append(unknown.Tokens, origin.Fingerprint)
+			}
+		}
+	}
+	return unknown.Subtract(current.GetRevocations())
 }
 
 // keepsPermanentAdmin reports whether an admin token that does not expire remains without those in added.
@@ -81,6 +113,9 @@ func (r ReviewRevocations) decide(in Input) (Decision, error) {
 			entry, event := in.describeRemoval(removal)
 			added, events = added.Union(entry), append(events, event)
 		}
+	}
+	if forged := findUnknownTokens(in.State, r.Reports, func(origin nodeapi.TicketOrigin) bool { return in.State.IsRevoked(origin.SignerID) }); !forged.IsEmpty() {
+		added, events = added.Union(forged), append(events, in.newEvent(api.EventTokenRevoked, "", "closed the native connections whose tickets name no token and a revoked manager"))
 	}
 	if current := in.State.GetRevocations(); !added.IsEmpty() || (!current.IsEmpty() && r.Signer.VerifyRevocations(current) != nil) {
 		return in.commitRevocations(r.Signer, added, events...)

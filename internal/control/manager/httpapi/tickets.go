@@ -42,7 +42,7 @@ func (s *Server) createTicket(ctx context.Context, input *createTicketInput) (ap
 		if cluster.State.IsRevoked(gateway.ID) {
 			continue
 		}
-		grant := pki.Grant{Site: gateway.ID, StreamID: input.ID, Direction: input.Body.Direction, Token: getToken(ctx).Fingerprint()}
+		grant := pki.Grant{Site: gateway.ID, StreamID: input.ID, Direction: input.Body.Direction, Token: getToken(ctx).Fingerprint(), TokenName: getToken(ctx).Name}
 		switch secret, err := s.config.Credentials.SignTicket(grant, ticket.ExpiresAt); {
 		case err != nil:
 			return api.Ticket{}, err

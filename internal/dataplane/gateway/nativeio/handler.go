@@ -16,11 +16,12 @@ func (d *Driver) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		http.Error(response, fmt.Sprintf("protocol is %q, this gateway supports %s", protocol, native.Protocol), http.StatusUpgradeRequired)
 		return
 	}
-	grant, err := d.credentials.VerifyTicket(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+	grant, releaseTicket, err := d.credentials.OpenTicket(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusUnauthorized)
 		return
 	}
+	defer releaseTicket()
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	current := &session{grant: grant, cancel: cancel}
