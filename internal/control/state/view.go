@@ -41,7 +41,7 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
 		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))
 	}
-	if stream.Base().Plan.Hitless {
+	if stream.Base().Plan.Hitless && stream.Newest().Plan.Hitless {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
 	}
 	for _, failure := range exposed {
