@@ -82,10 +82,11 @@ func verifyBackup(cmd *cobra.Command, file io.Reader) (verifiedBackup, error) {
 }
 
 func (f *recoveryFlags) restoreBackup(cmd *cobra.Command, backup verifiedBackup, file io.ReaderAt) error {
-	result, err := f.startEpoch(cmd, func(recovery replica.Recovery) (replica.RecoveryResult, error) {
+	var expiredCount int
+	result, err := f.startEpoch(cmd, func(recovery replica.Recovery) (_ replica.RecoveryResult, err error) {
 		if backup.historyRecordCount > 0 {
 			pages := io.NewSectionReader(file, int64(len(backup.encodedState)), math.MaxInt64)
-			if err := manager.ImportHistory(cmd.Context(), recovery.DataDirectory, pages, f.node.newLogger(cmd)); err != nil {
+			if expiredCount, err = manager.ImportHistory(cmd.Context(), recovery.DataDirectory, pages, f.node.newLogger(cmd)); err != nil {
 				return replica.RecoveryResult{}, fmt.Errorf("restore the history, for which the manager must be stopped: %w", err)
 			}
 		}
@@ -94,7 +95,11 @@ func (f *recoveryFlags) restoreBackup(cmd *cobra.Command, backup verifiedBackup,
 	if err != nil {
 		return err
 	}
-	result.HistoryRecordCount = backup.historyRecordCount
+	if expiredCount > 0 {
+		cmd.PrintErrf("Warning: %d of the backup's %d history records were not restored. They are older than the retention, or than records that history_max_mb has deleted here.\n",
+			expiredCount, backup.historyRecordCount)
+	}
+	result.HistoryRecordCount = backup.historyRecordCount - expiredCount
 	return f.writeResult(cmd, result)
 }
 

@@ -90,14 +90,23 @@ func fetchFromNodes[Report any](ctx context.Context, credentials *pki.Credential
 }
 
 // ImportHistory merges the history pages of a backup into the database of a stopped manager. The others copy them from there.
-func ImportHistory(ctx context.Context, dataDirectory string, pages io.Reader, logger *slog.Logger) error {
+// It omits expiredCount records, which are older than the database's age or size limit allows.
+func ImportHistory(ctx context.Context, dataDirectory string, pages io.Reader, logger *slog.Logger) (expiredCount int, err error) {
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
-		return err
+		return 0, err
 	}
 	database, err := archive.OpenDatabase(filepath.Join(dataDirectory, historyFileName), archive.Limits{Retention: api.HistoryRetention}, logger)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	_, err = archive.ReadPages(pages, func(entries []archive.Entry) error { return database.Put(ctx, entries) })
-	return cmp.Or(err, database.Close())
+	_, err = archive.ReadPages(pages, func(entries []archive.Entry) error {
+		horizon := database.GetHorizon()
+		for _, entry := range entries {
+			if entry.EndAt < horizon {
+				expiredCount++
+			}
+		}
+		return database.Put(ctx, entries)
+	})
+	return expiredCount, cmp.Or(err, database.Close())
 }
