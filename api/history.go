@@ -197,7 +197,7 @@ type LinkHistory struct {
 	From    time.Time    `json:"from"`
 	To      time.Time    `json:"to"`
 	Outages []LinkOutage `json:"outages"`
-	// MonitoredSeconds is the time in which both nodes were running, and UnknownSeconds is the remainder.
+	// MonitoredSeconds is the time in which the link was in the topology and both nodes were running, and UnknownSeconds is the remainder.
 	MonitoredSeconds float64 `json:"monitored_s"`
 	UnknownSeconds   float64 `json:"unknown_s"`
 	// DownSeconds sums the outages with OutageCircuitDown, and DegradedSeconds those with OutageDegraded.

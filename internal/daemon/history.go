@@ -50,12 +50,16 @@ type historyRecorder struct {
 	log           *recording.Log
 	gateway       *gateway.Gateway
 	inputSwitches []nodeapi.HistoryRecord
-	downLinkKeys  []string
+	startedAt     monotime.Time
+	// linkKeys and downSince, which is keyed by link, are from the poll at linksPolledAt.
+	linkKeys      []string
+	downSince     map[string]monotime.Time
 	linksPolledAt monotime.Time
 }
 
 func newHistoryRecorder() *historyRecorder {
-	return &historyRecorder{log: recording.NewLog(monotime.Now(), rand.Uint64())}
+	now := monotime.Now()
+	return &historyRecorder{log: recording.NewLog(now, rand.Uint64()), startedAt: now}
 }
 
 // observeNode makes the node that options describes report its stalls and its links' faults.
@@ -89,18 +93,31 @@ func (h *historyRecorder) recordLinkEvent(event forwarding.Event) {
 
 // pollLinks finds the changes that have no event: a link that never comes up, and one that leaves the table.
 func (h *historyRecorder) pollLinks(now monotime.Time) {
-	var keys, downKeys []string
+	downReasons := map[string]string{}
+	var keys []string
 	for _, status := range h.ListLinks() {
 		key := nodeapi.FormatLinkKey(status.Peer, status.LinkID)
-		if keys = append(keys, key); status.Up {
-			continue
+		if keys = append(keys, key); !status.Up {
+			downReasons[key] = status.DownReason
 		}
-		if downKeys = append(downKeys, key); slices.Contains(h.downLinkKeys, key) {
-			h.log.SetLinkFault(h.linksPolledAt, nodeapi.RecordLinkDown, key, status.DownReason)
+	}
+	h.recordLinkPoll(now, keys, downReasons)
+}
+
+// recordLinkPoll takes the keys of all links, and the reasons of those that are down.
+func (h *historyRecorder) recordLinkPoll(now monotime.Time, keys []string, downReasons map[string]string) {
+	downSince := map[string]monotime.Time{}
+	for key, reason := range downReasons {
+		if since, wasDown := h.downSince[key]; wasDown {
+			h.log.SetLinkFault(since, nodeapi.RecordLinkDown, key, reason)
+		}
+		// A new link may have been in the table since the previous poll.
+		if downSince[key] = now; !slices.Contains(h.linkKeys, key) {
+			downSince[key] = max(h.linksPolledAt, h.startedAt)
 		}
 	}
 	h.log.RetainLinks(now, keys)
-	h.downLinkKeys, h.linksPolledAt = downKeys, now
+	h.linkKeys, h.downSince, h.linksPolledAt = keys, downSince, now
 }
 
 // run moves records from the event loop to the spool, until the loop has ended and its last records are saved.

@@ -43,6 +43,11 @@ func (r BeginEpoch) decide(in Input) (Decision, error) {
 	}
 	command := decision.Command
 	command.Events = append(command.Events, revocationEvents...)
+	for _, drain := range in.State.ListDrains() {
+		if !drain.IsPending { // The history may have a later event that ended it.
+			command.Events = append(command.Events, in.newEvent(api.EventDrained, drain.Target, "drain is in force in epoch %d", r.Epoch))
+		}
+	}
 	command.SkipEventsTo, command.Credentials.CancelRemovals = r.Epoch*eventsPerEpoch, true
 	command.SkipGenerationsTo = uint32(min(r.Epoch, math.MaxUint32/generationsPerEpoch-1) * generationsPerEpoch)
 	command.SkipVersionsTo, command.Streams = r.Epoch*versionsPerEpoch, r.publishDueBookings(in)

@@ -29,6 +29,10 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 	if err != nil {
 		return api.LinkHistory{}, err
 	}
+	absences, err := readLinkAbsences(ctx, store, link)
+	if err != nil {
+		return api.LinkHistory{}, err
+	}
 	nodes := newNetwork(results[len(nodeIDs)])
 	nodes.addLinkRecords(nodeIDs, results)
 	var faults []*record
@@ -39,7 +43,8 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 		key := nodeapi.FormatLinkKey(id, topology.GetExplicitID(link))
 		faults = append(faults, slices.DeleteFunc(nodes[id].neighborFaults[nodeIDs[1-index]], func(fault *record) bool { return fault.Link != key })...)
 	}
-	monitored := nodes[link.A].recorded.intersect(nodes[link.B].recorded)
+	recorded := nodes[link.A].recorded.intersect(nodes[link.B].recorded)
+	monitored := recorded.subtract(absences)
 	if query.From.IsZero() && len(monitored) > 0 {
 		window.start = max(window.start, monitored[0].start)
 	}
@@ -47,8 +52,9 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 
 	down, downReasons := nodes.mergeFaults(faults, nodeapi.RecordLinkDown)
 	degraded, degradeReasons := nodes.mergeFaults(faults, nodeapi.RecordLinkDegraded)
-	circuitDown := slices.DeleteFunc(down.intersect(monitored), func(part interval) bool {
-		return part.getDuration() < linkStartTime && !monitored.contains(interval{part.start - int64(plan.MaxGap), min(part.end+1, window.end)})
+	down, degraded = down.subtract(absences), degraded.subtract(absences)
+	circuitDown := slices.DeleteFunc(down.intersect(recorded), func(part interval) bool {
+		return part.getDuration() < linkStartTime && !recorded.contains(interval{part.start - int64(plan.MaxGap), min(part.end+1, window.end)})
 	})
 	report := api.LinkHistory{ID: topology.FormatLinkID(link), From: convertToTime(window.start), To: convertToTime(window.end), Outages: []api.LinkOutage{}}
 	addOutages := func(cause api.OutageCause, periods intervalSet, reasons []incident) float64 {
@@ -62,7 +68,8 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 		}
 		return roundToSeconds(periods.sumDurations())
 	}
-	addOutages(api.OutageNodeDown, down.subtract(circuitDown), downReasons)
+	nodeDown := down.subtract(circuitDown)
+	addOutages(api.OutageNodeDown, nodeDown, downReasons)
 	degraded = degraded.subtract(down)
 	planned := selectPlannedOutages(circuitDown.union(degraded), drains)
 	report.DownSeconds = addOutages(api.OutageCircuitDown, circuitDown.subtract(planned), downReasons)
@@ -71,7 +78,8 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 		addOutages(api.OutageMaintenance, degraded.intersect(planned), degradeReasons)
 	slices.SortFunc(report.Outages, func(a, b api.LinkOutage) int { return a.StartAt.Compare(b.StartAt) })
 
-	monitoredTime := monitored.clip(window).sumDurations()
+	// A run that ended before the link came up shows nothing about the circuit.
+	monitoredTime := slices.DeleteFunc(monitored, nodeDown.contains).clip(window).sumDurations()
 	report.MonitoredSeconds, report.UnknownSeconds = roundToSeconds(monitoredTime), roundToSeconds(window.getDuration()-monitoredTime)
 	if report.MonitoredSeconds > 0 {
 		report.Availability = 1 - report.DownSeconds/report.MonitoredSeconds

@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
@@ -10,23 +13,32 @@ import (
 
 // readDrainTimes returns the times in which any of targets was drained, according to the events.
 func readDrainTimes(ctx context.Context, store Store, targets []string) (intervalSet, error) {
-	ranges := make([]archive.Range, len(targets))
-	for index, target := range targets {
-		ranges[index].Prefix = formatSubjectPrefix(target)
+	// The first range has the restores. Each ends every drain, and is followed by an event for each one that is then in force.
+	ranges := []archive.Range{{Prefix: formatSubjectPrefix("")}}
+	for _, target := range targets {
+		a, b, _ := strings.Cut(target, ":") // A topology may have swapped a link's ends.
+		ranges = append(ranges, archive.Range{Prefix: formatSubjectPrefix(target)}, archive.Range{Prefix: formatSubjectPrefix(b + ":" + a)})
 	}
 	results, err := store.Scan(ctx, ranges)
+	if err != nil {
+		return nil, err
+	}
+	restores := slices.DeleteFunc(decodeEntries[storedEvent](results[0]), func(event storedEvent) bool { return event.Kind != api.EventClusterRestored })
 	var drains []interval
-	for _, entries := range results {
-		isDrained := false
-		for _, event := range decodeEntries[storedEvent](entries) {
+	for pair := range slices.Chunk(results[1:], 2) {
+		events, isDrained := append(decodeEntries[storedEvent](slices.Concat(pair...)), restores...), false
+		slices.SortFunc(events, func(a, b storedEvent) int {
+			return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sequence, b.Sequence))
+		})
+		for _, event := range events {
 			if event.Kind == api.EventDrained && !isDrained {
 				isDrained, drains = true, append(drains, interval{event.Time, math.MaxInt64})
-			} else if event.Kind == api.EventUndrained && isDrained {
+			} else if (event.Kind == api.EventUndrained || event.Kind == api.EventClusterRestored) && isDrained {
 				isDrained, drains[len(drains)-1].end = false, event.Time
 			}
 		}
 	}
-	return newIntervalSet(drains...), err
+	return newIntervalSet(drains...), nil
 }
 
 // selectPlannedOutages returns the outages that began in a drain, each up to the end of that drain.

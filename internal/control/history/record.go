@@ -27,6 +27,7 @@ const (
 	versionPrefix      = "s" // stream id, stream number, time
 	eventPrefix        = "e" // time, sequence number
 	subjectPrefix      = "t" // subject, time, sequence number
+	linkListPrefix     = "g" // time
 	quorumKey          = "q" // none
 
 	// separator ends each id in a key.

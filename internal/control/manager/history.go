@@ -68,9 +68,10 @@ func (m *manager) archiveEvents(ctx context.Context) {
 	}
 }
 
-// archiveStreams stores each change of a stream, until ctx ends. Only the leader does that, because only its state is never late.
+// archiveStreams stores each change of a stream or of the links, until ctx ends. Only the leader does that, because only its state is never late.
 func (m *manager) archiveStreams(ctx context.Context) {
 	var catalog history.Catalog
+	var linkCatalog history.LinkCatalog
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), m.replica.GetTime())
@@ -80,8 +81,8 @@ func (m *manager) archiveStreams(ctx context.Context) {
 	batches := make(chan []archive.Entry, maxVersionBatchCount)
 	writer.Go(func() { m.storeVersions(ctx, backfill, batches) })
 	for ; ctx.Err() == nil; _ = ctxtime.Sleep(ctx, archiveInterval) {
-		applied := m.store.Load()
-		if entries := catalog.Update(m.replica.GetTime(), applied); len(entries) > 0 {
+		applied, now := m.store.Load(), m.replica.GetTime()
+		if entries := append(catalog.Update(now, applied), linkCatalog.Update(now, applied)...); len(entries) > 0 {
 			select {
 			case batches <- entries:
 			case <-ctx.Done():
