@@ -2,8 +2,10 @@ package leader
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -57,5 +60,23 @@ func TestNewLeaderAnswersOnlyAfterRecordingWhatHasStarted(t *testing.T) {
 		if err := log.session.ConfirmLeadership(t.Context()); err != nil || log.store.Load().FindStream("match").GetState() == api.StreamScheduled {
 			t.Errorf("the first read has the error %v, or finds the booking scheduled after its start", err)
 		}
+	})
+}
+
+func TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest(t *testing.T) {
+	runWithSession(t, func(t *testing.T, log *manualLog) {
+		log.acceptProposals()
+		var slowRequests sync.WaitGroup
+		for range runtime.GOMAXPROCS(0) {
+			slowRequests.Go(func() { _ = log.session.requestPool.run(t.Context(), func() { time.Sleep(6 * time.Second) }) })
+		}
+		synctest.Wait()
+		sentAt := time.Now()
+		var symptom error
+		if <-log.startCall(t.Context(), newCreate("news", 1)); time.Since(sentAt) > maxRequestQueueDelay {
+			symptom = fmt.Errorf("the create waited %v", time.Since(sentAt))
+		}
+		slowRequests.Wait()
+		knownbug.ExpectFailure(t, "unbounded-planning", symptom)
 	})
 }

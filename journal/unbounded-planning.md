@@ -1,0 +1,21 @@
+# Planning with many bookings had no bound
+
+With a week of 10,000 bookings, a tester saw a refusal take 30 s and delay another create by 25 s. A drain's preview ran on after
+its client had left, and a new site label delayed creates by 6 s.
+
+**Cause.** Each probe for a refusal's suggestions sums every booking, a preview replans thousands of them, and nothing was cancelled. A topology change
+summed all plans again while it held the staging lock.
+
+**Fix.** A decision stops when its client leaves, and is refused after 30 s. Suggestions get 1 s. Previews of drains and deratings have their own planners.
+A topology change renumbers the bookings' reservations, and checks only the links that lost capacity.
+
+**Measured.** In one process, in CPU time, with 10,000 bookings that repeat 60 plans on Palomar: the refusal took 6.5 s, with at most 0.3 s between two checks for
+cancellation. Applying a label took 0.35 s, and reordered links 0.7 s. The tester's runs did not finish on the overloaded machine that was available.
+
+**Cost.** Such a refusal omits its times and victims. A preview that needs more than 30 s is refused.
+
+**Open.** One such refusal on each of the leader's cores, with their clients still waiting, delays other creates until one ends. A time limit on defragmentation
+would make a dry run differ from its request. A change of risk groups or of a pair's links still sums all plans.
+
+**Tests.** `TestPreviewEndsWithItsClientOrItsTimeoutAndDelaysNoCreate`, `TestRefusalOmitsTheSuggestionsThatAreOverdue`, and for the open part
+`TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest`.
