@@ -1,9 +1,11 @@
 package manager_test
 
 import (
+	"net"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
@@ -33,9 +35,19 @@ func TestReportAvoidsReplicaWithoutLeader(t *testing.T) {
 }
 
 func TestRemovedLeaderIsAddedAtOnce(t *testing.T) {
-	f := startFixture(t, 3)
+	f := startFixture(t, 5)
 	status := f.GetStatus()
-	removed := status.Managers[slices.IndexFunc(status.Managers, func(member api.TopologyManager) bool { return member.ID == status.Leader })]
+	index := slices.IndexFunc(status.Managers, func(member api.TopologyManager) bool { return member.ID == status.Leader })
+	removed, unresponsive := status.Managers[index], status.Managers[(index+1)%len(status.Managers)]
+	// The next leader waits for the report of this manager before it completes the removal.
+	f.Stop(unresponsive.ID)
+	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", unresponsive.Address))
+	defer listener.Close()
+	followerID, followerOnly := status.Managers[(index+2)%len(status.Managers)].ID, f.Config
+	followerOnly.API = map[string]string{followerID: f.Config.API[followerID]}
+	f.Client = must.Get(client.New(followerOnly)).WithRetryTimeout(time.Minute)
+	defer f.Client.Close()
+
 	must.Get(f.Client.RemoveManager(t.Context(), removed.ID))
 	must.Get(f.Client.AddManager(t.Context(), removed))
 	var kinds []api.EventKind
