@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -66,9 +67,9 @@ func (f *recoveryFlags) addTo(cmd *cobra.Command) {
 func (f *recoveryFlags) loadManager() (*config.Node, *pki.Credentials, error) {
 	const packagedDefault, unitDirectory = "/etc/treecast/manager/data", "/var/lib/treecast/manager"
 	node, credentials, err := f.node.loadNode(pki.RoleManager)
-	if err == nil && f.node.dataDirectory == "" && node.DataDirectory == packagedDefault {
-		if _, statErr := os.Stat(packagedDefault); statErr != nil {
-			err = newUsageError("--data-dir is required, because the default %s does not exist; the package's unit uses %s", packagedDefault, unitDirectory)
+	if err == nil && f.node.dataDirectory == "" && strings.HasSuffix(node.DataDirectory, packagedDefault) {
+		if _, statErr := os.Stat(node.DataDirectory); statErr != nil {
+			err = newUsageError("--data-dir is required, because the default %s does not exist; the package's unit uses %s", node.DataDirectory, unitDirectory)
 		}
 	}
 	return node, credentials, err

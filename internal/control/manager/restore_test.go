@@ -49,7 +49,7 @@ func TestNewEpochReplacesACorruptLog(t *testing.T) {
 func TestRecoveryInThePackageLayoutNeedsTheDataDirectory(t *testing.T) {
 	f := startFixture(t, 1)
 	nodeFile := f.getNodeFile("manager-1")
-	text := strings.Replace(string(must.Get(os.ReadFile(nodeFile))), `"data"`, `"/etc/treecast/manager/data"`, 1)
+	text := strings.Replace(string(must.Get(os.ReadFile(nodeFile))), `"data"`, `"`+t.TempDir()+`/etc/treecast/manager/data"`, 1)
 	if err := os.WriteFile(nodeFile, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
