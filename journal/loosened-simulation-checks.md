@@ -5,7 +5,7 @@
 | Exemption | Now |
 | --- | --- |
 | Any repeat after a restart | Removed. It hid [a bug](restarted-gateway-repeats-unsent-feed.md) |
-| A gateway with any fault may play on after a suspension | Removed |
+| A gateway with any fault may play on after a suspension | Only one whose links were all down. No answer can wait for that, and the manual lets it play out (combined schedule 1766) |
 | A booking does not count toward overbooking before its start | Only while it has sent no packet, or has been deleted |
 | An output may keep its initial backlog | Only [while that lasts](output-keeps-initial-backlog.md) |
 

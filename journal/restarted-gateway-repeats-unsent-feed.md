@@ -14,4 +14,9 @@ no longer excuses a repeat after a restart.
 **Wrong guesses.** Skipping at every promotion would cost a normal failover a round trip of repairs. Moving the cursor alone was not enough:
 a marker that had waited in the middle of the chain named the old position, and the gateway fetched 3 s as repairs.
 
-**Test.** `TestRestartedGatewayRepeatsNothingFromAnUnsentFeed`. **Cost.** None.
+**Test.** `TestRestartedGatewayRepeatsNothingFromAnUnsentFeed`.
+
+**The same mistake elsewhere.** With the stricter check, wide schedule 1621 repeated one message: the restart took less time than the difference
+between two paths. In its first 300 ms, a gateway now joins only at the newest packet of all the paths that flow without a failure. The seed is in `TestWideSeedsThatFoundDefects`.
+
+**Cost.** If one of those paths is down or not sent, a killed gateway's outputs resume 300 ms after its start at the earliest.

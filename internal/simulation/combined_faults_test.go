@@ -130,7 +130,10 @@ func (p *process) injectDataFault() {
 	default:
 		fault.Programme, undo = p.stopEncoder()
 	}
-	p.sleepUntil(endAt)
+	p.waitUntil(func() bool {
+		fault.IsCutOff = fault.IsCutOff || (fault.Gateway != "" && p.isCutOff(p.network.getNode(fault.Gateway)))
+		return p.network.Elapsed() >= endAt
+	})
 	p.logStep("the fault ends")
 	undo()
 	p.sleepUntil(endAt + 300*time.Millisecond) // A short fault may still take a link down.
@@ -138,6 +141,18 @@ func (p *process) injectDataFault() {
 	p.logStep("all links are up")
 	fault.EndAt, p.record.Faults = p.network.Elapsed(), append(p.record.Faults, fault)
 	p.extendObservation(catchUpTime)
+}
+
+// isCutOff reports whether every neighbour of gateway has their link down.
+func (s *combinedSchedule) isCutOff(gateway *node) bool {
+	for _, neighbor := range s.network.graph.Neighbors(gateway.index) {
+		for _, status := range s.network.nodes[neighbor.Node].engine.ListLinks() {
+			if status.Up && status.Peer == gateway.id {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (s *combinedSchedule) areLinksInServiceUp() bool {

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const rejoinTime = 2 * time.Second
 // nodeMonitor derives the inputs of the node's state machine.
 type nodeMonitor struct {
 	state protection.NodeState
+	// startedAt is the time of the first Step.
+	startedAt monotime.Time
 	// rejoinEnd is when state leaves protection.Rejoining or protection.Stalled.
 	rejoinEnd monotime.Time
 	// isDegraded is the result of isNodeDegraded in the current Step.
@@ -35,6 +38,7 @@ func (e *Engine) GetPause(now monotime.Time) time.Duration {
 }
 
 func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {
+	e.node.startedAt = cmp.Or(e.node.startedAt, now)
 	if max(pause, e.load.lag) >= plan.MaxLateness {
 		e.node.rejoinEnd = now.Add(rejoinTime)
 		e.applyNodeInput(now, protection.Stall)

@@ -124,10 +124,10 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 		current.neededAt = now // A child does not ask again while it gets repairs.
 	}
 	preferred := s.findRepairUpstream(current.bounds.From)
-	// A relay leaves a hole to its children if they are past it, if the detour that needed it has ended, or if no upstream fills it. They
+	// A relay leaves a hole to its children if they are absent or past it, if the detour that needed it has ended, or if no upstream fills it. They
 	// usually have the packets from another path, and a late repair would delay the live stream on every link that it crosses.
 	isStale := current.attemptCount > fastRetryCount && now.Sub(current.neededAt) > relayCacheTime
-	if s.output == nil && (isStale || s.findChildrenPosition() >= current.bounds.To || (preferred == nil && s.hasOnlyStandbyFeeds())) {
+	if s.output == nil && (isStale || len(s.branches) == 0 || s.findChildrenPosition() >= current.bounds.To || (preferred == nil && s.hasOnlyStandbyFeeds())) {
 		current.dueAt = monotime.Never
 		return true
 	}

@@ -109,7 +109,7 @@ func (s *Stream) hasOnlyStandbyFeeds() bool {
 func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.PacketID) bool {
 	isNewTerm := id.Epoch.Supersedes(s.epoch)
 	isSuccessor := id.Epoch != s.previousEpoch && (isNewTerm || upstream.epoch == s.epoch)
-	if !upstream.isSubscribed || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
+	if !upstream.isSubscribed || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 		return false
 	}
 	if isNewTerm && s.hasPosition(now) {
@@ -117,6 +117,19 @@ func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.Pack
 	}
 	s.startEpoch(now, id)
 	return true
+}
+
+// awaitsOtherPaths reports whether a gateway that has just started must not join at packet id from sender. Its previous
+// process may have delivered that packet from another path, which can be up to plan.MaxGap faster (I2).
+func (s *Stream) awaitsOtherPaths(now monotime.Time, sender *upstream, id wire.PacketID) bool {
+	if s.output == nil || s.isContribution() || s.epoch != 0 || id.Sequence == 0 || now.Sub(s.engine.node.startedAt) >= plan.MaxGap {
+		return false
+	}
+	sender.next = id.Sequence
+	mayBeAhead := func(u *upstream) bool { return u != nil && (u.next == 0 || u.next > id.Sequence) }
+	return slices.ContainsFunc(s.routes, func(r *route) bool {
+		return mayBeAhead(r.primary.upstream) || ((r.entry.Hitless || r.entry.StandbyRank > 0) && mayBeAhead(r.backup.upstream))
+	})
 }
 
 // startEpoch restarts the log, the branches and the output at packet first.

@@ -92,4 +92,6 @@ type Fault struct {
 	// Gateway is set if a gateway has failed, and Programme if one of its encoders has.
 	Gateway   string
 	Programme *Programme
+	// IsCutOff is set if all the links of Gateway were down at some time.
+	IsCutOff bool
 }

@@ -97,7 +97,11 @@ func (r *outputRules) mayAccept(s *Stream, sentAt time.Duration) bool {
 func (r *outputRules) isBlackedOut(stream *Stream, delivery Delivery) bool {
 	return slices.ContainsFunc(stream.Blackouts, func(b *Blackout) bool {
 		stoppedAt, sentAt := b.Stop.AnsweredAt, delivery.getSendTime()
-		return slices.Contains(b.Outputs, r.output) && delivery.At > stoppedAt && sentAt < b.Resume.SentAt-stream.Programme.getTolerance()
+		// A gateway that nothing reaches cannot know of the blackout, and may play what it has.
+		isUninformed := slices.ContainsFunc(r.faults, func(f *Fault) bool {
+			return f.IsCutOff && f.Gateway == delivery.Gateway && f.StartAt <= stoppedAt && delivery.At <= f.EndAt && sentAt <= stoppedAt
+		})
+		return slices.Contains(b.Outputs, r.output) && delivery.At > stoppedAt && sentAt < b.Resume.SentAt-stream.Programme.getTolerance() && !isUninformed
 	})
 }
 
