@@ -26,9 +26,9 @@ type status struct {
 	// UnixNano, unless zero, is the sender's copy of the managers' time. TimeAge is how long ago a manager gave it.
 	UnixNano int64         `cbor:"5,keyasint,omitempty"`
 	TimeAge  time.Duration `cbor:"6,keyasint,omitempty"`
-	// IsLeaf is set if the sender has no channel but this one.
+	// Only a gateway sets the remaining fields, for its partner. IsLeaf tells that it has no channel but this one.
 	IsLeaf bool `cbor:"7,keyasint,omitempty"`
-	// Only a gateway sets the following fields, for its partner. IsHeld tells that it is not current itself.
+	// IsHeld tells that it is not current itself.
 	IsHeld bool `cbor:"8,keyasint,omitempty"`
 	// CatchUpPosition is Replica.catchUpPosition.
 	CatchUpPosition nodeapi.Position `cbor:"9,keyasint,omitzero"`

@@ -42,12 +42,12 @@ func (a answer) isInconclusive(position nodeapi.Position) bool {
 	return a.isHeld || position.Compare(a.catchUpPosition) < 0
 }
 
-// reachability is what a node must tell its neighbours and its Port without delay.
+// reachability is what a gateway must tell its partner and its Port without delay.
 type reachability struct{ isLeaf, isHeld, isCutOff bool }
 
-func (r *Replica) computeReachability() reachability {
-	result := reachability{isLeaf: len(r.neighbors) == 1}
+func (r *Replica) computeReachability() (result reachability) {
 	if r.config.IsGateway {
+		result.isLeaf = len(r.neighbors) == 1
 		result.isCutOff = len(r.neighbors) > 0 && !slices.ContainsFunc(r.neighbors, func(n *neighbor) bool { return !n.isLeaf })
 		result.isHeld = result.isCutOff || !r.IsCurrent()
 	}

@@ -43,7 +43,7 @@ type Output struct {
 	Frames []Frame
 	// AnsweredQuery is zero, except in the Step in which the node becomes current.
 	AnsweredQuery uint64
-	// IsCutOff is true while no channel of a gateway leads beyond its neighbour.
+	// IsCutOff is true while no channel of a gateway leads beyond its partner.
 	IsCutOff bool
 	// NeedsSave is true if the result of ListTables has changed in more than its positions.
 	NeedsSave bool

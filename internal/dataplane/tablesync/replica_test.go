@@ -235,3 +235,15 @@ func TestUnsealedTablesServeUntilAManagerReturns(t *testing.T) {
 	n.updateWatches("studio")
 	n.requireCurrentTables(time.Second)
 }
+
+func TestGatewayIsNotHeldWhileItsRelaysHaveNoOtherNeighbour(t *testing.T) {
+	n := newNetwork(t, 1)
+	for _, relayID := range []string{"r1", "r2"} {
+		for _, peerID := range []string{"r1", "r3", "r4", "west"} {
+			n.getNode(relayID).setLink(peerID, false)
+		}
+	}
+	if n.run(time.Second); n.getNode("studio").isHeld {
+		t.Error("studio is held, although both its links are up")
+	}
+}
