@@ -20,9 +20,11 @@ func TestCombinedSchedulesWithOutputChanges(t *testing.T) {
 
 func TestOutputSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
-		"a gateway that was cut off sends under the old key": 28,
-		"a take cuts while it waits for an earlier booking":  117,
-		"the second take of a chain cuts before the first":   175,
+		"a gateway that was cut off sends under the old key":      28,
+		"a take cuts while it waits for an earlier booking":       117,
+		"the second take of a chain cuts before the first":        175,
+		"a running taker cuts before its source has the table":    390,
+		"a slow gateway repeats what it gets from its site's key": 479,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -94,7 +96,7 @@ func (p *process) runTakeByRunningStream(c *channel) {
 	p.sleepUntil(p.drawTime(1))
 	p.deleteStream(preview)
 	taker.Delete, p.record.Streams = preview.Delete, append(p.record.Streams, &taker)
-	p.extendObservation(2 * time.Second)
+	p.extendObservation(max(2*time.Second, p.highLatency))
 }
 
 // runTakeChain books two takes of one site's outputs, of which the second starts when the first ends.
@@ -115,7 +117,7 @@ func (p *process) runTakeChain(c *channel) {
 		p.sleepUntil(handoverAt + time.Second)
 		p.deleteStream(taker)
 	}
-	p.extendObservation(2 * time.Second)
+	p.extendObservation(max(2*time.Second, p.highLatency))
 }
 
 // runKeyChange moves a URL from the key of one gateway of a pair to that of its site, or the reverse.

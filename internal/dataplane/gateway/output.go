@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // maxBacklogTime sizes an output's backlog. It exceeds the drain of a stream with the highest latency and burst.
@@ -22,6 +23,8 @@ type streamOutput struct {
 	receiver *receiver
 	// start excludes the messages that were ingested earlier.
 	start nodeapi.Mark
+	// sentThrough is how far the URL had got under its site's key.
+	sentThrough streampos.Position
 	takeTimer
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
 	mayPartnerSend bool
@@ -136,6 +139,7 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 	for _, message := range output.overlap.filterMessages(now, r, messages) {
 		switch {
 		case message.Mark < output.start:
+		case message.Position.Epoch == output.sentThrough.Epoch && message.Position.Offset <= output.sentThrough.Offset:
 		case output.isOpen:
 			output.handle.Write(now, message.Data)
 		default:

@@ -74,16 +74,24 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	isPartnerAbsent := !site.lease.HasCurrentClaim() && site.lease.GetPartnerClaim().Rank == 0
 	isDue := now >= move.deadline
 	switch {
-	case !move.isOwner: // An owner that returns in time needs this gateway's progress for a URL that leaves the site.
-		isDue = isDue || site.isHeldByPartner() || (isPartnerAbsent && len(listMovedURLs(move.applied, move.entry)) == 0)
+	case !move.isOwner: // An owner that seems absent may only be slow.
+		isDue = isDue || site.isHeldByPartner()
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
 		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
+	case site.isBehindHolder(now) && len(listMovedURLs(move.applied, move.entry)) > 0:
+		return // the partner has sent what this gateway is playing
 	case isDue:
 		r.eventCount++ // the partner stops at another position
 	}
 	if entry := move.entry; isDue {
 		move.entry, move.isOwner = nil, false
+		leaving := listMovedURLs(move.applied, entry)
 		r.applyEntry(now, entry, move.partner)
+		for _, output := range r.timedOutputs {
+			if slices.Contains(leaving, output.url) {
+				output.sentThrough = site.sentThrough
+			}
+		}
 		r.set.schedules.reconcile()
 	}
 }

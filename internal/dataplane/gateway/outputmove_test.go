@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -55,6 +56,29 @@ func TestOutputChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.advance(time.Second)
+	n.getNode("b").isStopped = true
+	for _, id := range []string{"a", "b"} {
+		n.setOutputKey(id, *n.getEntry(id), "b", nil)
+	}
+	n.getNode("b").start()
+	n.advance(moveTimeout)
+	packetCount, isDelivered := n.finish(), map[int]bool{}
+	for _, packet := range n.decoders[siteURL].messages {
+		isDelivered[getPacketIndex(packet)] = true
+	}
+	if len(isDelivered) != packetCount {
+		t.Errorf("the output got %d distinct packets, expected %d", len(isDelivered), packetCount)
+	}
+	var symptom error
+	if repeatCount := len(n.decoders[siteURL].messages) - len(isDelivered); repeatCount > 0 {
+		symptom = fmt.Errorf("%d packets repeat", repeatCount)
+	}
+	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
 }
 
 // resolvingDriver opens no output before resolvedAt, like a driver that looks up a host name.

@@ -75,9 +75,11 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 		// One that follows another take cuts at once, so that the displaced stream does not return in between.
 		case hasMessage && r.releasedMark >= output.start, output.dueAt != 0 && output.access == accessQueued && output.holder.owner.hasDisplacedRival():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
+		case output.setupDeadline != 0 && r.isReceivingBefore(now, output.start): // markReader ends this after computeMaxAge
+			output.dueAt = max(output.dueAt, now.Add(r.playout.GetLatency()+plan.MaxGap/2))
 		case output.setupDeadline != 0:
 			output.dueAt = max(output.dueAt, min(now.Add(r.playout.GetLatency()+plan.MaxGap/2), output.setupDeadline))
-			if r.forwarder.GetEpoch() != 0 && !r.isReceivingBefore(now, output.start) {
+			if r.forwarder.GetEpoch() != 0 {
 				output.setupDeadline = 0
 			}
 		}
