@@ -29,7 +29,9 @@ func checkSourcePorts(current *state.State, id string, spec api.StreamSpec, adde
 				return false
 			}
 			urls := slices.DeleteFunc(state.ListURLs(graph, *other), func(url state.PlacedURL) bool { return url.Gateway != gateway })
-			return slices.ContainsFunc(placeEndpoints(graph, urls), func(e siteEndpoint) bool { return !e.Equal(placed.Endpoint) && e.ConflictsBySourcePort(placed.Endpoint) })
+			return slices.ContainsFunc(placeEndpoints(graph, urls), func(e siteEndpoint) bool {
+				return !e.Equal(placed.Endpoint) && e.ConflictsBySourcePort(placed.Endpoint)
+			})
 		}
 		const format = "%s needs port %d, which stream %s also binds at that gateway; choose another source port"
 		if hasConflict(&spec) {

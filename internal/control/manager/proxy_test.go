@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +62,7 @@ func (p *holdingProxy) forwardConnection(ctx context.Context, sender net.Conn, t
 	}
 	p.heldCount.Add(1)
 	defer p.heldCount.Add(-1)
-	held := append(buffer[:size:size], readUntilIdle(sender)...)
+	held := slices.Concat(buffer[:size], readUntilIdle(sender))
 	_ = sender.Close()
 	select {
 	case <-p.released:

@@ -30,10 +30,11 @@ func (s *selector) saveSpentSelection() {
 		return
 	}
 	env := s.pipeline.env
-	others := slices.DeleteFunc(slices.Clone(env.options.SpentSelections), func(spent SpentSelection) bool {
+	selections := slices.DeleteFunc(slices.Clone(env.options.SpentSelections), func(spent SpentSelection) bool {
 		return spent.StreamNumber == s.pipeline.info.Number || env.engine.FindStream(spent.StreamNumber) == nil
 	})
-	if s.isSpent, env.options.SpentSelections = true, append(others, s.describeSelection()); env.options.SaveSpentSelections != nil {
+	selections = append(selections, s.describeSelection())
+	if s.isSpent, env.options.SpentSelections = true, selections; env.options.SaveSpentSelections != nil {
 		env.options.SaveSpentSelections(env.options.SpentSelections)
 	}
 }
