@@ -31,8 +31,8 @@ const (
 	// reservedPerMille covers 6 to 10% of headers. The rest is headroom for repair and catch-up.
 	reservedPerMille = 1175
 	controlPerMille  = 20
-	// minHeadroomBps pays for the markers of a very slow stream.
-	minHeadroomBps = 8_000
+	// minHeadroomBps pays for the markers and headers of a slow stream, which sends a partly filled packet every 50 ms.
+	minHeadroomBps = 28_000
 )
 
 // ComputeReservedBps returns the wire rate reserved for a payload rate.

@@ -11,9 +11,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// minHeaderBps pays for the headers of a slow stream, which sends a partly filled packet every 50 ms.
-const minHeaderBps = 20_000
-
 // shaper holds a burst at the source, and releases it at the stream's reserved rate.
 // Every path can carry that rate, so none gets more than plan.MaxLead ahead of another (I13).
 type shaper struct {
@@ -31,8 +28,8 @@ func newShaper(pool *streamlog.Pool) shaper {
 	return shaper{queue: *queue}
 }
 
-func (s *shaper) configure(payloadBps, reservedBps int64, burst time.Duration) {
-	s.bucket.Rate, s.maxDelay = float64(max(reservedBps, payloadBps+minHeaderBps))/8, max(s.maxDelay, burst)
+func (s *shaper) configure(reservedBps int64, burst time.Duration) {
+	s.bucket.Rate, s.maxDelay = float64(reservedBps)/8, max(s.maxDelay, burst)
 }
 
 func (s *shaper) countPackets() uint64 { return s.queue.Next() - s.queue.Base() }

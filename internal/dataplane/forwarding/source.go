@@ -41,7 +41,7 @@ type source struct {
 func (s *Stream) StartPublishing(now monotime.Time, term uint32) {
 	s.StopPublishing(now)
 	s.source = &source{shaper: newShaper(&s.engine.pool)}
-	s.source.shaper.configure(s.entry.RateBps, s.computeReservedBps(), s.entry.Burst)
+	s.source.shaper.configure(s.computeReservedBps(), s.entry.Burst)
 	s.startEpoch(now, wire.PacketID{Epoch: wire.NewEpoch(term, s.engine.DrawRandom())})
 	s.scheduleUpdate(now)
 }

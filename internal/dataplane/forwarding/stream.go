@@ -77,7 +77,7 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 	case entry.Input == nil && entry.BackupInput == nil:
 		s.StopPublishing(now)
 	case s.source != nil:
-		s.source.shaper.configure(entry.RateBps, reservedBps, entry.Burst)
+		s.source.shaper.configure(reservedBps, entry.Burst)
 	case entry.Partner == nil: // otherwise their lease decides
 		s.StartPublishing(now, 0)
 	}
