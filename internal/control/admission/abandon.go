@@ -59,7 +59,7 @@ func (r abandonChange) planReplacement(in Input, stream *state.Stream) []state.G
 		return nil
 	}
 	replacement, refused := in.planAvoiding(stream, late.Union(in.State.Excluded()).Failures())
-	if refused != nil || addsExposure(graph, base.Plan, replacement.Plan) {
+	if refused != nil || addsExposure(graph, base.Plan, replacement.Plan) || omitsGateway(graph, base.Plan, replacement.Plan) {
 		return nil
 	}
 	return []state.Generation{replacement}

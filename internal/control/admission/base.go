@@ -2,6 +2,7 @@ package admission
 
 import (
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"slices"
 
@@ -76,7 +77,21 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 			generations = append(generations, bypass)
 		}
 	}
-	return generations, nil
+	return generations, in.checkHigherRate(stream, generations)
+}
+
+// checkHigherRate refuses generations with a higher rate if the outage leaves a receiver only on the older ones, which are not reserved for it.
+func (in Input) checkHigherRate(stream *state.Stream, generations []state.Generation) *refusedPlan {
+	base, outage := generations[0], in.State.Outage()
+	if len(stream.Generations) == 0 || outage.IsEmpty() || base.RateBps <= stream.Base().RateBps {
+		return nil
+	}
+	cutOff := listCutOffGateways(in.State.Graph(), base.Plan, routing{stream.Generations, outage}, routing{generations, outage})
+	if len(cutOff) == 0 {
+		return nil
+	}
+	return &refusedPlan{streamID: stream.ID, request: newPlanRequest(in.State.Graph(), stream), err: &planner.Refusal{Reason: planner.ReasonUnreachable, Message: fmt.Sprintf(
+		"no path to %s has capacity for rate_mbps %v during the failure of %s", formatIDs(cutOff), stream.Spec.RateMbps, formatIDs(outage.IDs()))}}
 }
 
 // missesReachableReceiver reports whether the outage cuts p off from a receiver that has another path.

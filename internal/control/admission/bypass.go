@@ -84,7 +84,7 @@ func omitsServedReceiver(current *state.State, newest state.Generation, replacem
 
 // isImprovement reports whether bypass should replace what stream has beside its base generation.
 func isImprovement(current *state.State, stream *state.Stream, bypass state.Generation) bool {
-	if newest := stream.Newest().Plan; current.Unavailable().Intersects(newest) || current.CheckTiming(stream, stream.Newest()).Exists() {
+	if newest := stream.Newest().Plan; leavesElement(current.Graph(), current.Unavailable().Failures(), newest, bypass.Plan) || current.CheckTiming(stream, stream.Newest()).Exists() {
 		return true
 	} else if newest.Equal(bypass.Plan) {
 		return false

@@ -281,7 +281,7 @@ func exposesReceiver(graph *topology.Graph, base state.Generation, target *plan.
 func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	graph, base := d.State.Graph(), holder.Base()
 	moved := state.NewGeneration(state.Moved, target, base.RateBps)
-	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
+	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || omitsGateway(graph, base.Plan, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}
 	held, needed := holder.ComputeHolding(graph), holder.NewHolding(plan.ComputeReservations(graph, plan.Generation{Plan: target, ReservedBps: moved.ReservedBps()}))

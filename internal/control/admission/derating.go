@@ -153,6 +153,9 @@ func (in Input) planDeratingMove(stream *state.Stream) ([]state.Generation, *ref
 
 // findPlan runs the planner. A stream that cannot leave an overbooked arc can still be changed, unless that raises its rate.
 func (in Input) findPlan(request planner.Request) (*plan.Plan, error) {
+	if err := checkSourcePairLink(in.State.Graph(), request); err != nil {
+		return nil, err
+	}
 	found, err := planner.FindPlan(in.State.Ledger(), request, in.Options.Planner)
 	if err == nil || in.mustFitDeratings {
 		return found, err

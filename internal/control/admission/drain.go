@@ -184,35 +184,39 @@ func DescribeDrain(current *state.State, health *Health, target string, startAt 
 	document := api.Drain{Target: target, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
 	document.Drained, document.StartAt, document.EndAt = isDrained && !drain.IsPending, drain.StartAt, drain.EndAt
 	document.AllowExposed, document.Drains = drain.AllowExposed, state.DescribeDrains(drains)
-	if gateway, _ := graph.FailedNode(failure); graph.IsGatewayFailure(failure) {
-		describeGatewayDrain(current, health, gateway, &document)
+	if graph.IsGatewayFailure(failure) {
+		describeGatewayDrain(current, health, failure, &document)
 		return document, nil
 	}
-	poweredOff := current.Outage().Union(coverage.NewOutage(graph, target))
+	evacuated := coverage.NewOutage(graph, state.ListEvacuatedIDs(graph, failure)...)
 	exposesLease := newLeaseExposureCheck(current, target)
-	usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
+	usesTarget := func(generation state.Generation) bool { return evacuated.Intersects(generation.Plan) }
 	for _, stream := range current.ListStreams() {
 		if !drain.AppliesTo(stream) {
 			continue
 		}
 		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
+		isHandingOver, needsGateway := assessGateways(current, health, failure, stream)
 		switch {
+		case needsGateway, containsEndpoint(current, failure, stream), containsSourcePairLink(graph, failure, stream), mustMove && stream.ReplanRefusal != "" && isDrained:
+			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
+		case isHandingOver:
+			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		case !slices.ContainsFunc(stream.Generations, usesTarget):
 			if exposesLease(stream) || (drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed)) {
 				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 			}
-		case containsEndpoint(graph, failure, stream), mustMove && stream.ReplanRefusal != "" && isDrained:
-			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case mustMove || stream.Newest().Number > stream.ConfirmedGeneration:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
-		case len(current.ListUnreachedReceivers(stream, poweredOff)) > len(current.ListUnreachedReceivers(stream, current.Outage())):
+		case len(listDependentGateways(current, health, stream, stream.Generations, target)) > 0:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case addsExposure(graph, stream.Base().Plan, stream.Newest().Plan), exposesLease(stream):
 			document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 		}
 	}
+	usesAnyElement := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, failure) }
 	for _, stream := range current.ListDeletedStreams() {
-		if slices.ContainsFunc(stream.Generations, usesTarget) && !slices.Contains(document.MovingStreams, stream.ID) {
+		if slices.ContainsFunc(stream.Generations, usesAnyElement) && !slices.Contains(document.MovingStreams, stream.ID) {
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
@@ -247,6 +251,9 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 		err = runDrain()
 	}
 	preview, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
+	// The reports tell what blocks the drain, but not that the leases will have moved.
+	reported, _ := DescribeDrain(driver.State(), in.Health, drain.Target, &drain.StartAt)
+	preview.BlockedStreams, preview.SafeToPowerOff = reported.BlockedStreams, preview.SafeToPowerOff && len(reported.BlockedStreams) == 0
 	slices.Sort(affected)
 	preview.Drained, preview.Drains = before.Drained, state.DescribeDrains(booked)
 	preview.MovingStreams = selectReplannedIDs(subtractIDs(affected, preview.BlockedStreams), in.State, driver.State())

@@ -2,35 +2,74 @@ package admission
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // describeGatewayDrain fills the lists of a gateway's drain. No plan changes: the gateway hands its leases
 // to its partner, and powering it off is then a failover that every plan covers.
-func describeGatewayDrain(current *state.State, health *Health, gateway topology.NodeIndex, document *api.Drain) {
-	graph := current.Graph()
-	partner, _ := graph.FindPartner(gateway)
-	poweredOff := current.Outage().Union(coverage.NewOutage(graph, document.Target))
+func describeGatewayDrain(current *state.State, health *Health, target topology.FailureIndex, document *api.Drain) {
 	for _, stream := range current.ListStreams() {
-		if _, isUsed := stream.Base().Plan.FindNode(gateway); !isUsed || !stream.IsInTables() {
-			continue
-		}
-		unreached := subtractIDs(current.ListUnreachedReceivers(stream, poweredOff), append(current.ListUnreachedReceivers(stream, current.Outage()), document.Target))
-		isMoving, isBlocked := assessHandover(current, health, gateway, stream)
-		switch {
-		case isBlocked || len(unreached) > 0 || current.Outage().ContainsNode(partner) || containsEndpoint(graph, graph.NodeFailure(gateway), stream):
+		switch isMoving, isBlocked := assessGateways(current, health, target, stream); {
+		case isBlocked:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case isMoving:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
+}
+
+// assessGateways reports whether a gateway in target has yet to hand stream over, and whether stream cannot do without one.
+func assessGateways(current *state.State, health *Health, target topology.FailureIndex, stream *state.Stream) (isMoving, isBlocked bool) {
+	graph := current.Graph()
+	for _, element := range graph.Elements(target) {
+		gateway, _ := graph.FailedNode(element)
+		if !graph.IsGatewayFailure(element) || !stream.Base().Plan.IncludesNode(gateway) || !stream.IsInTables() {
+			continue
+		}
+		holdsLease, lacksStandby := assessHandover(current, health, gateway, stream)
+		partner, isPaired := graph.FindPartner(gateway)
+		// The relays and links of a risk group cut off receivers until the stream has left them.
+		isEvacuated := !coverage.NewOutage(graph, state.ListEvacuatedIDs(graph, target)...).Intersects(stream.Newest().Plan)
+		if lacksStandby || !isPaired || current.Outage().ContainsNode(partner) || containsEndpoint(current, target, stream) ||
+			(isEvacuated && len(listDependentGateways(current, health, stream, stream.Generations, graph.FailureID(target))) > 0) {
+			return false, true
+		}
+		isMoving = isMoving || holdsLease
+	}
+	return isMoving, false
+}
+
+// containsSourcePairLink reports whether target contains the link between the two sources of stream, which every base plan needs.
+func containsSourcePairLink(graph *topology.Graph, target topology.FailureIndex, stream *state.Stream) bool {
+	arc, isPaired := stream.Base().Plan.FindSourcePairArc(graph)
+	return isPaired && stream.Base().Plan.HasBackupSource && graph.ContainsElement(target, graph.LinkFailure(arc.Link()))
+}
+
+// checkSourcePairLink refuses a request that avoids the link between its two sources, for which the planner would omit the backup source.
+func checkSourcePairLink(graph *topology.Graph, request planner.Request) error {
+	isAvoided := func(node topology.NodeIndex) bool { return slices.Contains(request.Avoid, graph.NodeFailure(node)) }
+	var refusal error
+	for _, neighbor := range graph.Neighbors(request.Source) {
+		if !request.HasBackupSource || !graph.IsPairArc(neighbor.Arc) || isAvoided(request.Source) || isAvoided(neighbor.Node) {
+			continue
+		}
+		link := graph.LinkFailure(neighbor.Arc.Link())
+		if !slices.Contains(request.Avoid, link) {
+			return nil
+		}
+		refusal = &planner.Refusal{Reason: planner.ReasonExposed, Failures: []topology.FailureIndex{link}, Message: fmt.Sprintf(
+			"backup source %s needs link %s, which is drained; undrain the link or remove backup_source", graph.NodeID(neighbor.Node), graph.FailureID(link))}
+	}
+	return refusal
 }
 
 // assessHandover reports whether gateway may still hold the lease of stream, and whether its partner lacks the input to take it. The
@@ -57,7 +96,8 @@ func assessHandover(current *state.State, health *Health, gateway topology.NodeI
 // newLeaseExposureCheck returns a function that reports whether a stream's lease loses protection when target is powered off after the other drained targets.
 func newLeaseExposureCheck(current *state.State, target string) func(*state.Stream) bool {
 	graph := current.Graph()
-	before := current.Outage().Union(coverage.NewOutage(graph, subtractIDs(current.Excluded().IDs(), []string{target})...))
+	failure, _ := graph.FindFailure(target)
+	before := current.Outage().Union(coverage.NewOutage(graph, subtractIDs(current.Excluded().IDs(), state.ListEvacuatedIDs(graph, failure))...))
 	after := before.Union(coverage.NewOutage(graph, target))
 	return func(stream *state.Stream) bool {
 		return len(subtractIDs(current.ListLeaseExposures(stream, after), current.ListLeaseExposures(stream, before))) > 0

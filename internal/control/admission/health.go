@@ -21,6 +21,10 @@ type Health struct {
 	// outage holds what is down. Where reports are missing, it follows the committed state.
 	outage         *coverage.Outage
 	isOutageStable bool
+	// unstableLinks holds the sorted ids of the links that are degraded, or are degraded or down again and again.
+	unstableLinks []string
+	// flappingLinks holds the sorted ids of the links that are recorded as down again and again.
+	flappingLinks []string
 	// stalledRelays are not down, but do not report or do not install.
 	stalledRelays []string
 	// getLiveNodes returns the result of markLiveNodes.

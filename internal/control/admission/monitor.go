@@ -33,6 +33,8 @@ type Monitor struct {
 	records                        map[string]*nodeRecord
 	// overdue holds a position that a relay did not install in time.
 	overdue map[string]nodeapi.Position
+	// impairments records when links were degraded or down, and linkOutages when they were recorded as down.
+	impairments, linkOutages faultHistory
 	// downIDs is the outage of the last assessment, which has been the same since downIDsChangedAt.
 	downIDs          []string
 	downIDsChangedAt time.Time
@@ -161,6 +163,7 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 	health.getComponents = sync.OnceValue(health.labelComponents)
 	health.getLiveNodes = sync.OnceValue(func() []bool { return health.markLiveNodes(now, hasAllReports) })
 	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
+	m.assessStability(now, health, current.Outage())
 	m.latest.Store(&assessment{health, now, current.Unavailable()})
 	return health
 }

@@ -114,7 +114,10 @@ func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generat
 			return false
 		}
 	}
-	return h.outage.IsEmpty() || keepsDelivery(h.outage, stream, targets, receiver)
+	return !slices.ContainsFunc(h.listPossibleOutages(h.graph, h.outage), func(outage *coverage.Outage) bool {
+		return !outage.IsEmpty() && (!keepsDelivery(outage, stream, targets, receiver) ||
+			losesPath(stream.Base().Plan.ListOrigins(h.graph), receiver, routing{stream.Generations, outage}, routing{targets, outage}))
+	})
 }
 
 // keepsDelivery reports whether targets reach receiver during outage, and with

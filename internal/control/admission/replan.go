@@ -26,6 +26,8 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	if stream == nil || !canAddGenerations(stream) {
 		return Decision{}, nil
 	}
+	in = in.selectAllTime()
+	in.State = in.Health.avoidFlappingLinks(in.State)
 	in = in.selectStream(stream)
 	moved, refused := in.planMove(stream)
 	if refused != nil && stream.ReplanRefusal == "" {
@@ -35,8 +37,8 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		}
 	}
 	generations, err := r.addBypass(in, stream, moved)
-	if cutOff := listCutOffReceivers(in.State, stream, generations); moved != nil && len(cutOff) > 0 {
-		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up", formatIDs(cutOff))}
+	if cutOff := listDependentGateways(in.State, in.Health, stream, generations); moved != nil && len(cutOff) > 0 {
+		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up and stable", formatIDs(cutOff))}
 		generations, err = r.addBypass(in, stream, nil)
 	} else if moved != nil && losesDrainedProtection(in.State, stream, generations) {
 		generations, err = r.addBypass(in, stream, nil)
@@ -54,16 +56,6 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		return commitChanges(change), nil
 	}
 	return Decision{}, nil
-}
-
-// listCutOffReceivers returns the receivers that stream reaches during the outage, and would not reach with generations alone.
-func listCutOffReceivers(current *state.State, stream *state.Stream, generations []state.Generation) []string {
-	if len(generations) == 0 {
-		return nil
-	}
-	moved := new(*stream)
-	moved.Generations = generations
-	return subtractIDs(current.ListUnreachedReceivers(moved, current.Outage()), current.ListUnreachedReceivers(stream, current.Outage()))
 }
 
 // losesDrainedProtection reports whether something drained protects stream during the outage, and generations alone would not.
@@ -130,7 +122,7 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	graph, base := in.State.Graph(), stream.Base()
 	if in.State.Excluded().Intersects(base.Plan) {
 		moved, refused := in.planPreferred(stream, in.State.Excluded().Failures())
-		if refused == nil && !addsExposure(graph, base.Plan, moved.Plan) {
+		if refused == nil && !addsExposure(graph, base.Plan, moved.Plan) && leavesElement(graph, in.State.Excluded().Failures(), base.Plan, moved.Plan) {
 			moved.Kind = state.Moved
 			return []state.Generation{moved}, nil
 		}
@@ -144,7 +136,9 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 		if err != nil {
 			return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 		}
-		return []state.Generation{moved}, nil
+		if leavesElement(graph, request.Avoid, base.Plan, moved.Plan) {
+			return []state.Generation{moved}, nil
+		}
 	}
 	if moved, refused := in.planDeratingMove(stream); moved != nil || refused != nil {
 		return moved, refused

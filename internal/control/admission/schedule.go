@@ -40,10 +40,12 @@ type replanTimer struct {
 	backoff time.Duration
 	// releaseCount is the state's ReleaseCount at the last attempt.
 	releaseCount uint64
+	// unstableLinks is that of the Health at the last attempt.
+	unstableLinks []string
 }
 
 // listDue leaves the streams to an evacuation in progress, except those that a failure has left unprotected.
-func (s *replanSchedule) listDue(now time.Time, applied *state.State, isEvacuating bool) []Request {
+func (s *replanSchedule) listDue(now time.Time, applied *state.State, unstableLinks []string, isEvacuating bool) []Request {
 	streams := listByUrgency(applied, s.isDormant)
 	if !s.isDormant {
 		setPace(s.pacer, now, len(streams), replanDuration)
@@ -59,7 +61,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, isEvacuati
 		timer, applied := previous[stream.Number], applied.SelectConditions(stream)
 		isAttemptInstalling := stream.Newest().Kind != state.Requested && !stream.IsActive
 		if isEvacuating && isAttemptInstalling && (timer == nil || timer.backoff == 0) {
-			timer = &replanTimer{backoff: minReplanBackoff, releaseCount: applied.ReleaseCount()} // The evacuation has made the first attempt.
+			timer = &replanTimer{backoff: minReplanBackoff, releaseCount: applied.ReleaseCount(), unstableLinks: unstableLinks} // The evacuation has made the first attempt.
 		}
 		if timer != nil && timer.backoff > 0 && !hasNewConditions && isAttemptInstalling {
 			// The attempt may yet be abandoned, and its backoff runs from then.
@@ -78,10 +80,13 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, isEvacuati
 		if isEvacuating && !applied.Outage().Intersects(stream.Newest().Plan) && !needsCover(stream) {
 			continue
 		}
+		if len(subtractIDs(timer.unstableLinks, unstableLinks)) > 0 && applied.Excluded().Intersects(stream.Base().Plan) {
+			*timer = replanTimer{dueAt: now.Add(reprotectionDelay)} // A link that has become stable may have blocked the move.
+		}
 		if timer.isDue(now, applied, stream) && s.pacer.AllowN(now, 1) {
 			requests = append(requests, ReplanStream{ID: stream.ID, isRetry: timer.backoff > 0})
 			timer.backoff = min(max(2*timer.backoff, minReplanBackoff), maxReplanBackoff)
-			timer.dueAt, timer.releaseCount = now.Add(timer.backoff), applied.ReleaseCount()
+			timer.dueAt, timer.releaseCount, timer.unstableLinks = now.Add(timer.backoff), applied.ReleaseCount(), unstableLinks
 		}
 	}
 	return requests

@@ -17,7 +17,7 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	graph := current.Graph()
 	prediction := api.WhatIf{Failure: graph.FailureID(failure), DetouredStreams: []string{}, InterruptedStreams: []string{}, Arcs: []api.WhatIfArc{}}
 	for _, stream := range current.ListStreams() {
-		if slices.Contains(current.ListExposedFailures(stream), failure) || containsEndpoint(graph, failure, stream) {
+		if slices.Contains(current.ListExposedFailures(stream), failure) || containsEndpoint(current, failure, stream) {
 			prediction.InterruptedStreams = append(prediction.InterruptedStreams, stream.ID)
 		} else if isOnPrimaryTree(graph, stream, failure) {
 			prediction.DetouredStreams = append(prediction.DetouredStreams, stream.ID)
@@ -35,21 +35,25 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	return prediction, nil
 }
 
-// containsEndpoint reports whether failure contains a gateway of stream whose partner cannot do its work: every
-// source, every gateway of a receiver, or the only one of a pair that has outputs of its own.
-func containsEndpoint(graph *topology.Graph, failure topology.FailureIndex, stream *state.Stream) bool {
-	base := stream.Base().Plan
+// containsEndpoint reports whether failure contains a gateway of stream whose partner cannot do its work: every live
+// source, every live gateway of a receiver, or the only one of a pair that has outputs of its own.
+func containsEndpoint(current *state.State, failure topology.FailureIndex, stream *state.Stream) bool {
+	graph, base := current.Graph(), stream.Base().Plan
+	isContained := func(gateway topology.NodeIndex) bool { return graph.ContainsNode(failure, gateway) }
+	survives := func(gateway topology.NodeIndex) bool {
+		return !isContained(gateway) && (stream.IsDormant() || !current.Outage().ContainsNode(gateway))
+	}
 	hasOwnOutputs := func(gateway topology.NodeIndex) bool {
 		id := graph.NodeID(gateway)
 		return len(stream.Spec.Outputs[id]) > 0 && findSiteID(graph, id) != id
 	}
-	hasLiveOrigin := slices.ContainsFunc(base.ListOrigins(graph), func(origin topology.NodeIndex) bool { return !graph.ContainsNode(failure, origin) })
-	return !hasLiveOrigin || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
-		if !graph.ContainsNode(failure, receiver) {
+	containsLastOrigin := slices.ContainsFunc(base.ListOrigins(graph), isContained) && !slices.ContainsFunc(base.ListOrigins(graph), survives)
+	return containsLastOrigin || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+		if !isContained(receiver) {
 			return false
 		}
 		partner, _ := graph.FindPartner(receiver)
-		if _, hasPartner := base.FindNode(partner); !hasPartner || graph.ContainsNode(failure, partner) {
+		if _, hasPartner := base.FindNode(partner); !hasPartner || !survives(partner) {
 			return true
 		}
 		return hasOwnOutputs(receiver) && !hasOwnOutputs(partner)

@@ -20,6 +20,25 @@ func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex, uncoveredAr
 	return t.traceFeed(p, receiver) && t.traceFeed(p.RemoteBackup, receiver)
 }
 
+// DeliversFrom reports whether p carries what origin originates to receiver during the outage.
+func (o *Outage) DeliversFrom(p *plan.Plan, origin, receiver topology.NodeIndex) bool {
+	if o.ContainsNode(origin) || !slices.Contains(p.ListOrigins(o.graph), origin) {
+		return false
+	}
+	switch {
+	case p.IsAtSource(o.graph, origin):
+	case p.Contribution != nil && receiver == p.Source:
+		p = p.Contribution
+	default:
+		p = p.RemoteBackup
+	}
+	t := tracer{outage: o, nextFailure: topology.NoFailure, unfed: topology.NoNode}
+	if pairArc, isPaired := p.FindSourcePairArc(o.graph); isPaired && o.BlocksArc(pairArc) {
+		t.unfed, _ = o.graph.FindPartner(origin)
+	}
+	return t.traceTrees(p, receiver)
+}
+
 // ListExposedFailures returns, in order of index, each further failure that
 // would cut off a receiver that one of plans reaches during the outage. A detour
 // over one of uncoveredArcs, which must be sorted, counts as unavailable.

@@ -85,6 +85,17 @@ func (s *State) Excluded() *coverage.Outage { return s.excluded }
 // Unavailable returns the union of Outage and Excluded.
 func (s *State) Unavailable() *coverage.Outage { return s.unavailable }
 
+// SelectAvoidedLinks returns a read-only state whose Unavailable also contains the links with the given ids.
+func (s *State) SelectAvoidedLinks(ids []string) *State {
+	if len(ids) == 0 {
+		return s
+	}
+	selection := s.Clone()
+	selection.avoidedLinks = ids
+	selection.indexOutages()
+	return selection
+}
+
 func (s *State) applyExclusions(command *Command) error {
 	if command.Drain == nil && command.Undrain == "" && command.RevokeNode == "" {
 		return nil
@@ -174,16 +185,29 @@ func checkArcRange(graph *topology.Graph, arcs []topology.ArcIndex) error {
 	return nil
 }
 
+// ListEvacuatedIDs returns the ids of what plans avoid while target is drained. A gateway of a pair
+// stays in its plans and only hands over its leases, also as a member of a risk group.
+func ListEvacuatedIDs(graph *topology.Graph, target topology.FailureIndex) (ids []string) {
+	for _, element := range graph.Elements(target) {
+		if !graph.IsGatewayFailure(element) || graph.IsOnlyGateway(element) {
+			ids = append(ids, graph.FailureID(element))
+		}
+	}
+	if len(ids) == len(graph.Elements(target)) {
+		return []string{graph.FailureID(target)}
+	}
+	return ids
+}
+
 func (s *State) indexOutages() {
 	excludedIDs := slices.Clone(s.metadata.RevokedNodes)
 	for _, drain := range s.metadata.Drains {
-		// A drained gateway stays in its plans. It only hands over its leases.
-		if failure, _ := s.graph.FindFailure(drain.Target); !s.graph.IsGatewayFailure(failure) && !drain.IsPending {
-			excludedIDs = append(excludedIDs, drain.Target)
+		if failure, found := s.graph.FindFailure(drain.Target); found && !drain.IsPending {
+			excludedIDs = append(excludedIDs, ListEvacuatedIDs(s.graph, failure)...)
 		}
 	}
 	s.outage = coverage.NewOutage(s.graph, s.metadata.Down...)
 	s.excluded = coverage.NewOutage(s.graph, excludedIDs...)
-	s.unavailable = s.outage.Union(s.excluded)
+	s.unavailable = coverage.NewOutage(s.graph, slices.Concat(s.metadata.Down, excludedIDs, s.avoidedLinks)...)
 	s.metadata.Down = s.outage.IDs()
 }

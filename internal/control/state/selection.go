@@ -45,14 +45,14 @@ func (s *State) selectPeriod(reserved *ledger.Ledger, period ledger.Period) *Sta
 // SelectConditions returns s with the drains and the outage that apply to stream. A booking avoids
 // the drains whose windows it overlaps. What is down now does not concern a dormant stream.
 func (s *State) SelectConditions(stream *Stream) *State {
-	ignoresOutage := stream.IsDormant() && !s.outage.IsEmpty()
+	ignoresOutage := stream.IsDormant() && (!s.outage.IsEmpty() || len(s.avoidedLinks) > 0)
 	isAffected := func(drain Drain) bool { return drain.IsPending == drain.AppliesTo(stream) }
 	if !ignoresOutage && !slices.ContainsFunc(s.metadata.Drains, isAffected) {
 		return s
 	}
 	selection := s.Clone()
 	if selection.metadata.Drains = slices.Clone(s.metadata.Drains); ignoresOutage {
-		selection.metadata.Down = nil
+		selection.metadata.Down, selection.avoidedLinks = nil, nil
 	}
 	for offset, drain := range selection.metadata.Drains {
 		selection.metadata.Drains[offset].IsPending = !drain.AppliesTo(stream)

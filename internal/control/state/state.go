@@ -39,6 +39,8 @@ type State struct {
 	events  eventLog
 
 	outage, excluded, unavailable *coverage.Outage
+	// avoidedLinks is set only by SelectAvoidedLinks.
+	avoidedLinks []string
 }
 
 // metadata is the part of State that a snapshot stores as it is.

@@ -51,7 +51,7 @@ func (s *Stream) reindex(from, to *topology.Graph) (*Stream, error) {
 	for offset, generation := range s.Generations {
 		reindexed, err := generation.Plan.Reindex(from, to)
 		if err != nil {
-			return nil, fmt.Errorf("%w; drain a relay or link before removing or renaming it", err)
+			return nil, fmt.Errorf("%w; drain a relay or link, or revoke a gateway of a pair, before removing or renaming it", err)
 		}
 		if err := checkPlanMTU(to, reindexed, s.MTU); err != nil {
 			return nil, err

@@ -1,0 +1,72 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// routing is the generations of one stream during an outage.
+type routing struct {
+	generations []state.Generation
+	outage      *coverage.Outage
+}
+
+func (r routing) hasPath(origin, receiver topology.NodeIndex) bool {
+	return slices.ContainsFunc(r.generations, func(generation state.Generation) bool {
+		return r.outage.DeliversFrom(generation.Plan, origin, receiver)
+	})
+}
+
+// listCutOffGateways returns the ids of the live gateways of base that lose the path from a live source between before and
+// after, or their last path. Each source counts by itself, because either may be the only one with a signal.
+func listCutOffGateways(graph *topology.Graph, base *plan.Plan, before, after routing) []string {
+	origins := base.ListOrigins(graph)
+	cutOff := slices.DeleteFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool { return !losesPath(origins, receiver, before, after) })
+	if part := base.Contribution; part != nil && !after.outage.ContainsNode(part.Source) && losesPath([]topology.NodeIndex{part.Source}, base.Source, before, after) {
+		cutOff = append(cutOff, base.Source)
+	}
+	return listNodeIDs(graph, cutOff)
+}
+
+func losesPath(origins []topology.NodeIndex, receiver topology.NodeIndex, before, after routing) bool {
+	if after.outage.ContainsNode(receiver) {
+		return false
+	}
+	keepsPath := func(origin topology.NodeIndex) bool { return after.hasPath(origin, receiver) }
+	return slices.ContainsFunc(origins, func(origin topology.NodeIndex) bool {
+		isReplaced := after.outage.ContainsNode(origin) && slices.ContainsFunc(origins, keepsPath)
+		return !isReplaced && !keepsPath(origin) && before.hasPath(origin, receiver)
+	})
+}
+
+// listDependentGateways returns the ids of the gateways that stream would cut off, or reach only
+// over an unstable link, if it had only generations and the targets in poweredOff were down.
+func listDependentGateways(current *state.State, health *Health, stream *state.Stream, generations []state.Generation, poweredOff ...string) []string {
+	outages := []*coverage.Outage{current.Outage()}
+	if !stream.IsDormant() {
+		outages = health.listPossibleOutages(current.Graph(), current.Outage())
+	}
+	for _, outage := range outages {
+		after := routing{generations, outage.Union(coverage.NewOutage(current.Graph(), poweredOff...))}
+		if ids := listCutOffGateways(current.Graph(), stream.Base().Plan, routing{stream.Generations, outage}, after); len(ids) > 0 {
+			return ids
+		}
+	}
+	return nil
+}
+
+// omitsGateway reports whether after lacks a source or a receiving gateway of before. The planner omits an avoided gateway that has a partner.
+func omitsGateway(graph *topology.Graph, before, after *plan.Plan) bool {
+	return len(subtractIDs(before.ListOrigins(graph), after.ListOrigins(graph)))+len(subtractIDs(before.ListReceivers(graph), after.ListReceivers(graph))) > 0
+}
+
+// leavesElement reports whether after avoids one of elements that before uses. No plan avoids a source that lacks a backup source at its site.
+func leavesElement(graph *topology.Graph, elements []topology.FailureIndex, before, after *plan.Plan) bool {
+	return slices.ContainsFunc(elements, func(element topology.FailureIndex) bool {
+		return coverage.UsesFailure(graph, before, element) && !coverage.UsesFailure(graph, after, element)
+	})
+}
