@@ -203,7 +203,7 @@ func DescribeDrain(current *state.State, health *Health, target string, startAt 
 		case isHandingOver:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		case !slices.ContainsFunc(stream.Generations, usesTarget):
-			if exposesLease(stream) || (drain.AllowExposed && stream.Base().IsExposed && (stream.Base().Kind == state.Moved || !stream.Spec.AllowExposed)) {
+			if exposesLease(stream) || (drain.AllowExposed && isExposedByMove(current, stream)) {
 				document.ExposedStreams = append(document.ExposedStreams, stream.ID)
 			}
 		case mustMove || stream.Newest().Number > stream.ConfirmedGeneration:
@@ -223,6 +223,15 @@ func DescribeDrain(current *state.State, health *Health, target string, startAt 
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
 		(drain.AllowExposed || len(document.ExposedStreams) == 0)
 	return document, nil
+}
+
+// isExposedByMove reports whether stream has an exposure that its own request has not accepted, also by a move to something that is down.
+func isExposedByMove(current *state.State, stream *state.Stream) bool {
+	base := stream.Base()
+	if base.Kind != state.Moved {
+		return base.IsExposed && !stream.Spec.AllowExposed
+	}
+	return base.IsExposed || (current.Outage().Intersects(base.Plan) && len(current.ListPlanExposures(stream)) > 0)
 }
 
 // PreviewDrain runs a drain on a copy of the state and returns the outcome. SafeToPowerOff tells whether the drain would end that way.

@@ -23,7 +23,7 @@ func TestRequestDuringAnOutageReachesItsReceivers(t *testing.T) {
 }
 
 func TestDrainDoesNotMoveProtectionToAFailedRelay(t *testing.T) {
-	for _, allowExposed := range []bool{false} {
+	for _, allowExposed := range []bool{false, true} {
 		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b S:c a:R b:R c:R a:b b:c a:c"))
 		c.mustSubmit(admission.Drain{Target: "c"})
 		c.createActiveStream("news", newSpec(1, "S", "R"))
