@@ -11,11 +11,14 @@ A tester of the requests found three cases, and reading found a fourth:
 generations of a stream share one reserved period. A victim's stop was taken from the start of the requester's period.
 
 **Fix.** If the whole period does not fit, restoration moves `preempt_at` to the first instant at which the victim's plan lacks capacity. A victim
-on air also moves to a free plan, where it used to go off air first. An extension's victims stop at its first shortfall. If the old specification
-does not fit until the new end, room is found for the new one, and the patch is committed in two parts: the end comes second.
+on air also moves to a free plan, where it used to go off air first. An extension's victims stop at its first shortfall. From cluster version 3, the generation
+that comes with an extension limits the earlier ones to its rate after the old end. That is safe because a source gets the rate and the end together.
 
-**Cost.** Readers can see the first part of such a patch before the answer, and it raises the ETag twice. If the leader dies in between, the answer is
-`outcome-unknown`. One command would need a period for each generation, which is a new stored format.
+**Wrong attempt.** The first fix committed such a patch in two parts, with the end second. A tester showed that readers saw the half, and that a change of
+leader made it permanent, because the retry's `If-Match` no longer held.
+
+**Open.** The old plan's links are still reserved until the new end, until it is retired. So a patch that extends and also removes a receiver needs, and may pre-empt for, that
+receiver's links: `TestExtensionNeedsNoCapacityForARemovedReceiver`. If the stream must move first, the new plan needs room for the old rate until the old end.
 
 **Tests.** `TestVictimFollowsAPostponedBooking`, `TestVictimOfACancelledPreemptionYieldsOnlyToTheLaterOne`, `TestVictimOnAirMovesToAPathThatHasBecomeFree`,
-`TestExtensionPreemptsOnlyForItsNewRate`, `TestExtensionStopsItsVictimOnlyAtTheConflict`.
+`TestExtensionPreemptsOnlyForItsNewRate`, `TestExtensionWithALowerRateIsOneCommand`, `TestExtensionStopsItsVictimOnlyAtTheConflict`.

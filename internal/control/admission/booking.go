@@ -153,8 +153,8 @@ func hasPendingTruncation(stream *state.Stream) bool {
 	return !stream.IsActive && !stream.Spec.EndAt.IsZero() && stream.PreemptedBy == "" && isTruncation(stream.Period, computePeriod(stream))
 }
 
-// fitsWithoutReplanning reports whether the generations of the selected stream fit in its period, and avoid the drains in it.
-func (in Input) fitsWithoutReplanning() bool {
+// fitsWithoutReplanning reports whether the generations of the selected stream and added fit in its period, and avoid the drains in it.
+func (in Input) fitsWithoutReplanning(added ...state.Generation) bool {
 	stored, base := in.allTime.FindStream(in.subject.ID), in.subject.Base().Plan
 	if stored.Period == in.subject.Period {
 		return true
@@ -162,7 +162,7 @@ func (in Input) fitsWithoutReplanning() bool {
 	if in.State.Excluded().Intersects(base) && !in.allTime.SelectConditions(stored).Excluded().Intersects(base) {
 		return false
 	}
-	_, err := tryChanges(in.allTime, state.StreamChange{ID: stored.ID, Expected: stored.Version, Schedule: &in.subject.Schedule})
+	_, err := tryChanges(in.allTime, state.StreamChange{ID: stored.ID, Expected: stored.Version, Schedule: &in.subject.Schedule, Add: added})
 	return err == nil
 }
 

@@ -2,9 +2,9 @@ package admission
 
 import (
 	"slices"
-	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -15,77 +15,60 @@ import (
 // gets another plan first, and the new end once the old plan is retired. Both in one command would leave the old plan
 // running without a reservation, if the managers died before they retired it.
 
-// moveBeforeExtension gives the selected stream a plan that also fits in its new period, and continues r once that carries it.
-func (r UpdateStream) moveBeforeExtension(in Input, previous *state.Stream, needsPlan bool) (Decision, error) {
-	updated, extended := new(*in.subject), new(*previous)
-	if !updated.Period.IsPermanent() {
-		updated.Period.Reserved.End = max(updated.Period.Reserved.End, previous.Period.GetReserved().End)
+// computeExtendedRate returns the payload rate for which the generations of previous need capacity during its extension to
+// the selected stream. A source gets the new end together with the new rate, so after the old end it never exceeds that.
+func (in Input) computeExtendedRate(previous *state.Stream) (rateMbps float64) {
+	if in.subject.Period.GetReserved().End <= previous.Period.GetReserved().End || !in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
+		return previous.Spec.RateMbps
 	}
-	extended.Period, extended.Spec.Priority = updated.Period, updated.Spec.Priority // The request pre-empts with the priority that it sets.
-	in = in.selectStream(extended)
-	generations, refused := in.planRequested(extended)
-	switch {
-	case refused != nil && needsPlan && !updated.Spec.EndAt.Equal(previous.Spec.EndAt):
-		return r.updateBeforeExtension(in, updated)
-	case refused != nil:
-		return in.defragmentOrRefuse(r, refused)
-	case in.retryCount > maxRetryCount+1:
+	return min(previous.Spec.RateMbps, in.subject.Spec.RateMbps)
+}
+
+// fitsAtLowerRate is fitsWithoutReplanning for an extension that also lowers the rate.
+func (in Input) fitsAtLowerRate(previous *state.Stream) bool {
+	rateMbps := in.computeExtendedRate(previous)
+	slower := state.NewGeneration(state.Requested, previous.Base().Plan, topology.ConvertMbpsToBps(rateMbps))
+	slower.LimitsRateFrom = previous.Period.Reserved.End
+	return rateMbps < previous.Spec.RateMbps && in.fitsWithoutReplanning(slower)
+}
+
+// moveBeforeExtension gives the selected stream a plan that also fits in its new period, and continues r once that carries it.
+func (r UpdateStream) moveBeforeExtension(in Input, previous *state.Stream) (Decision, error) {
+	updated, rateMbps := in.subject, in.computeExtendedRate(previous)
+	selected, move, refused := in.planMoveForExtension(previous, rateMbps)
+	if refused == nil && rateMbps < previous.Spec.RateMbps {
+		if _, err := tryChanges(in.allTime, move); err != nil { // The plan must carry the old rate until the patch is committed.
+			selected, move, refused = in.planMoveForExtension(previous, previous.Spec.RateMbps)
+		}
+	} else if refused != nil && updated.Spec.RateMbps > rateMbps && len(describePlanChanges(previous.Spec, updated.Spec)) == 1 {
+		selected, move, refused = in.planMoveForExtension(previous, updated.Spec.RateMbps) // One set of victims makes room for the whole patch.
+	}
+	if refused != nil {
+		return selected.defragmentOrRefuse(r, refused)
+	}
+	if in.retryCount > maxRetryCount+1 {
 		return Decision{}, api.NewProblem(api.ProblemOverloaded, "stream %s has not yet moved to a plan that is free until the new end; retry later", r.ID)
 	}
-	generations[0].Kind = state.Moved
-	decision := commitChanges(state.StreamChange{ID: r.ID, Expected: previous.Version, Add: generations})
-	decision.Retry, decision.Await, decision.requesterID = in.newRetry(r, in.clearedPlan), []string{r.ID}, r.ID
+	decision := commitChanges(move)
+	decision.Retry, decision.Await, decision.requesterID = in.newRetry(r, nil), []string{r.ID}, r.ID
 	return decision, nil
 }
 
-// updateBeforeExtension is for a stream whose old specification does not fit in the new period.
-// It finds room for the new one in all of that period, and then commits the patch in two parts.
-func (r UpdateStream) updateBeforeExtension(in Input, updated *state.Stream) (Decision, error) {
-	base := updated.Base() // The old rate is never reserved until the new end.
-	if rateBps := topology.ConvertMbpsToBps(updated.Spec.RateMbps); rateBps < base.RateBps {
-		base.RateBps, base.WireBps = rateBps, plan.ComputeReservedBps(rateBps)
+// planMoveForExtension plans previous with rateMbps for both its period and that of the selected stream. The move keeps the old rate.
+func (in Input) planMoveForExtension(previous *state.Stream, rateMbps float64) (selected Input, move state.StreamChange, refused *refusedPlan) {
+	extended := new(*previous)
+	if extended.Period = in.subject.Period; !extended.Period.IsPermanent() {
+		extended.Period.Reserved.End = max(extended.Period.Reserved.End, previous.Period.GetReserved().End)
 	}
-	updated.Generations = []state.Generation{base}
-	in = in.selectStream(updated)
-	planned, refused := in.planBase(updated)
-	if refused != nil {
-		return in.defragmentOrRefuse(r, refused)
+	extended.Spec.RateMbps, extended.Spec.Priority = rateMbps, in.subject.Spec.Priority // The request pre-empts with the priority that it sets.
+	selected, move = in.selectStream(extended), state.StreamChange{ID: previous.ID, Expected: previous.Version}
+	if move.Add, refused = selected.planRequested(extended); refused == nil {
+		move.Add[0].Kind = state.Moved
 	}
-	extension := r
-	extension.IfMatch, extension.Patch = "", api.StreamPatch{EndAt: r.Patch.EndAt, OpenEnded: r.Patch.OpenEnded, BurstMs: r.Patch.BurstMs}
-	r.Patch.EndAt, r.Patch.OpenEnded, r.Patch.BurstMs = time.Time{}, false, nil
-	newPart := func(request Request) Request {
-		return retriedRequest{request: request, clearedPlan: planned.Plan, topologyVersion: in.State.TopologyVersion()}
+	for offset := range move.Add {
+		move.Add[offset].RateBps, move.Add[offset].WireBps = previous.Base().RateBps, plan.ComputeReservedBps(previous.Base().RateBps)
 	}
-	return splitUpdate{r.ID, newPart(r), newPart(extension)}.decide(in.selectAllTime())
-}
-
-// splitUpdate decides update, and then extension once the stream has settled. update is nil after its last command.
-type splitUpdate struct {
-	streamID          string
-	update, extension Request
-}
-
-func (r splitUpdate) decide(in Input) (Decision, error) {
-	if r.update != nil {
-		decision, err := r.update.decide(in)
-		if err != nil {
-			return Decision{}, err
-		}
-		if r.update = decision.Retry; r.update == nil {
-			decision.Await, decision.requesterID = []string{r.streamID}, r.streamID
-		}
-		decision.Retry = r
-		return decision, nil
-	}
-	decision, err := r.extension.decide(in)
-	if err != nil && !in.isSimulated {
-		return Decision{}, api.NewProblem(api.ProblemUnknownOutcome, "stream %s has the patch without its new end_at and burst_ms; the request is safe to retry: %v", r.streamID, err)
-	}
-	if r.extension = decision.Retry; r.extension != nil {
-		decision.Retry = r
-	}
-	return decision, err
+	return selected, move, refused
 }
 
 // skipUntilFirstConflict returns the input whose subject starts when cleared first lacks capacity, if the request

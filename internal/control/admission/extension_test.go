@@ -1,11 +1,13 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -68,6 +70,7 @@ func TestExtensionPreemptsOnlyForItsNewRate(t *testing.T) {
 		if news := c.getStream("news"); news.RateMbps != test.newMbps || !news.EndAt.Equal(request.Patch.EndAt) {
 			t.Errorf("the stream has %v Mbit/s until %v, expected the whole patch", news.RateMbps, news.EndAt)
 		}
+		c.runStep() // The oracle counts a generation's own rate until it is retired.
 		c.requireNoOverbooking()
 	}
 }
@@ -123,4 +126,49 @@ func TestPatchOfOnlyTheOutputTemplateIsStored(t *testing.T) {
 	if c.mustSubmit(admission.UpdateStream{ID: "feed", Patch: api.StreamPatch{OutputTemplate: template}}); c.FindStream("feed").OutputTemplate != template {
 		t.Errorf("the template is %q, expected %q", c.FindStream("feed").OutputTemplate, template)
 	}
+}
+
+func TestExtensionWithALowerRateIsOneCommand(t *testing.T) {
+	for _, isOpenEnded := range []bool{false, true} {
+		c := newFullCluster(t)
+		c.createActiveStream("news", c.newBooking("news", 8, 0, time.Hour).Spec)
+		c.mustSubmit(c.newBooking("show", 7, 2*time.Hour, 3*time.Hour))
+		request := c.newExtension(4 * time.Hour)
+		if request.Patch.RateMbps = new(2.0); isOpenEnded {
+			request.Patch.EndAt, request.Patch.OpenEnded = time.Time{}, true
+		}
+		c.freezeTables("S", "a", "b")
+		must.Get(admission.Execute(c.newInput(), request))
+		c.checkSnapshotLedger()
+		c.restartFromSnapshot()
+		if news := c.getStream("news"); news.RateMbps != 2 || !news.EndAt.Equal(request.Patch.EndAt) {
+			t.Fatalf("the stream has %v Mbit/s until %v, expected the whole patch", news.RateMbps, news.EndAt)
+		}
+
+		// Until the nodes have the change, the old rate is reserved until the old end, and the new rate after it.
+		c.expectProblem(c.newBooking("early", 3, 0, time.Hour), api.ProblemRefused)
+		c.expectProblem(c.newBooking("late", 2, 2*time.Hour, 3*time.Hour), api.ProblemRefused)
+		c.expectProblem(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{RateMbps: new(4.0)}}, api.ProblemRefused)
+		c.mustSubmit(c.newBooking("late", 1, 2*time.Hour, 3*time.Hour))
+		c.freezeTables()
+		c.mustSubmit(c.newBooking("early", 8, 0, time.Hour))
+		c.requireNoOverbooking()
+		c.deleteAllAndExpectNothingLeft()
+	}
+}
+
+func TestExtensionNeedsNoCapacityForARemovedReceiver(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B b:B"))
+	news, show := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour)
+	news.Spec.Receivers, show.Spec.Preemptible = []string{"R", "B"}, true
+	c.createActiveStream("news", news.Spec)
+	c.mustSubmit(show)
+	request := c.newExtension(4 * time.Hour)
+	request.Patch.RemoveReceivers = []string{"R"}
+	c.mustSubmit(request)
+	var symptom error
+	if victims := c.listEventSubjects(api.EventStreamPreempted); len(victims) > 0 {
+		symptom = fmt.Errorf("the victims are %v, expected none", victims)
+	}
+	knownbug.ExpectFailure(t, "preemption-too-early", symptom)
 }

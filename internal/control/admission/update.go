@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -97,11 +98,15 @@ func checkIfMatch(header string, stream *state.Stream) error {
 func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan bool, changes []string) (Decision, error) {
 	previous, stream := in.allTime.FindStream(r.ID), in.subject
 	if fits := in.fitsWithoutReplanning(); (needsPlan || !fits) && !stream.IsPreempted() {
+		var limitsRateFrom ledger.Instant
 		switch {
 		case !canAddGenerations(stream):
 			return r.awaitEarlierChanges(in)
 		case !fits && in.mayBeOnAir(previous):
-			return r.moveBeforeExtension(in, previous, needsPlan)
+			if !in.fitsAtLowerRate(previous) {
+				return r.moveBeforeExtension(in, previous)
+			}
+			limitsRateFrom = previous.Period.Reserved.End
 		case !fits:
 			change.Retire = listGenerationNumbers(previous)
 		}
@@ -109,6 +114,7 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		if change.Add, refused = in.planRequested(stream); refused != nil {
 			return in.defragmentOrRefuse(r, refused)
 		}
+		change.Add[0].LimitsRateFrom = limitsRateFrom
 		if exposed := change.Add[0].Plan.ListExposedFailures(in.State.Graph()); previous.Spec.AllowExposed && !stream.Spec.AllowExposed && len(exposed) > 0 {
 			return Decision{}, in.explainRefusal(&refusedPlan{streamID: r.ID}, &planner.Refusal{
 				Reason: planner.ReasonExposed, Failures: exposed, Message: "allow_exposed must stay set, because no plan covers the failure of " + in.State.Graph().FailureID(exposed[0]),

@@ -16,11 +16,29 @@ type Holding struct {
 	Key          uint32
 	Period       Period
 	Reservations plan.Reservations
+	// Reduced, unless nil, replaces Reservations from ReducedAt on, which is within Period.
+	Reduced   plan.Reservations
+	ReducedAt Instant
+}
+
+// ListParts returns holdings without a reduction that add up to h, in order of time.
+func (h Holding) ListParts() []Holding {
+	if h.Reduced == nil {
+		return []Holding{h}
+	}
+	early := Period{OnAir: cmp.Or(h.Period.OnAir, AllTime), Reserved: h.Period.GetReserved(), HandoverKey: h.Period.HandoverKey}
+	late := early
+	early.OnAir.End, early.Reserved.End, late.OnAir.Start, late.Reserved.Start = h.ReducedAt, h.ReducedAt, h.ReducedAt, h.ReducedAt
+	return []Holding{{Key: h.Key, Period: early, Reservations: h.Reservations}, {Key: h.Key, Period: late, Reservations: h.Reduced}}
+}
+
+func (h Holding) isConstant() bool {
+	return (h.Period.IsPermanent() && h.Reduced == nil) || len(h.Reservations) == 0
 }
 
 // timeline is a ledger's time axis. It is immutable, except for its cache.
 type timeline struct {
-	// bookings has the holdings that are not permanent, in order of Key.
+	// bookings has the parts of the holdings that are not constant, in order of Key.
 	bookings []*Holding
 	// allTimePeaks caches the result of computePeaks for AllTime, by arc.
 	allTimePeaks []atomic.Pointer[plan.ArcReservation]
@@ -39,22 +57,24 @@ func (l *Ledger) Replace(removed, added Holding) *Ledger {
 
 // AddHolding records holding, whether or not it fits.
 func (e *Editor) AddHolding(holding Holding) {
-	if holding.Period.IsPermanent() || len(holding.Reservations) == 0 {
+	if holding.isConstant() {
 		e.Add(holding.Reservations)
 		return
 	}
 	t, offset := e.editTimeline(holding)
-	t.bookings = slices.Insert(t.bookings, offset, new(holding))
+	for _, part := range holding.ListParts() {
+		t.bookings = slices.Insert(t.bookings, offset, new(part))
+	}
 }
 
 // RemoveHolding releases a holding that was added before.
 func (e *Editor) RemoveHolding(holding Holding) {
-	if holding.Period.IsPermanent() || len(holding.Reservations) == 0 {
+	if holding.isConstant() {
 		e.Remove(holding.Reservations)
 		return
 	}
 	t, offset := e.editTimeline(holding)
-	if t.bookings = slices.Delete(t.bookings, offset, offset+1); len(t.bookings) == 0 {
+	if t.bookings = slices.Delete(t.bookings, offset, offset+len(holding.ListParts())); len(t.bookings) == 0 {
 		e.Result.timeline, e.ownsTimeline = nil, false
 	}
 }
@@ -173,7 +193,7 @@ func (l *Ledger) RemoveMargins() *Ledger {
 	if l.HasBookings() {
 		clone.timeline = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(l.rows))}
 		for _, booking := range l.timeline.bookings {
-			clone.timeline.bookings = append(clone.timeline.bookings, &Holding{booking.Key, Period{Reserved: booking.Period.OnAir}, booking.Reservations})
+			clone.timeline.bookings = append(clone.timeline.bookings, &Holding{Key: booking.Key, Period: Period{Reserved: booking.Period.OnAir}, Reservations: booking.Reservations})
 		}
 	}
 	return clone

@@ -180,7 +180,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if !editsLedger {
 		return nil
 	}
-	return s.reserveCapacity(stream.NewHolding(s.getChangedReservations(stream, change)), held, len(change.Add) > 0)
+	return s.reserveCapacity(stream.buildHolding(s.graph, s.getChangedReservations(stream, change)), held, len(change.Add) > 0)
 }
 
 func newVersionConflict(actual *Stream, change StreamChange) error {
@@ -194,8 +194,14 @@ func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration 
 		removed.Reservations = nil // A stream may stay on an overbooked arc, but not for longer.
 	}
 	if hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0 {
-		if shortfalls := s.ledger.ComputePeakOnArcs(added).CheckReplacement(added.Reservations, removed.Reservations); len(shortfalls) > 0 {
-			return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
+		for _, part := range added.ListParts() {
+			kept := removed.Reservations
+			if kept != nil && removed.Reduced != nil && part.Period.GetReserved().End > removed.ReducedAt {
+				kept = removed.Reduced
+			}
+			if shortfalls := s.ledger.ComputePeakOnArcs(part).CheckReplacement(part.Reservations, kept); len(shortfalls) > 0 {
+				return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
+			}
 		}
 	}
 	s.editLedger().AddHolding(added)

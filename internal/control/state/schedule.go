@@ -80,7 +80,30 @@ func (s *Stream) ComputeHolding(graph *topology.Graph) ledger.Holding {
 	if s == nil {
 		return ledger.Holding{}
 	}
-	return s.NewHolding(s.ComputeReservations(graph))
+	return s.buildHolding(graph, s.ComputeReservations(graph))
+}
+
+// buildHolding is ComputeHolding with the result of ComputeReservations.
+func (s *Stream) buildHolding(graph *topology.Graph, reservations plan.Reservations) ledger.Holding {
+	holding := s.NewHolding(reservations)
+	if offset := s.findRateLimit(); offset > 0 && len(reservations) > 0 {
+		plans := ListReservedPlans(s.Generations)
+		for earlier := range offset {
+			plans[earlier].ReservedBps = min(plans[earlier].ReservedBps, plans[offset].ReservedBps)
+		}
+		holding.ReducedAt, holding.Reduced = s.Generations[offset].LimitsRateFrom, plan.ComputeReservations(graph, plans...)
+	}
+	return holding
+}
+
+// findRateLimit returns the offset of the first generation that limits the rate of earlier ones within the stream's period, or zero.
+func (s *Stream) findRateLimit() int {
+	for offset, generation := range s.Generations {
+		if offset > 0 && generation.LimitsRateFrom != 0 && generation.LimitsRateFrom < s.Period.GetReserved().End {
+			return offset
+		}
+	}
+	return 0
 }
 
 // NewHolding returns the holding that the stream would have with reservations.

@@ -24,8 +24,8 @@ func (s *State) SelectStream(stream *Stream) *State {
 	reserved := s.ledger
 	if stream.Phase == PhasePreempted {
 		reserved = s.newLedger(s.graph) // It needs a plan that the topology allows, but no capacity.
-	} else if stored := s.FindStream(stream.ID); stored != nil && (stored.Period != stream.Period || stored.Phase == PhasePreempted) {
-		reserved = reserved.Replace(stored.ComputeHolding(s.graph), stream.ComputeHolding(s.graph))
+	} else if stored := s.FindStream(stream.ID); stored != nil && (stored.Period != stream.Period || stored.Phase == PhasePreempted || stored.findRateLimit() > 0) {
+		reserved = reserved.Replace(stored.ComputeHolding(s.graph), stream.NewHolding(stream.ComputeReservations(s.graph)))
 	}
 	return s.SelectConditions(stream).selectPeriod(reserved, stream.Period)
 }

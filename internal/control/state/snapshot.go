@@ -137,10 +137,10 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 				return fmt.Errorf("snapshot stream id %q is out of order", stored.stream.ID)
 			}
 			s.streams = append(s.streams, stored.stream)
-			if stored.stream.Period.IsPermanent() {
+			if stored.stream.Period.IsPermanent() && stored.stream.findRateLimit() == 0 {
 				reservations[index] = stored.reservations
 			} else {
-				editor.AddHolding(stored.stream.NewHolding(stored.reservations))
+				editor.AddHolding(stored.stream.buildHolding(s.graph, stored.reservations))
 			}
 		}
 		editor.AddInParallel(reservations, runTasks)
