@@ -32,6 +32,9 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Previous, request.Avoid, request.AllowExposed = base.Plan, in.State.Unavailable().Failures(), true
 	request.PrefersHeldArcs, request.AllowLateTakeover = true, hasLateTakeover(in.State.Graph(), base)
+	if remote := request.RemoteBackup; remote != nil { // base may be new
+		remote.Generations = append(remote.Generations, plan.Generation{Plan: base.Plan, ReservedBps: base.ReservedBps()})
+	}
 	// Neither limit is a reason to leave the stream without protection against a second failure.
 	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)

@@ -20,7 +20,7 @@ import (
 
 func TestRandomRequestsKeepEveryInvariant(t *testing.T) {
 	eventCounts, signer := map[api.EventKind]int{}, newSigner(t)
-	seeds := []uint64{9} // These have found defects.
+	seeds := []uint64{9, 44} // These have found defects.
 	for seed := range *requestSeedCount {
 		seeds = append(seeds, seed)
 	}
@@ -101,20 +101,23 @@ func (c *cluster) checkRequest(request admission.Request) {
 	if decision.Command == nil && must.Get(c.ComputeHash()) != hash {
 		c.t.Fatalf("%s has no command, but it or its dry run changed the state", description)
 	}
-	hasCommitted := false
+	hasCommitted, hasTimedOut := false, false
 	for ; err == nil && decision.Retry != nil; decision, err = admission.Execute(c.newInput(), decision.Retry) {
 		hasCommitted = hasCommitted || decision.Command != nil
-		c.confirmStreams(decision.Await)
+		c.awaitStreams(decision)
+		hasTimedOut = hasTimedOut || !c.IsSettled(decision.Await)
 	}
-	if c.requireProblem(err); err != nil && hasCommitted {
+	if problem := c.requireProblem(err); err != nil && hasCommitted && (!hasTimedOut || problem.Type != api.ProblemOverloaded) {
 		c.t.Fatalf("%s committed a command, and then returned %v", description, err)
 	}
 }
 
-// confirmStreams is runStep without the Reconciler's plans, which a leader holds back if they violate a request's claim.
-func (c *cluster) confirmStreams(ids []string) {
+// awaitStreams waits as a leader does, without the Reconciler's plans, which a leader holds back if they violate a request's claim.
+func (c *cluster) awaitStreams(decision admission.Decision) {
 	c.defersPlanning = true
-	c.runUntil(time.Minute, "settled streams", func() bool { return c.IsSettled(ids) })
+	for deadline := c.now.Add(decision.ComputeAwaitTimeout(c.State)); !c.IsSettled(decision.Await) && c.now.Before(deadline); {
+		c.runStep()
+	}
 	c.defersPlanning = false
 }
 

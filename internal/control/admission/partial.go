@@ -24,7 +24,7 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 			return found, planCount > 0, err
 		}
 		others := replaceReservations(reserved, request.Held, nil)
-		if partial, fits := removeOverbookedDetours(others, refusal.Plan, plan.ComputeReservedBps(request.PayloadBps)); fits {
+		if partial, fits := removeOverbookedDetours(others, refusal.Plan, request); fits {
 			return partial, true, nil
 		}
 		firstErr, request.Receivers = cmp.Or(firstErr, err), subtractIDs(request.Receivers, refusal.Receivers)
@@ -33,11 +33,11 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 }
 
 // removeOverbookedDetours returns closest without the detours that do not fit beside others, if the rest fits.
-func removeOverbookedDetours(others *ledger.Ledger, closest *plan.Plan, reservedBps int64) (partial *plan.Plan, fits bool) {
+func removeOverbookedDetours(others *ledger.Ledger, closest *plan.Plan, request planner.Request) (partial *plan.Plan, fits bool) {
 	graph, partial := others.Graph(), new(*closest)
 	partial.Nodes = slices.Clone(closest.Nodes)
 	for !partial.Hitless {
-		shortfalls := others.Check(plan.ComputeReservations(graph, plan.Generation{Plan: partial, ReservedBps: reservedBps}))
+		shortfalls := planner.ListShortfalls(others, partial, request)
 		if len(shortfalls) == 0 {
 			return partial, true
 		}

@@ -74,14 +74,22 @@ func checkRemotePlan(others *ledger.Ledger, generation plan.Generation, request 
 			"backup source %s is so far from source %s that the predicted gap of a takeover is %.0f ms; the limit is %.0f ms",
 			graph.NodeID(request.RemoteBackup.Source), graph.NodeID(request.Source), convertToMs(gap), convertToMs(plan.MaxGap))}
 	}
-	needed := plan.ComputeReservations(graph, generation)
-	shortfalls := others.Check(plan.ComputeReservations(graph, append(slices.Clip(request.RemoteBackup.Generations), generation)...))
-	shortfalls = slices.DeleteFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
-		_, isNeeded := needed.FindArc(shortfall.Arc) // an earlier generation may be on a derated arc
-		return !isNeeded
-	})
-	if len(shortfalls) > 0 {
+	if shortfalls := ListShortfalls(others, generation.Plan, request); len(shortfalls) > 0 {
 		return newCapacityRefusal(graph, generation.Plan, shortfalls)
 	}
 	return nil
+}
+
+// ListShortfalls checks a plan for request against the other streams. A contribution adds to the stream in the earlier generations, and the reverse.
+func ListShortfalls(others *ledger.Ledger, p *plan.Plan, request Request) []ledger.Shortfall {
+	graph, generation := others.Graph(), plan.Generation{Plan: p, ReservedBps: plan.ComputeReservedBps(request.PayloadBps)}
+	needed := plan.ComputeReservations(graph, generation)
+	if request.RemoteBackup == nil {
+		return others.Check(needed)
+	}
+	shortfalls := others.Check(plan.ComputeReservations(graph, append(slices.Clip(request.RemoteBackup.Generations), generation)...))
+	return slices.DeleteFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
+		_, isNeeded := needed.FindArc(shortfall.Arc) // an earlier generation may be on a derated arc
+		return !isNeeded
+	})
 }
