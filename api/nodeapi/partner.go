@@ -12,6 +12,8 @@ type Partner struct {
 	ID string `json:"id"`
 	// Paths carry the lease. The partner's table must have the same paths, reversed.
 	Paths []PartnerPath `json:"paths"`
+	// IsPending is set until the change that adds a backup source is complete. The source may then be on air without a lease.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // PartnerPath is one way to a Partner.

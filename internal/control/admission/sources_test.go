@@ -2,6 +2,7 @@ package admission_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -38,5 +39,20 @@ func TestNewBackupInputHasNoEarlierSelection(t *testing.T) {
 	}
 	if c.mustSubmit(selection); c.FindStream("news").SelectionRevision <= firstRevision {
 		t.Errorf("the next selection has the revision %d, expected more than %d", c.FindStream("news").SelectionRevision, firstRevision)
+	}
+}
+
+func TestAddedBackupSourceIsPendingUntilTheChangeIsComplete(t *testing.T) {
+	c := newCluster(t, newRemoteTopology(1))
+	spec := newRemoteSpec(5, api.SourceModeSwitch, "east")
+	single := spec
+	single.BackupSource, single.BackupInput, single.SourceMode = "", "", ""
+	c.createActiveStream("news", single)
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{BackupSource: &spec.BackupSource, BackupInput: &spec.BackupInput, SourceMode: &spec.SourceMode}})
+	for _, expected := range []bool{true, false} {
+		if partner := c.BuildTable(spec.Source).Streams[0].Partner; partner.IsPending != expected {
+			t.Errorf("IsPending is %v, expected %v", partner.IsPending, expected)
+		}
+		c.runFor(time.Second)
 	}
 }

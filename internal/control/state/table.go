@@ -93,7 +93,11 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		}
 	}
 	if stream.Base().Plan.IsAtOrigin(s.graph, node) {
-		s.addInputs(&entry, stream, node)
+		if s.addInputs(&entry, stream, node); entry.Partner != nil {
+			entry.Partner.IsPending = slices.ContainsFunc(stream.Generations, func(generation Generation) bool {
+				return !slices.Equal(generation.Plan.ListOrigins(s.graph), stream.Base().Plan.ListOrigins(s.graph))
+			})
+		}
 	} else if !s.graph.IsRelay(node) {
 		s.addOutput(&entry, stream, node)
 	}

@@ -122,6 +122,9 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 			return monotime.Never
 		}
 	}
+	for len(messages) > 0 && messages[0].Mark < output.start {
+		messages = messages[1:]
+	}
 	deadline := output.ensureOpen(now)
 	if isOpening := deadline != monotime.Never && output.openErr == nil; isOpening && output.peerDeadline == 0 {
 		output.awaitPeer(now)

@@ -48,13 +48,13 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		s.lease = nil
 	case s.lease == nil || s.lease.entry.ID != entry.Partner.ID:
 		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
-		// The partner may have got its table first, and taken term 2.
 		if s.publishedTerm = 0; isFirst && s.pipeline.forwarder.IsPublishing() {
-			s.publishedTerm = max(s.pipeline.forwarder.GetEpoch().GetTerm(), 2) | 1
+			s.publishedTerm = s.pipeline.forwarder.GetEpoch().GetTerm() | 1
 		}
 		if s.lease = s.pipeline.openLease(now, entry.Partner, isFirst, s.publishedTerm); !isFirst {
 			s.lease.PartnerActedAt = now // the stream has had no time to arrive
 		}
+		s.lease.IsIncumbent = s.publishedTerm != 0
 	default:
 		s.lease.entry = entry.Partner
 	}
@@ -159,6 +159,8 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 // updateLease starts and stops publishing. A holder need not know that it is the only one, because no node takes a lower term.
 func (s *selector) updateLease(now monotime.Time) {
 	forwarder, isBackup := s.pipeline.forwarder, s.pipeline.source == nil
+	// After an absence of the source, the receivers follow the backup source.
+	s.lease.IsIncumbent = s.lease.IsIncumbent && s.lease.entry.IsPending && !s.pipeline.env.isHeld
 	if isBackup { // only the source publishes without a lease
 		s.lease.PartnerActedAt = max(s.lease.PartnerActedAt, forwarder.GetReceiveTime())
 	}
@@ -185,20 +187,23 @@ func (s *selector) updateLease(now monotime.Time) {
 	}
 	s.stopUnlessHolder(now)
 	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm {
-		if s.publishedTerm = term; term > 1 {
-			s.recordSwitch(now, s.local)
-		}
-		s.local.packer.Reset()
-		if isBackup && !s.lease.HasPartnerClaimed() {
-			forwarder.StartPublishing(now, 0) // The source may be on air without a lease. An epoch without a term replaces only a silent one.
-		} else {
-			forwarder.StartPublishing(now, term)
-		}
-		if s.merge != nil {
-			s.merge.start(now)
-		}
-		s.pipeline.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", term)
+		s.startEpoch(now, term)
 	}
+}
+
+func (s *selector) startEpoch(now monotime.Time, term uint32) {
+	if s.publishedTerm = term; term > 1 {
+		s.recordSwitch(now, s.local)
+	}
+	if s.pipeline.source == nil && s.lease.entry.IsPending && !s.lease.HasPartnerClaimed() {
+		term = 0 // The source may be on air without a lease. An epoch without a term replaces only a silent one.
+	}
+	s.local.packer.Reset()
+	s.pipeline.forwarder.StartPublishing(now, term)
+	if s.merge != nil {
+		s.merge.start(now)
+	}
+	s.pipeline.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", s.publishedTerm)
 }
 
 func (s *selector) stopUnlessHolder(now monotime.Time) {

@@ -46,7 +46,7 @@ func TestAddedBackupSourceDoesNotDisplaceASourceWithAnOldTable(t *testing.T) {
 			n := newNetwork(t, api.SourceModeSwitch, atOtherSite)
 			n.stopEncoders(true)
 			source, backup := *n.getEntry("s"), *n.getEntry("t")
-			source.Number, backup.Number = 2, 2
+			source.Number, backup.Number, source.Partner.IsPending, backup.Partner.IsPending = 2, 2, true, true
 			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return nil }, "t")
 			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return removeBackupSource([]nodeapi.Stream{source}) }, "s")
 			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
@@ -99,4 +99,22 @@ func TestStandbyWithoutASignalWaitsForAStalledSource(t *testing.T) {
 	gatewayFaults["pause"](n, "s", 300*time.Millisecond)
 	n.advance(2 * time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, networkLatency)
+}
+
+func TestReturningSourceYieldsToABackupSourceThatWasAddedMeanwhile(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atOtherSite)
+	source, entry := n.getNode("s"), *n.getEntry("s")
+	n.editTables(removeBackupSource, "s")
+	n.advance(500 * time.Millisecond)
+	n.setCut(true, "s")
+	entry.Partner.IsPending, n.getEntry("t").Partner.IsPending = true, true
+	n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{entry} }, "s")
+	source.gateway.SetHeld(source.readClock(), true)
+	n.getNode("t").start()
+	n.advance(2500 * time.Millisecond)
+	n.setCut(false, "s")
+	n.advance(300 * time.Millisecond)
+	source.gateway.SetHeld(source.readClock(), false)
+	n.advance(2 * time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 2*time.Second)
 }

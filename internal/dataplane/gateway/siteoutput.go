@@ -81,7 +81,9 @@ func (s *siteOutputs) setSending(isSending bool) {
 	s.isSending = isSending
 	for _, output := range s.outputs {
 		if output.isStandby = !isSending && output.address.Scheme == endpoint.SchemeSRT; !isSending {
-			output.mayPartnerSend = true
+			if output.mayPartnerSend = true; output.access == accessQueued {
+				output.dropCount += uint64(output.backlog.Len())
+			}
 			output.backlog.Clear()
 		}
 	}
@@ -121,7 +123,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *streamOutput) bool {
-		return output.access == accessQueued || output.isAwaitingCut(now)
+		return s.isBlockedBy(output) || output.isAwaitingCut(now)
 	})
 	if delay := s.queue.GetDelay(now); isQueued || delay < s.handoverDelay {
 		s.handoverDelay = delay
@@ -138,6 +140,13 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	}
 	s.lease.Progress = s.computeClaimedProgress(now)
 	return deadline
+}
+
+// isBlockedBy reports whether all the outputs wait for output. One that was added later than another which is on air waits in its own backlog.
+func (s *siteOutputs) isBlockedBy(output *streamOutput) bool {
+	return output.access == accessQueued && !slices.ContainsFunc(s.outputs, func(other *streamOutput) bool {
+		return other.access == accessGranted && other.start < output.start
+	})
 }
 
 // updateLease never hands the lease over ahead of the leader's, because the partner may lack the leader's entry.
@@ -190,7 +199,7 @@ func (s *siteOutputs) discardSent(now monotime.Time) {
 // endPredecessors follows a handover that the partner has made. What the earlier stream still has here would be out of order.
 func (s *siteOutputs) endPredecessors() {
 	for _, output := range s.outputs {
-		if output.access == accessQueued && output.holder.stream.hasEnded {
+		if s.isBlockedBy(output) && output.holder.stream.hasEnded {
 			output.holder.isOver = true
 			s.receiver.set.schedules.reconcile()
 		}

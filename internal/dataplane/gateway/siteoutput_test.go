@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
 
 func TestDrainedGatewayKeepsTheLeaseUntilTheFormerHolderReceivesAgain(t *testing.T) {
@@ -39,4 +40,31 @@ func TestHolderThatStallsAndIsCutOffRepeatsAtMost20Milliseconds(t *testing.T) {
 		}
 	}
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1", repeatCount: before.repeatCount}, maxProgressSkew)
+}
+
+func TestAddedOutputThatWaitsDoesNotPauseTheOthers(t *testing.T) {
+	const start, sharedURL = nodeapi.Mark(1), "udp://127.0.0.1:6012"
+	n := newTakeNetwork(t)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		ending := buildTaker(streams[0], 1500*time.Millisecond)
+		editOutput(&ending, func(output *nodeapi.Output) { output.URLs, output.SiteURLs = nil, []string{sharedURL} })
+		return append(streams, ending)
+	})
+	n.advance(2 * time.Second)
+	lastIndex := n.packetCount - 1
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[1].IsDeleted = true
+		editOutput(&streams[0], func(output *nodeapi.Output) {
+			output.SiteURLs, output.Intervals = []string{siteURL, sharedURL}, map[string]nodeapi.OutputInterval{sharedURL: {Start: start}}
+		})
+		return streams
+	})
+	n.advance(3 * time.Second)
+	packetCount, shared := n.finish(), n.decoders["a "+sharedURL].messages
+	n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, smoothGap)
+	firstIndex := getPacketIndex(shared[0])
+	n.expectReception("a "+sharedURL, packetCount, reception{ssrcs: "21", lostCount: firstIndex}, smoothGap)
+	if index := getPacketIndex(shared[lastIndex-firstIndex]); index != lastIndex {
+		t.Errorf("got packet %d in place of the ended stream's last, %d", index, lastIndex)
+	}
 }

@@ -34,6 +34,8 @@ type Lease struct {
 	PartnerActedAt monotime.Time
 	// TakeoverDelay is the least time from the partner's latest claim to a takeover of its term.
 	TakeoverDelay time.Duration
+	// IsIncumbent keeps the lease here if the partner has taken it before the two first heard each other.
+	IsIncumbent bool
 
 	session *session
 	stream  uint32
@@ -142,7 +144,9 @@ func (l *Lease) isPartnerActingAlone(now monotime.Time) bool {
 
 func (l *Lease) receiveClaim(now monotime.Time, claim Claim) {
 	run := getRun(l.session.latest.Serial)
-	l.adoptTerm(claim.Term, run != l.partnerRun)
+	if l.adoptTerm(claim.Term, run != l.partnerRun); l.IsIncumbent && l.claimedAt == 0 && !l.IsHolder() {
+		l.term++
+	}
 	if l.partner, l.partnerRun, l.claimedAt = claim, run, now; l.session.state == partnerUp {
 		l.hasClaim, l.claimDeadline = true, now.Add(claimTimeout)
 	}
