@@ -10,7 +10,8 @@ summed all plans again while it held the staging lock.
 A topology change renumbers the bookings' reservations, and checks only the links that lost capacity.
 
 **Measured.** In one process, in CPU time, with 10,000 bookings that repeat 60 plans on Palomar: the refusal took 6.5 s, with at most 0.3 s between two checks for
-cancellation. Applying a label took 0.35 s, and reordered links 0.7 s. The tester's runs did not finish on the overloaded machine that was available.
+cancellation. Applying a label took 0.35 s, and reordered links 0.7 s. In the tester's runs on an overloaded machine, a create took 0.6 s after
+six abandoned refusals, and at most 0.7 s beside the new label. The preview was refused after 30 s. The refusal itself still took 25 s.
 
 **Cost.** Such a refusal omits its times and victims. A preview that needs more than 30 s is refused.
 
