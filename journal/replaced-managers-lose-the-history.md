@@ -14,3 +14,6 @@ Cost: a manager is ready later by the time of the copy, and a removal is refused
 An earlier release answers the request to pull without pulling, so the removal's check needs upgraded managers.
 
 Failed attempt: the first version gave a whole pull the 5 s timeout of one call. On an overloaded host a removal was then refused once.
+
+A tester of the fix found that two followers which could not reach each other blocked a removal. The leader now collects the entries, and the others
+copy them from it. Test: `TestRemovalNeedsNoPathBetweenFollowers`.

@@ -87,13 +87,18 @@ func (a *Archive) requestPulls(ctx context.Context, ownID, removedID string) err
 	replicas := append(a.config.ListPeers(), Peer{ID: ownID})
 	remaining := slices.DeleteFunc(slices.Clone(replicas), func(peer Peer) bool { return peer.IsUnreachable || peer.ID == removedID })
 	results := make(chan error, len(remaining))
+	listOtherIDs := func(excludedID string) []string {
+		return slices.DeleteFunc(listReachableIDs(replicas), func(id string) bool { return id == excludedID })
+	}
+	pullLocally := sync.OnceValue(func() error { return a.pullFromPeers(ctx, listOtherIDs(ownID)) })
 	for _, replica := range remaining {
-		sourceIDs := slices.DeleteFunc(listReachableIDs(replicas), func(id string) bool { return id == replica.ID })
 		go func() {
-			var err error
-			if replica.ID == ownID {
-				err = a.pullFromPeers(ctx, sourceIDs)
-			} else {
+			err := pullLocally()
+			if replica.ID != ownID {
+				sourceIDs := []string{ownID} // The other replicas may not reach each other.
+				if err != nil {
+					sourceIDs = listOtherIDs(replica.ID)
+				}
 				_, err = a.callPeer(ctx, replica, request{PullSourceIDs: sourceIDs})
 			}
 			if err != nil {
