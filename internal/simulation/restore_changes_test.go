@@ -33,7 +33,7 @@ func (s *restoreSchedule) addDecoder() (url string) {
 
 func (s *restoreSchedule) drawCreate() admission.CreateStream {
 	sites := s.random.Perm(5)
-	spec := api.StreamSpec{Source: fmt.Sprint("g", sites[0]), Input: s.addEncoder(), Outputs: map[string]api.URLList{}, RateMbps: 2, AllowExposed: true}
+	spec := api.StreamSpec{Source: fmt.Sprint("g", sites[0]), Input: s.addEncoder(), Outputs: map[string]api.URLList{}, RateMbps: 2}
 	for _, site := range sites[1:3] {
 		id := fmt.Sprint("g", site)
 		spec.Receivers, spec.Outputs[id] = append(spec.Receivers, id), api.URLList{s.addDecoder()}
@@ -61,7 +61,7 @@ func (s *restoreSchedule) drawChange(stream *state.Stream) admission.Request {
 	case 3:
 		return admission.DeleteStream{ID: stream.ID}
 	case 4:
-		return admission.Drain{Target: "r1", AllowExposed: true}
+		return admission.Drain{Target: fmt.Sprint("r", s.random.IntN(4)), AllowExposed: true}
 	case 5:
 		patch.SuspendReceivers = []string{site}
 	case 6:

@@ -124,3 +124,25 @@ func TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "srt-first-packet-delay", symptom)
 }
+
+func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {
+	t.Parallel()
+	const keyRefreshRate = 100
+	f := newFixture(t)
+	path := f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool { return bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3}) }})
+	receiver := f.openInput("mode=listener&latency=1500&passphrase=" + passphrase)
+	sender := gatewaytest.OpenOutput(t, f.driver, fmt.Sprintf("srt://%s?kmrefreshrate=%d&kmpreannounce=20&passphrase=%s", path, keyRefreshRate, passphrase))
+	messages := gatewaytest.BuildMessages("m", keyRefreshRate+1, 100)
+	f.waitForConnections(sender, 1).WriteMessages(messages[:keyRefreshRate]...)
+	receiver.ExpectMessages(messages[:keyRefreshRate]...)
+	sender.WriteMessages(messages[keyRefreshRate])
+	gatewaytest.WaitUntil(t, "the first message with the new key has arrived", func() bool {
+		receiver.PollStatus()
+		return len(receiver.Messages) > 0
+	})
+	var symptom error
+	if receiver.Messages[0] != messages[keyRefreshRate] {
+		symptom = errors.New("the message is corrupt")
+	}
+	knownbug.ExpectFailure(t, "srt-unconfirmed-key", symptom)
+}
