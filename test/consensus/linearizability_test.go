@@ -64,10 +64,15 @@ var faults = []faultKind{
 	{"kill after a snapshot and a lost response", (*faultRun).loseResponseAfterSnapshot},
 }
 
+func (f *faultRun) setLeader(leaderID string) {
+	f.leaderID, f.followerIDs = leaderID, slices.DeleteFunc(slices.Clone(managerIDs), func(id string) bool { return id == leaderID })
+}
+
 // measureFailover calls injectFault, and waits until another term acknowledges changes.
 func (f *faultRun) measureFailover(injectFault func()) (injected, changed time.Duration) {
+	before := f.waitForStatus("the cluster has a leader", f.clients[f.followerIDs[0]], func(status api.Status) bool { return status.Leader != "" })
+	f.setLeader(before.Leader) // A stall of the host can have caused an election since the run began.
 	follower := f.clients[f.followerIDs[0]]
-	before := f.waitForStatus("the cluster has a leader", follower, func(api.Status) bool { return true })
 	start := f.load.getTime()
 	injectFault()
 	injected = f.load.getTime()
@@ -174,8 +179,8 @@ func TestAdmissionIsLinearizableUnderManagerFaults(t *testing.T) {
 	resumeDelays := map[string][]time.Duration{}
 	faultCount := max(*leaderChangeCount, len(selected))
 	for number := range faultCount {
-		run := faultRun{proxiedCluster: cluster, load: requests, leaderID: cluster.waitUntilHealthy().Leader}
-		run.followerIDs = slices.DeleteFunc(slices.Clone(managerIDs), func(id string) bool { return id == run.leaderID })
+		run := faultRun{proxiedCluster: cluster, load: requests}
+		run.setLeader(cluster.waitUntilHealthy().Leader)
 		fault := selected[number%len(selected)]
 		t.Logf("%s: %s, leader %s", time.Now().Format("15:04:05.000"), fault.name, run.leaderID)
 		fault.apply(&run)
