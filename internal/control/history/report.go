@@ -30,8 +30,10 @@ type Query struct {
 	MaxIncidentCount int
 }
 
+// getWindow truncates From and To like convertToTime, so that a report's totals are those of the period that it states.
 func (q Query) getWindow(store Store) interval {
-	return interval{max(convertToNanoseconds(q.From), store.GetHorizon()), min(convertToNanoseconds(cmp.Or(q.To, q.Now)), q.Now.UnixNano())}
+	from, to := q.From.Truncate(time.Millisecond), q.To.Truncate(time.Millisecond)
+	return interval{max(convertToNanoseconds(from), store.GetHorizon()), min(convertToNanoseconds(cmp.Or(to, q.Now)), q.Now.UnixNano())}
 }
 
 func (q Query) selectsSite(site string) bool { return q.Site == "" || q.Site == site }
