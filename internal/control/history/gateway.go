@@ -51,7 +51,7 @@ func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *ga
 		}
 	}
 	g.addSpans()
-	outages := g.addOutages(expected)
+	outages := g.addOutages(expected.union(g.findFinalPlayout(expected)))
 	for _, stored := range b.records[id] {
 		if stored.Kind == nodeapi.RecordReceiverIncident {
 			g.addMeasuredIncident(newIncident(stored))
@@ -146,6 +146,34 @@ func (g *gatewayHistory) addSpans() {
 	g.known, g.onAir = newIntervalSet(known...).intersect(recorded), newIntervalSet(onAir...).intersect(recorded)
 	g.waiting = newIntervalSet(waiting...).intersect(recorded)
 	g.finished = newIntervalSet(continued...).intersect(g.waiting)
+}
+
+// findFinalPlayout returns the time after the end of due in which the site's outputs still had messages to send.
+// A suspension, a removal of the site and a pre-emption discard those.
+func (g *gatewayHistory) findFinalPlayout(due intervalSet) intervalSet {
+	b, latest := g.builder, g.builder.versions.getLatestLive()
+	if len(due) == 0 || latest.PreemptedBy != "" || !slices.ContainsFunc(latest.Hops, func(node hop) bool { return node.Node == g.id && node.Site != "" }) {
+		return nil
+	}
+	endAt := due[len(due)-1].end
+	delay := int64(g.getDelay(endAt))
+	ingested := b.source.flowing.clip(interval{endAt - delay, endAt})
+	if len(ingested) == 0 {
+		return nil
+	}
+	playout := interval{endAt, min(ingested[len(ingested)-1].end+delay, b.query.Now.UnixNano())}
+	for id, site := range b.sites {
+		if site != b.sites[g.id] {
+			continue
+		}
+		for _, span := range b.records[id] {
+			// A gateway that closed its span and kept running has sent the last message.
+			if span.Kind == nodeapi.RecordReceiverSpan && !span.IsOpen && span.OnAirAt != 0 && span.EndAt > endAt-delay && b.nodes.getNode(id).wasRunningAt(span.EndAt) {
+				playout.end = min(playout.end, span.EndAt)
+			}
+		}
+	}
+	return newIntervalSet(playout)
 }
 
 // addOutages adds an incident for each outage of the gateway that kept the stream off air, and returns their time.
