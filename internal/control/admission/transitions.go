@@ -91,10 +91,27 @@ func (in Input) newStartEvent(stream *state.Stream) api.Event {
 
 // describeStart returns an event if stream has started and previous, its last version, was still waiting.
 func (in Input) describeStart(previous, stream *state.Stream) []api.Event {
-	if stream.Phase != state.PhaseStarted || previous.GetState() != api.StreamScheduled {
-		return nil
+	switch {
+	case stream.Phase != state.PhaseStarted:
+	case previous.GetState() == api.StreamScheduled:
+		return []api.Event{in.newStartEvent(stream)}
+	case previous.IsPreempted() && lacksStartEvent(in.State, stream):
+		return []api.Event{in.newEvent(api.EventStreamStarted, stream.ID, "started at %s, after a pre-emption", formatTime(in.Now))}
 	}
-	return []api.Event{in.newStartEvent(stream)}
+	return nil
+}
+
+// lacksStartEvent reports whether the event log shows that stream was created before its start, and has not started since.
+func lacksStartEvent(current *state.State, stream *state.Stream) (isLacking bool) {
+	for event := range current.IterateEvents() {
+		switch isOwn := event.Subject == stream.ID; {
+		case event.Time.Before(stream.Spec.StartAt):
+			isLacking = true
+		case isOwn && (event.Kind == api.EventStreamStarted || event.Kind == api.EventStreamCreated):
+			return false
+		}
+	}
+	return isLacking
 }
 
 func (in Input) addDrainTransition(command *state.Command) {

@@ -27,3 +27,17 @@ func TestNearestStartAvoidsTheAddressesOfOtherBookings(t *testing.T) {
 	request.Spec.EndAt = request.Spec.StartAt.Add(time.Hour)
 	c.mustSubmit(request)
 }
+
+func TestRestorationLogsOnlyAStartThatThePreemptionDelayed(t *testing.T) {
+	for startOffset, expected := range map[time.Duration][]string{0: nil, -time.Second: nil, time.Minute: {"victim"}, 3 * time.Minute: {"victim"}} {
+		c := newFullCluster(t)
+		victim, urgent := c.newBooking("victim", 10, startOffset, time.Hour), c.newUrgentRequest(10, 0, 10*time.Minute)
+		victim.Spec.Preemptible = true
+		c.mustSubmit(victim)
+		c.jumpTo(c.now.Add(2 * time.Minute))
+		c.mustSubmit(urgent)
+		c.jumpTo(c.now.Add(10 * time.Minute))
+		expectIDs(t, "restored streams", c.listEventSubjects(api.EventStreamRestored), "victim")
+		expectIDs(t, "started streams", c.listEventSubjects(api.EventStreamStarted), expected...)
+	}
+}
