@@ -72,6 +72,7 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 		header.Set(api.HeaderIdempotencyKey, rand.Text())
 	}
 	isOutcomeUnknown := false
+	var lastProblem error
 	for attemptCount, delay := 1, minRetryDelay; ; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
 		index := c.replicaIndex.Load()
 		result := c.sendAttempt(ctx, transport, call.route.Method, c.baseURLs[index]+target, header, body)
@@ -83,6 +84,11 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 		}
 		isOutcomeUnknown = isOutcomeUnknown || (result.isOutcomeUnknown && call.route.Method != http.MethodGet)
 		err := result.err
+		if _, isProblem := errors.AsType[*api.Problem](err); isProblem {
+			lastProblem = err
+		} else if lastProblem != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w after: %w", ctx.Err(), lastProblem)
+		}
 		if isRetryable(err, attemptCount < len(c.baseURLs)) {
 			c.replicaIndex.CompareAndSwap(index, (index+1)%int64(len(c.baseURLs)))
 			if err = waitForRetry(ctx, pki.RoleManager, delay, deadline, err); err == nil {
@@ -138,6 +144,9 @@ func waitForRetry(ctx context.Context, serverRole pki.Role, delay time.Duration,
 	err := ctxtime.Sleep(ctx, delay)
 	if err != nil && !errors.Is(cause, err) {
 		return fmt.Errorf("%w after: %w", err, cause)
+	}
+	if _, hasProblem := errors.AsType[*api.Problem](cause); err != nil && hasProblem {
+		return cause
 	}
 	return err
 }

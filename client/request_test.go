@@ -245,3 +245,25 @@ func TestAttemptsOfOneChangeShareAKey(t *testing.T) {
 		t.Errorf("the keys are %q, %q and %q, expected only the first two to be equal", first, retry, next)
 	}
 }
+
+func TestInterruptedRetryKeepsTheLastProblem(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var changeCount atomic.Int64
+	replica := &fakeReplica{handler: func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			return
+		}
+		if changeCount.Add(1) > 1 {
+			cancel()
+			<-request.Context().Done()
+		}
+		problem := api.NewProblem(api.ProblemUnknownOutcome, "east is late")
+		response.WriteHeader(problem.Status)
+		_ = json.NewEncoder(response).Encode(problem)
+	}}
+	_, err := startReplicas(t, replica).DeleteStream(ctx, "match")
+	if !errors.Is(err, context.Canceled) || !errors.Is(err, client.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "east is late") {
+		t.Errorf("the error is %v, expected the cancellation, an unknown outcome and the late node", err)
+	}
+}
