@@ -151,7 +151,7 @@ func newUndrainCommand(kind drainTargetKind) *cobra.Command {
 			})
 		},
 	}
-	cmd.Flags().String("start", "", "cancel the maintenance window that starts at this `time` (default: the drain in force, or else the only window)")
+	cmd.Flags().String("start", "", "cancel the maintenance window that starts at this `time` (default: the drain in force, or else the only window, which a repeated undrain spares)")
 	flags.addChangeFlags(cmd, "the "+kind.noun+" is up and the streams are protected again; it stays drained until it is up")
 	return cmd
 }
