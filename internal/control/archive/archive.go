@@ -74,8 +74,11 @@ func (a *Archive) Run(ctx context.Context) {
 	}
 }
 
-// GetHorizon is Database.GetHorizon of this replica.
-func (a *Archive) GetHorizon() int64 { return a.config.Database.GetHorizon() }
+// GetHorizon is Database.GetHorizon of this replica, or that of its peers when they filled its empty disk, whichever is later.
+func (a *Archive) GetHorizon() int64 {
+	database := a.config.Database
+	return max(database.GetHorizon(), min(database.inheritedHorizon.Load(), database.limits.GetTime().UnixNano()))
+}
 
 // Put returns nil once two replicas have stored entries, or the only one. After an error, one may still have them.
 func (a *Archive) Put(ctx context.Context, entries []Entry) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
@@ -42,4 +43,25 @@ func TestRemovalLeavesTwoCopies(t *testing.T) {
 	for _, replica := range replicas[:2] {
 		expectData(t, must.Get(replica.ScanLocally([]Range{{}})), "a1 b1 c1")
 	}
+}
+
+func TestOnlyAnEmptyReplicaInheritsTheHorizon(t *testing.T) {
+	replicas := startReplicas(t)
+	replicas[1].repair(t.Context())
+	horizon := time.Now().Add(-time.Minute).UnixNano()
+	replicas[2].config.Database.sizeHorizon.Store(horizon)
+	replicas[0].repair(t.Context())
+	replicas[1].repair(t.Context())
+	if actual := replicas[1].GetHorizon(); actual >= horizon {
+		t.Errorf("the horizon of the replica with all entries is %d, expected less than %d", actual, horizon)
+	}
+	database := replicas[0].config.Database
+	requireSuccess(t, database.Close())
+	reopened := must.Get(OpenDatabase(database.path, testLimits, testLogger))
+	for _, archive := range []*Archive{replicas[0].Archive, New(Config{Database: reopened})} {
+		if actual := archive.GetHorizon(); actual != horizon {
+			t.Errorf("the horizon of the empty replica is %d, expected %d", actual, horizon)
+		}
+	}
+	requireSuccess(t, reopened.Close())
 }

@@ -41,6 +41,8 @@ var (
 	// Its sequence is the last change number with a checksum.
 	metadataBucket                              = []byte("metadata")
 	databaseIDKey, horizonKey, lastUncheckedKey = []byte("id"), []byte("horizon"), []byte("last-unchecked")
+	// isUnfilledKey exists from the creation of the database until it has copied every reachable peer.
+	isUnfilledKey, inheritedHorizonKey = []byte("unfilled"), []byte("inherited-horizon")
 
 	errCorrupt = errors.New("the file is corrupt")
 )
@@ -78,6 +80,8 @@ type Database struct {
 	writes writeMonitor
 	// sizeHorizon is the time before which MaxSize has deleted entries.
 	sizeHorizon atomic.Int64
+	// inheritedHorizon is the time before which a peer that filled this database had deleted entries. It deletes nothing here.
+	inheritedHorizon atomic.Int64
 	// corruptKeys and hasCorruptPage hold what transactions have detected since the last repair.
 	corruptKeys    sync.Map
 	hasCorruptPage atomic.Bool
@@ -141,6 +145,12 @@ func (d *Database) loadMetadata(transaction *bbolt.Tx) error {
 		}
 	}
 	metadata := transaction.Bucket(metadataBucket)
+	if metadata.Get(databaseIDKey) == nil {
+		if err := metadata.Put(isUnfilledKey, encodeNumbers(1)); err != nil {
+			return err
+		}
+	}
+	d.inheritedHorizon.Store(int64(decodeNumber(metadata.Get(inheritedHorizonKey), 0)))
 	d.id = cmp.Or(decodeNumber(metadata.Get(databaseIDKey), 0), rand.Uint64())
 	d.sizeHorizon.Store(int64(decodeNumber(metadata.Get(horizonKey), 0)))
 	d.lastUncheckedNumber = decodeNumber(metadata.Get(lastUncheckedKey), 0)

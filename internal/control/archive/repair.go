@@ -71,10 +71,15 @@ func (a *Archive) repair(ctx context.Context) {
 	if err = errors.Join(err, database.addChecksums()); err != nil {
 		a.config.Logger.Error("cannot repair the history database", "error", err)
 	}
+	isFilled := len(listReachableIDs(peers)) > 0
 	for _, peer := range peers {
 		if err := a.pullChanges(ctx, peer); err != nil {
+			isFilled = isFilled && peer.IsUnreachable
 			a.config.Logger.Debug("cannot copy the history of a peer", "peer", peer.ID, "error", err)
 		}
+	}
+	if isFilled {
+		_ = database.markFilled() // The next repair repeats it.
 	}
 }
 
@@ -89,7 +94,10 @@ func (a *Archive) pullChanges(ctx context.Context, peer Peer) error {
 	})
 	for hasMore := true; hasMore && err == nil; {
 		var page response
-		if page, err = a.callPeer(ctx, peer, request{ListsChanges: true, After: cursor}); err != nil || page.Last == cursor {
+		if page, err = a.callPeer(ctx, peer, request{ListsChanges: true, After: cursor}); err != nil {
+			break
+		}
+		if err = database.inheritHorizon(page.Horizon); err != nil || page.Last == cursor {
 			break
 		}
 		cursor, hasMore = page.Last, len(page.Changes) == repairPageSize

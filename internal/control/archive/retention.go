@@ -29,6 +29,33 @@ func (d *Database) GetHorizon() int64 {
 	return max(now.Add(-d.limits.Retention).UnixNano(), min(d.sizeHorizon.Load(), now.UnixNano()))
 }
 
+// inheritHorizon raises the inherited horizon of an unfilled database to that of a peer.
+func (d *Database) inheritHorizon(horizon int64) error {
+	if horizon <= d.inheritedHorizon.Load() {
+		return nil
+	}
+	return d.updateIfUnfilled(func(metadata *bbolt.Bucket) error {
+		metadata.Tx().OnCommit(func() { d.inheritedHorizon.Store(horizon) })
+		return metadata.Put(inheritedHorizonKey, encodeNumbers(uint64(horizon)))
+	})
+}
+
+func (d *Database) markFilled() error {
+	return d.updateIfUnfilled(func(metadata *bbolt.Bucket) error { return metadata.Delete(isUnfilledKey) })
+}
+
+func (d *Database) updateIfUnfilled(updateMetadata func(*bbolt.Bucket) error) error {
+	var isUnfilled bool
+	err := d.view(func(transaction *bbolt.Tx) error {
+		isUnfilled = transaction.Bucket(metadataBucket).Get(isUnfilledKey) != nil
+		return nil
+	})
+	if err != nil || !isUnfilled {
+		return err
+	}
+	return d.update(func(transaction *bbolt.Tx) error { return updateMetadata(transaction.Bucket(metadataBucket)) })
+}
+
 // MeasureSize returns the bytes in use. The file does not shrink, but reuses its free pages.
 func (d *Database) MeasureSize() (size int64, err error) {
 	var file *bbolt.DB

@@ -37,6 +37,8 @@ type response struct {
 	Results [][]Entry
 	Changes []Entry
 	Last    changeCursor
+	// Horizon is the time before which a size limit may have deleted entries that Changes would have.
+	Horizon int64
 }
 
 // ServeHTTP answers the calls of the other replicas.
@@ -64,6 +66,7 @@ func (d *Database) answerRequest(ctx context.Context, call request) (answer resp
 		err = d.Put(ctx, call.Entries)
 	case call.ListsChanges:
 		answer.Changes, answer.Last, err = d.listChanges(call.After)
+		answer.Horizon = max(d.sizeHorizon.Load(), d.inheritedHorizon.Load())
 	default:
 		answer.Results, err = d.Scan(call.Ranges)
 		for index, entries := range answer.Results {
