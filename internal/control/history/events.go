@@ -47,10 +47,20 @@ type EventQuery struct {
 	Limit int
 	// SelectsNewest selects the last page instead of the first one. It requires Stream or Target.
 	SelectsNewest bool
+	// OrdersBySequence is for pages that After alone selects. The times of events can step back.
+	OrdersBySequence bool
 }
 
 func (q EventQuery) excludesEvent(event api.Event) bool {
 	return !q.Matches(event) || (event.Sequence <= q.After && (q.Since.IsZero() || event.Time.Equal(q.Since)))
+}
+
+func (q EventQuery) compareEvents(a, b api.Event) int {
+	byTime, bySequence := a.Time.Compare(b.Time), cmp.Compare(a.Sequence, b.Sequence)
+	if q.OrdersBySequence {
+		return cmp.Or(bySequence, byTime)
+	}
+	return cmp.Or(byTime, bySequence)
 }
 
 // scanEvents reads page and the following ones, until it has query.Limit events that query selects or none can follow.
@@ -68,9 +78,11 @@ func scanEvents(ctx context.Context, store Store, page archive.Range, query Even
 				events = append(events, event)
 			}
 		}
-		if page.Limit == 0 || len(entries) < page.Limit || len(events) >= query.Limit {
+		if page.Limit == 0 || len(entries) < page.Limit || (len(events) >= query.Limit && !query.OrdersBySequence) {
 			return events, nil
 		}
+		slices.SortFunc(events, query.compareEvents)
+		events = events[:min(len(events), query.Limit)]
 		last := entries[len(entries)-1]
 		if page.Start = last.Key + "\x00"; !query.Until.IsZero() && last.EndAt >= convertToNanoseconds(query.Until) {
 			return events, nil
@@ -78,7 +90,7 @@ func scanEvents(ctx context.Context, store Store, page archive.Range, query Even
 	}
 }
 
-// ListEvents returns the events that query selects, in order of time. current has the newest ones, which the archive may still lack.
+// ListEvents returns the events that query selects, in its order. current has the newest ones, which the archive may still lack.
 func ListEvents(ctx context.Context, store Store, current *state.State, query EventQuery) ([]api.Event, error) {
 	selected := archive.Range{Prefix: eventPrefix, Limit: max(query.Limit, minEventPageSize)}
 	if subject := cmp.Or(query.Stream, query.Target); subject != "" {
@@ -90,9 +102,8 @@ func ListEvents(ctx context.Context, store Store, current *state.State, query Ev
 		return nil, err
 	}
 	events = append(events, slices.DeleteFunc(current.ListEvents(0, state.MaxEventCount), query.excludesEvent)...)
-	compare := func(a, b api.Event) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Sequence, b.Sequence)) }
-	slices.SortFunc(events, compare)
-	events = slices.CompactFunc(events, func(a, b api.Event) bool { return compare(a, b) == 0 })
+	slices.SortFunc(events, query.compareEvents)
+	events = slices.CompactFunc(events, func(a, b api.Event) bool { return query.compareEvents(a, b) == 0 })
 	count := min(len(events), query.Limit)
 	if query.SelectsNewest {
 		return events[len(events)-count:], nil

@@ -56,7 +56,7 @@ func (s *Server) searchEvents(ctx context.Context, current *state.State, filter 
 	}
 	list.Events, err = history.ListEvents(ctx, s.config.Archive, current, history.EventQuery{
 		EventFilter: filter, After: uint64(max(input.After, 0)), Limit: min(input.Limit, state.MaxEventCount),
-		SelectsNewest: input.After < 0 && filter.Since.IsZero() && filter.Until.IsZero(),
+		SelectsNewest: input.After < 0 && filter.Since.IsZero() && filter.Until.IsZero(), OrdersBySequence: input.After >= 0 && filter.Since.IsZero(),
 	})
 	return list, err
 }
