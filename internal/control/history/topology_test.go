@@ -96,3 +96,18 @@ func TestDeadLinkOfAStallingNodeIsNotAvailable(t *testing.T) {
 		t.Errorf("got %+v, expected 100 unknown seconds and no availability", report)
 	}
 }
+
+func TestRemovedLinkIsFoundInTheHistory(t *testing.T) {
+	f, catalog := newFixture(t), LinkCatalog{}
+	for index, links := range [][]api.TopologyLink{{spareLink}, nil} {
+		f.applyLinks(float64(index), links...)
+		f.entries = append(f.entries, catalog.Update(f.getTime(float64(index)), f.state)...)
+	}
+	f.commit()
+	if link, err := FindLink(t.Context(), f, f.state.Graph(), "r2:r1"); err != nil || topology.FormatLinkID(link) != "r1:r2" {
+		t.Errorf("got %+v and %v, expected the link r1:r2", link, err)
+	}
+	if _, err := FindLink(t.Context(), f, f.state.Graph(), "r2:studio"); !api.IsProblem(err, api.ProblemNotFound) {
+		t.Errorf("the error for a link that never existed is %v, expected not-found", err)
+	}
+}

@@ -17,7 +17,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/history"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // defaultListPeriod is the period of a report on several streams, unless the request sets its start.
@@ -119,19 +118,11 @@ func (s *Server) getLinkHistory(ctx context.Context, input *linkHistoryInput) (a
 		return api.LinkHistory{}, err
 	}
 	graph := s.config.Store.Load().Graph()
-	link, found := graph.FindLink(input.ID)
-	if !found {
-		return api.LinkHistory{}, api.NewProblem(api.ProblemNotFound, "link %.80q does not exist", input.ID)
+	link, err := history.FindLink(ctx, s.config.Archive, graph, input.ID)
+	if err != nil {
+		return api.LinkHistory{}, err
 	}
-	return history.BuildLinkHistory(ctx, s.config.Archive, graph.Link(link), query, listEndRiskGroups(graph, graph.Link(link))...)
-}
-
-func listEndRiskGroups(graph *topology.Graph, link api.TopologyLink) (groups []string) {
-	for _, id := range []string{link.A, link.B} {
-		node, _ := graph.FindNode(id)
-		groups = append(groups, graph.Node(node).RiskGroups...)
-	}
-	return groups
+	return history.BuildLinkHistory(ctx, s.config.Archive, link, query, history.ListEndRiskGroups(graph, link)...)
 }
 
 func (s *Server) storeRecords(response http.ResponseWriter, request *http.Request) error {
