@@ -128,8 +128,9 @@ func (b *branch) reconfigure() {
 	b.stream.engine.branchRevision++
 	if class, rateBps := b.getEntitlement(); rateBps > 0 {
 		b.peer.scheduler.Configure(&b.flow, class, rateBps)
-		b.flow.Rank, b.isOptional = 0, class == scheduler.Degraded || class == scheduler.Opportunistic
-		for _, arc := range b.listSubscribedArcs() {
+		b.flow.Rank, b.flow.ExtraRate, b.isOptional = 0, 0, class == scheduler.Degraded || class == scheduler.Opportunistic
+		for route, arc := range b.listSubscribedArcs() {
+			b.flow.ExtraRate = max(b.flow.ExtraRate, float64(route.entry.ReservedBps-rateBps)/8)
 			b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
 			b.isOptional = b.isOptional && arc.demand.Hops[wire.PriorityRecovery] == 0
 		}

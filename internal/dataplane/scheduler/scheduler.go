@@ -193,7 +193,7 @@ func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	for _, flows := range s.active[:Standby] {
 		for _, flow := range flows {
 			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
-			s.borrowers, s.lending.Rate = append(s.borrowers, flow), s.lending.Rate+flow.guarantee.Rate*s.lendingLimit
+			s.borrowers, s.lending.Rate = append(s.borrowers, flow), s.lending.Rate+flow.guarantee.Rate*s.lendingLimit+flow.ExtraRate
 		}
 	}
 	if len(s.borrowers) == 0 {
