@@ -9,7 +9,7 @@ the load that a host can carry, 13 failed, and 10 of those hurt the highest prio
 | The pacer of an output kept 8 ms of credit, so with iterations above 16 ms every output fell up to 1 s behind | A loop that is late twice in a row gets more credit | `TestASlowEventLoopReleasesAtTheStreamsRate`, seed 7 |
 | Detours that had yielded sent their backlog at the link's speed, and overloaded the next relay | A node with any recovering link limits the catch-up on all its links | Seed 16 in `TestPrioritySeedsThatFoundDefects` |
 
-**Open.** The source now keeps 8 streams, where 12 would fit. 11 of the 64 schedules fail, and 5 hurt the highest priority. In seed 45, the host
+**Open.** The source now keeps 8 streams, where 12 would fit. 9 of the 64 schedules fail, and 6 hurt the highest priority. In seed 45, the host
 loses two thirds of its CPU time at once. The lag reaches 200 ms before anything is deferred, and the controller then defers nearly every stream
 for longer than 300 ms. `TestPrioritiesAfterASuddenLossOfMostCPUTime` marks that.
 
