@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -36,4 +38,19 @@ func TestLowerStartAfterARestoreDiscardsNothing(t *testing.T) {
 	}
 	p.advance(time.Second)
 	p.expectAllDelivered(timedURL, directURL)
+}
+
+func TestReplacedInputDeliversWhatItBuffers(t *testing.T) {
+	p := newPair(t, 0)
+	input := p.endpoints[inputURL]
+	input.latency, input.bufferedCount = 120*time.Millisecond, 9
+	p.send(rateBps, 100*time.Millisecond, 1316)
+	p.source.entry.Input = &nodeapi.Input{URL: backupURL}
+	p.applyTable(p.source, p.source.entry)
+	p.advance(time.Second)
+	var symptom error
+	if p.inputStatus.DiscardCount > 0 {
+		symptom = fmt.Errorf("discard_count is %d", p.inputStatus.DiscardCount)
+	}
+	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
 }

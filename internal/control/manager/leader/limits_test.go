@@ -73,7 +73,9 @@ func TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest(t *testing.T) {
 		synctest.Wait()
 		sentAt := time.Now()
 		var symptom error
-		if <-log.startCall(t.Context(), newCreate("news", 1)); time.Since(sentAt) > maxRequestQueueDelay {
+		if err := <-log.startCall(t.Context(), newCreate("news", 1)); err != nil {
+			t.Error(err)
+		} else if time.Since(sentAt) > maxRequestQueueDelay {
 			symptom = fmt.Errorf("the create waited %v", time.Since(sentAt))
 		}
 		slowRequests.Wait()
