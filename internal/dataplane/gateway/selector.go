@@ -72,6 +72,9 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 // acceptRecord takes a message or a signal of one of this gateway's inputs.
 func (s *selector) acceptRecord(from *source, record inputRecord, message []byte) {
 	s.local.now = from.now
+	if s.lease != nil && s.lease.TakeoverDelay != 0 && s.merge == nil && !s.lease.IsHolder() {
+		s.updateLease(from.now) // The message may end TakeoverDelay, and only a merge keeps it for a replay.
+	}
 	switch {
 	case s.merge != nil && record.signal == 0:
 		s.merge.acceptInput(from, record.arrival, message)

@@ -118,3 +118,14 @@ func TestReturningSourceYieldsToABackupSourceThatWasAddedMeanwhile(t *testing.T)
 	n.advance(2 * time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 2*time.Second)
 }
+
+func TestDelayedTakeoverPublishesTheMessageThatEndsTheDelay(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atPartner)
+	n.stopEncoders(true)
+	n.getNode("s").isStopped = true
+	n.advance(500 * time.Millisecond)
+	n.packetCount = 0
+	n.stopEncoders(false)
+	n.advance(time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "2"}, smoothGap)
+}
