@@ -67,18 +67,60 @@ func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {
 	}
 	n.getNode("b").start()
 	n.advance(moveTimeout)
+	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", n.finishAndFindRepeats())
+}
+
+// finishAndFindRepeats fails the test if siteURL lacks a packet, and returns an error if one repeats.
+func (n *network) finishAndFindRepeats() error {
+	n.t.Helper()
 	packetCount, isDelivered := n.finish(), map[int]bool{}
 	for _, packet := range n.decoders[siteURL].messages {
 		isDelivered[getPacketIndex(packet)] = true
 	}
 	if len(isDelivered) != packetCount {
-		t.Errorf("the output got %d distinct packets, expected %d", len(isDelivered), packetCount)
+		n.t.Errorf("the output got %d distinct packets, expected %d", len(isDelivered), packetCount)
 	}
-	var symptom error
 	if repeatCount := len(n.decoders[siteURL].messages) - len(isDelivered); repeatCount > 0 {
-		symptom = fmt.Errorf("%d packets repeat", repeatCount)
+		return fmt.Errorf("%d packets repeat", repeatCount)
 	}
-	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
+	return nil
+}
+
+func TestMoveToTheSiteKeyWaitsOnlyForAReachableOwner(t *testing.T) {
+	for _, isOwnerDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("the owner is down: ", isOwnerDown), func(t *testing.T) {
+			n := newTakeNetwork(t)
+			original := *n.getEntry("a")
+			for _, id := range []string{"a", "b"} {
+				n.setOutputKey(id, *n.getEntry(id), "b", nil)
+				n.getNode(id).start()
+			}
+			n.advance(1500 * time.Millisecond)
+			n.getNode("b").isStopped = isOwnerDown
+			n.advance(500 * time.Millisecond)
+			n.setOutputKey("a", original, "site", nil)
+			n.advance(1200 * time.Millisecond)
+			const expectedCount = 100
+			previousCount := len(n.decoders[siteURL].messages)
+			n.advance(expectedCount * packetInterval)
+			if count := len(n.decoders[siteURL].messages) - previousCount; count < expectedCount || (!isOwnerDown && count > expectedCount) {
+				t.Errorf("the output got %d packets while the encoder sent %d", count, expectedCount)
+			}
+		})
+	}
+}
+
+func TestOutputChangesItsKeyAgainDuringAMove(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.advance(time.Second)
+	for _, key := range []string{"b", "a"} {
+		for _, id := range []string{"a", "b"} {
+			n.setOutputKey(id, *n.getEntry(id), key, nil)
+		}
+		n.advance(500 * time.Millisecond)
+	}
+	n.advance(moveTimeout)
+	knownbug.ExpectFailure(t, "chained-key-changes", n.finishAndFindRepeats())
 }
 
 // resolvingDriver opens no output before resolvedAt, like a driver that looks up a host name.

@@ -152,7 +152,7 @@ func (s *siteOutputs) isBlockedBy(output *streamOutput) bool {
 // updateLease never hands the lease over ahead of the leader's, because the partner may lack the leader's entry.
 func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 	isAlone := !s.lease.HasPartnerClaimed()
-	if isAlone && now < s.receiver.move.deadline {
+	if isAlone && now < s.receiver.move.deadline && s.lease.IsPartnerReachable(now) {
 		s.lease.PartnerActedAt = now // the partner still sends a URL under its own key
 	}
 	if leader := s.findLeader(); s.isSending && leader != nil && !leader.isHeldByPartner() {

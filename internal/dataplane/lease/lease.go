@@ -77,6 +77,11 @@ func (l *Lease) HasCurrentClaim() bool { return l.hasClaim }
 // HasPartnerClaimed reports whether the partner has ever sent a claim for this lease.
 func (l *Lease) HasPartnerClaimed() bool { return l.claimedAt != 0 }
 
+// IsPartnerReachable reports whether the partner sends heartbeats, or returns echoes, which needs no lease.
+func (l *Lease) IsPartnerReachable(now monotime.Time) bool {
+	return l.session.state == partnerUp || l.session.contact.hasDirectContact(now)
+}
+
 // IsEchoLate reports whether an echo is taking longer than the previous one. It is the first sign of a lost contact, and often a false one.
 func (l *Lease) IsEchoLate(now monotime.Time) bool {
 	return l.session.contact.getWaitTime(now) > l.session.contact.roundTrip
