@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -22,6 +24,9 @@ import (
 
 // recoveryTerm is the term of an epoch's first snapshot. Its first leader has a higher one.
 const recoveryTerm = 1
+
+// epochQueryTimeout bounds the wait for a member that accepts connections but never responds.
+const epochQueryTimeout = 30 * time.Second
 
 // Recovery starts a new cluster epoch on one stopped replica. The epoch outranks
 // every earlier mark and position. Once all of Members run, that replica becomes
@@ -200,21 +205,51 @@ func (r Recovery) archiveStorage() (archiveDirectory string, err error) {
 
 // DiscardStorageForNewEpoch follows ErrUnreadableStorage. It archives the storage, and returns true, if
 // a member has a new epoch that has not started. That needs every replica, and replaces their logs anyway.
+// A member that accepts connections is starting or overloaded, and may have that epoch, so its response is awaited.
 func (r Recovery) DiscardStorageForNewEpoch(ctx context.Context) bool {
 	members, err := newMembership(r.Members)
-	client := witness.NewClient("", nil, r.Dial, r.ClientTLS, nil)
+	dialer := recordingDialer{dial: Config{Dial: r.Dial}.applyDefaults().Dial}
+	client := witness.NewClient("", nil, dialer.dialAddress, r.ClientTLS, nil)
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, networkTimeout) // The members may be starting together.
+	ctx, cancel := context.WithTimeout(ctx, epochQueryTimeout)
 	defer cancel()
-	for ; err == nil; err = ctxtime.Sleep(ctx, retryInterval) {
-		for _, stored := range client.ListStoredPositions(ctx, members.listVoters()) {
+	for start := time.Now(); err == nil; err = ctxtime.Sleep(ctx, retryInterval) {
+		isStartupOver := time.Since(start) >= networkTimeout // Members that start together may not be listening yet.
+		positions := client.ListStoredPositions(ctx, members.listVoters())
+		for _, stored := range positions {
 			if stored.Epoch > 0 && stored.Term == recoveryTerm {
 				_, err := r.archiveStorage()
 				return err == nil
 			}
 		}
+		if isStartupOver && len(positions) >= dialer.countListening() {
+			break
+		}
 	}
 	return false
+}
+
+// recordingDialer records the addresses whose last dial succeeded.
+type recordingDialer struct {
+	dial               witness.DialFunc
+	listeningAddresses sync.Map
+}
+
+func (d *recordingDialer) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := d.dial(ctx, network, address)
+	if err != nil {
+		d.listeningAddresses.Delete(address)
+		return nil, err
+	}
+	d.listeningAddresses.Store(address, nil)
+	return connection, nil
+}
+
+func (d *recordingDialer) countListening() (addressCount int) {
+	for range d.listeningAddresses.Range {
+		addressCount++
+	}
+	return addressCount
 }
 
 // listKnownRelays returns the relays of the recovered state, and those that have become witnesses in previous since.

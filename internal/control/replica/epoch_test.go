@@ -179,3 +179,38 @@ func TestRegrownClusterSurvivesItsLeaderAtOnce(t *testing.T) {
 		c.commit("without the first leader")
 	})
 }
+
+func TestUnreadableStorageWaitsForMembersThatAcceptConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRestored, isStopped, expected bool
+		slowDuration, maxDuration       time.Duration
+	}{
+		"slow restored member": {isRestored: true, expected: true, slowDuration: 10 * time.Second, maxDuration: 15 * time.Second},
+		"slow member":          {slowDuration: 10 * time.Second, maxDuration: 15 * time.Second},
+		"responding member":    {maxDuration: 3 * time.Second},
+		"stopped member":       {isStopped: true, maxDuration: 3 * time.Second},
+		"unresponsive member":  {slowDuration: time.Hour, maxDuration: epochQueryTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, 3, 0, func(t *testing.T, c *testCluster) {
+				c.stopReplicas("m1", "m2", "m3")
+				if test.isRestored {
+					_, err := c.buildRecovery("m1").RecoverLog(t.Context())
+					c.require(err)
+				}
+				if !test.isStopped {
+					c.startReplicas("m1")
+				}
+				c.network.delay.Store(int64(time.Second))
+				defer time.Sleep(time.Minute) // The delayed segments must arrive before the bubble ends.
+				defer c.network.delay.Store(0)
+				defer time.AfterFunc(test.slowDuration, func() { c.network.delay.Store(0) }).Stop()
+				start := time.Now()
+				isDiscarded := c.buildRecovery("m2").DiscardStorageForNewEpoch(t.Context())
+				if elapsed := time.Since(start); isDiscarded != test.expected || elapsed > test.maxDuration {
+					t.Errorf("DiscardStorageForNewEpoch returned %t after %v, expected %t within %v", isDiscarded, elapsed, test.expected, test.maxDuration)
+				}
+			})
+		})
+	}
+}
