@@ -152,7 +152,7 @@ func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureInd
 	if in.clearedPlan != nil {
 		request.Previous = in.clearedPlan
 	}
-	base, err := in.findGeneration(state.Requested, request)
+	base, err := in.findGeneration(stream, state.Requested, request)
 	if err == nil {
 		return base, nil
 	}
@@ -161,7 +161,7 @@ func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureInd
 		return base, refused
 	}
 	request.AllowExposed = true
-	if base, err = in.findGeneration(state.Requested, request); err != nil {
+	if base, err = in.findGeneration(stream, state.Requested, request); err != nil {
 		return base, &refusedPlan{streamID: stream.ID, request: request, err: err}
 	}
 	if addsExposure(in.State.Graph(), stream.Base().Plan, base.Plan) {
@@ -170,9 +170,20 @@ func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureInd
 	return base, nil
 }
 
-func (in Input) findGeneration(kind state.GenerationKind, request planner.Request) (state.Generation, error) {
+// findGeneration plans request. If an earlier release reserved less for the same rate of stream, and more does not fit, it keeps that reservation.
+func (in Input) findGeneration(stream *state.Stream, kind state.GenerationKind, request planner.Request) (state.Generation, error) {
 	found, err := in.findPlan(request)
-	return state.NewGeneration(kind, found, request.PayloadBps), err
+	if err != nil && len(stream.Generations) > 0 {
+		if base := stream.Base(); base.RateBps == request.PayloadBps && base.ReservedBps() < request.ReservedBps() {
+			request.MaxReservedBps = base.ReservedBps()
+			if limited, limitedErr := in.findPlan(request); limitedErr == nil {
+				found, err = limited, nil
+			}
+		}
+	}
+	generation := state.NewGeneration(kind, found, request.PayloadBps)
+	generation.WireBps = request.ReservedBps()
+	return generation, err
 }
 
 func addsExposure(graph *topology.Graph, before, after *plan.Plan) bool {

@@ -39,8 +39,12 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
 	isReachable := in.State.Unavailable().MarkReachable(request.Source)
 	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
-	if request.RemoteBackup != nil && !isReachable[request.RemoteBackup.Source] {
-		request.RemoteBackup = nil
+	if remote := request.RemoteBackup; remote != nil {
+		isReachableFromBackup := in.State.Unavailable().MarkReachable(remote.Source)
+		lacksPath := func(receiver topology.NodeIndex) bool { return !isReachableFromBackup[receiver] }
+		if !isReachable[remote.Source] || slices.ContainsFunc(request.Receivers, lacksPath) {
+			request.RemoteBackup = nil // The backup source keeps the base generation.
+		}
 	}
 	if len(request.Receivers) == 0 {
 		return state.Generation{}, errors.New("no receiver has another path from the source")
@@ -54,6 +58,8 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 		reserved.Add(request.Held)
 	}
 	bypass := state.NewGeneration(state.Bypass, nil, base.RateBps)
+	request.MaxReservedBps = base.ReservedBps()
+	bypass.WireBps = min(bypass.WireBps, base.ReservedBps())
 	var err error
 	if in.State.Excluded().Intersects(base.Plan) {
 		// Powering off must cost no receiver a packet. Otherwise the drain reports the stream as blocked.

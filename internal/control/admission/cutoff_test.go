@@ -125,3 +125,12 @@ func TestStreamWithARevokedSourceSettles(t *testing.T) {
 		t.Errorf("the generation rose from %d to %d in an unchanged cluster", expected, c.FindStream("news").LastGeneration)
 	}
 }
+
+func TestBypassOmitsABackupSourceThatCannotReachAReceiver(t *testing.T) {
+	c, spec := newCluster(t, newRandomTestTopology(t)), newRemoteSpec(1, api.SourceModeSwitch, "A", "B")
+	spec.Source, spec.BackupSource = "P", "D"
+	c.createActiveStream("news", spec)
+	c.down = []string{"a", "b:c", "P:d"} // Only the pair of P and Q, which relays nothing, joins D to A.
+	c.runUntil(5*time.Second, "the outage", func() bool { return len(c.Outage().IDs()) >= len(c.down) })
+	c.runUntil(15*time.Second, "a bypass", func() bool { return !c.Outage().Intersects(c.FindStream("news").Newest().Plan) })
+}

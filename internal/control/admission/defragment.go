@@ -176,6 +176,7 @@ func (d *defragmenter) moveOneHolder(shortfall ledger.Shortfall, beneficiary *st
 		request := newPlanRequest(graph, holder)
 		request.Avoid, request.Seed, request.IsOptional = d.allTime.SelectConditions(holder).Unavailable().Failures(), d.random.Uint64(), true
 		request.AllowExposed = request.AllowExposed || holder.Base().IsExposed
+		request.MaxReservedBps = holder.Base().ReservedBps()
 		reserved := d.overbooked.ComputePeak(holder.Period)
 		found, err := planner.FindPlan(blockArc(reserved, shortfall), request, d.Options.Planner)
 		if err == nil && d.addMove(holder, found) {
@@ -199,7 +200,7 @@ func mayReleaseArc(graph *topology.Graph, residual planner.Residual, holder *sta
 		return 0
 	}
 	return getHeldBps(shortfall.Arc) > 0 && !residual.HasSaturatedCutFunc(
-		planner.Request{Source: base.Plan.Source, Receivers: base.Plan.ListReceivers(graph), PayloadBps: base.RateBps, MTU: holder.MTU}, getHeldBps)
+		planner.Request{Source: base.Plan.Source, Receivers: base.Plan.ListReceivers(graph), PayloadBps: base.RateBps, MaxReservedBps: base.ReservedBps(), MTU: holder.MTU}, getHeldBps)
 }
 
 func (d *defragmenter) isMoved(stream *state.Stream) bool {
@@ -281,6 +282,7 @@ func exposesReceiver(graph *topology.Graph, base state.Generation, target *plan.
 func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	graph, base := d.State.Graph(), holder.Base()
 	moved := state.NewGeneration(state.Moved, target, base.RateBps)
+	moved.WireBps = min(moved.WireBps, base.ReservedBps())
 	if len(d.moves) == maxMoveCount || exposesReceiver(graph, base, target) || omitsGateway(graph, base.Plan, target) || holder.ComputeLatencyExcess(graph, moved) > 0 {
 		return false
 	}

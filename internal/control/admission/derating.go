@@ -161,7 +161,7 @@ func (in Input) findPlan(request planner.Request) (*plan.Plan, error) {
 		return found, err
 	}
 	holdsRate := func(held plan.ArcReservation) bool {
-		return held.PrimaryBps >= plan.ComputeReservedBps(request.PayloadBps)
+		return held.PrimaryBps >= request.ReservedBps()
 	}
 	if kept := in.State.Ledger().KeepLoad(request.Held); kept != in.State.Ledger() && slices.ContainsFunc(request.Held, holdsRate) {
 		if remaining, keptErr := planner.FindPlan(kept, request, in.Options.Planner); keptErr == nil {

@@ -66,7 +66,9 @@ func (in Input) planMoveForExtension(previous *state.Stream, rateMbps float64) (
 		move.Add[0].Kind = state.Moved
 	}
 	for offset := range move.Add {
-		move.Add[offset].RateBps, move.Add[offset].WireBps = previous.Base().RateBps, plan.ComputeReservedBps(previous.Base().RateBps)
+		if rateBps := previous.Base().RateBps; move.Add[offset].RateBps != rateBps {
+			move.Add[offset].RateBps, move.Add[offset].WireBps = rateBps, plan.ComputeReservedBps(rateBps)
+		}
 	}
 	return selected, move, refused
 }

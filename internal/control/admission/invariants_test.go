@@ -20,7 +20,7 @@ import (
 
 func TestRandomRequestsKeepEveryInvariant(t *testing.T) {
 	eventCounts, signer := map[api.EventKind]int{}, newSigner(t)
-	seeds := []uint64{9, 44} // These have found defects.
+	seeds := []uint64{9, 38, 44} // These have found defects.
 	for seed := range *requestSeedCount {
 		seeds = append(seeds, seed)
 	}
@@ -101,23 +101,20 @@ func (c *cluster) checkRequest(request admission.Request) {
 	if decision.Command == nil && must.Get(c.ComputeHash()) != hash {
 		c.t.Fatalf("%s has no command, but it or its dry run changed the state", description)
 	}
-	hasCommitted, hasTimedOut := false, false
+	hasCommitted := false
 	for ; err == nil && decision.Retry != nil; decision, err = admission.Execute(c.newInput(), decision.Retry) {
 		hasCommitted = hasCommitted || decision.Command != nil
-		c.awaitStreams(decision)
-		hasTimedOut = hasTimedOut || !c.IsSettled(decision.Await)
+		c.confirmStreams(decision.Await)
 	}
-	if problem := c.requireProblem(err); err != nil && hasCommitted && (!hasTimedOut || problem.Type != api.ProblemOverloaded) {
+	if c.requireProblem(err); err != nil && hasCommitted {
 		c.t.Fatalf("%s committed a command, and then returned %v", description, err)
 	}
 }
 
-// awaitStreams waits as a leader does, without the Reconciler's plans, which a leader holds back if they violate a request's claim.
-func (c *cluster) awaitStreams(decision admission.Decision) {
+// confirmStreams is runStep without the Reconciler's plans, which a leader holds back if they violate a request's claim.
+func (c *cluster) confirmStreams(ids []string) {
 	c.defersPlanning = true
-	for deadline := c.now.Add(decision.ComputeAwaitTimeout(c.State)); !c.IsSettled(decision.Await) && c.now.Before(deadline); {
-		c.runStep()
-	}
+	c.runUntil(time.Minute, "settled streams", func() bool { return c.IsSettled(ids) })
 	c.defersPlanning = false
 }
 

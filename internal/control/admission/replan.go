@@ -132,7 +132,7 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	request.AllowLateTakeover = hasLateTakeover(graph, base)
 	if usesDecommissioned(in.State, stream) {
 		request.Previous = cmp.Or(in.clearedPlan, request.Previous)
-		moved, err := in.findGeneration(state.Moved, request)
+		moved, err := in.findGeneration(stream, state.Moved, request)
 		if err != nil {
 			return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 		}
@@ -149,12 +149,12 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 			moved.Kind = state.Moved
 			return []state.Generation{moved}, nil
 		}
-		if lessExposed := in.planLessExposure(base, request); lessExposed != nil {
+		if lessExposed := in.planLessExposure(stream, request); lessExposed != nil {
 			return lessExposed, nil
 		}
 		return nil, refused
 	}
-	return in.planLessExposure(base, request), nil
+	return in.planLessExposure(stream, request), nil
 }
 
 // hasLateTakeover reports whether the sending pair of base already misses I2, as after an upgrade or
@@ -163,11 +163,11 @@ func hasLateTakeover(graph *topology.Graph, base state.Generation) bool {
 	return base.Plan.HasBackupSource && base.Plan.ComputeTiming(graph, base.RateBps).TakeoverGap > plan.MaxGap
 }
 
-// planLessExposure returns a generation that fewer failures can interrupt than base, or nil.
-func (in Input) planLessExposure(base state.Generation, request planner.Request) []state.Generation {
-	if graph := in.State.Graph(); base.IsExposed {
+// planLessExposure returns a generation that fewer failures can interrupt than the base of stream, or nil.
+func (in Input) planLessExposure(stream *state.Stream, request planner.Request) []state.Generation {
+	if graph, base := in.State.Graph(), stream.Base(); base.IsExposed {
 		request.Previous = nil // an edit would keep the exposure
-		moved, err := in.findGeneration(state.Moved, request)
+		moved, err := in.findGeneration(stream, state.Moved, request)
 		if err == nil && len(moved.Plan.ListExposedFailures(graph)) < len(base.Plan.ListExposedFailures(graph)) {
 			return []state.Generation{moved}
 		}

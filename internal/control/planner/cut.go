@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -44,7 +43,7 @@ func (r Residual) HasSaturatedCut(request Request) bool {
 // HasSaturatedCutFunc is HasSaturatedCut with getHeldBps instead of request.Held.
 // getHeldBps returns the stream's own load on an arc under the failure.
 func (r Residual) HasSaturatedCutFunc(request Request, getHeldBps func(topology.ArcIndex) int64) bool {
-	reservedBps := plan.ComputeReservedBps(request.PayloadBps)
+	reservedBps := request.ReservedBps()
 	isUsable := func(arc topology.ArcIndex) bool {
 		return r.freeBps[arc] != disabledBps && r.graph.Arc(arc).MTU >= request.MTU
 	}

@@ -34,6 +34,8 @@ type Request struct {
 	Source     topology.NodeIndex
 	Receivers  []topology.NodeIndex
 	PayloadBps int64
+	// MaxReservedBps, if positive, limits the wire rate that is reserved for PayloadBps.
+	MaxReservedBps int64
 	// HasBackupSource asks for a plan that also works when the partner of Source originates the stream.
 	HasBackupSource bool
 	// RemoteBackup is set instead for a backup source at another site.
@@ -63,6 +65,15 @@ type Request struct {
 	IsOptional bool
 	// Seed selects the random perturbations of prices.
 	Seed uint64
+}
+
+// ReservedBps returns the wire rate at which the plan must fit.
+func (r Request) ReservedBps() int64 {
+	reservedBps := plan.ComputeReservedBps(r.PayloadBps)
+	if r.MaxReservedBps > 0 {
+		return min(reservedBps, r.MaxReservedBps)
+	}
+	return reservedBps
 }
 
 // solverPool keeps the solvers' buffers between requests.

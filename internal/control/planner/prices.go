@@ -77,7 +77,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 		l.Remove(request.Held)
 	}
 	p.ledger, p.held = l, request.Held
-	p.reservedBps = float64(plan.ComputeReservedBps(request.PayloadBps))
+	p.reservedBps = float64(request.ReservedBps())
 	p.primaryPrice = resetSlice(p.primaryPrice, len(p.edges), 0)
 	p.lookahead = resetSlice(p.lookahead, len(p.edges), 0)
 	p.primaryRiskWeights = resetSlice(p.primaryRiskWeights, len(p.edges), 0)

@@ -32,7 +32,7 @@ func findRemotePlan(l *ledger.Ledger, request Request, options Options) (*plan.P
 	if err != nil {
 		return nil, err
 	}
-	generation, others := plan.Generation{Plan: found, ReservedBps: plan.ComputeReservedBps(request.PayloadBps)}, l.Clone()
+	generation, others := plan.Generation{Plan: found, ReservedBps: request.ReservedBps()}, l.Clone()
 	others.Remove(request.Held)
 	addFoundParts := func() *ledger.Ledger {
 		reserved := others.Clone()
@@ -82,7 +82,7 @@ func checkRemotePlan(others *ledger.Ledger, generation plan.Generation, request 
 
 // ListShortfalls checks a plan for request against the other streams. A contribution adds to the stream in the earlier generations, and the reverse.
 func ListShortfalls(others *ledger.Ledger, p *plan.Plan, request Request) []ledger.Shortfall {
-	graph, generation := others.Graph(), plan.Generation{Plan: p, ReservedBps: plan.ComputeReservedBps(request.PayloadBps)}
+	graph, generation := others.Graph(), plan.Generation{Plan: p, ReservedBps: request.ReservedBps()}
 	needed := plan.ComputeReservations(graph, generation)
 	if request.RemoteBackup == nil {
 		return others.Check(needed)

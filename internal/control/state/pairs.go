@@ -80,9 +80,14 @@ func checkGatewayNames(from, to *topology.Graph, spec api.StreamSpec) error {
 }
 
 // ListOmittedGateways returns the ids of the receivers' gateways that are in service but not in p, such as a newly added partner.
+// A gateway that is both drained and down is not in service.
 func (s *State) ListOmittedGateways(p *plan.Plan) (ids []string) {
 	for _, receiver := range p.ListReceivers(s.graph) {
-		if partner, isPaired := s.graph.FindPartner(receiver); isPaired && !p.IncludesNode(partner) && !s.excluded.ContainsNode(partner) {
+		partner, isPaired := s.graph.FindPartner(receiver)
+		if !isPaired || p.IncludesNode(partner) || s.excluded.ContainsNode(partner) {
+			continue
+		}
+		if !s.outage.ContainsNode(partner) || !s.IsElementDrained(s.graph.NodeFailure(partner)) {
 			ids = append(ids, s.graph.NodeID(partner))
 		}
 	}

@@ -1,0 +1,8 @@
+# After an upgrade, a slow stream on a full link got no new plan
+
+Found by a tester of drains. Such a stream got no bypass, blocked drains, and could not lose a receiver.
+
+- **Cause:** Each new generation needed 28 kbit/s of headroom, also on full links where the earlier release had reserved 8.
+- **Fix:** If the rate is unchanged and the larger reservation does not fit, a base generation keeps the stored one. A bypass, or a move that makes room for another stream, reserves no more than the base generation.
+- **Test:** `TestEarlierReservationIsKeptOnAFullLink`.
+- **Cost:** Until it gets a plan with the larger reservation, such a stream can send up to 20 kbit/s more than is reserved.
