@@ -1,13 +1,32 @@
 package admission
 
 import (
+	"errors"
 	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
+
+// errUnstableLink begins the refusal of a move that only an unstable link prevents. Its text is stored in Stream.ReplanRefusal.
+var errUnstableLink = errors.New("a link is unstable")
+
+func awaitsStableLink(stream *state.Stream) bool {
+	return strings.HasPrefix(stream.ReplanRefusal, errUnstableLink.Error())
+}
+
+// assumeStableLinks returns a copy of h without unstable links. h may be nil.
+func (h *Health) assumeStableLinks() *Health {
+	if h == nil {
+		return nil
+	}
+	stable := *h
+	stable.unstableLinks = nil
+	return &stable
+}
 
 // routing is the generations of one stream during an outage.
 type routing struct {

@@ -172,7 +172,21 @@ func findFailure(current *state.State, id string) (topology.FailureIndex, error)
 
 // DescribeDrain returns the progress of the drain of target that starts at startAt, or of the earliest if that is nil.
 // It does not plan. Without health, it assumes that a gateway has handed over its leases.
+// A stream that only an unstable link blocks is also moving, because the drain continues once the link is stable.
 func DescribeDrain(current *state.State, health *Health, target string, startAt *time.Time) (api.Drain, error) {
+	document, err := assessDrain(current, health, target, startAt, func(stream *state.Stream) bool { return stream.ReplanRefusal != "" })
+	if err != nil || !document.Drained || len(document.BlockedStreams) == 0 {
+		return document, err
+	}
+	stable, err := assessDrain(current, health.assumeStableLinks(), target, startAt, func(stream *state.Stream) bool {
+		return stream.ReplanRefusal != "" && !awaitsStableLink(stream)
+	})
+	document.MovingStreams = append(document.MovingStreams, subtractIDs(document.BlockedStreams, slices.Concat(stable.BlockedStreams, document.MovingStreams))...)
+	return document, err
+}
+
+// assessDrain puts each stream in at most one list of the drain. isRefused reports whether a stream's move has been refused.
+func assessDrain(current *state.State, health *Health, target string, startAt *time.Time, isRefused func(*state.Stream) bool) (api.Drain, error) {
 	failure, err := findDrainTarget(current, target)
 	if err != nil {
 		return api.Drain{}, err
@@ -198,7 +212,7 @@ func DescribeDrain(current *state.State, health *Health, target string, startAt 
 		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
 		isHandingOver, needsGateway := assessGateways(current, health, failure, stream)
 		switch {
-		case needsGateway, containsEndpoint(current, failure, stream), containsSourcePairLink(graph, failure, stream), mustMove && stream.ReplanRefusal != "" && isDrained:
+		case needsGateway, containsEndpoint(current, failure, stream), containsSourcePairLink(graph, failure, stream), mustMove && isRefused(stream) && isDrained:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case isHandingOver:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)

@@ -163,7 +163,7 @@ func (m *Monitor) AssessHealth(now time.Time, current *state.State) *Health {
 	health.getComponents = sync.OnceValue(health.labelComponents)
 	health.getLiveNodes = sync.OnceValue(func() []bool { return health.markLiveNodes(now, hasAllReports) })
 	health.isOutageStable = m.measureOutageAge(now, health.outage.IDs()) >= outageStableTime
-	m.assessStability(now, health, current.Outage())
+	m.assessStability(now, health, current)
 	m.latest.Store(&assessment{health, now, current.Unavailable()})
 	return health
 }

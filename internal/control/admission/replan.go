@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,6 +40,9 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	generations, err := r.addBypass(in, stream, moved)
 	if cutOff := listDependentGateways(in.State, in.Health, stream, generations); moved != nil && len(cutOff) > 0 {
 		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up and stable", formatIDs(cutOff))}
+		if len(listDependentGateways(in.State, nil, stream, generations)) == 0 {
+			refused.err = fmt.Errorf("%w on every other path to %s", errUnstableLink, formatIDs(cutOff))
+		}
 		generations, err = r.addBypass(in, stream, nil)
 	} else if moved != nil && losesDrainedProtection(in.State, stream, generations) {
 		generations, err = r.addBypass(in, stream, nil)
@@ -51,7 +55,8 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		return Decision{Command: &state.Command{Streams: []state.StreamChange{change}, Events: in.describeDeratingMove(stream, generations[0])}}, nil
 	}
 	// While other streams are moving or draining, the capacity that they release may yet be enough.
-	if err != nil && stream.ReplanRefusal == "" && !slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in) {
+	isNewRefusal := stream.ReplanRefusal == "" || awaitsStableLink(stream) != errors.Is(err, errUnstableLink)
+	if err != nil && isNewRefusal && !slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in) {
 		change.ReplanRefusal = err.Error()
 		return commitChanges(change), nil
 	}

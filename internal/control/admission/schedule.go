@@ -80,7 +80,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, unstableLi
 		if isEvacuating && !applied.Outage().Intersects(stream.Newest().Plan) && !needsCover(stream) {
 			continue
 		}
-		if len(subtractIDs(timer.unstableLinks, unstableLinks)) > 0 && applied.Excluded().Intersects(stream.Base().Plan) {
+		if timer.hasStabilizedLink(stream, unstableLinks) && applied.Excluded().Intersects(stream.Base().Plan) {
 			*timer = replanTimer{dueAt: now.Add(reprotectionDelay)} // A link that has become stable may have blocked the move.
 		}
 		if timer.isDue(now, applied, stream) && s.pacer.AllowN(now, 1) {
@@ -108,6 +108,11 @@ func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *
 		return &replanTimer{dueAt: now}
 	}
 	return &replanTimer{dueAt: now.Add(reprotectionDelay)}
+}
+
+// hasStabilizedLink reports whether a link has become stable since the last attempt, which may have seen one that t.unstableLinks lacks.
+func (t *replanTimer) hasStabilizedLink(stream *state.Stream, unstableLinks []string) bool {
+	return len(subtractIDs(t.unstableLinks, unstableLinks)) > 0 || (awaitsStableLink(stream) && len(unstableLinks) == 0 && t.backoff > 0)
 }
 
 // isDue allows a retry only if capacity has been released, or if the last attempt left no result.

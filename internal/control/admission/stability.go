@@ -48,15 +48,15 @@ func (h faultHistory) recordFaults(now time.Time, activeIDs []string) (recurring
 }
 
 // assessStability sets the unstableLinks and flappingLinks of health.
-func (m *Monitor) assessStability(now time.Time, health *Health, committed *coverage.Outage) {
+func (m *Monitor) assessStability(now time.Time, health *Health, current *state.State) {
 	degraded := health.listDegradedIDs(nil)
 	impaired := slices.Clone(degraded)
 	var down []string
 	for link := range topology.LinkIndex(len(health.links)) {
-		if committed.ContainsLink(link) {
+		if current.Outage().ContainsLink(link) {
 			down = append(down, health.graph.LinkID(link))
 		}
-		if health.links[link].state == api.HealthDown && health.outage.ContainsLink(link) {
+		if health.links[link].state == api.HealthDown && health.outage.ContainsLink(link) && !hasDrainedEndpoint(current, link) {
 			impaired = append(impaired, health.graph.LinkID(link))
 		}
 	}
@@ -67,6 +67,15 @@ func (m *Monitor) assessStability(now time.Time, health *Health, committed *cove
 	}
 	health.flappingLinks = m.linkOutages.recordFaults(now, down)
 	health.unstableLinks = slices.Compact(slices.Sorted(slices.Values(append(degraded, m.impairments.recordFaults(now, impaired)...))))
+}
+
+// hasDrainedEndpoint reports whether a node of link is drained. The restart of such a node is no fault of the link.
+func hasDrainedEndpoint(current *state.State, link topology.LinkIndex) bool {
+	return slices.ContainsFunc(current.ListDrains(), func(drain state.Drain) bool {
+		node, isNode := current.Graph().FindNode(drain.Target)
+		return isNode && !drain.IsPending &&
+			slices.ContainsFunc(current.Graph().Neighbors(node), func(neighbor topology.Neighbor) bool { return neighbor.Arc.Link() == link })
+	})
 }
 
 // avoidFlappingLinks returns current as re-protection sees it, with a flapping link also unavailable while it is up. h may be nil.

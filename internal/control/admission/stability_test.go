@@ -7,7 +7,10 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
+	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 // degradeLink makes a node report loss on its link to peerID while isDegraded returns true.
@@ -31,6 +34,48 @@ func TestDegradedLinkIsBypassedOrExposed(t *testing.T) {
 		symptom = errors.New("the stream has neither a bypass nor exposed_failures after 15 s on a degraded link")
 	}
 	knownbug.ExpectFailure(t, "unstable-links", symptom)
+}
+
+// A client stops waiting for a drain as soon as no stream is moving.
+func TestDrainKeepsMovingUntilALinkIsStable(t *testing.T) {
+	for _, target := range []string{"A", "a"} {
+		t.Run(target, func(t *testing.T) {
+			network := topologytest.BuildTopology(t, "S:a S:b a:b A:a B:b A:B")
+			network.Sites = []api.TopologyNode{{ID: "S"}, {ID: "P", Gateways: []api.TopologyNode{{ID: "A"}, {ID: "B"}}}}
+			c := newCluster(t, network)
+			c.createActiveStream("news", newSpec(1, "S", "P"))
+			c.recordMeasurements("B", nodeapi.Measurements{LeasedStreams: []uint32{c.FindStream("news").Number}})
+			stableAt := c.now.Add(8 * time.Second)
+			c.degradeLink("B", "b", func() bool { return c.now.Before(stableAt) })
+			c.runFor(time.Second)
+			c.mustSubmit(admission.Drain{Target: target, AllowExposed: true})
+			var drain api.Drain
+			c.runUntil(15*time.Second, "no moving stream", func() bool {
+				drain = must.Get(admission.DescribeDrain(c.State, c.newInput().Health, target, nil))
+				return len(drain.MovingStreams) == 0
+			})
+			if !drain.SafeToPowerOff || c.now.Before(stableAt) {
+				t.Errorf("the drain ended as %+v, %v after the link's recovery, expected a safe drain after it", drain, c.now.Sub(stableAt))
+			}
+		})
+	}
+}
+
+func TestRestartsOfADrainedNodeLeaveItsLinksStable(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b R:a R:b a:b"))
+	c.createActiveStream("news", newSpec(1, "S", "R"))
+	c.mustSubmit(admission.Drain{Target: "a"})
+	for range 2 {
+		// The neighbours report a restart one after another, so it looks like two faults of a link.
+		for _, c.down = range [][]string{{"R:a"}, {"a"}, {"R:a"}, nil} {
+			c.runFor(1100 * time.Millisecond)
+		}
+	}
+	c.mustSubmit(admission.Undrain{Target: "a"})
+	c.runFor(6 * time.Second)
+	if preview := must.Get(admission.PreviewDrain(c.newInput(), admission.Drain{Target: "b", AllowExposed: true})); !preview.SafeToPowerOff {
+		t.Errorf("the drain of the next relay is %+v, expected a safe one", preview)
+	}
 }
 
 func TestFlappingLinkGetsOneBypass(t *testing.T) {
