@@ -179,9 +179,9 @@ func (f *Flow) buildDatagram(index int64) []byte {
 func (f *Flow) sendDatagrams(ctx context.Context, connection net.Conn) {
 	defer connection.Close()
 	// After a stall, a sender that caught up on more than burst_ms would exceed its reservation, and be policed.
-	maxBacklog := time.Duration(*f.Stream.BurstMs*float64(time.Millisecond)) * 9 / 10
+	// So it keeps its own token bucket, which it charges after each write: that is never ahead of the policer's.
+	maxBurst, bucketFullAt := time.Duration(*f.Stream.BurstMs*float64(time.Millisecond))*9/10, time.Now()
 	for dueAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(dueAt)) {
-		dueAt = dueAt.Add(max(0, time.Since(dueAt)-maxBacklog))
 		index := f.sentCount.Load()
 		if _, err := connection.Write(f.buildDatagram(index)); err != nil {
 			if ctx.Err() == nil {
@@ -191,6 +191,10 @@ func (f *Flow) sendDatagrams(ctx context.Context, connection net.Conn) {
 		}
 		f.sentCount.Add(1)
 		dueAt = dueAt.Add(f.computeSendTime(index))
+		bucketFullAt = bucketFullAt.Add(max(0, time.Since(bucketFullAt)) + f.computeSendTime(index))
+		if allowedAt := bucketFullAt.Add(min(0, f.computeSendTime(index+1)-maxBurst)); allowedAt.After(dueAt) {
+			dueAt = allowedAt
+		}
 	}
 }
 

@@ -132,7 +132,13 @@ func TestConcurrentCreatesNeverOverbook(t *testing.T) {
 	var requests sync.WaitGroup
 	for index := range statuses {
 		requests.Go(func() {
-			statuses[index] = f.sendRequest(fmt.Sprintf("PUT /v1/streams/s%d", index/attemptsPerStream), streamJSON).status
+			// A slow host refuses some requests as overloaded, without any effect. Each round answers at least one.
+			for range statuses {
+				answer := f.sendRequest(fmt.Sprintf("PUT /v1/streams/s%d", index/attemptsPerStream), streamJSON)
+				if statuses[index] = answer.status; !strings.Contains(answer.body, string(api.ProblemOverloaded)) {
+					return
+				}
+			}
 		})
 	}
 	requests.Wait()
