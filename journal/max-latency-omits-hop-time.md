@@ -10,3 +10,5 @@ the links. The time that even the fastest message spends in event loops was adde
 **Test.** `TestMaxLatencyHoldsAcrossManyBusyRelays`.
 
 **Cost.** On idle relays, such a stream plays up to 2 ms for each hop earlier than its `latency_ms`.
+
+**Open:** on four cores, two of five reruns at `8bf4d9c` still had a median of 203 and 205 ms against a limit of 200. No test shows that yet.

@@ -9,3 +9,5 @@ Testers compared the reports with what their decoders got.
 | A standby that stalled in a stream's first second was reported as loss | The partner was not yet on air, because its buffer was filling | Nothing is due before the partner's first message | `TestOutageBeforeTheFirstMessageIsDueIsAFailover` |
 
 Ranking every outage above `no-output` was simpler, but a rolling restart would then raise a critical alarm for each displaced or unused stream.
+
+**Open:** at `8bf4d9c`, removing a backup source in use still gave a false `gateway-down` incident in three of five reruns. No test shows that yet.
