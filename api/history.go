@@ -92,7 +92,8 @@ type Incident struct {
 
 // ReceiverHistory holds the totals of one receiver.
 type ReceiverHistory struct {
-	// OnAirSeconds runs from the first message to the end of the stream, or until its sender finishes. It includes ErroredSeconds.
+	// OnAirSeconds runs from start_at, or else the first message, until the stream ends or its sender finishes. It includes
+	// ErroredSeconds, and omits the time in which the receiver was suspended or had no output.
 	OnAirSeconds int64 `json:"on_air_s"`
 	// ErroredSeconds counts the seconds of the clock that an incident touches.
 	ErroredSeconds int64 `json:"errored_s"`

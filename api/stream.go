@@ -88,7 +88,8 @@ type StreamSpec struct {
 	// Preemptible lets a request with QueryPreempt and a higher Priority displace the stream.
 	Preemptible bool `json:"preemptible,omitempty"`
 	// OutputTemplate is the output of each receiver that Outputs omits. In it, {site} stands for the
-	// site's id and {label.KEY} for one of its labels. Admission expands it, so no response has it.
+	// site's id and {label.KEY} for one of its labels. The stream keeps it for receivers that are added later,
+	// but a response has only the expanded Outputs.
 	OutputTemplate string `json:"output_template,omitempty"`
 }
 
@@ -175,7 +176,8 @@ type Stream struct {
 	TakenFrom []string `json:"taken_from,omitempty"`
 	// Selection identifies PreemptedStreams and TakenFrom, in the answers that can have them. See QuerySelection.
 	Selection string `json:"selection,omitempty"`
-	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver.
+	// ExposedFailures lists the nodes, links and risk groups whose failure would now cut off a receiver, or interrupt it
+	// for more than 300 ms. It omits a site's only gateway and a stream's only source.
 	ExposedFailures []string `json:"exposed_failures"`
 	ReservedBps     int64    `json:"reserved_bps"`
 	Plan            Plan     `json:"plan,omitzero"`

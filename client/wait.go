@@ -44,7 +44,7 @@ func pollUntil(ctx context.Context, check func() error) error {
 }
 
 // WaitUntilActive polls a stream until its state is active or ctx ends. Every message
-// that is sent after it returns is delivered.
+// that is sent after it returns is delivered. For a booking, it waits until the start.
 func (c *Client) WaitUntilActive(ctx context.Context, id string) (api.Stream, error) {
 	var stream api.Stream
 	err := pollUntil(ctx, func() (err error) {
