@@ -120,3 +120,16 @@ func TestRestartedGatewayRepeatsNothingFromAnUnsentFeed(t *testing.T) {
 		checkPromises(t, network)
 	}
 }
+
+func TestAFeedThatIsNotSentCountsAsPlanned(t *testing.T) {
+	t.Parallel()
+	for lag, expectedCount := range map[time.Duration]int{0: 1, feedLag: 0} {
+		network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, 40)
+		network.getNode("b1").minLag = lag
+		network.Run(feedYieldTime)
+		relay := network.getNode("b2")
+		if plannedCount, flowingCount := relay.engine.CountFeeds(relay.readClock()); plannedCount != 1 || flowingCount != expectedCount {
+			t.Errorf("with a lag of %v, %d of %d feeds flow, expected %d of 1", lag, flowingCount, plannedCount, expectedCount)
+		}
+	}
+}

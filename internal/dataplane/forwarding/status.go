@@ -164,15 +164,14 @@ func (e *Engine) ListDetouredStreams() []uint32 {
 }
 
 // CountFeeds returns how many standby feeds to this node the table plans, and how many of them flow.
-// It leaves out the streams that have had no recent packet.
+// The feed of an idle stream flows while its markers arrive.
 func (e *Engine) CountFeeds(now monotime.Time) (plannedCount, flowingCount int) {
-	const maxSilence = 100 * time.Millisecond
 	for _, stream := range e.timers {
 		for _, route := range stream.routes {
-			if route.entry.StandbyRank == 0 || route.backup.upstream == nil || now.Sub(stream.receivedAt) > maxSilence {
+			if route.entry.StandbyRank == 0 || route.backup.upstream == nil {
 				continue
 			}
-			if plannedCount++; stream.receivedAt.Sub(route.backup.upstream.receivedAt) <= maxSilence {
+			if plannedCount++; now.Sub(route.backup.upstream.receivedAt) < epochTimeout {
 				flowingCount++
 			}
 		}
