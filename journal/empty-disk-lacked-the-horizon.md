@@ -6,6 +6,8 @@ Found by reading the code.
 
 **Fix.** A new database stores the latest horizon of the peers that first fill it, and its reports start there. That deletes nothing, and a filled database keeps its own horizon.
 
-**Test.** `TestOnlyAnEmptyReplicaInheritsTheHorizon`.
+Each page of a backup carries the horizon too, as a second gob value, which `78c6add` does not read.
 
-**Limit.** A backup and a peer of an earlier release give no horizon.
+**Tests.** `TestOnlyAnEmptyReplicaInheritsTheHorizon`, `TestImportIntoAnEmptyDatabaseKeepsTheHorizon`.
+
+**Limit.** An earlier release did not write the horizon into its backups, so no fix can recover it from them.

@@ -102,10 +102,11 @@ func copyHistory(ctx context.Context, apiClient *client.Client, file io.Writer, 
 		if cancel(); err != nil {
 			return 0, fmt.Errorf("get the history: %w", err)
 		}
-		entries, err := archive.ReadPage(bufio.NewReader(bytes.NewReader(page)))
+		content, err := archive.ReadPage(bufio.NewReader(bytes.NewReader(page)))
 		if err == nil {
 			_, err = file.Write(page)
 		}
+		entries := content.Entries
 		if err != nil || len(entries) == 0 {
 			return recordCount, err
 		}

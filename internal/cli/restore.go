@@ -73,7 +73,7 @@ func verifyBackup(cmd *cobra.Command, file io.Reader) (verifiedBackup, error) {
 		return verifiedBackup{}, err
 	}
 	backup := verifiedBackup{store: restored, encodedState: start.Next(start.Len() - reader.Buffered())}
-	if recordCount, err := archive.ReadPages(io.MultiReader(&start, file), func([]archive.Entry) error { return nil }); err == nil {
+	if recordCount, err := archive.ReadPages(io.MultiReader(&start, file), func(archive.Page) error { return nil }); err == nil {
 		backup.historyRecordCount = recordCount
 	} else {
 		cmd.PrintErrf("Warning: the backup's history cannot be restored: %v\n", err)

@@ -29,7 +29,12 @@ func (d *Database) GetHorizon() int64 {
 	return max(now.Add(-d.limits.Retention).UnixNano(), min(d.sizeHorizon.Load(), now.UnixNano()))
 }
 
-// inheritHorizon raises the inherited horizon of an unfilled database to that of a peer.
+// getEvictionHorizon returns the time before which a size limit has deleted entries, here or where they were copied from.
+func (d *Database) getEvictionHorizon() int64 {
+	return max(d.sizeHorizon.Load(), d.inheritedHorizon.Load())
+}
+
+// inheritHorizon raises the inherited horizon of an unfilled database to that of a peer or a backup.
 func (d *Database) inheritHorizon(horizon int64) error {
 	if horizon <= d.inheritedHorizon.Load() {
 		return nil

@@ -66,7 +66,7 @@ func (d *Database) answerRequest(ctx context.Context, call request) (answer resp
 		err = d.Put(ctx, call.Entries)
 	case call.ListsChanges:
 		answer.Changes, answer.Last, err = d.listChanges(call.After)
-		answer.Horizon = max(d.sizeHorizon.Load(), d.inheritedHorizon.Load())
+		answer.Horizon = d.getEvictionHorizon()
 	default:
 		answer.Results, err = d.Scan(call.Ranges)
 		for index, entries := range answer.Results {

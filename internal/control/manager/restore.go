@@ -99,14 +99,6 @@ func ImportHistory(ctx context.Context, dataDirectory string, pages io.Reader, l
 	if err != nil {
 		return 0, err
 	}
-	_, err = archive.ReadPages(pages, func(entries []archive.Entry) error {
-		horizon := database.GetHorizon()
-		for _, entry := range entries {
-			if entry.EndAt < horizon {
-				expiredCount++
-			}
-		}
-		return database.Put(ctx, entries)
-	})
+	expiredCount, err = database.ImportPages(ctx, pages)
 	return expiredCount, cmp.Or(err, database.Close())
 }
