@@ -78,8 +78,8 @@ func BuildLinkHistory(ctx context.Context, store Store, link api.TopologyLink, q
 		addOutages(api.OutageMaintenance, degraded.intersect(planned), degradeReasons)
 	slices.SortFunc(report.Outages, func(a, b api.LinkOutage) int { return a.StartAt.Compare(b.StartAt) })
 
-	// A run that ended before the link came up shows nothing about the circuit.
-	monitoredTime := slices.DeleteFunc(monitored, nodeDown.contains).clip(window).sumDurations()
+	// An outage that is attributed to a node shows nothing about the circuit.
+	monitoredTime := monitored.subtract(nodeDown).clip(window).sumDurations()
 	report.MonitoredSeconds, report.UnknownSeconds = roundToSeconds(monitoredTime), roundToSeconds(window.getDuration()-monitoredTime)
 	if report.MonitoredSeconds > 0 {
 		report.Availability = 1 - report.DownSeconds/report.MonitoredSeconds

@@ -223,7 +223,8 @@ func TestLinkHistorySeparatesTheCarrierFromTheNodes(t *testing.T) {
 	f.addLinkFailure("r1", "east", 50, 71)
 	f.commit()
 	report := must.Get(BuildLinkHistory(t.Context(), f, api.TopologyLink{A: "east", B: "r1"}, Query{Now: time.Now(), To: f.getTime(100)}))
-	if len(report.Outages) != 2 || report.Outages[1].Cause != api.OutageNodeDown || report.DownSeconds != 8 || report.Availability != 0.9 || report.UnknownSeconds != 20 {
+	if len(report.Outages) != 2 || report.Outages[1].Cause != api.OutageNodeDown || report.DownSeconds != 8 || report.MonitoredSeconds != 79 ||
+		report.Availability != 1-report.DownSeconds/79 || report.UnknownSeconds != 21 {
 		t.Errorf("got %+v", report)
 	}
 }

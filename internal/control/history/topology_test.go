@@ -97,6 +97,19 @@ func TestDeadLinkOfAStallingNodeIsNotAvailable(t *testing.T) {
 	}
 }
 
+func TestLinkOutageBesideARestartIsNotAvailableTime(t *testing.T) {
+	f := newFixture(t)
+	f.addProcess("east", 0, 100)
+	f.addProcess("r1", 0, 40)
+	f.addProcess("r1", 41, 100)
+	f.addLinkFailure("east", "r1", 37, 45)
+	f.commit()
+	report := must.Get(BuildLinkHistory(t.Context(), f, api.TopologyLink{A: "east", B: "r1"}, Query{Now: time.Now(), To: f.getTime(100)}))
+	if upSeconds := report.MonitoredSeconds - report.DownSeconds; upSeconds != 92 {
+		t.Errorf("the link counts as up for %v s, expected 92: %+v", upSeconds, report)
+	}
+}
+
 func TestRemovedLinkIsFoundInTheHistory(t *testing.T) {
 	f, catalog := newFixture(t), LinkCatalog{}
 	for index, links := range [][]api.TopologyLink{{spareLink}, nil} {
