@@ -10,3 +10,6 @@
 | An output may keep its initial backlog | Only [while that lasts](output-keeps-initial-backlog.md) |
 
 The third cannot go altogether. The nodes subscribe 15 s before a start, while the previous booking still has the capacity, and send only markers.
+
+`emulate` exempts the probe inside a failed gateway, also one of a pair. P3 allows that: it promises the messages to the partner, whose probe is checked in full
+(`TestFailureOfAPairedGatewayDoesNotExemptItsPartner`). It exempts the source's failure because its streams have no backup source.

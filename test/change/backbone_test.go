@@ -20,12 +20,13 @@ import (
 )
 
 var (
-	seed          = flag.Uint64("seed", 1, "seed of the topology and the streams of TestFullBackbone")
-	relayCount    = flag.Int("relays", 8, "number of relays in TestFullBackbone")
-	siteCount     = flag.Int("sites", 10, "number of sites in TestFullBackbone")
-	streamCount   = flag.Int("streams", 60, "number of streams that the backbone of TestFullBackbone is sized to")
-	backboneScale = flag.Float64("backbone-scale", 0.4, "further factor for the backbone's capacities in TestFullBackbone")
-	rateScale     = flag.Float64("rate-scale", 0.04, "factor for all rates and capacities in TestFullBackbone")
+	seed            = flag.Uint64("seed", 1, "seed of the topology and the streams of TestFullBackbone")
+	relayCount      = flag.Int("relays", 8, "number of relays in TestFullBackbone")
+	siteCount       = flag.Int("sites", 10, "number of sites in TestFullBackbone")
+	streamCount     = flag.Int("streams", 60, "number of streams that the backbone of TestFullBackbone is sized to")
+	backboneScale   = flag.Float64("backbone-scale", 0.4, "further factor for the backbone's capacities in TestFullBackbone")
+	rateScale       = flag.Float64("rate-scale", 0.04, "factor for all rates and capacities in TestFullBackbone")
+	datagramSpacing = flag.Duration("datagram-spacing", 60*time.Millisecond, "longest time between the datagrams of a stream in TestFullBackbone")
 )
 
 const (
@@ -36,7 +37,6 @@ const (
 	// accessScale keeps the access links from refusing a stream before the backbone does.
 	accessScale     = 4
 	candidateCount  = 5000
-	datagramSpacing = 60 * time.Millisecond
 	maxDatagramSize = 1316
 )
 

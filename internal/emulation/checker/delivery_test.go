@@ -194,3 +194,14 @@ func TestCPULossMayDelayMessagesButNotLoseThem(t *testing.T) {
 		})
 	}
 }
+
+func TestFailureOfAPairedGatewayDoesNotExemptItsPartner(t *testing.T) {
+	for gatewayID, expectedCount := range map[string]uint64{"east": 0, "east-b": 1} {
+		h := historytest.RecordHistory(t, historytest.DropMessages(defectAt, ms), killAt(defectAt, gatewayID)...)
+		h.Topology.Sites[1] = api.TopologyNode{ID: "east-site", Gateways: []api.TopologyNode{{ID: "east"}, {ID: "east-b"}}}
+		h.Topology.Links = append(h.Topology.Links, api.TopologyLink{A: "east", B: "east-b", CapacityMbps: 10})
+		if result := CheckPromises(h); result.ReliableLostCount != expectedCount {
+			t.Errorf("after the failure of %s, %d lost messages count as violations, expected %d", gatewayID, result.ReliableLostCount, expectedCount)
+		}
+	}
+}
