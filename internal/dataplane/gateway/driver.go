@@ -95,6 +95,8 @@ type BufferingInput interface {
 	CountBuffered() uint64
 	// GetLatency returns how long a message that the input receives now would wait. It is zero without a sender.
 	GetLatency() time.Duration
+	// StopReceiving disconnects the sender and frees the address. Poll still passes on the buffered messages, until CountBuffered is zero.
+	StopReceiving()
 }
 
 // Ingress is where an Input hands its messages to the policer.

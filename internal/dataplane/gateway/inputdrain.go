@@ -12,12 +12,20 @@ import (
 // A BufferingInput passes each message on a fixed latency after it has received it. At the end of its
 // stream it therefore stays open for that latency, unless another stream needs the address.
 
+// findBufferingInput returns nil unless the source's input is a BufferingInput whose messages the stream uses.
+func (s *source) findBufferingInput() BufferingInput {
+	if selector := s.pipeline.selector; selector != nil && !selector.isInUse(s) && selector.merge == nil {
+		return nil
+	}
+	input, _ := s.input.handle.(BufferingInput)
+	return input
+}
+
 // computeDrainTime returns zero for an input that can close at once.
 func (s *source) computeDrainTime() time.Duration {
-	input, isBuffering := s.input.handle.(BufferingInput)
-	isInUse := s.pipeline.selector == nil || s.pipeline.selector.isInUse(s) || s.pipeline.selector.merge != nil
+	input := s.findBufferingInput()
 	// A held gateway does not know when a deletion took effect.
-	if !isBuffering || !isInUse || !s.pipeline.hasEnded || (s.env.isHeld && !s.pipeline.isBookedEnd) {
+	if input == nil || !s.pipeline.hasEnded || (s.env.isHeld && !s.pipeline.isBookedEnd) {
 		return 0
 	}
 	return input.GetLatency()
@@ -44,11 +52,13 @@ func (s *source) completeInputDrain(now monotime.Time) monotime.Time {
 
 // discardBuffered counts what a closing input still holds, unless that follows the end of the stream.
 func (s *source) discardBuffered(input Input) {
-	buffering, isBuffering := input.(BufferingInput)
-	if !isBuffering || s.followsEnd(s.offered.lastMessageAt) {
-		return
+	if buffering, isBuffering := input.(BufferingInput); isBuffering && !s.followsEnd(s.offered.lastMessageAt) {
+		s.countDiscards(buffering.CountBuffered())
 	}
-	if discardCount := buffering.CountBuffered(); discardCount > 0 {
+}
+
+func (s *source) countDiscards(discardCount uint64) {
+	if discardCount > 0 {
 		s.pipeline.logger.Info("input closed with buffered messages", "discard_count", discardCount)
 		s.discardCount += discardCount
 		s.signalLoss()

@@ -38,6 +38,7 @@ func (p *inputPipeline) readBacklogs(now monotime.Time, hadEnded bool) {
 	}
 	for _, input := range p.appendInputs(nil) {
 		if p.hasEnded != hadEnded {
+			input.closeReplaced()
 			input.drainTime = input.computeDrainTime()
 		}
 		input.readBacklog(now)
@@ -66,7 +67,7 @@ func (p *inputPipeline) configureBackup(now monotime.Time, entry *nodeapi.Stream
 		p.backup.configure(now, entry.BackupInput)
 	} else if p.backup != nil {
 		p.backup.recorder.Stop(now)
-		p.backup.input.remove()
+		p.backup.close()
 		p.backup = nil
 	}
 }
@@ -89,7 +90,7 @@ func (p *inputPipeline) configureSelector(now monotime.Time, entry *nodeapi.Stre
 
 func (p *inputPipeline) close() {
 	for _, input := range p.appendInputs(nil) {
-		input.input.remove()
+		input.close()
 	}
 	p.source, p.backup, p.selector, p.change = nil, nil, nil, mergeChange{}
 }

@@ -34,7 +34,8 @@ type memoryEndpoint struct {
 	events   []Event
 	// clockError is added to the arrival times of an input.
 	clockError time.Duration
-	isClosed   bool
+	// isStopped is set by StopReceiving.
+	isClosed, isStopped bool
 	// bufferedCount is the result of an input's CountBuffered.
 	bufferedCount uint64
 	// latency is the result of an input's GetLatency.
@@ -47,10 +48,14 @@ type (
 )
 
 func (e *memoryEndpoint) Poll(now monotime.Time, ingress Ingress) monotime.Time {
-	for _, message := range e.messages {
-		ingress.Offer(now.Add(e.clockError), message)
+	for index, message := range e.messages {
+		arrival := now
+		if index < len(e.times) {
+			arrival = e.times[index]
+		}
+		ingress.Offer(arrival.Add(e.clockError), message)
 	}
-	e.messages = nil
+	e.messages, e.times = nil, nil
 	return monotime.Never
 }
 
@@ -63,6 +68,7 @@ func (e *memoryEndpoint) Flush(monotime.Time)                 {}
 func (e *memoryEndpoint) Close()                              { e.isClosed = true }
 func (i memoryInput) CountBuffered() uint64                   { return i.bufferedCount }
 func (i memoryInput) GetLatency() time.Duration               { return i.latency }
+func (i memoryInput) StopReceiving()                          { i.isStopped = true }
 func (memoryInput) FillStatus(*api.InputStatus)               {}
 func (memoryOutput) FillStatus(*api.OutputStatus)             {}
 
@@ -77,7 +83,7 @@ func (e *memoryEndpoint) computeMaxGap() (maxGap time.Duration) {
 type memoryDriver map[string]*memoryEndpoint
 
 func (d memoryDriver) openEndpoint(address endpoint.Endpoint) (*memoryEndpoint, error) {
-	if existing := d[address.String()]; existing != nil && !existing.isClosed {
+	if existing := d[address.String()]; existing != nil && !existing.isClosed && !existing.isStopped {
 		return nil, errors.New("address already in use")
 	}
 	d[address.String()] = &memoryEndpoint{}

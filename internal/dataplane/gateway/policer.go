@@ -13,6 +13,8 @@ type policer struct {
 	burst              time.Duration
 	// fullAt is when the bucket is full again.
 	fullAt monotime.Time
+	// lastArrival is that of the latest call of admit.
+	lastArrival monotime.Time
 	// maxDepth is the most that admit has ever taken from the bucket.
 	maxDepth time.Duration
 }
@@ -33,7 +35,7 @@ func (p *policer) computeAdmissionTime(size int) monotime.Time {
 
 // admit takes the tokens for size bytes, and reports whether the bucket had them.
 func (p *policer) admit(arrival monotime.Time, size int) bool {
-	if arrival < p.computeAdmissionTime(size) {
+	if p.lastArrival = arrival; arrival < p.computeAdmissionTime(size) {
 		return false
 	}
 	p.charge(arrival, size)

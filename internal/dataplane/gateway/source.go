@@ -30,6 +30,7 @@ type source struct {
 	pipeline  *inputPipeline
 	forwarder *forwarding.Stream
 	input     *binding[Input, *source]
+	replaced  *replacedInput
 	// policer meters messages against the stream's rate, and wireMeter meters packets against its reservation.
 	policer, wireMeter policer
 	packer             *framing.Packer
@@ -72,22 +73,24 @@ func newSource(owner *inputPipeline, mtu int) *source {
 }
 
 func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
+	if s.now = now; s.input != nil && *entry != s.entry {
+		s.replaceInput(now)
+	}
 	rateBps, burst := s.pipeline.info.RateBps, s.pipeline.info.Burst
 	s.policer.configure(rateBps, burst)
 	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
 	s.packer.SetRate(rateBps)
-	if s.now = now; s.input != nil && *entry != s.entry {
-		s.discardHeld()
-		s.endSender()
-		s.input.remove()
-		s.input = nil
-	}
 	if s.input == nil {
 		s.entry, s.input = *entry, newInputBinding(s, entry.URL)
 		s.pipeline.schedules.add(s.input)
 	}
 	s.input.isOver = s.pipeline.hasEnded && (s.input.isOver || s.drainTime == 0)
 	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.pipeline.startedAt })
+}
+
+func (s *source) close() {
+	s.closeReplaced()
+	s.input.remove()
 }
 
 // endSender follows the last message of an input.
@@ -130,7 +133,10 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 		s.releaseHeld()
 	}
 	pollAt := monotime.Never
-	if s.input.isOpen && !s.isDeferred(now) {
+	if s.replaced != nil && !s.isDeferred(now) {
+		pollAt = s.pollReplaced(now)
+	}
+	if s.replaced == nil && s.input.isOpen && !s.isDeferred(now) {
 		pollAt = s.input.handle.Poll(now, s)
 		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
@@ -163,7 +169,8 @@ func (s *source) readBacklog(now monotime.Time) {
 
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
-	// The kernel stamps datagrams with the wall clock, which can step.
+	// The kernel stamps datagrams with the wall clock, which can step, and a replaced input overlaps the next one.
+	policedAt := max(arrival, s.policer.lastArrival)
 	if arrival = max(arrival, s.offered.lastMessageAt); s.pipeline.precedesStart(arrival) {
 		s.health.Record(arrival, message) // so that the stream starts with the input that has a signal
 		s.acceptRecord(inputRecord{arrival: arrival}, message)
@@ -171,7 +178,7 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 	}
 	s.offered.record(arrival, len(message))
 	s.recordMessage(arrival, message)
-	if !s.env.options.DisablePolicer && !s.policer.admit(arrival, len(message)) {
+	if !s.env.options.DisablePolicer && !s.policer.admit(policedAt, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
 		s.recorder.RecordDrops(arrival, api.CauseOverRate, 1, "the sender exceeded rate_mbps or burst_ms")

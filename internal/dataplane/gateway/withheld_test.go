@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -41,16 +40,44 @@ func TestLowerStartAfterARestoreDiscardsNothing(t *testing.T) {
 }
 
 func TestReplacedInputDeliversWhatItBuffers(t *testing.T) {
+	const inputLatency = 1500 * time.Millisecond // above the burst
 	p := newPair(t, 0)
 	input := p.endpoints[inputURL]
-	input.latency, input.bufferedCount = 120*time.Millisecond, 9
+	input.latency, input.bufferedCount = inputLatency, 9
 	p.send(rateBps, 100*time.Millisecond, 1316)
-	p.source.entry.Input = &nodeapi.Input{URL: backupURL}
-	p.applyTable(p.source, p.source.entry)
-	p.advance(time.Second)
-	var symptom error
-	if p.inputStatus.DiscardCount > 0 {
-		symptom = fmt.Errorf("discard_count is %d", p.inputStatus.DiscardCount)
+	changed := p.source.entry
+	changed.Input = &nodeapi.Input{URL: backupURL}
+	p.applyTable(p.source, changed)
+	// Both inputs have messages at the full rate.
+	next := p.endpoints[backupURL]
+	for age := time.Duration(0); age < inputLatency; age += 1316 * 8 * time.Second / rateBps {
+		next.Write(p.now.Add(age), fmt.Appendf(nil, "%1316d", age))
 	}
-	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
+	waiting := next.messages
+	p.send(rateBps, inputLatency, 1316)
+	input.bufferedCount, p.sent = 0, append(p.sent, waiting...)
+	p.advance(3 * time.Second)
+	if p.expectAllDelivered(timedURL, directURL); !input.isStopped || !input.isClosed || p.inputStatus.DiscardCount > 0 {
+		t.Errorf("isStopped is %t, isClosed is %t and discard_count is %d", input.isStopped, input.isClosed, p.inputStatus.DiscardCount)
+	}
+}
+
+func TestReplacedInputThatMustCloseCountsWhatItBuffers(t *testing.T) {
+	for name, change := range map[string]func(*nodeapi.Stream){
+		"another input": func(entry *nodeapi.Stream) { entry.Input = &nodeapi.Input{URL: inputURL} },
+		"deletion":      func(entry *nodeapi.Stream) { entry.IsDeleted = true },
+	} {
+		p := newPair(t, 0)
+		input := p.endpoints[inputURL]
+		input.latency, input.bufferedCount = time.Second, 9
+		p.source.entry.Input = &nodeapi.Input{URL: backupURL}
+		p.applyTable(p.source, p.source.entry)
+		p.endpoints[backupURL].Write(p.now, []byte("waiting"))
+		change(&p.source.entry)
+		p.applyTable(p.source, p.source.entry)
+		p.advance(100 * time.Millisecond)
+		if output := p.endpoints[directURL]; !input.isClosed || len(output.messages) != 1 || !slices.Equal(output.events, []Event{EventInputLoss}) {
+			t.Errorf("%s: got %d messages and the events %v, expected one input loss and the waiting message", name, len(output.messages), output.events)
+		}
+	}
 }

@@ -59,6 +59,9 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	}
 	i.current.Store(connected)
 	defer i.current.CompareAndSwap(connected, nil)
+	if ctx.Err() != nil { // StopReceiving may have missed this connection.
+		connected.socket.Disconnect()
+	}
 	context.AfterFunc(sender.Context(), func() { connected.close(context.Cause(sender.Context())) })
 	var dataPacketCount uint64
 	var releasedBy monotime.Time
@@ -122,6 +125,13 @@ func (i *input) GetLatency() time.Duration {
 		return getReceiveLatency(new(connected.socket.GetStatistics()))
 	}
 	return 0
+}
+
+func (i *input) StopReceiving() {
+	i.service.stop()
+	if connected := i.current.Load(); connected != nil {
+		connected.socket.Disconnect()
+	}
 }
 
 func (i *input) Close() {

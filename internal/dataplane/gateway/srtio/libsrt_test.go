@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/testwait"
 )
 
@@ -259,5 +260,36 @@ func TestClosedOutputDeliversItsLastMessages(t *testing.T) {
 			chain.receiver.PollStatus()
 			return slices.Contains(chain.receiver.Messages, "last") && chain.sender.GetStatus().ConnectionCount == 0
 		})
+	})
+}
+
+func TestStoppedInputFreesItsAddressAndDeliversWhatItBuffers(t *testing.T) {
+	runConcurrently(t, map[string]bool{"listener": true, "caller": false}, func(t *testing.T, isListener bool) {
+		options := "rcvlatency=1500"
+		if !isListener {
+			options += "&bind=" + findFreeAddress(t)
+		}
+		chain := startChain(t, role{isInput: true, isListener: isListener}, options, "", pathConditions{})
+		stopped, _ := chain.receiver.Input.(*input)
+		isDrained := func() bool {
+			chain.receiver.PollStatus()
+			return stopped.CountBuffered() == 0
+		}
+		chain.sendUntilReceived("start")
+		gatewaytest.WaitUntil(t, "the input is empty", isDrained)
+		chain.receiver.Messages = nil
+		chain.sender.WriteMessages("first", "second")
+		gatewaytest.WaitUntil(t, "the input holds 2 messages", func() bool { return stopped.CountBuffered() == 2 })
+		stopped.StopReceiving()
+		next, err := newFixture(t).driver.OpenInput(monotime.Now(), stopped.stream, stopped.service.address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer next.Close()
+		chain.receiver.ExpectMessages("first", "second")
+		gatewaytest.WaitUntil(t, "the stopped input is empty", isDrained)
+		stopped.Close()
+		chain.receiver.Input = next
+		chain.sendUntilReceived("reconnected")
 	})
 }

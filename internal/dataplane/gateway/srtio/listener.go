@@ -174,7 +174,7 @@ func (l *listener) addOutputPeers(count int) {
 // closeIfIdle needs l.mutex. The address is free once l.ctx has ended.
 func (l *listener) closeIfIdle() {
 	if len(l.services) == 0 && l.outputPeerCount == 0 {
-		l.socket.CloseWithCause(net.ErrClosed)
+		l.socket.Shutdown()
 		l.cancel()
 	}
 }

@@ -24,6 +24,8 @@ type Conn struct {
 	session *session
 	// Close ends the connection at once. The peer has been sent a shutdown when it returns.
 	Close func()
+	// Disconnect sends the peer a shutdown and frees the address. The packets that have arrived can be read until Close.
+	Disconnect func()
 	// InitialSequence is the sequence number of the first packet in each direction.
 	InitialSequence circular.Number
 
@@ -36,7 +38,7 @@ type Conn struct {
 }
 
 // newConn takes the negotiated settings from response, the listener's conclusion.
-func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, closeSession func()) *Conn {
+func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, disconnect, closeSession func()) *Conn {
 	state := relay.getHandshake()
 	segmentSize := int(min(state.sent.MaxTransmissionUnitSize, state.received.MaxTransmissionUnitSize))
 	headerSize, trailerSize := srt.UDP_HEADER_SIZE+srt.SRT_HEADER_SIZE, 0
@@ -54,6 +56,10 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, clo
 	relay.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
 	return &Conn{
 		library: library, session: relay,
+		Disconnect: func() {
+			disconnect()
+			relay.hasPeerLeft.Store(true)
+		},
 		Close: sync.OnceFunc(func() {
 			closeSession()
 			_ = library.Close() // always nil
@@ -107,7 +113,7 @@ func (c *Conn) CanStall() bool {
 	return !c.session.doesPeerDropLatePackets() || c.session.fragments.hasFragments()
 }
 
-// HasPeerLeft reports whether the peer has sent a shutdown or closed its port.
+// HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.
 // The connection stays open, so that its owner can read the remaining packets.
 func (c *Conn) HasPeerLeft() bool { return c.session.hasPeerLeft.Load() }
 

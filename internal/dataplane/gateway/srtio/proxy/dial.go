@@ -35,7 +35,12 @@ func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersio
 		return nil, explainDialError(ctx, err, relay.getHandshake())
 	}
 	state := relay.getHandshake()
-	connection := newConn(library, relay, state.received, closeSession)
+	// The loopback socket stays open, because an ICMP error would make gosrt discard its packets.
+	disconnect := func() {
+		relay.sendShutdown()
+		_ = public.Close()
+	}
+	connection := newConn(library, relay, state.received, disconnect, closeSession)
 	if err := state.checkPeerVersion(minVersion); err != nil {
 		connection.Close()
 		return nil, err

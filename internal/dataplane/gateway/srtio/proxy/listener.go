@@ -41,6 +41,8 @@ type Listener struct {
 	requests map[netip.AddrPort]*Request
 	// pending lists the requests that have not been accepted, oldest first.
 	pending []*Request
+	// connectionCount counts the connections that have not been closed.
+	connectionCount int
 	// closeCause is nil while the listener is open.
 	closeCause error
 }
@@ -67,7 +69,11 @@ func Listen(public *net.UDPConn, config srt.Config, onRejection func(Rejection))
 		public: socket, library: library, onRejection: onRejection,
 		routes: map[routeKey]*Request{}, requests: map[netip.AddrPort]*Request{},
 	}
-	go func() { l.CloseWithCause(l.routeDatagrams()) }()
+	go func() {
+		if err := l.routeDatagrams(); !errors.Is(err, net.ErrClosed) {
+			l.CloseWithCause(err)
+		}
+	}()
 	return l, nil
 }
 
@@ -88,6 +94,14 @@ func (l *Listener) Accept() (*Request, error) {
 
 // CloseWithCause ends every connection and frees the address. Accept returns the cause of the first call.
 func (l *Listener) CloseWithCause(cause error) {
+	l.closePublicSocket(cause)
+	l.library.Close()
+}
+
+// Shutdown disconnects every peer and frees the address. The connections keep their packets until they are closed.
+func (l *Listener) Shutdown() { l.closePublicSocket(net.ErrClosed) }
+
+func (l *Listener) closePublicSocket(cause error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.closeCause != nil {
@@ -98,7 +112,14 @@ func (l *Listener) CloseWithCause(cause error) {
 		l.removeRequest(request)
 	}
 	_ = l.public.Close()
-	l.library.Close()
+	l.closeLibraryIfUnused()
+}
+
+// closeLibraryIfUnused needs l.mutex.
+func (l *Listener) closeLibraryIfUnused() {
+	if l.closeCause != nil && l.connectionCount == 0 {
+		l.library.Close()
+	}
 }
 
 func (l *Listener) routeDatagrams() error {

@@ -51,7 +51,16 @@ func (r *Request) Connect() (*Conn, error) {
 	r.listener.mutex.Lock()
 	defer r.listener.mutex.Unlock()
 	r.listener.endPending(r)
-	return newConn(library, r.session, r.session.getHandshake().sent, r.close), nil
+	r.listener.connectionCount++
+	return newConn(library, r.session, r.session.getHandshake().sent, r.close, r.closeConnection), nil
+}
+
+func (r *Request) closeConnection() {
+	r.listener.mutex.Lock()
+	defer r.listener.mutex.Unlock()
+	r.listener.removeRequest(r)
+	r.listener.connectionCount--
+	r.listener.closeLibraryIfUnused()
 }
 
 // receive answers a rejected caller's repeated request itself, so that the rejection counts once.

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// replacedInput is a source's previous input, which has freed its address and still passes on what it had received.
+// The messages of the current input follow those, so they wait in its buffer as they do during a stall.
+type replacedInput struct {
+	handle BufferingInput
+	// policer has the previous settings. The two inputs overlap in time, so they cannot share one.
+	policer          policer
+	sampledDropCount uint64
+}
+
+// replaceInput removes the source's input. It precedes a change of the policer's settings.
+func (s *source) replaceInput(now monotime.Time) {
+	if s.replaced != nil {
+		s.closeReplaced()
+		s.readBacklog(now)
+	}
+	s.discardHeld()
+	s.endSender()
+	// A held gateway does not know when the change took effect.
+	if input := s.findBufferingInput(); input != nil && input.GetLatency() > 0 && s.pipeline.isOnAir() && !s.env.isHeld {
+		input.StopReceiving()
+		s.replaced = &replacedInput{handle: input, policer: s.policer, sampledDropCount: s.input.sampledDropCount}
+		s.input.openEndpoint = openEndpoint[Input]{}
+	}
+	s.input.remove()
+	s.input = nil
+}
+
+// pollReplaced returns when to call it again.
+func (s *source) pollReplaced(now monotime.Time) monotime.Time {
+	replaced := s.replaced
+	s.policer, replaced.policer = replaced.policer, s.policer
+	pollAt := replaced.handle.Poll(now, s)
+	s.policer, replaced.policer = replaced.policer, s.policer
+	if replaced.handle.CountBuffered() == 0 {
+		s.closeReplaced()
+	}
+	return min(pollAt, now.Add(pendingRetryInterval))
+}
+
+// closeReplaced counts what the replaced input has lost or still holds. It must precede
+// the last read of the current input, whose waiting messages nothing would count.
+func (s *source) closeReplaced() {
+	replaced := s.replaced
+	if s.replaced = nil; replaced == nil {
+		return
+	}
+	var status api.InputStatus
+	replaced.handle.FillStatus(&status)
+	s.countDiscards(takeIncrease(&replaced.sampledDropCount, status.SocketDropCount) + replaced.handle.CountBuffered())
+	replaced.handle.Close()
+}
