@@ -146,3 +146,20 @@ func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "srt-unconfirmed-key", symptom)
 }
+
+func TestStalledInputLosesNothingThatItHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	receiver := f.openInput("mode=listener")
+	opened, _ := receiver.Input.(*input)
+	opened.inbox.SetWindow(1) // The connection's reader blocks until the first Poll.
+	peer, messages := f.dialAndSend(""), gatewaytest.BuildMessages("m", 3000, 100)
+	for index, message := range messages {
+		if _, _ = peer.Write([]byte(message)); index%100 == 99 {
+			gatewaytest.WaitUntil(t, "the input has received the messages", func() bool { return opened.CountBuffered() > uint64(index) })
+		}
+	}
+	gatewaytest.WaitUntil(t, "the latency has passed", func() bool { return opened.current.Load().socket.GetStatistics().Instantaneous.PktRecvBuf == 0 })
+	opened.inbox.SetWindow(minBufferLimit)
+	receiver.ExpectMessages(messages...)
+}

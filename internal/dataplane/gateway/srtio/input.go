@@ -57,6 +57,7 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 	if err != nil {
 		return err
 	}
+	connected.socket.EnlargeReadQueue()
 	i.current.Store(connected)
 	defer i.current.CompareAndSwap(connected, nil)
 	if ctx.Err() != nil { // StopReceiving may have missed this connection.

@@ -35,6 +35,8 @@ type Conn struct {
 	canMarkFragments bool
 	// nextSequence is the sequence number that gosrt gives the next packet, modulo MaxBufferedPacketCount.
 	nextSequence uint32
+	// earlyPackets has the packets that gosrt has released before EnlargeReadQueue.
+	earlyPackets chan packet.Packet
 }
 
 // newConn takes the negotiated settings from response, the listener's conclusion.
@@ -72,6 +74,9 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, dis
 
 // ReadPacket returns the next data packet when its latency has passed, or the reason why the connection has ended.
 func (c *Conn) ReadPacket() (packet.Packet, error) {
+	if len(c.earlyPackets) > 0 {
+		return <-c.earlyPackets, nil
+	}
 	received, err := c.library.ReadPacket()
 	if err != nil && c.library.CloseReason() != nil {
 		return nil, c.library.CloseReason()

@@ -16,6 +16,7 @@
 //     The proxy marks those packets as the parts of one; see fragmentTable.
 //   - gosrt changes to a key that the peer has not confirmed. The proxy repeats the
 //     announcement ahead of each packet that needs that key; see keyRefresh.
+//   - gosrt drops acknowledged packets after a stall; see Conn.EnlargeReadQueue.
 //
 // journal/gateway-srt.md has the cost of the additional hop.
 package proxy
