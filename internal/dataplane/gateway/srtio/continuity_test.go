@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -73,15 +74,15 @@ func TestClosedOutputDeliversItsLastMessageWhenItsPortIsReused(t *testing.T) {
 func TestLostKeyAnnouncementsCorruptNoMessage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	// The outage lasts from the first announcement until the sender has used the new key for five packets.
+	// The outage lasts from the first announcement until ten datagrams have followed the last packet with the old key.
 	const keyRefreshRate = 100
-	var dataPacketCount int
+	var sentCount int
 	var hasAnnounced bool
-	path := f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool {
+	path := f.startPath(pathConditions{isLost: func(datagram []byte, isFromListener bool) bool {
 		hasAnnounced = hasAnnounced || bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3})
-		isLost := hasAnnounced && dataPacketCount < keyRefreshRate+5
-		if datagram[0] < 0x80 {
-			dataPacketCount++
+		isLost := hasAnnounced && sentCount < keyRefreshRate+10
+		if datagram[0] < 0x80 || (sentCount >= keyRefreshRate && !isFromListener) {
+			sentCount++
 		}
 		return isLost
 	}})
@@ -136,15 +137,35 @@ func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {
 	f.waitForConnections(sender, 1).WriteMessages(messages[:keyRefreshRate]...)
 	receiver.ExpectMessages(messages[:keyRefreshRate]...)
 	sender.WriteMessages(messages[keyRefreshRate])
-	gatewaytest.WaitUntil(t, "the first message with the new key has arrived", func() bool {
-		receiver.PollStatus()
-		return len(receiver.Messages) > 0
+	gatewaytest.WaitUntil(t, "the output reports the unconfirmed key and the drop", func() bool {
+		if receiver.PollStatus(); len(receiver.Messages) > 0 {
+			t.Fatalf("the decoder delivered %q without its key", receiver.Messages)
+		}
+		status := sender.GetStatus()
+		return strings.Contains(status.Error, "key") && status.DropCount > 0
 	})
-	var symptom error
-	if receiver.Messages[0] != messages[keyRefreshRate] {
-		symptom = errors.New("the message is corrupt")
+	libsrtChain{t, sender, receiver}.sendUntilReceived("reconnected")
+	if receiver.Messages[0] != "reconnected" {
+		t.Errorf("the decoder delivered %q without its key", receiver.Messages[0])
 	}
-	knownbug.ExpectFailure(t, "srt-unconfirmed-key", symptom)
+}
+
+func TestKeyChangeAltersNoMessageAtLibsrt(t *testing.T) {
+	const options = "kmrefreshrate=40&kmpreannounce=2&latency=1500&passphrase=" + passphrase
+	var announcementCount int
+	runConcurrently(t, map[string]pathConditions{
+		"round trip above the announcement": {oneWayDelay: 40 * time.Millisecond},
+		"most announcements are lost": {isLost: func(datagram []byte, _ bool) bool {
+			if !bytes.HasPrefix(datagram, []byte{0xff, 0xff, 0, 3}) {
+				return false
+			}
+			announcementCount++
+			return announcementCount%8 > 0
+		}},
+	}, func(t *testing.T, conditions pathConditions) {
+		messages := gatewaytest.BuildMessages("m", 150, 1316)
+		startChain(t, role{isListener: true}, options, options, conditions).expectDelivery(messages, messages)
+	})
 }
 
 func TestStalledInputLosesNothingThatItHasAcknowledged(t *testing.T) {

@@ -74,7 +74,11 @@ func (o *output) servePeer(_ context.Context, _ string, connect func() (*connect
 		connected.monitor(func(statistics *proxy.Statistics) error {
 			o.dropCount.Add(statistics.Accumulated.PktSendDrop - countedDrops)
 			countedDrops = statistics.Accumulated.PktSendDrop
-			if lostCount, err := stall.checkProgress(statistics); err != nil && connected.socket.CanStall() {
+			lostCount, err := stall.checkProgress(statistics)
+			if err == nil || !connected.socket.CanStall() {
+				lostCount, err = 0, stall.checkKey(connected.socket.RepeatKeyRequest())
+			}
+			if err != nil {
 				o.dropCount.Add(lostCount)
 				o.failure.Store(&peerFailure{err, monotime.Now()})
 				return err

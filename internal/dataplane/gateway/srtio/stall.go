@@ -18,6 +18,8 @@ type stallDetector struct {
 	stalledTime time.Duration
 	// acknowledgedCount counts the packets that the peer had acknowledged by then.
 	acknowledgedCount uint64
+	// keyWaitTime counts the monitor's intervals for which packets have waited for a key without a break.
+	keyWaitTime time.Duration
 }
 
 // checkProgress runs in each monitorInterval. For a stalled peer, it returns an error and the
@@ -37,6 +39,17 @@ func (d *stallDetector) checkProgress(statistics *proxy.Statistics) (lostCount u
 	}
 	return max(countAcknowledged(statistics), d.acknowledgedCount) - d.acknowledgedCount,
 		fmt.Errorf("the peer has delivered nothing for %v: with tlpktdrop=0 or a small mss, libsrt stops at a packet that it cannot recover", d.stalledTime)
+}
+
+// checkKey runs in each monitorInterval. It allows for as long an outage as a connection survives.
+func (d *stallDetector) checkKey(isWaiting bool) error {
+	if d.keyWaitTime += monitorInterval; !isWaiting {
+		d.keyWaitTime = 0
+	}
+	if d.keyWaitTime < listenerIdleTimeout {
+		return nil
+	}
+	return fmt.Errorf("packets have waited %v for the peer to confirm a new key: the path loses the announcements, or kmrefreshrate is below the packets of a round trip", d.keyWaitTime)
 }
 
 func countAcknowledged(statistics *proxy.Statistics) uint64 {

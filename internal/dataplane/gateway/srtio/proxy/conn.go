@@ -55,7 +55,7 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, dis
 			trailerSize += crypto.TagSize
 		}
 	}
-	relay.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
+	relay.keys.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
 	return &Conn{
 		library: library, session: relay,
 		Disconnect: func() {
@@ -106,7 +106,7 @@ func (c *Conn) WriteMessage(message []byte) error {
 func (c *Conn) GetWriteEnd() circular.Number { return newSequence(c.nextSequence) }
 
 // GetSentEnd returns the sequence number that follows the packets which have left for the peer. gosrt sends every 10 ms.
-func (c *Conn) GetSentEnd() circular.Number { return newSequence(c.session.sentEnd.Load()) }
+func (c *Conn) GetSentEnd() circular.Number { return newSequence(c.session.keys.sentEnd.Load()) }
 
 func newSequence(value uint32) circular.Number {
 	return circular.New(value&packet.MAX_SEQUENCENUMBER, packet.MAX_SEQUENCENUMBER)
@@ -117,6 +117,10 @@ func newSequence(value uint32) circular.Number {
 func (c *Conn) CanStall() bool {
 	return !c.session.doesPeerDropLatePackets() || c.session.fragments.hasFragments()
 }
+
+// RepeatKeyRequest reports whether packets wait for the peer to confirm their key, which it then announces again.
+// A writer must call it periodically, and close the connection if the wait lasts.
+func (c *Conn) RepeatKeyRequest() bool { return c.session.keys.repeatRequest() }
 
 // HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.
 // The connection stays open, so that its owner can read the remaining packets.

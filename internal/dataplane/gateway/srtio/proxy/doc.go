@@ -15,7 +15,7 @@
 //   - gosrt sends a message above the negotiated segment size as several messages.
 //     The proxy marks those packets as the parts of one; see fragmentTable.
 //   - gosrt changes to a key that the peer has not confirmed. The proxy repeats the
-//     announcement ahead of each packet that needs that key; see keyRefresh.
+//     announcement, and delays the packets that need that key; see keyRefresh.
 //   - gosrt drops acknowledged packets after a stall; see Conn.EnlargeReadQueue.
 //
 // journal/gateway-srt.md has the cost of the additional hop.

@@ -44,9 +44,7 @@ type session struct {
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
 	windowEnd         atomic.Uint32
-	// sentEnd follows the sequence number of the latest data packet that has gone to the peer for the first time.
-	sentEnd     atomic.Uint32
-	hasPeerLeft atomic.Bool
+	hasPeerLeft       atomic.Bool
 
 	mutex     sync.Mutex
 	handshake handshake
@@ -59,6 +57,7 @@ func newSession(peer netip.AddrPort) (*session, error) {
 	}
 	_ = loopback.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
 	s := &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback}
+	s.keys.send = func(datagram []byte) { s.toPeer.sendDatagram(datagram) }
 	s.toLibrary.send = func(data, control []byte) (err error) {
 		if library := s.library.Load(); library != nil {
 			_, _, err = loopback.WriteMsgUDPAddrPort(data, control, *library)
@@ -98,12 +97,12 @@ func (s *session) forwardToPeer(onHandshake func()) {
 		}
 		switch {
 		case isData(datagram):
-			if request := s.keys.findRequiredRequest(datagram); request != nil {
-				s.toPeer.sendDatagram(request)
-			}
 			s.fragments.markPacket(datagram)
+			s.keys.forward(datagram)
+			return
 		case isExtension(datagram, packet.EXTTYPE_KMREQ):
-			s.keys.handleRequest(datagram)
+			s.keys.forward(datagram)
+			return
 		case isControl(datagram, packet.CTRLTYPE_DROPREQ) && !s.doesPeerDropLatePackets():
 			return
 		case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
@@ -111,9 +110,6 @@ func (s *session) forwardToPeer(onHandshake func()) {
 			onHandshake()
 		}
 		s.toPeer.sendDatagram(datagram) // No peer can confirm that the host's segmentation offload works.
-		if isData(datagram) && binary.BigEndian.Uint32(datagram[messageWordOffset:])&retransmissionFlag == 0 {
-			s.sentEnd.Store(binary.BigEndian.Uint32(datagram) + 1)
-		}
 	}
 	for err := error(nil); !errors.Is(err, net.ErrClosed); {
 		err = reader.readBatch(forward)
