@@ -78,7 +78,7 @@ func (c *connection) monitor(check func(*proxy.Statistics) error) {
 			c.close(err)
 		case !c.isDrained(&statistics) && silence < getReceiveLatency(&statistics)+drainTimeout:
 		case statistics.Instantaneous.PktRecvBuf > 0 && silence < getReceiveLatency(&statistics)+gateway.MaxPeerLatency:
-			// gosrt adds any delay of the first packet to the latency of all the others.
+			// gosrt adds a delay of the first packet to the latency, unless the proxy could measure it.
 		case hasPeerLeft:
 			c.close(errPeerClosed)
 		case silence >= c.idleTimeout:

@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -119,11 +118,9 @@ func TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast(t *testing.T) {
 	opened, _ := receiver.Input.(*input)
 	gatewaytest.WaitUntil(t, "the input has the message", func() bool { return opened.CountBuffered() > 0 })
 	_ = peer.Close()
-	var symptom error
 	if receiver.ExpectMessages("last"); time.Since(sentAt) > delay*3/4 {
-		symptom = fmt.Errorf("a later message took %v", time.Since(sentAt))
+		t.Errorf("a later message took %v", time.Since(sentAt))
 	}
-	knownbug.ExpectFailure(t, "srt-first-packet-delay", symptom)
 }
 
 func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {

@@ -83,7 +83,11 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) error {
 	messages, clock := reassembler{nextSequence: connected.socket.InitialSequence}, arrivalClock{origin: monotime.Never}
 	cause := connected.readPackets(func(received packet.Packet) error {
-		arrival := clock.computeArrival(monotime.Now(), received.Header())
+		dueBy := monotime.Now()
+		if clock.origin == monotime.Never { // The packets behind an overdue first one are no burst of the sender.
+			dueBy = dueBy.Add(min(0, getReceiveLatency(new(connected.socket.GetStatistics()))-connected.socket.GetFirstPacketDelay()))
+		}
+		arrival := clock.computeArrival(dueBy, received.Header())
 		message, lostCount := messages.addPacket(received.Header(), received.Data())
 		if previous := i.previous.Swap(connected); lostCount > 0 || (previous != nil && previous != connected && !previous.isComplete()) {
 			i.lostCount.Add(lostCount)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/circular"
@@ -121,6 +122,11 @@ func (c *Conn) CanStall() bool {
 // RepeatKeyRequest reports whether packets wait for the peer to confirm their key, which it then announces again.
 // A writer must call it periodically, and close the connection if the wait lasts.
 func (c *Conn) RepeatKeyRequest() bool { return c.session.keys.repeatRequest() }
+
+// GetFirstPacketDelay returns how much of its latency the first data packet had used up when it arrived. That can exceed the latency.
+func (c *Conn) GetFirstPacketDelay() time.Duration {
+	return time.Duration(c.session.clock.firstDelay.Load())
+}
 
 // HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.
 // The connection stays open, so that its owner can read the remaining packets.

@@ -16,6 +16,8 @@
 //     The proxy marks those packets as the parts of one; see fragmentTable.
 //   - gosrt changes to a key that the peer has not confirmed. The proxy repeats the
 //     announcement, and delays the packets that need that key; see keyRefresh.
+//   - gosrt adds a delay of the first data packet to the latency. The proxy corrects
+//     its clock; see peerClock.
 //   - gosrt drops acknowledged packets after a stall; see Conn.EnlargeReadQueue.
 //
 // journal/gateway-srt.md has the cost of the additional hop.

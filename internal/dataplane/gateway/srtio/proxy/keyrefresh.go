@@ -62,14 +62,13 @@ func (k *keyRefresh) attemptSend(datagram []byte) bool {
 		return true
 	}
 	latest, sequence := k.findAnnouncement(datagram), binary.BigEndian.Uint32(datagram)
-	isRetransmission := binary.BigEndian.Uint32(datagram[messageWordOffset:])&retransmissionFlag != 0
 	switch {
-	case isRetransmission && latest.wrappedKey != nil && (latest.sequence-1-sequence)&packet.MAX_SEQUENCENUMBER < MaxBufferedPacketCount:
+	case isRetransmission(datagram) && latest.wrappedKey != nil && (latest.sequence-1-sequence)&packet.MAX_SEQUENCENUMBER < MaxBufferedPacketCount:
 		return true // The peer may have replaced this packet's key, so it must skip the packet.
 	case latest.request != nil:
 		return false
 	}
-	if k.send(datagram); !isRetransmission {
+	if k.send(datagram); !isRetransmission(datagram) {
 		k.sentEnd.Store(sequence + 1)
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
@@ -40,6 +41,7 @@ type session struct {
 	library   atomic.Pointer[netip.AddrPort]
 	fragments fragmentTable
 	keys      keyRefresh
+	clock     peerClock
 
 	receivedCount     atomic.Uint64
 	receivedDataCount atomic.Uint64
@@ -73,6 +75,11 @@ func (s *session) forwardToLibrary(datagram []byte) {
 	switch {
 	case isData(datagram):
 		s.receivedDataCount.Add(1)
+		if correction := s.clock.buildCorrection(datagram); correction != nil {
+			s.forwardToLibrary(correction)
+		}
+	case isControl(datagram, packet.CTRLTYPE_KEEPALIVE):
+		s.clock.recordControl(time.Now(), datagram)
 	case isControl(datagram, packet.CTRLTYPE_ACK):
 		if ack := new(packet.CIFACK); ack.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) == nil && !ack.IsLite {
 			s.windowEnd.Store(ack.LastACKPacketSequenceNumber.Add(ack.AvailableBufferSize).Val())
@@ -162,6 +169,10 @@ func (s *session) sendShutdown() {
 func isValidSize(size int) bool { return size >= srt.SRT_HEADER_SIZE && size < readBufferSize }
 
 func isData(datagram []byte) bool { return binary.BigEndian.Uint16(datagram)&controlFlag == 0 }
+
+func isRetransmission(dataPacket []byte) bool {
+	return binary.BigEndian.Uint32(dataPacket[messageWordOffset:])&retransmissionFlag != 0
+}
 
 func isControl(datagram []byte, controlType packet.CtrlType) bool {
 	return binary.BigEndian.Uint16(datagram) == controlFlag|uint16(controlType)
