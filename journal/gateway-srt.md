@@ -82,7 +82,7 @@ With error correction or AES-GCM the flags cannot be changed, and the parts went
 at the handshake would also have turned away streams whose messages fit. An input had the same fault: gosrt marks a rebuilt packet as a whole message.
 The reassembler now takes its position from its size.
 
-gosrt cannot release packets ahead of their time, so a replaced input counts those within its latency as discarded. Delivering them would need two inputs of one stream at once.
+gosrt cannot release packets ahead of their time, so a [replaced input](replaced-srt-input-discards-its-latency.md) stays for its latency.
 
 ## Stream ids
 
@@ -96,6 +96,6 @@ configure the encoder, see only short names.
 ## What is left
 
 - SRT costs about four times as much CPU time as UDP: one system call for each packet on each hop.
-- gosrt drops what exceeds its read queue of 1,024 packets, which a stall of 54 ms fills at 200 Mbit/s.
+- gosrt drops what exceeds its [enlarged read queue](srt-stall-overflows-read-queue.md), which a stall of 1.7 s fills at 200 Mbit/s.
   The loss is counted in `socket_drop_count`.
 - gosrt has no rendezvous mode and refuses peers of SRT 1.3.0 to 1.4.0. Both refusals name the cause.

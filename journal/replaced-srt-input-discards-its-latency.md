@@ -1,5 +1,10 @@
-# Replacing an SRT input discards the messages within its latency
+# Replacing an SRT input discarded the messages within its latency
 
-**Open.** A reading of the [SRT notes](gateway-srt.md) found it. SRT has acknowledged those messages. They are counted, and receivers get an `input-loss`.
+A reading of the [SRT notes](gateway-srt.md) found it. SRT had acknowledged those messages. They were counted, and receivers got an `input-loss`.
 
-A stream has one input binding, which closes at the change. No fix has been tried. Test: `TestReplacedInputDeliversWhatItBuffers`.
+A stream had one input, which closed at the change. Keeping it open for its latency, as at the end of a stream, fails when the new URL has the same port,
+and SRT would go on acknowledging. Now the proxy disconnects the encoder and frees the port, while the library's connection stays to release its packets.
+The next input opens at once and is read afterwards. The two overlap in time, so each is policed by its own arrivals.
+
+A held gateway and a standby input still discard, and so does a second change or the stream's end within the latency.
+Tests: `TestReplacedInputDeliversWhatItBuffers`, `TestReplacedInputThatMustCloseCountsWhatItBuffers`, `TestStoppedInputFreesItsAddressAndDeliversWhatItBuffers`.
