@@ -51,3 +51,6 @@ search the two figures are 44 and 37.
 streams with a datagram every 20 ms. On two cores at a load average of 11, links timed out without a fault, and a
 receiver missed a datagram during a drain with a relay killed. I attributed that to the host and did not prove it.
 The default became 51 streams with a datagram every 60 ms, which passed all 24 kills.
+
+The size was the cause. At `e5eca93`, `-streams 200 -datagram-spacing 20ms` admits 172 streams. On eight cores it passed in its one run, and used 4.4 of them.
+On two cores, none of 12 runs passed, and the five that I read could not even start their streams. P2 needs hosts with enough CPU time, so CI keeps the smaller size.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -60,6 +62,28 @@ func TestEachDropIsACountedDiscontinuity(t *testing.T) {
 					missingCount, dropCount, p.receiverStatus.DiscontinuityCount)
 			}
 		})
+	}
+}
+
+func TestDropsOfAFullPlayoutBufferAreLossInTheHistory(t *testing.T) {
+	p := newPair(t, 6*time.Second)
+	history := recording.NewLog(p.now, 1)
+	p.applyTable(p.receiver)
+	p.receiver.gateway.options.History = history
+	p.receiver.entry.RateBps = 1000 // the receiver has missed a higher rate
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.advance(time.Second)
+	p.send(rateBps, 5*time.Second, 1316)
+	p.advance(9 * time.Second)
+	p.receiver.gateway.SampleStreams(p.now)
+	var lostCount uint64
+	for _, record := range history.TakeRecords(p.now, time.Now()) {
+		if record.Cause == api.CauseOutputFailed {
+			lostCount += record.LostCount
+		}
+	}
+	if missingCount := uint64(len(p.sent) - len(p.endpoints[timedURL].messages)); missingCount == 0 || lostCount != missingCount {
+		t.Errorf("%d messages are missing, and the history has %d as lost", missingCount, lostCount)
 	}
 }
 

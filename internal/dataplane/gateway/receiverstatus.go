@@ -76,6 +76,8 @@ type receiverRecorder struct {
 	recording.Receiver
 	sampledAt           monotime.Time
 	sampledMessageCount uint64
+	// sampledDropCount is that of the playout buffer.
+	sampledDropCount uint64
 }
 
 func (r *receiver) recordMessage(now monotime.Time, ingest framing.Timestamp) {
@@ -104,6 +106,9 @@ func (r *receiver) sample(now monotime.Time) {
 	recorder.Sample(now)
 	start, messageCount := cmp.Or(recorder.sampledAt, now), takeIncrease(&recorder.sampledMessageCount, recorder.GetTotals().MessageCount)
 	recorder.sampledAt = now
+	if dropCount := takeIncrease(&recorder.sampledDropCount, r.playout.Counters().DropCount); dropCount > 0 {
+		recorder.RecordOutputFailure(start, now, dropCount, "the playout buffer was full")
+	}
 
 	// An SRT listener drops nothing while it has no peer. That is a failure only if no other output delivers the stream.
 	unconnectedURL, isAccountedFor, absence := "", false, "no output and no native receiver"
