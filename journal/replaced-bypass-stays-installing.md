@@ -1,7 +1,9 @@
-# A stream whose bypass is replaced stays `installing`
+# A stream whose bypass was replaced stayed `installing`
 
-**Open.** A tester of `9c62325` found it. A stream with a remote backup source has a bypass, and a second failure leaves one receiver reachable only from
-the source. The stream is delivered, but stays `installing` until the repair, and blames a healthy gateway.
+Found by a tester of `9c62325`. A stream with a remote backup source had a bypass, and a second failure left one receiver reachable only from
+one source. The stream was delivered, but stayed `installing` until the repair, and blamed a healthy gateway.
 
-By reading, `losesPath` keeps the old bypass and `listWithdrawable` the new one. That commit stays, because without it such a stream is off air
-if both relays fail together. It has no test yet.
+- **Cause:** The new bypass dropped the whole plan from the backup source. Other receivers still needed that of the old bypass, so neither could be retired.
+- **Fix:** Each part of a bypass omits only the gateways that its own source cannot reach. Earlier releases accept such a plan.
+- **Test:** `TestReplacedBypassKeepsThePathsFromEachSource`. Of 500 random sequences of four failures, 30 left the stream `installing` before, and none after.
+- **Rejected:** Confirming the stream with both bypasses. That leaves the backup source without a bypass if both failures come together.

@@ -15,6 +15,7 @@ import (
 // A stream is sent once on an arc, so the two plans share their reservations like two generations.
 //
 // A Plan holds the one from its Source. That, RemoteBackup and Contribution are its parts.
+// In a bypass, each part has only the gateways that its source can reach.
 
 // The standby source takes over within sourceLossTime after the last sign of life on the fastest path,
 // or within leaseRerouteTime after that on the slowest. These cover the timeouts of the lease and of a steady input.
@@ -188,7 +189,9 @@ func (t *timedTrees) computeRemoteTakeoverTime() time.Duration {
 	}
 	remote := t.RemoteBackup.expandTimedTrees(t.graph)
 	for _, receiver := range t.ListReceivers(t.graph) {
-		skew = max(skew, (t.getPrimaryTime(receiver).delay - remote.getPrimaryTime(receiver).delay).Abs())
+		if remote.IncludesNode(receiver) {
+			skew = max(skew, (t.getPrimaryTime(receiver).delay - remote.getPrimaryTime(receiver).delay).Abs())
+		}
 	}
 	return detection + skew
 }

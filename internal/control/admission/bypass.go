@@ -37,16 +37,7 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	}
 	// Neither limit is a reason to leave the stream without protection against a second failure.
 	request.MaxDelay, request.MaxLatency = MaxDelayMs*time.Millisecond, 0
-	isReachable := in.State.Unavailable().MarkReachable(request.Source)
-	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
-	if remote := request.RemoteBackup; remote != nil {
-		isReachableFromBackup := in.State.Unavailable().MarkReachable(remote.Source)
-		lacksPath := func(receiver topology.NodeIndex) bool { return !isReachableFromBackup[receiver] }
-		if !isReachable[remote.Source] || slices.ContainsFunc(request.Receivers, lacksPath) {
-			request.RemoteBackup = nil // The backup source keeps the base generation.
-		}
-	}
-	if len(request.Receivers) == 0 {
+	if !omitUnreachableGateways(in.State, stream, &request) {
 		return state.Generation{}, errors.New("no receiver has another path from the source")
 	}
 
@@ -73,6 +64,28 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	return bypass, err
 }
 
+// omitUnreachableGateways limits each source of request to the gateways that it has a path to. It returns false if the source has none.
+func omitUnreachableGateways(current *state.State, stream *state.Stream, request *planner.Request) bool {
+	graph, remote, isReachable := current.Graph(), request.RemoteBackup, current.Unavailable().MarkReachable(request.Source)
+	if remote != nil {
+		gateways := slices.Concat(request.Receivers, graph.Gateways(graph.NodeSite(request.Source)), graph.Gateways(graph.NodeSite(remote.Source)))
+		isReachableFromBackup, existing := current.Unavailable().MarkReachable(remote.Source), routing{stream.Generations, current.Outage()}
+		isServedBySource := func(gateway topology.NodeIndex) bool { return isReachable[gateway] }
+		isServedByBackup := func(gateway topology.NodeIndex) bool {
+			// Sources without a path between them both originate the stream, so the backup source then gains no gateway.
+			return isReachableFromBackup[gateway] && (isReachable[remote.Source] || existing.hasPath(remote.Source, gateway))
+		}
+		if slices.ContainsFunc(request.Receivers, isServedByBackup) {
+			remote.OmittedBySource = slices.DeleteFunc(slices.Clone(gateways), isServedBySource)
+			remote.OmittedByBackup = slices.DeleteFunc(gateways, isServedByBackup)
+			return isReachable[remote.Source] || slices.ContainsFunc(request.Receivers, isServedBySource)
+		}
+	}
+	request.RemoteBackup = nil
+	request.Receivers = slices.DeleteFunc(request.Receivers, func(receiver topology.NodeIndex) bool { return !isReachable[receiver] })
+	return len(request.Receivers) > 0
+}
+
 // completeBypass returns a complete bypass to replace the stream's partial one, or nil.
 // It rejects another partial one, so repeated calls change the stream at most once.
 func (in Input) completeBypass(stream *state.Stream) []state.Generation {
@@ -86,8 +99,7 @@ func (in Input) completeBypass(stream *state.Stream) []state.Generation {
 // serves. The base generation's path to it may lag, if it has had no guarantee.
 func omitsServedReceiver(current *state.State, newest state.Generation, replacement *plan.Plan, receivers []topology.NodeIndex) bool {
 	return newest.Kind == state.Bypass && slices.ContainsFunc(receivers, func(receiver topology.NodeIndex) bool {
-		_, isIncluded := replacement.FindNode(receiver)
-		return !isIncluded && current.Outage().Delivers(newest.Plan, receiver)
+		return !replacement.IncludesNode(receiver) && current.Outage().Delivers(newest.Plan, receiver)
 	})
 }
 

@@ -134,3 +134,35 @@ func TestBypassOmitsABackupSourceThatCannotReachAReceiver(t *testing.T) {
 	c.runUntil(5*time.Second, "the outage", func() bool { return len(c.Outage().IDs()) >= len(c.down) })
 	c.runUntil(15*time.Second, "a bypass", func() bool { return !c.Outage().Intersects(c.FindStream("news").Newest().Plan) })
 }
+
+func TestReplacedBypassKeepsThePathsFromEachSource(t *testing.T) {
+	for name, test := range map[string]struct {
+		source   string
+		failures []string
+	}{
+		"only the source reaches A":        {"C", []string{"a", "c:d"}},
+		"only the backup source reaches B": {"C", []string{"c", "d:a", "b", "C:d"}},
+		"no path joins the sources":        {"P", []string{"a", "P:d", "C:d", "c"}},
+	} {
+		for _, mode := range []api.SourceMode{api.SourceModeSwitch, api.SourceModeMerge} {
+			t.Run(name+"/"+string(mode), func(t *testing.T) {
+				c, spec := newCluster(t, newRandomTestTopology(t)), newRemoteSpec(1, mode, "A", "B")
+				spec.Source, spec.BackupSource = test.source, "D"
+				c.createActiveStream("news", spec)
+				for _, failure := range test.failures {
+					c.down = append(c.down, failure)
+					c.runFor(4 * time.Second)
+				}
+				newest := c.FindStream("news").Newest()
+				if c.expectGenerations("news", api.StreamActive, 1, newest.Number); c.Outage().Intersects(newest.Plan) {
+					t.Errorf("the bypass uses one of %v", c.down)
+				}
+				expectIDs(t, "warnings", c.getStream("news").Warnings)
+				c.restartFromSnapshot()
+				c.down = nil
+				c.runFor(6 * time.Second)
+				c.expectGenerations("news", api.StreamActive, 1)
+			})
+		}
+	}
+}

@@ -8,13 +8,18 @@ import (
 )
 
 // Delivers reports whether p carries the stream to receiver during the outage, without
-// a detour over uncoveredArcs, which must be sorted. With a remote backup source, that takes a path from each live source.
+// a detour over uncoveredArcs, which must be sorted. With a remote backup source, that takes a path from each live source
+// whose part has receiver.
 func (o *Outage) Delivers(p *plan.Plan, receiver topology.NodeIndex, uncoveredArcs ...topology.ArcIndex) bool {
 	t := tracer{outage: o, nextFailure: topology.NoFailure, uncoveredArcs: uncoveredArcs}
-	switch remote := p.RemoteBackup; {
-	case remote == nil || o.ContainsNode(remote.Source):
+	if p.RemoteBackup == nil {
 		return t.traceFeed(p, receiver)
-	case o.ContainsNode(p.Source):
+	}
+	_, isInSourcePart := p.FindNode(receiver)
+	switch remote := p.RemoteBackup; {
+	case o.ContainsNode(remote.Source) || !remote.IncludesNode(receiver):
+		return t.traceFeed(p, receiver)
+	case o.ContainsNode(p.Source) || !isInSourcePart:
 		return t.traceFeed(remote, receiver)
 	}
 	return t.traceFeed(p, receiver) && t.traceFeed(p.RemoteBackup, receiver)

@@ -18,6 +18,8 @@ type RemoteBackup struct {
 	NeedsContribution bool
 	// Generations holds those that make up Request.Held. A stream and a contribution cannot reuse each other's capacity.
 	Generations []plan.Generation
+	// OmittedBySource and OmittedByBackup hold the gateways that the parts from each source leave out.
+	OmittedBySource, OmittedByBackup []topology.NodeIndex
 }
 
 // findRemotePlan plans one part at a time, each beside the parts before it.
@@ -27,7 +29,7 @@ func findRemotePlan(l *ledger.Ledger, request Request, options Options) (*plan.P
 	options.RelaxDisjointness = false // the lease needs two disjoint paths between the sources
 
 	part := request
-	part.RemoteBackup, part.Receivers = nil, slices.Concat(request.Receivers, remoteSite)
+	part.RemoteBackup, part.Receivers = nil, subtractNodes(slices.Concat(request.Receivers, remoteSite), remote.OmittedBySource)
 	found, err := findClosestPlan(l, part, options)
 	if err != nil {
 		return nil, err
@@ -40,13 +42,14 @@ func findRemotePlan(l *ledger.Ledger, request Request, options Options) (*plan.P
 		return reserved
 	}
 
-	part.Source, part.Receivers, part.Previous = remote.Source, slices.Concat(request.Receivers, sourceSite), previous.RemoteBackup
+	part.Source, part.Previous = remote.Source, previous.RemoteBackup
+	part.Receivers = subtractNodes(slices.Concat(request.Receivers, sourceSite), remote.OmittedByBackup)
 	part.Held, part.PrefersHeldArcs = plan.ComputeReservations(graph, generation), true
 	if found.RemoteBackup, err = findClosestPlan(addFoundParts(), part, options); err != nil {
 		return nil, err
 	}
-	if remote.NeedsContribution {
-		part.Receivers, part.Previous, part.Held, part.PrefersHeldArcs = sourceSite, previous.Contribution, nil, false
+	if remote.NeedsContribution && !slices.Contains(remote.OmittedByBackup, request.Source) {
+		part.Receivers, part.Previous, part.Held, part.PrefersHeldArcs = subtractNodes(sourceSite, remote.OmittedByBackup), previous.Contribution, nil, false
 		if found.Contribution, err = findClosestPlan(addFoundParts(), part, options); err != nil {
 			return nil, err
 		}
@@ -55,6 +58,10 @@ func findRemotePlan(l *ledger.Ledger, request Request, options Options) (*plan.P
 		return nil, refusal
 	}
 	return found, nil
+}
+
+func subtractNodes(nodes, omitted []topology.NodeIndex) []topology.NodeIndex {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeIndex) bool { return slices.Contains(omitted, node) })
 }
 
 // findClosestPlan is FindPlan that returns the closest plan in place of a refusal for capacity.
