@@ -23,8 +23,10 @@ type Health struct {
 	isOutageStable bool
 	// unstableLinks holds the sorted ids of the links that are degraded, or are degraded or down again and again.
 	unstableLinks []string
-	// flappingLinks holds the sorted ids of the links that are recorded as down again and again.
-	flappingLinks []string
+	// failedLinks holds the sorted ids of the links that are recorded as down again and again, or stay degraded.
+	failedLinks []string
+	// bypassedLinks is failedLinks without the degrades of overloaded nodes. A link leaves it once it is stable.
+	bypassedLinks []string
 	// stalledRelays are not down, but do not report or do not install.
 	stalledRelays []string
 	// getLiveNodes returns the result of markLiveNodes.

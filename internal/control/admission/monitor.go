@@ -33,8 +33,8 @@ type Monitor struct {
 	records                        map[string]*nodeRecord
 	// overdue holds a position that a relay did not install in time.
 	overdue map[string]nodeapi.Position
-	// impairments records when links were degraded or down, and linkOutages when they were recorded as down.
-	impairments, linkOutages faultHistory
+	// faults is nil until the first assessment.
+	faults *linkFaults
 	// downIDs is the outage of the last assessment, which has been the same since downIDsChangedAt.
 	downIDs          []string
 	downIDsChangedAt time.Time

@@ -137,7 +137,7 @@ func keepsDelivery(outage *coverage.Outage, stream *state.Stream, targets []stat
 // canReturnToBase reports whether the base generation again carries and protects the stream without its bypass.
 func (h *Health) canReturnToBase(stream *state.Stream) bool {
 	base := stream.Base()
-	if h.outage.Intersects(base.Plan) || len(h.listLaggingNodes(base)) > 0 {
+	if h.outage.Intersects(base.Plan) || len(h.listLaggingNodes(base)) > 0 || coverage.NewOutage(h.graph, h.listDegradedCircuits()...).Intersects(base.Plan) {
 		return false
 	}
 	return !slices.ContainsFunc(base.Plan.ListReceivers(h.graph), func(receiver topology.NodeIndex) bool {

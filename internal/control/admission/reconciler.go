@@ -62,7 +62,7 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 	if health == nil {
 		return nil
 	}
-	requests := slices.Concat(r.stepOutage(now, applied, health), stepDegrades(applied, health), stepLinkAlarms(applied, health), r.stepChanges(now, health.avoidFlappingLinks(applied), health))
+	requests := slices.Concat(r.stepOutage(now, applied, health), stepDegrades(applied, health), stepLinkAlarms(applied, health), r.stepChanges(now, health.avoidBypassedLinks(applied), health))
 	requests = slices.Concat(requests, stepTransitions(now, applied), r.restorations.listDue(now, applied))
 	if !r.outageDiffersSince.IsZero() && now.Sub(r.outageDiffersSince) < 2*outageDelay {
 		// Plans would be made for an outage that is about to be replaced.
@@ -73,7 +73,7 @@ func (r *Reconciler) Step(now time.Time, applied *state.State) []Request {
 	if now.Sub(r.dormantCheckedAt) >= time.Second {
 		r.dormantCheckedAt, requests = now, append(requests, r.dormantReplans.listDue(now, applied, nil, isEvacuating)...)
 	}
-	return append(requests, r.replans.listDue(now, health.avoidFlappingLinks(applied), health.unstableLinks, isEvacuating)...)
+	return append(requests, r.replans.listDue(now, health.avoidBypassedLinks(applied), health.unstableLinks, isEvacuating)...)
 }
 
 // IsPlanningRequest reports whether a request from Step runs the planner. The others should not wait behind it.

@@ -28,7 +28,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		return Decision{}, nil
 	}
 	in = in.selectAllTime()
-	in.State = in.Health.avoidFlappingLinks(in.State)
+	in.State = in.Health.avoidBypassedLinks(in.State)
 	in = in.selectStream(stream)
 	moved, refused := in.planMove(stream)
 	if refused != nil && stream.ReplanRefusal == "" {
@@ -86,7 +86,29 @@ func (r ReplanStream) succeedsAfterDeletions(in Input) bool {
 }
 
 // addBypass appends a bypass to the result of planMove if stream needs one. The error explains a missing one.
-func (r ReplanStream) addBypass(in Input, stream *state.Stream, generations []state.Generation) ([]state.Generation, error) {
+// The bypass crosses a flapping or degraded link only if the stream would otherwise have none, or would reach fewer receivers.
+func (r ReplanStream) addBypass(in Input, stream *state.Stream, moved []state.Generation) ([]state.Generation, error) {
+	preferred, err := r.addAvailableBypass(in, stream, slices.Clip(moved))
+	withAllLinks := in
+	if withAllLinks.State = in.State.SelectAvoidedLinks(nil); withAllLinks.State == in.State {
+		return preferred, err
+	}
+	countUnreached := func(added []state.Generation) int {
+		changed := new(*stream)
+		changed.Generations = slices.Concat(stream.Generations, added)
+		changed.Generations = changed.ListTargets()
+		return len(in.State.ListUnreachedReceivers(changed, withAllLinks.State.Unavailable()))
+	}
+	if unreachedCount := countUnreached(preferred); err != nil || unreachedCount > 0 {
+		if fallback, _ := r.addAvailableBypass(withAllLinks, stream, moved); err != nil || countUnreached(fallback) < unreachedCount {
+			return fallback, err
+		}
+	}
+	return preferred, err
+}
+
+// addAvailableBypass is addBypass that avoids all of in.State.Unavailable.
+func (r ReplanStream) addAvailableBypass(in Input, stream *state.Stream, generations []state.Generation) ([]state.Generation, error) {
 	base, replaced := stream.Base(), stream.Base()
 	if len(generations) > 0 {
 		base, replaced = generations[0], generations[0]

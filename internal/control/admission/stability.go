@@ -10,46 +10,95 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// A fault is recurring once it has begun recurringFaultCount times without linkStableTime in between.
 const (
+	// A fault is recurring once it has begun recurringFaultCount times without linkStableTime in between.
 	recurringFaultCount = 3
 	linkStableTime      = 10 * time.Second
+	// lastingFaultTime exceeds the time for which a node reports a degrade after one or two brief symptoms.
+	lastingFaultTime = 3 * time.Second
+	// degradePeerLate is the reason of a degrade that the sending node causes.
+	degradePeerLate = "peer-late"
 )
 
 // faultHistory holds, by link id, the faults since the link was last stable.
 type faultHistory map[string]faultRecord
 
 type faultRecord struct {
-	count      int
-	isActive   bool
-	lastSeenAt time.Time
+	count    int
+	isActive bool
+	// hasLasted is set once one of the faults has been active for lastingFaultTime.
+	hasLasted             bool
+	startedAt, lastSeenAt time.Time
 }
 
-// recordFaults notes that exactly the links in activeIDs have a fault now, and returns the sorted ids of those whose fault is recurring.
-func (h faultHistory) recordFaults(now time.Time, activeIDs []string) (recurringIDs []string) {
+func (r faultRecord) isRecurring() bool { return r.count >= recurringFaultCount }
+
+// recordFaults notes that exactly the links in activeIDs have a fault now.
+func (h faultHistory) recordFaults(now time.Time, activeIDs []string) {
 	for _, id := range activeIDs {
 		record := h[id]
 		if !record.isActive {
-			record.count++
+			record.count, record.startedAt, record.isActive = record.count+1, now, true
 		}
-		record.lastSeenAt = now
+		record.lastSeenAt, record.hasLasted = now, record.hasLasted || now.Sub(record.startedAt) >= lastingFaultTime
 		h[id] = record
 	}
 	for id, record := range h {
 		record.isActive = slices.Contains(activeIDs, id)
 		if h[id] = record; now.Sub(record.lastSeenAt) >= linkStableTime {
 			delete(h, id)
-		} else if record.count >= recurringFaultCount {
-			recurringIDs = append(recurringIDs, id)
 		}
 	}
-	slices.Sort(recurringIDs)
-	return recurringIDs
 }
 
-// assessStability sets the unstableLinks and flappingLinks of health.
+func (h faultHistory) listIDs(isSelected func(faultRecord) bool) (ids []string) {
+	for id, record := range h {
+		if isSelected(record) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// linkFaults holds the history of each kind of fault.
+type linkFaults struct {
+	// impairments records when links were degraded or down, and outages when they were recorded as down.
+	impairments, outages faultHistory
+	// circuitDegrades is the part of degrades that no overloaded node explains.
+	degrades, circuitDegrades faultHistory
+}
+
+// loadLinkFaults returns the faults that earlier leaders have recorded in the event log.
+func loadLinkFaults(current *state.State) *linkFaults {
+	faults := &linkFaults{faultHistory{}, faultHistory{}, faultHistory{}, faultHistory{}}
+	var down, degraded []string
+	recordFaults := func(at time.Time) {
+		faults.outages.recordFaults(at, down)
+		faults.degrades.recordFaults(at, degraded)
+		faults.impairments.recordFaults(at, slices.Concat(down, degraded))
+	}
+	for event := range current.IterateEvents() {
+		ids := &down
+		if event.Kind == api.EventLinkDegraded || event.Kind == api.EventLinkDegradeEnded {
+			ids = &degraded
+		} else if event.Kind != api.EventLinkDown && event.Kind != api.EventLinkUp {
+			continue
+		}
+		if link, found := current.Graph().FindLink(event.Subject); !found || hasDrainedEndpoint(current, link) {
+			continue
+		}
+		recordFaults(event.Time)
+		if *ids = subtractIDs(*ids, []string{event.Subject}); event.Kind == api.EventLinkDown || event.Kind == api.EventLinkDegraded {
+			*ids = append(*ids, event.Subject)
+		}
+		recordFaults(event.Time)
+	}
+	return faults
+}
+
+// assessStability sets the unstableLinks, bypassedLinks and failedLinks of health.
 func (m *Monitor) assessStability(now time.Time, health *Health, current *state.State) {
-	degraded := health.listDegradedIDs(nil)
+	degraded, degradedCircuits := health.listDegradedIDs(current.ListDegradedLinks()), health.listDegradedCircuits()
 	impaired := slices.Clone(degraded)
 	var down []string
 	for link := range topology.LinkIndex(len(health.links)) {
@@ -62,11 +111,35 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.impairments == nil {
-		m.impairments, m.linkOutages = faultHistory{}, faultHistory{}
+	if m.faults == nil {
+		m.faults = loadLinkFaults(current)
 	}
-	health.flappingLinks = m.linkOutages.recordFaults(now, down)
-	health.unstableLinks = slices.Compact(slices.Sorted(slices.Values(append(degraded, m.impairments.recordFaults(now, impaired)...))))
+	m.faults.outages.recordFaults(now, down)
+	m.faults.impairments.recordFaults(now, impaired)
+	m.faults.degrades.recordFaults(now, degraded)
+	m.faults.circuitDegrades.recordFaults(now, degradedCircuits)
+	mergeIDs := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
+	health.unstableLinks = mergeIDs(degraded, m.faults.impairments.listIDs(faultRecord.isRecurring))
+	health.bypassedLinks = mergeIDs(flapping, m.faults.circuitDegrades.listIDs(func(r faultRecord) bool { return r.hasLasted }))
+	health.failedLinks = mergeIDs(flapping, m.faults.degrades.listIDs(func(r faultRecord) bool { return r.hasLasted && r.isActive }))
+}
+
+// listDegradedCircuits returns the ids of the degraded links whose ends both keep up. A bypass of any other could sustain an overload (I14).
+func (h *Health) listDegradedCircuits() (ids []string) {
+	overloadedIDs := h.listSheddingIDs()
+	for _, link := range h.links {
+		if link.degrade.reason == degradePeerLate {
+			overloadedIDs = append(overloadedIDs, h.graph.NodeID(h.graph.Arc(link.degrade.arc).From))
+		}
+	}
+	isOverloaded := func(node topology.NodeIndex) bool { return slices.Contains(overloadedIDs, h.graph.NodeID(node)) }
+	for _, link := range h.links {
+		if arc := link.degrade.arc; link.degrade.reason != "" && !isOverloaded(h.graph.Arc(arc).From) && !isOverloaded(h.graph.Arc(arc).To) {
+			ids = append(ids, h.graph.LinkID(arc.Link()))
+		}
+	}
+	return ids
 }
 
 // hasDrainedEndpoint reports whether a node of link is drained. The restart of such a node is no fault of the link.
@@ -78,12 +151,20 @@ func hasDrainedEndpoint(current *state.State, link topology.LinkIndex) bool {
 	})
 }
 
-// avoidFlappingLinks returns current as re-protection sees it, with a flapping link also unavailable while it is up. h may be nil.
-func (h *Health) avoidFlappingLinks(current *state.State) *state.State {
+// avoidBypassedLinks returns current as re-protection sees it, with the bypassedLinks also unavailable while they are up. h may be nil.
+func (h *Health) avoidBypassedLinks(current *state.State) *state.State {
 	if h == nil {
 		return current
 	}
-	return current.SelectAvoidedLinks(h.flappingLinks)
+	return current.SelectAvoidedLinks(h.bypassedLinks)
+}
+
+// SelectFailedLinks returns a read-only state whose exposures count a flapping link, or one that stays degraded, as down. h may be nil.
+func (h *Health) SelectFailedLinks(current *state.State) *state.State {
+	if h == nil {
+		return current
+	}
+	return current.SelectAvoidedLinks(h.failedLinks)
 }
 
 // listPossibleOutages returns outage and, if there are unstable links, its union with them. h may be nil.

@@ -1,14 +1,14 @@
 package admission_test
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -25,15 +25,79 @@ func (c *cluster) degradeLink(nodeID, peerID string, isDegraded func() bool) {
 	}
 }
 
+func (c *cluster) listExposedFailures(id string) []string {
+	return view.New(c.now, c.State, c.monitor).DescribeStream(c.FindStream(id)).ExposedFailures
+}
+
 func TestDegradedLinkIsBypassedOrExposed(t *testing.T) {
-	c := newTransitCluster(t)
-	c.degradeLink(c.getStream("s").Plan.Primary["east"], c.getPrimaryTransit("s"), func() bool { return true })
-	c.runFor(15 * time.Second)
-	var symptom error
-	if stream := c.getStream("s"); stream.Generation == stream.BaseGeneration && len(stream.ExposedFailures) == 0 {
-		symptom = errors.New("the stream has neither a bypass nor exposed_failures after 15 s on a degraded link")
+	c, isDegraded := newTransitCluster(t), true
+	home, transit := c.getStream("s").Plan.Primary["east"], c.getPrimaryTransit("s")
+	c.degradeLink(home, transit, func() bool { return isDegraded })
+	c.runFor(2500 * time.Millisecond)
+	c.expectGenerations("s", api.StreamActive, 1)
+	for range 2 {
+		c.runFor(15 * time.Second)
+		if c.expectGenerations("s", api.StreamActive, 1, 2); c.usesTarget(c.FindStream("s").Newest(), home+":"+transit) {
+			t.Error("the bypass uses the degraded link")
+		}
+		expectIDs(t, "exposed failures", c.listExposedFailures("s"))
+		c.replaceLeader()
 	}
-	knownbug.ExpectFailure(t, "unstable-links", symptom)
+	isDegraded = false
+	c.runFor(15 * time.Second)
+	c.expectGenerations("s", api.StreamActive, 1)
+
+	c.degradeLink("east", "e1", func() bool { return true })
+	c.runFor(6 * time.Second)
+	expectIDs(t, "exposed failures with a degraded access link", c.listExposedFailures("s"), "e2", "east:e2")
+}
+
+func TestDegradeOfAnOverloadedNodeIsExposedAndNotBypassed(t *testing.T) {
+	for reason, shedStreams := range map[string][]uint32{"peer-late": nil, "loss": {1}} {
+		c := newTransitCluster(t)
+		c.editReport = func(nodeID string, report *nodeapi.Report) bool {
+			if nodeID == "east" {
+				report.Links[0].DegradeReason, report.ShedStreams = reason, shedStreams
+			}
+			return true
+		}
+		c.runFor(15 * time.Second)
+		c.expectGenerations("s", api.StreamActive, 1)
+		if exposed := c.listExposedFailures("s"); !slices.Contains(exposed, "e2") {
+			t.Errorf("exposed_failures is %v for reason %s, expected e2 in it", exposed, reason)
+		}
+	}
+}
+
+func TestBypassCrossesADegradedLinkThatIsTheLastPath(t *testing.T) {
+	for _, receivers := range [][]string{{"R"}, {"R", "T"}} {
+		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b S:c R:a R:b R:c T:a T:b T:c a:b b:c"))
+		c.mustSubmit(admission.Drain{Target: "c"})
+		c.createActiveStream("news", newSpec(1, "S", receivers...))
+		c.mustSubmit(admission.Undrain{Target: "c"})
+		c.degradeLink("R", "c", func() bool { return true })
+		c.runFor(5 * time.Second)
+		c.down = []string{"a", "b"}
+		c.runFor(20 * time.Second)
+		c.expectGenerations("news", api.StreamActive, 1, 2)
+		expectIDs(t, "unreached receivers", c.ListUnreachedReceivers(c.FindStream("news"), c.Outage()))
+	}
+}
+
+func TestNewLeaderKeepsTheBypassOfAFlappingLink(t *testing.T) {
+	c := newTransitCluster(t)
+	link := c.getStream("s").Plan.Primary["east"] + ":" + c.getPrimaryTransit("s")
+	for range 5 {
+		c.down = []string{link}
+		c.runFor(1100 * time.Millisecond)
+		c.down = nil
+		c.runFor(time.Second)
+		c.replaceLeader()
+		c.runFor(5 * time.Second)
+	}
+	c.expectGenerations("s", api.StreamActive, 1, 2)
+	c.runFor(10 * time.Second)
+	c.expectGenerations("s", api.StreamActive, 1)
 }
 
 // A client stops waiting for a drain as soon as no stream is moving.

@@ -8,9 +8,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// exposureCache holds the last result of listUncoveredFailures for a stream. During
+// exposureCache holds the last results of listUncoveredFailures for a stream. During
 // an outage that result is costly, and status pages ask for it every second.
-type exposureCache = atomic.Pointer[exposure]
+type exposureCache struct {
+	inOutage, withAvoidedLinks atomic.Pointer[exposure]
+}
 
 type exposure struct {
 	stream   *Stream
@@ -19,13 +21,18 @@ type exposure struct {
 }
 
 // ListExposedFailures returns the results of ListPlanExposures and ListLeaseExposures, in order of index.
-// It includes the exposure in a maintenance window, unless the stream is on air and the window is still ahead.
+// It includes the exposure in a maintenance window, unless the stream is on air and the window is still ahead,
+// and the exposure without the links of SelectAvoidedLinks.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 	failures, outage := s.ListPlanExposures(stream), s.outage
 	if stream.IsDormant() {
 		outage = outage.GetEmpty()
 	}
 	added := s.ListLeaseExposures(stream, outage)
+	if len(s.avoidedLinks) > 0 && !stream.IsDormant() {
+		impaired := coverage.NewOutage(s.graph, slices.Concat(outage.IDs(), s.avoidedLinks)...)
+		added = slices.Concat(added, s.listUncoveredFailures(stream, impaired, &stream.exposure.withAvoidedLinks))
+	}
 	for window, poweredOff := range s.iterateWindowOutages(stream) {
 		if !window.IsPending || stream.Phase != PhaseStarted {
 			added = slices.Concat(added, s.listOutageExposures(stream, poweredOff))
@@ -39,23 +46,23 @@ func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 
 // ListPlanExposures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.
 func (s *State) ListPlanExposures(stream *Stream) []topology.FailureIndex {
-	failures := s.SelectConditions(stream).listUncoveredFailures(stream)
+	failures := s.listUncoveredFailures(stream, s.SelectConditions(stream).outage, &stream.exposure.inOutage)
 	if late := s.CheckTiming(stream, stream.Newest()).LateFailures; len(late) > 0 {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(failures, late))))
 	}
 	return failures
 }
 
-func (s *State) listUncoveredFailures(stream *Stream) []topology.FailureIndex {
+func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, cache *atomic.Pointer[exposure]) []topology.FailureIndex {
 	base := stream.Base()
-	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !s.outage.Intersects(base.Plan) {
+	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !outage.Intersects(base.Plan) {
 		return nil
 	}
-	if cached := stream.exposure.Load(); cached != nil && cached.stream == stream && slices.Equal(cached.down, s.outage.IDs()) {
+	if cached := cache.Load(); cached != nil && cached.stream == stream && slices.Equal(cached.down, outage.IDs()) {
 		return cached.failures
 	}
-	failures := s.listOutageExposures(stream, s.outage)
-	stream.exposure.Store(&exposure{stream: stream, down: s.outage.IDs(), failures: failures})
+	failures := s.listOutageExposures(stream, outage)
+	cache.Store(&exposure{stream: stream, down: outage.IDs(), failures: failures})
 	return failures
 }
 

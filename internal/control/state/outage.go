@@ -85,9 +85,9 @@ func (s *State) Excluded() *coverage.Outage { return s.excluded }
 // Unavailable returns the union of Outage and Excluded.
 func (s *State) Unavailable() *coverage.Outage { return s.unavailable }
 
-// SelectAvoidedLinks returns a read-only state whose Unavailable also contains the links with the given ids.
+// SelectAvoidedLinks returns a read-only state whose Unavailable also contains the links with the given ids, in place of those of an earlier call.
 func (s *State) SelectAvoidedLinks(ids []string) *State {
-	if len(ids) == 0 {
+	if slices.Equal(ids, s.avoidedLinks) {
 		return s
 	}
 	selection := s.Clone()

@@ -21,7 +21,8 @@ type View struct {
 
 // New returns the view of current, which must have a topology.
 func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
-	return View{State: current, health: monitor.AssessHealth(now, current), now: now}
+	health := monitor.AssessHealth(now, current)
+	return View{State: health.SelectFailedLinks(current), health: health, now: now}
 }
 
 // DescribeDrain returns the progress of the drain of target that starts at startAt, or of the earliest if that is nil.
