@@ -15,33 +15,42 @@ import (
 // gets another plan first, and the new end once the old plan is retired. Both in one command would leave the old plan
 // running without a reservation, if the managers died before they retired it.
 
-// computeExtendedRate returns the payload rate for which the generations of previous need capacity during its extension to
-// the selected stream. A source gets the new end together with the new rate, so after the old end it never exceeds that.
-func (in Input) computeExtendedRate(previous *state.Stream) (rateMbps float64) {
-	if in.subject.Period.GetReserved().End <= previous.Period.GetReserved().End || !in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
-		return previous.Spec.RateMbps
+// computeExtendedSpec returns the rate and the receivers for which the generations of previous need capacity during its extension to
+// the selected stream. Each node gets the new end together with the rest of the patch, so after the old end it never exceeds that.
+func (in Input) computeExtendedSpec(previous *state.Stream) (spec api.StreamSpec, isReduced bool) {
+	spec = previous.Spec
+	if in.subject.Period.GetReserved().End > previous.Period.GetReserved().End && in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
+		spec.RateMbps, spec.Receivers = min(spec.RateMbps, in.subject.Spec.RateMbps), intersectIDs(spec.Receivers, in.subject.Spec.Receivers)
 	}
-	return min(previous.Spec.RateMbps, in.subject.Spec.RateMbps)
+	return spec, len(describePlanChanges(previous.Spec, spec)) > 0
 }
 
-// fitsAtLowerRate is fitsWithoutReplanning for an extension that also lowers the rate.
-func (in Input) fitsAtLowerRate(previous *state.Stream) bool {
-	rateMbps := in.computeExtendedRate(previous)
-	slower := state.NewGeneration(state.Requested, previous.Base().Plan, topology.ConvertMbpsToBps(rateMbps))
-	slower.LimitsRateFrom = previous.Period.Reserved.End
-	return rateMbps < previous.Spec.RateMbps && in.fitsWithoutReplanning(slower)
+// fitsWhenReduced is fitsWithoutReplanning for an extension that also lowers the rate or removes receivers.
+func (in Input) fitsWhenReduced(previous *state.Stream) bool {
+	spec, isReduced := in.computeExtendedSpec(previous)
+	graph, base := in.State.Graph(), previous.Base().Plan
+	removed := subtractIDs(base.ListReceivers(graph), newPlanRequest(graph, in.subject).Receivers)
+	removed = subtractIDs(removed, graph.FindGateways(findSiteID(graph, in.subject.Spec.BackupSource))) // It stays in the plans as a source.
+	reduced := state.NewGeneration(state.Requested, base.RemoveReceivers(graph, removed), topology.ConvertMbpsToBps(spec.RateMbps))
+	reduced.LimitsRateFrom = previous.Period.Reserved.End
+	return isReduced && in.fitsWithoutReplanning(reduced)
 }
 
 // moveBeforeExtension gives the selected stream a plan that also fits in its new period, and continues r once that carries it.
 func (r UpdateStream) moveBeforeExtension(in Input, previous *state.Stream) (Decision, error) {
-	updated, rateMbps := in.subject, in.computeExtendedRate(previous)
-	selected, move, refused := in.planMoveForExtension(previous, rateMbps)
-	if refused == nil && rateMbps < previous.Spec.RateMbps {
-		if _, err := tryChanges(in.allTime, move); err != nil { // The plan must carry the old rate until the patch is committed.
-			selected, move, refused = in.planMoveForExtension(previous, previous.Spec.RateMbps)
+	updated := in.subject
+	spec, isReduced := in.computeExtendedSpec(previous)
+	if len(subtractIDs(spec.Receivers, []string{spec.Source})) == 0 { // A plan needs a receiver.
+		spec.Receivers = previous.Spec.Receivers
+	}
+	selected, move, refused := in.planMoveForExtension(previous, spec)
+	if refused == nil && isReduced {
+		if !in.completeReducedMove(previous, &move) {
+			selected, move, refused = in.planMoveForExtension(previous, previous.Spec)
 		}
-	} else if refused != nil && updated.Spec.RateMbps > rateMbps && len(describePlanChanges(previous.Spec, updated.Spec)) == 1 {
-		selected, move, refused = in.planMoveForExtension(previous, updated.Spec.RateMbps) // One set of victims makes room for the whole patch.
+	} else if refused != nil && updated.Spec.RateMbps > spec.RateMbps && len(describePlanChanges(previous.Spec, updated.Spec)) == 1 {
+		spec.RateMbps = updated.Spec.RateMbps // One set of victims makes room for the whole patch.
+		selected, move, refused = in.planMoveForExtension(previous, spec)
 	}
 	if refused != nil {
 		return selected.defragmentOrRefuse(r, refused)
@@ -54,13 +63,38 @@ func (r UpdateStream) moveBeforeExtension(in Input, previous *state.Stream) (Dec
 	return decision, nil
 }
 
-// planMoveForExtension plans previous with rateMbps for both its period and that of the selected stream. The move keeps the old rate.
-func (in Input) planMoveForExtension(previous *state.Stream, rateMbps float64) (selected Input, move state.StreamChange, refused *refusedPlan) {
+// completeReducedMove adds to move the receivers that the patch removes. It reports whether
+// the result carries all of previous until the patch is committed, and the patch then fits.
+func (in Input) completeReducedMove(previous *state.Stream, move *state.StreamChange) bool {
+	if omitsGateway(in.State.Graph(), previous.Base().Plan, move.Add[0].Plan) {
+		untilOldEnd := in.selectStream(previous)
+		untilOldEnd.clearedPlan = move.Add[0].Plan
+		var refused *refusedPlan
+		if move.Add, refused = untilOldEnd.planRequested(previous); refused != nil {
+			return false
+		}
+		move.Add[0].Kind = state.Moved
+	}
+	moved, err := tryChanges(in.allTime, *move)
+	if err != nil {
+		return false
+	}
+	if in.allTime, err = tryChanges(moved, newConfirmation(moved.FindStream(previous.ID))); err != nil {
+		return false
+	}
+	previous, in.subject = in.allTime.FindStream(previous.ID), new(*in.subject)
+	in.subject.Generations = previous.Generations
+	return in.fitsWhenReduced(previous)
+}
+
+// planMoveForExtension plans previous with spec for both its period and that of the selected stream. The move keeps the old rate.
+func (in Input) planMoveForExtension(previous *state.Stream, spec api.StreamSpec) (selected Input, move state.StreamChange, refused *refusedPlan) {
 	extended := new(*previous)
 	if extended.Period = in.subject.Period; !extended.Period.IsPermanent() {
 		extended.Period.Reserved.End = max(extended.Period.Reserved.End, previous.Period.GetReserved().End)
 	}
-	extended.Spec.RateMbps, extended.Spec.Priority = rateMbps, in.subject.Spec.Priority // The request pre-empts with the priority that it sets.
+	extended.Spec = spec
+	extended.Spec.Priority = in.subject.Spec.Priority // The request pre-empts with the priority that it sets.
 	selected, move = in.selectStream(extended), state.StreamChange{ID: previous.ID, Expected: previous.Version}
 	if move.Add, refused = selected.planRequested(extended); refused == nil {
 		move.Add[0].Kind = state.Moved

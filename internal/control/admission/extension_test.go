@@ -2,12 +2,12 @@ package admission_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -158,17 +158,51 @@ func TestExtensionWithALowerRateIsOneCommand(t *testing.T) {
 }
 
 func TestExtensionNeedsNoCapacityForARemovedReceiver(t *testing.T) {
-	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B b:B"))
-	news, show := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour)
-	news.Spec.Receivers, show.Spec.Preemptible = []string{"R", "B"}, true
-	c.createActiveStream("news", news.Spec)
-	c.mustSubmit(show)
-	request := c.newExtension(4 * time.Hour)
-	request.Patch.RemoveReceivers = []string{"R"}
-	c.mustSubmit(request)
-	var symptom error
-	if victims := c.listEventSubjects(api.EventStreamPreempted); len(victims) > 0 {
-		symptom = fmt.Errorf("the victims are %v, expected none", victims)
+	for _, preempts := range []bool{true, false} {
+		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:c,12 b:d,12 c:R d:R a:b a:B b:B"))
+		news, show := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour)
+		news.Spec.Receivers, show.Spec.Preemptible = []string{"R", "B"}, true
+		c.createActiveStream("news", news.Spec)
+		c.mustSubmit(show)
+		request := c.newExtension(4 * time.Hour)
+		request.Patch.RemoveReceivers, request.Preempt = []string{"R"}, preempts
+		c.freezeTables("S", "a", "b")
+		c.mustSubmit(request)
+		expectIDs(t, "victims", c.listEventSubjects(api.EventStreamPreempted))
+
+		// If the managers die now, the old generation runs until the new end. It must not reach the links of show.
+		c.expectGenerations("news", api.StreamInstalling, 1, 2)
+		c.checkSnapshotLedger()
+		c.restartFromSnapshot()
+		for _, id := range []string{"S", "a", "b", "c", "d", "B"} {
+			for _, entry := range c.BuildTable(id).Streams {
+				if old := entry.Routes[0]; old.Generation != 1 || strings.ContainsAny(fmt.Sprint(old.PrimaryChildren, old.BackupChildren), "cdR") {
+					t.Errorf("node %s has the route %+v, expected one of generation 1 that serves only B", id, old)
+				}
+			}
+		}
+		c.expectProblem(c.newBooking("early", 6, 0, time.Hour), api.ProblemRefused)
+		c.freezeTables()
+		c.mustSubmit(c.newBooking("early", 6, 0, time.Hour))
+		c.requireNoOverbooking()
+		c.deleteAllAndExpectNothingLeft()
 	}
-	knownbug.ExpectFailure(t, "preemption-too-early", symptom)
+}
+
+func TestExtensionThatConflictsElsewhereNeedsNoCapacityForARemovedReceiver(t *testing.T) {
+	for addedLinks, expectedVictims := range map[string][]string{"": {"other"}, " S:e e:B a:e": nil} {
+		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B,12 b:B,12"))
+		news, show, other := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour), c.newBooking("other", 6, 2*time.Hour, 3*time.Hour)
+		news.Spec.Receivers, other.Spec.Receivers, show.Spec.Preemptible, other.Spec.Preemptible = []string{"R", "B"}, []string{"B"}, true, true
+		c.createActiveStream("news", news.Spec)
+		c.mustSubmit(show)
+		c.mustSubmit(other)
+		c.mustSubmit(admission.ApplyTopology{Topology: topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B,12 b:B,12"+addedLinks)})
+		request := c.newExtension(4 * time.Hour)
+		request.Patch.RemoveReceivers = []string{"R"}
+		c.mustSubmit(request)
+		expectIDs(t, "victims", c.listEventSubjects(api.EventStreamPreempted), expectedVictims...)
+		c.runFor(5 * time.Second)
+		c.requireNoOverbooking()
+	}
 }

@@ -103,7 +103,7 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		case !canAddGenerations(stream):
 			return r.awaitEarlierChanges(in)
 		case !fits && in.mayBeOnAir(previous):
-			if !in.fitsAtLowerRate(previous) {
+			if !in.fitsWhenReduced(previous) {
 				return r.moveBeforeExtension(in, previous)
 			}
 			limitsRateFrom = previous.Period.Reserved.End

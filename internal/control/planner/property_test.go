@@ -56,6 +56,24 @@ func TestBiconnectedBackboneAlwaysHasAPlan(t *testing.T) {
 	})
 }
 
+func TestPlanWithoutSomeReceiversProtectsTheOthers(t *testing.T) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
+		graph := buildRandomGraph(t, random, graphShape{random.IntN(2) == 0, 1, 3, ampleCapacitiesMbps})
+		request := buildRandomRequest(random, graph)
+		request.AllowExposed = true
+		p, err := FindPlan(ledger.New(graph), request, Options{})
+		if err != nil {
+			return
+		}
+		removedCount := random.IntN(len(request.Receivers))
+		p, request.Receivers = p.RemoveReceivers(graph, request.Receivers[:removedCount]), request.Receivers[removedCount:]
+		if err := p.Validate(graph); err != nil || len(p.ListReceivers(graph)) != len(request.Receivers) {
+			t.Fatalf("plan %+v has the error %v, expected a valid one with %d receivers", p.ToAPI(graph), err, len(request.Receivers))
+		}
+		verifyProtection(t, graph.Topology(), graph, request, p)
+	})
+}
+
 // Each candidate must be valid by itself, or the others could hide a defect of the construction.
 func TestEveryCandidateIsValid(t *testing.T) {
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {

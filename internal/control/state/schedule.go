@@ -87,7 +87,7 @@ func (s *Stream) ComputeHolding(graph *topology.Graph) ledger.Holding {
 func (s *Stream) buildHolding(graph *topology.Graph, reservations plan.Reservations) ledger.Holding {
 	holding := s.NewHolding(reservations)
 	if offset := s.findRateLimit(); offset > 0 && len(reservations) > 0 {
-		plans := ListReservedPlans(s.Generations)
+		plans := ListReservedPlans(s.pruneGenerations(graph))
 		for earlier := range offset {
 			plans[earlier].ReservedBps = min(plans[earlier].ReservedBps, plans[offset].ReservedBps)
 		}

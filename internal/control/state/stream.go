@@ -36,8 +36,8 @@ type Generation struct {
 	WireBps int64 `json:"wire_bps,omitempty"`
 	// IsPartial is true for a Bypass that lacked capacity for some receivers or detours.
 	IsPartial bool `json:"partial,omitempty"`
-	// LimitsRateFrom, unless zero, is when the earlier generations carry at most RateBps, whether or not
-	// the nodes have this one: it came with an extension from that instant. It needs cluster version 3.
+	// LimitsRateFrom, unless zero, is when the earlier generations carry at most RateBps, to no other receivers than those of Plan,
+	// whether or not the nodes have this one: it came with an extension from that instant. It needs cluster version 3.
 	LimitsRateFrom ledger.Instant `json:"limits_rate_from,omitempty"`
 
 	// Apply sets the remaining fields.

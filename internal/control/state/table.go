@@ -73,7 +73,7 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 	case stream == nil || !stream.IsInTables() || node == topology.NoNode:
 		return false
 	case s.graph.IsRelay(node) || stream.Base().Plan.IsAtOrigin(s.graph, node):
-		return slices.ContainsFunc(stream.Generations, includesNode)
+		return slices.ContainsFunc(stream.listTableGenerations(s.graph), includesNode)
 	}
 	return includesNode(stream.Base())
 }
@@ -84,7 +84,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
 	}
 	stream.fillSchedule(&entry)
-	for _, generation := range stream.Generations {
+	for _, generation := range stream.listTableGenerations(s.graph) {
 		for _, routed := range generation.ListRouted() {
 			entry.Routes = s.appendRoute(entry.Routes, stream, routed, node)
 		}

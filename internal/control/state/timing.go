@@ -25,6 +25,7 @@ func (v TimingViolation) Exists() bool { return len(v.Warnings) > 0 }
 type timingCache struct {
 	base, bypass atomic.Pointer[checkedTiming]
 	standby      standbyCache
+	pruned       prunedCache
 }
 
 type checkedTiming struct {
