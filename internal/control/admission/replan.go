@@ -181,7 +181,22 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 		}
 		return nil, refused
 	}
-	return in.planLessExposure(stream, request), nil
+	if lessExposed := in.planLessExposure(stream, request); lessExposed != nil {
+		return lessExposed, nil
+	}
+	return in.planFullReservation(stream), nil
+}
+
+// planFullReservation returns a generation for a stream for which an earlier release reserved too little, or nil.
+func (in Input) planFullReservation(stream *state.Stream) []state.Generation {
+	if graph, base := in.State.Graph(), stream.Base(); base.ComputeMissingBps() > 0 && !stream.IsPreempted() {
+		moved, refused := in.planBase(stream)
+		if refused == nil && moved.ComputeMissingBps() == 0 && !addsExposure(graph, base.Plan, moved.Plan) {
+			moved.Kind = state.Moved
+			return []state.Generation{moved}
+		}
+	}
+	return nil
 }
 
 // hasLateTakeover reports whether the sending pair of base already misses I2, as after an upgrade or

@@ -1,18 +1,21 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
-func TestEarlierReservationIsKeptOnAFullLink(t *testing.T) {
+// newEarlierReservationCluster returns a cluster whose stream "s" has the reservation of an earlier release, on links that "video" fills.
+func newEarlierReservationCluster(t *testing.T) *cluster {
 	c := newCluster(t, topologytest.BuildTopology(t, "S:a,3 S:b,3 a:b a:c b:c R:a R:b R:c Q:a Q:b"))
 	creation := must.Get(admission.Decide(c.newInput(), admission.CreateStream{ID: "s", Spec: newSpec(0.064, "S", "Q", "R")})).Command
 	generation := &creation.Streams[0].Add[0]
@@ -23,6 +26,30 @@ func TestEarlierReservationIsKeptOnAFullLink(t *testing.T) {
 	for rateKbps := 2500; rateKbps > 0 && c.FindStream("video") == nil; rateKbps -= 10 {
 		c.requireProblem(c.submitRequest(admission.CreateStream{ID: "video", Spec: newSpec(float64(rateKbps)/1000, "S", "Q")}))
 	}
+	return c
+}
+
+func TestEarlierReservationIsRaisedOnceItFits(t *testing.T) {
+	c, expectedBps := newEarlierReservationCluster(t), plan.ComputeReservedBps(64_000)
+	c.runFor(10 * time.Second)
+	var symptom error
+	if stream := c.getStream("s"); stream.ReservedBps < expectedBps {
+		symptom = fmt.Errorf("the reservation on full links is %d bit/s, expected %d", stream.ReservedBps, expectedBps)
+		if c.expectGenerations("s", api.StreamActive, 1); len(stream.Warnings) != 1 {
+			t.Errorf("the warnings are %q, expected one about the reservation", stream.Warnings)
+		}
+	}
+	c.mustSubmit(admission.DeleteStream{ID: "video"})
+	c.runFor(30 * time.Second)
+	c.expectGenerations("s", api.StreamActive, 2)
+	if stream := c.getStream("s"); stream.ReservedBps != expectedBps || len(stream.Warnings) > 0 {
+		t.Errorf("the reservation on idle links is %d bit/s with the warnings %q, expected %d and none", stream.ReservedBps, stream.Warnings, expectedBps)
+	}
+	knownbug.ExpectFailure(t, "upgrade-blocks-slow-stream-plans", symptom)
+}
+
+func TestEarlierReservationIsKeptOnAFullLink(t *testing.T) {
+	c := newEarlierReservationCluster(t)
 	c.mustSubmit(admission.UpdateStream{ID: "s", Patch: api.StreamPatch{RemoveReceivers: []string{"Q"}}})
 	c.runFor(2 * time.Second)
 	c.expectDrainResult(admission.Drain{Target: "R:a"})

@@ -60,6 +60,11 @@ func (g Generation) ReservedBps() int64 {
 	return cmp.Or(g.WireBps, computeFormatOneReservedBps(g.RateBps))
 }
 
+// ComputeMissingBps returns by how much an earlier release has reserved less than this build needs.
+func (g Generation) ComputeMissingBps() int64 {
+	return max(0, plan.ComputeReservedBps(g.RateBps)-g.ReservedBps())
+}
+
 // Definition is the part of a stream that does not depend on its current plan.
 type Definition struct {
 	// Spec has its defaults filled in. LatencyMs is nil for the automatic latency.

@@ -53,6 +53,9 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if err := stream.Base().Plan.CheckSourceSites(s.graph); err != nil {
 		document.Warnings = append(document.Warnings, "the plan predates a pairing of its gateways; delete the stream and create it again: "+err.Error())
 	}
+	if missingBps := stream.Base().ComputeMissingBps(); missingBps > 0 && !stream.IsPreempted() {
+		document.Warnings = append(document.Warnings, fmt.Sprintf("an earlier release reserved %d bit/s too little; the reservation rises once its links have that capacity", missingBps))
+	}
 	for _, generation := range stream.ListTargets() {
 		document.Warnings = append(document.Warnings, s.CheckTiming(stream, generation).Warnings...)
 	}
