@@ -195,11 +195,12 @@ func assessDrain(current *state.State, health *Health, target string, startAt *t
 	target = graph.FailureID(failure)
 	drains := current.ListTargetDrains(target)
 	drain, isDrained := findDrain(drains, startAt)
+	drain.Target = target
 	document := api.Drain{Target: target, MovingStreams: []string{}, ExposedStreams: []string{}, BlockedStreams: []string{}}
 	document.Drained, document.StartAt, document.EndAt = isDrained && !drain.IsPending, drain.StartAt, drain.EndAt
 	document.AllowExposed, document.Drains = drain.AllowExposed, state.DescribeDrains(drains)
 	if graph.IsGatewayFailure(failure) {
-		describeGatewayDrain(current, health, failure, &document)
+		describeGatewayDrain(current, health, drain, &document)
 		return document, nil
 	}
 	evacuated := coverage.NewOutage(graph, state.ListEvacuatedIDs(graph, failure)...)
@@ -210,7 +211,7 @@ func assessDrain(current *state.State, health *Health, target string, startAt *t
 			continue
 		}
 		mustMove := usesTarget(stream.Newest()) || (drain.AllowExposed && usesTarget(stream.Base()))
-		isHandingOver, needsGateway := assessGateways(current, health, failure, stream)
+		isHandingOver, needsGateway := assessGateways(current, health, drain, stream)
 		switch {
 		case needsGateway, containsEndpoint(current, failure, stream), containsSourcePairLink(graph, failure, stream), mustMove && isRefused(stream) && isDrained:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
@@ -256,6 +257,7 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 	}
 	before, _ := DescribeDrain(in.State, in.Health, drain.Target, &drain.StartAt) // buildDrain has validated the target.
 	if failure, _ := in.State.Graph().FindFailure(drain.Target); in.State.Graph().IsGatewayFailure(failure) {
+		describeGatewayDrain(in.State, in.Health, drain, &before)
 		before.StartAt, before.EndAt, before.SafeToPowerOff = drain.StartAt, drain.EndAt, len(before.BlockedStreams) == 0
 		return before, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -15,9 +16,10 @@ import (
 
 // describeGatewayDrain fills the lists of a gateway's drain. No plan changes: the gateway hands its leases
 // to its partner, and powering it off is then a failover that every plan covers.
-func describeGatewayDrain(current *state.State, health *Health, target topology.FailureIndex, document *api.Drain) {
+func describeGatewayDrain(current *state.State, health *Health, drain state.Drain, document *api.Drain) {
+	document.MovingStreams, document.BlockedStreams = []string{}, []string{}
 	for _, stream := range current.ListStreams() {
-		switch isMoving, isBlocked := assessGateways(current, health, target, stream); {
+		switch isMoving, isBlocked := assessGateways(current, health, drain, stream); {
 		case isBlocked:
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case isMoving:
@@ -27,25 +29,62 @@ func describeGatewayDrain(current *state.State, health *Health, target topology.
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
 }
 
-// assessGateways reports whether a gateway in target has yet to hand stream over, and whether stream cannot do without one.
-func assessGateways(current *state.State, health *Health, target topology.FailureIndex, stream *state.Stream) (isMoving, isBlocked bool) {
-	graph := current.Graph()
+// assessGateways reports whether a gateway in the target of drain has yet to hand stream over, and whether stream cannot do without one.
+func assessGateways(current *state.State, health *Health, drain state.Drain, stream *state.Stream) (isMoving, isBlocked bool) {
+	graph, inForce := current.Graph(), drain
+	// A drain without an end is expected to end before the dormant bookings start.
+	if inForce.IsPending = false; !inForce.AppliesTo(stream) || (!stream.IsInTables() && (drain.EndAt.IsZero() || stream.IsPreempted())) {
+		return false, false
+	}
+	target, _ := graph.FindFailure(drain.Target)
 	for _, element := range graph.Elements(target) {
 		gateway, _ := graph.FailedNode(element)
-		if !graph.IsGatewayFailure(element) || !stream.Base().Plan.IncludesNode(gateway) || !stream.IsInTables() {
+		if !graph.IsGatewayFailure(element) || !stream.Base().Plan.IncludesNode(gateway) {
+			continue
+		}
+		if containsEndpoint(current, target, stream, listConcurrentTargets(current, drain)...) {
+			return false, true
+		} else if !stream.IsInTables() {
 			continue
 		}
 		holdsLease, lacksStandby := assessHandover(current, health, gateway, stream)
 		partner, isPaired := graph.FindPartner(gateway)
 		// The relays and links of a risk group cut off receivers until the stream has left them.
 		isEvacuated := !coverage.NewOutage(graph, state.ListEvacuatedIDs(graph, target)...).Intersects(stream.Newest().Plan)
-		if lacksStandby || !isPaired || current.Outage().ContainsNode(partner) || containsEndpoint(current, target, stream) ||
+		if lacksStandby || !isPaired || current.Outage().ContainsNode(partner) ||
 			(isEvacuated && len(listDependentGateways(current, health, stream, stream.Generations, graph.FailureID(target))) > 0) {
 			return false, true
 		}
-		isMoving = isMoving || holdsLease
+		isMoving = isMoving || holdsLease || health.awaitsPartnerOutputs(gateway, partner, stream)
 	}
 	return isMoving, false
+}
+
+// listConcurrentTargets returns what other drains allow to be powered off at the same time as the target of drain.
+func listConcurrentTargets(current *state.State, drain state.Drain) (targets []topology.FailureIndex) {
+	for _, other := range current.ListDrains() {
+		isConcurrent := !other.IsPending
+		if drain.IsPending {
+			isConcurrent = ledger.NewInterval(drain.StartAt, drain.EndAt).Overlaps(ledger.NewInterval(other.StartAt, other.EndAt))
+		}
+		if target, found := current.Graph().FindFailure(other.Target); found && isConcurrent {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// awaitsPartnerOutputs reports whether gateway may be sending stream to outputs of its own, and partner is not known to do the same. h may be nil.
+func (h *Health) awaitsPartnerOutputs(gateway, partner topology.NodeIndex, stream *state.Stream) bool {
+	if h == nil || stream.Phase != state.PhaseStarted || len(stream.Spec.Outputs[h.graph.NodeID(gateway)]) == 0 || h.outage.ContainsNode(gateway) {
+		return false
+	}
+	if own, isKnown := h.GetReceivers(gateway)[stream.Number]; isKnown && own.State != api.EndpointOnAir {
+		return false
+	}
+	_, reportedAt := h.GetReport(partner)
+	return h.assessedAt.Sub(reportedAt) >= ReportTimeout || h.GetReceivers(partner)[stream.Number].State != api.EndpointOnAir ||
+		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number)
 }
 
 // containsSourcePairLink reports whether target contains the link between the two sources of stream, which every base plan needs.

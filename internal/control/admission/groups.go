@@ -118,10 +118,10 @@ func expandPatch(current *state.State, stream *state.Definition, patch api.Strea
 	}
 	members = slices.Concat(spec.Receivers, patch.AddReceivers) // with the sites that selectors add
 	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
-	template, receivers := patch.OutputTemplate, patch.AddReceivers
+	template, receivers := patch.OutputTemplate, subtractIDs(patch.AddReceivers, spec.Receivers)
 	if template == "" {
-		template, receivers = stream.OutputTemplate, subtractIDs(receivers, spec.Receivers)
-	} else if len(receivers) == 0 {
+		template = stream.OutputTemplate
+	} else if len(patch.AddReceivers) == 0 {
 		receivers = subtractIDs(spec.Receivers, patch.RemoveReceivers)
 	}
 	patch.Outputs, err = expandTemplate(current.Graph(), template, receivers, patch.Outputs)

@@ -40,6 +40,15 @@ func TestSitesAreSelectedByLabel(t *testing.T) {
 	}
 }
 
+func TestTemplateOfAnUpdateKeepsTheOutputsOfExistingReceivers(t *testing.T) {
+	c, spec := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R b:R a:Q b:Q a:b")), newSpec(1, "S", "R")
+	spec.Outputs = map[string]api.URLList{"R": {"udp://decoder.example:5000"}}
+	c.createActiveStream("s", spec)
+	c.mustSubmit(admission.UpdateStream{ID: "s", Patch: api.StreamPatch{AddReceivers: []string{"Q", "R"}, OutputTemplate: "udp://{site}.example:6000"}})
+	expectIDs(t, "outputs of R", c.getStream("s").Outputs["R"], "udp://decoder.example:5000")
+	expectIDs(t, "outputs of Q", c.getStream("s").Outputs["Q"], "udp://Q.example:6000")
+}
+
 func TestETagChangesOnlyWithAnUpdate(t *testing.T) {
 	c := newTransitCluster(t)
 	first, second := newRateUpdate(9), newRateUpdate(7)

@@ -14,10 +14,11 @@ import (
 
 // Health is an immutable assessment of the nodes' reports, in the indices of the graph that it was assessed on.
 type Health struct {
-	graph   *topology.Graph
-	records []*nodeRecord
-	links   []linkHealth
-	nodes   []api.Health
+	graph      *topology.Graph
+	records    []*nodeRecord
+	links      []linkHealth
+	nodes      []api.Health
+	assessedAt time.Time
 	// outage holds what is down. Where reports are missing, it follows the committed state.
 	outage         *coverage.Outage
 	isOutageStable bool
@@ -50,7 +51,7 @@ type linkHealth struct {
 
 func newHealth(now time.Time, current *state.State, records []*nodeRecord, unresponsiveRelays []topology.NodeIndex) *Health {
 	graph := current.Graph()
-	h := &Health{graph: graph, records: records, links: slices.Repeat([]linkHealth{{state: api.HealthUnknown}}, graph.LinkCount())}
+	h := &Health{graph: graph, assessedAt: now, records: records, links: slices.Repeat([]linkHealth{{state: api.HealthUnknown}}, graph.LinkCount())}
 	for node := range topology.NodeIndex(len(records)) {
 		if current.IsRevoked(graph.NodeID(node)) {
 			for _, neighbor := range graph.Neighbors(node) {

@@ -36,12 +36,13 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 }
 
 // containsEndpoint reports whether failure contains a gateway of stream whose partner cannot do its work: every live
-// source, every live gateway of a receiver, or the only one of a pair that has outputs of its own.
-func containsEndpoint(current *state.State, failure topology.FailureIndex, stream *state.Stream) bool {
+// source, every live gateway of a receiver, or the only one of a pair that has outputs of its own. A partner in poweredOff is not live.
+func containsEndpoint(current *state.State, failure topology.FailureIndex, stream *state.Stream, poweredOff ...topology.FailureIndex) bool {
 	graph, base := current.Graph(), stream.Base().Plan
 	isContained := func(gateway topology.NodeIndex) bool { return graph.ContainsNode(failure, gateway) }
 	survives := func(gateway topology.NodeIndex) bool {
-		return !isContained(gateway) && (stream.IsDormant() || !current.Outage().ContainsNode(gateway))
+		isPoweredOff := slices.ContainsFunc(poweredOff, func(target topology.FailureIndex) bool { return graph.ContainsNode(target, gateway) })
+		return !isContained(gateway) && !isPoweredOff && (stream.IsDormant() || !current.Outage().ContainsNode(gateway))
 	}
 	hasOwnOutputs := func(gateway topology.NodeIndex) bool {
 		id := graph.NodeID(gateway)

@@ -33,8 +33,9 @@ func (a *Agent) sendReports(ctx context.Context) {
 	defer measurementTicker.Stop()
 	limiter := rate.NewLimiter(rate.Every(sustainedReportInterval), reportBurst)
 	var retry <-chan time.Time
+	hasReported := false // Until then, the leader has the measurements of the node's previous process.
 	for {
-		hasMeasurements, hasInstalled := false, false
+		hasMeasurements, hasInstalled := !hasReported, false
 		select {
 		case <-measurementTicker.C:
 			hasMeasurements = true
@@ -54,7 +55,9 @@ func (a *Agent) sendReports(ctx context.Context) {
 		tryReceive(a.options.Node.Changes())
 		tryReceive(a.installations)
 		hasMeasurements = tryReceive(measurementTicker.C) || hasMeasurements
-		if err := a.sendReport(ctx, hasMeasurements); err != nil && a.IsConnected() {
+		if err := a.sendReport(ctx, hasMeasurements); err == nil {
+			hasReported = true
+		} else if a.IsConnected() {
 			a.options.Logger.Debug("report failed", "error", err)
 			retry = time.After(reportRetryDelay)
 		}

@@ -12,7 +12,7 @@ import (
 func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements) {
 	measurements.Inputs = map[uint32]api.InputStatus{}
 	measurements.BackupInputs, measurements.LeasedStreams = map[uint32]api.InputStatus{}, nil
-	measurements.Receivers = map[uint32]api.ReceiverStatus{}
+	measurements.Receivers, measurements.BufferingStreams = map[uint32]api.ReceiverStatus{}, nil
 	for _, s := range g.streams {
 		if s.inputs.source != nil {
 			measurements.Inputs[s.info.Number] = s.inputs.source.measure(now)
@@ -25,6 +25,9 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 		}
 		if s.receiver != nil {
 			measurements.Receivers[s.info.Number] = s.receiver.measure(now)
+			if buffer := &s.receiver.playout; buffer.Len() > 0 && buffer.GetLatestReleaseTime() == 0 {
+				measurements.BufferingStreams = append(measurements.BufferingStreams, s.info.Number)
+			}
 		}
 	}
 }
