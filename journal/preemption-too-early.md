@@ -17,8 +17,10 @@ that comes with an extension limits the earlier ones to its rate after the old e
 **Wrong attempt.** The first fix committed such a patch in two parts, with the end second. A tester showed that readers saw the half, and that a change of
 leader made it permanent, because the retry's `If-Match` no longer held.
 
-**Open.** The old plan's links are still reserved until the new end, until it is retired. So a patch that extends and also removes a receiver needs, and may pre-empt for, that
-receiver's links: `TestExtensionNeedsNoCapacityForARemovedReceiver`. If the stream must move first, the new plan needs room for the old rate until the old end.
+**A removed receiver.** A patch that extended and also removed a receiver still needed, and pre-empted for, that receiver's links, because the old plan
+was reserved until the new end. Releasing them in the ledger alone would overbook if the managers died, since relays forward without a subscriber below.
+So the tables that carry the new end also omit those paths from the old plan: `TestExtensionNeedsNoCapacityForARemovedReceiver`,
+`TestExtensionThatConflictsElsewhereNeedsNoCapacityForARemovedReceiver`. If the stream must move first, the new plan needs room for the old rate and receivers until the old end.
 
 **Tests.** `TestVictimFollowsAPostponedBooking`, `TestVictimOfACancelledPreemptionYieldsOnlyToTheLaterOne`, `TestVictimOnAirMovesToAPathThatHasBecomeFree`,
 `TestExtensionPreemptsOnlyForItsNewRate`, `TestExtensionWithALowerRateIsOneCommand`, `TestExtensionStopsItsVictimOnlyAtTheConflict`.

@@ -1,0 +1,12 @@
+# A gateway was safe to power off although its partner could not replace it
+
+A tester of the core promises found three cases. Each lost messages or a booking.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Both gateways were drained, and both were safe | Only a partner that was down counted as absent | A partner in a concurrent drain blocks the stream | `TestDrainedPartnerBlocksAGatewayDrain` |
+| Each had its own outputs, and the partner had just restarted | Only a lease showed a full buffer, and such outputs have none | Gateways report the streams that they have not begun to play. A process's first report has measurements, which replace those of its predecessor | `TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs` |
+| A window covered tomorrow's booking, and did not list it | The check took the streams in the tables, whatever their times | It takes the streams that overlap the drain | `TestGatewayWindowListsTheBookingsThatItOverlaps` |
+
+A drain without an end still ignores dormant bookings, or a booking next month would forbid every restart.
+A partner of an earlier release does not report its buffer, so the drain waits only until that partner gets the stream.

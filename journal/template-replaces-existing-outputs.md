@@ -1,0 +1,7 @@
+# An update's template replaced the outputs of existing receivers
+
+Found by a tester of the core promises. An update added receivers by label with an `output_template`. The label also matched a site on air, whose decoder lost the stream.
+
+- **Cause:** The template applied to all of `add_receivers`, and not only to the sites that were new.
+- **Fix:** It applies to the new receivers, as the stream's stored template does.
+- **Test:** `TestTemplateOfAnUpdateKeepsTheOutputsOfExistingReceivers`.
