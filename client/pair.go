@@ -159,10 +159,11 @@ func (p *pairConnection) readFrame() (native.FrameType, []byte, error) {
 }
 
 // hasGapAtEveryGateway finds a new discontinuity that no record may ever follow.
+// Reconnections alone are none before the first record, because the stream may not have started.
 func (p *pairConnection) hasGapAtEveryGateway() bool {
 	first, second := &p.legs[0], &p.legs[1]
-	return !p.isGapReported && (first.hasReportedGap || second.hasReportedGap) &&
-		(first.hasReportedGap || !first.isConnected) && (second.hasReportedGap || !second.isConnected)
+	return !p.isGapReported && (first.hasReportedGap || second.hasReportedGap || p.last.IsRecord()) &&
+		(first.gap != "" || !first.isConnected) && (second.gap != "" || !second.isConnected)
 }
 
 func (p *pairConnection) hasFrame() bool { return p.findNextLeg() != nil }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -89,6 +90,23 @@ func TestPairReportsAGapThatNoRecordFollowsOnce(t *testing.T) {
 		pair.legs[1].events <- legEvent{frameType: native.FrameMessage, payload: []byte("next"), position: streampos.New(1, 9).SelectRecord(1)}
 		if _, payload, err := pair.readFrame(); string(payload) != "next" {
 			t.Errorf("got %q and error %v, expected the next message", payload, err)
+		}
+	})
+}
+
+func TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		pair := &pairConnection{ctx: ctx}
+		for index := range pair.legs {
+			pair.legs[index].accept(legEvent{err: errors.New("closed")})
+			pair.legs[index].accept(legEvent{})
+		}
+		// The other gateway had joined the stream before its leg reconnected.
+		pair.legs[0].accept(legEvent{frameType: native.FrameDiscontinuity, payload: []byte("join")})
+		if frameType, _, err := pair.readFrame(); frameType != native.FrameDiscontinuity {
+			t.Errorf("got frame type %d and error %v, expected a discontinuity", frameType, err)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -12,10 +13,12 @@ type replacedInput struct {
 	// policer has the previous settings. The two inputs overlap in time, so they cannot share one.
 	policer          policer
 	sampledDropCount uint64
+	// interruptsSender is set if an active sender must reconnect to the same address, which leaves a gap in its messages.
+	interruptsSender bool
 }
 
 // replaceInput removes the source's input. It precedes a change of the policer's settings.
-func (s *source) replaceInput(now monotime.Time) {
+func (s *source) replaceInput(now monotime.Time, nextURL string) {
 	if s.replaced != nil {
 		s.closeReplaced()
 		s.readBacklog(now)
@@ -26,6 +29,8 @@ func (s *source) replaceInput(now monotime.Time) {
 	if input := s.findBufferingInput(); input != nil && input.GetLatency() > 0 && s.pipeline.isOnAir() && !s.env.isHeld {
 		input.StopReceiving()
 		s.replaced = &replacedInput{handle: input, policer: s.policer, sampledDropCount: s.input.sampledDropCount}
+		next, _ := endpoint.ParseInput(nextURL)
+		s.replaced.interruptsSender = next.Host == s.input.address.Host && next.Port == s.input.address.Port && input.CountBuffered() > 0
 		s.input.openEndpoint = openEndpoint[Input]{}
 	}
 	s.input.remove()
@@ -54,5 +59,7 @@ func (s *source) closeReplaced() {
 	var status api.InputStatus
 	replaced.handle.FillStatus(&status)
 	s.countDiscards(takeIncrease(&replaced.sampledDropCount, status.SocketDropCount) + replaced.handle.CountBuffered())
-	replaced.handle.Close()
+	if replaced.handle.Close(); replaced.interruptsSender {
+		s.signalLoss()
+	}
 }

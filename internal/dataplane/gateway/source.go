@@ -74,7 +74,7 @@ func newSource(owner *inputPipeline, mtu int) *source {
 
 func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 	if s.now = now; s.input != nil && *entry != s.entry {
-		s.replaceInput(now)
+		s.replaceInput(now, entry.URL)
 	}
 	rateBps, burst := s.pipeline.info.RateBps, s.pipeline.info.Burst
 	s.policer.configure(rateBps, burst)

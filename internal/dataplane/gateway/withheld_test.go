@@ -62,6 +62,19 @@ func TestReplacedInputDeliversWhatItBuffers(t *testing.T) {
 	}
 }
 
+func TestSenderThatMustReconnectToItsReplacedInputIsALoss(t *testing.T) {
+	p := newPair(t, 0)
+	input := p.endpoints[inputURL]
+	input.latency, input.bufferedCount = time.Second, 9
+	p.source.entry.Input = &nodeapi.Input{URL: inputURL + "?sources=127.0.0.1"}
+	p.applyTable(p.source, p.source.entry)
+	input.bufferedCount = 0
+	p.advance(time.Second)
+	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount > 0 || !slices.Equal(events, []Event{EventInputLoss}) {
+		t.Errorf("got the events %v and discard_count %d, expected one input loss and no discard", events, p.inputStatus.DiscardCount)
+	}
+}
+
 func TestReplacedInputThatMustCloseCountsWhatItBuffers(t *testing.T) {
 	for name, change := range map[string]func(*nodeapi.Stream){
 		"another input": func(entry *nodeapi.Stream) { entry.Input = &nodeapi.Input{URL: inputURL} },

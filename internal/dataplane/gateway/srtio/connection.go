@@ -89,7 +89,7 @@ func (c *connection) monitor(check func(*proxy.Statistics) error) {
 
 // isComplete reports whether the peer has ended the connection itself, and all of its packets have been read.
 func (c *connection) isComplete() bool {
-	return c.socket.HasPeerLeft() && c.countUnread(new(c.socket.GetStatistics())) == 0
+	return c.socket.HasPeerShutDown() && c.countUnread(new(c.socket.GetStatistics())) == 0
 }
 
 func (c *connection) isDrained(statistics *proxy.Statistics) bool {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestSenderWhoseMessagesWaitForTheLatencyIsNotDisplaced(t *testing.T) {
@@ -180,4 +183,28 @@ func TestStalledInputLosesNothingThatItHasAcknowledged(t *testing.T) {
 	gatewaytest.WaitUntil(t, "the latency has passed", func() bool { return opened.current.Load().socket.GetStatistics().Instantaneous.PktRecvBuf == 0 })
 	opened.inbox.SetWindow(minBufferLimit)
 	receiver.ExpectMessages(messages...)
+}
+
+func TestClosedPortOfACalledEncoderIsALoss(t *testing.T) {
+	t.Parallel()
+	f, encoder := newFixture(t), newFixture(t)
+	receiver := f.openInput("mode=caller")
+	for _, message := range []string{"crashes", "returns"} {
+		path := must.Get(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(f.address))))
+		encoder.servePath(path, pathConditions{})
+		peer, exit := encoder.connectPeer("caller")
+		_, _ = peer.Write([]byte(message))
+		receiver.ExpectMessages(message)
+		opened, _ := receiver.Input.(*input)
+		connected := opened.current.Load()
+		_ = path.Close()
+		exit()
+		gatewaytest.WaitUntil(t, "the input has got an ICMP error", func() bool {
+			_ = connected.socket.WriteMessage([]byte("any datagram"))
+			return connected.socket.HasPeerLeft()
+		})
+	}
+	if !slices.Equal(receiver.LossIndices, []int{0}) {
+		t.Errorf("LossIndices is %v, expected one loss ahead of the new connection's message", receiver.LossIndices)
+	}
 }

@@ -21,6 +21,11 @@ type pathConditions struct {
 // startPath returns an address that leads to f.address under conditions.
 func (f fixture) startPath(conditions pathConditions) string {
 	socket := must.Get(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	f.servePath(socket, conditions)
+	return socket.LocalAddr().String()
+}
+
+func (f fixture) servePath(socket *net.UDPConn, conditions pathConditions) {
 	_ = socket.SetReadBuffer(4 << 20)
 	f.t.Cleanup(func() { _ = socket.Close() })
 	deliveries := make(chan func(), 4096)
@@ -49,7 +54,6 @@ func (f fixture) startPath(conditions pathConditions) string {
 			}
 		}
 	}()
-	return socket.LocalAddr().String()
 }
 
 // loseFirstResponses loses the first response of one type in every connection attempt.

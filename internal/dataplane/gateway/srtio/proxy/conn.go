@@ -132,6 +132,9 @@ func (c *Conn) GetFirstPacketDelay() time.Duration {
 // The connection stays open, so that its owner can read the remaining packets.
 func (c *Conn) HasPeerLeft() bool { return c.session.hasPeerLeft.Load() }
 
+// HasPeerShutDown reports whether the peer has left by a shutdown.
+func (c *Conn) HasPeerShutDown() bool { return c.session.hasPeerShutDown.Load() }
+
 // Statistics holds gosrt's statistics and those of the proxy.
 type Statistics struct {
 	srt.Statistics

@@ -47,6 +47,7 @@ type session struct {
 	receivedDataCount atomic.Uint64
 	windowEnd         atomic.Uint32
 	hasPeerLeft       atomic.Bool
+	hasPeerShutDown   atomic.Bool
 
 	mutex     sync.Mutex
 	handshake handshake
@@ -87,6 +88,7 @@ func (s *session) forwardToLibrary(datagram []byte) {
 	case isExtension(datagram, packet.EXTTYPE_KMRSP):
 		s.keys.handleResponse(datagram)
 	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
+		s.hasPeerShutDown.Store(true)
 		s.hasPeerLeft.Store(true)
 		return
 	case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
