@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
@@ -38,14 +39,14 @@ func (r *Receiver) waitForFrame() frame {
 	defer cancel()
 	pending, finished := make(chan frame, 1), make(chan struct{})
 	go func(source frameSource) { pending <- readFrameFrom(source) }(r.connection)
-	go func() {
+	go func(isMidTransmission bool) {
 		for ctxtime.Sleep(ctx, finishPollInterval) == nil {
-			if r.hasSenderFinished(ctx) {
+			if r.hasSenderFinished(ctx, isMidTransmission) {
 				close(finished)
 				return
 			}
 		}
-	}()
+	}(r.isMidTransmission)
 	select {
 	case next := <-pending:
 		return next
@@ -56,7 +57,13 @@ func (r *Receiver) waitForFrame() frame {
 }
 
 // hasSenderFinished is false if no manager answers.
-func (c *Client) hasSenderFinished(ctx context.Context, id string) bool {
+func (c *Client) hasSenderFinished(ctx context.Context, id string, isMidTransmission bool) bool {
 	stream, err := c.GetStream(ctx, id)
-	return err == nil && stream.InputStatus != nil && stream.InputStatus.HasFinished
+	return err == nil && isTransmissionOver(stream, isMidTransmission)
+}
+
+// isTransmissionOver allows for a restart of the source gateway, which ends a native sender's connection and forgets whether it had finished.
+func isTransmissionOver(stream api.Stream, isMidTransmission bool) bool {
+	status := stream.InputStatus
+	return status != nil && (status.HasFinished || (isMidTransmission && stream.Input == "" && stream.BackupInput == "" && status.State == api.EndpointWaiting))
 }

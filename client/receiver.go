@@ -25,7 +25,9 @@ type Receiver struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	// hasSenderFinished asks the managers.
-	hasSenderFinished func(context.Context) bool
+	hasSenderFinished func(ctx context.Context, isMidTransmission bool) bool
+	// isMidTransmission is set from a message to the end or the abort of its transmission.
+	isMidTransmission bool
 	// mayHaveMissedEnd is set if the latest result was a discontinuity that can include the end of a transmission.
 	mayHaveMissedEnd bool
 	// pendingFrame is set while another goroutine reads the next frame.
@@ -63,26 +65,32 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 		cancel()
 		return nil, err
 	}
-	hasSenderFinished := func(ctx context.Context) bool { return c.hasSenderFinished(ctx, id) }
+	hasSenderFinished := func(ctx context.Context, isMidTransmission bool) bool {
+		return c.hasSenderFinished(ctx, id, isMidTransmission)
+	}
 	return &Receiver{connection: connection, connect: connect, ctx: ctx, cancel: cancel, hasSenderFinished: hasSenderFinished}, nil
 }
 
 // Receive waits for the next message, which is valid until the next call. It
 // returns io.EOF when a sender has finished, and a *DiscontinuityError in place of
 // missing messages. After either, the next call continues with the stream. A broken
-// connection is reopened and reported as a discontinuity.
+// connection is reopened and reported as a discontinuity. io.EOF also follows the
+// discontinuity of a transmission that a restart of the source gateway has cut off.
 func (r *Receiver) Receive() ([]byte, error) {
 	next := r.waitForFrame()
 	switch r.mayHaveMissedEnd = next.err != nil; {
 	case next.err != nil:
 		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
 	case next.frameType == native.FrameEnd:
+		r.isMidTransmission = false
 		return nil, io.EOF
 	case next.frameType == native.FrameDiscontinuity:
 		reason := api.DiscontinuityReason(next.payload)
 		r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort
+		r.isMidTransmission = r.isMidTransmission && r.mayHaveMissedEnd
 		return nil, &DiscontinuityError{Reason: reason}
 	default:
+		r.isMidTransmission = true
 		return next.payload, nil
 	}
 }

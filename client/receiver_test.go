@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
@@ -37,7 +38,7 @@ func TestEndWithinADiscontinuityIsReportedOnce(t *testing.T) {
 		frames := make(frameChannel, 2)
 		receiver := Receiver{
 			ctx: t.Context(), connection: frames, connect: func() (frameSource, error) { return frames, nil },
-			hasSenderFinished: func(context.Context) bool { return hasFinished.Load() },
+			hasSenderFinished: func(context.Context, bool) bool { return hasFinished.Load() },
 		}
 		frames <- frame{err: io.ErrUnexpectedEOF}
 		if _, err := receiver.Receive(); !errors.As(err, new(*DiscontinuityError)) {
@@ -55,4 +56,23 @@ func TestEndWithinADiscontinuityIsReportedOnce(t *testing.T) {
 			t.Errorf("got message %q and error %v, expected the next transmission", message, err)
 		}
 	})
+}
+
+func TestRestartedSourceEndsOnlyANativeTransmissionThatHasStarted(t *testing.T) {
+	for name, test := range map[string]struct {
+		input                       string
+		state                       api.EndpointState
+		isMidTransmission, expected bool
+	}{
+		"restarted":          {"", api.EndpointWaiting, true, true},
+		"before the sender":  {"", api.EndpointWaiting, false, false},
+		"the sender pauses":  {"", api.EndpointLost, true, false},
+		"an encoder returns": {"udp://:5000", api.EndpointWaiting, true, false},
+	} {
+		stream := api.Stream{StreamSpec: api.StreamSpec{Input: test.input}}
+		stream.InputStatus = &api.InputStatus{State: test.state}
+		if actual := isTransmissionOver(stream, test.isMidTransmission); actual != test.expected {
+			t.Errorf("%s: isTransmissionOver is %t, expected %t", name, actual, test.expected)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
@@ -34,5 +35,27 @@ func TestInterruptedPipelineAbortsTheTransmission(t *testing.T) {
 	receive.SendSignal(syscall.SIGTERM)
 	if result := receive.Wait(); result.ExitStatus != 1 {
 		t.Errorf("receive has the result %+v, expected status 1", result)
+	}
+}
+
+func TestReceiverEndsIfTheSourceRestartsWithAFinishedTransmission(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.MeshTopology)
+	stream := startNativeStream(t, cluster, 1)
+	sender := stream.openAndSend("first")
+	stream.expectNext("first")
+	cluster.ApplyFault("kill", "east")
+	if err := sender.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	cluster.ApplyFault("kill", "studio")
+	cluster.ApplyFault("restart", "studio")
+	cluster.ApplyFault("restart", "east")
+	_, err := stream.receiver.Receive()
+	for errors.As(err, new(*client.DiscontinuityError)) {
+		_, err = stream.receiver.Receive()
+	}
+	if !errors.Is(err, io.EOF) {
+		t.Errorf("the error is %v, expected io.EOF", err)
 	}
 }
