@@ -7,3 +7,6 @@ A connection that starts with the stream's first packet now has no gap. Test: `T
 
 **Open:** if the stream has carried messages before, the report remains. Positions do not rise by one, so the client cannot tell that nothing lies
 between two of them, and it errs on the side of a report. Test: `TestPairThatRestartsDuringAPauseReportsNoDiscontinuity`.
+
+`TestReceiverSucceedsExactlyWithTheWholeTransmission` tolerates the same result after a restart of a site's only gateway or of the source, and if only the record
+of the end is lost. A fix needs the transmission's length at its end, and a way to take back a discontinuity that the Go client has returned.

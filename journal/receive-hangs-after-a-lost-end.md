@@ -7,3 +7,10 @@ waits for a second transmission also ends, with status 1, if its only gateway re
 
 Repeating the end in the stream was rejected: a site that is cut off from an idle stream would report the repetitions as lost.
 Test: `TestEndWithinADiscontinuityIsReportedOnce`.
+
+`TestReceiverSucceedsExactlyWithTheWholeTransmission` runs `receive` and the Go client through random faults and changes. Its seed 45 killed the source gateway
+after `Finish`, and the restarted gateway did not know of that. A receiver in mid-transmission now also ends if a native input waits for its first sender
+(`TestReceiverEndsIfTheSourceRestartsWithAFinishedTransmission`). A reading found that a pair's client reported no gap, and so asked nobody, if a restarted gateway
+had joined before the client reconnected (`TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced`).
+
+**Open:** if the source gateway restarts before the receiver has any message of a finished transmission, nothing shows that there was one, and the receiver waits for a sender.

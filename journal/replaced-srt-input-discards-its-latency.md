@@ -8,3 +8,6 @@ The next input opens at once and is read afterwards. The two overlap in time, so
 
 A held gateway and a standby input still discard, and so does a second change or the stream's end within the latency.
 Tests: `TestReplacedInputDeliversWhatItBuffers`, `TestReplacedInputThatMustCloseCountsWhatItBuffers`, `TestStoppedInputFreesItsAddressAndDeliversWhatItBuffers`.
+
+With srt-live-transmit and a new URL on the same port, the first fix left a silent gap of 42 ms while the encoder reconnected. That is again an `input-loss`
+(`TestSenderThatMustReconnectToItsReplacedInputIsALoss`).
