@@ -7,4 +7,7 @@ kept the old reservations and only renumbered them.
 
 **Fix.** A change of a paired gateway's links sums the plans again. Without bookings, that needs cluster version 3, because it can refuse a topology that earlier builds accept.
 
-**Test.** `TestReorderedLinksOfASourcePairKeepTheLedgerExact`.
+That left the bug below version 3. A tester of the operator's tools showed that later creates then overbook a link, and that no manager could read the next snapshot.
+The leader now refuses such a topology until `raise-version`. A snapshot that `78c6add` has overbooked in this way opens, because refusing it would lose every reservation.
+
+**Tests.** `TestReorderedLinksOfASourcePairKeepTheLedgerExact`, `TestReorderThatMovesADetourNeedsClusterVersion3`, `TestOverbookedSnapshotOpensWhole`.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -101,12 +102,30 @@ func checkStreamsStayValid(current, next *state.State, streams []*state.Stream) 
 			if err != nil {
 				return fmt.Errorf("stream %s: %w; remove that receiver or backup source from the stream first", stream.ID, err)
 			}
+			if !current.HasClusterVersion(nodeapi.ClusterVersion3) && !maps.Equal(mapSourceDetours(graph, generation.Plan), mapSourceDetours(next.Graph(), reindexed)) {
+				return fmt.Errorf("the order of the source's links would move a detour of stream %s, which needs cluster version 3; "+
+					"keep the exported order, or run cluster raise-version", stream.ID)
+			}
 		}
 		if err := validateSpec(next, stream.Spec); err != nil && !stream.IsDeleted && validateSpec(current, stream.Spec) == nil {
 			return fmt.Errorf("stream %s would become invalid, so update or delete it first: %w", stream.ID, err)
 		}
 	}
 	return nil
+}
+
+// mapSourceDetours returns the backup link of each gateway of a sending pair, by id. It depends on the
+// order of the links, and below cluster version 3 a topology change does not move its reservation.
+func mapSourceDetours(graph *topology.Graph, p *plan.Plan) map[string]string {
+	linkIDs := map[string]string{}
+	for _, part := range p.ListParts() {
+		for _, gateway := range graph.Gateways(graph.NodeSite(part.Source)) {
+			if node, found := part.FindForwardingNode(graph, gateway); found && node.BackupArc != topology.NoArc {
+				linkIDs[graph.NodeID(gateway)] = graph.LinkID(node.BackupArc.Link())
+			}
+		}
+	}
+	return linkIDs
 }
 
 func (r ApplyTopology) completeTopology(current *topology.Graph) api.Topology {

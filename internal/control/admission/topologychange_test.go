@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -123,4 +124,25 @@ func TestReorderedLinksOfASourcePairKeepTheLedgerExact(t *testing.T) {
 	network.Links[0].CapacityMbps++
 	c.mustSubmit(admission.ApplyTopology{Topology: network})
 	c.checkSnapshotLedger()
+}
+
+func TestReorderThatMovesADetourNeedsClusterVersion3(t *testing.T) {
+	network := pairSites(topologytest.BuildTopology(t, "S:a T:b T:c a:b,100,10 a:c,100,10 b:c,100,10 b:R a:R,100,20 c:B a:B,100,20"), "S", "T")
+	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0), lastEntries: map[uint32]*state.Stream{}}
+	c.replaceLeader()
+	if err := c.Apply(c.Position(), &state.Command{Topology: &network, ClusterVersion: nodeapi.ClusterVersion2}); err != nil {
+		t.Fatal(err)
+	}
+	spec := newSpec(1, "S", "R", "B")
+	spec.MaxDelayMs = new(5.0)
+	c.createActiveStream("match", spec)
+	changed := c.ExportTopology()
+	changed.Links[0].CapacityMbps++
+	c.mustSubmit(admission.ApplyTopology{Topology: changed})
+	changed = c.ExportTopology()
+	slices.Reverse(changed.Links)
+	changed.Links[0].CapacityMbps++
+	if _, err := admission.Decide(admission.Input{State: c.State, Now: c.now}, admission.ApplyTopology{Topology: changed}); !api.IsProblem(err, api.ProblemRefused) {
+		t.Errorf("the error is %v, expected a refusal", err)
+	}
 }

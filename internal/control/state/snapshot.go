@@ -85,9 +85,6 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, erro
 	if err := s.readStreams(bufio.NewReader(io.MultiReader(decoder.Buffered(), reader)), header.StreamCount, runTasks); err != nil {
 		return nil, err
 	}
-	if err := s.checkCapacity(); err != nil {
-		return nil, fmt.Errorf("snapshot is overbooked: %w", err)
-	}
 	s.derateLedger()
 	return s, nil
 }

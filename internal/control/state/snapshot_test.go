@@ -91,7 +91,6 @@ func TestUnreadableFormatsAreClearErrors(t *testing.T) {
 		`unknown field "bookings"`:     strings.Replace(snapshot, `"applied":`, `"bookings":[],"applied":`, 1),
 		"cluster version is 99":        strings.Replace(snapshot, `"applied":`, `"cluster_version":99,"applied":`, 1),
 		"stream 1 of 1":                snapshot[:len(snapshot)-10],
-		"overbooked":                   strings.ReplaceAll(snapshot, `"capacity_mbps":100`, `"capacity_mbps":1`),
 		"EOF":                          "",
 	} {
 		if _, err := state.ReadSnapshot(strings.NewReader(input)); err == nil || !strings.Contains(err.Error(), expectedError) {
@@ -102,6 +101,18 @@ func TestUnreadableFormatsAreClearErrors(t *testing.T) {
 		if _, err := state.DecodeCommands([]byte(entry)); err == nil || !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("DecodeCommands returned %v, expected an error with %q", err, expectedError)
 		}
+	}
+}
+
+// Release 78c6add can overbook a link after the links of a source pair were reordered.
+func TestOverbookedSnapshotOpensWhole(t *testing.T) {
+	snapshot := strings.ReplaceAll(string(encodeSnapshot(t, newPopulatedFixture(t).State)), `"capacity_mbps":100`, `"capacity_mbps":1`)
+	restored, err := state.ReadSnapshot(strings.NewReader(snapshot))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if actual := string(encodeSnapshot(t, restored)); actual != snapshot || len(restored.Ledger().ListShortfalls()) == 0 {
+		t.Errorf("the restored snapshot is %q, expected %q and a shortfall", actual, snapshot)
 	}
 }
 
