@@ -73,7 +73,14 @@ const (
 	driftDivisor = 1000
 	// A timestamp that differs from the previous one by more than maxTimestampStep may have wrapped.
 	maxTimestampStep = time.Minute
+	timestampPeriod  = (1 << 32) * time.Microsecond
 )
+
+// isTimestampWrap reports whether the apparent delay of a message is instead a pause of its source for whole timestamp periods.
+func isTimestampWrap(delay time.Duration) bool {
+	pause := delay.Round(timestampPeriod)
+	return pause > 0 && (delay-pause).Abs() < maxTimestampStep+pause/driftDivisor
+}
 
 // markReader bounds the ingest times of a stream's messages at a receiver.
 type markReader struct {
@@ -88,7 +95,9 @@ type markReader struct {
 // observe takes the next message. sourceMark is that of its packet.
 func (r *markReader) observe(now monotime.Time, epoch uint32, ingest framing.Timestamp, sourceMark nodeapi.Mark, clock managerClock, info *StreamInfo) {
 	if step := time.Duration(int32(ingest-r.timestamp)) * time.Microsecond; epoch == r.epoch && step.Abs() < maxTimestampStep {
-		now = min(now, r.undelayedArrival.Add(step+step.Abs()/driftDivisor))
+		if expectedAt := r.undelayedArrival.Add(step + step.Abs()/driftDivisor); expectedAt < now && !isTimestampWrap(now.Sub(expectedAt)) {
+			now = expectedAt
+		}
 	}
 	r.undelayedArrival, r.timestamp, r.epoch = now, ingest, epoch
 	if r.mark = max(r.mark, sourceMark); r.mark < r.latestStart {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // setManagerClock gives s the managers' time, with an error. At p.now that time is handoverTime.
@@ -132,4 +134,18 @@ func TestReceiverRemovedAfterTheBookedEndStopsAtOnce(t *testing.T) {
 	p.advance(2 * time.Second)
 	p.sent = nil
 	p.expectAllDelivered(timedURL)
+}
+
+func TestStartDuringAPauseOfWholeTimestampPeriodsWithholdsNothing(t *testing.T) {
+	clock, info := managerClock{origin: handoverTime}, &StreamInfo{Burst: time.Second}
+	for pause := 10 * time.Minute; pause < 48*time.Hour; pause += 50 * time.Second {
+		var reader markReader
+		reader.observe(monotime.Time(time.Hour), 1, 0, 0, clock, info)
+		reader.latestStart = nodeapi.Mark(handoverTime.Add(time.Hour + pause - 5*time.Minute).UnixNano())
+		// The source's clock is 500 ppm slow.
+		reader.observe(monotime.Time(time.Hour+pause), 1, framing.NewTimestamp(monotime.Time(pause-pause/2000)), 0, clock, info)
+		if reader.mark < reader.latestStart {
+			t.Fatalf("after a pause of %v, the mark is %v before the start", pause, time.Duration(reader.latestStart-reader.mark))
+		}
+	}
 }
