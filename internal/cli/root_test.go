@@ -94,6 +94,7 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 	t.Setenv(clusterConfigVariable, "")
 	t.Chdir(t.TempDir())
 	createTextFile(t, "spec.json", `{"rate": 8}`)
+	createTextFile(t, "patch.json", `{"end_at": null}`)
 	runCommandCases(t, []commandCase{
 		{"streams", 2, `unknown command "streams"`},
 		{"stream lst", 2, `unknown command "lst"`},
@@ -109,6 +110,7 @@ func TestInvalidUsageHasExitStatus2(t *testing.T) {
 		{"status --timeout 0s", 2, "--timeout is 0s"},
 		{"stream create s --source a", 2, "missing --receivers, --rate-mbps"},
 		{"stream create s --file spec.json", 2, `spec.json: unknown field "rate"`},
+		{"stream update s --file patch.json", 2, "patch.json: end_at is null"},
 		{"stream create s --file spec.json --source a", 2, "[file source] were all set"},
 		{"stream update s", 2, "at least one of the flags"},
 		{"stream update s --label a", 2, `--label is "a"`},

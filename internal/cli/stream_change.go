@@ -12,7 +12,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
-	"github.com/palomar-broadcast/treecast/internal/config"
 )
 
 // streamFlags holds the flags that stream create and stream update share.
@@ -162,7 +161,7 @@ func newStreamCreateCommand() *cobra.Command {
 func (f *streamCreateFlags) buildSpec(cmd *cobra.Command) (err error) {
 	spec := &f.spec
 	if f.requestFile != "" {
-		return wrapUsageError(config.ReadStrictJSON(f.requestFile, spec))
+		return readRequestFile(f.requestFile, spec, false)
 	}
 	if missing := slices.DeleteFunc([]string{"source", "receivers", "rate-mbps"}, cmd.Flags().Changed); len(missing) > 0 {
 		return newUsageError("missing --%s", strings.Join(missing, ", --"))
@@ -231,7 +230,7 @@ func newStreamUpdateCommand() *cobra.Command {
 func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	patch := &f.patch
 	if f.requestFile != "" {
-		return wrapUsageError(config.ReadStrictJSON(f.requestFile, patch))
+		return readRequestFile(f.requestFile, patch, true)
 	}
 	// An unset shell variable gives an empty list, which would succeed without a change.
 	for _, name := range []string{"add-receivers", "remove-receivers", "remove-outputs"} {

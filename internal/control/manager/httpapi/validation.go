@@ -10,11 +10,11 @@ import (
 	"net/url"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/requestbody"
 )
 
 // This file rejects the parts of a request that huma or a handler would ignore.
@@ -24,8 +24,6 @@ const maxEmptyBodyBytes = 64
 
 var (
 	preconditionHeaders = []string{"If-Match", "If-None-Match", "If-Unmodified-Since"}
-	// clearableFields are the body fields in which "" means "none".
-	clearableFields = []string{"input", "backup_source", "backup_input"}
 )
 
 // validateRequest returns the query. It precedes forwarding, because a leader of an older build rejects less.
@@ -57,16 +55,11 @@ func parseQuery(route api.Route, request *http.Request) (url.Values, error) {
 			return nil, api.NewProblem(api.ProblemInvalid, "query.%.80s is empty, must have a value or be omitted", name)
 		case len(values) > 1 && name != api.QueryLabel:
 			return nil, api.NewProblem(api.ProblemInvalid, "query.%.80s has %d values, must have 1", name, len(values))
-		case name == api.QueryEndAt && isZeroTime(values[0]):
+		case name == api.QueryEndAt && requestbody.IsZeroTime(values[0]):
 			return nil, api.NewProblem(api.ProblemInvalid, "query.%s is %s, must be in the future or be omitted", name, values[0])
 		}
 	}
 	return query, nil
-}
-
-func isZeroTime(text string) bool {
-	parsed, err := time.Parse(time.RFC3339, text)
-	return err == nil && parsed.IsZero()
 }
 
 // validatePreconditions rejects a condition that a change would not evaluate.
@@ -112,22 +105,15 @@ func bufferBody(request *http.Request, maxBytes int64) ([]byte, error) {
 	return body, nil
 }
 
-// validateBodyFields rejects an optional field whose value decodes like its absence. null stands for the
-// default in a new object, and for an empty list. In a patch it would read as a removal that does not happen.
 func (s *Server) validateBodyFields(operation *huma.Operation, body []byte) error {
 	var fields map[string]json.RawMessage
 	_ = decodeRequestBody(body, &fields) // Huma reports a malformed body.
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		schema := s.operations.OpenAPI().Components.Schemas.SchemaFromRef(operation.RequestBody.Content["application/json"].Schema.Ref)
-		var text *string
-		if schema.Properties[name] == nil || slices.Contains(schema.Required, name) || json.Unmarshal(fields[name], &text) != nil {
-			continue
-		}
-		isIgnoredNull := text == nil && operation.Method == http.MethodPatch && schema.Properties[name].Type != huma.TypeArray
-		isIgnoredText := text != nil && (*text == "" || isZeroTime(*text)) && !slices.Contains(clearableFields, name)
-		if isIgnoredNull || isIgnoredText {
-			return api.NewProblem(api.ProblemInvalid, "%s is %s, must have a value or be omitted", name, fields[name])
-		}
+	if len(fields) == 0 {
+		return nil
+	}
+	bodyType := s.operations.OpenAPI().Components.Schemas.TypeFromRef(operation.RequestBody.Content["application/json"].Schema.Ref)
+	if err := requestbody.ValidateFields(fields, bodyType, operation.Method == http.MethodPatch); err != nil {
+		return api.NewProblem(api.ProblemInvalid, "%v", err)
 	}
 	return nil
 }
