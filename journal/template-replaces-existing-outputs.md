@@ -5,3 +5,6 @@ Found by a tester of the core promises. An update added receivers by label with 
 - **Cause:** The template applied to all of `add_receivers`, and not only to the sites that were new.
 - **Fix:** It applies to the new receivers, as the stream's stored template does.
 - **Test:** `TestTemplateOfAnUpdateKeepsTheOutputsOfExistingReceivers`.
+
+Testers also found two cases at pairs. A template gave a third output to a site whose gateways had their own: `TestTemplateSkipsASiteWhoseGatewaysHaveOutputs`.
+A gateway's id in `remove_receivers` deleted its outputs and kept the site, and is now invalid: `TestRemovalOfAGatewayFromTheReceiversIsInvalid`.

@@ -73,3 +73,15 @@ func TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalOfAGatewayFromTheReceiversIsInvalid(t *testing.T) {
+	c := newPairClusterWithGatewayOutputs(t)
+	c.expectProblem(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{RemoveReceivers: []string{"A"}}}, api.ProblemInvalid)
+}
+
+func TestTemplateSkipsASiteWhoseGatewaysHaveOutputs(t *testing.T) {
+	c, spec := newPairCluster(t), newSpec(1, "S", "P")
+	spec.Outputs, spec.OutputTemplate = map[string]api.URLList{"A": {"udp://192.0.2.1:6000"}}, "udp://{site}.example:6000"
+	c.createActiveStream("news", spec)
+	expectIDs(t, "outputs of the site", c.getStream("news").Outputs["P"])
+}

@@ -64,7 +64,8 @@ func expandTemplate(graph *topology.Graph, template string, receivers []string, 
 	maps.Copy(expanded, outputs)
 	for _, id := range receivers {
 		site := findSiteOf(graph, id)
-		if _, isNamed := outputs[id]; isNamed || site.ID == "" {
+		hasOutputs := func(gateway api.TopologyNode) bool { return len(outputs[gateway.ID]) > 0 }
+		if _, isNamed := outputs[id]; isNamed || site.ID == "" || slices.ContainsFunc(site.Gateways, hasOutputs) {
 			continue
 		}
 		values := map[string]string{"{site}": site.ID}

@@ -141,6 +141,11 @@ func findNearestSite(graph *topology.Graph, id string) string {
 // validateRemovedSites checks the sites of patch that the patched spec no longer names.
 // The removal of a site that is no receiver changes nothing, so that a request can be repeated.
 func validateRemovedSites(current *state.State, patch api.StreamPatch) error {
+	for _, id := range patch.RemoveReceivers {
+		if siteID := findSiteID(current.Graph(), id); siteID != id {
+			return newInvalidProblem("remove_receivers: %q is a gateway, must be its site %q", id, siteID)
+		}
+	}
 	return cmp.Or(
 		validateSites(current, "remove_receivers:", patch.RemoveReceivers),
 		validateSites(current, "outputs:", slices.Sorted(maps.Keys(patch.Outputs))),
