@@ -8,6 +8,14 @@ bucket held enough for a stream's packet, so the policer dropped only the stream
 **Fix.** Below about 5 Mbit/s, the first loss ends a trial on a link that had none before. After a trial with loss, padding has the full size.
 All 12 tests then keep the promises. Test: `TestLinkTestLosesNothingBehindAThinPolicer`.
 
-**Open.** The added delay is still above the manual's: 40 to 75 ms at 1.5 to 2 Mbit/s, up to 190 ms at 1, and 96 to 334 ms at 0.6. Without a policer
-it is up to 50 ms. On a policed 2 Mbit/s that is 85% full, 3 of 12 tests still degrade the link for a moment (before: 12).
-Only a loss reveals a policer, and a slow stream notices and repairs a loss at its own packet rate. The same test marks this.
+**The delay.** It was still up to 334 ms, because a slow stream notices a loss only with its next packet. While a trial may meet a policer, a marker now
+follows each packet of a link that carries at most three in a round trip. A repair request suspends the padding, and the repair may borrow capacity.
+
+Traces showed two more takers of the policer's tokens. A lost packet starts the link's MTU probes, which now wait for the repair. A request that
+crossed its repair caused a duplicate, which made the policer drop the next packet, again and again. Such a request is now ignored.
+
+In 108 tests on policed circuits of 0.6 to 4 Mbit/s with delays of 2 and 5 ms, the longest added delay fell from 302 to 78 ms.
+
+**Open.** With a delay of 15 or 30 ms, a repair takes several round trips: up to 238 and 622 ms (before: 490 and 622). The simulation reports a violation in 5 of those 108 tests (before: 11).
+Fast repair on links with more packets made some of them worse. `TestLinkTestAddsOneRoundTripBehindALongThinPolicer` marks this.
+A nearly full thin circuit can be degraded for a moment. On a shaped 1 Mbit/s with three streams of 0.2, that now happens in 3 of 6 tests (before: none), with up to 183 ms of delay (before: 237).

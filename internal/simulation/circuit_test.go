@@ -116,21 +116,36 @@ func TestLinkTestMeasuresACircuitAndDisturbsNoStream(t *testing.T) {
 	}
 }
 
+// measureThinPolicerTest returns the latency that a link test adds to a slow stream behind a policer of 0.6 Mbit/s.
+func measureThinPolicerTest(t *testing.T, delayMs float64, startOffset time.Duration) time.Duration {
+	t.Helper()
+	circuit := api.TopologyLink{CapacityMbps: 20, DelayMs: delayMs, BurstBytes: 15_000}
+	network := startWithCircuit(t, circuit, api.StreamSpec{RateMbps: 0.2, Mode: api.ModeBestEffort})
+	network.arcs[0].SetConditions(wan.Conditions{CapacityPercent: 3})
+	network.Run(3*time.Second + startOffset)
+	usualLatency := network.TakeExtremes().Latency
+	runLinkTest(t, network)
+	addedLatency := network.TakeExtremes().Latency - usualLatency
+	checkPromises(t, network)
+	return addedLatency
+}
+
 func TestLinkTestLosesNothingBehindAThinPolicer(t *testing.T) {
 	t.Parallel()
 	const maxAddedLatency = 50 * time.Millisecond
-	var symptom error
 	for index := range 6 {
-		circuit := api.TopologyLink{CapacityMbps: 20, DelayMs: 5, BurstBytes: 15_000}
-		network := startWithCircuit(t, circuit, api.StreamSpec{RateMbps: 0.2, Mode: api.ModeBestEffort})
-		network.arcs[0].SetConditions(wan.Conditions{CapacityPercent: 3})
-		network.Run(3*time.Second + time.Duration(index)*14*time.Millisecond)
-		usualLatency := network.TakeExtremes().Latency
-		runLinkTest(t, network)
-		if addedLatency := network.TakeExtremes().Latency - usualLatency; addedLatency > maxAddedLatency {
-			symptom = fmt.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
+		if addedLatency := measureThinPolicerTest(t, 5, time.Duration(index)*14*time.Millisecond); addedLatency > maxAddedLatency {
+			t.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
 		}
-		checkPromises(t, network)
+	}
+}
+
+func TestLinkTestAddsOneRoundTripBehindALongThinPolicer(t *testing.T) {
+	t.Parallel()
+	const maxAddedLatency = 70 * time.Millisecond
+	var symptom error
+	if addedLatency := measureThinPolicerTest(t, 30, 0); addedLatency > maxAddedLatency {
+		symptom = fmt.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
 	}
 	knownbug.ExpectFailure(t, "link-test-on-thin-circuit", symptom)
 }

@@ -83,7 +83,11 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	opened.activate(now)
 }
 
-func (b *branch) activate(now monotime.Time) { b.peer.scheduler.Activate(now, &b.flow) }
+func (b *branch) activate(now monotime.Time) {
+	if b.peer.scheduler.Activate(now, &b.flow); b.peer.test != nil {
+		b.peer.test.watchBranch(b)
+	}
+}
 
 // skipBacklog makes the branch continue like a new one. A marker must not
 // overtake its next packet, because the log may end far behind the live edge.

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -32,11 +33,21 @@ type linkTest struct {
 	peer                   *peer
 	meter                  *linkmeter.Meter
 	queryFlow, paddingFlow scheduler.Flow
+	// watched holds the branches that may have packets to send.
+	watched []watchedBranch
+	// repairedAt holds the repairs of the last round trip.
+	repairedAt map[wire.RepairRequest]monotime.Time
+}
+
+type watchedBranch struct {
+	*branch
+	// markedSequence is the position of the cursor that the peer last got.
+	markedSequence uint64
 }
 
 func startLinkTest(now monotime.Time, peer *peer, id string) *linkTest {
 	entry := peer.entry
-	test := &linkTest{id: id, peer: peer, meter: linkmeter.New(now, linkmeter.Config{
+	test := &linkTest{id: id, peer: peer, repairedAt: map[wire.RepairRequest]monotime.Time{}, meter: linkmeter.New(now, linkmeter.Config{
 		CapacityBps:   min(entry.CapacityBps, cmp.Or(plan.GetPacingBudget().ComputeBurstLimitBps(entry), entry.CapacityBps)),
 		OverheadBytes: entry.OverheadBytes, AssumedOverheadBytes: peer.getAssumedFraming(),
 		PacketSize: wire.MaxPlaintextSize(entry.MTU) + peer.getTransportOverhead(),
@@ -72,6 +83,51 @@ func (t *linkTest) activateFlows(now monotime.Time) {
 	if t.meter.GetPaddingSize(now, t.peer.scheduler.ChargedBytes()) > 0 {
 		t.peer.scheduler.Activate(now, &t.paddingFlow)
 	}
+}
+
+func (t *linkTest) watchBranch(b *branch) {
+	if t.meter.NeedsFastRepair() && !slices.ContainsFunc(t.watched, func(other watchedBranch) bool { return other.branch == b }) {
+		t.watched = append(t.watched, watchedBranch{b, b.cursor.Next()})
+	}
+}
+
+// markPositions follows each run of the scheduler. A marker is small enough to pass the policer
+// that has dropped the packet before it, so the peer need not wait for the next packet to notice.
+func (t *linkTest) markPositions(now monotime.Time) {
+	if !t.canSend() {
+		return
+	}
+	remaining := t.watched[:0]
+	for _, b := range t.watched {
+		if next := min(b.cursor.Next(), b.stream.log.Next()); next != b.markedSequence && !b.isClosed {
+			for route := range b.listSubscribedArcs() { // A marker without a Serial confirms nothing, and is not forwarded.
+				t.peer.scheduler.Charge(t.peer.queueMarker(now, wire.Marker{Next: b.stream.getPacketID(next), Generation: route.entry.Generation}))
+				break
+			}
+			b.markedSequence = next
+		}
+		if !b.isClosed && b.cursor.HasBacklog(&b.stream.log) {
+			remaining = append(remaining, b)
+		}
+	}
+	t.watched = remaining
+}
+
+// admitRepair leaves a policer's tokens to the requested repair, which also replaces the probe for the lost size. It returns false
+// for a request that has crossed its repair, because a duplicate would take the tokens of the next packet. t may be nil.
+func (t *linkTest) admitRepair(now monotime.Time, request wire.RepairRequest) bool {
+	if !t.canSend() || !t.meter.NeedsFastRepair() {
+		return true
+	}
+	maps.DeleteFunc(t.repairedAt, func(_ wire.RepairRequest, at monotime.Time) bool {
+		return now.Sub(at) > t.peer.session.RoundTrip()+plan.RetryMargin/2
+	})
+	if _, isInFlight := t.repairedAt[request]; isInFlight {
+		return false
+	}
+	t.repairedAt[request] = now
+	t.peer.session.PostponeProbe(t.meter.YieldToRepair(now))
+	return true
 }
 
 // getDeadline returns when the meter next has a packet. The scheduler has the deadline of one that already waits.

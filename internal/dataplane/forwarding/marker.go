@@ -96,16 +96,22 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 			b.hasMarker, b.markerSequence = true, min(b.markerSequence, arc.markers.sequence)
 			continue
 		}
-		if len(peer.markers)+wire.MarkerSize > peer.control.datagramSize {
-			peer.sendMarkers(now)
-		}
-		if len(peer.markers) == 0 {
-			size += peer.getTransportOverhead()
-		}
-		peer.markers = wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate}.Append(peer.markers)
-		arc.markers.hasMarker, b.hasSentMarker, size = false, true, size+wire.MarkerSize
+		size += peer.queueMarker(now, wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate})
+		arc.markers.hasMarker, b.hasSentMarker = false, true
 	}
 	return size
+}
+
+// queueMarker returns the size that marker adds on the wire.
+func (p *peer) queueMarker(now monotime.Time, marker wire.Marker) (size int) {
+	if len(p.markers)+wire.MarkerSize > p.control.datagramSize {
+		p.sendMarkers(now)
+	}
+	if len(p.markers) == 0 {
+		size = p.getTransportOverhead()
+	}
+	p.markers = marker.Append(p.markers)
+	return size + wire.MarkerSize
 }
 
 func (p *peer) sendMarkers(now monotime.Time) {

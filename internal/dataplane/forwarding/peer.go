@@ -98,6 +98,7 @@ func (p *peer) transmit(now monotime.Time) {
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
 	deadline := p.scheduler.Run(now)
+	p.test.markPositions(now)
 	p.sendMarkers(now)
 	sentBytes := p.counters.SentBytes
 	p.transmitAt = min(deadline, p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))

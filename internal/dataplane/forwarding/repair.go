@@ -238,7 +238,7 @@ func (s *Stream) requestDeferredHoles(now monotime.Time, needed streamlog.Range)
 
 func (s *Stream) receiveRepairRequest(now monotime.Time, peer *peer, request wire.RepairRequest) {
 	branch, from := s.findBranch(peer), request.From.Sequence
-	if branch == nil || request.From.Epoch != s.epoch || from > maxSequence {
+	if branch == nil || request.From.Epoch != s.epoch || from > maxSequence || !peer.test.admitRepair(now, request) {
 		return
 	}
 	needed := streamlog.Range{From: from, To: from + uint64(request.Count)}

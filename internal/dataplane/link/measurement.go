@@ -40,6 +40,9 @@ func (s *Session) SendTest(now monotime.Time, frames []byte) int {
 	return s.seal(wire.Transport, frames, nil, s.segmentation.hasPassed) + s.udpOverhead
 }
 
+// PostponeProbe spaces the next full-size probe as if one had left at sentAt.
+func (s *Session) PostponeProbe(sentAt monotime.Time) { s.probeSentAt = sentAt }
+
 // AnswerMeterQuery returns the response to a query of the peer's link test. The loss that the query announces does not count
 // against the link, unless that would end a degrade. The test pauses after any loss, so it hides no failure for long.
 func (s *Session) AnswerMeterQuery(now monotime.Time, query wire.MeterQuery, receivedBytes uint64) wire.MeterResponse {

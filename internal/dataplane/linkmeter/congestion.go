@@ -57,9 +57,8 @@ func (d *congestionDetector) observe(now monotime.Time, response wire.MeterRespo
 func (d *congestionDetector) getQueueDelay() time.Duration { return slices.Min(d.queueDelays[:]) }
 
 // isCongested ignores a delay below packetTime, which a query can have behind one packet on an idle link.
-// A thin link repairs slowly, so its first loss counts, unless isLossy tells that it loses datagrams at any load.
-func (d *congestionDetector) isCongested(packetTime time.Duration, isLossy bool) bool {
-	if d.lossScore > 0 && !isLossy && maxLossScore*packetTime > maxQueueDelay {
+func (d *congestionDetector) isCongested(packetTime time.Duration, stopsAtFirstLoss bool) bool {
+	if d.lossScore > 0 && stopsAtFirstLoss {
 		return true
 	}
 	return d.getQueueDelay() > d.jitter+max(maxQueueDelay, packetTime) || d.lossScore > maxLossScore || d.unansweredCount > maxUnansweredCount

@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // See journal/link-test.md for the measurements behind this package's constants.
@@ -38,6 +39,10 @@ const (
 	// round trips. A further pauseTime lets the queue drain, and the peer notice loss that the test has not caused.
 	repairRoundTripCount = 2
 	pauseTime            = 400 * time.Millisecond
+	// A link that carries at most maxSparsePacketCount packets in a round trip makes
+	// one repair attempt in each round trip, if three of those fit.
+	maxSparsePacketCount = 3
+	maxSparseRoundTrip   = plan.RepairTime/3 - plan.RetryMargin
 
 	// Padding leaves in packets of paddingPacketTime at the trial's rate, and in bursts of at most paddingBurstTime.
 	paddingPacketTime = 4 * time.Millisecond
@@ -74,8 +79,8 @@ type Meter struct {
 	startedAt, phaseStartedAt monotime.Time
 	queriedAt                 monotime.Time
 	wasDown                   bool
-	// hasPolicer is set once a trial has ended with loss.
-	hasPolicer bool
+	// hasPolicer is set once a trial has ended with loss, and hasFailedTrial once one has ended with that or a queue.
+	hasPolicer, hasFailedTrial bool
 
 	detector congestionDetector
 	mtu      mtuSearch
@@ -86,8 +91,9 @@ type Meter struct {
 	previousTrial period
 
 	// load is charged with all that the link sends, so padding adds only what the streams leave of a trial's rate.
-	load         scheduler.Bucket
-	chargedBytes uint64
+	load             scheduler.Bucket
+	chargedBytes     uint64
+	paddingResumesAt monotime.Time
 
 	result nodeapi.LinkTestResult
 }
@@ -178,8 +184,9 @@ func (m *Meter) startTrial(now monotime.Time) {
 }
 
 func (m *Meter) updateTrial(now monotime.Time) {
-	if m.detector.isCongested(m.search.getPacketTime(), m.result.LostCount > 0) {
+	if m.detector.isCongested(m.search.getPacketTime(), m.stopsAtFirstLoss()) {
 		m.previousTrial, m.hasPolicer = period{}, m.hasPolicer || m.detector.lossScore > 0
+		m.hasFailedTrial = true
 		m.search.recordFailure()
 		m.enterPhase(now, pausing)
 		return
@@ -217,9 +224,31 @@ func (m *Meter) enterPhase(now monotime.Time, next phase) {
 
 func (m *Meter) finish(limit api.TestLimit) { m.phase, m.result.Limit = done, limit }
 
-// IsRecoveringFromLoss reports whether a trial has just ended with loss. The link's scheduler must then lend no
+// IsRecoveringFromLoss reports whether a trial has just ended with loss, unless NeedsFastRepair. The link's scheduler must then lend no
 // capacity: a long link repeats each repair, so repairs at the declared rate would keep a policer dropping.
-func (m *Meter) IsRecoveringFromLoss() bool { return m.phase == pausing && m.detector.lossScore > 0 }
+func (m *Meter) IsRecoveringFromLoss() bool { return m.isPausingAfterLoss() && !m.NeedsFastRepair() }
+
+func (m *Meter) isPausingAfterLoss() bool { return m.phase == pausing && m.detector.lossScore > 0 }
+
+// NeedsFastRepair reports whether the test may make a policer drop a packet of streams
+// that are so slow that they would notice and repair the loss late at their own packet rates.
+func (m *Meter) NeedsFastRepair() bool {
+	roundTrip := m.detector.roundTrip
+	isSparse := roundTrip < maxSparseRoundTrip && m.search.loadBps*roundTrip.Seconds() <= 8*maxSparsePacketCount*api.MaxLinkPacketSize
+	hasShownQueue := m.hasFailedTrial || m.detector.jitter > maxQueueDelay/2
+	return (m.phase == runningTrial || m.isPausingAfterLoss()) && isSparse && m.stopsAtFirstLoss() && (m.hasPolicer || !hasShownQueue)
+}
+
+// stopsAtFirstLoss is true for a thin link, unless it loses datagrams at any load.
+func (m *Meter) stopsAtFirstLoss() bool {
+	return m.result.LostCount == 0 && maxLossScore*m.search.getPacketTime() > maxQueueDelay
+}
+
+// YieldToRepair suspends the padding until a response can show the loss, and returns that time.
+func (m *Meter) YieldToRepair(now monotime.Time) monotime.Time {
+	m.paddingResumesAt = now.Add(queryInterval)
+	return m.paddingResumesAt
+}
 
 // IsQueryDue reports whether the caller must send the result of TakeQuery.
 func (m *Meter) IsQueryDue(now monotime.Time) bool {
@@ -240,7 +269,7 @@ func (m *Meter) TakeQuery(now monotime.Time) (query wire.MeterQuery, packetSize 
 
 // GetPaddingSize returns the size of the IP packet of padding that is due, or zero. sentBytes counts all that the link has ever sent.
 func (m *Meter) GetPaddingSize(now monotime.Time, sentBytes uint64) int {
-	if m.phase != runningTrial {
+	if m.phase != runningTrial || now < m.paddingResumesAt {
 		m.chargedBytes, m.load.Tokens = sentBytes, 0
 		return 0
 	}
@@ -262,7 +291,7 @@ func (m *Meter) GetDeadline(now monotime.Time) monotime.Time {
 		deadline = m.queriedAt.Add(queryInterval)
 	}
 	if m.phase == runningTrial && m.load.Tokens <= 0 {
-		deadline = min(deadline, m.load.GetReadyTime())
+		deadline = min(deadline, max(m.load.GetReadyTime(), m.paddingResumesAt))
 	}
 	return deadline
 }
