@@ -14,8 +14,12 @@ import (
 func (v View) listStreamAlarms(s *streamVerdict) (alarms []api.Alarm) {
 	stream := s.stream
 	if s.schedule == verdict.Preempted || stream.IsPreempted() {
+		severity := api.SeverityCritical
+		if s.schedule == verdict.Unscheduled {
+			severity = api.SeverityWarning
+		}
 		return []api.Alarm{{
-			Kind: api.AlarmPreempted, Severity: api.SeverityCritical, Stream: stream.ID, Cause: api.CausePreempted,
+			Kind: api.AlarmPreempted, Severity: severity, Stream: stream.ID, Cause: api.CausePreempted,
 			Message: "stream " + stream.PreemptedBy + " has displaced it", Since: stream.PreemptAt,
 		}}
 	}
