@@ -48,7 +48,7 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 		return nil, err
 	}
 	summaries := make([]BundleSummary, len(nodes))
-	metricsPorts := assignMetricsPorts(nodes, metricsPort)
+	metricsPorts := assignMetricsPorts(nodes, metricsPort, readMetricsPorts(directory, nodes, metricsPort))
 	for index, node := range nodes {
 		if summaries[index], err = writer.syncBundle(node, wildcards[node.ID], metricsPorts[node.ID]); err != nil {
 			return nil, err
@@ -82,18 +82,43 @@ func openAuthority(directory string, topology api.Topology) (*bundleWriter, erro
 	return createAuthority(directory, topology)
 }
 
-// assignMetricsPorts gives each relay and gateway the lowest port from firstPort that is free on its host, or zero if firstPort is zero.
-func assignMetricsPorts(nodes []Node, firstPort uint16) map[string]uint16 {
+// readMetricsPorts returns the metrics ports of the existing bundles, which running nodes may use. It returns nil if they derive from another firstPort.
+func readMetricsPorts(directory string, nodes []Node, firstPort uint16) map[string]uint16 {
+	ports, defaultPorts, hasSameFirstPort := map[string]uint16{}, assignMetricsPorts(nodes, firstPort, nil), false
+	for id, defaultPort := range defaultPorts {
+		var stored Node
+		_ = readVersionedJSON(GetNodeFile(directory, id), &stored) // syncBundle creates a missing file, and reports any other error.
+		_, text, _ := net.SplitHostPort(stored.MetricsAddress)
+		if port, err := strconv.ParseUint(text, 10, 16); err == nil && uint16(port) >= firstPort {
+			ports[id] = uint16(port)
+			hasSameFirstPort = hasSameFirstPort || ports[id] == firstPort || ports[id] == defaultPort
+		}
+	}
+	if !hasSameFirstPort {
+		return nil
+	}
+	return ports
+}
+
+// assignMetricsPorts gives each relay and gateway its port in storedPorts if that is free
+// on its host, and otherwise the lowest free port from firstPort, or none if firstPort is zero.
+func assignMetricsPorts(nodes []Node, firstPort uint16, storedPorts map[string]uint16) map[string]uint16 {
 	ports, isUsed := map[string]uint16{}, map[string]bool{}
 	for _, node := range nodes {
 		isUsed[node.ListenAddress], isUsed[node.RaftListenAddress] = true, true
 	}
-	for _, node := range nodes {
+	assignIfFree := func(node Node, port uint16) {
 		host, _, _ := net.SplitHostPort(node.ListenAddress) // listNodes has validated it.
+		if address := net.JoinHostPort(host, strconv.Itoa(int(port))); port != 0 && !isUsed[address] {
+			ports[node.ID], isUsed[address] = port, true
+		}
+	}
+	for _, node := range nodes {
+		assignIfFree(node, storedPorts[node.ID])
+	}
+	for _, node := range nodes {
 		for port := firstPort; port != 0 && node.Role != pki.RoleManager && ports[node.ID] == 0; port++ {
-			if address := net.JoinHostPort(host, strconv.Itoa(int(port))); !isUsed[address] {
-				ports[node.ID], isUsed[address] = port, true
-			}
+			assignIfFree(node, port)
 		}
 	}
 	return ports

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
@@ -27,6 +28,21 @@ func TestRepeatedInitCompletesAClusterWhoseCreationFailed(t *testing.T) {
 		bootstrap := must.Get(config.LoadBootstrap(must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-1"))).BootstrapFile))
 		if bootstrap.AdminTokenSHA256 != fmt.Sprintf("%x", sha256.Sum256([]byte(token))) {
 			t.Errorf("%s: bootstrap.json does not have the admin token's hash", failingPath)
+		}
+	}
+}
+
+func TestRepeatedInitKeepsTheMetricsPortsOfExistingBundles(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	network.Sites[0].Address = "192.0.2.7:7403"
+	must.Get(config.SyncBundles(directory, network, 7410))
+	network.Relays = append(network.Relays, api.TopologyNode{ID: "bos", Address: "192.0.2.7:7402"})
+	for _, step := range []struct{ firstPort, gatewayPort, relayPort uint16 }{{7410, 7410, 7411}, {7410, 7410, 7411}, {7000, 7001, 7000}} {
+		must.Get(config.SyncBundles(directory, network, step.firstPort))
+		for id, expected := range map[string]uint16{"bos-1": step.gatewayPort, "bos": step.relayPort} {
+			if address := must.Get(config.LoadNode(config.GetNodeFile(directory, id))).MetricsAddress; address != fmt.Sprint("192.0.2.7:", expected) {
+				t.Errorf("first port %d: metrics_address of %s is %s, expected port %d", step.firstPort, id, address, expected)
+			}
 		}
 	}
 }
