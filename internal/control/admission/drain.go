@@ -28,6 +28,28 @@ func (r Drain) decide(in Input) (Decision, error) {
 	return commitWithEvent(state.Command{Drain: &drain}, in.newDrainEvent(drain)), nil
 }
 
+// UpdateDrain is a Drain that never creates one.
+type UpdateDrain struct{ Drain }
+
+func (r UpdateDrain) decide(in Input) (Decision, error) {
+	if err := r.RequireExisting(in.State); err != nil {
+		return Decision{}, err
+	}
+	return r.Drain.decide(in)
+}
+
+// RequireExisting returns a problem unless current has the drain that the request refers to.
+func (r Drain) RequireExisting(current *state.State) error {
+	failure, err := findDrainTarget(current, r.Target)
+	if err != nil {
+		return err
+	}
+	if _, found := findDrain(current.ListTargetDrains(current.Graph().FailureID(failure)), new(r.FindStart(current))); !found {
+		return api.NewProblem(api.ProblemNotFound, "%s no longer has this drain", r.Target)
+	}
+	return nil
+}
+
 // buildDrain validates the request, and returns the drain to store.
 func (r Drain) buildDrain(in Input) (state.Drain, error) {
 	failure, err := findDrainTarget(in.State, r.Target)

@@ -16,6 +16,7 @@ type drainInput struct {
 	AllowExposed bool      `query:"allow_exposed" doc:"Also move the streams that lose protection without the target."`
 	StartAt      time.Time `query:"start_at" doc:"Start of a maintenance window. Default: now."`
 	EndAt        time.Time `query:"end_at" doc:"End of a maintenance window. Default: the undrain."`
+	IfExists     bool      `query:"if_exists" doc:"Change the drain only if it exists."`
 }
 
 // DrainParameters selects one of the drains of a target.
@@ -90,11 +91,18 @@ func getDrain(cluster view.View, input *getDrainInput) (api.Drain, error) {
 func startDrain(ctx context.Context, input *drainInput) (preview api.Drain, err error) {
 	request := admission.Drain{Target: input.ID, AllowExposed: input.AllowExposed, StartAt: input.StartAt, EndAt: input.EndAt}
 	if !input.DryRun {
-		return submitChange(ctx, false, request, func(outcome leader.Outcome) api.Drain {
+		var change admission.Request = request
+		if input.IfExists {
+			change = admission.UpdateDrain{Drain: request}
+		}
+		return submitChange(ctx, false, change, func(outcome leader.Outcome) api.Drain {
 			return describeChangedDrain(ctx, outcome, input.ID, new(request.FindStart(outcome.After)))
 		})
 	}
 	err = getSession(ctx).Preview(ctx, func(in admission.Input) (err error) {
+		if err := request.RequireExisting(in.State); err != nil && input.IfExists {
+			return err
+		}
 		preview, err = admission.PreviewDrain(in, request)
 		return err
 	})

@@ -20,7 +20,7 @@ export function openActionForm({ action = "", argument = "" }, details, network,
   const formBuilders = {
     "create-stream": buildCreateForm,
     "delete-streams": buildDeleteByLabelForm,
-    "edit-stream": () => stream && buildEditForm(stream),
+    "edit-stream": () => stream && buildEditForm(stream, network?.nodes ?? []),
     "extend-stream": () => stream && buildExtendForm(stream),
     "switch-input": () => stream && buildSwitchForm(stream),
     suspend: () => stream && buildSuspendForm(stream, argument),

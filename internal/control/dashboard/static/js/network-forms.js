@@ -32,7 +32,7 @@ export function buildChangeDrainForm(target, drain) {
   return {
     ...buildDrainForm(target), title: `Change the drain of ${target.id}`, submitLabel: "Apply", explanation: `It lasts ${formatPeriod(drain)}.`,
     fields: (drain.start_at ?? drain.end_at) ? [endField, allowExposedField] : [allowExposedField], values: drain,
-    buildChange: (values) => ({ method: "PUT", path: formatPath(target, "drain"), query: { ...values, start_at: drain.start_at } }),
+    buildChange: (values) => ({ method: "PUT", path: formatPath(target, "drain"), query: { ...values, start_at: drain.start_at, if_exists: true } }),
   };
 }
 

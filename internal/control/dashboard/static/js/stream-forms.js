@@ -78,15 +78,16 @@ export function buildCreateForm() {
 
 /**
  * @param {Stream} stream
+ * @param {NetworkNode[]} nodes
  * @returns {StreamForm}
  */
-export function buildEditForm(stream) {
+export function buildEditForm(stream, nodes) {
   return {
     title: `Edit ${stream.id}`, submitLabel: "Apply", explanation: "Only what you edit is sent. A URL that you edit needs its secrets again.",
     fields: streamFields.filter(({ name }) => !immutableFieldNames.includes(name)), values: stream, omitsUnchanged: true,
     describePreview: describeFit, describeResult: describeDisplacement,
     buildChange: ({ preempt, take_outputs, ...edited }, preview) => ({
-      ...buildUpdate(stream, buildPatch(stream, edited)), query: { preempt, take_outputs, selection: preview?.selection }, etag: stream.etag,
+      ...buildUpdate(stream, buildPatch(stream, nodes, edited)), query: { preempt, take_outputs, selection: preview?.selection }, etag: stream.etag,
     }),
   };
 }
@@ -172,15 +173,16 @@ export function buildDeleteByLabelForm() {
 
 /**
  * @param {Stream} stream
+ * @param {NetworkNode[]} nodes
  * @param {Values} edited the fields that the user has edited
  * @returns {object}
  */
-function buildPatch(stream, { receivers, outputs, labels, ...scalars }) {
+function buildPatch(stream, nodes, { receivers, outputs, labels, ...scalars }) {
   const patch = {
     add_receivers: receivers && [...new Set(receivers).difference(new Set(stream.receivers))],
-    remove_receivers: receivers && [...new Set(stream.receivers).difference(new Set(receivers))],
+    remove_receivers: receivers && [...new Set(stream.receivers).difference(new Set([...receivers, ...listSelectedSites(nodes, receivers)]))],
     outputs: outputs && diffRecords(stream.outputs, outputs),
-    labels: labels && diffRecords(stream.labels, selectLastValues(labels)),
+    labels: labels && diffRecords(stream.labels, restoreWhitespace(selectLastValues(labels), stream.labels)),
   };
   for (const [name, value] of Object.entries(scalars)) {
     if (value === undefined && !clearingPatches[name]) {
@@ -189,6 +191,27 @@ function buildPatch(stream, { receivers, outputs, labels, ...scalars }) {
     Object.assign(patch, value === undefined ? clearingPatches[name] : { [name]: value });
   }
   return patch;
+}
+
+/**
+ * @param {NetworkNode[]} nodes
+ * @param {string[]} selectors
+ * @returns {string[]} the sites that have one of selectors as a KEY=VALUE label
+ */
+function listSelectedSites(nodes, selectors) {
+  return nodes.filter(({ labels = {} }) => Object.entries(labels).some((label) => selectors.includes(label.join("=")))).map(({ id, site }) => site ?? id);
+}
+
+/**
+ * @param {Record<string, string>} parsed labels from a form, which trims each key and value
+ * @param {Record<string, string>} [stored]
+ * @returns {Record<string, string>} parsed, with each unedited key and value as it is in stored
+ */
+function restoreWhitespace(parsed, stored = {}) {
+  return Object.fromEntries(Object.entries(parsed).map(([key, value]) => {
+    const [storedKey, storedValue] = Object.entries(stored).find(([candidate]) => candidate.trim() === key) ?? [key, value];
+    return [storedKey, storedValue.trim() === value ? storedValue : value];
+  }));
 }
 
 /**
