@@ -4,6 +4,7 @@ import (
 	"io"
 	"log"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -177,5 +178,18 @@ func TestLoopbackAddressIsNamedOnlyIfThePeerIsRemote(t *testing.T) {
 	}
 	if detail := describeLoopback(net.IPv4(127, 0, 0, 1), "localhost:7402"); detail != "" {
 		t.Errorf("the detail is %q for a peer on this host, expected none", detail)
+	}
+}
+
+func TestRejectedCredentialsFailUnlessManagerAddCanReadmitThem(t *testing.T) {
+	f := newFixture(t)
+	f.servers["bos-1"].Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		must.Get(io.WriteString(writer, `{"detail": "the credentials are revoked"}`))
+	})
+	f.startServer(t, "bos-1", "bos-1")
+	for id, expected := range map[string]Result{"nyc": Failed, "manager-1": Warning} {
+		node := must.Get(config.LoadNode(config.GetNodeFile(f.directory, id)))
+		node.Managers = []api.TopologyManager{{ID: "bos-1", Address: f.servers["bos-1"].Listener.Addr().String()}}
+		checkFindings(t, checkManagers(t.Context(), node, must.Get(node.LoadCredentials())), Finding{"connection to bos-1", expected, "revoked"})
 	}
 }

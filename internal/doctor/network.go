@@ -72,6 +72,9 @@ func checkManagers(ctx context.Context, node *config.Node, credentials *pki.Cred
 			finding = newFinding(finding.Check, Warning, "%v", err)
 		} else if isRevoked(ctx, credentials, manager.ID, manager.Address) {
 			finding = newFinding(finding.Check, Failed, "the credentials of %s are revoked", node.ID)
+			if node.Role == pki.RoleManager { // A removed manager must run before it can be readmitted.
+				finding = newFinding(finding.Check, Warning, "%s; if it was only removed, start it and run 'treecast manager add'", finding.Detail)
+			}
 		}
 		findings = append(findings, finding)
 	}
