@@ -149,6 +149,9 @@ func formatRestorePreview(preview manager.RestorePreview) string {
 	for _, change := range preview.NodeChanges {
 		fmt.Fprintf(&text, "  %s\n", escapeText(change.Node+" "+change.Effect))
 	}
+	if version := preview.LoweredClusterVersion; version != nil {
+		fmt.Fprintf(&text, "This state has cluster version %d, which undoes any later 'treecast cluster raise-version'.\n", *version)
+	}
 	if preview.LacksStoredState {
 		text.WriteString("The changes of bookings that no gateway has yet are unknown, because this manager has no readable state.\n")
 	}

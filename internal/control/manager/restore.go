@@ -32,6 +32,8 @@ type RestorePreview struct {
 	OutdatedGateways []string `json:"outdated_gateways,omitempty"`
 	// LacksStoredState is true if the bookings that no gateway has yet could not be compared.
 	LacksStoredState bool `json:"lacks_stored_state,omitempty"`
+	// LoweredClusterVersion is the state's cluster version if that is below the stored one, or below this build's if LacksStoredState.
+	LoweredClusterVersion *uint32 `json:"lowered_cluster_version,omitempty"`
 }
 
 // ReadStoredState returns the state in a manager's data directory, or nil if that is empty or cannot be read.
@@ -46,6 +48,9 @@ func ReadStoredState(dataDirectory string) *state.State {
 // PreviewRestore compares restored with the nodes' tables, and with the result of ReadStoredState. It needs no manager.
 func PreviewRestore(ctx context.Context, restored, stored *state.State, credentials *pki.Credentials) RestorePreview {
 	preview, network := RestorePreview{LacksStoredState: stored == nil}, tablediff.Network{Stored: cmp.Or(stored, restored)}
+	if version := restored.ClusterVersion(); version < network.Stored.ClusterVersion() || (stored == nil && version < nodeapi.MaxClusterVersion) {
+		preview.LoweredClusterVersion = &version
+	}
 	gateways, relays := collectNodeAddresses(restored, network.Stored)
 	var relayFetch sync.WaitGroup
 	relayFetch.Go(func() {
