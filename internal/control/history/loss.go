@@ -92,8 +92,19 @@ func buildSilenceIncident(stream *state.Stream, span record, endAt int64) nodeap
 	return silence
 }
 
-// BackfillVersions returns versions for the past of each stream that has none in store. Time that a restore has lost is then unknown, and not absent.
-func BackfillVersions(ctx context.Context, store Store, current *state.State, now time.Time) (entries []archive.Entry, err error) {
+// BackfillVersions returns the versions of diffs that an earlier leader has not stored, and versions for the
+// past of each stream that has none in store. Time that a restore has lost is then unknown, and not absent.
+func BackfillVersions(ctx context.Context, store Store, current *state.State, diffs []*state.AppliedDiff, now time.Time) (entries []archive.Entry, err error) {
+	unstored, err := findUnstoredDiffs(func(ranges []archive.Range) ([][]archive.Entry, error) { return store.Scan(ctx, ranges) }, store.GetHorizon(), diffs)
+	if err != nil {
+		return nil, err
+	}
+	recoveredFrom := map[string]int64{}
+	for prefix, stream := range unstored {
+		for _, v := range stream.listVersions(now.UnixNano()) {
+			entries, recoveredFrom[prefix] = v.appendTo(entries), cmp.Or(recoveredFrom[prefix], v.At)
+		}
+	}
 	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool { return stream.Spec.StartAt.After(now) })
 	ranges := make([]archive.Range, len(streams))
 	for index, stream := range streams {
@@ -117,8 +128,8 @@ func BackfillVersions(ctx context.Context, store Store, current *state.State, no
 		past := newVersion(current.Graph(), stream)
 		past.PreemptedBy, past.SuspendedSites = "", nil // The state does not tell when these began.
 		past.At = max(convertToNanoseconds(cmp.Or(createdAt[stream.ID], oldestAt, now)), past.StartAt, store.GetHorizon())
-		for ; past.At < now.UnixNano(); past.At += int64(versionLifetime) {
-			entries = past.appendTo(entries)
+		for _, v := range past.repeatUntil(cmp.Or(recoveredFrom[ranges[index].Prefix], now.UnixNano())) {
+			entries = v.appendTo(entries)
 		}
 	}
 	return entries, nil

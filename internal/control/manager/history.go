@@ -53,7 +53,7 @@ func (m *manager) listArchivePeers() (peers []archive.Peer) {
 	return peers
 }
 
-// archiveEvents copies the applied events to this replica's database, until ctx ends. Every replica does that for itself.
+// archiveEvents copies the applied events to this replica's database and calls releaseStoredDiffs, until ctx ends. Every replica does that for itself.
 func (m *manager) archiveEvents(ctx context.Context) {
 	for lastSequence := uint64(0); ctxtime.Sleep(ctx, time.Second) == nil; {
 		for events := m.store.TakeEventsAfter(lastSequence, maxEventBatchSize); len(events) > 0; events = m.store.TakeEventsAfter(lastSequence, maxEventBatchSize) {
@@ -65,7 +65,18 @@ func (m *manager) archiveEvents(ctx context.Context) {
 			}
 			lastSequence = events[len(events)-1].Sequence
 		}
+		m.releaseStoredDiffs()
 	}
+}
+
+// releaseStoredDiffs keeps only the changes of streams that this replica would have to store if it became the leader.
+func (m *manager) releaseStoredDiffs() {
+	isStored, err := history.FindStoredDiffs(m.archive, m.store.ListAppliedDiffs())
+	if err != nil {
+		m.Logger.Warn("cannot read the history of the streams", "error", err)
+		return
+	}
+	m.store.ReleaseAppliedDiffs(func(diff *state.AppliedDiff) bool { return isStored[diff] })
 }
 
 // archiveStreams stores each change of a stream or of the links, until ctx ends. Only the leader does that, because only its state is never late.
@@ -74,7 +85,7 @@ func (m *manager) archiveStreams(ctx context.Context) {
 	var linkCatalog history.LinkCatalog
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), m.replica.GetTime())
+	backfill, err := history.BackfillVersions(ctx, m.archive, m.store.Load(), m.store.ListAppliedDiffs(), m.replica.GetTime())
 	if err != nil {
 		m.Logger.Warn("cannot read the history of the streams", "error", err)
 	}

@@ -33,3 +33,20 @@ func TestHistorySurvivesTheLossOfEachCopyInTurn(t *testing.T) {
 	}
 	f.expectResponse("GET /v1/streams/news/history?stale=true", "", http.StatusOK)
 }
+
+// The archive commits at most every 250 ms, so the manager stops before it has stored the last stream's version.
+func TestNextLeaderStoresTheVersionsThatItsPredecessorLost(t *testing.T) {
+	f := startFixture(t, 1)
+	ids := []string{"first", "second", "third"}
+	for _, id := range ids {
+		f.createActiveStream(id, newStreamSpec("east"))
+		if _, err := f.Client.DeleteStream(t.Context(), id); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.Stop(f.managerID)
+	f.StartManager(f.managerID)
+	for _, id := range ids {
+		f.waitForResponse("GET /v1/streams/"+id+"/history", `"id":"`+id+`"`)
+	}
+}

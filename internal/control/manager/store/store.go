@@ -24,6 +24,7 @@ type Store struct {
 	// proposed is the entry that this replica has proposed and not yet applied, or nil.
 	proposed atomic.Pointer[proposal]
 	events   eventQueue
+	diffs    diffQueue
 }
 
 type proposal struct {
@@ -102,6 +103,7 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 		}
 	}
 	s.events.add(events, next.LastEventSequence())
+	s.diffs.add(state.ListAppliedDiffs(s.Load(), next, commands))
 	s.publishState(next)
 	return errors.Join(rejections...), nil
 }
@@ -118,6 +120,7 @@ func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
 	restored.SkipTo(position)
 	FillTimingCaches(restored)
 	s.events.add(restored.ListEvents(0, state.MaxEventCount), restored.LastEventSequence())
+	s.ReleaseAppliedDiffs(func(*state.AppliedDiff) bool { return true }) // The snapshot hides the changes that followed them.
 	s.publishState(restored)
 	return nil
 }
