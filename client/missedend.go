@@ -12,6 +12,16 @@ import (
 // finishPollInterval exceeds the age of an input's status at the managers, so an answer is newer than the discontinuity that it follows.
 const finishPollInterval = 3 * time.Second
 
+// transmissionPhase tells which end the managers' status of an input can refer to.
+type transmissionPhase uint8
+
+const (
+	beforeTransmission transmissionPhase = iota
+	midTransmission
+	// afterTransmission follows an end that the receiver has returned, or that preceded it.
+	afterTransmission
+)
+
 type frame struct {
 	frameType native.FrameType
 	payload   []byte
@@ -39,14 +49,11 @@ func (r *Receiver) waitForFrame() frame {
 	defer cancel()
 	pending, finished := make(chan frame, 1), make(chan struct{})
 	go func(source frameSource) { pending <- readFrameFrom(source) }(r.connection)
-	go func(isMidTransmission bool) {
-		for ctxtime.Sleep(ctx, finishPollInterval) == nil {
-			if r.hasSenderFinished(ctx, isMidTransmission) {
-				close(finished)
-				return
-			}
+	go func(phase transmissionPhase) {
+		if r.waitForEnd(ctx, phase) == nil {
+			close(finished)
 		}
-	}(r.isMidTransmission)
+	}(r.phase)
 	select {
 	case next := <-pending:
 		return next
@@ -56,14 +63,26 @@ func (r *Receiver) waitForFrame() frame {
 	}
 }
 
-// hasSenderFinished is false if no manager answers.
-func (c *Client) hasSenderFinished(ctx context.Context, id string, isMidTransmission bool) bool {
-	stream, err := c.GetStream(ctx, id)
-	return err == nil && isTransmissionOver(stream, isMidTransmission)
+// waitForEnd returns when the managers know of an end that a receiver in phase has not had, or with the error of ctx.
+func (r *Receiver) waitForEnd(ctx context.Context, phase transmissionPhase) error {
+	for ctxtime.Sleep(ctx, finishPollInterval) == nil {
+		switch status := r.getNativeInput(ctx); {
+		case status.HasFinished && phase != afterTransmission:
+			return nil
+		case status.State == api.EndpointWaiting && phase == midTransmission:
+			return nil // A restart of the source gateway ends the sender's connection, and forgets whether it had finished.
+		case status.State == api.EndpointOnAir:
+			phase = midTransmission
+		}
+	}
+	return ctx.Err()
 }
 
-// isTransmissionOver allows for a restart of the source gateway, which ends a native sender's connection and forgets whether it had finished.
-func isTransmissionOver(stream api.Stream, isMidTransmission bool) bool {
-	status := stream.InputStatus
-	return status != nil && (status.HasFinished || (isMidTransmission && stream.Input == "" && stream.BackupInput == "" && status.State == api.EndpointWaiting))
+// getNativeInput returns the zero value if the stream has an input URL, or if no manager answers.
+func (c *Client) getNativeInput(ctx context.Context, id string) api.InputStatus {
+	stream, err := c.GetStream(ctx, id)
+	if err != nil || stream.InputStatus == nil || stream.Input != "" {
+		return api.InputStatus{}
+	}
+	return *stream.InputStatus
 }

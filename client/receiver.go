@@ -24,10 +24,9 @@ type Receiver struct {
 	connect    func() (frameSource, error)
 	ctx        context.Context
 	cancel     context.CancelFunc
-	// hasSenderFinished asks the managers.
-	hasSenderFinished func(ctx context.Context, isMidTransmission bool) bool
-	// isMidTransmission is set from a message to the end or the abort of its transmission.
-	isMidTransmission bool
+	// getNativeInput asks the managers.
+	getNativeInput func(context.Context) api.InputStatus
+	phase          transmissionPhase
 	// mayHaveMissedEnd is set if the latest result was a discontinuity that can include the end of a transmission.
 	mayHaveMissedEnd bool
 	// pendingFrame is set while another goroutine reads the next frame.
@@ -60,15 +59,17 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 			return c.connectWithTicket(ctx, ticket)
 		}
 	}
-	connection, err := connect()
-	if err != nil {
+	receiver := &Receiver{connect: connect, ctx: ctx, cancel: cancel}
+	receiver.getNativeInput = func(ctx context.Context) api.InputStatus { return c.getNativeInput(ctx, id) }
+	var err error
+	if receiver.connection, err = connect(); err != nil {
 		cancel()
 		return nil, err
 	}
-	hasSenderFinished := func(ctx context.Context, isMidTransmission bool) bool {
-		return c.hasSenderFinished(ctx, id, isMidTransmission)
+	if receiver.getNativeInput(ctx).HasFinished {
+		receiver.phase = afterTransmission
 	}
-	return &Receiver{connection: connection, connect: connect, ctx: ctx, cancel: cancel, hasSenderFinished: hasSenderFinished}, nil
+	return receiver, nil
 }
 
 // Receive waits for the next message, which is valid until the next call. It
@@ -82,15 +83,18 @@ func (r *Receiver) Receive() ([]byte, error) {
 	case next.err != nil:
 		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
 	case next.frameType == native.FrameEnd:
-		r.isMidTransmission = false
+		r.phase = afterTransmission
 		return nil, io.EOF
 	case next.frameType == native.FrameDiscontinuity:
 		reason := api.DiscontinuityReason(next.payload)
-		r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort
-		r.isMidTransmission = r.isMidTransmission && r.mayHaveMissedEnd
+		if r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort; !r.mayHaveMissedEnd {
+			r.phase = beforeTransmission
+		} else if reason == api.DiscontinuityLoss {
+			r.phase = midTransmission
+		}
 		return nil, &DiscontinuityError{Reason: reason}
 	default:
-		r.isMidTransmission = true
+		r.phase = midTransmission
 		return next.payload, nil
 	}
 }

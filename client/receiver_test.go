@@ -38,7 +38,7 @@ func TestEndWithinADiscontinuityIsReportedOnce(t *testing.T) {
 		frames := make(frameChannel, 2)
 		receiver := Receiver{
 			ctx: t.Context(), connection: frames, connect: func() (frameSource, error) { return frames, nil },
-			hasSenderFinished: func(context.Context, bool) bool { return hasFinished.Load() },
+			getNativeInput: func(context.Context) api.InputStatus { return api.InputStatus{HasFinished: hasFinished.Load()} },
 		}
 		frames <- frame{err: io.ErrUnexpectedEOF}
 		if _, err := receiver.Receive(); !errors.As(err, new(*DiscontinuityError)) {
@@ -58,21 +58,34 @@ func TestEndWithinADiscontinuityIsReportedOnce(t *testing.T) {
 	})
 }
 
-func TestRestartedSourceEndsOnlyANativeTransmissionThatHasStarted(t *testing.T) {
+func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
+	waiting, finished := api.InputStatus{State: api.EndpointWaiting}, api.InputStatus{State: api.EndpointWaiting, HasFinished: true}
 	for name, test := range map[string]struct {
-		input                       string
-		state                       api.EndpointState
-		isMidTransmission, expected bool
+		phase        transmissionPhase
+		reason       api.DiscontinuityReason
+		first, later api.InputStatus
+		isEnd        bool
 	}{
-		"restarted":          {"", api.EndpointWaiting, true, true},
-		"before the sender":  {"", api.EndpointWaiting, false, false},
-		"the sender pauses":  {"", api.EndpointLost, true, false},
-		"an encoder returns": {"udp://:5000", api.EndpointWaiting, true, false},
+		"the source restarts":       {midTransmission, api.DiscontinuitySourceRestart, waiting, waiting, true},
+		"no sender has started":     {beforeTransmission, api.DiscontinuitySourceRestart, waiting, waiting, false},
+		"the sender pauses":         {midTransmission, api.DiscontinuityReconnect, api.InputStatus{}, api.InputStatus{State: api.EndpointLost}, false},
+		"an earlier transmission":   {afterTransmission, api.DiscontinuityReconnect, api.InputStatus{}, finished, false},
+		"a later transmission":      {afterTransmission, api.DiscontinuityJoin, api.InputStatus{State: api.EndpointOnAir}, finished, true},
+		"a lost later transmission": {afterTransmission, api.DiscontinuityLoss, finished, finished, true},
 	} {
-		stream := api.Stream{StreamSpec: api.StreamSpec{Input: test.input}}
-		stream.InputStatus = &api.InputStatus{State: test.state}
-		if actual := isTransmissionOver(stream, test.isMidTransmission); actual != test.expected {
-			t.Errorf("%s: isTransmissionOver is %t, expected %t", name, actual, test.expected)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			frames, status := make(frameChannel, 1), test.first
+			receiver := Receiver{ctx: t.Context(), connection: frames, phase: test.phase, getNativeInput: func(context.Context) (current api.InputStatus) {
+				current, status = status, test.later
+				return current
+			}}
+			frames <- frame{frameType: native.FrameDiscontinuity, payload: []byte(test.reason)}
+			time.AfterFunc(time.Minute, func() { frames <- frame{frameType: native.FrameMessage} })
+			_, _ = receiver.Receive()
+			if _, err := receiver.Receive(); errors.Is(err, io.EOF) != test.isEnd {
+				t.Errorf("%s: the error is %v, and isEnd is %t", name, err, test.isEnd)
+			}
+			time.Sleep(time.Hour)
+		})
 	}
 }

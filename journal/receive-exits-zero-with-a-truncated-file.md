@@ -15,3 +15,6 @@ An interrupted `send` now ends by its signal, where it had the status 1.
 
 A tester of these fixes found two more faults. At a pair, a gap was reported only with the next record (`TestPairReportsAGapThatNoRecordFollowsOnce`).
 And the kernel discards a signal without a handler for a container's first process, so there `send` keeps its handler.
+
+Another tester started `receive` during a pause, after the gateway had resumed from its checkpoint without a join. An output that opens beyond a stream's
+first packet now counts as in mid-transmission (`TestOutboxThatOpensInMidStreamReportsAJoin`).

@@ -2,8 +2,8 @@
 
 A tester of the connectors found it. The end of a transmission is one record of the stream, and a restarted gateway starts behind it.
 
-While only silence follows a discontinuity, the client now asks the managers every 3 s whether the sender has finished. So a receiver that
-waits for a second transmission also ends, with status 1, if its only gateway restarts.
+While only silence follows a discontinuity, the client now asks the managers every 3 s whether the sender has finished. At first a receiver that
+waited for a second transmission took the first one's end for its own, as a tester showed. It now needs a sign of a later transmission (`TestReceiverTakesOnlyANewEndFromTheManagers`).
 
 Repeating the end in the stream was rejected: a site that is cut off from an idle stream would report the repetitions as lost.
 Test: `TestEndWithinADiscontinuityIsReportedOnce`.
@@ -14,3 +14,4 @@ after `Finish`, and the restarted gateway did not know of that. A receiver in mi
 had joined before the client reconnected (`TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced`).
 
 **Open:** if the source gateway restarts before the receiver has any message of a finished transmission, nothing shows that there was one, and the receiver waits for a sender.
+So does one whose gateway was down, or which was suspended, for the whole of a short second transmission.

@@ -27,6 +27,9 @@ const (
 	maxMicroseconds = math.MaxUint16 * 1000
 )
 
+// MaxPeerLatency is the highest latency that a gateway allows for if only the SRT peer asks for it.
+const MaxPeerLatency = 10 * time.Second
+
 // SRTOptions holds the options of an srt:// URL.
 type SRTOptions struct {
 	SRTTransport

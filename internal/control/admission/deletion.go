@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/label"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -106,9 +107,16 @@ func newDeletion(stream *state.Stream) state.StreamChange {
 }
 
 // computeDrainTimeout bounds the time from a deletion until a gateway has sent the stream's last message.
+// An SRT input holds it for a latency that its peer may raise.
 // A burst waits at the source, and a playout buffer that paces it can hold it for twice the latency.
 func computeDrainTimeout(stream *state.Stream) time.Duration {
-	return max(stream.Burst()+2*state.ConvertMsToDuration(stream.LatencyMs())+drainMargin, stream.EarlierDrainTimeout)
+	var inputLatency time.Duration
+	for _, url := range [...]string{stream.Spec.Input, stream.Spec.BackupInput} {
+		if address, err := endpoint.ParseInput(url); err == nil && address.Scheme == endpoint.SchemeSRT {
+			inputLatency = max(inputLatency, address.SRT.ReceiveLatency, endpoint.MaxPeerLatency)
+		}
+	}
+	return max(inputLatency+stream.Burst()+2*state.ConvertMsToDuration(stream.LatencyMs())+drainMargin, stream.EarlierDrainTimeout)
 }
 
 // keepDrainTimeout gives stream, the next version of previous, at least the same time to drain.

@@ -59,8 +59,8 @@ func computeByteCount(rateBps int64, duration time.Duration) int {
 // It equals the retention of the stream logs.
 const MaxInputStallTime = 2 * time.Second
 
-// MaxPeerLatency is the highest latency that a gateway allows for if only the SRT peer asks for it.
-const MaxPeerLatency = 10 * time.Second
+// MaxPeerLatency bounds how long an input or output waits for its peer's latency.
+const MaxPeerLatency = endpoint.MaxPeerLatency
 
 // Input is a source of messages.
 type Input interface {

@@ -73,3 +73,15 @@ func TestSuspendedReceiverKeepsItsOutputsOpen(t *testing.T) {
 		t.Errorf("the direct output has the events %v, expected one join", p.endpoints[directURL].events)
 	}
 }
+
+func TestHandoverKeepsAMessageThatItsInputPassesOnLate(t *testing.T) {
+	p := newPair(t, time.Second)
+	input := p.endpoints[inputURL]
+	input.latency, input.clockError = 120*time.Millisecond, -10*time.Millisecond
+	for _, isLater := range []bool{false, true} {
+		p.applyBookings(0, time.Second, isLater, isLater)
+		p.send(rateBps, time.Second, 1316)
+	}
+	p.advance(2 * time.Second)
+	p.expectAllDelivered(timedURL)
+}

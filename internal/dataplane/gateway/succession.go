@@ -21,6 +21,9 @@ func handOverInput(earlier, later *binding[Input, *source]) bool {
 	if isForward && to.isOnAir() {
 		// The two bookings share one reservation around this instant, so together they must behave like one sender.
 		to.predecessor, from.successor = from, to
+		if previous.drainTime > 0 { // The input passes messages on after their arrival, and the earlier booking no longer gets those.
+			next.offered.lastMessageAt = max(next.offered.lastMessageAt, to.startedAt)
+		}
 		next.policer.fullAt = min(previous.policer.fullAt, previous.now.Add(next.policer.burst))
 		if fromMerge, toMerge := from.findMergePoint(), to.findMergePoint(); fromMerge != nil && toMerge != nil {
 			toMerge.contribution.health, toMerge.selector.stoppedAt = fromMerge.contribution.health, fromMerge.selector.stoppedAt

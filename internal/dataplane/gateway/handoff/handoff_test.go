@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []gateway.Event) {
@@ -184,5 +185,31 @@ func TestEachNativeSenderStartsOneTransmission(t *testing.T) {
 	}
 	if !slices.Equal(recorder.StartIndices, []int{0, 2}) {
 		t.Errorf("StartIndices is %v, expected [0 2]", recorder.StartIndices)
+	}
+}
+
+func TestOutboxThatOpensInMidStreamReportsAJoin(t *testing.T) {
+	stream := gatewaytest.NewStreamInfo()
+	stream.Position = new(streampos.New(1, 20))
+	outbox := new(NewOutbox(stream))
+	subscriber := must.Get(outbox.Subscribe())
+	outbox.Write(monotime.Now(), []byte("seen"))
+	if _, events := takeRecords(t, subscriber); !slices.Equal(events, []gateway.Event{gateway.EventJoin}) {
+		t.Errorf("the events are %v, expected one join", events)
+	}
+}
+
+func TestFinishWaitsUntilTheSenderIsNoLongerAheadOfItsRate(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Now().Add(time.Hour)}
+	sender, finished := must.Get(inbox.Claim(t.Context(), "a")), make(chan error)
+	go func() { finished <- sender.Finish() }()
+	gatewaytest.WaitUntil(t, "the inbox has the end", func() bool {
+		return inbox.Poll(monotime.Now(), &recorder) == recorder.AdmissionTime || len(recorder.Ends) > 0
+	})
+	if len(recorder.Ends) > 0 {
+		t.Error("the transmission has ended while its burst was at the source")
+	}
+	if inbox.Poll(recorder.AdmissionTime, &recorder); <-finished != nil {
+		t.Error("Finish has failed")
 	}
 }

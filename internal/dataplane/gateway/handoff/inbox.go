@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,6 +174,10 @@ func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.
 		case record.kind == kindLoss:
 			ingress.ReportLoss()
 		case record.kind == kindFinish && !record.sender.isTruncated:
+			// A burst waits at the source, where a restart would lose it, until the policer's bucket is full again.
+			if fullAt := ingress.ComputeAdmissionTime(math.MaxInt32); fullAt > now {
+				return fullAt
+			}
 			ingress.EndTransmission(true)
 			close(record.sender.finished)
 		case record.kind != kindMessage:

@@ -64,7 +64,9 @@ type Subscriber struct {
 }
 
 // NewOutbox returns an Outbox without subscribers, to be embedded in an output.
-func NewOutbox(stream *gateway.StreamInfo) Outbox { return Outbox{stream: stream} }
+func NewOutbox(stream *gateway.StreamInfo) Outbox {
+	return Outbox{stream: stream, isMidTransmission: stream.Position != nil && stream.Position.GetSequence() > 0}
+}
 
 // Subscribe returns a Subscriber that gets every later message.
 func (o *Outbox) Subscribe() (*Subscriber, error) {

@@ -104,3 +104,15 @@ func TestOutputLosesNothingOncePortReopens(t *testing.T) {
 		return strings.HasSuffix(strings.Join(receiver.Messages, ""), "first")
 	})
 }
+
+func TestRestartedSenderLosesNothingWithASmallSocketBuffer(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	receiver, messages := gatewaytest.OpenInput(t, driver, url+"?buffer_size=65536"), gatewaytest.BuildMessages("m", 100, 1316)
+	gatewaytest.OpenOutput(t, driver, url).WriteMessages(messages[0])
+	restarted := gatewaytest.OpenOutput(t, driver, url)
+	for _, message := range messages[1:] {
+		restarted.WriteMessages(message)
+		receiver.PollStatus()
+	}
+	receiver.ExpectMessages(messages...)
+}

@@ -76,7 +76,11 @@ func (i *input) reopenIfStale(now monotime.Time) monotime.Time {
 }
 
 func (i *input) computeBufferSize() int {
-	return cmp.Or(i.address.BufferSize, min(max(i.stream.ComputeBufferSize(gateway.MaxInputStallTime), minBufferSize), maxBufferSize))
+	return cmp.Or(i.address.BufferSize, i.computeDefaultBufferSize())
+}
+
+func (i *input) computeDefaultBufferSize() int {
+	return min(max(i.stream.ComputeBufferSize(gateway.MaxInputStallTime), minBufferSize), maxBufferSize)
 }
 
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
@@ -84,7 +88,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 		i.requestedBufferSize = size
 		_ = i.socket.SetReceiveBufferSize(size) // FillStatus reports a buffer that stays too small
 	}
-	i.selector.maxHeldSize = i.requestedBufferSize
+	i.selector.maxHeldSize = max(i.requestedBufferSize, i.computeDefaultBufferSize())
 	for datagramCount := 0; datagramCount < maxPollDatagramCount; {
 		batch := i.reader.Read(i.socket)
 		for index := range batch {

@@ -1,7 +1,9 @@
 package udpio
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
@@ -21,5 +23,16 @@ func TestOutputCountsEachMessageThatAClosedPortRefuses(t *testing.T) {
 		if refusable, _ := sender.Output.(*output); refusable.TakeRefusedCount() != expected {
 			t.Errorf("the count for the batches %v differs from %d", batchSizes, expected)
 		}
+	}
+}
+
+func TestRepliesOfADecoderDoNotHideItsClosedPort(t *testing.T) {
+	driver := NewDriver()
+	sender := gatewaytest.OpenOutput(t, driver, newFreeURL(t, "127.0.0.1"))
+	opened, _ := sender.Output.(*output)
+	replies := gatewaytest.OpenOutput(t, driver, fmt.Sprint("udp://127.0.0.1:", opened.socket.LocalAddress().Port()))
+	replies.WriteMessages(slices.Repeat([]string{"report"}, opened.socket.ReceiveBufferSize()/100)...)
+	if sender.WriteMessages("refused", "refused"); !strings.Contains(sender.GetStatus().Error, "refused") {
+		t.Error("the output's status does not show the closed port")
 	}
 }

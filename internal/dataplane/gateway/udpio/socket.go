@@ -7,8 +7,10 @@ import (
 	"net"
 	"net/netip"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -31,8 +33,13 @@ func openSendingSocket(destination netip.Addr, address endpoint.Endpoint) (*net.
 	}
 	local := netip.AddrPortFrom(cmp.Or(address.Socket.LocalAddress, wildcard), uint16(address.Socket.LocalPort))
 	connection, err := udpsocket.Listen(local, address)
-	if err != nil || !destination.IsMulticast() {
-		return connection, err
+	if err != nil {
+		return nil, err
+	}
+	// Nothing reads a decoder's replies, which would fill the buffer that also holds ICMP errors. The socket works without this filter.
+	_ = ipv4.NewPacketConn(connection).SetBPF([]bpf.RawInstruction{{Op: unix.BPF_RET | unix.BPF_K, K: 0}})
+	if !destination.IsMulticast() {
+		return connection, nil
 	}
 	if err := setMulticastOptions(connection, destination, address.Socket); err != nil {
 		return nil, errors.Join(err, connection.Close())
