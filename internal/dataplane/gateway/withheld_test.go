@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -93,4 +95,16 @@ func TestReplacedInputThatMustCloseCountsWhatItBuffers(t *testing.T) {
 			t.Errorf("%s: got %d messages and the events %v, expected one input loss and the waiting message", name, len(output.messages), output.events)
 		}
 	}
+}
+
+func TestSourceSiteThatBecomesAReceiverStartsInMidStream(t *testing.T) {
+	p := newPair(t, 0)
+	p.send(rateBps, 100*time.Millisecond, 1316)
+	p.source.entry.Output = &nodeapi.Output{Mode: p.receiver.entry.Output.Mode}
+	p.applyTable(p.source, p.source.entry)
+	var symptom error
+	if p.source.gateway.streams[0].info.Position.GetSequence() == 0 {
+		symptom = errors.New("the native output opens at the stream's first packet, so it reports no join")
+	}
+	knownbug.ExpectFailure(t, "receive-exits-zero-with-a-truncated-file", symptom)
 }
