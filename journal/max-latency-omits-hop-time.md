@@ -11,4 +11,10 @@ the links. The time that even the fastest message spends in event loops was adde
 
 **Cost.** On idle relays, such a stream plays up to 2 ms for each hop earlier than its `latency_ms`.
 
-**Open:** on four cores, two of five reruns at `8bf4d9c` still had a median of 203 and 205 ms against a limit of 200. No test shows that yet.
+**The gateways.** Two of five reruns still had a median of 203 and 205 ms. A gateway that waits for a core runs every 4 ms, and a message waits for that
+at the source, on its arrival and for its release. The budget had 5 ms for these 12, so the path delay now includes 7 ms more: `TestMaxLatencyLeavesTimeForTheBatchesOfBusyGateways`.
+Twelve runs on two cores then had medians of 188 to 199 ms.
+
+**Open.** In three of those runs, 7 to 22% of the messages were up to 9 ms late. Two terms remain uncounted, and the runs did not separate them. A node that often
+waits for a core doubles its batch interval, up to 8 ms. And the playout removes an excess of its clock at only 0.5 ms a second. Only a measured time in each relay would be exact,
+which needs a field on the wire. `TestMaxLatencyHoldsAcrossNodesThatWaitForACore` marks this.

@@ -9,7 +9,9 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	dataplanenode "github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -111,9 +113,10 @@ func TestLatencyAndBurstChangeGraduallyWithoutLoss(t *testing.T) {
 	checkPromises(t, network)
 }
 
-func TestMaxLatencyHoldsAcrossManyBusyRelays(t *testing.T) {
-	t.Parallel()
-	const relayCount, maxLatency = 7, 200 * time.Millisecond
+// startLongChain returns a network whose stream "interview" crosses seven relays.
+func startLongChain(t *testing.T, maxLatency time.Duration) *Network {
+	t.Helper()
+	const relayCount = 7
 	description := api.Topology{Sites: []api.TopologyNode{{ID: "nyc-1"}, {ID: "lax-1"}}}
 	for _, prefix := range []string{"a", "b"} {
 		parentID := "nyc-1"
@@ -129,6 +132,39 @@ func TestMaxLatencyHoldsAcrossManyBusyRelays(t *testing.T) {
 	network := startNetworkWithOptions(t, description, Options{Seed: 1})
 	submitRequest(t, network, newInterview(new(float64(maxLatency.Milliseconds()))))
 	waitUntilActive(t, network)
+	return network
+}
+
+// A message waits for a batch at each relay, at both gateways, and again for its release.
+func TestMaxLatencyLeavesTimeForTheBatchesOfBusyGateways(t *testing.T) {
+	t.Parallel()
+	const maxLatency, linkDelays, relayWaits = 200 * time.Millisecond, 8 * 2 * time.Millisecond, 7 * 2 * time.Millisecond
+	output := startLongChain(t, maxLatency).State().BuildTable("lax-1").Streams[0].Output
+	if latency := linkDelays + relayWaits + 3*dataplanenode.MaxPeriod + output.Latency - output.PathDelay; latency > maxLatency {
+		t.Errorf("the latency can be %v, expected at most %v", latency, maxLatency)
+	}
+}
+
+// A node that often waits for a core lengthens its batch interval up to 8 ms.
+func TestMaxLatencyHoldsAcrossNodesThatWaitForACore(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 200 * time.Millisecond
+	network := startLongChain(t, maxLatency)
+	for _, node := range network.nodes {
+		network.SetSlowdown(node.id, Slowdown{StopTime: 6 * time.Millisecond, RunTime: 2 * time.Millisecond})
+	}
+	network.Run(40 * time.Second)
+	var symptom error
+	if output := network.getStream("interview").receivers["lax-1:6000"]; output.deliveredAt.Sub(output.sentAt) > maxLatency {
+		symptom = fmt.Errorf("the latency is %v, expected at most %v", output.deliveredAt.Sub(output.sentAt), maxLatency)
+	}
+	knownbug.ExpectFailure(t, "max-latency-omits-hop-time", symptom)
+}
+
+func TestMaxLatencyHoldsAcrossManyBusyRelays(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 200 * time.Millisecond
+	network := startLongChain(t, maxLatency)
 	network.Run(time.Second)
 	output := network.getStream("interview").receivers["lax-1:6000"]
 	if latency := output.deliveredAt.Sub(output.sentAt); latency > maxLatency || latency <= 0 {

@@ -190,14 +190,14 @@ func TestExtensionNeedsNoCapacityForARemovedReceiver(t *testing.T) {
 }
 
 func TestExtensionThatConflictsElsewhereNeedsNoCapacityForARemovedReceiver(t *testing.T) {
-	for addedLinks, expectedVictims := range map[string][]string{"": {"other"}, " S:e e:B a:e": nil} {
+	for addedLinks, expectedVictims := range map[string][]string{"": {"other"}, "S:e e:B a:e": nil} {
 		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B,12 b:B,12"))
 		news, show, other := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour), c.newBooking("other", 6, 2*time.Hour, 3*time.Hour)
 		news.Spec.Receivers, other.Spec.Receivers, show.Spec.Preemptible, other.Spec.Preemptible = []string{"R", "B"}, []string{"B"}, true, true
 		c.createActiveStream("news", news.Spec)
 		c.mustSubmit(show)
 		c.mustSubmit(other)
-		c.mustSubmit(admission.ApplyTopology{Topology: topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B,12 b:B,12"+addedLinks)})
+		c.mustSubmit(admission.ApplyTopology{Topology: topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b a:B,12 b:B,12 "+addedLinks)})
 		request := c.newExtension(4 * time.Hour)
 		request.Patch.RemoveReceivers = []string{"R"}
 		c.mustSubmit(request)

@@ -151,15 +151,21 @@ func (s *State) addOutput(entry *nodeapi.Stream, stream *Stream, receiver topolo
 	}
 }
 
-// maxHopTime is the batch interval of a busy relay's event loop.
-const maxHopTime = 2 * plan.HopTime
+const (
+	// maxHopTime is the batch interval of a busy relay's event loop, and maxGatewayInterval that of a busy gateway's.
+	maxHopTime         = 2 * plan.HopTime
+	maxGatewayInterval = 4 * time.Millisecond
+	// A message waits for a gateway's batch at the source, on its arrival and for its release.
+	// gatewayWaitTime is the part of that which the last hop and ReleaseMarginMs do not cover.
+	gatewayWaitTime = 3*maxGatewayInterval - maxHopTime - ReleaseMarginMs*time.Millisecond
+)
 
 // computePathDelay returns the age that a receiver assumes for its fastest message. Whatever
 // that omits adds to the latency, so under max_latency_ms it includes the time in the nodes.
 func (s *State) computePathDelay(stream *Stream, receiver topology.NodeIndex) time.Duration {
 	var delay, hopTime time.Duration
 	if stream.Spec.MaxLatencyMs != nil {
-		hopTime = maxHopTime
+		delay, hopTime = gatewayWaitTime, maxHopTime
 	}
 	p := stream.Base().Plan
 	for node, _ := p.FindNode(receiver); node.Index != p.Source; node, _ = p.FindNode(s.graph.Arc(node.PrimaryArc).From) {
