@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 func newPairClusterWithGatewayOutputs(t *testing.T) *cluster {
@@ -84,4 +85,15 @@ func TestTemplateSkipsASiteWhoseGatewaysHaveOutputs(t *testing.T) {
 	spec.Outputs, spec.OutputTemplate = map[string]api.URLList{"A": {"udp://192.0.2.1:6000"}}, "udp://{site}.example:6000"
 	c.createActiveStream("news", spec)
 	expectIDs(t, "outputs of the site", c.getStream("news").Outputs["P"])
+}
+
+func TestRevokedSourceAtAPairExposesNothing(t *testing.T) {
+	for _, originIndex := range []int{0, 1} {
+		c := newCluster(t, topology.ConvertToPairs(newRemoteTopology(1)))
+		c.createActiveStream("news", newRemoteSpec(1, api.SourceModeMerge, "east"))
+		c.mustSubmit(admission.RevokeNode{ID: c.Graph().NodeID(c.FindStream("news").Base().Plan.ListOrigins(c.Graph())[originIndex]), Signer: newSigner(t)})
+		c.runFor(10 * time.Second)
+		expectIDs(t, "exposed failures", c.getStream("news").ExposedFailures)
+		expectIDs(t, "recovering streams", c.newInput().Health.ListRecoveringStreams(c.State))
+	}
 }

@@ -62,6 +62,8 @@ func (o *Outage) ListExposedFailures(plans []*plan.Plan, receivers []topology.No
 
 // listExposedFromSource is ListExposedFailures, unsorted, for the first part of each of plans.
 func (o *Outage) listExposedFromSource(plans []*plan.Plan, receivers []topology.NodeIndex, uncoveredArcs []topology.ArcIndex) []topology.FailureIndex {
+	// The partner of a dead source originates nothing, unless it is the backup source.
+	plans = slices.DeleteFunc(slices.Clone(plans), func(p *plan.Plan) bool { return o.ContainsNode(p.Source) && !p.HasBackupSource })
 	var exposed []topology.FailureIndex
 	isExposed := make([]bool, o.graph.FailureCount())
 	current := tracer{outage: o, nextFailure: topology.NoFailure}
