@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -25,6 +27,8 @@ type streamLease struct {
 	*lease.Lease
 	env   *environment
 	entry *nodeapi.Partner
+	// backlogTime is how long a held holder keeps messages that its partner lacks, and that a handover would discard.
+	backlogTime time.Duration
 }
 
 // openLease returns a new lease. The heartbeats use it after the next collectPartners.
@@ -37,11 +41,15 @@ func (l *streamLease) update(now monotime.Time, rank lease.Rank) (isExclusive bo
 	if l.IsLagging() && rank > rankUnready {
 		rank = min(rank-1, rankImpaired)
 	}
-	switch env := l.env; {
-	case env.isHeld && now.Sub(env.unheldAt) >= plan.DetectionTime: // a shorter hold costs less than a handover
-		rank = rankHeld
-	case env.isDrained:
+	if l.env.isDrained {
 		rank = min(rank, rankReady) - 1
+	}
+	switch holdTime := now.Sub(l.env.unheldAt); {
+	case !l.env.isHeld || holdTime < plan.DetectionTime: // a shorter hold costs less than a handover
+	case l.IsHolder() && holdTime < l.backlogTime:
+		rank = min(rank, rankUnready)
+	default:
+		rank = rankHeld
 	}
 	return l.Update(now, rank)
 }

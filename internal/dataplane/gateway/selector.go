@@ -176,11 +176,11 @@ func (s *selector) updateLease(now monotime.Time) {
 		s.lease.Progress.Offset, s.lease.ClockOffset = s.followedRevision, 0
 	}
 	s.stopUnlessHolder(now) // a gateway that has lost the lease must not claim the rank of an input in use
-	switch s.lease.TakeoverDelay = 0; {
+	switch s.lease.TakeoverDelay, s.lease.backlogTime = 0, s.pipeline.info.Burst+maxHoldTime; {
 	case !s.pipeline.hasEnded:
-		rank := s.rankInput(now, s.local)
-		if rank == rankUnready && s.local.health.GetScore(now, true) == health.ScoreFailed {
-			s.lease.TakeoverDelay = s.pipeline.info.Burst + maxHoldTime // a takeover would only discard a stalled partner's backlog
+		rank, mayPartnerPublish := s.rankInput(now, s.local), s.lease.GetTerm() != 0 || (isBackup && s.lease.entry.IsPending)
+		if mayPartnerPublish && rank == rankUnready && s.local.health.GetScore(now, true) == health.ScoreFailed {
+			s.lease.TakeoverDelay = s.lease.backlogTime // a takeover would only discard a stalled partner's backlog
 		}
 		s.lease.update(now, rank)
 	case forwarder.IsPublishing():

@@ -129,3 +129,49 @@ func TestDelayedTakeoverPublishesTheMessageThatEndsTheDelay(t *testing.T) {
 	n.advance(time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "2"}, smoothGap)
 }
+
+// holdGateway holds the gateway id for duration, as its node does until it knows that its table is current.
+func (n *network) holdGateway(id string, duration time.Duration) {
+	node := n.getNode(id)
+	node.gateway.SetHeld(node.readClock(), true)
+	n.advance(duration)
+	node.gateway.SetHeld(node.readClock(), false)
+}
+
+func TestHeldSourceKeepsItsBacklogFromAStandbyWithoutASignal(t *testing.T) {
+	for _, mode := range []api.SourceMode{api.SourceModeSwitch, api.SourceModeMerge} {
+		t.Run(string(mode), func(t *testing.T) {
+			n := newNetwork(t, mode, atPartner)
+			n.encoders[1].isStopped = true
+			n.advance(time.Second)
+			n.holdGateway("s", 0)
+			gatewayFaults["pause"](n, "s", 300*time.Millisecond)
+			n.holdGateway("s", 100*time.Millisecond)
+			n.advance(2 * time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, networkLatency)
+		})
+	}
+}
+
+func TestAddedBackupSourceWithoutASignalWaitsForASourceThatIsCutOff(t *testing.T) {
+	for _, cutTime := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond} {
+		t.Run(cutTime.String(), func(t *testing.T) {
+			n := newNetwork(t, api.SourceModeSwitch, atOtherSite)
+			source, entry := n.getNode("s"), *n.getEntry("s")
+			n.encoders[1].isStopped = true
+			n.editTables(removeBackupSource, "s")
+			n.advance(500 * time.Millisecond)
+			n.holdGateway("s", 0)
+			source.gateway.SetHeld(source.readClock(), true)
+			entry.Partner.IsPending, n.getEntry("t").Partner.IsPending = true, true
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{entry} }, "s")
+			n.getNode("t").start()
+			gatewayFaults["cut"](n, "s", cutTime)
+			n.holdGateway("s", 300*time.Millisecond)
+			n.advance(500 * time.Millisecond)
+			packetCount := n.finish()
+			n.advance(cutTime)
+			n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, cutTime+networkLatency)
+		})
+	}
+}

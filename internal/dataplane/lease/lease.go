@@ -7,6 +7,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -32,7 +33,7 @@ type Lease struct {
 	ClockOffset uint32
 	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
 	PartnerActedAt monotime.Time
-	// TakeoverDelay is the least time from the partner's latest claim to a takeover of its term.
+	// TakeoverDelay is the least time from the partner's latest claim, or else from PartnerActedAt, to a takeover.
 	TakeoverDelay time.Duration
 	// IsIncumbent keeps the lease here if the partner has taken it before the two first heard each other.
 	IsIncumbent bool
@@ -137,7 +138,7 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 }
 
 func (l *Lease) isTakeoverDelayed(now monotime.Time) bool {
-	return l.term != 0 && !l.IsHolder() && now.Sub(l.claimedAt) < l.TakeoverDelay
+	return !l.IsHolder() && now.Sub(cmp.Or(l.claimedAt, l.PartnerActedAt)) < l.TakeoverDelay
 }
 
 // isPartnerActingAlone reports whether the partner's work continues without claims. Its table then has no
