@@ -3,6 +3,7 @@ package gateway
 import (
 	"log/slog"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -17,6 +18,8 @@ type environment struct {
 	clock    managerClock
 
 	isHeld, isDrained bool
+	// hasTable is set after the first Apply, and hasBookings after the first with the managers' time, without which a table omits them.
+	hasTable, hasBookings bool
 	// unheldAt is the latest time at which the gateway was not held.
 	unheldAt monotime.Time
 	// playedAt is the time of the latest Step in which the playout buffers ran.
@@ -28,6 +31,11 @@ type environment struct {
 // network has noticed, their messages are overdue, and the outputs may have passed on.
 func (e *environment) canPlay(now monotime.Time) bool {
 	return !e.isHeld || now.Sub(e.playedAt) < plan.DetectionTime
+}
+
+// isInFirstTable reports whether entry, which Apply is installing, is older than this process.
+func (e *environment) isInFirstTable(entry *nodeapi.Stream) bool {
+	return !e.hasTable || (!e.hasBookings && !e.clock.origin.IsZero() && !entry.EndAt.IsZero())
 }
 
 // streamState is the part of a stream that both pipelines and the schedules read.

@@ -68,6 +68,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	for index := range update.Streams {
 		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index], &g.receivers)
 	}
+	g.hasTable, g.hasBookings = true, !g.clock.origin.IsZero()
 	g.inputs.reconcile()
 	g.receivers.schedules.reconcile()
 	g.collectDrainingStreams(now)

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -97,16 +95,17 @@ func TestRestartOfASiteThatReceivesItsOwnStreamIsADiscontinuity(t *testing.T) {
 	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
 	n.getEntry("s").Output = &nodeapi.Output{Mode: api.ModeReliable, URLs: []string{timedURL}, Latency: networkLatency}
 	n.getNode("s").applyTable()
+	expectDiscontinuityCount := func(expected uint64) {
+		t.Helper()
+		if status := n.getNode("s").measure().Receivers[1]; status.State != api.EndpointOnAir || status.DiscontinuityCount != expected {
+			t.Errorf("the receiver's status is %+v, expected it on air with discontinuity_count %d", status, expected)
+		}
+	}
 	n.advance(time.Second)
+	expectDiscontinuityCount(0)
 	gatewayFaults["kill"](n, "s", time.Second)
 	n.advance(2 * time.Second)
-	var symptom error
-	if status := n.getNode("s").measure().Receivers[1]; status.State != api.EndpointOnAir {
-		t.Fatalf("the receiver's status is %+v, expected it on air", status)
-	} else if status.DiscontinuityCount == 0 {
-		symptom = errors.New("discontinuity_count is 0")
-	}
-	knownbug.ExpectFailure(t, "own-site-restart-is-not-counted", symptom)
+	expectDiscontinuityCount(1)
 }
 
 func TestAbsentSRTDecoderDelaysNoOtherOutputOfAnEndedStream(t *testing.T) {

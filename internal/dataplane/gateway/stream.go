@@ -37,6 +37,9 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 	s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
 	s.receiver.configure(now, entry.Output, entry.Partner)
 	s.receiver.recorder.Configure(now, s.env.options.History, entry, s.receiver.playout.Len() > 0)
+	if entry.Input != nil && s.isOnAir() && s.env.isInFirstTable(entry) { // the engine reports a restart only to the other sites
+		s.receiver.notifyOutputs(now, EventSourceRestart)
+	}
 }
 
 func (s *stream) findLease() *streamLease {
