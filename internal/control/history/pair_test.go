@@ -57,3 +57,15 @@ func TestRemovalOfTheInputInUseIsASwitch(t *testing.T) {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }
+
+func TestRemovalOfTheInputInUseIsASwitchBeforeTheNextUpload(t *testing.T) {
+	f := newPairFixture(t)
+	f.stream.Hops[1].Node = "spare"
+	f.addVersion(1, f.stream)
+	f.addRecord("spare", 0, 40.01, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+	f.addRecord("spare", 0, 40, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+	f.addRecord("east-b", 44, 44.05, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseGatewayDown})
+	if actual, expected := f.formatReport(), "86 1 14, source-switch spare 50"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}

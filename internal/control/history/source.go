@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/verdict"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // restartAllowance is how long after its start a gateway may take to carry a stream again.
@@ -42,7 +43,8 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 					onAir = append(onAir, interval{stored.OnAirAt, cmp.Or(stored.SilentSince, period.end)})
 					started = append(started, interval{stored.OnAirAt, period.end})
 				}
-				if !stored.IsOpen && b.nodes.getNode(gateway).wasRunningAt(stored.EndAt) {
+				// The upload that closes a gateway's last span is also the last of its run for some seconds.
+				if node := b.nodes.getNode(gateway); !stored.IsOpen && node.wasRunningAt(min(stored.EndAt, node.getLastSeen()-int64(plan.DetectionTime))) {
 					source.removals = append(source.removals, incident{interval: interval{stored.EndAt, stored.EndAt}, target: gateway})
 				}
 				source.messageRate = cmp.Or(stored.MessageRate, source.messageRate)
