@@ -20,6 +20,7 @@ func TestCombinedSchedulesWithOutputChanges(t *testing.T) {
 
 func TestOutputSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
+		"a gateway restarts while a URL moves to its key":         17,
 		"a gateway that was cut off sends under the old key":      28,
 		"a take cuts while it waits for an earlier booking":       117,
 		"the second take of a chain cuts before the first":        175,

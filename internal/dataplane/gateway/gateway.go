@@ -39,6 +39,7 @@ type Gateway struct {
 	receivers receiverSet
 	// drainingStreams holds the numbers of the ended streams that the managers must not release yet.
 	drainingStreams []uint32
+	startFrames     []startFrame
 }
 
 // New returns a gateway without streams.
@@ -46,7 +47,7 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	created := &Gateway{environment: environment{engine: engine, options: options, partners: lease.NewSet(engine)}}
 	created.inputs.handOver, created.receivers.schedules.handOver = handOverInput, handOverOutput
-	engine.SetRoutedHandler(created.partners.Receive)
+	engine.SetRoutedHandler(created.receiveRouted)
 	return created
 }
 
@@ -145,6 +146,7 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	for _, selector := range g.selectors {
 		deadline = min(deadline, selector.step(now))
 	}
+	g.handleStartFrames(now)
 	deadline = min(deadline, g.receivers.step(now))
 	g.drainingStreams = slices.DeleteFunc(g.drainingStreams, func(number uint32) bool {
 		index, _ := g.searchStream(number)

@@ -25,6 +25,7 @@ type streamOutput struct {
 	start nodeapi.Mark
 	// sentThrough is how far the URL had got under its site's key.
 	sentThrough streampos.Position
+	outputBoundary
 	takeTimer
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
 	mayPartnerSend bool
@@ -125,6 +126,7 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 	for len(messages) > 0 && messages[0].Mark < output.start {
 		messages = messages[1:]
 	}
+	messages = output.limitMessages(messages)
 	deadline := output.ensureOpen(now)
 	if isOpening := deadline != monotime.Never && output.openErr == nil; isOpening && output.peerDeadline == 0 {
 		output.awaitPeer(now)

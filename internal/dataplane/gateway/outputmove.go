@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // moveTimeout lets the partner get its table from this gateway, if it cannot reach a manager.
@@ -19,6 +21,35 @@ type outputMove struct {
 	partner        *nodeapi.Partner
 	isOwner        bool
 	deadline       monotime.Time
+	queriedAt      monotime.Time
+}
+
+// outputBoundary divides the messages of a URL between its site's key and an owner that has no lease for it (outputquery.go).
+type outputBoundary struct {
+	// firstPosition is the first message that the output has got, and partnerStart that of the owner's output.
+	firstPosition, partnerStart streampos.Position
+	hasReachedPartnerStart      bool
+}
+
+// limitMessages returns the messages that precede partnerStart.
+func (b *outputBoundary) limitMessages(messages []playout.Message) []playout.Message {
+	if b.hasReachedPartnerStart {
+		return nil
+	}
+	if b.firstPosition.Epoch == 0 && len(messages) > 0 {
+		b.firstPosition = messages[0].Position
+	}
+	for index := 0; b.partnerStart.Epoch != 0 && index < len(messages); index++ {
+		if position := messages[index].Position; position.Epoch == b.partnerStart.Epoch && position.Offset >= b.partnerStart.Offset {
+			b.hasReachedPartnerStart = true
+			return messages[:index]
+		}
+	}
+	return messages
+}
+
+func isCeded(entry *nodeapi.Output, url string) bool {
+	return entry.HasPartnerURL(url) && !slices.Contains(entry.URLs, url) && !slices.Contains(entry.SiteURLs, url)
 }
 
 func (m *outputMove) wasOwnURL(url string) bool {
@@ -30,6 +61,11 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	move := &r.move
 	if move.applied == nil {
 		return entry, partner
+	}
+	for _, output := range r.listOutputs() {
+		if !isCeded(entry, output.url) { // an update may have reversed the move
+			output.partnerStart, output.hasReachedPartnerStart = streampos.Position{}, false
+		}
 	}
 	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
 	hasMoves := len(entering)+len(leaving) > 0
@@ -75,7 +111,7 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	isDue := now >= move.deadline
 	switch {
 	case !move.isOwner: // An owner that seems absent may only be slow.
-		isDue = isDue || site.isHeldByPartner()
+		isDue = isDue || site.isHeldByPartner() || r.queryPartnerStarts(now)
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
 		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
 	case site.isBehindHolder(now) && len(listMovedURLs(move.applied, move.entry)) > 0:

@@ -7,8 +7,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // setOutputKey gives siteURL the key "site", "a" or "b" in the table of gateway id. original is that gateway's first entry.
@@ -67,23 +67,7 @@ func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {
 	}
 	n.getNode("b").start()
 	n.advance(moveTimeout)
-	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", n.finishAndFindRepeats())
-}
-
-// finishAndFindRepeats fails the test if siteURL lacks a packet, and returns an error if one repeats.
-func (n *network) finishAndFindRepeats() error {
-	n.t.Helper()
-	packetCount, isDelivered := n.finish(), map[int]bool{}
-	for _, packet := range n.decoders[siteURL].messages {
-		isDelivered[getPacketIndex(packet)] = true
-	}
-	if len(isDelivered) != packetCount {
-		n.t.Errorf("the output got %d distinct packets, expected %d", len(isDelivered), packetCount)
-	}
-	if repeatCount := len(n.decoders[siteURL].messages) - len(isDelivered); repeatCount > 0 {
-		return fmt.Errorf("%d packets repeat", repeatCount)
-	}
-	return nil
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
 }
 
 func TestMoveToTheSiteKeyWaitsOnlyForAReachableOwner(t *testing.T) {
@@ -120,7 +104,7 @@ func TestOutputChangesItsKeyAgainDuringAMove(t *testing.T) {
 		n.advance(500 * time.Millisecond)
 	}
 	n.advance(moveTimeout)
-	knownbug.ExpectFailure(t, "chained-key-changes", n.finishAndFindRepeats())
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
 }
 
 // resolvingDriver opens no output before resolvedAt, like a driver that looks up a host name.
@@ -147,4 +131,26 @@ func TestReplacingOutputKeepsItsMessagesUntilItOpens(t *testing.T) {
 	p.advance(300 * time.Millisecond)
 	p.sent = p.sent[len(p.endpoints[timedURL].messages):]
 	p.expectAllDelivered(siteURL)
+}
+
+func TestOutputMovesToTheSiteKeyInPlaceOfItsOnlyURL(t *testing.T) {
+	for _, owner := range []string{"a", "b"} {
+		t.Run(owner, func(t *testing.T) {
+			n := newTakeNetwork(t)
+			n.stopEncoders(true)
+			for _, id := range []string{"a", "b"} {
+				n.setOutputKey(id, *n.getEntry(id), owner, []string{"udp://127.0.0.1:6012"})
+				n.getNode(id).start()
+			}
+			n.advance(1500 * time.Millisecond)
+			n.packetCount = 0
+			n.stopEncoders(false)
+			n.advance(time.Second)
+			for _, id := range []string{"a", "b"} {
+				n.setOutputKey(id, *n.getEntry(id), "site", nil)
+			}
+			n.advance(time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+		})
+	}
 }

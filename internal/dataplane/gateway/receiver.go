@@ -96,6 +96,9 @@ func (r *receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner 
 			r.site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
 		}
 	}
+	if !r.hasPlayout() {
+		r.playout.Clear() // An output that is added later would get these messages, and not those that follow them.
+	}
 	r.configureIntervals(now, entry)
 	r.onlyFlushes, r.move.applied = false, entry
 	r.activate()

@@ -44,7 +44,7 @@ type siteOutputs struct {
 
 func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entry *nodeapi.Partner) {
 	urls := output.SiteURLs
-	hasSite := len(urls) > 0 && entry != nil
+	hasSite := (len(urls) > 0 || r.move.entry != nil) && entry != nil // a deferred move needs the lease
 	if r.site != nil && (!hasSite || entry.ID != r.site.lease.entry.ID) {
 		r.bindOutputs(now, r.site.outputs, nil)
 		r.site = nil

@@ -186,3 +186,13 @@ func (b *Buffer) Clear() { b.queue = messagequeue.Queue[timing]{} }
 func (b *Buffer) computePlayoutTime(entry timing) monotime.Time {
 	return min(entry.ingestedAt.Add(entry.clock.offset+b.latency), entry.arrivedAt.Add(2*b.latency))
 }
+
+// FindFirstPosition returns the position of the oldest message whose mark is at least start, or zero.
+func (b *Buffer) FindFirstPosition(start nodeapi.Mark) streampos.Position {
+	for entry := range b.queue.All() {
+		if entry.header.Mark >= start {
+			return entry.header.Position
+		}
+	}
+	return streampos.Position{}
+}
