@@ -178,3 +178,15 @@ func TestMessagesThatAClosedInputHeldAreACountedLoss(t *testing.T) {
 		t.Errorf("got the events %v and %+v, expected an input loss of 90 messages", events, p.inputStatus)
 	}
 }
+
+func TestReplacedInputMayHaveAnotherFormat(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.encoders[0].replacePacket = newTransportEncoder(func(int) int { return videoPID })
+	n.advance(time.Second)
+	n.getEntry("s").Input.URL = backupURL
+	n.getNode("s").applyTable()
+	n.advance(1500 * time.Millisecond)
+	if status := n.getNode("s").measure().Inputs[1]; status.Health != api.InputHealthGood {
+		t.Errorf("the input's status is %+v, expected good health", status)
+	}
+}

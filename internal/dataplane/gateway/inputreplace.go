@@ -33,6 +33,7 @@ func (s *source) replaceInput(now monotime.Time, nextURL string) {
 		s.replaced.interruptsSender = next.Host == s.input.address.Host && next.Port == s.input.address.Port && input.CountBuffered() > 0
 		s.input.openEndpoint = openEndpoint[Input]{}
 	}
+	s.health.AllowFormatChange()
 	s.input.remove()
 	s.input = nil
 }
@@ -56,6 +57,7 @@ func (s *source) closeReplaced() {
 	if s.replaced = nil; replaced == nil {
 		return
 	}
+	s.health.AllowFormatChange()
 	var status api.InputStatus
 	replaced.handle.FillStatus(&status)
 	s.countDiscards(takeIncrease(&replaced.sampledDropCount, status.SocketDropCount) + replaced.handle.CountBuffered())
