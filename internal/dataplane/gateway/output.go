@@ -48,12 +48,30 @@ func newStreamOutput(owner *receiver, url string) *streamOutput {
 	created := &streamOutput{receiver: owner}
 	created.outputBinding = outputBinding{
 		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput,
-		beforeClose: func(handle Output) { created.dropCount += countDrops(handle) },
+		beforeClose: created.prepareClose,
 	}
 	if url != "" {
 		created.address, created.openErr = endpoint.ParseOutput(url)
 	}
 	return created
+}
+
+// LingeringOutput is an Output that keeps its peers after Close, until they have played its last message.
+type LingeringOutput interface {
+	Output
+	// GetLingerTime returns the highest latency that a connected peer has negotiated.
+	GetLingerTime() time.Duration
+}
+
+// prepareClose keeps the drops of handle, and makes the output that follows it at its address wait for its peers.
+func (o *streamOutput) prepareClose(handle Output) {
+	o.dropCount += countDrops(handle)
+	lingering, isLingering := handle.(LingeringOutput)
+	for _, rival := range o.rivals {
+		if next := rival.owner; isLingering && next.needsEndpoint() && next.peerDeadline != 0 {
+			next.peerDeadline = max(next.peerDeadline, next.awaitedAt.Add(maxHoldTime+lingering.GetLingerTime()))
+		}
+	}
 }
 
 func countDrops(handle Output) uint64 {

@@ -125,3 +125,16 @@ func TestAbsentSRTDecoderDelaysNoOtherOutputOfAnEndedStream(t *testing.T) {
 		t.Errorf("the UDP output's isOver is %t and the SRT backlog has %d messages, expected true and a backlog", isOver, backlogCount)
 	}
 }
+
+func (d *exclusiveDecoder) GetLingerTime() time.Duration { return d.lingerTime }
+
+func TestReplacingOutputWaitsUntilItsPredecessorHasLeftTheSRTDecoder(t *testing.T) {
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.advance(time.Second)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.SiteURLs = []string{exclusiveDecoderURL + "?iptos=184"} })
+		return streams
+	}, "a", "b")
+	n.advance(7 * time.Second)
+	n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap)
+}

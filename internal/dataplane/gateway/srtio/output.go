@@ -33,7 +33,7 @@ type peerFailure struct {
 	at    monotime.Time
 }
 
-// output implements gateway.QueueingOutput.
+// output implements gateway.QueueingOutput and gateway.LingeringOutput.
 type output struct {
 	handoff.Outbox
 	service   service
@@ -142,6 +142,15 @@ func (o *output) CountUnsent() (messageCount int) {
 		}
 	}
 	return messageCount
+}
+
+func (o *output) GetLingerTime() (latency time.Duration) {
+	for key := range o.trackers.Range {
+		if tracker, isTracker := key.(*sendTracker); isTracker {
+			latency = max(latency, getSendLatency(new(tracker.socket.GetStatistics())))
+		}
+	}
+	return latency
 }
 
 func (o *output) FillStatus(status *api.OutputStatus) {
