@@ -111,6 +111,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		r.playoutDrops.record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
 	s.followPartner()
+	s.synchronizeLatency()
 	s.compareProgress(now, messages)
 	isExclusive := s.updateLease(now)
 	if isExclusive && !s.isSending {

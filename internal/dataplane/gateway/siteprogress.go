@@ -48,6 +48,16 @@ func (s *siteOutputs) compareProgress(now monotime.Time, released []playout.Mess
 	}
 }
 
+// synchronizeLatency gives the standby the holder's latency. That follows a change gradually, whereas a new buffer starts at its end.
+func (s *siteOutputs) synchronizeLatency() {
+	buffer, claimed := &s.receiver.playout, time.Duration(s.lease.GetPartnerClaim().LatencyMs)*time.Millisecond
+	hasOwnDecoder := len(s.receiver.timedOutputs) > 0 && buffer.HasReleased()
+	if claimed != 0 && (claimed-buffer.GetLatency()).Abs() > plan.HeartbeatInterval && s.isHeldByPartner() && s.lease.HasCurrentClaim() && !hasOwnDecoder {
+		buffer.SetLatency(claimed)
+	}
+	s.lease.LatencyMs = uint16(buffer.GetLatency().Milliseconds())
+}
+
 // isBehindHolder reports whether a handover to this gateway could pause the outputs for more than maxProgressSkew.
 func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
 	return s.sentThrough.Offset != 0 && now.Sub(s.monitor.matchedAt) > maxProgressSkew

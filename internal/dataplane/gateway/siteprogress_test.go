@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -76,4 +77,26 @@ func TestDrainWaitsUntilThePartnerHasCaughtUp(t *testing.T) {
 		t.Errorf("the drained gateway still has the leases %v", leased)
 	}
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, maxProgressSkew)
+}
+
+func TestRestartedStandbyFollowsTheLatencyOfTheHolder(t *testing.T) {
+	for _, latencies := range [][2]time.Duration{{networkLatency, 2 * time.Second}, {4 * time.Second, networkLatency}} {
+		t.Run(latencies[0].String()+" to "+latencies[1].String(), func(t *testing.T) {
+			n := newTakeNetwork(t)
+			for _, latency := range latencies {
+				n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+					editOutput(&streams[0], func(output *nodeapi.Output) { output.Latency = latency })
+					return streams
+				}, "a", "b")
+				n.advance(latencies[0] / 2)
+			}
+			n.getNode("b").start()
+			n.advance(latencies[0] + time.Second)
+			n.getNode("a").isStopped = true
+			n.advance(time.Second)
+			packetCount := n.finish()
+			n.advance(latencies[0] + latencies[1])
+			n.expectReception(siteURL, packetCount, reception{ssrcs: "1", repeatCount: int(maxRepeatTime / packetInterval)}, plan.DetectionTime)
+		})
+	}
 }

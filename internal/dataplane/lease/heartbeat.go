@@ -12,7 +12,8 @@ import (
 const (
 	minHeaderSize = 2 + 8 + 8 + 4 + 1
 	headerSize    = minHeaderSize + 1
-	claimSize     = 4 + 4 + 1 + 4 + streampos.Size
+	minClaimSize  = 4 + 4 + 1 + 4 + streampos.Size
+	claimSize     = minClaimSize + 2
 
 	flagHearsDirectly = 1 << 0
 	flagNeedsClaims   = 1 << 1
@@ -48,6 +49,8 @@ type Claim struct {
 	// ClockOffset and Progress are what the partner needs to continue the holder's work. This package does not interpret them.
 	ClockOffset uint32
 	Progress    streampos.Position
+	// LatencyMs is the latency with which the gateway now plays the stream, or zero. A claim of minClaimSize has none.
+	LatencyMs uint16
 }
 
 // Append appends the encoded heartbeat to buffer.
@@ -64,14 +67,14 @@ func (h *Heartbeat) Append(buffer []byte) []byte {
 	buffer = append(order.AppendUint32(buffer, h.Timestamp), flags, h.RerouteTimeMs)
 	for _, claim := range h.Claims {
 		buffer = append(order.AppendUint32(order.AppendUint32(buffer, claim.Stream), claim.Term), byte(claim.Rank))
-		buffer = claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset))
+		buffer = order.AppendUint16(claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset)), claim.LatencyMs)
 	}
 	return buffer
 }
 
 // Parse replaces h with the heartbeat in data, and reuses the memory of its Claims. It reports whether data is valid.
 func (h *Heartbeat) Parse(data []byte) bool {
-	if len(data) < minHeaderSize || data[0] < minHeaderSize || data[1] < claimSize || len(data) < int(data[0]) || (len(data)-int(data[0]))%int(data[1]) != 0 {
+	if len(data) < minHeaderSize || data[0] < minHeaderSize || data[1] < minClaimSize || len(data) < int(data[0]) || (len(data)-int(data[0]))%int(data[1]) != 0 {
 		return false
 	}
 	order, flags := binary.BigEndian, data[22]
@@ -84,10 +87,14 @@ func (h *Heartbeat) Parse(data []byte) bool {
 	}
 	h.Claims = h.Claims[:0]
 	for fields := range slices.Chunk(data[data[0]:], int(data[1])) {
-		h.Claims = append(h.Claims, Claim{
+		claim := Claim{
 			Stream: order.Uint32(fields), Term: order.Uint32(fields[4:]), Rank: Rank(fields[8]),
 			ClockOffset: order.Uint32(fields[9:]), Progress: streampos.Parse(fields[13:]),
-		})
+		}
+		if len(fields) >= claimSize {
+			claim.LatencyMs = order.Uint16(fields[minClaimSize:])
+		}
+		h.Claims = append(h.Claims, claim)
 	}
 	return true
 }

@@ -28,9 +28,10 @@ type Rank uint8
 // Lease is one gateway's view of the lease of one stream.
 type Lease struct {
 	termState
-	// The user sets Progress and ClockOffset for the next Claim.
+	// The user sets Progress, ClockOffset and LatencyMs for the next Claim.
 	Progress    streampos.Position
 	ClockOffset uint32
+	LatencyMs   uint16
 	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
 	PartnerActedAt monotime.Time
 	// TakeoverDelay is the least time from the partner's latest claim, or else from PartnerActedAt, to a takeover.
@@ -159,5 +160,5 @@ func (l *Lease) receiveClaim(now monotime.Time, claim Claim) {
 }
 
 func (l *Lease) buildClaim() Claim {
-	return Claim{Stream: l.stream, Term: l.term, Rank: l.rank, ClockOffset: l.ClockOffset, Progress: l.Progress}
+	return Claim{Stream: l.stream, Term: l.term, Rank: l.rank, ClockOffset: l.ClockOffset, Progress: l.Progress, LatencyMs: l.LatencyMs}
 }

@@ -14,7 +14,7 @@ const (
 	maxHeartbeatInterval = 20 * time.Millisecond
 
 	// maxClaimCount claims leave room for the path in a datagram of the smallest MTU.
-	maxClaimCount = 24
+	maxClaimCount = 22
 )
 
 // sendTimers is the sending side of a session.

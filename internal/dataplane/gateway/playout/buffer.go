@@ -123,6 +123,12 @@ func (b *Buffer) GetLatestReleaseTime() monotime.Time { return b.pacer.position 
 // GetLatency returns the latency that now applies.
 func (b *Buffer) GetLatency() time.Duration { return b.latency }
 
+// SetLatency changes the latency that now applies, at once. It then approaches Config.Latency again.
+func (b *Buffer) SetLatency(latency time.Duration) { b.latency = latency }
+
+// HasReleased reports whether any message has left the buffer.
+func (b *Buffer) HasReleased() bool { return b.released.clock != nil }
+
 // Len returns the number of stored messages.
 func (b *Buffer) Len() int { return b.queue.Len() }
 
