@@ -1,6 +1,6 @@
-# A site that receives its own stream counts no discontinuity after its restart
+# A site that receives its own stream counted no discontinuity after its restart
 
-**Open.** A tester of the core found it. The history has the outage, but `discontinuity_count` stays 0.
-
-Other receivers learn of a restart from the stream's sequence or epoch. A source gateway feeds its own outputs directly, and stores nothing that tells
-a restart from a new stream. No fix has been tried. Test: `TestRestartOfASiteThatReceivesItsOwnStreamIsADiscontinuity`.
+- **Found by** a tester of the core. The history had the outage, but `discontinuity_count` stayed 0.
+- **Cause.** Other receivers learn of a restart from the stream's sequence or epoch. A source gateway feeds its own outputs directly.
+- **Fix.** A stream that is on air in a process's first table is older than the process, so its own receiver counts a restart.
+- **Test.** `TestRestartOfASiteThatReceivesItsOwnStreamIsADiscontinuity`.

@@ -10,4 +10,4 @@ Testers compared the reports with what their decoders got.
 
 Ranking every outage above `no-output` was simpler, but a rolling restart would then raise a critical alarm for each displaced or unused stream.
 
-**Open:** at `8bf4d9c`, removing a backup source in use still gave a false `gateway-down` incident in three of five reruns. No test shows that yet.
+The fix for a removed backup source was [incomplete](removed-backup-reported-as-down.md).
