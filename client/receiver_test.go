@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
@@ -88,4 +89,16 @@ func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
 			time.Sleep(time.Hour)
 		})
 	}
+}
+
+func TestReceiverEndsIfItMissesAWholeSecondTransmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		// The status is the same after both transmissions.
+		receiver := Receiver{getNativeInput: func(context.Context) api.InputStatus {
+			return api.InputStatus{State: api.EndpointWaiting, HasFinished: true}
+		}}
+		knownbug.ExpectFailure(t, "receive-hangs-after-a-lost-end", receiver.waitForEnd(ctx, afterTransmission))
+	})
 }

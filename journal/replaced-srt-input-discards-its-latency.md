@@ -11,3 +11,5 @@ Tests: `TestReplacedInputDeliversWhatItBuffers`, `TestReplacedInputThatMustClose
 
 With srt-live-transmit and a new URL on the same port, the first fix left a silent gap of 42 ms while the encoder reconnected. That is again an `input-loss`
 (`TestSenderThatMustReconnectToItsReplacedInputIsALoss`).
+
+**Open:** a tester showed that the next input's waiting messages all get one ingest time, so outputs send them as one burst (`TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed`).

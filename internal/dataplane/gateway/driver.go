@@ -116,6 +116,8 @@ type Ingress interface {
 	// EndTransmission tells the receivers that the sender has left. isComplete is
 	// false if the sender may have had more to send.
 	EndTransmission(isComplete bool)
+	// HasBacklog reports whether messages of a stream on air wait at this gateway, where a restart would lose them.
+	HasBacklog() bool
 }
 
 // Output is a destination of messages. UDP and SRT outputs get them through the

@@ -108,3 +108,35 @@ func TestSourceSiteThatBecomesAReceiverStartsInMidStream(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "receive-exits-zero-with-a-truncated-file", symptom)
 }
+
+func TestSourceHasABacklogUntilItsBurstHasLeft(t *testing.T) {
+	p := newPair(t, 0)
+	p.queueInput(500, 1316)
+	for p.advance(tick); p.source.gateway.sources[0].HasBacklog(); {
+		p.advance(tick)
+	}
+	p.advance(2 * tick)
+	p.expectAllDelivered(directURL)
+}
+
+func TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed(t *testing.T) {
+	const inputLatency, interval = 2 * time.Second, 10 * time.Millisecond
+	p := newPair(t, time.Second)
+	input := p.endpoints[inputURL]
+	input.latency, input.bufferedCount = inputLatency, 9
+	changed := p.source.entry
+	changed.Input = &nodeapi.Input{URL: backupURL}
+	p.applyTable(p.source, changed)
+	for range inputLatency / interval {
+		p.queueInput(1, 1316)
+		p.endpoints[backupURL].Write(p.now, make([]byte, 1316))
+		p.advance(interval)
+	}
+	input.bufferedCount = 0
+	p.advance(2 * inputLatency)
+	var symptom error
+	if times := p.endpoints[timedURL].times[len(p.sent):]; times[len(times)-1].Sub(times[0]) < inputLatency/3 {
+		symptom = fmt.Errorf("a backlog of %v left within %v", inputLatency, times[len(times)-1].Sub(times[0]))
+	}
+	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
+}

@@ -76,6 +76,8 @@ type Recorder struct {
 	LossIndices []int
 	// AdmissionTime is the result of ComputeAdmissionTime.
 	AdmissionTime monotime.Time
+	// IsBacklogged is the result of HasBacklog.
+	IsBacklogged bool
 }
 
 // Offer implements gateway.Ingress.
@@ -95,6 +97,9 @@ func (r *Recorder) StartTransmission() { r.StartIndices = append(r.StartIndices,
 
 // EndTransmission implements gateway.Ingress.
 func (r *Recorder) EndTransmission(isComplete bool) { r.Ends = append(r.Ends, isComplete) }
+
+// HasBacklog implements gateway.Ingress.
+func (r *Recorder) HasBacklog() bool { return r.IsBacklogged }
 
 // Input is an open gateway.Input with the Recorder that it is polled into.
 type Input struct {

@@ -199,17 +199,21 @@ func TestOutboxThatOpensInMidStreamReportsAJoin(t *testing.T) {
 	}
 }
 
-func TestFinishWaitsUntilTheSenderIsNoLongerAheadOfItsRate(t *testing.T) {
-	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{AdmissionTime: monotime.Now().Add(time.Hour)}
+func TestFinishWaitsUntilTheSourceHasNoBacklog(t *testing.T) {
+	inbox, recorder := NewInbox(Backpressure), gatewaytest.Recorder{IsBacklogged: true}
 	sender, finished := must.Get(inbox.Claim(t.Context(), "a")), make(chan error)
 	go func() { finished <- sender.Finish() }()
-	gatewaytest.WaitUntil(t, "the inbox has the end", func() bool {
-		return inbox.Poll(monotime.Now(), &recorder) == recorder.AdmissionTime || len(recorder.Ends) > 0
+	gatewaytest.WaitUntil(t, "the stream has the end", func() bool {
+		inbox.Poll(monotime.Now(), &recorder)
+		return len(recorder.Ends) > 0
 	})
-	if len(recorder.Ends) > 0 {
-		t.Error("the transmission has ended while its burst was at the source")
+	select {
+	case <-sender.finished:
+		t.Error("the end is confirmed while a burst is at the source")
+	default:
 	}
-	if inbox.Poll(recorder.AdmissionTime, &recorder); <-finished != nil {
-		t.Error("Finish has failed")
+	recorder.IsBacklogged = false
+	if inbox.Poll(monotime.Now(), &recorder); <-finished != nil || len(recorder.StartIndices) != 1 || len(recorder.Ends) != 1 {
+		t.Errorf("Finish has failed, or the stream has %+v, expected one start and one end", recorder)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +25,9 @@ const (
 	// maxPollCost bounds the time that one Poll takes from the event loop.
 	maxPollCost = 1 << 20
 	// claimTimeout exceeds a silent sender's timeout, and is below an SRT caller's connection timeout.
-	claimTimeout       = 2 * time.Second
-	claimRetryInterval = 10 * time.Millisecond
+	claimTimeout        = 2 * time.Second
+	claimRetryInterval  = 10 * time.Millisecond
+	backlogPollInterval = 5 * time.Millisecond
 )
 
 // ErrClosed ends the connections of an input or output that the gateway closes.
@@ -174,11 +174,9 @@ func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.
 		case record.kind == kindLoss:
 			ingress.ReportLoss()
 		case record.kind == kindFinish && !record.sender.isTruncated:
-			// A burst waits at the source, where a restart would lose it, until the policer's bucket is full again.
-			if fullAt := ingress.ComputeAdmissionTime(math.MaxInt32); fullAt > now {
-				return fullAt
+			if record.sender.endTransmission(ingress); ingress.HasBacklog() {
+				return now.Add(backlogPollInterval)
 			}
-			ingress.EndTransmission(true)
 			close(record.sender.finished)
 		case record.kind != kindMessage:
 			ingress.EndTransmission(false)
@@ -187,10 +185,7 @@ func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.
 		case record.sender.isTruncated:
 			// No message may follow one that was discarded.
 		case ingress.ComputeAdmissionTime(len(message)) <= now:
-			if !record.sender.hasStarted {
-				record.sender.hasStarted = true
-				ingress.StartTransmission()
-			}
+			record.sender.startTransmission(ingress)
 			ingress.Offer(now, message)
 		case record.sender.ctx.Err() != nil:
 			record.sender.isTruncated = true

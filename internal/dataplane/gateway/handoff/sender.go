@@ -20,8 +20,8 @@ type Sender struct {
 	finished chan struct{}
 	// isTruncated is set once a message was discarded because the sender had left. It belongs to the event loop.
 	isTruncated bool
-	// hasStarted is set from the first message that the stream has taken. It belongs to the event loop.
-	hasStarted bool
+	// hasStarted and hasEnded are set once the stream has the start and the end of the transmission. They belong to the event loop.
+	hasStarted, hasEnded bool
 
 	// The inbox's mutex guards the remaining fields.
 	activity gateway.SenderActivity
@@ -112,6 +112,20 @@ func (s *Sender) Release() {
 	defer s.inbox.mutex.Unlock()
 	if s.inbox.sender == s {
 		s.releaseInbox(context.Canceled)
+	}
+}
+
+func (s *Sender) startTransmission(ingress gateway.Ingress) {
+	if !s.hasStarted {
+		s.hasStarted = true
+		ingress.StartTransmission()
+	}
+}
+
+func (s *Sender) endTransmission(ingress gateway.Ingress) {
+	if s.startTransmission(ingress); !s.hasEnded {
+		s.hasEnded = true
+		ingress.EndTransmission(true)
 	}
 }
 
