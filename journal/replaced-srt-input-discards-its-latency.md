@@ -13,3 +13,4 @@ With srt-live-transmit and a new URL on the same port, the first fix left a sile
 (`TestSenderThatMustReconnectToItsReplacedInputIsALoss`).
 
 **Open:** a tester showed that the next input's waiting messages all get one ingest time, so outputs send them as one burst (`TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed`).
+The reconnection is not reported if the new URL spells the host differently (`TestSenderThatMustReconnectToAWildcardAddressIsALoss`).

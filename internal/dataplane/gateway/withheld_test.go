@@ -140,3 +140,17 @@ func TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
 }
+
+func TestSenderThatMustReconnectToAWildcardAddressIsALoss(t *testing.T) {
+	p := newPair(t, 0)
+	input := p.endpoints[inputURL]
+	input.latency, input.bufferedCount = time.Second, 9
+	p.source.entry.Input = &nodeapi.Input{URL: "udp://0.0.0.0:5000"}
+	p.applyTable(p.source, p.source.entry)
+	input.bufferedCount = 0
+	var symptom error
+	if p.advance(time.Second); len(p.endpoints[directURL].events) == 0 {
+		symptom = errors.New("the receiver has no input loss")
+	}
+	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
+}
