@@ -19,4 +19,21 @@ refusal and each request that changes nothing. A deadline in the managers' time 
 **Cost.** One more round trip for a client's first change, and for the first after an election or an idle minute. The metrics count it with code 428. If a connection fails and
 the leader stays, the retry waits for up to 1.06 s. The records add about 1 MB to a snapshot.
 
-**Limits.** Nothing fences the way from a client without a deadline, such as `curl`, a browser or a released CLI, to the first replica. Changes of the managers' membership have a deadline and no record.
+## Clients without a deadline
+
+That fix left the way from `curl`, the dashboard or a released CLI to the first replica open.
+
+**Fix.** The dashboard sends a key and a deadline of 5 s, and reports an unknown outcome only after that deadline. For other clients, the first replica
+reads the whole request and then requires a TCP acknowledgement of a recent byte. A kernel that still retransmits for a closed socket answers new data with a reset.
+If nothing was sent for 200 ms, the replica sends the first byte of its next TLS record early, which is always 23.
+
+**Rejected designs.** A request has no age: TCP timestamps are renewed by each retransmission. The FIN behind the request may be lost, so its absence shows nothing.
+An unsolicited interim response would be a simpler probe, but HTTP/1.1 libraries handle those badly and `curl -i` prints them. Only concurrent changes on one idle HTTP/2 connection get one.
+
+**Cost.** A plain change on a connection that was idle for 200 ms waits for one round trip and a delayed acknowledgement. The dashboard reads the leader's time before each change.
+
+**Tests.** `TestChangeOfPlainClientNeedsItsPresence`, `TestOperatorActions/AbandonedChange`, `TestHeldAdministrativeChangeIsRejectedAsExpired`.
+
+**Open.** A proxy acknowledges data for a client that has left, and then delivers the same bytes as for a new request, so no server can tell the two apart:
+`TestAttemptThatAProxyHoldsForAPlainClientHasNoEffect`. A client may also give up, unnoticed, after its request has arrived, while a follower
+waits for a leader or the leader plans. Changes of the managers' membership have a deadline and no record.

@@ -7,6 +7,6 @@ A tester of the API sent a wait for events with a 2 MiB body through a follower.
 **Fix.** The follower refuses a body on such a route, and the leader reads every other body before it waits for anything. Reads, changes and
 the nodes' reports each have their own connection, so unread responses and many waits cannot delay the other two either.
 
-**Test.** `TestEveryRouteRefusesWhatItWouldIgnore`. No test covers the separate connections.
+**Tests.** `TestEveryRouteRefusesWhatItWouldIgnore`, `TestBlockedReadsOfAFollowerBlockNoChange`.
 
 **Cost.** Up to three connections from each follower to the leader, in place of one.

@@ -4,6 +4,8 @@
 // The leader states its time in each response. An attempt carries a deadline in that time, and the
 // leader rejects it after the deadline. The sender neither repeats nor gives up an unanswered attempt
 // before then. A time is valid only within one leadership, so no two hosts' clocks need to agree.
+//
+// For a client that sends no deadline, the first replica confirms that the client still has the connection open.
 package fence
 
 import (

@@ -27,6 +27,7 @@ func TestOperatorActions(t *testing.T) {
 	f.runSubtest(t, "DeratingResult", checkDeratingResult)
 	f.runSubtest(t, "DeletionByLabel", checkDeletionByLabel)
 	f.runSubtest(t, "DeletionOfReplacedStream", checkDeletionOfReplacedStream)
+	f.runSubtest(t, "AbandonedChange", checkAbandonedChange)
 	f.runSubtest(t, "BlankID", checkBlankID)
 	f.runSubtest(t, "RefusedExtension", checkRefusedExtension)
 	f.runSubtest(t, "EnterAfterRefusal", checkEnterAfterRefusal)

@@ -1,6 +1,7 @@
 package dashboard_test
 
 import (
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,28 @@ func checkDeletionOfReplacedStream(f fixture) {
 	requireSuccess(f.test, err)
 	f.createStream("slot", newSpec("west"))
 	f.submitRefusedForm("has changed since this form was opened")
+	f.requireStreamIDs("slot")
+}
+
+func checkAbandonedChange(f fixture) {
+	f.createStream("slot", newSpec("east"))
+	f.setFragment("stream=slot")
+	f.openForm("delete-stream", nil)
+	evaluateScript[chromedp.Void](f.browser, `{
+		const send = window.fetch;
+		window.fetch = (url, options) => {
+			if (options.method !== "DELETE") {
+				return send(url, options);
+			}
+			window.fetch = send;
+			window.releaseAttempt = () => send(url, options);
+			return Promise.reject(new TypeError("connection reset"));
+		};
+	}; undefined`)
+	f.submitRefusedForm("The outcome is unknown")
+	if status := evaluateScript[int](f.browser, "releaseAttempt().then((response) => response.status)"); status != http.StatusPreconditionRequired {
+		f.test.Errorf("the abandoned attempt has status %d, expected %d", status, http.StatusPreconditionRequired)
+	}
 	f.requireStreamIDs("slot")
 }
 

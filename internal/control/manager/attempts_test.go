@@ -3,6 +3,8 @@ package manager_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/client"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/test/managertest"
 )
@@ -125,16 +128,21 @@ func (f fixture) releaseAttempts(proxy *holdingProxy) {
 	})
 }
 
+func (f fixture) connectThroughProxy(proxy *holdingProxy) *client.Client {
+	proxied := f.Config
+	proxied.API = map[string]string{"proxy": "https://" + proxy.startListener(f.test.Context(), "127.0.0.1:0", f.LoadNode(f.managerID).ListenAddress)}
+	apiClient := must.Get(client.New(proxied)).WithRetryTimeout(time.Minute)
+	f.test.Cleanup(apiClient.Close)
+	must.Get(apiClient.GetStatus(f.test.Context()))
+	return apiClient
+}
+
 func TestHeldAttemptOfClientHasNoEffect(t *testing.T) {
 	for name, changesLeader := range map[string]bool{"same leader": false, "new leader": true} {
 		t.Run(name, func(t *testing.T) {
 			f, proxy := startFixture(t, 3), newHoldingProxy()
 			f.managerID = f.findFollower()
-			changes, proxied := f.prepareChanges(), f.Config
-			proxied.API = map[string]string{"proxy": "https://" + proxy.startListener(t.Context(), "127.0.0.1:0", f.LoadNode(f.managerID).ListenAddress)}
-			apiClient := must.Get(client.New(proxied)).WithRetryTimeout(time.Minute)
-			defer apiClient.Close()
-			must.Get(apiClient.GetStatus(t.Context()))
+			changes, apiClient := f.prepareChanges(), f.connectThroughProxy(proxy)
 
 			proxy.isHolding.Store(true)
 			var calls sync.WaitGroup
@@ -151,6 +159,42 @@ func TestHeldAttemptOfClientHasNoEffect(t *testing.T) {
 			}
 			f.releaseAttempts(proxy)
 		})
+	}
+}
+
+// Most of these changes cannot be undone, so a retry would hide the effect of the held attempt.
+func TestHeldAdministrativeChangeIsRejectedAsExpired(t *testing.T) {
+	f, ctx := startFixture(t, 3), t.Context()
+	f.managerID = f.findFollower()
+	status := f.GetStatus()
+	other := status.Managers[slices.IndexFunc(status.Managers, func(member api.TopologyManager) bool { return member.ID != f.managerID && member.ID != status.Leader })]
+	calls := map[string]func(*client.Client) (any, error){
+		"revoke-node":           func(c *client.Client) (any, error) { return c.RevokeNode(ctx, "r1") },
+		"add-manager":           func(c *client.Client) (any, error) { return c.AddManager(ctx, other) },
+		"remove-manager":        func(c *client.Client) (any, error) { return c.RemoveManager(ctx, other.ID) },
+		"revoke-manager":        func(c *client.Client) (any, error) { return c.RevokeManager(ctx, other.ID) },
+		"raise-cluster-version": func(c *client.Client) (any, error) { return c.RaiseClusterVersion(ctx, status.ClusterVersion) },
+	}
+	var attempts sync.WaitGroup
+	for operation, call := range calls {
+		attempts.Go(func() {
+			proxy := newHoldingProxy()
+			apiClient := f.connectThroughProxy(proxy).WithRetryTimeout(0)
+			proxy.isHolding.Store(true)
+			if _, err := call(apiClient); !errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("%s returned %v, expected an unknown outcome", operation, err)
+			}
+			f.releaseAttempts(proxy)
+		})
+	}
+	attempts.Wait()
+	for operation := range calls {
+		label := fmt.Sprintf(`",operation=%q`, operation)
+		f.waitForResponse("GET /metrics", label)
+		// The code is 503 if the proxy closes the connection before the leader answers.
+		if metrics := f.sendRequest("GET /metrics", "").body; !strings.Contains(metrics, `code="428`+label) && !strings.Contains(metrics, `code="503`+label) {
+			t.Errorf("the held attempt of %s was not rejected as expired", operation)
+		}
 	}
 }
 
@@ -189,4 +233,19 @@ func TestRetryWithIdempotencyKeyHasNoSecondEffect(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestBlockedReadsOfAFollowerBlockNoChange(t *testing.T) {
+	proxy := newHoldingProxy()
+	f := startFixtureWithOptions(t, managertest.Options{ManagerCount: 3, RunManager: proxy.runManager})
+	f.managerID = f.findFollower()
+	readClockID := func() string {
+		clockID, _, _ := strings.Cut(f.completeRequest(plainRequest{line: "GET /v1/status"}).header.Get(fence.TimeHeader), ":")
+		return clockID
+	}
+	clockID := readClockID()
+	proxy.isHolding.Store(true) // This blocks the connections that reads and reports have opened.
+	if answer := f.sendRequest("PUT /v1/streams/news", streamJSON); answer.header.Get(fence.TimeHeader) == "" && readClockID() == clockID {
+		t.Errorf("the create has not reached the leader, which has not changed: %s", answer.body)
+	}
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/httpserver"
 	"github.com/palomar-broadcast/treecast/internal/logqueue"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -173,12 +174,17 @@ func (m *manager) serveAPI(ctx context.Context) error {
 		Archive: m.archive, Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
 	})
 	defer handler.Close()
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Node.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
 	server := httpserver.New(handler, m.Logger)
-	server.Addr, server.TLSConfig = m.Node.ListenAddress, m.Credentials.NewOptionalClientTLSConfig()
+	server.ConnContext, server.TLSConfig = fence.AddConnectionToContext, m.Credentials.NewOptionalClientTLSConfig()
 	server.HTTP2.MaxConcurrentStreams = replica.MaxStreamsPerConnection
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	m.Logger.Info("manager started", "id", m.Node.ID, "address", m.Node.ListenAddress, "raft_address", m.Node.RaftListenAddress)
-	return fmt.Errorf("listen_address: %w", server.ListenAndServeTLS("", ""))
+	return fmt.Errorf("listen_address: %w", server.ServeTLS(fence.Listener{Listener: listener}, "", ""))
 }
 
 func (m *manager) sampleMetrics() metrics.Sample {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/fence"
 )
 
 type requestIDKey struct{}
@@ -17,6 +18,26 @@ type requestIDKey struct{}
 func isChange(route api.Route, request *http.Request) bool {
 	isDryRun, _ := strconv.ParseBool(request.URL.Query().Get(api.QueryDryRun))
 	return route.Method != http.MethodGet && route != api.RouteCreateTicket && route != api.RouteTestLink && !isDryRun
+}
+
+// rejectAbandonedAttempt returns an error if request has no deadline, and its client has left before all of it arrived.
+func (s *Server) rejectAbandonedAttempt(response http.ResponseWriter, request *http.Request, maxBytes int64) error {
+	if fence.HasDeadline(request.Header) {
+		return nil
+	}
+	if err := s.bufferAuthenticatedBody(request, maxBytes); err != nil {
+		return err
+	}
+	return fence.ConfirmPresence(response, request)
+}
+
+// bufferAuthenticatedBody calls bufferBody once, and only for a token that this replica knows, because the body uses memory.
+func (s *Server) bufferAuthenticatedBody(request *http.Request, maxBytes int64) (err error) {
+	secret, _ := getBearerSecret(request)
+	if _, isKnown := s.config.Store.Load().FindToken(secret); isKnown && request.GetBody == nil {
+		_, err = bufferBody(request, maxBytes)
+	}
+	return err
 }
 
 // serveAttempt executes one attempt of a change on the leader, unless it has expired. body is the request's whole body.

@@ -96,12 +96,8 @@ func (s *Server) newChangeForwarder(maxBytes int64) forwarder {
 		if fence.HasDeadline(request.Header) {
 			return s.forwardRequest(response, request, leader, s.changeTransport)
 		}
-		// A second attempt needs a copy of the body, for which only a known token may use memory.
-		secret, _ := getBearerSecret(request)
-		if _, isKnown := s.config.Store.Load().FindToken(secret); isKnown && request.GetBody == nil {
-			if _, err := bufferBody(request, maxBytes); err != nil {
-				return false, err
-			}
+		if err := s.bufferAuthenticatedBody(request, maxBytes); err != nil { // A second attempt needs a copy.
+			return false, err
 		}
 		sender := &fence.Sender{Transport: s.changeTransport, LeaderClock: &s.leaderClock}
 		canRetry, err := s.forwardRequest(response, request, leader, sender)

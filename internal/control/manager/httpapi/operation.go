@@ -130,6 +130,9 @@ func (s *Server) routeRequest(route api.Route, operation *huma.Operation, next h
 			return next(response, request)
 		}
 		if isChange(route, request) {
+			if err := s.rejectAbandonedAttempt(response, request, operation.MaxBodyBytes); err != nil {
+				return err
+			}
 			return s.routeToLeader(next, s.newChangeForwarder(operation.MaxBodyBytes))(response, request)
 		}
 		return s.routeToLeader(next, s.newForwarder(s.readTransport))(response, request)

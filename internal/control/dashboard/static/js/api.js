@@ -5,6 +5,8 @@ import { getToken } from "./token.js";
 export const readTimeoutMs = 10_000;
 /** It exceeds the duration of the slowest change, which is a link test. */
 const changeTimeoutMs = 90_000;
+/** How long a change may take to reach the leader, which rejects it afterwards. */
+const attemptLifetimeMs = 5_000;
 
 /** @typedef {Record<string, string | number | boolean | undefined>} Query Empty and undefined values are omitted. */
 
@@ -29,6 +31,14 @@ export class ApiError extends Error {
  */
 export function hasStatus(error, status) {
   return error instanceof ApiError && error.problem.status === status;
+}
+
+/**
+ * @param {unknown} error
+ * @returns {boolean} whether error shows that the request had no effect
+ */
+export function isRejection(error) {
+  return error instanceof ApiError && !error.problem.type.endsWith(":outcome-unknown");
 }
 
 /** @returns {number} the manager's time in milliseconds since the Unix epoch */
@@ -97,10 +107,36 @@ export function ignoreStatus(error, status) {
  * @param {boolean} isDryRun
  * @returns {Promise<T>}
  */
-export function sendChange({ method, path, query, body, etag }, isDryRun) {
-  return sendRequest(path, { ...query, dry_run: isDryRun || undefined }, {
-    method, body: JSON.stringify(body), headers: etag ? { "If-Match": etag } : {}, signal: AbortSignal.timeout(changeTimeoutMs),
-  });
+export async function sendChange({ method, path, query = {}, body, etag }, isDryRun) {
+  /** @type {Record<string, string>} */
+  const headers = etag ? { "If-Match": etag } : {};
+  const options = { method, body: JSON.stringify(body), headers, signal: AbortSignal.timeout(changeTimeoutMs) };
+  if (isDryRun) {
+    return sendRequest(path, { ...query, dry_run: true }, options);
+  }
+  // A browser repeats a request by itself if its connection breaks.
+  headers["Idempotency-Key"] = crypto.randomUUID();
+  headers["Treecast-Deadline"] = await fetchDeadline(options.signal);
+  const expiry = new Promise((resolve) => { setTimeout(resolve, attemptLifetimeMs); });
+  try {
+    return await sendRequest(path, query, options);
+  } catch (error) {
+    if (!isRejection(error)) {
+      await expiry; // The attempt must not take effect after the operator's next change.
+    }
+    throw error;
+  }
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<string>} a time of the leader's clock that is at most attemptLifetimeMs from now
+ */
+async function fetchDeadline(signal) {
+  const response = await fetchResponse("/v1/events", { limit: 1 }, { signal });
+  await response.arrayBuffer();
+  const [clockId, elapsedMs] = (response.headers.get("Treecast-Leader-Time") ?? ":0").split(":");
+  return `${clockId}:${Number(elapsedMs) + attemptLifetimeMs}`;
 }
 
 /**
@@ -111,12 +147,21 @@ export function sendChange({ method, path, query, body, etag }, isDryRun) {
  * @returns {Promise<T>}
  */
 async function sendRequest(path, query, options) {
+  return (await fetchResponse(path, query, options)).json();
+}
+
+/**
+ * @param {string} path
+ * @param {Query} query
+ * @param {RequestInit} options
+ * @returns {Promise<Response>} a promise that is rejected with an ApiError for an error response
+ */
+async function fetchResponse(path, query, options) {
   const parameters = Object.entries(query).map(([name, value]) => [name, String(value ?? "")]).filter(([, value]) => value !== "");
   const headers = { ...options.headers, Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" };
   const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { ...options, headers, cache: "no-store" });
-  const result = await response.json();
   if (!response.ok) {
-    throw new ApiError(result);
+    throw new ApiError(await response.json());
   }
-  return result;
+  return response;
 }

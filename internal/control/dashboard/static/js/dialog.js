@@ -1,7 +1,7 @@
 // Shows the form of one change, previews it and sends it. Each change has its own
 // dialog element, so the late answer to one request cannot alter the form of another.
 
-import { ApiError, hasStatus, sendChange } from "./api.js";
+import { ApiError, hasStatus, isRejection, sendChange } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { createFields, parseTexts, readTexts } from "./fields.js";
 import { formatError, joinParts, localizeTimes } from "./format.js";
@@ -145,7 +145,7 @@ export class ChangeDialog {
         handleSuccess?.(response);
       }
     } catch (error) {
-      const isRejected = error instanceof ApiError && !error.problem.type.endsWith(":outcome-unknown");
+      const isRejected = isRejection(error);
       const message = isRejected ? this.#describeError(error) : `The outcome is unknown, so the change may have taken effect: ${formatError(error)}`;
       this.#showResult(message, "error");
       this.#setPending(false);
