@@ -15,8 +15,14 @@ six abandoned refusals, and at most 0.7 s beside the new label. The preview was 
 
 **Cost.** Such a refusal omits its times and victims. A preview that needs more than 30 s is refused.
 
-**Open.** One such refusal on each of the leader's cores, with their clients still waiting, delays other creates until one ends. A time limit on defragmentation
-would make a dry run differ from its request. A change of risk groups or of a pair's links still sums all plans.
+**The refusal itself.** A profile showed that defragmentation sums the bookings again after each move that it tries, in up to 48 moves. A time limit
+would make a dry run differ from its request, so the moves times the overlapping bookings are now at most 20,000. The reconciler has no such bound.
+On eight cores the refusal went from 26.5 s to 2.6 s. An open-ended request that needs more than two moves beside 10,000 bookings is now refused.
 
-**Tests.** `TestPreviewEndsWithItsClientOrItsTimeoutAndDelaysNoCreate`, `TestRefusalOmitsTheSuggestionsThatAreOverdue`, and for the open part
-`TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest`.
+**One slow request for each core** still held every planner. A request now gives up its planner after 1 s, and continues on one of as many slow ones.
+If none is free for 2 s, it is `overloaded`.
+
+**Limit.** A change of risk groups or of a pair's links still sums all plans.
+
+**Tests.** `TestPreviewEndsWithItsClientOrItsTimeoutAndDelaysNoCreate`, `TestRefusalOmitsTheSuggestionsThatAreOverdue`,
+`TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest`, `TestSlowTasksAreBounded`, `TestManyBookingsBoundTheMovesForARequest`.

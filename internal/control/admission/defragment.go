@@ -32,6 +32,8 @@ const (
 	maxTrialWork = 135_000_000
 	// maxExaminedPerTrial bounds the holders that a round examines, for each trial that it may make.
 	maxExaminedPerTrial = 100
+	// maxMoveWork bounds the moves that a round tries times the bookings that it sums again after each, while a client waits.
+	maxMoveWork = 20_000
 )
 
 // defragmenter searches for a sequence of moves of other streams after which a refused plan fits.
@@ -42,6 +44,8 @@ type defragmenter struct {
 	// isImmovable holds the holdings that were examined without a move.
 	isImmovable            map[holding]bool
 	trialCount, trialLimit int
+	// moveWork grows by workPerMove with each move, also one that is rolled back.
+	moveWork, workPerMove int
 	arrangement
 }
 
@@ -87,7 +91,7 @@ func (d *defragmenter) iterateClosestPlans(request planner.Request, refusal *pla
 
 // findMoves returns a plan for the refused request and the moves that make room for it, in order.
 // The plan is nil if no moves were found that are enough.
-func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan.Plan, []state.StreamChange) {
+func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal, hasClient bool) (*plan.Plan, []state.StreamChange) {
 	graph, random := in.State.Graph(), rand.New(rand.NewPCG(refused.request.Seed, 0))
 	d := defragmenter{
 		Input: in, random: random, movable: listMovableStreams(in.allTime, refused.streamID, random), isImmovable: map[holding]bool{},
@@ -95,6 +99,9 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 	}
 	if in.mayPreempt {
 		d.trialLimit = min(d.trialLimit, maxUrgentTrialCount)
+	}
+	if hasClient {
+		d.workPerMove = countBookings(in.State)
 	}
 	requester, others := in.allTime.FindStream(refused.streamID), in.buildOthersLedger()
 	for closest := range d.iterateClosestPlans(refused.request, refusal) {
@@ -113,6 +120,15 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal) (*plan
 		}
 	}
 	return nil, nil
+}
+
+func countBookings(selection *state.State) (bookingCount int) {
+	for _, stream := range selection.ListStreams() {
+		if !stream.Period.IsPermanent() {
+			bookingCount++
+		}
+	}
+	return bookingCount
 }
 
 // isDeratingExcess reports whether the arc of shortfall is overbooked without the request. The Reconciler moves its streams.
@@ -292,5 +308,8 @@ func (d *defragmenter) addMove(holder *state.Stream, target *plan.Plan) bool {
 	}
 	d.actual, d.overbooked = d.actual.Replace(held, needed), d.overbooked.Replace(held, needed)
 	d.moves = append(d.moves, state.StreamChange{ID: holder.ID, Expected: holder.Version, Add: []state.Generation{moved}})
+	if d.moveWork += d.workPerMove; d.moveWork >= maxMoveWork {
+		d.trialLimit = d.trialCount
+	}
 	return true
 }

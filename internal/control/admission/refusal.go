@@ -35,7 +35,7 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 		return Decision{Retry: in.newRetry(request, nil), Await: releasing}, nil
 	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
-		if cleared, moves := in.findMoves(refused, refusal); cleared != nil {
+		if cleared, moves := in.findMoves(refused, refusal, !IsPlanningRequest(request)); cleared != nil {
 			decision, err := moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
 			if !IsPlanningRequest(request) {
 				decision.requesterID = refused.streamID

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -68,4 +69,22 @@ func TestRefusalOmitsTheSuggestionsThatAreOverdue(t *testing.T) {
 	if refusal := c.requireProblem(err).Refusal; !refusal.LatestEndAt.IsZero() || !refusal.NearestStartAt.IsZero() || refusal.PreemptibleStreams != nil || refusal.Link == "" {
 		t.Errorf("the refusal is %+v, expected its cause without suggestions", refusal)
 	}
+}
+
+func TestManyBookingsBoundTheMovesForARequest(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:wide S:shared,12 S:narrow,6 wide:R shared:R,12 narrow:R,6 wide:shared wide:narrow"))
+	maxRateMbps := c.expectProblem(c.newBooking("fast", 20, 0, 0), api.ProblemRefused).Refusal.MaxRateMbps
+	c.mustSubmit(admission.Drain{Target: "narrow"})
+	for index := range 10 {
+		c.mustSubmit(c.newBooking(fmt.Sprint("slow", index), 0.4, 10*time.Hour, 12*time.Hour))
+	}
+	c.mustSubmit(admission.Undrain{Target: "narrow"})
+	for index := range 2500 {
+		start := 24*time.Hour + time.Duration(index)*time.Hour
+		booking := c.newBooking(fmt.Sprint("reverse", index), 1, start, start+time.Minute)
+		booking.Spec.Source, booking.Spec.Receivers = "R", []string{"S"}
+		c.mustSubmit(booking)
+	}
+	c.expectProblem(c.newBooking("fast", maxRateMbps, 11*time.Hour, 0), api.ProblemRefused)
+	c.mustSubmit(c.newBooking("fast", maxRateMbps, 11*time.Hour, 13*time.Hour))
 }

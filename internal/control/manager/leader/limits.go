@@ -17,7 +17,7 @@ const (
 )
 
 // limitPlanning returns in with the limits of one decision, which starts now and ends with ctx.
-func limitPlanning(ctx context.Context, in admission.Input) admission.Input {
+func limitPlanning(ctx context.Context, yield yieldFunc, in admission.Input) admission.Input {
 	startedAt, getSuggestionStart := time.Now(), sync.OnceValue(time.Now)
 	in.IsSuggestionOverdue = func() bool { return time.Since(getSuggestionStart()) > suggestionTimeout }
 	in.GetCancellation = func() error {
@@ -27,7 +27,7 @@ func limitPlanning(ctx context.Context, in admission.Input) admission.Input {
 		if time.Since(startedAt) > planningTimeout {
 			return api.NewProblem(api.ProblemRefused, "planning needs more than %v; with start_at and end_at, the request would concern fewer bookings", planningTimeout)
 		}
-		return nil
+		return yield()
 	}
 	return in
 }

@@ -2,7 +2,6 @@ package leader
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -68,17 +66,15 @@ func TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest(t *testing.T) {
 		log.acceptProposals()
 		var slowRequests sync.WaitGroup
 		for range runtime.GOMAXPROCS(0) {
-			slowRequests.Go(func() { _ = log.session.requestPool.run(t.Context(), func() { time.Sleep(6 * time.Second) }) })
+			slowRequests.Go(func() { _ = log.session.requestPool.run(t.Context(), func(yieldFunc) { time.Sleep(6 * time.Second) }) })
 		}
 		synctest.Wait()
 		sentAt := time.Now()
-		var symptom error
 		if err := <-log.startCall(t.Context(), newCreate("news", 1)); err != nil {
 			t.Error(err)
 		} else if time.Since(sentAt) > maxRequestQueueDelay {
-			symptom = fmt.Errorf("the create waited %v", time.Since(sentAt))
+			t.Errorf("the create waited %v, expected at most %v", time.Since(sentAt), maxRequestQueueDelay)
 		}
 		slowRequests.Wait()
-		knownbug.ExpectFailure(t, "unbounded-planning", symptom)
 	})
 }

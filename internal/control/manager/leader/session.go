@@ -84,7 +84,7 @@ func NewSession(config Config) *Session {
 		config:      config,
 		clock:       fence.NewLeaderClock(),
 		committer:   newCommitter(config.Log, config.Store),
-		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay),
+		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay).addSlowWorkers(),
 		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),

@@ -139,7 +139,9 @@ func (s *Session) runPreview(ctx context.Context, pool *plannerPool, compute fun
 		return err
 	}
 	var computeErr error
-	poolErr := pool.run(ctx, func() { computeErr = compute(limitPlanning(ctx, s.buildInput(s.config.Store.Load(), ""))) })
+	poolErr := pool.run(ctx, func(yield yieldFunc) {
+		computeErr = compute(limitPlanning(ctx, yield, s.buildInput(s.config.Store.Load(), "")))
+	})
 	return cmp.Or(poolErr, computeErr)
 }
 
@@ -169,7 +171,7 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 	}
 	for {
 		var staged stagedDecision
-		if err := pool.run(ctx, func() { staged = s.stageDecision(ctx, change) }); err != nil {
+		if err := pool.run(ctx, func(yield yieldFunc) { staged = s.stageDecision(ctx, yield, change) }); err != nil {
 			return err
 		}
 		if claimed, isClaimed := errors.AsType[claimedError](staged.err); isClaimed {
@@ -200,7 +202,7 @@ type stagedDecision struct {
 	batch *batch
 }
 
-func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecision {
+func (s *Session) stageDecision(ctx context.Context, yield yieldFunc, change Change) stagedDecision {
 	stageCommand := s.stageConcurrentCommand
 	// The command of a deletion by label would not conflict with a new stream that matches.
 	if _, selectsStreams := change.Request.(admission.DeleteStreams); selectsStreams {
@@ -214,7 +216,7 @@ func (s *Session) stageDecision(ctx context.Context, change Change) stagedDecisi
 			change.describeOutcome(admission.Decision{}, Outcome{Before: basis, After: basis, Record: record})
 			return stagedDecision{batch: pending}
 		}
-		decision, err := change.decideRequest(limitPlanning(ctx, s.buildInput(basis, change.Actor)))
+		decision, err := change.decideRequest(limitPlanning(ctx, yield, s.buildInput(basis, change.Actor)))
 		switch {
 		case err != nil:
 			return stagedDecision{err: err, batch: pending}
