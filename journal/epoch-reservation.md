@@ -12,6 +12,16 @@ A higher term would not do: Raft does not replace a committed index with a lower
 
 Because the claim ends the running epoch, a restore into another directory is now refused while that manager runs.
 
-**What remains.** Witnesses that run but are unreachable or unknown cannot be told. The command names the relays that did not answer, and says to start the restored manager first.
+**Unreachable witnesses.** At first the command only warned of relays that did not answer, so a partitioned cluster kept acknowledging changes. It now refuses before the claim
+if more than one node may be running unseen, unless it has `--assume-stopped`. It also asks the previous managers that `node.json` no longer lists.
+A refused connection counts as a stopped process, whose incarnation is gone. A firewall that rejects connections looks the same.
 
-**Tests.** `TestPreviousEpochElectsNoLeaderAfterARestore`, `TestLaterRecoveryReplacesOneThatHasNotStarted`.
+A majority of the witnesses in the local log would be a milder rule, but a leader that runs on replaces each witness that it cannot reach, down to two.
+
+**Cost.** A recovery after the loss of two hosts needs the flag, because nothing tells a lost host from one that is cut off.
+
+**Open.** With an empty disk, and a backup that is older than most relays, the command does not know whom to tell. Refusing every restore onto an empty disk
+would refuse the usual case. An election that asked every relay would take 1 s longer while one is dead.
+
+**Tests.** `TestPreviousEpochElectsNoLeaderAfterARestore`, `TestLaterRecoveryReplacesOneThatHasNotStarted`, `TestRecoveryIsRefusedWhileThePreviousEpochMayContinue`,
+and for the open part `TestRestoreEndsAnEpochWhoseWitnessesItDoesNotKnow`.

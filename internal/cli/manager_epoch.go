@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -43,9 +44,10 @@ its node.json lists.`,
 
 // recoveryFlags holds the flags of the commands that start a cluster epoch.
 type recoveryFlags struct {
-	node     nodeFlags
-	minEpoch uint64
-	isJSON   bool
+	node          nodeFlags
+	minEpoch      uint64
+	assumeStopped bool
+	isJSON        bool
 }
 
 type recoveryResult struct {
@@ -60,6 +62,7 @@ type recoveryResult struct {
 func (f *recoveryFlags) addTo(cmd *cobra.Command) {
 	f.node.addTo(cmd)
 	cmd.Flags().Uint64Var(&f.minEpoch, "min-epoch", 0, "lowest `number` for the new epoch, if no relay can report the last one")
+	cmd.Flags().BoolVar(&f.assumeStopped, "assume-stopped", false, "continue although several managers or relays are unreachable; they must not be running")
 	addJSONFlag(cmd, &f.isJSON)
 }
 
@@ -84,13 +87,16 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 	recovered, stored := store.New(), manager.ReadStoredState(node.DataDirectory)
 	var summary manager.EpochSummary
 	epoch, err := start(replica.Recovery{
-		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch,
+		ID: node.ID, DataDirectory: node.DataDirectory, Members: node.Managers, StateMachine: recovered, MinEpoch: f.minEpoch, AssumeStopped: f.assumeStopped,
 		ClientTLS: func(peerID string) *tls.Config { return credentials.NewClientTLSConfig(pki.FormatServerName(peerID)) },
 		Prepare: func(ctx context.Context, epoch uint64) (err error) {
 			summary, err = manager.PrepareEpoch(ctx, recovered, credentials, node.Managers, epoch)
 			return err
 		},
 	})
+	if errors.Is(err, replica.ErrUnreachableWitnesses) {
+		err = fmt.Errorf("%w; make them reachable, or check that they are stopped and repeat with --assume-stopped", err)
+	}
 	if err != nil {
 		return recoveryResult{}, err
 	}
@@ -105,7 +111,7 @@ func (f *recoveryFlags) startEpoch(cmd *cobra.Command, start func(replica.Recove
 			formatIDList(epoch.UnansweredRelays), node.ID)
 	}
 	return recoveryResult{
-		RestorePreview: manager.PreviewRestore(cmd.Context(), recovered.Load(), stored, credentials),
+		RestorePreview: manager.PreviewRestore(context.WithoutCancel(cmd.Context()), recovered.Load(), stored, credentials),
 		RecoveryResult: epoch,
 		EpochSummary:   summary,
 		StreamCount:    len(recovered.Load().ListStreams()),

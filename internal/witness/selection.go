@@ -3,8 +3,10 @@ package witness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -74,42 +76,51 @@ func (c *Client) FindHighestEpoch(ctx context.Context, nodes []Node) (epoch uint
 	return epoch
 }
 
-// ReserveEpoch makes nodes reject every term of an earlier epoch, and returns the ids of those that responded.
+// ReserveEpoch makes nodes reject every term of an earlier epoch, even if ctx ends. unreachable is as in ListUnreachable.
 // It fails with a *SupersededError if one of them has already accepted epoch or a later one.
-func (c *Client) ReserveEpoch(ctx context.Context, nodes []Node, epoch uint64) (respondingIDs []string, err error) {
-	for _, result := range c.collectOutcomes(ctx, nodes, request{Operation: operationClaim, Term: Term{Epoch: epoch}}) {
+func (c *Client) ReserveEpoch(ctx context.Context, nodes []Node, epoch uint64) (respondingIDs []string, unreachable []Node, err error) {
+	results, unreachable := c.collectOutcomes(context.WithoutCancel(ctx), nodes, request{Operation: operationClaim, Term: Term{Epoch: epoch}})
+	for _, result := range results {
 		if !result.response.Accepted {
-			return nil, &SupersededError{Term: result.response.Mark.Term}
+			return nil, nil, &SupersededError{Term: result.response.Mark.Term}
 		}
 		respondingIDs = append(respondingIDs, result.node.ID)
 	}
-	return respondingIDs, ctx.Err()
+	return respondingIDs, unreachable, nil
 }
 
 // probeNodes returns the outcomes of the nodes that respond, fastest first.
 func (c *Client) probeNodes(ctx context.Context, nodes []Node) []outcome {
-	return c.collectOutcomes(ctx, nodes, request{Operation: operationCheck})
+	results, _ := c.collectOutcomes(ctx, nodes, request{Operation: operationCheck})
+	return results
 }
 
-func (c *Client) collectOutcomes(ctx context.Context, nodes []Node, message request) []outcome {
+func (c *Client) collectOutcomes(ctx context.Context, nodes []Node, message request) (results []outcome, unreachable []Node) {
 	outcomes := c.broadcastRequest(ctx, nodes, message)
-	var results []outcome
 	for range nodes {
 		select {
 		case <-ctx.Done():
-			return results
+			return results, unreachable
 		case result := <-outcomes:
 			if result.err == nil {
 				results = append(results, result)
+			} else if !errors.Is(result.err, syscall.ECONNREFUSED) {
+				unreachable = append(unreachable, result.node)
 			}
 		}
 	}
-	return results
+	return results, unreachable
 }
 
 // CountResponding returns how many of nodes respond.
 func (c *Client) CountResponding(ctx context.Context, nodes []Node) int {
 	return len(c.probeNodes(ctx, nodes))
+}
+
+// ListUnreachable returns those of nodes that may be running although they do not respond. One whose host refuses the connection has stopped.
+func (c *Client) ListUnreachable(ctx context.Context, nodes []Node) (unreachable []Node) {
+	_, unreachable = c.collectOutcomes(context.WithoutCancel(ctx), nodes, request{Operation: operationCheck})
+	return unreachable
 }
 
 // ListStoredPositions returns the position of the log or the table of each of nodes that responds.

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
@@ -31,6 +32,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/httpserver"
 	"github.com/palomar-broadcast/treecast/internal/logqueue"
@@ -149,10 +151,20 @@ func (m *manager) runSession(ctx, leadership context.Context) {
 	var review sync.WaitGroup
 	review.Go(func() { m.reviewCredentials(ctx, session) })
 	review.Go(func() { m.reviewAlarms(ctx, session) })
+	review.Go(func() { m.promoteLearners(ctx, session) })
 	review.Go(func() { m.archiveStreams(ctx) })
 	m.Logger.Info("admission stopped", "cause", session.Run(ctx))
 	cancel(nil)
 	review.Wait()
+}
+
+// promoteLearners completes each addition of a manager whose request has ended early, until ctx ends.
+func (m *manager) promoteLearners(ctx context.Context, session *leader.Session) {
+	for ctxtime.Sleep(ctx, reviewInterval) == nil {
+		if added, isPromoted := m.replica.PromoteLearner(ctx); isPromoted {
+			session.SubmitPeriodicRequest(ctx, admission.RecordEvent{Kind: api.EventManagerAdded, Subject: added.ID, Message: "at " + added.Address})
+		}
+	}
 }
 
 // logEvents copies the events of this replica's leaderships to its log.

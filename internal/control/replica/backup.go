@@ -37,18 +37,23 @@ func (r *Replica) Backup(ctx context.Context, writer io.Writer) error {
 // ReadBackup restores machine from a backup, verifies the backup's checksum,
 // and returns the position of the last command in it. It leaves what follows the state unread, if backup is an io.ByteReader.
 func ReadBackup(backup io.Reader, machine StateMachine) (nodeapi.Position, error) {
+	summary, err := readBackupSummary(backup, machine)
+	return summary.Position, err
+}
+
+func readBackupSummary(backup io.Reader, machine StateMachine) (logSummary, error) {
 	decompressor, err := gzip.NewReader(backup)
 	if err != nil || decompressor.Name != backupName {
-		return nodeapi.Position{}, fmt.Errorf("%w: it does not start with a Treecast backup header", ErrInvalidBackup)
+		return logSummary{}, fmt.Errorf("%w: it does not start with a Treecast backup header", ErrInvalidBackup)
 	}
 	decompressor.Multistream(false)
 	restored := newApplier(machine)
 	if err := restored.restoreSnapshot(decompressor); err != nil {
-		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
+		return logSummary{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
 	// gzip verifies its checksum at the end of the stream, which machine need not have read.
 	if _, err := io.Copy(io.Discard, decompressor); err != nil {
-		return nodeapi.Position{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
+		return logSummary{}, fmt.Errorf("%w: %w", ErrInvalidBackup, err)
 	}
-	return restored.applied.Load().Position, nil
+	return *restored.applied.Load(), nil
 }

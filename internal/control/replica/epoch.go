@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -43,6 +42,8 @@ type Recovery struct {
 	Dial      witness.DialFunc
 	// MinEpoch is a lower bound on the new epoch, for when no node that knows the last one responds.
 	MinEpoch uint64
+	// AssumeStopped states that the unreachable nodes do not run. It prevents ErrUnreachableWitnesses.
+	AssumeStopped bool
 	// Prepare, if set, is called with the new epoch once StateMachine holds the recovered state.
 	// Its changes to that state become part of the epoch, and an error leaves the storage unchanged.
 	Prepare func(ctx context.Context, epoch uint64) error
@@ -61,11 +62,11 @@ type RecoveryResult struct {
 
 // RestoreBackup starts a new epoch with the state in backup. The present storage may be corrupt.
 func (r Recovery) RestoreBackup(ctx context.Context, backup io.Reader) (RecoveryResult, error) {
-	position, err := ReadBackup(backup, r.StateMachine)
+	backedUp, err := readBackupSummary(backup, r.StateMachine)
 	if err != nil {
 		return RecoveryResult{}, err
 	}
-	var previous logSummary
+	position, previous := backedUp.Position, logSummary{}
 	switch store, stored, err := openStorage(r.getStorageDirectory()); {
 	case errors.Is(err, errStorageLocked):
 		return RecoveryResult{}, err
@@ -74,7 +75,9 @@ func (r Recovery) RestoreBackup(ctx context.Context, backup io.Reader) (Recovery
 		position.Epoch = max(position.Epoch, stored.getLastPosition().Epoch)
 		previous = summarizeStored(stored)
 	}
-	previous.Position = position
+	if previous.Position = position; len(previous.Members) == 0 {
+		previous.Members = backedUp.Members
+	}
 	return r.writeEpoch(ctx, previous)
 }
 
@@ -158,8 +161,14 @@ func (r Recovery) writeEpoch(ctx context.Context, previous logSummary) (Recovery
 		return RecoveryResult{}, fmt.Errorf("manager %s is running at %s; stop every manager first", r.ID, local.Address)
 	}
 	relays := r.listKnownRelays(previous)
+	nodes := slices.Concat(relays, members.listVoters())
+	for _, manager := range previous.Members.listVoters() {
+		if members.findIndex(manager.ID) < 0 {
+			nodes = append(nodes, manager)
+		}
+	}
 	// The other nodes are asked too, because the same backup may have been restored before.
-	lastEpoch := max(previous.Position.Epoch, client.FindHighestEpoch(ctx, slices.Concat(relays, members.listVoters())))
+	lastEpoch := max(previous.Position.Epoch, client.FindHighestEpoch(ctx, nodes))
 	result := RecoveryResult{Epoch: max(lastEpoch+1, r.MinEpoch)}
 	if err := ctx.Err(); err != nil {
 		return RecoveryResult{}, err
@@ -180,10 +189,10 @@ func (r Recovery) writeEpoch(ctx context.Context, previous logSummary) (Recovery
 	if err := r.writeSnapshot(staging, nodeapi.Position{Epoch: result.Epoch, Term: recoveryTerm, Index: selectFirstIndex(previous.Position.Index)}, members); err != nil {
 		return RecoveryResult{}, err
 	}
-	// The reservation stops the previous epoch for good, so it follows each step that may be refused, and is not interrupted.
-	respondingIDs, err := client.ReserveEpoch(context.WithoutCancel(ctx), slices.Concat(relays, members.listVoters()), result.Epoch)
+	// The reservation stops the previous epoch for good, so it follows each step that may be refused.
+	respondingIDs, err := r.reserveEpoch(ctx, client, previous.Members, nodes, result.Epoch)
 	if err != nil {
-		return RecoveryResult{}, fmt.Errorf("reserve epoch %d: %w; run only one restore or new-epoch at a time", result.Epoch, err)
+		return RecoveryResult{}, err
 	}
 	for _, relay := range relays {
 		if !slices.Contains(respondingIDs, relay.ID) {
@@ -250,27 +259,6 @@ func (d *recordingDialer) countListening() (addressCount int) {
 		addressCount++
 	}
 	return addressCount
-}
-
-// listKnownRelays returns the relays of the recovered state, and those that have become witnesses in previous since.
-func (r Recovery) listKnownRelays(previous logSummary) []witness.Node {
-	addresses := map[string]string{}
-	for _, relay := range listRelayWitnesses(r.StateMachine) {
-		addresses[relay.ID] = relay.Address
-	}
-	for _, member := range slices.Concat(previous.Witnesses.Members, previous.Witnesses.Next) {
-		if previous.Members.findIndex(member.ID) < 0 {
-			addresses[member.ID] = member.Address
-		}
-	}
-	for _, manager := range r.Members {
-		delete(addresses, manager.ID)
-	}
-	var relays []witness.Node
-	for _, id := range slices.Sorted(maps.Keys(addresses)) {
-		relays = append(relays, witness.Node{ID: id, Address: addresses[id]})
-	}
-	return relays
 }
 
 // selectFirstIndex returns the time in Unix milliseconds, unless previousIndex has reached that. Two recoveries

@@ -2,13 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func (c *testCluster) buildRecovery(id string) Recovery {
@@ -146,6 +149,57 @@ func TestPreviousEpochElectsNoLeaderAfterARestore(t *testing.T) {
 	}
 }
 
+func TestRecoveryIsRefusedWhileThePreviousEpochMayContinue(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		backup, backedUp := c.takeBackup(), slices.Clone(c.acknowledged)
+		c.stopReplicas("m3")
+		for _, cutIDs := range [][]string{{"r1", "r2"}, {"m1", "m2", "r3", "r4"}} {
+			c.network.setCut(true, "m3", cutIDs...)
+			_, restoreErr := c.buildRecovery("m3").RestoreBackup(t.Context(), bytes.NewReader(backup))
+			if _, err := c.buildRecovery("m3").RecoverLog(t.Context()); !errors.Is(err, ErrUnreachableWitnesses) || !errors.Is(restoreErr, ErrUnreachableWitnesses) {
+				t.Fatalf("without %v, RestoreBackup returned %v and RecoverLog %v, expected ErrUnreachableWitnesses", cutIDs, restoreErr, err)
+			}
+			c.commit("after the refusal")
+		}
+		c.network.setCut(false, "m3", "r1", "r2", "r3", "r4")
+		alone := c.buildRecovery("m3")
+		alone.Members = c.members[2:]
+		_, err := alone.RecoverLog(t.Context())
+		requireErrorText(t, err, "m1, m2 are unreachable")
+
+		c.stopReplicas("m1", "m2")
+		recovery := c.buildRecovery("m3")
+		recovery.AssumeStopped = true
+		_, err = recovery.RestoreBackup(t.Context(), bytes.NewReader(backup))
+		c.require(err)
+		c.network.setCut(false, "m3", "m1", "m2")
+		c.acknowledged = backedUp
+		c.startReplicas("m1", "m2")
+		c.requireNoLeader()
+		c.startReplicas("m3")
+		c.commit("in the new epoch")
+	})
+}
+
+func TestRestoreEndsAnEpochWhoseWitnessesItDoesNotKnow(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		backup := c.takeBackup()
+		c.stopReplicas("m1", "m2", "m3")
+		c.eraseDisk("m3")
+		recovery := c.buildRecovery("m3")
+		recovery.StateMachine = &listMachine{} // Every relay is newer than the backup.
+		_, err := recovery.RestoreBackup(t.Context(), bytes.NewReader(backup))
+		c.require(err)
+		c.startReplicas("m1", "m2")
+		time.Sleep(settleTime)
+		var symptom error
+		if leaderID := c.findLeader(); leaderID != "" {
+			symptom = fmt.Errorf("%s leads the previous epoch", leaderID)
+		}
+		knownbug.ExpectFailure(t, "epoch-reservation", symptom)
+	})
+}
+
 func TestLaterRecoveryReplacesOneThatHasNotStarted(t *testing.T) {
 	for name, relayCount := range map[string]int{"with relays": 4, "without relays": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -166,6 +220,54 @@ func TestLaterRecoveryReplacesOneThatHasNotStarted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestInterruptedRecoveryChangesNothing(t *testing.T) {
+	runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+		backup := c.takeBackup()
+		c.commit("after the backup")
+		c.stopReplicas("m1", "m2", "m3")
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		recovery := c.buildRecovery("m1")
+		recovery.Prepare = func(context.Context, uint64) error {
+			cancel()
+			return nil
+		}
+		if _, err := recovery.RestoreBackup(ctx, bytes.NewReader(backup)); !errors.Is(err, context.Canceled) {
+			t.Fatalf("RestoreBackup returned %v, expected context.Canceled", err)
+		}
+		c.startReplicas("m1", "m2", "m3")
+		c.commit("in the same epoch")
+	})
+}
+
+func TestLearnerOfAnInterruptedAdditionIsPromoted(t *testing.T) {
+	runClusterTest(t, 2, 3, func(t *testing.T, c *testCluster) {
+		leaderID, _ := c.waitForLeader()
+		c.require(c.replicas[leaderID].changeMembership(func(leader *leadership, members membership) error {
+			return leader.commitMembership(t.Context(), members.putMember(member{TopologyManager: makeMember("m3"), IsLearner: true}))
+		}))
+		c.stopReplicas(leaderID)
+		c.startReplicas(leaderID)
+		leaderID, _ = c.waitForLeader()
+		leader := c.replicas[leaderID]
+		if _, isPromoted := leader.PromoteLearner(t.Context()); isPromoted {
+			t.Fatal("m3 was promoted before it had the log")
+		}
+		c.startReplicas("m3")
+		time.Sleep(settleTime)
+		var status api.ManagerStatus
+		if leader.node.handleEvent(func() { status = leader.node.describeMember("m3") }); status.State != api.ManagerBehind {
+			t.Errorf("the learner is %s, expected %s", status.State, api.ManagerBehind)
+		}
+		if promoted, isPromoted := leader.PromoteLearner(t.Context()); !isPromoted || promoted.ID != "m3" {
+			t.Fatalf("PromoteLearner returned %+v and %t, expected m3", promoted, isPromoted)
+		}
+		c.waitForConvergence()
+		c.stopReplicas(leaderID)
+		c.commit("with the vote of m3")
+	})
 }
 
 func TestRegrownClusterSurvivesItsLeaderAtOnce(t *testing.T) {

@@ -43,7 +43,7 @@ func (r *Replica) AddMember(ctx context.Context, manager api.TopologyManager) er
 	if err != nil {
 		return err
 	}
-	return r.changeMembership(func(leader *leadership, members membership) error {
+	return r.runRequestedChange(func(leader *leadership, members membership) error {
 		if r.node.witnesses.CountResponding(ctx, []witness.Node{voter.getWitness()}) == 0 {
 			return fmt.Errorf("%w: manager %s does not respond at %s; start it first", ErrInvalidMembership, voter.ID, voter.RaftAddress)
 		}
@@ -62,7 +62,7 @@ func (r *Replica) AddMember(ctx context.Context, manager api.TopologyManager) er
 // RemoveMember removes the replica id, unless that would leave no responding
 // majority. Removing an id that is not a member changes nothing.
 func (r *Replica) RemoveMember(ctx context.Context, id string) error {
-	return r.changeMembership(func(leader *leadership, members membership) error {
+	return r.runRequestedChange(func(leader *leadership, members membership) error {
 		remaining := slices.DeleteFunc(slices.Clone(members), func(replica member) bool { return replica.ID == id })
 		voters := remaining.listVoters()
 		if len(voters) < minVoterCount {
@@ -73,6 +73,35 @@ func (r *Replica) RemoveMember(ctx context.Context, id string) error {
 		}
 		return leader.commitMembership(ctx, remaining)
 	})
+}
+
+// PromoteLearner completes an interrupted AddMember whose replica has caught up since, and returns that replica.
+func (r *Replica) PromoteLearner(ctx context.Context) (promoted api.TopologyManager, isPromoted bool) {
+	leader := r.findReadyLeadership()
+	if leader == nil || !r.promotionMutex.TryLock() {
+		return promoted, false
+	}
+	defer r.promotionMutex.Unlock()
+	leader.handleEvent(func() {
+		for _, replica := range r.node.log.committed.Members {
+			hasStoredLog := leader.gate.storedIndices[getRaftID(replica.ID)] >= max(leader.gate.firstIndex, leader.membershipIndex)
+			if replica.IsLearner && hasStoredLog && r.node.describeProcess(replica.ID).State == api.ManagerUp {
+				promoted = replica.TopologyManager
+			}
+		}
+	})
+	return promoted, promoted.ID != "" && r.changeMembership(func(leader *leadership, members membership) error {
+		if members.findIndex(promoted.ID) < 0 {
+			return ErrInvalidMembership // Another leader has removed it in the meantime.
+		}
+		return leader.commitMembership(ctx, members.putMember(member{TopologyManager: promoted}))
+	}) == nil
+}
+
+func (r *Replica) runRequestedChange(change func(*leadership, membership) error) error {
+	r.promotionMutex.RLock()
+	defer r.promotionMutex.RUnlock()
+	return r.changeMembership(change)
 }
 
 // changeMembership runs one change at a time, and only after the previous one is committed.

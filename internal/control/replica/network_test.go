@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -73,9 +74,13 @@ func (n *testNetwork) dial(ctx context.Context, source, address string) (net.Con
 	pair := makeHostPair(source, host)
 	n.mutex.Lock()
 	listener := n.listeners[host]
-	if listener == nil || n.isCut[pair] {
+	if n.isCut[pair] {
 		n.mutex.Unlock()
 		return nil, fmt.Errorf("%s is unreachable", address)
+	}
+	if listener == nil {
+		n.mutex.Unlock()
+		return nil, fmt.Errorf("%s: %w", address, syscall.ECONNREFUSED)
 	}
 	client, server := n.newBufferedPipe()
 	n.connections[pair] = append(n.connections[pair], client, server)
@@ -87,7 +92,7 @@ func (n *testNetwork) dial(ctx context.Context, source, address string) (net.Con
 	case <-ctx.Done():
 	}
 	_ = client.Close()
-	return nil, fmt.Errorf("%s refused the connection", address)
+	return nil, fmt.Errorf("%s: %w", address, syscall.ECONNREFUSED)
 }
 
 // newBufferedPipe is net.Pipe with the network's delay and a buffer, so that closing a TLS connection does not block.

@@ -27,6 +27,8 @@ var ErrUnreadableStorage = errors.New("unreadable storage")
 type Replica struct {
 	node            *node
 	membershipMutex sync.Mutex
+	// promotionMutex makes a requested change wait for PromoteLearner, which would otherwise cause errChangeInProgress.
+	promotionMutex sync.RWMutex
 }
 
 // Open verifies the stored state, restores the state machine from it and joins

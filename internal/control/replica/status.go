@@ -105,7 +105,16 @@ func (n *node) hasContactWithMajority() bool {
 	return 2*contactCount > len(voterIDs)
 }
 
+// describeMember shows a learner as behind, because it cannot replace a voter that fails.
 func (n *node) describeMember(id string) api.ManagerStatus {
+	status, members := n.describeProcess(id), n.log.committed.Members
+	if index := members.findIndex(id); status.State == api.ManagerUp && index >= 0 && members[index].IsLearner {
+		status.State = api.ManagerBehind
+	}
+	return status
+}
+
+func (n *node) describeProcess(id string) api.ManagerStatus {
 	state, isReachable := n.buildSenderState(), true
 	if id != n.config.ID {
 		other := n.getPeer(getRaftID(id))
