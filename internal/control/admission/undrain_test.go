@@ -1,10 +1,12 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestRepeatedUndrainKeepsWindow(t *testing.T) {
@@ -22,4 +24,17 @@ func TestRepeatedUndrainKeepsWindow(t *testing.T) {
 			t.Fatalf("the drains are %+v after step %d, expected %d", c.ListDrains(), index, step.expectedCount)
 		}
 	}
+}
+
+func TestRepeatedUndrainKeepsASecondDrainInForce(t *testing.T) {
+	c := newCluster(t, newTransitTopology(100))
+	c.mustSubmit(admission.Drain{Target: "t1"})
+	c.mustSubmit(admission.Drain{Target: "t1", EndAt: c.now.Add(time.Hour)})
+	c.mustSubmit(admission.Undrain{Target: "t1"})
+	expectedCount := len(c.ListDrains())
+	var symptom error
+	if c.mustSubmit(admission.Undrain{Target: "t1"}); len(c.ListDrains()) != expectedCount {
+		symptom = fmt.Errorf("the repetition has left %d drains, expected %d", len(c.ListDrains()), expectedCount)
+	}
+	knownbug.ExpectFailure(t, "repeated-undrain", symptom)
 }
