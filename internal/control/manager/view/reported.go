@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -17,11 +18,9 @@ import (
 func (v View) listReportedAlarms() (alarms []api.Alarm) {
 	graph := v.State.Graph()
 	for node := range topology.NodeIndex(graph.NodeCount()) {
-		if report, receivedAt := v.health.GetReport(node); v.health.GetNodeHealth(node) != api.HealthDown || v.now.Sub(receivedAt) < admission.ReportTimeout {
-			for _, reported := range report.Alarms {
-				if reported.Stream == "" || v.State.FindStream(reported.Stream) != nil {
-					alarms = append(alarms, sanitizeAlarm(reported, graph.NodeID(node)))
-				}
+		for _, reported := range v.getReportUnlessDown(node).Alarms {
+			if reported.Stream == "" || v.State.FindStream(reported.Stream) != nil {
+				alarms = append(alarms, sanitizeAlarm(reported, graph.NodeID(node)))
 			}
 		}
 	}
@@ -33,6 +32,14 @@ func (v View) listReportedAlarms() (alarms []api.Alarm) {
 	return alarms
 }
 
+// getReportUnlessDown returns an empty report for a node that is down and silent, because that cannot end the faults in its last one.
+func (v View) getReportUnlessDown(node topology.NodeIndex) (report nodeapi.Report) {
+	if v.health.GetNodeHealth(node) != api.HealthDown || v.hasRecentReport(node) {
+		report, _ = v.health.GetReport(node)
+	}
+	return report
+}
+
 // listInputFaults returns the faults of the stream's inputs, from each source gateway's latest report.
 func (v View) listInputFaults(stream *state.Stream) (alarms []api.Alarm) {
 	source, backup := v.State.Graph().ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
@@ -40,8 +47,7 @@ func (v View) listInputFaults(stream *state.Stream) (alarms []api.Alarm) {
 		if gateway == topology.NoNode {
 			continue
 		}
-		report, _ := v.health.GetReport(gateway)
-		for _, fault := range report.InputFaults {
+		for _, fault := range v.getReportUnlessDown(gateway).InputFaults {
 			if fault.Stream != stream.Number {
 				continue
 			}
