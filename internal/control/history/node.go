@@ -131,6 +131,23 @@ func (n network) listOutages(id string, now int64, isDownNow bool) (outages []no
 	return outages
 }
 
+// listRemovedOutages is listOutages for a node that has left the topology. Its last outage ends with its neighbours' records.
+func (n network) listRemovedOutages(id string) []nodeOutage {
+	var end int64
+	for _, faults := range n.getNode(id).neighborFaults {
+		for _, fault := range faults {
+			if period, _ := n.getPeriod(fault); fault.Kind == nodeapi.RecordLinkDown {
+				end = max(end, period.end)
+			}
+		}
+	}
+	outages := n.listOutages(id, end, true)
+	for index := range outages {
+		outages[index].isOngoing = false
+	}
+	return outages
+}
+
 // findLinkFailure returns when the last of the links to node failed, among those that were still down at the end of outage, or zero.
 func (n network) findLinkFailure(node *nodeHistory, outage nodeOutage) (failedAt int64) {
 	for _, faults := range node.neighborFaults {

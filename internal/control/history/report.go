@@ -209,8 +209,13 @@ func (r *reportBuilder) isDownNow(id string) bool {
 }
 
 func (r *reportBuilder) listOutages(id string) []nodeOutage {
-	if _, isListed := r.outages[id]; !isListed {
+	if outages, isListed := r.outages[id]; isListed {
+		return outages
+	}
+	if _, found := r.state.Graph().FindNode(id); found {
 		r.outages[id] = r.nodes.listOutages(id, r.query.Now.UnixNano(), r.isDownNow(id))
+	} else {
+		r.outages[id] = r.nodes.listRemovedOutages(id)
 	}
 	return r.outages[id]
 }

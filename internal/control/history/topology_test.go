@@ -124,3 +124,19 @@ func TestRemovedLinkIsFoundInTheHistory(t *testing.T) {
 		t.Errorf("the error for a link that never existed is %v, expected not-found", err)
 	}
 }
+
+func TestRemovalOfADeadGatewayKeepsItsOutage(t *testing.T) {
+	f := newStreamFixture(t, "east")
+	f.addProcess("east", 0, 50)
+	f.addLinkFailure("r1", "east", 50, 100)
+	f.commit()
+	network := f.state.Graph().Topology()
+	network.Sites, network.Links = network.Sites[:1], network.Links[:1]
+	if err := f.state.Apply(nodeapi.Position{Index: 2}, &state.Command{TopologyVersion: 1, Topology: &network}); err != nil {
+		t.Fatal(err)
+	}
+	report := f.listHistories(Query{Now: time.Now(), MaxIncidentCount: 10})[0]
+	if report.Receivers["east"].ErroredSeconds != 50 || len(report.Incidents) != 1 || report.Incidents[0].Cause != api.CauseGatewayDown {
+		t.Errorf("got %+v, expected 50 s of gateway-down", report)
+	}
+}
