@@ -79,6 +79,13 @@ func (c *cluster) disturbNetwork(random *rand.Rand) {
 // checkSnapshotLedger compares the running ledger with one that a restore sums from the plans and checks for I3.
 func (c *cluster) checkSnapshotLedger() {
 	c.t.Helper()
+	if err := c.compareSnapshotLedger(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) compareSnapshotLedger() error {
+	c.t.Helper()
 	var snapshot bytes.Buffer
 	if err := c.WriteSnapshot(&snapshot); err != nil {
 		c.t.Fatal(err)
@@ -90,9 +97,10 @@ func (c *cluster) checkSnapshotLedger() {
 	actual, expected := c.Ledger().ComputePeak(ledger.Period{}), restored.Ledger().ComputePeak(ledger.Period{})
 	for arc := range topology.ArcIndex(c.Graph().ArcCount()) {
 		if actual.PrimaryBps(arc) != expected.PrimaryBps(arc) || !slices.Equal(actual.ListSpare(arc), expected.ListSpare(arc)) {
-			c.t.Fatalf("the ledger of link %s is not the sum of the plans", c.Graph().LinkID(arc.Link()))
+			return fmt.Errorf("the ledger of link %s is not the sum of the plans", c.Graph().LinkID(arc.Link()))
 		}
 	}
+	return nil
 }
 
 func (c *cluster) deleteAllAndExpectNothingLeft() {

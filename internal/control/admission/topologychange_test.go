@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
@@ -126,7 +127,8 @@ func TestReorderedLinksOfASourcePairKeepTheLedgerExact(t *testing.T) {
 	c.checkSnapshotLedger()
 }
 
-func TestReorderThatMovesADetourNeedsClusterVersion3(t *testing.T) {
+// newSourcePairOfVersion2 has a stream whose source gateway has two primary children.
+func newSourcePairOfVersion2(t *testing.T) *cluster {
 	network := pairSites(topologytest.BuildTopology(t, "S:a T:b T:c a:b,100,10 a:c,100,10 b:c,100,10 b:R a:R,100,20 c:B a:B,100,20"), "S", "T")
 	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0), lastEntries: map[uint32]*state.Stream{}}
 	c.replaceLeader()
@@ -136,6 +138,21 @@ func TestReorderThatMovesADetourNeedsClusterVersion3(t *testing.T) {
 	spec := newSpec(1, "S", "R", "B")
 	spec.MaxDelayMs = new(5.0)
 	c.createActiveStream("match", spec)
+	return c
+}
+
+func TestReorderOfAnEarlierReleaseKeepsTheLedgerExact(t *testing.T) {
+	c := newSourcePairOfVersion2(t)
+	changed := c.ExportTopology()
+	slices.Reverse(changed.Links)
+	if err := c.Apply(c.Position(), &state.Command{TopologyVersion: c.TopologyVersion(), Topology: &changed}); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "log-replay-after-an-earlier-reorder", c.compareSnapshotLedger())
+}
+
+func TestReorderThatMovesADetourNeedsClusterVersion3(t *testing.T) {
+	c := newSourcePairOfVersion2(t)
 	changed := c.ExportTopology()
 	changed.Links[0].CapacityMbps++
 	c.mustSubmit(admission.ApplyTopology{Topology: changed})

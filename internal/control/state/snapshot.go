@@ -47,8 +47,8 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 	return buffered.Flush()
 }
 
-// ReadSnapshot reverses WriteSnapshot. It validates each plan and checks I3. It omits
-// plan.Plan.CheckSourceSites, because Apply accepts the topologies that earlier releases committed without that check.
+// ReadSnapshot reverses WriteSnapshot. It validates each plan. It omits I3 and
+// plan.Plan.CheckSourceSites, because earlier releases committed topologies that lead to a violation of either.
 func ReadSnapshot(reader io.Reader) (*State, error) {
 	return ReadSnapshotInParallel(reader, func(count int, task func(index int)) {
 		for index := range count {
