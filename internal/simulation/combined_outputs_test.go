@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -32,6 +35,25 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 			runOutputSchedule(t, seed)
 		})
 	}
+}
+
+func TestOutputMovesFromASlowGatewayToItsSite(t *testing.T) {
+	t.Parallel()
+	runCombinedChannels(t, 389, func(p *process) {
+		p.markKnownBug = func(violations []oracle.Violation) (others []oracle.Violation) {
+			var symptom error
+			for _, violation := range violations {
+				if text := fmt.Sprint(violation); strings.HasPrefix(text, "repeated: g0-a:10011 ") {
+					symptom = errors.New(text)
+				} else {
+					others = append(others, violation)
+				}
+			}
+			knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
+			return others
+		}
+		p.runOutputChanges()
+	})
 }
 
 func runOutputSchedule(t *testing.T, seed uint64) {

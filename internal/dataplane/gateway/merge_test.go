@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -89,4 +90,55 @@ func TestMergeReplaysAPacketThatWasUnderRepair(t *testing.T) {
 		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
 	}
 	knownbug.ExpectFailure(t, "merge-replay-omits-packet-under-repair", symptom)
+}
+
+// finishAndFindLoss fails the test if siteURL has a repeat or lacks more than maxLostCount packets, and returns an error if it lacks any.
+func (n *network) finishAndFindLoss(maxLostCount int) error {
+	n.t.Helper()
+	got := n.summarizeReception(siteURL, n.finish())
+	if got.ssrcs != "1" || got.repeatCount > 0 || got.lostCount > maxLostCount {
+		n.t.Errorf("the output got %+v, expected one flow without repeats and at most %d lost packets", got, maxLostCount)
+	}
+	if got.lostCount > 0 {
+		return fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	return nil
+}
+
+func TestDrainedSourceFillsTheHolesOfTheBackupInput(t *testing.T) {
+	n := newNetwork(t, api.SourceModeMerge, atPartner)
+	n.encoders[1].dropsPacket = func(index int) bool { return index == 2*packetsPerSecond }
+	n.advance(1500 * time.Millisecond)
+	n.getNode("s").table.IsDrained = true
+	n.getNode("s").applyTable()
+	n.advance(time.Second)
+	knownbug.ExpectFailure(t, "merge-with-one-input", n.finishAndFindLoss(1))
+}
+
+func TestMergeWithoutAPrimaryInputChangesToSwitch(t *testing.T) {
+	n := newNetwork(t, api.SourceModeMerge, atOtherSite)
+	n.advance(1500 * time.Millisecond)
+	n.encoders[0].isStopped = true
+	n.advance(500 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch}
+		return streams
+	}, "s", "t")
+	n.advance(500 * time.Millisecond)
+	knownbug.ExpectFailure(t, "merge-with-one-input", n.finishAndFindLoss(int(plan.MaxLateness/packetInterval)))
+}
+
+func TestMergeDoesNotPauseWhenItsLeadingEncoderFails(t *testing.T) {
+	const skew = 100 * time.Millisecond
+	n := newNetwork(t, api.SourceModeMerge, atSameGateway)
+	n.encoders[1].lagCount = int(skew / packetInterval)
+	n.advance(1500 * time.Millisecond)
+	n.encoders[0].isStopped = true
+	n.advance(time.Second)
+	n.expectReception(siteURL, n.finish()-n.encoders[1].lagCount, reception{ssrcs: "1"}, skew+smoothGap)
+	var symptom error
+	if gap := n.decoders[siteURL].computeMaxGap(); gap > smoothGap {
+		symptom = fmt.Errorf("the output paused for %v", gap)
+	}
+	knownbug.ExpectFailure(t, "merge-with-one-input", symptom)
 }

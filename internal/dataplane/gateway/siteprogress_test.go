@@ -100,3 +100,18 @@ func TestRestartedStandbyFollowsTheLatencyOfTheHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestIncompleteStandbyWaitsForAStalledHolder(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.Latency = 3 * time.Second })
+		return streams
+	}, "a", "b")
+	n.advance(3500 * time.Millisecond)
+	n.getNode("b").start()
+	n.advance(1200 * time.Millisecond)
+	gatewayFaults["pause"](n, "a", 150*time.Millisecond)
+	packetCount := n.finish()
+	n.advance(3 * time.Second)
+	n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, plan.MaxGap)
+}
