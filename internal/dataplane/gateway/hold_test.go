@@ -98,6 +98,18 @@ func TestInputOfARemovedStreamPassesOnEmpty(t *testing.T) {
 	}
 }
 
+func TestHoldOfTheBurstPlusMaxHoldTimeLosesNoSmallMessage(t *testing.T) {
+	for siteIndex := range 2 {
+		p := newPair(t, 0)
+		held := []*site{p.source, p.receiver}[siteIndex]
+		held.gateway.SetHeld(p.now, true)
+		p.send(rateBps, p.source.entry.Burst+maxHoldTime, 50)
+		held.gateway.SetHeld(p.now, false)
+		p.advance(5 * time.Second)
+		p.expectAllDelivered(directURL)
+	}
+}
+
 func TestLongHoldKeepsTheNewestMessages(t *testing.T) {
 	for _, expectedEvent := range []Event{EventInputLoss, EventLoss} {
 		p := newPair(t, 0)

@@ -12,6 +12,8 @@ const (
 	maxHoldTime = 2 * time.Second
 	// minHoldSize lets a slow stream hold two messages of the largest size.
 	minHoldSize = 2 * api.MaxMessageSize
+	// framingPercent covers the headers in the packets that a receiver holds, for messages of 48 bytes or more.
+	framingPercent = 10
 )
 
 // holdQueue stores what waits for the end of a hold. When it is full it drops its
@@ -25,7 +27,7 @@ type holdQueue[T any] struct {
 // add appends a record, and returns the result of the discard that keeps the queue within its limit.
 func (q *holdQueue[T]) add(stream *StreamInfo, metadata T, data []byte) int {
 	q.Push(metadata, data)
-	return q.discard(minHoldSize + stream.ComputeQueueLimit(maxHoldTime))
+	return q.discard(minHoldSize + stream.ComputeQueueLimit(maxHoldTime)*(100+framingPercent)/100)
 }
 
 // discard drops the oldest records until at most maxSize bytes remain. It returns how many of them had data.

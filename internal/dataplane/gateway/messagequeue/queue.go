@@ -38,8 +38,9 @@ const entrySize = 32
 // Len returns the number of messages.
 func (q *Queue[T]) Len() int { return q.messageCount }
 
-// Size returns the approximate memory that the messages use, in bytes.
-func (q *Queue[T]) Size() int { return q.byteCount + q.messageCount*entrySize }
+// Size returns the bytes of the messages, or those of their entries if that is more. A limit that
+// is derived from a payload rate thus holds its whole duration, in at most twice as much memory.
+func (q *Queue[T]) Size() int { return max(q.byteCount, q.messageCount*entrySize) }
 
 // Push appends a copy of message.
 func (q *Queue[T]) Push(metadata T, message []byte) {

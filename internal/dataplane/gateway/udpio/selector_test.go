@@ -25,7 +25,7 @@ func TestOneSenderAtATime(t *testing.T) {
 		"held datagrams are bounded":        {"a0 b1 b2 b3 b4 b5 b6 b7 b8", "a0 b1 b2 b3 b4 b5 b6"},
 	} {
 		var recorder gatewaytest.Recorder
-		selector, arrivals := senderSelector{maxHeldSize: 200}, strings.Fields(test.arrivals)
+		selector, arrivals := senderSelector{maxHeldSize: 192}, strings.Fields(test.arrivals)
 		for _, datagram := range arrivals {
 			var port uint16
 			var milliseconds int
