@@ -110,9 +110,11 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 		}
 		routes[index].configure(entry)
 	}
+	hasRetiredRoute := false
 	for _, old := range s.routes {
 		if !slices.Contains(routes, old) {
 			old.cancelSubscriptions(now)
+			hasRetiredRoute = true
 		}
 	}
 	s.routes = routes
@@ -124,6 +126,12 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 	}
 	for _, branch := range slices.Clone(s.branches) {
 		branch.reconfigure()
+	}
+	// A parent that lags would send what the retired route has delivered, at a rate that may now be much lower.
+	for _, upstream := range s.upstreams {
+		if hasRetiredRoute && upstream.isSubscribed && upstream.next < s.log.Next() {
+			s.sendPosition(now, upstream, false)
+		}
 	}
 }
 
