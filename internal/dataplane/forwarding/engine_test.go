@@ -255,6 +255,23 @@ func TestRelayFetchesWhatItReleasedFromTheSource(t *testing.T) {
 	}
 }
 
+func TestChildThatJoinsAfterAnOutageIsRepairedFromWhatItsParentHasHeld(t *testing.T) {
+	c := newChain(api.ModeBestEffort)
+	c.publish(1)
+	c.onDatagram = func(to int, _ []byte) bool { return to != receiverIndex }
+	for range 1000 {
+		c.publish(1)
+	}
+	c.onDatagram = nil
+	for range 500 {
+		c.publish(1)
+	}
+	c.run(time.Second)
+	if resentCount := c.engines[sourceIndex].ListLinks()[0].ResentCount; resentCount > 0 {
+		t.Errorf("the source resent %d packets that the relay had held", resentCount)
+	}
+}
+
 func TestChildResumesInOrderFromWhatItsParentHasHeld(t *testing.T) {
 	c := newChain(api.ModeReliable)
 	c.publish(1)

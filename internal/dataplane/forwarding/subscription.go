@@ -204,6 +204,9 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 		}
 		s.openBranch(now, peer, request.From)
 	}
+	if outage := now.Sub(arc.interruptedAt); arc.interruptedAt != 0 && outage < retentionTime && request.From.Epoch == 0 {
+		s.cache.extend(now, outage) // A child that joins at the newest packet requests the held ones next.
+	}
 	arc.interruptedAt = 0
 	s.scheduleUpdate(now)
 }
