@@ -172,7 +172,7 @@ func TestPrioritySeedsThatFoundDefects(t *testing.T) {
 
 func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", runPrioritySchedule(t, 45))
+	checkPrioritySchedule(t, 45)
 }
 
 func checkPrioritySchedule(t *testing.T, seed uint64) {

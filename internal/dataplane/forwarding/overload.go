@@ -85,8 +85,12 @@ func (e *Engine) RecordRead(oldestArrival monotime.Time, isDrained bool) {
 
 // SelectBatchInterval returns the least time between two Steps, given the one that the caller would use. It doubles
 // with each feedLag of the mean lag, because fewer wake-ups and larger batches save CPU time and drop nothing.
+// Near an overload it is the longest, because short batches also cost the neighbour, which may share the host.
 func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 	e.load.normalInterval, e.load.batchInterval = normal, min(normal<<(e.load.meanLag/feedLag), link.HelloInterval)
+	if e.node.isNearOverload {
+		e.load.batchInterval = link.HelloInterval
+	}
 	return e.load.batchInterval
 }
 
