@@ -7,4 +7,4 @@ branch had only the lower rate as its guarantee, and could borrow only 40% of th
 
 **Fix.** A branch may also borrow the difference between its highest subscription and its guarantee.
 
-**Test.** Seed 2383 in `TestWideSeedsThatFoundDefects`.
+**Test.** Seeds 2383 and 4220 in `TestWideSeedsThatFoundDefects`.

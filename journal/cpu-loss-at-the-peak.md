@@ -15,5 +15,31 @@ These runs alternated on one 32-core machine. In the first run of each build, it
 
 So the fix costs up to 0.7 cores at the peak, and longer gaps without a fault.
 
-**Open:** the gaps after the shortage exceed 300 ms, and a host that is already short of CPU time still loses messages. The simulation's overload schedules
-do not show either, so the benchmark is the only test.
+## Where the messages go
+
+I summed counters of all nodes in eight runs with experimental switches, on 25 and 32 cores. Each variant ran once, and the hypervisor withheld CPU time in two.
+
+- No socket overflowed while deferral was enabled, yet repairs were up to a fifth of the traffic. Recovery itself makes those holes.
+- Messages expire in the logs. Up to a dozen nodes lag or defer streams, and about 2,000 primary branches stay over 200 ms behind.
+- A pacer holds 5 ms of its link's capacity, which probably limits a node that waits longer for a core. On 25 cores without deferral, five times that depth
+  and fewer detours lost 0.6 million messages in place of 3.7. That is no fix, because a carrier's policer would drop such bursts.
+- Without any deferral, the longest gap was still 2.3 to 6.5 s.
+
+## Two fixes
+
+A parent released its held log as soon as the child subscribed again. A child that joins at the newest packet asks for the rest just afterwards, so that came from
+the source, ahead of other receivers' packets. The parent now keeps it (`TestChildThatJoinsAfterAnOutageIsRepairedFromWhatItsParentHasHeld`).
+Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) also use the longest batches.
+
+| `cpu-loss`, alternating on 32 cores | Before | After |
+| --- | --- | --- |
+| Reliable messages lost | 12,914; 5,085; 0 | 0; 0; 0 |
+| Longest gap after the shortage, s | 3.0; 3.4; 2.8 | 1.3; 1.5; 1.5 |
+| Cores | 27.8; 28.0; 26.3 | 26.5; 26.2; 26.5 |
+| Wait for the hypervisor, s | 7.1; 1.6; 0.4 | 3.8; 0.3; 0.3 |
+
+**Open:** the gaps exceed 300 ms. A host that is short of CPU time before the fault still loses messages: 0.5 and 5.7 million in two runs with only the longer batches.
+`TestRecoveryFromStallsWithoutSpareCPUTime` shows the gaps and the loss in simulation.
+
+**Cost.** All of the first 1,000 overload schedules passed before these fixes, and two fail now. Seed 34 has a gap of 315 ms, because of the longer batches, and seed 576
+loses one message. I did not trace either, and kept the fixes for their gain on real processes. `TestOverloadSeedsThatRecoverTooSlowly` marks both.

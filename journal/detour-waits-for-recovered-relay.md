@@ -6,6 +6,6 @@
 returned, which takes 0.6 s. So the detours yielded for 2.6 s, but P3 covers the next failure after 2 s.
 
 **Fix.** The 2 s count from the last lag of 16 ms, or from the start of the overload if that is later.
-Seed 8191 already passed after earlier fixes had changed the timing, so I could not check that its cause was the same.
+Seed 8191 had [another cause](retired-generation-leaves-a-backlog.md).
 
 **Test.** Seed 7286 in `TestWideSeedsThatFoundDefects`.

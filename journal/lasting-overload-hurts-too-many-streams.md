@@ -8,9 +8,13 @@ the load that a host can carry, 13 failed, and 10 of those hurt the highest prio
 | A source drained its sockets, so it had no lag, but its iterations outlasted the credit of its links | A link's lateness above 50 ms counts toward deferral while the node's iterations are long | `TestAGatewayWithTwoThirdsOfItsCPUTime` |
 | The pacer of an output kept 8 ms of credit, so with iterations above 16 ms every output fell up to 1 s behind | A loop that is late twice in a row gets more credit | `TestASlowEventLoopReleasesAtTheStreamsRate`, seed 7 |
 | Detours that had yielded sent their backlog at the link's speed, and overloaded the next relay | A node with any recovering link limits the catch-up on all its links | Seed 16 in `TestPrioritySeedsThatFoundDefects` |
+| The idle neighbours of an overloaded node kept their short batches, which cost it and its host CPU time. In seed 45, nearly every stream was then deferred | A node with any recovering link uses the longest batch interval, 8 ms | `TestPrioritiesAfterASuddenLossOfMostCPUTime` |
 
-**Open.** The source now keeps 8 streams, where 12 would fit. 9 of the 64 schedules fail, and 6 hurt the highest priority. In seed 45, the host
-loses two thirds of its CPU time at once. The lag reaches 200 ms before anything is deferred, and the controller then defers nearly every stream
-for longer than 300 ms. `TestPrioritiesAfterASuddenLossOfMostCPUTime` marks that.
+The last fix took the failures among the first 128 schedules from 16 to 0.
+
+**Open.** 3 of the first 256 schedules fail: 153, 181 and 228. `TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams` marks that.
+The source keeps 8 streams, where 12 would fit. Its deferred share swings between 25% and 55%, and a stream that is deferred that often never catches up.
 
 **What did not help.** Half the gain (17 failures), a limit on the proportional term (13), counting every long iteration as lag (15), and a deeper shaper (12).
+Later, catch-up during a deferral and a limit on the integral term each added failures. With the age of a link's oldest unsent packet as its lag, the source kept
+10 streams, but 17 of 128 schedules failed in place of 16.

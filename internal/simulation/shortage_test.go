@@ -92,10 +92,18 @@ func (s *overloadSchedule) addHosts(hostCount int, rateScale float64) {
 	s.logStep("normal: %v, latency %v", s.normalTraffic, s.normalLatency)
 }
 
-func TestOverloadSchedules(t *testing.T) { runSeeds(t, *overloadScheduleCount, runOverloadSchedule) }
+func TestOverloadSchedules(t *testing.T) {
+	runSeeds(t, *overloadScheduleCount, func(t *testing.T, seed uint64) { checkPromises(t, runOverloadSchedule(t, seed)) })
+}
+
+func TestOverloadSeedsThatRecoverTooSlowly(t *testing.T) {
+	t.Parallel()
+	expectSlowRecovery(t, runOverloadSchedule(t, 34).Finish(), "gap")
+	expectSlowRecovery(t, runOverloadSchedule(t, 576).Finish(), "lost")
+}
 
 // runOverloadSchedule checks I14: hosts that are 50 to 70% busy lose 30 to 100% of their CPU time for up to 1 s.
-func runOverloadSchedule(t *testing.T, seed uint64) {
+func runOverloadSchedule(t *testing.T, seed uint64) *Network {
 	s := startOverloadSchedule(t, seed, func(int, *api.StreamSpec) {})
 	if s.random.IntN(2) == 0 {
 		s.fillLinks()
@@ -109,7 +117,7 @@ func runOverloadSchedule(t *testing.T, seed uint64) {
 	s.logStep("hosts are %.0f%% busy", 100*busyShare)
 	s.runShortage(busyShare, seed%2 == 0)
 	s.checkRecovery()
-	checkPromises(t, s.network)
+	return s.network
 }
 
 func (s *overloadSchedule) runShortage(busyShare float64, killsRelay bool) {
@@ -173,6 +181,11 @@ func TestPrioritySeedsThatFoundDefects(t *testing.T) {
 func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 	t.Parallel()
 	checkPrioritySchedule(t, 45)
+}
+
+func TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", errors.Join(runPrioritySchedule(t, 153), runPrioritySchedule(t, 181)))
 }
 
 func checkPrioritySchedule(t *testing.T, seed uint64) {
