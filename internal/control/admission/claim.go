@@ -82,8 +82,20 @@ func ViolatesClaims(claims []*Claim, before, after *state.State, added *Claim) b
 	ledgerAfter, getLedgerBefore := buildClaimedLedger(after, all...), sync.OnceValue(func() *ledger.Ledger { return buildClaimedLedger(before, claims...) })
 	return slices.ContainsFunc(claims, func(claim *Claim) bool {
 		conflict := claim.measureConflict(after, ledgerAfter)
-		return conflict > 0 && conflict > claim.measureConflict(before, getLedgerBefore())
+		return claim.losesVictim(before, after) || (conflict > 0 && conflict > claim.measureConflict(before, getLedgerBefore()))
 	})
+}
+
+// losesVictim reports whether a stream that the request has pre-empted holds capacity for longer in after.
+// buildClaimedLedger cannot show that, because it replaces the stream's holding.
+func (c *Claim) losesVictim(before, after *state.State) bool {
+	for id := range c.holdings {
+		victim, changed := before.FindStream(id), after.FindStream(id)
+		if victim != nil && changed != nil && victim.PreemptedBy == c.requester.ID && (changed.PreemptedBy == "" || changed.PreemptAt.After(victim.PreemptAt)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Claim) sharesStreamOrAddress(other *Claim) bool {

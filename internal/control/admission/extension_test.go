@@ -206,3 +206,19 @@ func TestExtensionThatConflictsElsewhereNeedsNoCapacityForARemovedReceiver(t *te
 		c.requireNoOverbooking()
 	}
 }
+
+func TestClaimOfAnExtensionKeepsItsVictimsFromReturning(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R,12 b:R,12 a:b"))
+	news, show := c.newUrgentRequest(6, 0, time.Hour), c.newBooking("show", 6, 2*time.Hour, 3*time.Hour)
+	show.Spec.Preemptible = true
+	c.createActiveStream("news", news.Spec)
+	c.mustSubmit(show)
+	decision, preempted := must.Get(admission.Decide(c.newInput(), c.newExtension(4*time.Hour))), c.Clone()
+	if err := preempted.Apply(c.Position(), decision.Command); err != nil || decision.Claim == nil || preempted.FindStream("show").PreemptedBy != "news" {
+		t.Fatalf("got %+v and %v, expected a pre-emption with a claim", decision, err)
+	}
+	claims := []*admission.Claim{decision.Claim}
+	if !admission.ViolatesClaims(claims, preempted, c.State, nil) || admission.ViolatesClaims(claims, preempted, preempted, nil) {
+		t.Error("only the state in which show has its capacity again must violate the claim")
+	}
+}
