@@ -189,7 +189,7 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 
 // planFullReservation returns a generation for a stream for which an earlier release reserved too little, or nil.
 func (in Input) planFullReservation(stream *state.Stream) []state.Generation {
-	if graph, base := in.State.Graph(), stream.Base(); base.ComputeMissingBps() > 0 && !stream.IsPreempted() {
+	if graph, base := in.State.Graph(), stream.Base(); in.State.MustRaiseReservation(stream) {
 		moved, refused := in.planBase(stream)
 		if refused == nil && moved.ComputeMissingBps() == 0 && !addsExposure(graph, base.Plan, moved.Plan) {
 			moved.Kind = state.Moved

@@ -130,7 +130,7 @@ func isDeficient(applied *state.State, stream *state.Stream) bool {
 	base := stream.Base()
 	return applied.Unavailable().Intersects(stream.Newest().Plan) || applied.Excluded().Intersects(base.Plan) ||
 		needsCover(stream) || usesOverbookedArc(applied, stream) || (base.IsExposed && !stream.Spec.AllowExposed) ||
-		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan)) || applied.CheckTiming(stream, base).Exists() || base.ComputeMissingBps() > 0
+		(stream.Newest().IsPartial && applied.Unavailable().Intersects(base.Plan)) || applied.CheckTiming(stream, base).Exists() || applied.MustRaiseReservation(stream)
 }
 
 // mayImprove reports whether a recovery or a new link could give stream a better plan.

@@ -65,6 +65,12 @@ func (g Generation) ComputeMissingBps() int64 {
 	return max(0, plan.ComputeReservedBps(g.RateBps)-g.ReservedBps())
 }
 
+// MustRaiseReservation reports whether stream's base plan has a ComputeMissingBps that the leader is to add.
+// That waits for cluster version 3, so an upgrade that can still be rolled back moves no stream.
+func (s *State) MustRaiseReservation(stream *Stream) bool {
+	return stream.Base().ComputeMissingBps() > 0 && !stream.IsPreempted() && s.HasClusterVersion(nodeapi.ClusterVersion3)
+}
+
 // Definition is the part of a stream that does not depend on its current plan.
 type Definition struct {
 	// Spec has its defaults filled in. LatencyMs is nil for the automatic latency.

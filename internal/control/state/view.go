@@ -53,7 +53,8 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if err := stream.Base().Plan.CheckSourceSites(s.graph); err != nil {
 		document.Warnings = append(document.Warnings, "the plan predates a pairing of its gateways; delete the stream and create it again: "+err.Error())
 	}
-	if missingBps := stream.Base().ComputeMissingBps(); missingBps > 0 && !stream.IsPreempted() {
+	if s.MustRaiseReservation(stream) {
+		missingBps := stream.Base().ComputeMissingBps()
 		document.Warnings = append(document.Warnings, fmt.Sprintf("an earlier release reserved %d bit/s too little; the reservation rises once its links have that capacity", missingBps))
 	}
 	for _, generation := range stream.ListTargets() {
