@@ -18,4 +18,10 @@ In 108 tests on policed circuits of 0.6 to 4 Mbit/s with delays of 2 and 5 ms, t
 
 **Open.** With a delay of 15 or 30 ms, a repair takes several round trips: up to 238 and 622 ms (before: 490 and 622). The simulation reports a violation in 5 of those 108 tests (before: 11).
 Fast repair on links with more packets made some of them worse. `TestLinkTestAddsOneRoundTripBehindALongThinPolicer` marks this.
-A nearly full thin circuit can be degraded for a moment. On a shaped 1 Mbit/s with three streams of 0.2, that now happens in 3 of 6 tests (before: none), with up to 183 ms of delay (before: 237).
+A nearly full thin circuit can be degraded for a moment.
+
+**A regression by the fast repair.** The simulation degraded a shaped 1 Mbit/s with three streams of 0.2 in 3 of 6 tests. A trial that ended with both loss and a queue
+counted as a policer's, which turned fast repair on. It is now off while the latest failed trial had a queue.
+The first guess, the markers before the first failed trial, explained only one delay of 98 ms. One delayed query now stops those.
+None of 432 tests on shaped and policed circuits with delays of 2 and 5 ms then degrades the link or has a violation. The longest added delay is 80 ms,
+except on that shaped circuit: 296 ms (without fast repair: 316). Test: `TestLinkTestDoesNotDegradeANearlyFullThinShaper`.

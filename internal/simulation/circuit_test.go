@@ -181,3 +181,21 @@ func TestAFullLinkWithAPolicerAndOverheadKeepsItsPromises(t *testing.T) {
 	network.Run(5 * time.Second)
 	checkPromises(t, network)
 }
+
+func TestLinkTestDoesNotDegradeANearlyFullThinShaper(t *testing.T) {
+	t.Parallel()
+	for _, startOffset := range []time.Duration{0, 7 * time.Millisecond, 14 * time.Millisecond} {
+		spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 0.2, Mode: api.ModeBestEffort, MaxDelayMs: new(8.0)}
+		network := startWithCircuit(t, api.TopologyLink{CapacityMbps: 20, DelayMs: 5}, spec)
+		submitRequest(t, network, admission.Drain{Target: "parallel"})
+		for _, id := range []string{"s0", "s1"} {
+			submitRequest(t, network, admission.CreateStream{ID: id, Spec: spec})
+			network.Run(startOffset)
+		}
+		waitUntilActive(t, network)
+		network.arcs[0].SetConditions(wan.Conditions{CapacityPercent: 5})
+		network.Run(3*time.Second + 2*startOffset)
+		runLinkTest(t, network)
+		checkPromises(t, network)
+	}
+}

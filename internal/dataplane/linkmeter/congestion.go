@@ -32,6 +32,8 @@ type congestionDetector struct {
 	// baseOffset is the peer's minus the local timestamp on an empty link.
 	baseOffset  time.Duration
 	queueDelays [delaySampleCount]time.Duration
+	// peakQueueDelay is the highest of any one query. A queue behind a single packet ends before the next query.
+	peakQueueDelay time.Duration
 	// lossScore is a CUSUM test: the number of datagrams lost in excess of the tolerance.
 	lossScore float64
 }
@@ -51,6 +53,7 @@ func (d *congestionDetector) observe(now monotime.Time, response wire.MeterRespo
 	d.baseOffset = min(d.baseOffset+elapsed.getDuration()/baseRiseDivisor, offset)
 	copy(d.queueDelays[:], d.queueDelays[1:])
 	d.queueDelays[delaySampleCount-1] = offset - d.baseOffset
+	d.peakQueueDelay = max(d.peakQueueDelay, offset-d.baseOffset)
 	d.lossScore = max(0, d.lossScore+float64(elapsed.countLost())-lossTolerance*float64(elapsed.countSent()))
 }
 

@@ -79,8 +79,8 @@ type Meter struct {
 	startedAt, phaseStartedAt monotime.Time
 	queriedAt                 monotime.Time
 	wasDown                   bool
-	// hasPolicer is set once a trial has ended with loss, and hasFailedTrial once one has ended with that or a queue.
-	hasPolicer, hasFailedTrial bool
+	// hasPolicer is set once a trial has ended with loss, and hasShaper if the latest failed trial had a queue, which can also overflow.
+	hasPolicer, hasShaper bool
 
 	detector congestionDetector
 	mtu      mtuSearch
@@ -186,7 +186,7 @@ func (m *Meter) startTrial(now monotime.Time) {
 func (m *Meter) updateTrial(now monotime.Time) {
 	if m.detector.isCongested(m.search.getPacketTime(), m.stopsAtFirstLoss()) {
 		m.previousTrial, m.hasPolicer = period{}, m.hasPolicer || m.detector.lossScore > 0
-		m.hasFailedTrial = true
+		m.hasShaper = m.detector.lossScore == 0 || m.detector.getQueueDelay() > maxQueueDelay/2
 		m.search.recordFailure()
 		m.enterPhase(now, pausing)
 		return
@@ -235,8 +235,8 @@ func (m *Meter) isPausingAfterLoss() bool { return m.phase == pausing && m.detec
 func (m *Meter) NeedsFastRepair() bool {
 	roundTrip := m.detector.roundTrip
 	isSparse := roundTrip < maxSparseRoundTrip && m.search.loadBps*roundTrip.Seconds() <= 8*maxSparsePacketCount*api.MaxLinkPacketSize
-	hasShownQueue := m.hasFailedTrial || m.detector.jitter > maxQueueDelay/2
-	return (m.phase == runningTrial || m.isPausingAfterLoss()) && isSparse && m.stopsAtFirstLoss() && (m.hasPolicer || !hasShownQueue)
+	hasShownQueue := m.hasShaper || (!m.hasPolicer && m.detector.peakQueueDelay > maxQueueDelay/2)
+	return (m.phase == runningTrial || m.isPausingAfterLoss()) && isSparse && m.stopsAtFirstLoss() && !hasShownQueue
 }
 
 // stopsAtFirstLoss is true for a thin link, unless it loses datagrams at any load.
