@@ -10,3 +10,11 @@ A tester of the core promises found three cases. Each lost messages or a booking
 
 A drain without an end still ignores dormant bookings, or a booking next month would forbid every restart.
 A partner of an earlier release does not report its buffer, so the drain waits only until that partner gets the stream.
+
+A tester of that fix found two more ways to lose one latency.
+
+- The partner's output had just been added, so it withheld its whole buffer. A stream now counts as buffering until each output of the gateway
+  has started (`TestAddedOutputGetsNoEarlierMessage`). The partner's measurements must also list its outputs, because they can be older than the update.
+- One output of the drained gateway could not open. Its state `failed` was taken to mean that nothing is sent. The drain now reads the rate and each output.
+
+`TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs` has both.

@@ -80,6 +80,6 @@ type Measurements struct {
 	BackupInputs map[uint32]api.InputStatus `json:"backup_inputs,omitempty"`
 	// LeasedStreams lists the streams whose lease this gateway holds.
 	LeasedStreams []uint32 `json:"leased_streams,omitempty"`
-	// BufferingStreams lists the streams whose first message at this gateway still waits for its playout time.
+	// BufferingStreams lists the streams whose first message for an output of this gateway still waits for its playout time.
 	BufferingStreams []uint32 `json:"buffering_streams,omitempty"`
 }

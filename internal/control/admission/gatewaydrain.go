@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -79,12 +80,33 @@ func (h *Health) awaitsPartnerOutputs(gateway, partner topology.NodeIndex, strea
 	if h == nil || stream.Phase != state.PhaseStarted || len(stream.Spec.Outputs[h.graph.NodeID(gateway)]) == 0 || h.outage.ContainsNode(gateway) {
 		return false
 	}
-	if own, isKnown := h.GetReceivers(gateway)[stream.Number]; isKnown && own.State != api.EndpointOnAir {
+	ownURLs, partnerURLs := stream.Spec.Outputs[h.graph.NodeID(gateway)], stream.Spec.Outputs[h.graph.NodeID(partner)]
+	if own, isKnown := h.GetReceivers(gateway)[stream.Number]; isKnown && own.State != api.EndpointOnAir &&
+		(!isReceiving(own) || countWorkingOutputs(own, ownURLs) == 0) {
 		return false
 	}
 	_, reportedAt := h.GetReport(partner)
-	return h.assessedAt.Sub(reportedAt) >= ReportTimeout || h.GetReceivers(partner)[stream.Number].State != api.EndpointOnAir ||
+	other := h.GetReceivers(partner)[stream.Number]
+	return h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || countWorkingOutputs(other, partnerURLs) < len(partnerURLs) ||
 		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number)
+}
+
+// isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.
+func isReceiving(status api.ReceiverStatus) bool {
+	return status.State == api.EndpointOnAir || (status.State == api.EndpointFailed && status.RateBps > 0)
+}
+
+// countWorkingOutputs returns how many of urls are in status and have not failed. A status from before an update lacks the added ones.
+func countWorkingOutputs(status api.ReceiverStatus, urls api.URLList) (count int) {
+	for _, url := range urls {
+		redactedURL := endpoint.Redact(url)
+		if slices.ContainsFunc(status.Outputs, func(output api.OutputStatus) bool {
+			return output.URL == redactedURL && (status.State != api.EndpointFailed || output.Error == "")
+		}) {
+			count++
+		}
+	}
+	return count
 }
 
 // containsSourcePairLink reports whether target contains the link between the two sources of stream, which every base plan needs.

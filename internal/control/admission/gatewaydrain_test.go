@@ -54,8 +54,12 @@ func TestGatewayWindowListsTheBookingsThatItOverlaps(t *testing.T) {
 func TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs(t *testing.T) {
 	c := newPairClusterWithGatewayOutputs(t)
 	c.mustSubmit(admission.Drain{Target: "A"})
+	outputs := []api.OutputStatus{{URL: "udp://192.0.2.1:6000"}, {URL: "udp://192.0.2.1:6002"}}
 	newMeasurements := func(state api.EndpointState, bufferingStreams ...uint32) nodeapi.Measurements {
-		return nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: state}}, BufferingStreams: bufferingStreams}
+		return nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: state, Outputs: outputs}}, BufferingStreams: bufferingStreams}
+	}
+	wrapStatus := func(state api.EndpointState, rateBps int64, reported ...api.OutputStatus) nodeapi.Measurements {
+		return nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: state, RateBps: rateBps, Outputs: reported}}}
 	}
 	for _, test := range []struct {
 		own, partner nodeapi.Measurements
@@ -66,6 +70,12 @@ func TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs(t *testing.T) {
 		{newMeasurements(api.EndpointOnAir), newMeasurements(api.EndpointOnAir), true},
 		{newMeasurements(api.EndpointWaiting), newMeasurements(api.EndpointWaiting), true},
 		{nodeapi.Measurements{}, nodeapi.Measurements{}, false},
+		{newMeasurements(api.EndpointOnAir), wrapStatus(api.EndpointOnAir, 1), false},
+		{newMeasurements(api.EndpointOnAir), wrapStatus(api.EndpointFailed, 1, api.OutputStatus{URL: outputs[1].URL, Error: "no route"}), false},
+		{wrapStatus(api.EndpointFailed, 1, outputs...), newMeasurements(api.EndpointOnAir, 1), false},
+		{wrapStatus(api.EndpointFailed, 1, outputs...), wrapStatus(api.EndpointFailed, 1, outputs...), true},
+		{wrapStatus(api.EndpointFailed, 0, outputs...), newMeasurements(api.EndpointWaiting), true},
+		{wrapStatus(api.EndpointFailed, 1, api.OutputStatus{URL: outputs[0].URL, Error: "no route"}), newMeasurements(api.EndpointWaiting), true},
 	} {
 		c.recordMeasurements("A", test.own)
 		c.recordMeasurements("B", test.partner)

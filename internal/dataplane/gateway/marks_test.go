@@ -86,7 +86,12 @@ func TestAddedOutputGetsNoEarlierMessage(t *testing.T) {
 			output.URLs, output.Intervals = []string{timedURL, addedURL}, map[string]nodeapi.OutputInterval{addedURL: {Start: start}}
 		})
 	})
+	var before, after nodeapi.Measurements
+	p.receiver.gateway.Measure(p.now, &before)
 	p.send(rateBps, time.Second, 1316)
+	if p.receiver.gateway.Measure(p.now, &after); len(before.BufferingStreams) != 1 || len(after.BufferingStreams) != 0 {
+		t.Errorf("BufferingStreams is %v before the output's first message and %v after it, expected [1] and []", before.BufferingStreams, after.BufferingStreams)
+	}
 	p.advance(time.Second)
 	p.expectAllDelivered(timedURL)
 	p.sent = p.sent[earlierCount:]

@@ -52,6 +52,12 @@ func (r *receiver) measure(now monotime.Time) api.ReceiverStatus {
 	return status
 }
 
+// isBuffering reports whether the playout buffer has yet to release the first message of the receiver, or of an output of this gateway.
+func (r *receiver) isBuffering() bool {
+	awaitsStart := func(output *streamOutput) bool { return r.releasedMark < output.start }
+	return r.playout.Len() > 0 && (r.playout.GetLatestReleaseTime() == 0 || slices.ContainsFunc(r.timedOutputs, awaitsStart))
+}
+
 // measureOutput overwrites status.
 func measureOutput(output *streamOutput, status *api.OutputStatus) {
 	*status = api.OutputStatus{URL: output.getRedactedURL(), TakenBy: output.getTakerID()}

@@ -25,7 +25,7 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 		}
 		if s.receiver != nil {
 			measurements.Receivers[s.info.Number] = s.receiver.measure(now)
-			if buffer := &s.receiver.playout; buffer.Len() > 0 && buffer.GetLatestReleaseTime() == 0 {
+			if s.receiver.isBuffering() {
 				measurements.BufferingStreams = append(measurements.BufferingStreams, s.info.Number)
 			}
 		}
