@@ -8,3 +8,6 @@ Found by a tester of the core promises. An update added receivers by label with 
 
 Testers also found two cases at pairs. A template gave a third output to a site whose gateways had their own: `TestTemplateSkipsASiteWhoseGatewaysHaveOutputs`.
 A gateway's id in `remove_receivers` deleted its outputs and kept the site, and is now invalid: `TestRemovalOfAGatewayFromTheReceiversIsInvalid`.
+
+A tester of the first fix found that it also skipped a current receiver in `add_receivers` that had no output.
+It now skips only those with outputs: `TestTemplateOfAnUpdateAppliesToANamedReceiverWithoutOutputs`.

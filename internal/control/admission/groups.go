@@ -52,6 +52,12 @@ func findSiteOf(graph *topology.Graph, id string) api.TopologyNode {
 	return api.TopologyNode{}
 }
 
+// hasSiteOutputs reports whether outputs has a URL under the key of site or of one of its gateways.
+func hasSiteOutputs(site api.TopologyNode, outputs map[string]api.URLList) bool {
+	hasURL := func(node api.TopologyNode) bool { return len(outputs[node.ID]) > 0 }
+	return hasURL(site) || slices.ContainsFunc(site.Gateways, hasURL)
+}
+
 // expandTemplate returns outputs with a URL from template for each of receivers that it lacks.
 func expandTemplate(graph *topology.Graph, template string, receivers []string, outputs map[string]api.URLList) (expanded map[string]api.URLList, err error) {
 	if template == "" || len(receivers) > MaxReceiverCount {
@@ -64,8 +70,7 @@ func expandTemplate(graph *topology.Graph, template string, receivers []string, 
 	maps.Copy(expanded, outputs)
 	for _, id := range receivers {
 		site := findSiteOf(graph, id)
-		hasOutputs := func(gateway api.TopologyNode) bool { return len(outputs[gateway.ID]) > 0 }
-		if _, isNamed := outputs[id]; isNamed || site.ID == "" || slices.ContainsFunc(site.Gateways, hasOutputs) {
+		if _, isNamed := outputs[id]; isNamed || site.ID == "" || hasSiteOutputs(site, outputs) {
 			continue
 		}
 		values := map[string]string{"{site}": site.ID}
@@ -120,10 +125,14 @@ func expandPatch(current *state.State, stream *state.Definition, patch api.Strea
 	members = slices.Concat(spec.Receivers, patch.AddReceivers) // with the sites that selectors add
 	patch.SuspendReceivers, patch.ResumeReceivers = intersectIDs(patch.SuspendReceivers, members), intersectIDs(patch.ResumeReceivers, members)
 	template, receivers := patch.OutputTemplate, subtractIDs(patch.AddReceivers, spec.Receivers)
-	if template == "" {
+	switch {
+	case template == "":
 		template = stream.OutputTemplate
-	} else if len(patch.AddReceivers) == 0 {
+	case len(patch.AddReceivers) == 0:
 		receivers = subtractIDs(spec.Receivers, patch.RemoveReceivers)
+	default:
+		receivers = slices.DeleteFunc(slices.Clone(patch.AddReceivers), func(id string) bool { return hasSiteOutputs(findSiteOf(current.Graph(), id), spec.Outputs) })
+		receivers = subtractIDs(receivers, intersectIDs(spec.Receivers, patch.RemoveReceivers))
 	}
 	patch.Outputs, err = expandTemplate(current.Graph(), template, receivers, patch.Outputs)
 	return patch, err

@@ -58,3 +58,11 @@ func TestETagChangesOnlyWithAnUpdate(t *testing.T) {
 	c.mustSubmit(first)
 	c.expectProblem(second, api.ProblemPrecondition)
 }
+
+func TestTemplateOfAnUpdateAppliesToANamedReceiverWithoutOutputs(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:R b:R a:Q b:Q a:b"))
+	c.createActiveStream("s", newSpec(1, "S", "Q", "R"))
+	c.mustSubmit(admission.UpdateStream{ID: "s", Patch: api.StreamPatch{AddReceivers: []string{"R"}, OutputTemplate: "udp://{site}.example:6000"}})
+	expectIDs(t, "outputs of R", c.getStream("s").Outputs["R"], "udp://R.example:6000")
+	expectIDs(t, "outputs of Q", c.getStream("s").Outputs["Q"])
+}
