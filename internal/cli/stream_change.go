@@ -195,7 +195,8 @@ func newStreamUpdateCommand() *cobra.Command {
 		Short: "Change a stream while it is on air",
 		Long: `Change a stream while it is on air. Receivers that the change does not touch lose nothing.
 
---output replaces all the outputs of the sites that it names.`,
+--output replaces all the outputs under the site or gateway that it names. With --remove-outputs SITE,
+an --output for one of its gateways moves the site's output, and the other gateway keeps its own.`,
 		Example: `  treecast stream update match-1 --add-receivers sfo-1 --output sfo-1=udp://127.0.0.1:6002 --wait
   treecast stream update match-1 --extend 30m
   treecast stream update match-1 --rate-mbps 12 --dry-run`,
@@ -206,6 +207,13 @@ func newStreamUpdateCommand() *cobra.Command {
 				return err
 			}
 			return flags.runChange(cmd, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
+				if len(flags.removedOutputs) > 0 {
+					network, err := apiClient.GetTopology(ctx)
+					if err != nil {
+						return api.Stream{}, err
+					}
+					flags.removeGatewayOutputs(network.Sites)
+				}
 				if cmd.Flags().Changed("extend") {
 					return extendStream(ctx, apiClient, arguments[0], flags.etag, flags.patch, flags.extension)
 				}
@@ -215,7 +223,7 @@ func newStreamUpdateCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&flags.patch.AddReceivers, "add-receivers", nil, "comma-separated `sites` to add")
 	cmd.Flags().StringSliceVar(&flags.patch.RemoveReceivers, "remove-receivers", nil, "comma-separated `sites` to remove")
-	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed")
+	cmd.Flags().StringSliceVar(&flags.removedOutputs, "remove-outputs", nil, "comma-separated `sites` whose outputs are removed, with those of their gateways")
 	cmd.Flags().StringArrayVar(&flags.removedLabels, "remove-label", nil, "`key` of a label to remove; repeatable")
 	cmd.Flags().BoolVar(&flags.patch.AutomaticLatency, "automatic-latency", false, "undo --latency-ms")
 	cmd.Flags().DurationVar(&flags.extension, "extend", 0, "move the end by this much")
@@ -265,4 +273,16 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	}
 	patch.OutputTemplate = f.outputTemplate
 	return cmp.Or(f.parseOutputs(patch.Outputs), f.booking.completePatch(cmd, patch))
+}
+
+// removeGatewayOutputs adds to f.patch the gateways of each site in --remove-outputs, unless --output moves the site's output to one of them.
+func (f *streamUpdateFlags) removeGatewayOutputs(sites []api.TopologyNode) {
+	hasNewOutput := func(gateway api.TopologyNode) bool { return len(f.patch.Outputs[gateway.ID]) > 0 }
+	for _, site := range sites {
+		if slices.Contains(f.removedOutputs, site.ID) && !slices.ContainsFunc(site.Gateways, hasNewOutput) {
+			for _, gateway := range site.Gateways {
+				f.patch.Outputs[gateway.ID] = nil
+			}
+		}
+	}
 }
