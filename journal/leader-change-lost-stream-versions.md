@@ -12,5 +12,6 @@ refills that queue. A new leader stores what is missing before its own versions.
 Comparing only the times: the version of one change can be dated after the decision of the next, so the contents are compared.
 
 **Limits.** The queue holds 10,000 changes, and a restart recovers only those since the last snapshot. An entry without an event has no time, and is skipped.
+`TestUnstoredDiffsSurviveARestartFromASnapshot` marks the loss at a snapshot as an open bug.
 
 **Tests.** `TestNextLeaderStoresTheVersionsThatItsPredecessorLost`, `TestResumeIsBackfilledUnlessItIsStored`.
