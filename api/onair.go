@@ -45,6 +45,8 @@ type InputStatus struct {
 	IsSwitchPending bool `json:"switch_pending,omitempty"`
 	// HasFinished is set in the state EndpointWaiting if a native sender has ended its transmission.
 	HasFinished bool `json:"finished,omitempty"`
+	// FinishID is an opaque value that differs for each end that HasFinished reports. Earlier releases omit it.
+	FinishID int64 `json:"finish_id,omitempty"`
 	// OnAirMs is for how long State has been EndpointOnAir.
 	OnAirMs int64 `json:"on_air_ms,omitempty"`
 	// Sender is the remote address of the current sender.

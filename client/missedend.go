@@ -49,11 +49,11 @@ func (r *Receiver) waitForFrame() frame {
 	defer cancel()
 	pending, finished := make(chan frame, 1), make(chan struct{})
 	go func(source frameSource) { pending <- readFrameFrom(source) }(r.connection)
-	go func(phase transmissionPhase) {
-		if r.waitForEnd(ctx, phase) == nil {
+	go func(phase transmissionPhase, earlierFinishID int64) {
+		if r.waitForEnd(ctx, phase, earlierFinishID) == nil {
 			close(finished)
 		}
-	}(r.phase)
+	}(r.phase, r.earlierFinishID)
 	select {
 	case next := <-pending:
 		return next
@@ -64,10 +64,12 @@ func (r *Receiver) waitForFrame() frame {
 }
 
 // waitForEnd returns when the managers know of an end that a receiver in phase has not had, or with the error of ctx.
-func (r *Receiver) waitForEnd(ctx context.Context, phase transmissionPhase) error {
+func (r *Receiver) waitForEnd(ctx context.Context, phase transmissionPhase, earlierFinishID int64) error {
 	for ctxtime.Sleep(ctx, finishPollInterval) == nil {
 		switch status := r.getNativeInput(ctx); {
 		case status.HasFinished && phase != afterTransmission:
+			return nil
+		case earlierFinishID != 0 && status.FinishID != 0 && status.FinishID != earlierFinishID:
 			return nil
 		case status.State == api.EndpointWaiting && phase == midTransmission:
 			return nil // A restart of the source gateway ends the sender's connection, and forgets whether it had finished.
@@ -78,9 +80,8 @@ func (r *Receiver) waitForEnd(ctx context.Context, phase transmissionPhase) erro
 	return ctx.Err()
 }
 
-// getNativeInput returns the zero value if the stream has an input URL, or if no manager answers.
-func (c *Client) getNativeInput(ctx context.Context, id string) api.InputStatus {
-	stream, err := c.GetStream(ctx, id)
+// selectNativeInput takes the results of GetStream. It returns the zero value if err is set or stream has an input URL.
+func selectNativeInput(stream api.Stream, err error) api.InputStatus {
 	if err != nil || stream.InputStatus == nil || stream.Input != "" {
 		return api.InputStatus{}
 	}

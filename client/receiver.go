@@ -27,6 +27,8 @@ type Receiver struct {
 	// getNativeInput asks the managers.
 	getNativeInput func(context.Context) api.InputStatus
 	phase          transmissionPhase
+	// earlierFinishID identifies the end that preceded OpenReceiver. It is zero once the receiver has returned a later one.
+	earlierFinishID int64
 	// mayHaveMissedEnd is set if the latest result was a discontinuity that can include the end of a transmission.
 	mayHaveMissedEnd bool
 	// pendingFrame is set while another goroutine reads the next frame.
@@ -60,14 +62,14 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 		}
 	}
 	receiver := &Receiver{connect: connect, ctx: ctx, cancel: cancel}
-	receiver.getNativeInput = func(ctx context.Context) api.InputStatus { return c.getNativeInput(ctx, id) }
+	receiver.getNativeInput = func(ctx context.Context) api.InputStatus { return selectNativeInput(c.GetStream(ctx, id)) }
 	var err error
 	if receiver.connection, err = connect(); err != nil {
 		cancel()
 		return nil, err
 	}
-	if receiver.getNativeInput(ctx).HasFinished {
-		receiver.phase = afterTransmission
+	if status := receiver.getNativeInput(ctx); status.HasFinished {
+		receiver.phase, receiver.earlierFinishID = afterTransmission, status.FinishID
 	}
 	return receiver, nil
 }
@@ -83,7 +85,7 @@ func (r *Receiver) Receive() ([]byte, error) {
 	case next.err != nil:
 		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
 	case next.frameType == native.FrameEnd:
-		r.phase = afterTransmission
+		r.phase, r.earlierFinishID = afterTransmission, 0
 		return nil, io.EOF
 	case next.frameType == native.FrameDiscontinuity:
 		reason := api.DiscontinuityReason(next.payload)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
@@ -61,6 +60,9 @@ func TestEndWithinADiscontinuityIsReportedOnce(t *testing.T) {
 
 func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
 	waiting, finished := api.InputStatus{State: api.EndpointWaiting}, api.InputStatus{State: api.EndpointWaiting, HasFinished: true}
+	encoderStream := api.Stream{StreamSpec: api.StreamSpec{Input: "udp://:5000"}}
+	encoderStream.InputStatus = &waiting
+	encoder := selectNativeInput(encoderStream, nil)
 	for name, test := range map[string]struct {
 		phase        transmissionPhase
 		reason       api.DiscontinuityReason
@@ -69,6 +71,7 @@ func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
 	}{
 		"the source restarts":       {midTransmission, api.DiscontinuitySourceRestart, waiting, waiting, true},
 		"no sender has started":     {beforeTransmission, api.DiscontinuitySourceRestart, waiting, waiting, false},
+		"an encoder returns":        {midTransmission, api.DiscontinuitySourceRestart, encoder, encoder, false},
 		"the sender pauses":         {midTransmission, api.DiscontinuityReconnect, api.InputStatus{}, api.InputStatus{State: api.EndpointLost}, false},
 		"an earlier transmission":   {afterTransmission, api.DiscontinuityReconnect, api.InputStatus{}, finished, false},
 		"a later transmission":      {afterTransmission, api.DiscontinuityJoin, api.InputStatus{State: api.EndpointOnAir}, finished, true},
@@ -92,13 +95,18 @@ func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
 }
 
 func TestReceiverEndsIfItMissesAWholeSecondTransmission(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		// The status is the same after both transmissions.
-		receiver := Receiver{getNativeInput: func(context.Context) api.InputStatus {
-			return api.InputStatus{State: api.EndpointWaiting, HasFinished: true}
-		}}
-		knownbug.ExpectFailure(t, "receive-hangs-after-a-lost-end", receiver.waitForEnd(ctx, afterTransmission))
-	})
+	const earlierFinishID = 7
+	// A gateway or manager of an earlier release reports no FinishID.
+	for finishID, isEnd := range map[int64]bool{0: false, earlierFinishID: false, earlierFinishID + 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			receiver := Receiver{getNativeInput: func(context.Context) api.InputStatus {
+				return api.InputStatus{State: api.EndpointWaiting, HasFinished: true, FinishID: finishID}
+			}}
+			if err := receiver.waitForEnd(ctx, afterTransmission, earlierFinishID); (err == nil) != isEnd {
+				t.Errorf("FinishID %d: the error is %v, and isEnd is %t", finishID, err, isEnd)
+			}
+		})
+	}
 }

@@ -13,5 +13,8 @@ after `Finish`, and the restarted gateway did not know of that. A receiver in mi
 (`TestReceiverEndsIfTheSourceRestartsWithAFinishedTransmission`). A reading found that a pair's client reported no gap, and so asked nobody, if a restarted gateway
 had joined before the client reconnected (`TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced`).
 
+Requiring a sign of a later transmission brought the hang back for a receiver that missed the whole of a second one, as a tester showed. A flag cannot tell two ends
+apart, so the input's status now has `finish_id`, which the client compares with its value at `OpenReceiver` (`TestReceiverEndsIfItMissesAWholeSecondTransmission`).
+
 **Open:** if the source gateway restarts before the receiver has any message of a finished transmission, nothing shows that there was one, and the receiver waits for a sender.
-So does one whose gateway was down, or which was suspended, for the whole of a short second transmission.
+So does one that has itself returned an end, and whose gateway is then down or suspended for the whole of a short further transmission.

@@ -41,7 +41,7 @@ type span struct {
 	template nodeapi.HistoryRecord
 	// current is nil while the stream is not expected to flow.
 	current      *entry
-	hasFinished  bool
+	finishedAt   monotime.Time
 	incidentKind nodeapi.RecordKind
 	incidents    map[api.Cause]*incidentSeries
 
@@ -80,12 +80,12 @@ func (s *span) Drain(now monotime.Time) { s.Stop(max(now, s.lastDeparture)) }
 func (s *span) Finish(now monotime.Time) {
 	if s.isOnAir {
 		s.Drain(now)
-		s.current, s.hasFinished = s.log.addEntry(s.template, now), true
+		s.current, s.finishedAt = s.log.addEntry(s.template, now), now
 	}
 }
 
 // HasFinished reports whether no message has followed a Finish.
-func (s *span) HasFinished() bool { return s.hasFinished && !s.isOnAir }
+func (s *span) HasFinished() bool { return s.finishedAt != 0 && !s.isOnAir }
 
 // IsOnAir reports whether messages are flowing.
 func (s *span) IsOnAir() bool { return s.isOnAir && s.current.SilentSince == 0 }
