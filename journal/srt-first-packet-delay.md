@@ -10,3 +10,5 @@ removed it after about 20 s and released 2 s at once, of which the policer dropp
 The proxy now measures the delay against the caller's handshake and the peer's keepalives. Ahead of a delayed first packet it gives gosrt one with the current
 timestamp and an old sequence number. A gosrt listener stamps its handshake with another clock, so a calling input is corrected only if a keepalive came first.
 Test: `TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast`.
+
+**Open:** a tester showed that a calling input often gets no such keepalive, and keeps the delay (`TestDelayOfACallingInputsFirstPacketDoesNotLast`).

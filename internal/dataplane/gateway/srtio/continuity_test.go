@@ -15,6 +15,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
@@ -124,6 +125,30 @@ func TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast(t *testing.T) {
 	if receiver.ExpectMessages("last"); time.Since(sentAt) > delay*3/4 {
 		t.Errorf("a later message took %v", time.Since(sentAt))
 	}
+}
+
+func TestDelayOfACallingInputsFirstPacketDoesNotLast(t *testing.T) {
+	t.Parallel()
+	const delay = 1500 * time.Millisecond
+	f := newFixture(t)
+	delayOnce := sync.OnceFunc(func() { time.Sleep(delay) })
+	sender := f.openOutput("mode=listener")
+	f.address = f.startPath(pathConditions{isLost: func(datagram []byte, _ bool) bool {
+		if bytes.Contains(datagram, []byte("first")) {
+			delayOnce()
+		}
+		return false
+	}})
+	receiver := f.openInput("mode=caller&latency=120")
+	f.waitForConnections(sender, 1).WriteMessages("first")
+	receiver.ExpectMessages("first")
+	sentAt := time.Now()
+	sender.WriteMessages("last")
+	var symptom error
+	if receiver.ExpectMessages("last"); time.Since(sentAt) > delay*3/4 {
+		symptom = fmt.Errorf("a later message took %v", time.Since(sentAt))
+	}
+	knownbug.ExpectFailure(t, "srt-first-packet-delay", symptom)
 }
 
 func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {
