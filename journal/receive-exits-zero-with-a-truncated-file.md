@@ -19,4 +19,5 @@ And the kernel discards a signal without a handler for a container's first proce
 Another tester started `receive` during a pause, after the gateway had resumed from its checkpoint without a join. An output that opens beyond a stream's
 first packet now counts as in mid-transmission (`TestOutboxThatOpensInMidStreamReportsAJoin`).
 
-**Open:** a source site that becomes a receiver counts its packets from zero, so it reports no join (`TestSourceSiteThatBecomesAReceiverStartsInMidStream`).
+A source site that became a receiver counted its packets from zero, so it reported no join. It now starts at the number of packets that the gateway
+has published (`TestSourceSiteThatBecomesAReceiverStartsInMidStream`).

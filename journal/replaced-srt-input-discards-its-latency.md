@@ -12,5 +12,10 @@ Tests: `TestReplacedInputDeliversWhatItBuffers`, `TestReplacedInputThatMustClose
 With srt-live-transmit and a new URL on the same port, the first fix left a silent gap of 42 ms while the encoder reconnected. That is again an `input-loss`
 (`TestSenderThatMustReconnectToItsReplacedInputIsALoss`).
 
-**Open:** a tester showed that the next input's waiting messages all get one ingest time, so outputs send them as one burst (`TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed`).
-The reconnection is not reported if the new URL spells the host differently (`TestSenderThatMustReconnectToAWildcardAddressIsALoss`).
+A tester of the connectors found two regressions of these fixes.
+
+The reconnection was not reported if the new URL spelled the host differently. Only the ports are compared now (`TestSenderThatMustReconnectToAWildcardAddressIsALoss`).
+
+The next input's messages waited in its socket, which a long latency overflowed. They then all got one ingest time, so outputs sent them as one burst.
+They are now read into a queue, and leave it at half their spacing until they have caught up (`TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed`).
+A second change or the stream's end passes on the rest of that queue at once.

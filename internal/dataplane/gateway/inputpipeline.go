@@ -19,6 +19,8 @@ type inputPipeline struct {
 	// loopback, if set, gets each packet that the pipeline publishes.
 	loopback func(now monotime.Time, payload []byte)
 	change   mergeChange
+	// publishedCount is the number of packets since the inputs were created.
+	publishedCount uint64
 }
 
 func (p *inputPipeline) appendInputs(inputs []*source) []*source {
@@ -92,5 +94,5 @@ func (p *inputPipeline) close() {
 	for _, input := range p.appendInputs(nil) {
 		input.close()
 	}
-	p.source, p.backup, p.selector, p.change = nil, nil, nil, mergeChange{}
+	p.source, p.backup, p.selector, p.change, p.publishedCount = nil, nil, nil, mergeChange{}, 0
 }

@@ -7,20 +7,21 @@ import (
 )
 
 // replacedInput is a source's previous input, which has freed its address and still passes on what it had received.
-// The messages of the current input follow those, so they wait in its buffer as they do during a stall.
+// The messages of the current input follow those, so they wait in an inputBacklog, or under backpressure if the input is native.
 type replacedInput struct {
 	handle BufferingInput
 	// policer has the previous settings. The two inputs overlap in time, so they cannot share one.
 	policer          policer
 	sampledDropCount uint64
-	// interruptsSender is set if an active sender must reconnect to the same address, which leaves a gap in its messages.
+	// interruptsSender is set if an active sender must reconnect to the same port, which leaves a gap in its messages.
 	interruptsSender bool
 }
 
 // replaceInput removes the source's input. It precedes a change of the policer's settings.
 func (s *source) replaceInput(now monotime.Time, nextURL string) {
-	if s.replaced != nil {
+	if s.replaced != nil || s.backlog != nil {
 		s.closeReplaced()
+		s.flushBacklog()
 		s.readBacklog(now)
 	}
 	s.discardHeld()
@@ -30,7 +31,10 @@ func (s *source) replaceInput(now monotime.Time, nextURL string) {
 		input.StopReceiving()
 		s.replaced = &replacedInput{handle: input, policer: s.policer, sampledDropCount: s.input.sampledDropCount}
 		next, _ := endpoint.ParseInput(nextURL)
-		s.replaced.interruptsSender = next.Host == s.input.address.Host && next.Port == s.input.address.Port && input.CountBuffered() > 0
+		s.replaced.interruptsSender = next.Port == s.input.address.Port && input.CountBuffered() > 0
+		if next.Scheme != endpoint.SchemeNative {
+			s.backlog = &inputBacklog{source: s, maxDelay: input.GetLatency()}
+		}
 		s.input.openEndpoint = openEndpoint[Input]{}
 	}
 	s.health.AllowFormatChange()

@@ -31,6 +31,7 @@ type source struct {
 	forwarder *forwarding.Stream
 	input     *binding[Input, *source]
 	replaced  *replacedInput
+	backlog   *inputBacklog
 	// policer meters messages against the stream's rate, and wireMeter meters packets against its reservation.
 	policer, wireMeter policer
 	packer             *framing.Packer
@@ -89,7 +90,9 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 }
 
 func (s *source) close() {
-	s.closeReplaced()
+	if s.closeReplaced(); s.backlog != nil {
+		s.countDiscards(uint64(s.backlog.queue.Len()))
+	}
 	s.input.remove()
 }
 
@@ -136,7 +139,9 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	if s.replaced != nil && !s.isDeferred(now) {
 		pollAt = s.pollReplaced(now)
 	}
-	if s.replaced == nil && s.input.isOpen && !s.isDeferred(now) {
+	if s.backlog != nil && !s.isDeferred(now) {
+		pollAt = min(pollAt, s.backlog.pollQueued(now))
+	} else if s.replaced == nil && s.input.isOpen && !s.isDeferred(now) {
 		pollAt = s.input.handle.Poll(now, s)
 		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
@@ -169,14 +174,19 @@ func (s *source) readBacklog(now monotime.Time) {
 
 // Offer implements Ingress.
 func (s *source) Offer(arrival monotime.Time, message []byte) bool {
+	return s.offerMessage(arrival, arrival, message, len(message))
+}
+
+// offerMessage polices message as of receivedAt, and ingests it as of arrival. It adds meteredSize to the offered rate.
+func (s *source) offerMessage(receivedAt, arrival monotime.Time, message []byte, meteredSize int) bool {
 	// The kernel stamps datagrams with the wall clock, which can step, and a replaced input overlaps the next one.
-	policedAt := max(arrival, s.policer.lastArrival)
+	policedAt := max(receivedAt, s.policer.lastArrival)
 	if arrival = max(arrival, s.offered.lastMessageAt); s.pipeline.precedesStart(arrival) {
 		s.health.Record(arrival, message) // so that the stream starts with the input that has a signal
 		s.acceptRecord(inputRecord{arrival: arrival}, message)
 		return s.env.isHeld
 	}
-	s.offered.record(arrival, len(message))
+	s.offered.record(arrival, meteredSize)
 	s.recordMessage(arrival, message)
 	if !s.env.options.DisablePolicer && !s.policer.admit(policedAt, len(message)) {
 		s.dropCount++
@@ -249,6 +259,7 @@ func (s *source) appendRecord(record inputRecord, message []byte) {
 func (s *source) Publish(now monotime.Time, payload []byte) {
 	s.wireMeter.charge(now, len(payload)+wire.PacketOverhead)
 	s.forwarder.Publish(now, payload)
+	s.pipeline.publishedCount++
 	if loopback := s.pipeline.loopback; loopback != nil {
 		loopback(now, payload)
 	}

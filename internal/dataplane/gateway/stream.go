@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // stream joins the two pipelines of one stream. It has one or both inputs, a receiver, or neither.
@@ -33,6 +34,9 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 	if s.receiver == nil {
 		s.receiver = newReceiver(&s.streamState, receivers)
 		s.inputs.loopback = s.receiver.receiveOwnPacket
+		if s.inputs.source != nil && s.inputs.publishedCount > 0 { // the engine reports a join only to the other sites
+			s.receiver.position = streampos.New(uint32(s.forwarder.GetEpoch()), s.inputs.publishedCount)
+		}
 	}
 	s.info.Mode, s.info.Position = entry.Output.Mode, &s.receiver.position
 	s.receiver.configure(now, entry.Output, entry.Partner)

@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -102,11 +100,9 @@ func TestSourceSiteThatBecomesAReceiverStartsInMidStream(t *testing.T) {
 	p.send(rateBps, 100*time.Millisecond, 1316)
 	p.source.entry.Output = &nodeapi.Output{Mode: p.receiver.entry.Output.Mode}
 	p.applyTable(p.source, p.source.entry)
-	var symptom error
 	if p.source.gateway.streams[0].info.Position.GetSequence() == 0 {
-		symptom = errors.New("the native output opens at the stream's first packet, so it reports no join")
+		t.Error("the native output opens at the stream's first packet, so it reports no join")
 	}
-	knownbug.ExpectFailure(t, "receive-exits-zero-with-a-truncated-file", symptom)
 }
 
 func TestSourceHasABacklogUntilItsBurstHasLeft(t *testing.T) {
@@ -132,13 +128,14 @@ func TestBacklogBehindAReplacedInputLeavesAtCatchUpSpeed(t *testing.T) {
 		p.endpoints[backupURL].Write(p.now, make([]byte, 1316))
 		p.advance(interval)
 	}
+	if unreadCount := len(p.endpoints[backupURL].messages); unreadCount > 0 {
+		t.Errorf("%d messages wait in the new input's socket, which can overflow", unreadCount)
+	}
 	input.bufferedCount = 0
 	p.advance(2 * inputLatency)
-	var symptom error
-	if times := p.endpoints[timedURL].times[len(p.sent):]; times[len(times)-1].Sub(times[0]) < inputLatency/3 {
-		symptom = fmt.Errorf("a backlog of %v left within %v", inputLatency, times[len(times)-1].Sub(times[0]))
+	if times := p.endpoints[timedURL].times[len(p.sent):]; times[len(times)-1].Sub(times[0]) < inputLatency/2-2*interval {
+		t.Errorf("a backlog of %v left within %v", inputLatency, times[len(times)-1].Sub(times[0]))
 	}
-	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
 }
 
 func TestSenderThatMustReconnectToAWildcardAddressIsALoss(t *testing.T) {
@@ -148,9 +145,7 @@ func TestSenderThatMustReconnectToAWildcardAddressIsALoss(t *testing.T) {
 	p.source.entry.Input = &nodeapi.Input{URL: "udp://0.0.0.0:5000"}
 	p.applyTable(p.source, p.source.entry)
 	input.bufferedCount = 0
-	var symptom error
 	if p.advance(time.Second); len(p.endpoints[directURL].events) == 0 {
-		symptom = errors.New("the receiver has no input loss")
+		t.Error("the receiver has no input loss")
 	}
-	knownbug.ExpectFailure(t, "replaced-srt-input-discards-its-latency", symptom)
 }
