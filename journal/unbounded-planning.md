@@ -26,3 +26,5 @@ If none is free for 2 s, it is `overloaded`.
 
 **Tests.** `TestPreviewEndsWithItsClientOrItsTimeoutAndDelaysNoCreate`, `TestRefusalOmitsTheSuggestionsThatAreOverdue`,
 `TestCreateIsAnsweredWhileEveryPlannerHasASlowRequest`, `TestSlowTasksAreBounded`, `TestManyBookingsBoundTheMovesForARequest`.
+
+A tester of the bound on moves showed that, beside 2,500 unrelated bookings, a create with `preempt` displaced ten streams that could have moved. The bound no longer applies to such a request.

@@ -100,7 +100,7 @@ func (in Input) findMoves(refused *refusedPlan, refusal *planner.Refusal, hasCli
 	if in.mayPreempt {
 		d.trialLimit = min(d.trialLimit, maxUrgentTrialCount)
 	}
-	if hasClient {
+	if hasClient && !in.mayPreempt {
 		d.workPerMove = countBookings(in.State)
 	}
 	requester, others := in.allTime.FindStream(refused.streamID), in.buildOthersLedger()

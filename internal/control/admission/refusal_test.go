@@ -76,7 +76,9 @@ func TestManyBookingsBoundTheMovesForARequest(t *testing.T) {
 	maxRateMbps := c.expectProblem(c.newBooking("fast", 20, 0, 0), api.ProblemRefused).Refusal.MaxRateMbps
 	c.mustSubmit(admission.Drain{Target: "narrow"})
 	for index := range 10 {
-		c.mustSubmit(c.newBooking(fmt.Sprint("slow", index), 0.4, 10*time.Hour, 12*time.Hour))
+		booking := c.newBooking(fmt.Sprint("slow", index), 0.4, 10*time.Hour, 12*time.Hour)
+		booking.Spec.Preemptible = true
+		c.mustSubmit(booking)
 	}
 	c.mustSubmit(admission.Undrain{Target: "narrow"})
 	for index := range 2500 {
@@ -86,5 +88,11 @@ func TestManyBookingsBoundTheMovesForARequest(t *testing.T) {
 		c.mustSubmit(booking)
 	}
 	c.expectProblem(c.newBooking("fast", maxRateMbps, 11*time.Hour, 0), api.ProblemRefused)
+	urgent := c.newBooking("fast", maxRateMbps, 11*time.Hour, 0)
+	urgent.Preempt, urgent.Spec.Priority = true, 5
+	if decision, err := admission.Decide(c.newInput(), urgent); err != nil ||
+		slices.ContainsFunc(decision.Command.Events, func(event api.Event) bool { return event.Kind == api.EventStreamPreempted }) {
+		t.Errorf("with preempt, the error is %v or the decision has victims, expected only moves", err)
+	}
 	c.mustSubmit(c.newBooking("fast", maxRateMbps, 11*time.Hour, 13*time.Hour))
 }
