@@ -37,3 +37,6 @@ An unsolicited interim response would be a simpler probe, but HTTP/1.1 libraries
 **Open.** A proxy acknowledges data for a client that has left, and then delivers the same bytes as for a new request, so no server can tell the two apart:
 `TestAttemptThatAProxyHoldsForAPlainClientHasNoEffect`. A client may also give up, unnoticed, after its request has arrived, while a follower
 waits for a leader or the leader plans. Changes of the managers' membership have a deadline and no record.
+
+The first check of a plain client's presence waited for the connection's newest probe. On a busy HTTP/2 connection with a round trip above 200 ms, that is always in flight,
+and a tester got 503 for every change. It now waits for the first probe that is recent enough (`TestNewerProbeDoesNotReplaceTheAwaitedOne`).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -62,8 +63,9 @@ func ConfirmPresence(response http.ResponseWriter, request *http.Request) error 
 		response.WriteHeader(http.StatusContinue) // A concurrent HTTP/2 request has used the only byte that is known in advance.
 	}
 	var timeoutErr error
+	probeOffset := int64(math.MaxInt64)
 	for {
-		isAcknowledged, err := connection.hasAcknowledgedProbe(notBefore)
+		isAcknowledged, err := connection.hasAcknowledgedProbe(notBefore, &probeOffset)
 		if isAcknowledged {
 			return nil
 		}
@@ -118,11 +120,15 @@ func (c *probedConnection) sendProbe(notBefore time.Time) bool {
 	return !c.probeSentAt.Before(notBefore)
 }
 
-func (c *probedConnection) hasAcknowledgedProbe(notBefore time.Time) (bool, error) {
+// hasAcknowledgedProbe keeps the first probe since notBefore in probeOffset, because the newest one may always be in flight.
+func (c *probedConnection) hasAcknowledgedProbe(notBefore time.Time, probeOffset *int64) (bool, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !c.probeSentAt.Before(notBefore) {
+		*probeOffset = min(*probeOffset, c.probeOffset)
+	}
 	byteCount, err := countUnacknowledgedBytes(c.socket)
-	return err == nil && !c.probeSentAt.Before(notBefore) && c.writtenBytes-int64(byteCount) > c.probeOffset, err
+	return err == nil && c.writtenBytes-int64(byteCount) > *probeOffset, err
 }
 
 // countUnacknowledgedBytes returns errClientClosed after a FIN or a reset.
