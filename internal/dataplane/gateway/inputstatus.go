@@ -91,7 +91,6 @@ func (s *source) sample(now monotime.Time) {
 	selector, recorder := s.pipeline.selector, &s.recorder
 	recorder.IsRedundant = selector != nil && (selector.merge != nil || !selector.isInUse(s))
 	recorder.Sample(now, status.Sender)
-	s.health.RecordSender(status.Sender)
 	if count := takeIncrease(&s.input.sampledDropCount, status.SocketDropCount); count > 0 {
 		recorder.RecordDrops(now, api.CauseInputErrors, count, "messages were lost in the socket buffer or by SRT")
 	}

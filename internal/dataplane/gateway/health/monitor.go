@@ -40,7 +40,6 @@ type Monitor struct {
 	signalStartedAt monotime.Time
 	pauses          pauseTracker
 	inspector       inspection.Inspector
-	sender          string
 
 	// abnormalPause is the latest pause above the limit. It ended at abnormalPauseAt.
 	abnormalPause   time.Duration
@@ -67,14 +66,6 @@ func (m *Monitor) Record(arrival monotime.Time, message []byte) inspection.Resul
 
 // AllowFormatChange declares that the next message may be from an encoder with another format.
 func (m *Monitor) AllowFormatChange() { m.inspector.AllowFormatChange() }
-
-// RecordSender takes the address of the input's sender, or "" if that is unknown.
-func (m *Monitor) RecordSender(sender string) {
-	if sender != "" && m.sender != "" && sender != m.sender {
-		m.AllowFormatChange()
-	}
-	m.sender = cmp.Or(sender, m.sender)
-}
 
 // RecordLoss notes that the input has lost messages since the latest Record.
 func (m *Monitor) RecordLoss() {
