@@ -70,7 +70,9 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
 	hasMoves := len(entering)+len(leaving) > 0
 	if hasMoves && move.entry == nil {
-		move.deadline = now.Add(moveTimeout)
+		if move.deadline = now.Add(moveTimeout); len(leaving) > 0 { // An owner that has just started is ready after one latency.
+			move.deadline = max(move.deadline, now.Add(r.playout.GetLatency()+moveTimeout/2))
+		}
 	}
 	if move.entry, move.isOwner = nil, false; !hasMoves || r.site == nil { // newSiteOutputs gives a new lease to the owner
 		return entry, partner

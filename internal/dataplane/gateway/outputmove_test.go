@@ -70,6 +70,26 @@ func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
 }
 
+func TestOutputWithALongLatencyMovesToARestartedGateway(t *testing.T) {
+	const latency = 5 * time.Second
+	n := newTakeNetwork(t)
+	for _, id := range []string{"a", "b"} {
+		entry := *n.getEntry(id)
+		editOutput(&entry, func(output *nodeapi.Output) { output.Latency = latency })
+		n.setOutputKey(id, entry, "site", nil)
+	}
+	n.advance(latency + 2*time.Second)
+	n.getNode("b").start()
+	n.advance(time.Second)
+	for _, id := range []string{"a", "b"} {
+		n.setOutputKey(id, *n.getEntry(id), "b", nil)
+	}
+	n.advance(latency + moveTimeout)
+	packetCount := n.finish()
+	n.advance(latency)
+	n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, plan.MaxGap)
+}
+
 func TestMoveToTheSiteKeyWaitsOnlyForAReachableOwner(t *testing.T) {
 	for _, isOwnerDown := range []bool{false, true} {
 		t.Run(fmt.Sprint("the owner is down: ", isOwnerDown), func(t *testing.T) {
