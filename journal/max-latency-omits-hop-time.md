@@ -18,3 +18,7 @@ Twelve runs on two cores then had medians of 188 to 199 ms.
 **Open.** In three of those runs, 7 to 22% of the messages were up to 9 ms late. Two terms remain uncounted, and the runs did not separate them. A node that often
 waits for a core doubles its batch interval, up to 8 ms. And the playout removes an excess of its clock at only 0.5 ms a second. Only a measured time in each relay would be exact,
 which needs a field on the wire. `TestMaxLatencyHoldsAcrossNodesThatWaitForACore` marks this.
+
+**A regression, open.** Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) now use batches of 8 ms, and a plan allows 2 ms for each hop. A tester throttled a relay beside a path of five hops with a limit of 41 ms.
+The median rose from 26 to 44 ms, and 63 to 87% of the messages were late, against 0.2% at `2bdc820`. Nothing was lost. The longer batches stay, because the bug that they reduce loses messages.
+A limit of 2 ms for those neighbours has not been evaluated.

@@ -7,3 +7,5 @@ Found by a tester of the operator's tools.
 **Fix.** For a removed node, it lasts as long as a neighbour recorded its link as down.
 
 **Test.** `TestRemovalOfADeadGatewayKeepsItsOutage`.
+
+**Open.** A tester of the fix added the gateway again, which erases the outage once more: the neighbours' records end before its next run. No fix has been tried (`TestGatewayThatIsAddedAgainKeepsItsOutage`).

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -139,4 +141,20 @@ func TestRemovalOfADeadGatewayKeepsItsOutage(t *testing.T) {
 	if report.Receivers["east"].ErroredSeconds != 50 || len(report.Incidents) != 1 || report.Incidents[0].Cause != api.CauseGatewayDown {
 		t.Errorf("got %+v, expected 50 s of gateway-down", report)
 	}
+}
+
+func TestGatewayThatIsAddedAgainKeepsItsOutage(t *testing.T) {
+	f := newStreamFixture(t, "east")
+	f.addProcess("east", 0, 50)
+	f.addProcess("r1", 100, 400)
+	f.addLinkFailure("r1", "east", 50, 100)
+	f.addProcess("east", 300, 400)
+	f.commit()
+	var symptom error
+	if erroredSeconds := f.listHistories(Query{Now: time.Now()})[0].Receivers["east"].ErroredSeconds; erroredSeconds == 0 {
+		symptom = errors.New("the report has no errored second")
+	} else if erroredSeconds != 50 {
+		t.Errorf("errored_s is %d, expected 50", erroredSeconds)
+	}
+	knownbug.ExpectFailure(t, "removed-gateway-erased-its-outage", symptom)
 }
