@@ -21,4 +21,4 @@ which needs a field on the wire. `TestMaxLatencyHoldsAcrossNodesThatWaitForACore
 
 **A regression, open.** Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) now use batches of 8 ms, and a plan allows 2 ms for each hop. A tester throttled a relay beside a path of five hops with a limit of 41 ms.
 The median rose from 26 to 44 ms, and 63 to 87% of the messages were late, against 0.2% at `2bdc820`. Nothing was lost. The longer batches stay, because the bug that they reduce loses messages.
-A limit of 2 ms for those neighbours has not been evaluated.
+A limit of 2 ms for those neighbours has not been evaluated. My one attempt did not reproduce this trigger in the simulation, so only the test of nodes that wait for a core shows the effect of such batches.
