@@ -43,3 +43,17 @@ Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) also use
 
 **Cost.** All of the first 1,000 overload schedules passed before these fixes, and two fail now. Seed 34 has a gap of 315 ms, because of the longer batches, and seed 576
 loses one message. I did not trace either, and kept the fixes for their gain on real processes. `TestOverloadSeedsThatRecoverTooSlowly` marks both.
+
+## Against the release, at `0c6edeb`
+
+The runs alternated on 32 cores. The CPUs waited 470, 21 and 1 s for the hypervisor under the release, and 123, 6 and 1 s under this build.
+
+| | `78c6add` | `0c6edeb` |
+| --- | --- | --- |
+| `peak`: longest gap, ms | 31,858; 220; 128 | 4,892; 183; 123 |
+| `peak`: reliable messages lost | 19.4 million; 0; 0 | 156,505; 0; 0 |
+| `peak`: cores | 27.9; 26.0; 26.3 | 25.8; 27.6; 28.0 |
+| `cpu-loss`: reliable messages lost | 22.3, 11.3 and 6.4 million | 8,716; 0; 0 |
+| `cpu-loss`: longest gap afterwards, s | 22.5; 25.8; 12.9 | 4.1; 1.7; 2.1 |
+
+In the undisturbed runs, the fixes together cost 1.5 to 1.7 cores at the peak.
