@@ -5,7 +5,7 @@
 | Finder | Seed | Symptom |
 | --- | --- | --- |
 | `TestCombinedSchedules` | 4057 | An output that was removed and added again got messages of the time between, while another gateway was slow |
-| The same | 9650 | Not examined |
+| The same | 9650 | A gap of 1.3 s at the cut of a pair's link |
 | The outside checker of histories, in 7 of 30 seeds | 8319, 8329 | A take paused its output for 1.1 s beside a paused gateway, and for 4.2 s beside a cut of a source pair's link |
 | The same | 8328 | Six reliable messages were lost while a paired gateway was isolated |
 | The same | 8326 | A gap of 442 ms with only a manager dead. A gap recurred in both reruns, and in one of two at `2bdc820` |
