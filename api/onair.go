@@ -45,8 +45,9 @@ type InputStatus struct {
 	IsSwitchPending bool `json:"switch_pending,omitempty"`
 	// HasFinished is set in the state EndpointWaiting if a native sender has ended its transmission.
 	HasFinished bool `json:"finished,omitempty"`
-	// FinishID is an opaque value that differs for each end that HasFinished reports. Earlier releases omit it.
-	FinishID int64 `json:"finish_id,omitempty"`
+	// LastFinish is the latest end of a native transmission. The leader keeps it across a restart of the source gateway.
+	// Earlier releases omit it, and a viewer's token does not get it.
+	LastFinish Finish `json:"last_finish,omitzero"`
 	// OnAirMs is for how long State has been EndpointOnAir.
 	OnAirMs int64 `json:"on_air_ms,omitempty"`
 	// Sender is the remote address of the current sender.
@@ -67,6 +68,21 @@ type InputStatus struct {
 	// RejectedCount counts the datagrams or connections of a second or disallowed sender.
 	RejectedCount uint64 `json:"rejected_count"`
 	InputErrorCounts
+}
+
+// Finish describes a native transmission that its sender has finished.
+type Finish struct {
+	// ID is an opaque value that differs for each end, and is not zero.
+	ID int64 `json:"id"`
+	// Count is the number of the stream's ends since the source gateway started, including this one.
+	Count    uint64   `json:"count"`
+	Checksum Checksum `json:"checksum"`
+}
+
+// Checksum covers the bytes of a transmission's messages.
+type Checksum struct {
+	SizeBytes uint64 `json:"size_bytes"`
+	CRC32C    uint32 `json:"crc32c"`
 }
 
 // ReceiverStatus is what a receiving gateway measures for one stream.

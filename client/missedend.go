@@ -26,6 +26,8 @@ type frame struct {
 	frameType native.FrameType
 	payload   []byte
 	err       error
+	// finish is set for an end that the managers have reported. It is their InputStatus.LastFinish.
+	finish *api.Finish
 }
 
 func readFrameFrom(source frameSource) (next frame) {
@@ -47,37 +49,36 @@ func (r *Receiver) waitForFrame() frame {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	pending, finished := make(chan frame, 1), make(chan struct{})
-	go func(source frameSource) { pending <- readFrameFrom(source) }(r.connection)
-	go func(phase transmissionPhase, earlierFinishID int64) {
-		if r.waitForEnd(ctx, phase, earlierFinishID) == nil {
-			close(finished)
-		}
-	}(r.phase, r.earlierFinishID)
-	select {
-	case next := <-pending:
-		return next
-	case <-finished:
-		r.pendingFrame = pending
-		return frame{frameType: native.FrameEnd}
+	pending := make(chan frame, 1)
+	go func(source frameSource) {
+		pending <- readFrameFrom(source)
+		cancel()
+	}(r.connection)
+	finish, err := r.waitForEnd(ctx)
+	if err != nil || len(pending) > 0 {
+		return <-pending
 	}
+	r.pendingFrame = pending
+	return frame{frameType: native.FrameEnd, finish: &finish}
 }
 
-// waitForEnd returns when the managers know of an end that a receiver in phase has not had, or with the error of ctx.
-func (r *Receiver) waitForEnd(ctx context.Context, phase transmissionPhase, earlierFinishID int64) error {
-	for ctxtime.Sleep(ctx, finishPollInterval) == nil {
-		switch status := r.getNativeInput(ctx); {
-		case status.HasFinished && phase != afterTransmission:
-			return nil
-		case earlierFinishID != 0 && status.FinishID != 0 && status.FinishID != earlierFinishID:
-			return nil
+// waitForEnd returns the managers' latest end when they know of one that the receiver has not had, or the error of ctx.
+func (r *Receiver) waitForEnd(ctx context.Context) (api.Finish, error) {
+	for phase := r.phase; ctxtime.Sleep(ctx, finishPollInterval) == nil; {
+		status := r.getNativeInput(ctx)
+		if r.finishes.isLatestReturned(status.LastFinish) {
+			r.finishes.accept(status.LastFinish)
+		}
+		switch {
+		case r.finishes.isNew(status.LastFinish), status.HasFinished && phase != afterTransmission:
+			return status.LastFinish, nil
 		case status.State == api.EndpointWaiting && phase == midTransmission:
-			return nil // A restart of the source gateway ends the sender's connection, and forgets whether it had finished.
+			return status.LastFinish, nil // A restart of the source gateway has ended the sender's connection.
 		case status.State == api.EndpointOnAir:
 			phase = midTransmission
 		}
 	}
-	return ctx.Err()
+	return api.Finish{}, ctx.Err()
 }
 
 // selectNativeInput takes the results of GetStream. It returns the zero value if err is set or stream has an input URL.

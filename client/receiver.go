@@ -27,8 +27,10 @@ type Receiver struct {
 	// getNativeInput asks the managers.
 	getNativeInput func(context.Context) api.InputStatus
 	phase          transmissionPhase
-	// earlierFinishID identifies the end that preceded OpenReceiver. It is zero once the receiver has returned a later one.
-	earlierFinishID int64
+	finishes       finishTracker
+	// current follows the latest end, and ended, which is nil before the first end, precedes it.
+	current reception
+	ended   *reception
 	// mayHaveMissedEnd is set if the latest result was a discontinuity that can include the end of a transmission.
 	mayHaveMissedEnd bool
 	// pendingFrame is set while another goroutine reads the next frame.
@@ -68,8 +70,9 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 		cancel()
 		return nil, err
 	}
-	if status := receiver.getNativeInput(ctx); status.HasFinished {
-		receiver.phase, receiver.earlierFinishID = afterTransmission, status.FinishID
+	status := receiver.getNativeInput(ctx)
+	if receiver.finishes.accept(status.LastFinish); status.HasFinished {
+		receiver.phase = afterTransmission
 	}
 	return receiver, nil
 }
@@ -79,16 +82,19 @@ func (c *Client) OpenReceiver(ctx context.Context, id, site string) (*Receiver, 
 // missing messages. After either, the next call continues with the stream. A broken
 // connection is reopened and reported as a discontinuity. io.EOF also follows the
 // discontinuity of a transmission that a restart of the source gateway has cut off.
+// VerifyTransmission tells whether a discontinuity has cost any message.
 func (r *Receiver) Receive() ([]byte, error) {
 	next := r.waitForFrame()
 	switch r.mayHaveMissedEnd = next.err != nil; {
 	case next.err != nil:
+		r.current.hasDiscontinuity = true
 		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
 	case next.frameType == native.FrameEnd:
-		r.phase, r.earlierFinishID = afterTransmission, 0
+		r.endReception(next.finish)
 		return nil, io.EOF
 	case next.frameType == native.FrameDiscontinuity:
 		reason := api.DiscontinuityReason(next.payload)
+		r.current.hasDiscontinuity = true
 		if r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort; !r.mayHaveMissedEnd {
 			r.phase = beforeTransmission
 		} else if reason == api.DiscontinuityLoss {
@@ -97,8 +103,20 @@ func (r *Receiver) Receive() ([]byte, error) {
 		return nil, &DiscontinuityError{Reason: reason}
 	default:
 		r.phase = midTransmission
+		native.UpdateChecksum(&r.current.checksum, next.payload)
 		return next.payload, nil
 	}
+}
+
+// endReception takes the managers' latest end if they have reported this one, and otherwise nil.
+func (r *Receiver) endReception(reported *api.Finish) {
+	r.current.finishes = r.finishes
+	if r.current.finishes.laterCount++; reported == nil {
+		r.finishes.laterCount++
+	} else {
+		r.finishes.accept(*reported)
+	}
+	r.phase, r.ended, r.current = afterTransmission, new(r.current), reception{}
 }
 
 // IsReady reports whether Receive can return without waiting. A caller that

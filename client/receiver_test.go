@@ -95,18 +95,66 @@ func TestReceiverTakesOnlyANewEndFromTheManagers(t *testing.T) {
 }
 
 func TestReceiverEndsIfItMissesAWholeSecondTransmission(t *testing.T) {
-	const earlierFinishID = 7
-	// A gateway or manager of an earlier release reports no FinishID.
-	for finishID, isEnd := range map[int64]bool{0: false, earlierFinishID: false, earlierFinishID + 1: true} {
+	first, second := api.Finish{ID: 7, Count: 1}, api.Finish{ID: 8, Count: 2}
+	for name, test := range map[string]struct {
+		finishes finishTracker
+		reported api.Finish
+		isEnd    bool
+	}{
+		"an earlier release":                    {finishTracker{}, api.Finish{}, false},
+		"only the end before OpenReceiver":      {finishTracker{known: first}, first, false},
+		"an end after that one":                 {finishTracker{known: first}, second, true},
+		"only the end that Receive returned":    {finishTracker{laterCount: 1}, first, false},
+		"an end after the one that it returned": {finishTracker{laterCount: 1}, second, true},
+		"an end after a restart of the source":  {finishTracker{known: first}, api.Finish{ID: 9, Count: 1}, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			receiver := Receiver{getNativeInput: func(context.Context) api.InputStatus {
-				return api.InputStatus{State: api.EndpointWaiting, HasFinished: true, FinishID: finishID}
+			receiver := Receiver{phase: afterTransmission, finishes: test.finishes, getNativeInput: func(context.Context) api.InputStatus {
+				return api.InputStatus{State: api.EndpointWaiting, HasFinished: true, LastFinish: test.reported}
 			}}
-			if err := receiver.waitForEnd(ctx, afterTransmission, earlierFinishID); (err == nil) != isEnd {
-				t.Errorf("FinishID %d: the error is %v, and isEnd is %t", finishID, err, isEnd)
+			if _, err := receiver.waitForEnd(ctx); (err == nil) != test.isEnd {
+				t.Errorf("%s: the error is %v, and isEnd is %t", name, err, test.isEnd)
 			}
 		})
+	}
+}
+
+func TestChecksumShowsWhetherADiscontinuityHasCostMessages(t *testing.T) {
+	var received, longer api.Checksum
+	native.UpdateChecksum(&received, []byte("first"))
+	native.UpdateChecksum(&longer, []byte("first and second"))
+	known := api.Finish{ID: 7, Count: 3, Checksum: received}
+	for name, test := range map[string]struct {
+		reported   api.Finish
+		isComplete bool
+	}{
+		"nothing is missing":               {api.Finish{ID: 8, Count: 4, Checksum: received}, true},
+		"the source has restarted":         {api.Finish{ID: 8, Count: 1, Checksum: received}, true},
+		"a message is missing":             {api.Finish{ID: 8, Count: 4, Checksum: longer}, false},
+		"a whole transmission is missing":  {api.Finish{ID: 9, Count: 5, Checksum: received}, false},
+		"only an earlier end is reported":  {known, false},
+		"the managers do not know the end": {api.Finish{}, false},
+	} {
+		for _, isEndLost := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				frames := make(frameChannel, 3)
+				defer close(frames)
+				receiver := Receiver{ctx: t.Context(), connection: frames, finishes: finishTracker{known: known}, getNativeInput: func(context.Context) api.InputStatus {
+					return api.InputStatus{State: api.EndpointWaiting, LastFinish: test.reported}
+				}}
+				frames <- frame{frameType: native.FrameMessage, payload: []byte("first")}
+				if frames <- (frame{frameType: native.FrameDiscontinuity, payload: []byte(api.DiscontinuityJoin)}); !isEndLost {
+					frames <- frame{frameType: native.FrameEnd}
+				}
+				for _, err := receiver.Receive(); !errors.Is(err, io.EOF); {
+					_, err = receiver.Receive()
+				}
+				if receiver.VerifyTransmission() != test.isComplete {
+					t.Errorf("%s, isEndLost is %t: expected %t from VerifyTransmission", name, isEndLost, test.isComplete)
+				}
+			})
+		}
 	}
 }

@@ -5,8 +5,10 @@ A tester of the connectors restarted both gateways in turn while `receive` waite
 A connection that has been reopened counts as having a gap until it delivers a record that the other one has too. On an idle stream none comes.
 A connection that starts with the stream's first packet now has no gap. Test: `TestPairPassesOnEachRecordOnce`.
 
-**Open:** if the stream has carried messages before, the report remains. Positions do not rise by one, so the client cannot tell that nothing lies
-between two of them, and it errs on the side of a report. Test: `TestPairThatRestartsDuringAPauseReportsNoDiscontinuity`.
+If the stream had carried messages before, the status was still 1, and likewise after a restart of a site's only gateway or of the source, and if only the record
+of the end was lost. The source now reports the size and CRC-32C of each finished transmission to the leader. After a discontinuity, `receive` and
+`Receiver.VerifyTransmission` compare their own with it. Tests: `TestChecksumShowsWhetherADiscontinuityHasCostMessages`, and
+`TestReceiverSucceedsExactlyWithTheWholeTransmission`, which no longer tolerates a wrong status. A checksum in the stream's end record would not have covered a lost end.
 
-`TestReceiverSucceedsExactlyWithTheWholeTransmission` tolerates the same result after a restart of a site's only gateway or of the source, and if only the record
-of the end is lost. A fix needs the transmission's length at its end, and a way to take back a discontinuity that the Go client has returned.
+**Open:** the discontinuity is still reported before the checksum refutes it. Positions do not rise by one, so the client cannot tell that nothing lies
+between two of them. Test: `TestPairThatRestartsDuringAPauseReportsNoDiscontinuity`.

@@ -14,7 +14,11 @@ after `Finish`, and the restarted gateway did not know of that. A receiver in mi
 had joined before the client reconnected (`TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced`).
 
 Requiring a sign of a later transmission brought the hang back for a receiver that missed the whole of a second one, as a tester showed. A flag cannot tell two ends
-apart, so the input's status now has `finish_id`, which the client compares with its value at `OpenReceiver` (`TestReceiverEndsIfItMissesAWholeSecondTransmission`).
+apart, so the input's status got an id of the end, which the client compares with its value at `OpenReceiver` (`TestReceiverEndsIfItMissesAWholeSecondTransmission`).
 
-**Open:** if the source gateway restarts before the receiver has any message of a finished transmission, nothing shows that there was one, and the receiver waits for a sender.
-So does one that has itself returned an end, and whose gateway is then down or suspended for the whole of a short further transmission.
+The hang remained if the source gateway restarted before the receiver had any message, because nothing showed that there had been a transmission.
+The source now sends each end to the leader in a report of its own, and confirms it to the sender only afterwards, or after 1 s. The leader keeps it across the
+gateway's restart (`TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost`). The end has a count, so a client that has returned one end recognizes a second.
+
+Rejected: a file at the source, which an empty disk loses; a log entry for each end, which makes `send` need a quorum; and ending every receiver that sees a restart of the source.
+The end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer.

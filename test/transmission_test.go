@@ -87,7 +87,7 @@ func startGoReceiver(t *testing.T, cluster *harness.Cluster, streamID, site stri
 			case err == nil:
 				got.output = append(got.output, message...)
 			case errors.Is(err, io.EOF):
-				got.isComplete = got.report == ""
+				got.isComplete = receiver.VerifyTransmission()
 				return got
 			default:
 				if got.report += fmt.Sprintf("%v at byte %d\n", err, len(got.output)); !errors.As(err, new(*client.DiscontinuityError)) {
@@ -126,7 +126,8 @@ func runTransmissionSchedule(t *testing.T, random *rand.Rand) {
 						checkReception(t, name, sent, got, disturbances.restartsEveryGateway(site))
 					case <-expired:
 						stop()
-						reportHang(t, name, <-ended, disturbances.restartsAll("studio"))
+						got := <-ended
+						t.Errorf("%s has not ended %v after the last fault and sender, with %d bytes: %q", name, harness.Timeout, len(got.output), got.report)
 					}
 				})
 			}
@@ -138,22 +139,40 @@ func runTransmissionSchedule(t *testing.T, random *rand.Rand) {
 	disturbances.apply(t, cluster)
 }
 
-func reportHang(t *testing.T, name string, got reception, hasSourceRestarted bool) {
-	err := fmt.Errorf("%s has not ended %v after the last fault and sender, with %d bytes: %q", name, harness.Timeout, len(got.output), got.report)
-	if hasSourceRestarted && len(got.output) == 0 {
-		knownbug.TolerateFailure(t, "receive-hangs-after-a-lost-end", err)
-	} else {
-		t.Error(err)
-	}
-}
-
 func checkReception(t *testing.T, name string, sent transmission, got reception, hasRestarted bool) {
 	isWhole := bytes.Equal(got.output, sent.file)
 	err := fmt.Errorf("%s: isComplete is %t and isWhole is %t, with %d of %d bytes: %q", name, got.isComplete, isWhole, len(got.output), len(sent.file), got.report)
 	hasLostOnlyTheEnd := strings.Contains(got.report, fmt.Sprintf("(loss) at byte %d", len(sent.file)))
-	if isWhole && !got.isComplete && (hasRestarted || hasLostOnlyTheEnd) {
-		knownbug.TolerateFailure(t, "pair-receiver-false-discontinuity", err)
-	} else if isWhole != got.isComplete {
+	switch hasDiscontinuity := strings.Contains(got.report, "discontinuity"); {
+	case isWhole != got.isComplete, isWhole && hasDiscontinuity && !hasRestarted && !hasLostOnlyTheEnd:
 		t.Error(err)
+	case isWhole && hasDiscontinuity:
+		knownbug.TolerateFailure(t, "pair-receiver-false-discontinuity", err)
+	}
+}
+
+func TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost(t *testing.T) {
+	cluster := harness.StartCluster(t, transmissionTopology)
+	sent := transmission{streamID: "file", file: bytes.Repeat([]byte("content"), 1000), partCount: 1}
+	cluster.CreateStream(sent.streamID, api.StreamSpec{Source: "studio", Receivers: []string{"east", "west"}, RateMbps: 1})
+	waits := map[string]func() reception{}
+	for site := range transmissionGateways {
+		wait, stop := startReceiveCommand(t, cluster, sent.streamID, site)
+		defer time.AfterFunc(harness.Timeout, stop).Stop()
+		waits[site] = wait
+	}
+	// east restarts ahead of the transmission, and west misses all of it.
+	for _, command := range []string{"kill east-a", "kill east-b", "restart east-a", "restart east-b", "kill west"} {
+		cluster.RunCommand(strings.Fields("fault " + command)...)
+	}
+	sent.send(t, cluster)
+	for _, command := range []string{"kill studio", "restart studio --disk empty", "restart west"} {
+		cluster.RunCommand(strings.Fields("fault " + command)...)
+	}
+	startedAt := time.Now()
+	for site, wait := range waits {
+		if got := wait(); got.isComplete != bytes.Equal(got.output, sent.file) || time.Since(startedAt) > harness.Timeout/2 {
+			t.Errorf("%s: isComplete is %t after %v, with %d of %d bytes: %q", site, got.isComplete, time.Since(startedAt), len(got.output), len(sent.file), got.report)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type Report struct {
 	ShedStreams []uint32 `json:"shed_streams,omitempty"`
 	// InputFaults is added by the process that runs the node.
 	InputFaults []InputFault `json:"input_faults,omitempty"`
+	// Finishes holds the ends of native transmissions that no earlier report has carried, by stream number. The agent adds it.
+	Finishes map[uint32]api.Finish `json:"finishes,omitempty"`
 	// InputSwitches holds the recent incidents with api.CauseSourceSwitch. The leader writes one event for each.
 	InputSwitches []HistoryRecord `json:"input_switches,omitempty"`
 	// Alarms holds the other faults that only this node can observe. The leader sets each Target to the node.

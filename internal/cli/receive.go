@@ -24,7 +24,7 @@ func newReceiveCommand() *cobra.Command {
 
 The command waits for the sender, and returns when 'treecast send' has finished or on
 Ctrl-C. It reports each discontinuity on standard error and continues. After a
-discontinuity, the exit status is 1.`,
+discontinuity, the exit status is 1, unless the output has the checksum of the finished transmission.`,
 		Example: `  treecast receive match-1 --site lax-1 --dir /tmp/cluster > match.ts
   treecast receive match-1 --site lax-1 --dir /tmp/cluster --follow | ffplay -`,
 		Args: cobra.ExactArgs(1),
@@ -61,6 +61,9 @@ func copyMessages(cmd *cobra.Command, output *bufio.Writer, receiver *client.Rec
 			err = nil
 		case errors.Is(err, io.EOF) && shouldFollow:
 			err = nil
+		case errors.Is(err, io.EOF) && firstDiscontinuity != nil && receiver.VerifyTransmission():
+			cmd.PrintErrln("No message is missing: the output has the transmission's checksum.")
+			return nil
 		case errors.Is(err, io.EOF):
 			return firstDiscontinuity
 		}

@@ -57,7 +57,8 @@ func Run(ctx context.Context, options Options) error {
 	options.Logger = logger
 
 	routes, nodeOptions := http.NewServeMux(), buildNodeOptions(options)
-	history := newHistoryRecorder()
+	history, finishes := newHistoryRecorder(), agent.NewFinishQueue()
+	options.Gateway.Finishes = finishes
 	history.observeNode(&nodeOptions)
 	if options.Config.Role == pki.RoleGateway {
 		nodeOptions.NewGateway = prepareGateway(ctx, routes, options, history)
@@ -71,7 +72,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	routes.Handle("GET "+nodeapi.CredentialsPath, options.Credentials.NewReportHandler())
 	history.Node = dataPlane
-	return runServices(ctx, options, history, routes)
+	return runServices(ctx, options, history, finishes, routes)
 }
 
 func buildNodeOptions(options Options) node.Options {
@@ -84,9 +85,9 @@ func buildNodeOptions(options Options) node.Options {
 }
 
 // runServices runs the event loop, the agent, the history and the HTTP servers, and stops all when one fails.
-func runServices(ctx context.Context, options Options, history *historyRecorder, routes *http.ServeMux) error {
+func runServices(ctx context.Context, options Options, history *historyRecorder, finishes *agent.FinishQueue, routes *http.ServeMux) error {
 	settings, dataPlane := options.Config, history.Node
-	managerAgent := newAgent(options, history)
+	managerAgent := newAgent(options, history, finishes)
 	addTableRoutes(routes, options, managerAgent)
 	history.agent = managerAgent
 	history.spool = spool.New(spool.Options{Path: filepath.Join(settings.DataDirectory, spoolFileName), Upload: managerAgent.UploadHistory, Logger: options.Logger})
@@ -118,14 +119,14 @@ func runServices(ctx context.Context, options Options, history *historyRecorder,
 	return group.Wait()
 }
 
-func newAgent(options Options, dataPlane *historyRecorder) *agent.Agent {
+func newAgent(options Options, dataPlane *historyRecorder, finishes *agent.FinishQueue) *agent.Agent {
 	urls := make([]string, len(options.Config.Managers))
 	for index, manager := range options.Config.Managers {
 		urls[index] = "https://" + manager.Address
 	}
 	return agent.New(agent.Options{
 		Node: dataPlane, ManagerURLs: urls, DataDirectory: options.Config.DataDirectory, Logger: options.Logger,
-		Client: agent.NewClient(options.Credentials), Credentials: options.Credentials,
+		Client: agent.NewClient(options.Credentials), Credentials: options.Credentials, Finishes: finishes,
 
 		Replica:     tablesync.Config{NodeID: options.Config.ID, IsGateway: options.Config.Role == pki.RoleGateway, Credentials: options.Credentials},
 		TableEvents: dataPlane.OpenTableChannel(), SetLinkTests: dataPlane.SetLinkTests,

@@ -60,6 +60,8 @@ type nodeRecord struct {
 	getReceivers func() map[uint32]api.ReceiverStatus
 	// startingSince holds, for the key of each link that has never been up, when that was first reported.
 	startingSince map[string]time.Time
+	// finishes outlasts a restart of the node.
+	finishes map[uint32]reportedFinish
 	// replaced is closed when the node reports again.
 	replaced chan struct{}
 }
@@ -95,7 +97,7 @@ func (m *Monitor) RecordEncodedReport(now time.Time, nodeID string, report Encod
 	}
 	record := &nodeRecord{
 		report: report.Report, receivedAt: now, measurements: previous.measurements, getReceivers: previous.getReceivers,
-		startingSince: map[string]time.Time{}, replaced: make(chan struct{}),
+		finishes: mergeFinishes(previous.finishes, &report), startingSince: map[string]time.Time{}, replaced: make(chan struct{}),
 	}
 	if encoded := report.Measurements; encoded != nil {
 		record.measurements, record.getReceivers = encoded.Measurements, sync.OnceValue(func() (receivers map[uint32]api.ReceiverStatus) {

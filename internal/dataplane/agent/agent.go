@@ -45,12 +45,14 @@ type Node interface {
 	AcceptTableOutput(ctx context.Context, output *tablesync.Output) error
 }
 
-// Options describes an Agent. All fields but Credentials, SetLinkTests, TableEvents and DataDirectory are required.
+// Options describes an Agent. All fields but Credentials, Finishes, SetLinkTests, TableEvents and DataDirectory are required.
 type Options struct {
 	Node    Node
 	Replica tablesync.Config
 	// Credentials gets the revocations in the table, and its state is added to each report.
 	Credentials *pki.Credentials
+	// Finishes is the queue that the node's gateway fills.
+	Finishes *FinishQueue
 	// SetLinkTests, if set, gets each new nodeapi.ReportResponse.LinkTests.
 	SetLinkTests func(ctx context.Context, requests []nodeapi.LinkTestRequest) error
 	// TableEvents has the events of the node's tablesync.Port.
@@ -99,6 +101,9 @@ type Agent struct {
 func New(options Options) *Agent {
 	if options.Credentials != nil {
 		options.Node = credentialedNode{options.Node, options.Credentials}
+	}
+	if options.Finishes == nil {
+		options.Finishes = NewFinishQueue()
 	}
 	agent := &Agent{
 		options: options, replica: tablesync.NewReplica(options.Replica), stepTimer: time.NewTimer(0),

@@ -35,18 +35,20 @@ func (a *Agent) sendReports(ctx context.Context) {
 	var retry <-chan time.Time
 	hasReported := false // Until then, the leader has the measurements of the node's previous process.
 	for {
-		hasMeasurements, hasInstalled := !hasReported, false
+		hasMeasurements, isAwaited := !hasReported, false
 		select {
 		case <-measurementTicker.C:
 			hasMeasurements = true
 		case <-a.installations:
-			hasInstalled = true
+			isAwaited = true
+		case <-a.options.Finishes.additions: // The sender's confirmation waits for this report.
+			isAwaited = true
 		case <-a.options.Node.Changes():
 		case <-retry:
 		case <-ctx.Done():
 			return
 		}
-		if retry = nil; hasInstalled {
+		if retry = nil; isAwaited {
 			limiter.Allow() // During a burst of updates, other changes therefore share these reports.
 		} else {
 			a.waitForReportToken(ctx, limiter)
@@ -64,12 +66,14 @@ func (a *Agent) sendReports(ctx context.Context) {
 	}
 }
 
-// waitForReportToken returns when limiter allows a report, the node installs an update, or ctx ends.
+// waitForReportToken returns when limiter allows a report, the node installs an update, a sender finishes, or ctx ends.
 func (a *Agent) waitForReportToken(ctx context.Context, limiter *rate.Limiter) {
 	reservation := limiter.Reserve()
 	select {
 	case <-time.After(reservation.Delay()):
 	case <-a.installations:
+		reservation.Cancel()
+	case <-a.options.Finishes.additions:
 		reservation.Cancel()
 	case <-ctx.Done():
 	}
@@ -95,17 +99,19 @@ func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	a.cancelReport.Store(&cancel)
+	finishes := a.options.Finishes.copyPending() // report.Installed must not precede their streams.
 	report, err := a.options.Node.BuildReport(ctx, hasMeasurements)
 	if err != nil {
 		return err
 	}
-	report.Build = buildinfo.GetBuild()
+	report.Build, report.Finishes = buildinfo.GetBuild(), finishes
 	report.NeighborCopies = *a.watchPosition.Load()
 	body, err := a.post(ctx, nodeapi.ReportPath, report)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
+	a.options.Finishes.removeReported(finishes)
 	var response nodeapi.ReportResponse
 	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("decode the response to a report: %w", err)

@@ -68,7 +68,7 @@ func (s *source) countDiscards(discardCount uint64) {
 // HasBacklog implements Ingress. The shaper runs ahead of a full link, which the policer's lower rate allows for.
 func (s *source) HasBacklog() bool {
 	later := s.now.Add(1) // A packet of this step has not waited yet.
-	return !s.pipeline.hasEnded && (s.held.Len() > 0 || s.packer.GetHoldTime(later) > 0 || s.forwarder.GetShaperDelay(later) > 0 || s.policer.fullAt > s.now)
+	return !s.pipeline.hasEnded && (s.held.Len() > 0 || s.packer.GetHoldTime(later) > 0 || s.forwarder.GetShaperDelay(later) > 0 || s.policer.fullAt > s.now || s.isFinishPending())
 }
 
 // endSignalInterval repeats SignalStreamEnded for a receiver that skipped it or joined after it.

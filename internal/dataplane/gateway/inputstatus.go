@@ -30,6 +30,7 @@ func (s *source) measure(now monotime.Time) api.InputStatus {
 		s.pipeline.selector.fillStatus(now, s, &status)
 	}
 	status.HasFinished = status.State == api.EndpointWaiting && s.recorder.HasFinished()
+	status.LastFinish = s.transmission.lastFinish
 	s.recorder.FillStatus(now, &status)
 	s.reportExcess(now, &status)
 	return status

@@ -25,6 +25,8 @@ type Options struct {
 	// SpentSelections is the latest list that a previous process passed to SaveSpentSelections, which may be nil and must not block.
 	SpentSelections     []SpentSelection
 	SaveSpentSelections func([]SpentSelection)
+	// Finishes may be nil.
+	Finishes FinishReporter
 	// History gets the records of the streams. It may be nil.
 	History *recording.Log
 	// Logger is called from the event loop. Nil discards the log.

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/native"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
@@ -53,8 +54,9 @@ type source struct {
 	held      holdQueue[inputRecord]
 	recorder  inputRecorder
 	// clockOffset turns this gateway's clock into the stream's timestamps. It is zero unless it continues its partner's.
-	clockOffset framing.Timestamp
-	health      health.Monitor
+	clockOffset  framing.Timestamp
+	health       health.Monitor
+	transmission transmissionRecord
 
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
@@ -101,6 +103,7 @@ func (s *source) endSender() {
 	if s.isTransmitting && s.input.address.Scheme == endpoint.SchemeNative {
 		s.packRecord(inputRecord{arrival: s.now, signal: framing.SignalSenderAborted}, nil)
 	}
+	s.transmission.checksum = nil
 	// A sender without backpressure can run up any debt, which the next one must not inherit.
 	s.isTransmitting, s.wireMeter.fullAt = false, min(s.wireMeter.fullAt, s.now.Add(s.wireMeter.burst))
 }
@@ -187,7 +190,9 @@ func (s *source) offerMessage(receivedAt, arrival monotime.Time, message []byte,
 		return s.env.isHeld
 	}
 	s.offered.record(arrival, meteredSize)
-	s.recordMessage(arrival, message)
+	if s.recordMessage(arrival, message); s.transmission.checksum != nil {
+		native.UpdateChecksum(s.transmission.checksum, message)
+	}
 	if !s.env.options.DisablePolicer && !s.policer.admit(policedAt, len(message)) {
 		s.dropCount++
 		s.droppedAt = arrival
@@ -224,6 +229,7 @@ func (s *source) signalLoss() {
 
 // StartTransmission implements Ingress.
 func (s *source) StartTransmission() {
+	s.transmission.checksum = new(api.Checksum)
 	s.acceptRecord(inputRecord{arrival: s.now, signal: framing.SignalSenderStarted}, nil)
 }
 
@@ -233,8 +239,9 @@ func (s *source) EndTransmission(isComplete bool) {
 	if isComplete {
 		signal, s.offered.isActive, s.health = framing.SignalSenderFinished, false, health.Monitor{}
 		s.recorder.Finish(s.now)
+		s.recordFinish()
 	}
-	s.isTransmitting = false
+	s.isTransmitting, s.transmission.checksum = false, nil
 	s.acceptRecord(inputRecord{arrival: s.now, signal: signal}, nil)
 }
 

@@ -99,11 +99,8 @@ func (i *Input) addFault(fault occurrence) {
 	i.addOccurrence(fault)
 }
 
-// FillStatus sets status.FinishID and status.OnAirMs. A gateway that was stalled has sent nothing meanwhile.
+// FillStatus sets status.OnAirMs. A gateway that was stalled has sent nothing meanwhile.
 func (i *Input) FillStatus(now monotime.Time, status *api.InputStatus) {
-	if status.HasFinished {
-		status.FinishID = i.finishedAt.Sub(0).Microseconds()
-	}
 	if status.State == api.EndpointOnAir && i.log != nil {
 		status.OnAirMs = computeAgeMs(now, max(int64(i.resumedAt), i.log.run.StartAt))
 	}

@@ -28,6 +28,7 @@ func redactStreamIDs(stream api.Stream) api.Stream {
 		if *input != nil {
 			status := **input
 			status.Error, status.Warning = redact(status.Error), redact(status.Warning)
+			status.LastFinish = api.Finish{} // Its checksum would reveal the content of a short transmission.
 			*input = &status
 		}
 	}

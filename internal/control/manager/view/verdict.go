@@ -154,6 +154,9 @@ func (v View) measureInput(stream *state.Stream, gateway topology.NodeIndex, nam
 			input.detail = cmp.Or(status.Error, status.HealthDetail, "the encoder has stopped sending")
 		}
 	}
+	if input.status != nil {
+		input.status.LastFinish = cmp.Or(v.health.GetLastFinish(gateway, stream.Number), input.status.LastFinish)
+	}
 	return input
 }
 

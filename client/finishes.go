@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+)
+
+const verificationPollInterval = 100 * time.Millisecond
+
+// finishTracker relates the ends that a receiver has returned to those that the managers report.
+type finishTracker struct {
+	// known is the latest end that the receiver has accounted for, and laterCount how many it has returned since.
+	known      api.Finish
+	laterCount uint64
+}
+
+// isNew reports whether reported follows known.
+func (t *finishTracker) isNew(reported api.Finish) bool {
+	return reported.ID != 0 && reported.ID != t.known.ID
+}
+
+// isLatestReturned reports whether reported is the latest end that the receiver has returned.
+func (t *finishTracker) isLatestReturned(reported api.Finish) bool {
+	return t.isNew(reported) && t.laterCount > 0 && reported.Count == t.known.Count+t.laterCount
+}
+
+// accept makes reported the known end, if it is new.
+func (t *finishTracker) accept(reported api.Finish) {
+	if t.isNew(reported) {
+		*t = finishTracker{known: reported}
+	}
+}
+
+// reception is what a receiver has returned between two ends.
+type reception struct {
+	checksum         api.Checksum
+	hasDiscontinuity bool
+	// finishes is the receiver's state at the end of the reception, and includes that end.
+	finishes finishTracker
+}
+
+// matchFinish reports whether reported is the end of this reception, and not that of an earlier or a later transmission.
+func (r *reception) matchFinish(reported api.Finish) bool {
+	hasSourceRestarted := r.finishes.isNew(reported) && reported.Count == 1 && r.finishes.laterCount == 1
+	return hasSourceRestarted || r.finishes.isLatestReturned(reported)
+}
+
+// VerifyTransmission reports whether the messages between the latest io.EOF and the one before it, or OpenReceiver,
+// are exactly those of one whole transmission. A discontinuity does not rule that out, because a gateway that
+// restarts cannot tell whether it has missed any. After one, VerifyTransmission compares the messages' checksum with the
+// source's. It then waits up to 3 s for the managers, and returns false without their answer.
+func (r *Receiver) VerifyTransmission() bool {
+	if r.ended == nil || !r.ended.hasDiscontinuity {
+		return r.ended != nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, finishPollInterval)
+	defer cancel()
+	for interval := time.Duration(0); ctxtime.Sleep(ctx, interval) == nil; interval = verificationPollInterval {
+		if reported := r.getNativeInput(ctx).LastFinish; r.ended.matchFinish(reported) {
+			return reported.Checksum == r.ended.checksum
+		}
+	}
+	return false
+}

@@ -1,0 +1,42 @@
+package admission
+
+import (
+	"maps"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// reportedFinish is the latest end of a stream's native transmissions, with the position of a table that has the stream.
+type reportedFinish struct {
+	finish    api.Finish
+	installed nodeapi.Position
+}
+
+// mergeFinishes returns previous, which it does not modify, with the ends in report and without the streams that its node has left.
+func mergeFinishes(previous map[uint32]reportedFinish, report *EncodedReport) map[uint32]reportedFinish {
+	if len(report.Finishes) == 0 && (len(previous) == 0 || report.Measurements == nil) {
+		return previous
+	}
+	merged := make(map[uint32]reportedFinish, len(previous)+len(report.Finishes))
+	maps.Copy(merged, previous)
+	if report.Measurements != nil {
+		maps.DeleteFunc(merged, func(streamNumber uint32, reported reportedFinish) bool {
+			_, hasInput := report.Measurements.Inputs[streamNumber]
+			return !hasInput && report.Installed.Compare(reported.installed) > 0
+		})
+	}
+	for streamNumber, finish := range report.Finishes {
+		merged[streamNumber] = reportedFinish{finish, report.Installed}
+	}
+	return merged
+}
+
+// GetLastFinish returns the latest end of a native transmission that any process of gateway has reported for the stream, or the zero value.
+func (h *Health) GetLastFinish(gateway topology.NodeIndex, streamNumber uint32) api.Finish {
+	if record := h.records[gateway]; record != nil {
+		return record.finishes[streamNumber].finish
+	}
+	return api.Finish{}
+}
