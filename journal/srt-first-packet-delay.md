@@ -8,7 +8,9 @@ still holds packets, for up to 10 s more. The belief that the delay then lasts a
 removed it after about 20 s and released 2 s at once, of which the policer dropped 153 messages.
 
 The proxy now measures the delay against the caller's handshake and the peer's keepalives. Ahead of a delayed first packet it gives gosrt one with the current
-timestamp and an old sequence number. A gosrt listener stamps its handshake with another clock, so a calling input is corrected only if a keepalive came first.
+timestamp and an old sequence number.
 Test: `TestDelayOfTheFirstPacketLosesNothingAndDoesNotLast`.
 
-**Open:** a tester showed that a calling input often gets no such keepalive, and keeps the delay (`TestDelayOfACallingInputsFirstPacketDoesNotLast`).
+A calling input was at first corrected only if a keepalive came first, and a tester showed that often none does. The belief that a listener stamps
+its handshake with another clock held only for the induction. The proxy now takes the listener's conclusion too, unless its timestamp exceeds the age of the dial.
+Test: `TestDelayOfACallingInputsFirstPacketDoesNotLast`.

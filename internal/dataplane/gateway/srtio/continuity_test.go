@@ -15,7 +15,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
@@ -144,11 +143,9 @@ func TestDelayOfACallingInputsFirstPacketDoesNotLast(t *testing.T) {
 	receiver.ExpectMessages("first")
 	sentAt := time.Now()
 	sender.WriteMessages("last")
-	var symptom error
 	if receiver.ExpectMessages("last"); time.Since(sentAt) > delay*3/4 {
-		symptom = fmt.Errorf("a later message took %v", time.Since(sentAt))
+		t.Errorf("a later message took %v", time.Since(sentAt))
 	}
-	knownbug.ExpectFailure(t, "srt-first-packet-delay", symptom)
 }
 
 func TestPathThatLosesOnlyKeyAnnouncementsCorruptsNoMessage(t *testing.T) {

@@ -65,10 +65,18 @@ func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
 		handleError(err)
 		return err
 	}
+	dialedAt := time.Now()
 	go s.forwardToPeer(func() {})
+	receive := func(datagram []byte, _ *ipv4.Message) {
+		// The connection's clock cannot be older than the dial. A higher timestamp is on the clock of the listening socket.
+		if isConclusion(datagram) && int64(getTimestamp(datagram)) <= time.Since(dialedAt).Microseconds() {
+			s.clock.recordControl(time.Now(), datagram)
+		}
+		s.forwardToLibrary(datagram)
+	}
 	go func() {
 		for reader := newBatchReader(public); ; s.toLibrary.flush() {
-			err := reader.readBatch(func(datagram []byte, _ *ipv4.Message) { s.forwardToLibrary(datagram) })
+			err := reader.readBatch(receive)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}

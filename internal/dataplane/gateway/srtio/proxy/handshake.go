@@ -29,6 +29,14 @@ func parseHandshake(datagram []byte) (parsed packet.CIFHandshake, isValid bool) 
 	return parsed, err == nil
 }
 
+func isConclusion(datagram []byte) bool {
+	if !isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
+		return false
+	}
+	parsed, isValid := parseHandshake(datagram)
+	return isValid && parsed.HandshakeType == packet.HSTYPE_CONCLUSION
+}
+
 // handleReceived records the peer's handshake, and sets optionalFlags in datagram.
 func (h *handshake) handleReceived(datagram []byte) {
 	parsed, isValid := parseHandshake(datagram)

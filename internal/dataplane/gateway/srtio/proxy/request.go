@@ -70,8 +70,8 @@ func (r *Request) receive(datagram []byte) {
 			r.session.toPeer.sendDatagram(state.sentDatagram)
 			return
 		}
-		// Only a caller's conclusion is known to be on the clock of its data.
-		if parsed, isValid := parseHandshake(datagram); isValid && parsed.HandshakeType == packet.HSTYPE_CONCLUSION {
+		// Among a caller's handshakes, only the conclusion is known to be on the clock of its data.
+		if isConclusion(datagram) {
 			r.session.clock.recordControl(time.Now(), datagram)
 		}
 	}
