@@ -21,6 +21,16 @@ func (s *source) findBufferingInput() BufferingInput {
 	return input
 }
 
+// getInputLatency returns zero unless the source has an open BufferingInput with a sender.
+func (s *source) getInputLatency() time.Duration {
+	if s.input != nil {
+		if input, isBuffering := s.input.handle.(BufferingInput); isBuffering {
+			return input.GetLatency()
+		}
+	}
+	return 0
+}
+
 // computeDrainTime returns zero for an input that can close at once.
 func (s *source) computeDrainTime() time.Duration {
 	input := s.findBufferingInput()

@@ -9,8 +9,10 @@ import (
 // policer is a token bucket on payload bytes, in its virtual-scheduling form. A
 // message that is larger than the whole bucket passes when the bucket is full.
 type policer struct {
-	nanosecondsPerByte float64
-	burst              time.Duration
+	policerLimits
+	// target holds the configured limits. They apply in full to the arrivals from targetAt on.
+	target   policerLimits
+	targetAt monotime.Time
 	// fullAt is when the bucket is full again.
 	fullAt monotime.Time
 	// lastArrival is that of the latest call of admit.
@@ -19,9 +21,31 @@ type policer struct {
 	maxDepth time.Duration
 }
 
+type policerLimits struct {
+	nanosecondsPerByte float64
+	burst              time.Duration
+}
+
+func newPolicerLimits(rateBps int64, burst time.Duration) policerLimits {
+	return policerLimits{8e9 / float64(rateBps), burst}
+}
+
 func (p *policer) configure(rateBps int64, burst time.Duration) {
-	p.fullAt = p.fullAt.Add(min(0, burst-p.burst)) // what the previous burst allowed is no debt under a lower one
-	p.nanosecondsPerByte, p.burst = 8e9/float64(rateBps), burst
+	p.target = newPolicerLimits(rateBps, burst)
+	p.applyTarget()
+}
+
+// configureFrom is configure, except that a lower rate or burst applies only to the arrivals from startAt on.
+func (p *policer) configureFrom(startAt monotime.Time, rateBps int64, burst time.Duration) {
+	if target := newPolicerLimits(rateBps, burst); target != p.target {
+		p.target, p.targetAt = target, startAt
+		p.nanosecondsPerByte, p.burst = min(p.nanosecondsPerByte, target.nanosecondsPerByte), max(p.burst, burst)
+	}
+}
+
+func (p *policer) applyTarget() {
+	p.fullAt = p.fullAt.Add(min(0, p.target.burst-p.burst)) // what the previous burst allowed is no debt under a lower one
+	p.policerLimits, p.targetAt = p.target, monotime.Never
 }
 
 // computeCost rounds down, so that a sender at exactly its rate never runs out of tokens.
@@ -35,6 +59,9 @@ func (p *policer) computeAdmissionTime(size int) monotime.Time {
 
 // admit takes the tokens for size bytes, and reports whether the bucket had them.
 func (p *policer) admit(arrival monotime.Time, size int) bool {
+	if arrival >= p.targetAt {
+		p.applyTarget()
+	}
 	if p.lastArrival = arrival; arrival < p.computeAdmissionTime(size) {
 		return false
 	}

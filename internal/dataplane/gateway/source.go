@@ -80,7 +80,11 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 		s.replaceInput(now, entry.URL)
 	}
 	rateBps, burst := s.pipeline.info.RateBps, s.pipeline.info.Burst
-	s.policer.configure(rateBps, burst)
+	if latency := s.getInputLatency(); latency > 0 { // What the input holds was sent under the previous limits.
+		s.policer.configureFrom(now.Add(latency), rateBps, burst)
+	} else {
+		s.policer.configure(rateBps, burst)
+	}
 	s.wireMeter.configure(rateBps+(plan.ComputeReservedBps(rateBps)-rateBps)*headroomPercent/100, burst)
 	s.packer.SetRate(rateBps)
 	if s.input == nil {

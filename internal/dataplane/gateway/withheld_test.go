@@ -149,3 +149,18 @@ func TestSenderThatMustReconnectToAWildcardAddressIsALoss(t *testing.T) {
 		t.Error("the receiver has no input loss")
 	}
 }
+
+func TestLowerRateAppliesBehindWhatTheInputBuffers(t *testing.T) {
+	const inputLatency = time.Second
+	p := newPair(t, 0)
+	p.endpoints[inputURL].latency = inputLatency
+	p.send(rateBps, 100*time.Millisecond, 1316)
+	p.changeStream(func(entry *nodeapi.Stream) { entry.RateBps, entry.Burst = rateBps/4, 100*time.Millisecond })
+	p.send(rateBps, inputLatency, 1316)
+	p.send(rateBps/4, 2*time.Second, 1316)
+	p.advance(2 * time.Second)
+	p.expectAllDelivered(directURL)
+	if p.send(rateBps, 2*time.Second, 1316); p.inputStatus.PolicerDropCount == 0 {
+		t.Error("the policer still admits the earlier rate")
+	}
+}
