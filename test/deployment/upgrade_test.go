@@ -102,6 +102,11 @@ func startPairNetwork(t *testing.T, topologyText, singleGateways string) *networ
 	}
 	startManagerHosts(n, deployment.Managers)
 	n.runSection("Start the nodes")
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(n.runScript(`for command in status 'stream list' 'link list'; do treecast $command || true; done; treecast events | tail -n 40 || true`))
+		}
+	})
 	return n
 }
 

@@ -80,7 +80,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, unstableLi
 		if isEvacuating && !applied.Outage().Intersects(stream.Newest().Plan) && !needsCover(stream) {
 			continue
 		}
-		if timer.hasStabilizedLink(stream, unstableLinks) && applied.Excluded().Intersects(stream.Base().Plan) {
+		if timer.hasStabilizedLink(stream, unstableLinks) {
 			*timer = replanTimer{dueAt: now.Add(reprotectionDelay)} // A link that has become stable may have blocked the move.
 		}
 		if timer.isDue(now, applied, stream) && s.pacer.AllowN(now, 1) {

@@ -159,3 +159,24 @@ func TestFlappingLinkGetsOneBypass(t *testing.T) {
 		c.expectGenerations("s", api.StreamActive, 1)
 	}
 }
+
+// The nodes can report the restart of a drained relay after its undrain, so a rolling restart makes the relays' links unstable.
+func TestUndrainRestoresProtectionOnceLinksAreStable(t *testing.T) {
+	network := topologytest.BuildTopology(t, "a:b a:c b:c A:B A:a B:b C:D C:c D:b W:a W:c")
+	network.Sites = []api.TopologyNode{{ID: "W"}, {ID: "S", Gateways: []api.TopologyNode{{ID: "A"}, {ID: "B"}}}, {ID: "P", Gateways: []api.TopologyNode{{ID: "C"}, {ID: "D"}}}}
+	c, spec := newCluster(t, network), newSendingPairSpec()
+	spec.Receivers = []string{"P", "W"}
+	c.createActiveStream("news", spec)
+	c.mustSubmit(admission.Drain{Target: "c", AllowExposed: true})
+	c.runUntil(5*time.Second, "a safe drain", func() bool { return c.getDrain("c").SafeToPowerOff })
+	c.mustSubmit(admission.Undrain{Target: "c"})
+	for range 3 {
+		for _, c.down = range [][]string{{"a:c", "b:c"}, nil} {
+			c.runStep()
+		}
+	}
+	c.runFor(5 * time.Second)
+	expectIDs(t, "recovering streams while the links are unstable", c.listRecoveringStreams(), "news")
+	c.runUntil(10*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	expectIDs(t, "exposed failures", c.listExposedFailures("news"))
+}
