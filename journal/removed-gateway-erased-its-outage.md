@@ -8,4 +8,6 @@ Found by a tester of the operator's tools.
 
 **Test.** `TestRemovalOfADeadGatewayKeepsItsOutage`.
 
-**Open.** A tester of the fix added the gateway again, which erases the outage once more: the neighbours' records end before its next run. No fix has been tried (`TestGatewayThatIsAddedAgainKeepsItsOutage`).
+**Second cause.** A tester of the fix added the gateway again, which erased the outage once more: an outage needed a neighbour's record that lasted until the next run.
+Without one, it now lasts as long as the records that began at the end of the last run. Later records show nothing, because a node that lost its disk may have run meanwhile.
+`TestGatewayThatIsAddedAgainKeepsItsOutage` shows it.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -115,7 +116,15 @@ func (n network) listOutages(id string, now int64, isDownNow bool) (outages []no
 			break
 		}
 		if !outage.isStall {
-			switch diedAt := n.findLinkFailure(node, outage); {
+			diedAt := n.findLinkFailure(node, outage)
+			if diedAt == 0 && outage.getDuration() > maxRestartTime {
+				// The neighbours' records of a death end early if the node leaves the topology, or if they stop too.
+				if end := n.findLinkFailureEnd(node, interval{run.EndAt - deathTolerance, run.EndAt + maxRunAge}); end > 0 {
+					outage.end, outage.isOngoing = min(outage.end, end), false
+					diedAt = n.findLinkFailure(node, outage)
+				}
+			}
+			switch {
 			case diedAt > outage.start:
 				outage.start = diedAt
 			case outage.isOngoing && diedAt < outage.start-deathTolerance: // It still runs, but is cut off from its neighbours.
@@ -133,19 +142,23 @@ func (n network) listOutages(id string, now int64, isDownNow bool) (outages []no
 
 // listRemovedOutages is listOutages for a node that has left the topology. Its last outage ends with its neighbours' records.
 func (n network) listRemovedOutages(id string) []nodeOutage {
-	var end int64
-	for _, faults := range n.getNode(id).neighborFaults {
-		for _, fault := range faults {
-			if period, _ := n.getPeriod(fault); fault.Kind == nodeapi.RecordLinkDown {
-				end = max(end, period.end)
-			}
-		}
-	}
-	outages := n.listOutages(id, end, true)
+	outages := n.listOutages(id, n.findLinkFailureEnd(n.getNode(id), interval{0, math.MaxInt64}), true)
 	for index := range outages {
 		outages[index].isOngoing = false
 	}
 	return outages
+}
+
+// findLinkFailureEnd returns the latest end among the failures of the links to node that began within starts, or zero.
+func (n network) findLinkFailureEnd(node *nodeHistory, starts interval) (end int64) {
+	for _, faults := range node.neighborFaults {
+		for _, fault := range faults {
+			if period, _ := n.getPeriod(fault); fault.Kind == nodeapi.RecordLinkDown && period.start >= starts.start && period.start < starts.end {
+				end = max(end, period.end)
+			}
+		}
+	}
+	return end
 }
 
 // findLinkFailure returns when the last of the links to node failed, among those that were still down at the end of outage, or zero.

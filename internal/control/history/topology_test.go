@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -144,17 +142,22 @@ func TestRemovalOfADeadGatewayKeepsItsOutage(t *testing.T) {
 }
 
 func TestGatewayThatIsAddedAgainKeepsItsOutage(t *testing.T) {
-	f := newStreamFixture(t, "east")
-	f.addProcess("east", 0, 50)
-	f.addProcess("r1", 100, 400)
-	f.addLinkFailure("r1", "east", 50, 100)
-	f.addProcess("east", 300, 400)
-	f.commit()
-	var symptom error
-	if erroredSeconds := f.listHistories(Query{Now: time.Now()})[0].Receivers["east"].ErroredSeconds; erroredSeconds == 0 {
-		symptom = errors.New("the report has no errored second")
-	} else if erroredSeconds != 50 {
-		t.Errorf("errored_s is %d, expected 50", erroredSeconds)
+	for name, test := range map[string]struct {
+		linkFailedAt           float64
+		expectedErroredSeconds int64
+	}{
+		"link failed at the end of the run":    {50, 50},
+		"last seconds of the run were lost":    {53, 47},
+		"link failed during an unrecorded run": {70, 0},
+	} {
+		f := newStreamFixture(t, "east")
+		f.addProcess("east", 0, 50)
+		f.addProcess("r1", 100, 400)
+		f.addLinkFailure("r1", "east", test.linkFailedAt, 100)
+		f.addProcess("east", 300, 400)
+		f.commit()
+		if erroredSeconds := f.listHistories(Query{Now: time.Now()})[0].Receivers["east"].ErroredSeconds; erroredSeconds != test.expectedErroredSeconds {
+			t.Errorf("%s: errored_s is %d, expected %d", name, erroredSeconds, test.expectedErroredSeconds)
+		}
 	}
-	knownbug.ExpectFailure(t, "removed-gateway-erased-its-outage", symptom)
 }
