@@ -18,3 +18,7 @@ A tester of that fix found two more ways to lose one latency.
 - One output of the drained gateway could not open. Its state `failed` was taken to mean that nothing is sent. The drain now reads the rate and each output.
 
 `TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs` has both.
+
+A tester of the operator's tools found that the partner's output also counted if its UDP port was closed, or if no decoder was connected to its SRT listener.
+Only an output that could not open had counted as failed. The partner must now reach as many decoders as the drained gateway, or one with each of its outputs.
+Requiring every output would let a spare listener block the drain (`TestGatewayDrainNeedsAPartnerWhoseDecodersGetTheStream`).

@@ -63,19 +63,33 @@ func losesPath(origins []topology.NodeIndex, receiver topology.NodeIndex, before
 }
 
 // listDependentGateways returns the ids of the gateways that stream would cut off, or reach only
-// over an unstable link, if it had only generations and the targets in poweredOff were down.
+// over an unstable link or a drained gateway, if it had only generations and the targets in poweredOff were down.
 func listDependentGateways(current *state.State, health *Health, stream *state.Stream, generations []state.Generation, poweredOff ...string) []string {
 	outages := []*coverage.Outage{current.Outage()}
 	if !stream.IsDormant() {
 		outages = health.listPossibleOutages(current.Graph(), current.Outage())
 	}
-	for _, outage := range outages {
+	for _, outage := range append(outages, listDrainedGatewayOutages(current, stream)...) {
 		after := routing{generations, outage.Union(coverage.NewOutage(current.Graph(), poweredOff...))}
 		if ids := listCutOffGateways(current.Graph(), stream.Base().Plan, routing{stream.Generations, outage}, after); len(ids) > 0 {
 			return ids
 		}
 	}
 	return nil
+}
+
+// listDrainedGatewayOutages returns the outage after the power-off of each drained gateway of stream. Such a gateway stays in its plans.
+func listDrainedGatewayOutages(current *state.State, stream *state.Stream) (outages []*coverage.Outage) {
+	graph := current.Graph()
+	for _, drain := range current.ListDrains() {
+		target, _ := graph.FindFailure(drain.Target)
+		for _, element := range graph.Elements(target) {
+			if graph.IsGatewayFailure(element) && isAffectedByGatewayDrain(stream, drain) && coverage.UsesFailure(graph, stream.Base().Plan, element) {
+				outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.FailureID(element))))
+			}
+		}
+	}
+	return outages
 }
 
 // omitsGateway reports whether after lacks a source or a receiving gateway of before. The planner omits an avoided gateway that has a partner.

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -33,8 +34,7 @@ func describeGatewayDrain(current *state.State, health *Health, drain state.Drai
 // assessGateways reports whether a gateway in the target of drain has yet to hand stream over, and whether stream cannot do without one.
 func assessGateways(current *state.State, health *Health, drain state.Drain, stream *state.Stream) (isMoving, isBlocked bool) {
 	graph, inForce := current.Graph(), drain
-	// A drain without an end is expected to end before the dormant bookings start.
-	if inForce.IsPending = false; !inForce.AppliesTo(stream) || (!stream.IsInTables() && (drain.EndAt.IsZero() || stream.IsPreempted())) {
+	if inForce.IsPending = false; !isAffectedByGatewayDrain(stream, inForce) {
 		return false, false
 	}
 	target, _ := graph.FindFailure(drain.Target)
@@ -56,9 +56,19 @@ func assessGateways(current *state.State, health *Health, drain state.Drain, str
 			(isEvacuated && len(listDependentGateways(current, health, stream, stream.Generations, graph.FailureID(target))) > 0) {
 			return false, true
 		}
-		isMoving = isMoving || holdsLease || health.awaitsPartnerOutputs(gateway, partner, stream)
+		// A drain in progress waits for the decoders of a partner that has just started. A preview does not count on them.
+		isAwaited, lacksDecoders := health.assessPartnerOutputs(gateway, partner, stream)
+		if lacksDecoders && !drain.IsPending && !current.IsElementDrained(element) {
+			return false, true
+		}
+		isMoving = isMoving || holdsLease || isAwaited
 	}
 	return isMoving, false
+}
+
+// isAffectedByGatewayDrain is drain.AppliesTo, except that a drain without an end is expected to end before the dormant bookings start.
+func isAffectedByGatewayDrain(stream *state.Stream, drain state.Drain) bool {
+	return drain.AppliesTo(stream) && (stream.IsInTables() || (!drain.EndAt.IsZero() && !stream.IsPreempted()))
 }
 
 // listConcurrentTargets returns what other drains allow to be powered off at the same time as the target of drain.
@@ -75,20 +85,32 @@ func listConcurrentTargets(current *state.State, drain state.Drain) (targets []t
 	return targets
 }
 
-// awaitsPartnerOutputs reports whether gateway may be sending stream to outputs of its own, and partner is not known to do the same. h may be nil.
-func (h *Health) awaitsPartnerOutputs(gateway, partner topology.NodeIndex, stream *state.Stream) bool {
-	if h == nil || stream.Phase != state.PhaseStarted || len(stream.Spec.Outputs[h.graph.NodeID(gateway)]) == 0 || h.outage.ContainsNode(gateway) {
-		return false
+// assessPartnerOutputs reports whether gateway may be sending stream to outputs of its own while partner is not known to do the same,
+// and whether that is because too few of the partner's outputs have a decoder. h may be nil.
+func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, stream *state.Stream) (isAwaited, lacksDecoders bool) {
+	if h == nil || stream.Phase != state.PhaseStarted || h.outage.ContainsNode(gateway) {
+		return false, false
 	}
-	ownURLs, partnerURLs := stream.Spec.Outputs[h.graph.NodeID(gateway)], stream.Spec.Outputs[h.graph.NodeID(partner)]
-	if own, isKnown := h.GetReceivers(gateway)[stream.Number]; isKnown && own.State != api.EndpointOnAir &&
-		(!isReceiving(own) || countWorkingOutputs(own, ownURLs) == 0) {
-		return false
+	ownURLs, partnerURLs := getOwnOutputs(h.graph, stream, gateway), getOwnOutputs(h.graph, stream, partner)
+	own, isKnown := h.GetReceivers(gateway)[stream.Number]
+	_, ownFailedCount := countOutputs(own, ownURLs)
+	if ownFailedCount == len(ownURLs) || (isKnown && !isReceiving(own)) {
+		return false, false
 	}
 	_, reportedAt := h.GetReport(partner)
 	other := h.GetReceivers(partner)[stream.Number]
-	return h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || countWorkingOutputs(other, partnerURLs) < len(partnerURLs) ||
-		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number)
+	reportedCount, failedCount := countOutputs(other, partnerURLs)
+	lacksDecoders = len(partnerURLs)-failedCount < min(len(partnerURLs), len(ownURLs)-ownFailedCount)
+	return lacksDecoders || h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || reportedCount < len(partnerURLs) ||
+		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number), lacksDecoders
+}
+
+// getOwnOutputs returns the URLs that only gateway sends. A gateway with its site's id has none, because those under that id move with the lease.
+func getOwnOutputs(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) api.URLList {
+	if id := graph.NodeID(gateway); findSiteID(graph, id) != id {
+		return stream.Spec.Outputs[id]
+	}
+	return nil
 }
 
 // isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.
@@ -96,17 +118,18 @@ func isReceiving(status api.ReceiverStatus) bool {
 	return status.State == api.EndpointOnAir || (status.State == api.EndpointFailed && status.RateBps > 0)
 }
 
-// countWorkingOutputs returns how many of urls are in status and have not failed. A status from before an update lacks the added ones.
-func countWorkingOutputs(status api.ReceiverStatus, urls api.URLList) (count int) {
+// countOutputs returns how many of urls are in status, and how many of those reach no decoder. A status from before an update lacks the added ones.
+func countOutputs(status api.ReceiverStatus, urls api.URLList) (reportedCount, failedCount int) {
 	for _, url := range urls {
 		redactedURL := endpoint.Redact(url)
-		if slices.ContainsFunc(status.Outputs, func(output api.OutputStatus) bool {
-			return output.URL == redactedURL && (status.State != api.EndpointFailed || output.Error == "")
-		}) {
-			count++
+		if index := slices.IndexFunc(status.Outputs, func(output api.OutputStatus) bool { return output.URL == redactedURL }); index >= 0 {
+			reportedCount++
+			if output := status.Outputs[index]; output.TakenBy == "" && (output.Error != "" || verdict.LacksSRTPeer(output)) {
+				failedCount++
+			}
 		}
 	}
-	return count
+	return reportedCount, failedCount
 }
 
 // containsSourcePairLink reports whether target contains the link between the two sources of stream, which every base plan needs.

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 func newPairClusterWithGatewayOutputs(t *testing.T) *cluster {
@@ -81,6 +82,71 @@ func TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs(t *testing.T) {
 		c.recordMeasurements("B", test.partner)
 		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != test.isSafe || len(drain.BlockedStreams) > 0 {
 			t.Errorf("the drain is %+v for %+v", drain, test)
+		}
+	}
+}
+
+func TestGatewayDrainNeedsAPartnerWhoseDecodersGetTheStream(t *testing.T) {
+	const udpURL, srtURL = "udp://192.0.2.1:6000", "srt://:6002"
+	udp, refused := api.OutputStatus{URL: udpURL}, api.OutputStatus{URL: udpURL, Error: "connection refused"}
+	srt, idle := api.OutputStatus{URL: srtURL, ConnectionCount: 1}, api.OutputStatus{URL: srtURL}
+	for name, test := range map[string]struct {
+		own, partner []api.OutputStatus
+		isSafe       bool
+	}{
+		"closed port at the partner":   {[]api.OutputStatus{srt}, []api.OutputStatus{refused}, false},
+		"idle listener at the partner": {[]api.OutputStatus{udp}, []api.OutputStatus{idle}, false},
+		"connected partner":            {[]api.OutputStatus{udp}, []api.OutputStatus{srt}, true},
+		"no decoder at either":         {[]api.OutputStatus{refused}, []api.OutputStatus{idle}, true},
+		"spare listener":               {[]api.OutputStatus{{URL: "udp://192.0.2.1:6004"}}, []api.OutputStatus{udp, idle}, true},
+	} {
+		c, spec := newPairCluster(t), newSpec(1, "S", "P")
+		spec.Outputs = map[string]api.URLList{}
+		reported := map[string][]api.OutputStatus{"A": test.own, "B": test.partner}
+		for gateway, outputs := range reported {
+			for _, output := range outputs {
+				spec.Outputs[gateway] = append(spec.Outputs[gateway], output.URL)
+			}
+		}
+		c.createActiveStream("news", spec)
+		for gateway, outputs := range reported {
+			c.recordMeasurements(gateway, nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: outputs}}})
+		}
+		preview := must.Get(admission.PreviewDrain(c.newInput(), admission.Drain{Target: "A"}))
+		c.mustSubmit(admission.Drain{Target: "A"})
+		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != test.isSafe || preview.SafeToPowerOff != test.isSafe {
+			t.Errorf("%s: the drain is %+v and its preview %+v, expected safe_to_power_off %v", name, drain, preview, test.isSafe)
+		}
+	}
+}
+
+func newSingleHomedPairCluster(t *testing.T) *cluster {
+	network := topologytest.BuildTopology(t, "S:a S:b S:c a:b a:c b:c A:a B:b A:B")
+	network.Sites = []api.TopologyNode{{ID: "S"}, {ID: "P", Gateways: []api.TopologyNode{{ID: "A"}, {ID: "B"}}}}
+	return newCluster(t, network)
+}
+
+func TestWindowDoesNotRelyOnAGatewayInAnotherWindow(t *testing.T) {
+	c, spec := newSingleHomedPairCluster(t), newSpec(1, "S", "P")
+	spec.StartAt, spec.EndAt = c.now.Add(24*time.Hour), c.now.Add(25*time.Hour)
+	c.mustSubmit(admission.CreateStream{ID: "match", Spec: spec})
+	window := admission.Drain{Target: "b", AllowExposed: true, StartAt: spec.StartAt, EndAt: spec.EndAt}
+	c.mustSubmit(admission.Drain{Target: "A", StartAt: spec.EndAt.Add(time.Hour), EndAt: spec.EndAt.Add(2 * time.Hour)})
+	expectIDs(t, "blocked beside a later window", must.Get(admission.PreviewDrain(c.newInput(), window)).BlockedStreams)
+	c.mustSubmit(admission.Drain{Target: "A", StartAt: spec.StartAt, EndAt: spec.EndAt})
+	expectIDs(t, "blocked beside a concurrent window", must.Get(admission.PreviewDrain(c.newInput(), window)).BlockedStreams, "match")
+}
+
+func TestDrainDoesNotRelyOnADrainedGateway(t *testing.T) {
+	for _, target := range []string{"b", "B:b"} {
+		c, drain := newSingleHomedPairCluster(t), admission.Drain{Target: target, AllowExposed: true}
+		c.createActiveStream("news", newSpec(1, "S", "P"))
+		c.expectDrainResult(admission.Drain{Target: "A"})
+		c.expectDrainResult(drain, "news")
+		expectIDs(t, "blocked at the gateway", c.getDrain("A").BlockedStreams)
+		c.mustSubmit(admission.Undrain{Target: "A"})
+		if c.runFor(15 * time.Second); !c.getDrain(target).SafeToPowerOff {
+			t.Errorf("the drain is %+v after the gateway's undrain, expected it to be safe", c.getDrain(target))
 		}
 	}
 }

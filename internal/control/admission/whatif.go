@@ -44,10 +44,6 @@ func containsEndpoint(current *state.State, failure topology.FailureIndex, strea
 		isPoweredOff := slices.ContainsFunc(poweredOff, func(target topology.FailureIndex) bool { return graph.ContainsNode(target, gateway) })
 		return !isContained(gateway) && !isPoweredOff && (stream.IsDormant() || !current.Outage().ContainsNode(gateway))
 	}
-	hasOwnOutputs := func(gateway topology.NodeIndex) bool {
-		id := graph.NodeID(gateway)
-		return len(stream.Spec.Outputs[id]) > 0 && findSiteID(graph, id) != id
-	}
 	containsLastOrigin := slices.ContainsFunc(base.ListOrigins(graph), isContained) && !slices.ContainsFunc(base.ListOrigins(graph), survives)
 	return containsLastOrigin || slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
 		if !isContained(receiver) {
@@ -57,7 +53,7 @@ func containsEndpoint(current *state.State, failure topology.FailureIndex, strea
 		if _, hasPartner := base.FindNode(partner); !hasPartner || !survives(partner) {
 			return true
 		}
-		return hasOwnOutputs(receiver) && !hasOwnOutputs(partner)
+		return len(getOwnOutputs(graph, stream, receiver)) > 0 && len(getOwnOutputs(graph, stream, partner)) == 0
 	})
 }
 

@@ -5,9 +5,11 @@
 package verdict
 
 import (
+	"strings"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
 // SettleTime is how long the measurements of a source and a receiver may disagree because they were taken at different times.
@@ -195,4 +197,9 @@ func judgeDelivery(source, receiver Gateway) Verdict {
 		return Verdict{State: Impaired, Cause: source.Fault, IsSourceFault: true}
 	}
 	return Verdict{State: OnAir}
+}
+
+// LacksSRTPeer reports whether output is an SRT output to which no decoder is connected.
+func LacksSRTPeer(output api.OutputStatus) bool {
+	return output.ConnectionCount == 0 && strings.HasPrefix(strings.ToLower(output.URL), endpoint.SchemeSRT)
 }
