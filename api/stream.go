@@ -170,7 +170,7 @@ type Stream struct {
 	// PreemptedBy is the stream that has displaced this one, or that will at PreemptAt.
 	PreemptedBy string    `json:"preempted_by,omitempty"`
 	PreemptAt   time.Time `json:"preempt_at,omitzero" required:"false"`
-	// PreemptedStreams lists the streams that this one displaces. Only the answer to a request with QueryPreempt has it.
+	// PreemptedStreams lists the streams that the request displaces. Only the answer to a request with QueryPreempt has it.
 	PreemptedStreams []string `json:"preempted_streams,omitempty"`
 	// TakenFrom lists the streams whose output addresses this one takes. Only the answer to a request with QueryTakeOutputs has it.
 	TakenFrom []string `json:"taken_from,omitempty"`

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -121,4 +122,21 @@ func ListVictimIDs(current *state.State, requesterID string) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// ListRequestVictimIDs returns the ids of the streams that a request for the stream requesterID displaced between initial and after.
+// A request that changed nothing may repeat the one that displaced them, so its result is each victim that the stream may displace.
+func ListRequestVictimIDs(initial, after *state.State, requesterID string) []string {
+	requester := after.FindStream(requesterID)
+	return slices.DeleteFunc(ListVictimIDs(after, requesterID), func(id string) bool {
+		previous, stream := initial.FindStream(id), after.FindStream(id)
+		if initial.FindStream(requesterID) == requester {
+			return !mayDisplace(requester, stream)
+		}
+		return previous != nil && previous.Schedule == stream.Schedule
+	})
+}
+
+func mayDisplace(requester, stream *state.Stream) bool {
+	return stream.Spec.Preemptible && stream.Spec.Priority < requester.Spec.Priority && stream.ID != requester.ID
 }

@@ -201,3 +201,28 @@ func TestStreamListShowsAndFiltersOnAirStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswerListsOnlyTheVictimsOfItsRequest(t *testing.T) {
+	f, spec := startFixture(t, 1), newStreamSpec("east")
+	spec.RateMbps, spec.Preemptible = 35, true
+	for index, id := range []string{"first", "second"} {
+		spec.Priority = index
+		f.createActiveStream(id, spec)
+	}
+	spec.Priority = 5
+	preempting := f.Client.WithPreemption()
+	expectVictims := func(step string, stream api.Stream, expected ...string) {
+		t.Helper()
+		if !slices.Equal(stream.PreemptedStreams, expected) {
+			t.Errorf("%s: preempted_streams is %v, expected %v", step, stream.PreemptedStreams, expected)
+		}
+	}
+	expectVictims("create", must.Get(preempting.CreateStream(t.Context(), "news", spec)), "first")
+	expectVictims("repeated create", must.Get(preempting.CreateStream(t.Context(), "news", spec)), "first")
+	f.waitUntilActive("news")
+	expectVictims("dry run", must.Get(preempting.WithDryRun().UpdateStream(t.Context(), "news", api.StreamPatch{RateMbps: new(70.0)})), "second")
+	expectVictims("higher rate", must.Get(preempting.UpdateStream(t.Context(), "news", api.StreamPatch{RateMbps: new(70.0)})), "second")
+	for _, step := range []string{"lower priority", "repeated lower priority"} {
+		expectVictims(step, must.Get(preempting.UpdateStream(t.Context(), "news", api.StreamPatch{Priority: new(0)})))
+	}
+}

@@ -70,7 +70,7 @@ func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id
 	}
 	stream := outcome.After.DescribeStream(outcome.After.FindStream(id))
 	if p.Preempt {
-		stream.PreemptedStreams = admission.ListVictimIDs(outcome.After, id)
+		stream.PreemptedStreams = admission.ListRequestVictimIDs(outcome.Initial, outcome.After, id)
 	}
 	if p.TakeOutputs {
 		stream.TakenFrom = admission.ListDisplacedIDs(outcome.After, id)
@@ -90,11 +90,14 @@ func (p DisplacementParameters) buildChange(id string, request admission.Request
 	if p.Selection == "" {
 		return change
 	}
-	change.Precondition = func(after *state.State) error {
+	change.Precondition = func(outcome leader.Outcome) error {
 		if !p.Preempt && !p.TakeOutputs {
 			return api.NewProblem(api.ProblemInvalid, "query.selection is %.80q, which needs query.preempt or query.take_outputs", p.Selection)
 		}
-		stream := p.describeChangedStream(leader.Outcome{After: after}, id).Body
+		if outcome.Initial.FindStream(id) == outcome.After.FindStream(id) {
+			return nil // A repetition displaces nothing.
+		}
+		stream := p.describeChangedStream(outcome, id).Body
 		if ids := slices.Concat(stream.PreemptedStreams, stream.TakenFrom); len(ids) > 0 && stream.Selection != p.Selection {
 			return api.NewProblem(api.ProblemPrecondition,
 				"the request would displace %s, and not the streams of selection %.80s; repeat the dry run", idlist.Format(ids), p.Selection)

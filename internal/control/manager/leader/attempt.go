@@ -37,7 +37,7 @@ func (c Change) findRecord(current *state.State) *state.RequestRecord {
 func (c Change) predictState(in admission.Input) (*state.State, error) {
 	after, err := admission.DryRun(in, c.Request)
 	if err == nil && c.Precondition != nil {
-		err = c.Precondition(after)
+		err = c.Precondition(Outcome{Before: in.State, After: after, Initial: cmp.Or(c.initial, in.State)})
 	}
 	return after, err
 }
@@ -50,7 +50,7 @@ func (c Change) decideRequest(in admission.Input) (admission.Decision, error) {
 		}
 	}
 	decision, err := admission.Decide(in, c.Request)
-	isCompleted := err == nil && decision.Retry == nil && (decision.Command != nil || c.hasEarlierCommand)
+	isCompleted := err == nil && decision.Retry == nil && (decision.Command != nil || c.initial != nil)
 	if !isCompleted || c.ID == "" || !in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
 		return decision, err
 	}

@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
 func TestDeletionByLabelMeetsTheStateOfItsSelection(t *testing.T) {
@@ -17,7 +16,7 @@ func TestDeletionByLabelMeetsTheStateOfItsSelection(t *testing.T) {
 		log.startCall(t.Context(), early)
 		deletion := Change{Request: admission.DeleteStreams{Selectors: []string{"cup"}}}
 		// synctest cannot wait for a goroutine that is blocked on a mutex, so this yields to the create instead.
-		deletion.Precondition = func(*state.State) error {
+		deletion.Precondition = func(Outcome) error {
 			go func() { _ = log.session.Submit(t.Context(), Change{Request: late}) }()
 			for range 100_000 {
 				runtime.Gosched()

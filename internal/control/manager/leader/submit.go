@@ -29,19 +29,20 @@ type Change struct {
 	// Describe, unless nil, builds the response. It is called before the commit, so that
 	// waiting requests keep no state in memory. Its result is valid only if Submit succeeds.
 	Describe func(Outcome)
-	// Precondition, unless nil, gets the state that the request would lead to, and refuses the request with an error.
-	Precondition func(after *state.State) error
+	// Precondition, unless nil, gets the outcome that the request would have, and refuses the request with an error.
+	Precondition func(Outcome) error
 
 	// isBackground marks a request of the reconciler, whose commit may be delayed.
 	isBackground bool
 	// owner is nil for the reconciler's requests that do not plan. The requests with claims wait for those.
 	owner *claimOwner
-	// hasEarlierCommand is true once a decision with a Retry has changed the state.
-	hasEarlierCommand bool
+	// initial is nil until a decision with a Retry has changed the state, and is then the state before that.
+	initial *state.State
 }
 
 func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
 	if c.Describe != nil && decision.Retry == nil {
+		outcome.Initial = cmp.Or(c.initial, outcome.Before)
 		c.Describe(outcome)
 	}
 }
@@ -50,6 +51,8 @@ func (c Change) describeOutcome(decision admission.Decision, outcome Outcome) {
 // They are the same value if the request changed nothing. Those of a create may also differ by other creates.
 type Outcome struct {
 	Before, After *state.State
+	// Initial is the state before the request's first command. It is Before unless the request took several.
+	Initial *state.State
 	// Record is set if an earlier attempt has taken effect. Both states then follow it, and later changes may have undone it.
 	Record *state.RequestRecord
 }
@@ -191,7 +194,7 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 		s.config.Store.WaitUntil(awaitCtx, func(current *state.State) bool { return current.IsSettled(staged.Await) })
 		stopWatching()
 		cancel()
-		change.Request, change.hasEarlierCommand = staged.Retry, change.hasEarlierCommand || staged.Command != nil
+		change.Request, change.initial = staged.Retry, cmp.Or(change.initial, staged.before)
 	}
 }
 
@@ -200,6 +203,8 @@ type stagedDecision struct {
 	admission.Decision
 	err   error
 	batch *batch
+	// before is the state before Command, if a Retry follows that.
+	before *state.State
 }
 
 func (s *Session) stageDecision(ctx context.Context, yield yieldFunc, change Change) stagedDecision {
@@ -233,6 +238,8 @@ func (s *Session) stageDecision(ctx context.Context, yield yieldFunc, change Cha
 		}
 		outcome, pending, err := stageCommand(decision.Command, change.owner, change.isBackground)
 		switch {
+		case err == nil && decision.Retry != nil:
+			return stagedDecision{Decision: decision, batch: pending, before: outcome.Before}
 		case err == nil:
 			change.describeOutcome(decision, outcome)
 			return stagedDecision{Decision: decision, batch: pending}
