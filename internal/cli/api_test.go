@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/config"
@@ -199,4 +200,13 @@ func TestDeletionOfASelection(t *testing.T) {
 		{"stream delete --label event --selection x", 2, "selection is"},
 		{`stream delete newer --if-match "1-0"`, 1, "has the ETag"},
 	})
+}
+
+func TestWindowThatAllowsItsExposureIsBookedWithoutConflict(t *testing.T) {
+	for _, allowExposed := range []bool{false, true} {
+		window := api.Drain{StartAt: time.Now(), AllowExposed: allowExposed, ExposedStreams: []string{"match"}}
+		if isBooked := isBookedWithoutConflict(window); isBooked != allowExposed {
+			t.Errorf("isBookedWithoutConflict is %v with allow_exposed %v", isBooked, allowExposed)
+		}
+	}
 }

@@ -98,7 +98,7 @@ func runDrain(cmd *cobra.Command, flags *apiFlags, kind drainTargetKind, target 
 }
 
 func isBookedWithoutConflict(drain api.Drain) bool {
-	return !drain.Drained && !drain.StartAt.IsZero() && len(drain.BlockedStreams)+len(drain.ExposedStreams) == 0
+	return !drain.Drained && !drain.StartAt.IsZero() && len(drain.BlockedStreams) == 0 && (drain.AllowExposed || len(drain.ExposedStreams) == 0)
 }
 
 func writeDrain(output io.Writer, drain api.Drain, verb string) error {

@@ -285,17 +285,17 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 	}
 	driver := newDriverOnCopy(in)
 	var affected []string
-	runDrain := func() error {
+	evacuateAfter := func(request Request) error {
 		err := driver.Submit(request)
 		initial, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
 		affected = slices.Concat(affected, initial.MovingStreams, initial.BlockedStreams, initial.ExposedStreams)
 		return cmp.Or(err, driver.evacuateStreams())
 	}
-	err = runDrain()
+	err = evacuateAfter(request)
 	booked := driver.State().ListTargetDrains(drain.Target)
 	if err == nil && drain.IsPending {
-		driver.in.Now = drain.StartAt // The preview includes the streams that move only then.
-		err = runDrain()
+		driver.in.Now = drain.StartAt // The preview includes the streams that move only then, and the other windows that are then in force.
+		err = evacuateAfter(recordDrainTransitions{})
 	}
 	preview, _ := DescribeDrain(driver.State(), nil, drain.Target, &drain.StartAt)
 	// The reports tell what blocks the drain, but not that the leases will have moved.

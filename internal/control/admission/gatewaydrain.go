@@ -28,6 +28,15 @@ func describeGatewayDrain(current *state.State, health *Health, drain state.Drai
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
 		}
 	}
+	target, _ := current.Graph().FindFailure(drain.Target)
+	gateway, _ := current.Graph().FailedNode(target)
+	// New streams include a drained gateway too, so waiting for every deleted stream might never end.
+	for _, stream := range current.ListDeletedStreams() {
+		holdsLease := health != nil && slices.Contains(health.GetMeasurements(gateway).LeasedStreams, stream.Number)
+		if (holdsLease || containsEndpoint(current, target, stream, listConcurrentTargets(current, drain)...)) && !slices.Contains(document.MovingStreams, stream.ID) {
+			document.MovingStreams = append(document.MovingStreams, stream.ID)
+		}
+	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
 }
 

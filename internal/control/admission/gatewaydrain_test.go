@@ -173,3 +173,13 @@ func TestRevokedSourceAtAPairExposesNothing(t *testing.T) {
 		expectIDs(t, "recovering streams", c.newInput().Health.ListRecoveringStreams(c.State))
 	}
 }
+
+func TestGatewayDrainWaitsForTheEndOfADeletedStream(t *testing.T) {
+	c, spec := newPairCluster(t), newSpec(1, "S", "P")
+	spec.Outputs = map[string]api.URLList{"A": {"udp://192.0.2.1:6000"}}
+	c.createActiveStream("news", spec)
+	c.mustSubmit(admission.Drain{Target: "A"})
+	c.mustSubmit(admission.DeleteStream{ID: "news"})
+	expectIDs(t, "moving streams", c.getDrain("A").MovingStreams, "news")
+	c.runUntil(5*time.Second, "the end of the drain", func() bool { return c.getDrain("A").SafeToPowerOff })
+}

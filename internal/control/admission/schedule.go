@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *replanSchedule) listDue(now time.Time, applied *state.State, unstableLi
 			continue
 		}
 		isUntried := hasNewConditions || (timer != nil && timer.backoff == 0)
-		if !isDeficient(applied, stream) && (!isUntried || !mayImprove(applied, stream)) {
+		if !isDeficient(applied, stream) && (!isUntried || !mayImprove(applied, stream)) && !timer.awaitsProtection(now, applied, stream) {
 			continue
 		}
 		if timer == nil || (hasNewConditions && timer.backoff > 0) {
@@ -123,6 +124,19 @@ func (t *replanTimer) isDue(now time.Time, applied *state.State, stream *state.S
 	lacksResult := stream.ReplanRefusal == "" &&
 		(applied.Unavailable().Intersects(stream.Newest().Plan) || usesDecommissioned(applied, stream) || usesOverbookedArc(applied, stream))
 	return t.backoff == 0 || t.releaseCount != applied.ReleaseCount() || lacksResult
+}
+
+// awaitsProtection reports whether the last attempt has left stream with an exposure that a plan could avoid. That
+// takes searches of the graph, so every exposure counts until the next attempt is due. t may be nil.
+func (t *replanTimer) awaitsProtection(now time.Time, applied *state.State, stream *state.Stream) bool {
+	if t == nil || !stream.Base().IsExposed {
+		return false
+	}
+	if !t.isDue(now, applied, stream) {
+		return true
+	}
+	paths := reachability{graph: applied.Graph(), unavailable: applied.Excluded(), cache: map[reachabilityKey][]bool{}}
+	return slices.ContainsFunc(stream.Base().Plan.ListExposedFailures(applied.Graph()), func(failure topology.FailureIndex) bool { return paths.canAvoid(stream, failure) })
 }
 
 // isDeficient reports whether stream lacks something that more free capacity could give it.

@@ -32,6 +32,17 @@ func (recordTransitions) decide(in Input) (Decision, error) {
 	return Decision{Command: &command}, nil
 }
 
+// recordDrainTransitions commits what the passage of time has done to every booked drain, and leaves the bookings as they are.
+type recordDrainTransitions struct{}
+
+func (r recordDrainTransitions) decide(in Input) (Decision, error) {
+	var command state.Command
+	if in.addDrainTransition(&command); len(command.Events) == 0 {
+		return Decision{}, nil
+	}
+	return Decision{Command: &command, Retry: r}, nil
+}
+
 // BeginLeadership is the first request of a leader. It also records what has started and ended while there was none.
 type BeginLeadership struct {
 	ManagerID string

@@ -98,3 +98,23 @@ func TestUndrainedEventNeedsTheEndOfEveryDrainInForce(t *testing.T) {
 		t.Error("the end of the last drain has no undrained event")
 	}
 }
+
+func TestWindowPreviewIncludesTheWindowsInForceAtItsStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherStart, otherEnd time.Duration
+		blockedIDs           []string
+	}{
+		"same time": {24 * time.Hour, 26 * time.Hour, []string{"s"}},
+		"overlap":   {23 * time.Hour, 25 * time.Hour, []string{"s"}},
+		"before":    {22 * time.Hour, 24 * time.Hour, nil},
+		"after":     {26 * time.Hour, 28 * time.Hour, nil},
+	} {
+		c := newTransitCluster(t)
+		c.mustSubmit(admission.Drain{Target: "e1", AllowExposed: true, StartAt: c.now.Add(test.otherStart), EndAt: c.now.Add(test.otherEnd)})
+		window := admission.Drain{Target: "e2", AllowExposed: true, StartAt: c.now.Add(24 * time.Hour), EndAt: c.now.Add(26 * time.Hour)}
+		preview := must.Get(admission.PreviewDrain(c.newInput(), window))
+		if expectIDs(t, name+": blocked streams", preview.BlockedStreams, test.blockedIDs...); preview.SafeToPowerOff != (test.blockedIDs == nil) {
+			t.Errorf("%s: the preview is %+v", name, preview)
+		}
+	}
+}

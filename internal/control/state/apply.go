@@ -146,6 +146,11 @@ func (c StreamChange) releasesTime(previous *Stream) bool {
 	return c.Schedule != nil && (c.Schedule.Period != previous.Period || c.Schedule.Phase == PhasePreempted)
 }
 
+// releasesGeneration reports whether change retires a generation of previous. Below cluster version 3, only the oldest counts.
+func (s *State) releasesGeneration(change StreamChange, previous *Stream) bool {
+	return slices.Contains(change.Retire, previous.Generations[0].Number) || (len(change.Retire) > 0 && s.HasClusterVersion(nodeapi.ClusterVersion3))
+}
+
 func (s *State) applyStreamChange(change StreamChange) error {
 	// A new stream gets the highest number, so it follows the deleted streams with its id.
 	offset, exists := s.searchStream(change.ID, cmp.Or(change.Expected.Number, math.MaxUint32))
@@ -165,7 +170,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		held = previous.ComputeHolding(s.graph)
 		s.editLedger().RemoveHolding(held)
 	}
-	if change.Delete || (exists && slices.Contains(change.Retire, previous.Generations[0].Number)) || (exists && change.releasesTime(previous)) {
+	if change.Delete || (exists && (s.releasesGeneration(change, previous) || change.releasesTime(previous))) {
 		s.metadata.ReleaseCount++
 	}
 	if change.Delete {

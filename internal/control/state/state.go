@@ -82,7 +82,7 @@ func (s *State) HasTopology() bool { return s.graph != nil }
 // TopologyVersion counts the committed topologies.
 func (s *State) TopologyVersion() uint64 { return s.metadata.TopologyVersion }
 
-// ReleaseCount counts the changes that have freed the capacity of a base generation, or changed a derating.
+// ReleaseCount counts the changes that have freed the capacity of a generation, or changed a derating.
 func (s *State) ReleaseCount() uint64 { return s.metadata.ReleaseCount }
 
 // Graph returns the topology that all indices in the state refer to.

@@ -1,0 +1,43 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
+)
+
+func TestVictimGetsTheCapacityOfARetiredBypass(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b R:a R:b S:c c:d,10,10 R:d T:c U:d T:e,10 U:e V:c V:e"))
+	victim, newcomer := newSpec(5, "T", "U"), newSpec(5, "T", "V")
+	victim.Protection, victim.Preemptible = api.ProtectionHitless, true
+	newcomer.Protection, newcomer.Priority = api.ProtectionHitless, 5
+	c.createActiveStream("unrelated", newSpec(5, "S", "R"))
+	c.createActiveStream("victim", victim)
+	c.mustSubmit(admission.CreateStream{ID: "news", Spec: newcomer, Preempt: true})
+	c.down = []string{"a"}
+	c.runUntil(10*time.Second, "a bypass", func() bool { return c.FindStream("unrelated").Newest().Kind == state.Bypass })
+	c.mustSubmit(admission.DeleteStream{ID: "news"})
+	if c.runFor(5 * time.Second); !c.FindStream("victim").IsPreempted() {
+		t.Fatal("the victim fits beside the bypass")
+	}
+	c.down = nil
+	c.runUntil(10*time.Second, "the victim's return", func() bool { return !c.FindStream("victim").IsPreempted() })
+}
+
+func TestStreamWithAllowExposedGetsReleasedCapacityAfterAnUndrain(t *testing.T) {
+	c, spec := newCluster(t, topologytest.BuildTopology(t, "S:a S:c T:a T:c a:b c:d,10 R:b R:d U:b U:d")), newSpec(5, "S", "R")
+	spec.AllowExposed = true
+	c.createActiveStream("news", spec)
+	c.expectDrainResult(admission.Drain{Target: "R:d", AllowExposed: true})
+	c.createActiveStream("other", newSpec(5, "T", "U"))
+	c.mustSubmit(admission.Undrain{Target: "R:d"})
+	if c.runFor(5 * time.Second); !c.FindStream("news").Base().IsExposed {
+		t.Fatal("a protected plan fits beside the other stream")
+	}
+	c.mustSubmit(admission.DeleteStream{ID: "other"})
+	c.runUntil(10*time.Second, "a protected plan", func() bool { return len(c.getStream("news").ExposedFailures) == 0 })
+}
