@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
@@ -38,8 +40,8 @@ func findUnstoredDiffs(scan func([]archive.Range) ([][]archive.Entry, error), ho
 	streams := map[string]unstoredDiffs{}
 	var ranges []archive.Range
 	for _, diff := range diffs {
-		if stream, at := cmp.Or(diff.Next, diff.Previous), convertToNanoseconds(diff.Time); at > horizon && changesVersion(diff) {
-			prefix := formatStreamKey(versionPrefix, stream.ID, stream.Number)
+		if at := convertToNanoseconds(diff.Time); at > horizon && changesVersion(diff) {
+			prefix := formatDiffPrefix(diff)
 			if streams[prefix].diffs == nil {
 				ranges = append(ranges, archive.Range{Prefix: prefix, Start: prefix + formatNumbers(uint64(at))})
 			}
@@ -60,6 +62,23 @@ func findUnstoredDiffs(scan func([]archive.Range) ([][]archive.Entry, error), ho
 		}
 	}
 	return streams, nil
+}
+
+func formatDiffPrefix(diff *state.AppliedDiff) string {
+	if diff.Encoded != nil {
+		return formatStreamKey(versionPrefix, diff.Encoded.ID, diff.Encoded.Number)
+	}
+	stream := cmp.Or(diff.Next, diff.Previous)
+	return formatStreamKey(versionPrefix, stream.ID, stream.Number)
+}
+
+// EncodeDiffVersion returns what the history needs of diff, or nil if diff changes no version.
+func EncodeDiffVersion(diff *state.AppliedDiff) *state.EncodedVersion {
+	if diff.Encoded != nil || !changesVersion(diff) {
+		return diff.Encoded
+	}
+	v := buildDiffVersion(diff, 0)
+	return &state.EncodedVersion{ID: v.ID, Number: v.Number, Data: v.appendTo(nil)[0].Data}
 }
 
 // selectDiffsAfter returns the diffs that follow stored. A diff's Time precedes its commit,
@@ -83,6 +102,9 @@ func hasVersion(stream *state.Stream) bool {
 }
 
 func changesVersion(diff *state.AppliedDiff) bool {
+	if diff.Encoded != nil {
+		return true
+	}
 	if !hasVersion(diff.Previous) || !hasVersion(diff.Next) {
 		return hasVersion(diff.Previous) != hasVersion(diff.Next)
 	}
@@ -90,6 +112,12 @@ func changesVersion(diff *state.AppliedDiff) bool {
 }
 
 func buildDiffVersion(diff *state.AppliedDiff, at int64) version {
+	if diff.Encoded != nil {
+		var v version
+		_ = cbor.Unmarshal(diff.Encoded.Data, &v) // It is the result of EncodeDiffVersion, and the snapshot has a checksum.
+		v.At = at
+		return v
+	}
 	if !hasVersion(diff.Next) {
 		return version{ID: diff.Previous.ID, Number: diff.Previous.Number, At: at}
 	}
@@ -110,7 +138,7 @@ func (u unstoredDiffs) listVersions(now int64) (versions []version) {
 		if index+1 < len(u.diffs) {
 			end = convertToNanoseconds(u.diffs[index+1].Time)
 		}
-		if end <= at || !hasVersion(diff.Next) {
+		if end <= at || len(v.Hops) == 0 {
 			end = at + 1
 		}
 		versions = append(versions, v.repeatUntil(end)...)

@@ -11,6 +11,18 @@ import (
 )
 
 func TestResumeIsBackfilledUnlessItIsStored(t *testing.T) {
+	for name, convertDiff := range map[string]func(*state.AppliedDiff){
+		"from the log": func(*state.AppliedDiff) {},
+		"from a snapshot": func(diff *state.AppliedDiff) {
+			*diff = state.AppliedDiff{Time: diff.Time, HasEvent: diff.HasEvent, Encoded: EncodeDiffVersion(diff)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkResumeBackfill(t, convertDiff) })
+	}
+}
+
+func checkResumeBackfill(t *testing.T, convertDiff func(*state.AppliedDiff)) {
+	t.Helper()
 	// The version of second 21 was stored between the decision of the resume and its commit.
 	for _, storedSecond := range []float64{11, 21} {
 		f := newFixture(t)
@@ -25,6 +37,9 @@ func TestResumeIsBackfilledUnlessItIsStored(t *testing.T) {
 		}
 		storedAt := f.getTime(storedSecond).UnixNano()
 		f.entries = buildDiffVersion(diffs[0], storedAt).appendTo(nil)
+		for _, diff := range diffs {
+			convertDiff(diff)
+		}
 		for _, expectedTimes := range [][]int64{{max(storedAt+1, f.getTime(20).UnixNano())}, nil} {
 			f.commit()
 			if isStored := must.Get(FindStoredDiffs(f, diffs)); !isStored[diffs[0]] || isStored[diffs[1]] != (expectedTimes == nil) {

@@ -60,6 +60,7 @@ func PrepareEpoch(
 		return EpochSummary{}, fmt.Errorf("begin epoch %d: %w", epoch, err)
 	}
 
+	recovered.ClearAppliedDiffs() // The history may have later changes, which the recovered state lacks.
 	after := recovered.Load()
 	for _, member := range members {
 		if after.GetRevocations().RejectsNode(member.ID) {

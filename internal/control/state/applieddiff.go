@@ -13,6 +13,15 @@ type AppliedDiff struct {
 	// Time is that of the newest event. Unless HasEvent, that event is from an earlier entry, so Time is only a lower bound.
 	Time     time.Time
 	HasEvent bool
+	// Encoded replaces the streams and the graphs in a diff that was read from a snapshot.
+	Encoded *EncodedVersion
+}
+
+// EncodedVersion is the result of a diff, as package history stores it.
+type EncodedVersion struct {
+	ID     string `json:"id"`
+	Number uint32 `json:"number"`
+	Data   []byte `json:"data"`
 }
 
 // ListAppliedDiffs returns the effect on each stream of commands, which have turned previous into next.
@@ -34,7 +43,7 @@ func ListAppliedDiffs(previous, next *State, commands []*Command) (diffs []*Appl
 	}
 	addDiff := func(before, after *Stream) {
 		if before != after {
-			diffs = append(diffs, &AppliedDiff{before, after, previous.graph, next.graph, eventTime, next.LastEventSequence() != previous.LastEventSequence()})
+			diffs = append(diffs, &AppliedDiff{before, after, previous.graph, next.graph, eventTime, next.LastEventSequence() != previous.LastEventSequence(), nil})
 		}
 	}
 	for id := range ids {

@@ -50,43 +50,44 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 // ReadSnapshot reverses WriteSnapshot. It validates each plan. It omits I3 and
 // plan.Plan.CheckSourceSites, because earlier releases committed topologies that lead to a violation of either.
 func ReadSnapshot(reader io.Reader) (*State, error) {
-	return ReadSnapshotInParallel(reader, func(count int, task func(index int)) {
+	s, _, err := ReadSnapshotInParallel(reader, func(count int, task func(index int)) {
 		for index := range count {
 			task(index)
 		}
 	})
+	return s, err
 }
 
 // TaskRunner calls task with each index below count, in any order or concurrently, and waits for all calls.
 type TaskRunner func(count int, task func(index int))
 
-// ReadSnapshotInParallel is ReadSnapshot with the work on the streams divided into tasks.
-func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, error) {
+// ReadSnapshotInParallel is ReadSnapshot with the work on the streams divided into tasks. It also returns a reader of what follows the snapshot.
+func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, io.Reader, error) {
 	decoder := newStrictDecoder(reader)
 	header, err := readSnapshotHeader(decoder)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	s := &State{metadata: header.Metadata}
+	s, rest := &State{metadata: header.Metadata}, bufio.NewReader(io.MultiReader(decoder.Buffered(), reader))
 	if err := s.checkClusterVersion(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, event := range header.Events {
 		s.events.lastSequence = event.Sequence - 1
 		s.events.appendEvent(event)
 	}
 	if header.Topology == nil {
-		return s, nil
+		return s, rest, nil
 	}
 	if s.graph, err = topology.NewGraph(*header.Topology); err != nil {
-		return nil, fmt.Errorf("snapshot topology: %w", err)
+		return nil, nil, fmt.Errorf("snapshot topology: %w", err)
 	}
 	s.indexOutages()
-	if err := s.readStreams(bufio.NewReader(io.MultiReader(decoder.Buffered(), reader)), header.StreamCount, runTasks); err != nil {
-		return nil, err
+	if err := s.readStreams(rest, header.StreamCount, runTasks); err != nil {
+		return nil, nil, err
 	}
 	s.derateLedger()
-	return s, nil
+	return s, rest, nil
 }
 
 func readSnapshotHeader(decoder *json.Decoder) (*snapshotHeader, error) {

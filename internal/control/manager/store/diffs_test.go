@@ -3,10 +3,11 @@ package store
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
+	"github.com/palomar-broadcast/treecast/internal/control/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/generate"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
@@ -21,9 +22,11 @@ func TestUnstoredDiffsSurviveARestartFromASnapshot(t *testing.T) {
 	if err := errors.Join(must.Get(original.Snapshot())(&snapshot), restarted.Restore(original.Load().Position(), &snapshot)); err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
-	if len(restarted.ListAppliedDiffs()) == 0 {
-		symptom = errors.New("the restarted store has no diff for the history, expected 1")
+	expected, restored := original.ListAppliedDiffs()[0], restarted.ListAppliedDiffs()
+	if len(restored) != 1 {
+		t.Fatalf("the restarted store has %d diffs for the history, expected 1", len(restored))
 	}
-	knownbug.ExpectFailure(t, "leader-change-lost-stream-versions", symptom)
+	if actual := restored[0]; !actual.Time.Equal(expected.Time) || actual.HasEvent != expected.HasEvent || !reflect.DeepEqual(actual.Encoded, history.EncodeDiffVersion(expected)) {
+		t.Errorf("the restored diff is %+v, expected the version of %+v", actual, expected)
+	}
 }

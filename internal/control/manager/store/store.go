@@ -108,19 +108,32 @@ func (s *Store) Apply(position nodeapi.Position, entry []byte) (any, error) {
 	return errors.Join(rejections...), nil
 }
 
-// Snapshot returns a function that writes the current state.
-func (s *Store) Snapshot() (func(io.Writer) error, error) { return s.Load().WriteSnapshot, nil }
+// Snapshot returns a function that writes the current state and the queued diffs.
+func (s *Store) Snapshot() (func(io.Writer) error, error) {
+	current, diffs := s.Load(), s.ListAppliedDiffs()
+	return func(writer io.Writer) error {
+		if err := current.WriteSnapshot(writer); err != nil {
+			return err
+		}
+		return writeDiffs(writer, diffs)
+	}, nil
+}
 
 // Restore replaces the state with a snapshot that was taken at position.
 func (s *Store) Restore(position nodeapi.Position, snapshot io.Reader) error {
-	restored, err := state.ReadSnapshotInParallel(snapshot, RunInParallel)
+	restored, rest, err := state.ReadSnapshotInParallel(snapshot, RunInParallel)
+	if err != nil {
+		return err
+	}
+	diffs, err := readDiffs(rest)
 	if err != nil {
 		return err
 	}
 	restored.SkipTo(position)
 	FillTimingCaches(restored)
 	s.events.add(restored.ListEvents(0, state.MaxEventCount), restored.LastEventSequence())
-	s.ReleaseAppliedDiffs(func(*state.AppliedDiff) bool { return true }) // The snapshot hides the changes that followed them.
+	s.ClearAppliedDiffs() // The snapshot hides the changes that followed them.
+	s.diffs.add(diffs)
 	s.publishState(restored)
 	return nil
 }
