@@ -291,8 +291,8 @@ func checkViewer(f fixture) {
 }
 
 func checkExpiredToken(f fixture) {
-	expiresAt := time.Now().Add(4 * time.Second).Truncate(time.Second)
 	f.runActions(chromedp.Navigate(f.cluster.Config.API[f.findOtherFollower()]))
+	expiresAt := time.Now().Add(4 * time.Second).Truncate(time.Second)
 	token, err := f.cluster.Client.CreateToken(f.test.Context(), api.TokenSpec{Name: "shift", Role: api.RoleViewer, ExpiresAt: expiresAt})
 	requireSuccess(f.test, err)
 	evaluateScript[chromedp.Void](f.browser, "sessionStorage.setItem('treecast-token', %q)", token.Secret)
