@@ -179,6 +179,7 @@ func (g *gatewayHistory) findFinalPlayout(due intervalSet) intervalSet {
 // addOutages adds an incident for each outage of the gateway that kept the stream off air, and returns their time.
 func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 	var offAir, known []interval
+	flowing := expected.intersect(g.builder.source.flowing)
 	for _, outage := range g.builder.listOutages(g.id) {
 		if !expected.overlaps(outage.interval) {
 			continue
@@ -190,9 +191,9 @@ func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 		template := incident{cause: api.CauseGatewayDown, target: g.id, detail: effect.detail, isOngoing: outage.isOngoing}
 		periods := expected.clip(interval{outage.start, effect.end})
 		if known = append(known, periods...); !g.onAir.overlaps(interval{outage.start - 2*second, outage.start}) {
-			periods = periods.intersect(g.builder.source.flowing).subtract(g.collectPartnerLatencies())
+			periods = periods.intersect(flowing)
 		}
-		for _, period := range periods {
+		for _, period := range periods.subtract(g.collectPartnerLatencies(flowing)) {
 			template.interval, template.lostCount = period, estimateLoss(effect.messageRate, interval{period.start, period.end - int64(effect.recovered)})
 			g.incidents, offAir = append(g.incidents, template), append(offAir, period)
 		}
@@ -202,8 +203,9 @@ func (g *gatewayHistory) addOutages(expected intervalSet) intervalSet {
 	return newIntervalSet(offAir...)
 }
 
-// collectPartnerLatencies returns the times from the source's first message until it left the site's other gateway. No output was due then.
-func (g *gatewayHistory) collectPartnerLatencies() intervalSet {
+// collectPartnerLatencies returns the times from the start of each part of flowing until its first message left the site's other gateway.
+// No output was due then. flowing is the time in which the site was a receiver and the source had messages.
+func (g *gatewayHistory) collectPartnerLatencies(flowing intervalSet) intervalSet {
 	var periods []interval
 	for id, site := range g.builder.sites {
 		if id == g.id || site != g.builder.sites[g.id] {
@@ -213,9 +215,11 @@ func (g *gatewayHistory) collectPartnerLatencies() intervalSet {
 			if span.Kind != nodeapi.RecordReceiverSpan || span.OnAirAt == 0 {
 				continue
 			}
-			earliest := span.OnAirAt - int64(span.PlayoutDelay) - deathTolerance
-			if flowing := g.builder.source.flowing.clip(interval{earliest, span.OnAirAt}); len(flowing) > 0 && flowing[0].start > earliest {
-				periods = append(periods, interval{flowing[0].start, span.OnAirAt})
+			earliest := span.OnAirAt - int64(span.PlayoutDelay+verdict.SettleTime)
+			for _, part := range flowing.clip(interval{earliest, span.OnAirAt}) {
+				if latency := (interval{part.start, span.OnAirAt}); part.start > earliest && !g.onAir.overlaps(latency) {
+					periods = append(periods, latency)
+				}
 			}
 		}
 	}

@@ -69,3 +69,45 @@ func TestRemovalOfTheInputInUseIsASwitchBeforeTheNextUpload(t *testing.T) {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }
+
+// newLatePairFixture has a stream that flows from 10 s, and that the pair east receives from 40 s. east-a stalls from 30 to 60 s.
+// The first message arrives at east-b at arrivalTime, and its latency is 4 s.
+func newLatePairFixture(t *testing.T, editEarlier func(*version), arrivalTime float64) *fixture {
+	f := newPairFixture(t)
+	earlier := f.stream
+	earlier.Hops, f.entries = earlier.Hops[:2], nil
+	editEarlier(&earlier)
+	f.addVersion(0, earlier)
+	f.addVersion(40, f.stream)
+	f.addVersion(100, version{})
+	for _, node := range []string{"studio", "east-b"} {
+		f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+	}
+	f.addStall("east-a", 30, 60)
+	f.addRecord("studio", 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+	for node, times := range map[string][2]float64{"east-a": {60, 60}, "east-b": {40, arrivalTime}} {
+		f.addRecord(node, times[0], 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverSpan, OnAirAt: f.getTime(times[1] + 4).UnixNano(), PlayoutDelay: 4 * time.Second})
+	}
+	return f
+}
+
+func TestPairThatJoinsDuringAnOutageHasAFailover(t *testing.T) {
+	for name, test := range map[string]struct {
+		editEarlier func(*version)
+		expected    string
+	}{
+		"added":   {func(*version) {}, "56 0 0, failover east-a 0"},
+		"resumed": {func(v *version) { v.SuspendedSites = []string{"east"} }, "56 0 0, suspended  44100, failover east-a 0"},
+	} {
+		if actual := newLatePairFixture(t, test.editEarlier, 40.1).formatReport(); actual != test.expected {
+			t.Errorf("%s: got %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestOutageEndsWhenThePartnerDelivers(t *testing.T) {
+	f := newLatePairFixture(t, func(*version) {}, 45)
+	if actual, expected := f.formatReport(), "60 9 0, gateway-down east-a 9000"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -149,7 +150,8 @@ func (s *siteHistory) extendUntilOnAir(periods intervalSet) (extended intervalSe
 	return extended
 }
 
-// listRecordedIncidents returns the gateways' incidents. One that began while the site's other gateway delivered becomes a failover.
+// listRecordedIncidents returns the gateways' incidents. One that the site's other gateway can make up for ends
+// when that delivers. If it does so from the start, the incident becomes a failover.
 func (s *siteHistory) listRecordedIncidents() (incidents []incident) {
 	for _, g := range s.gateways {
 		var partnerDelivery intervalSet
@@ -164,6 +166,9 @@ func (s *siteHistory) listRecordedIncidents() (incidents []incident) {
 			if g.isOwnFault(&fault) && partnerDelivery.contains(interval{fault.start, fault.start + int64(plan.MaxGap)}) {
 				fault.detail = fmt.Sprintf("%s at %s for %v; the site's other gateway delivered", fault.cause, g.id, fault.getDuration().Round(time.Millisecond))
 				fault.cause, fault.end, fault.lostCount = api.CauseFailover, fault.start, 0
+			} else if covered := partnerDelivery.clip(fault.interval).selectLong(plan.MaxGap); g.isOwnFault(&fault) && len(covered) > 0 {
+				share := float64(covered[0].start-fault.start) / float64(fault.getDuration())
+				fault.end, fault.lostCount, fault.isOngoing = covered[0].start, uint64(math.Ceil(share*float64(fault.lostCount))), false
 			}
 			if fault.cause != api.CauseNoOutput { // The verdict tells whether that applies to the site.
 				incidents = append(incidents, fault)
