@@ -84,10 +84,13 @@ type writtenBatch struct {
 func (s *siteOutputs) releaseMessages(now monotime.Time) ([]playout.Message, monotime.Time) {
 	confirmedAt, delay := s.lease.GetConfirmation()
 	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(batch writtenBatch) bool { return batch.writtenAt <= confirmedAt })
-	if !s.lease.HasCurrentClaim() { // no partner could take over
-		return s.queue.Release(now)
-	}
 	return s.queue.ReleaseWhile(now, func(header playout.Header) bool {
+		if s.startsTake(now, header.Mark) {
+			return false
+		}
+		if !s.lease.HasCurrentClaim() { // no partner could take over
+			return true
+		}
 		count := len(s.unconfirmed)
 		if count > 0 && (time.Duration(int32(header.Ingest-s.unconfirmed[0].firstIngest))*time.Microsecond).Abs() >= max(maxRepeatTime, 2*delay) {
 			return false

@@ -73,7 +73,7 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 			r.set.schedules.reconcile()
 		case !output.isTakePending():
 		// One that follows another take cuts at once, so that the displaced stream does not return in between.
-		case hasMessage && r.releasedMark >= output.start, output.dueAt != 0 && output.access == accessQueued && output.holder.owner.hasDisplacedRival():
+		case hasMessage && r.hasReachedStart(output), output.dueAt != 0 && output.access == accessQueued && output.holder.owner.hasDisplacedRival():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
 		case output.setupDeadline != 0 && r.isReceivingBefore(now, output.start): // markReader ends this after computeMaxAge
 			output.dueAt = max(output.dueAt, now.Add(r.playout.GetLatency()+plan.MaxGap/2))
@@ -83,11 +83,31 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 				output.setupDeadline = 0
 			}
 		}
+		if output.dueAt > now && r.hasMessagesForAllOutputs() { // the taker is late, and not silent
+			output.dueAt = max(output.dueAt, now.Add(plan.MaxGap/2))
+		}
 		if r.cutIfDue(now, output); output.isTakePending() && output.dueAt > now {
 			deadline = min(deadline, output.dueAt)
 		}
 	}
 	return deadline
+}
+
+// hasReachedStart reports whether a message that is due belongs to the interval of output. Those
+// of a site's output are due when they can leave its queue, which may have a backlog or wait for an earlier booking.
+func (r *receiver) hasReachedStart(output *streamOutput) bool {
+	site := r.site
+	if site == nil || !slices.Contains(site.outputs, output) {
+		return r.releasedMark >= output.start
+	}
+	return site.queue.GetNextMark() >= output.start && (output.access == accessQueued || !slices.ContainsFunc(site.outputs, site.isBlockedBy))
+}
+
+// startsTake reports whether a message with mark must stay in the queue until cutTakes has seen it there.
+func (s *siteOutputs) startsTake(now monotime.Time, mark nodeapi.Mark) bool {
+	return slices.ContainsFunc(s.outputs, func(output *streamOutput) bool {
+		return output.isTakePending() && (output.dueAt == 0 || output.dueAt > now) && mark >= output.start
+	})
 }
 
 // isReceivingBefore reports whether the stream is flowing, and its source has yet to mark a message with start.

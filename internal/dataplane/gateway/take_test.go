@@ -221,3 +221,50 @@ func TestSuspendedTakerKeepsTheOutputThroughAChange(t *testing.T) {
 		})
 	}
 }
+
+// The site's outputs of a booking wait together for its predecessor, and then have that much backlog.
+func TestTakeBehindAHandoverDoesNotPause(t *testing.T) {
+	const start, bookedURL = nodeapi.Mark(1e18), "udp://127.0.0.1:6012"
+	for _, takeDelay := range []time.Duration{0, 500 * time.Millisecond, 1600 * time.Millisecond} {
+		t.Run(fmt.Sprint("the take follows the handover by ", takeDelay), func(t *testing.T) {
+			n := newTakeNetwork(t)
+			n.stopEncoders(true)
+			n.addNextBooking(1500*time.Millisecond, 0)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				programme := buildTaker(streams[0], networkLatency)
+				programme.Number, programme.EndAt = 3, time.Time{}
+				editOutput(&programme, func(output *nodeapi.Output) { output.URLs, output.Intervals = nil, nil })
+				for index := range streams {
+					editOutput(&streams[index], func(output *nodeapi.Output) { output.SiteURLs = []string{bookedURL} })
+				}
+				return append(streams, programme)
+			})
+			n.advance(100 * time.Millisecond)
+			n.packetCount = 0
+			n.stopEncoders(false)
+			n.advance(2 * time.Second)
+			n.startNextBooking()
+			n.advance(takeDelay)
+			interval := nodeapi.OutputInterval{TakeRank: 1}
+			if takeDelay > 0 {
+				interval.Start = start
+			}
+			for _, node := range n.nodes {
+				node.table.ManagerClockOrigin = time.Unix(0, int64(start)-int64(node.readClock()))
+			}
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				editOutput(&streams[1], func(output *nodeapi.Output) {
+					output.SiteURLs, output.Intervals = []string{bookedURL, siteURL}, map[string]nodeapi.OutputInterval{siteURL: interval}
+				})
+				streams[1].LatestStart = interval.Start
+				return streams
+			})
+			firstIndex := n.packetCount
+			n.advance(4 * time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "21"}, 20*time.Millisecond)
+			if !slices.ContainsFunc(n.decoders[siteURL].messages, func(packet []byte) bool { return packet[11] == 1 && getPacketIndex(packet) == firstIndex }) {
+				t.Errorf("%s lacks packet %d, which is the taker's first", siteURL, firstIndex)
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package playout
 import (
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
@@ -33,6 +34,12 @@ func (b *Backlog) GetDelay(now monotime.Time) time.Duration {
 	}
 	oldest, _ := b.queue.Peek()
 	return now.Sub(oldest.dueAt)
+}
+
+// GetNextMark returns the mark of the oldest message. The backlog must not be empty.
+func (b *Backlog) GetNextMark() nodeapi.Mark {
+	oldest, _ := b.queue.Peek()
+	return oldest.Mark
 }
 
 // Push stores copies of messages, and returns how many it dropped because it held maxSize bytes.
