@@ -77,6 +77,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a holder that reads slowly keeps its lease":              172,
 		"a failover waits for a relay's table":                    208,
 		"a merge's replay repeats across a handover":              941,
+		"a backup gateway's backlog arrives with a new start":     4057,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

@@ -76,9 +76,8 @@ func (c *contribution) Skip(monotime.Time, forwarding.Discontinuity) { c.unpacke
 
 // HandleMessage implements framing.Handler.
 func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp, message []byte) {
-	// While the stream depends on the backup source, only that knows whether a message follows the latest start.
-	if selector := c.merge.selector; c.unpacker.GetMark() < selector.pipeline.marks.start && selector.local.health.GetScore(now, true) != health.ScoreGood {
-		selector.pipeline.marks.certainAt = now + 1
+	if selector := c.merge.selector; selector.local.health.GetScore(now, true) != health.ScoreGood {
+		selector.pipeline.marks.recordContribution(now, c.unpacker.GetMark())
 	}
 	if next := c.merge.selector.pipeline.successor.findMergePoint(); next != nil {
 		if now.Sub(c.merge.selector.pipeline.endedAt) > plan.MaxGap {

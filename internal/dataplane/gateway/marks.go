@@ -46,14 +46,24 @@ type markWriter struct {
 	start nodeapi.Mark
 	// The messages that arrive from certainAt on follow start. learnedAt is zero for the start in the stream's first entry.
 	certainAt, learnedAt monotime.Time
-	isConfigured         bool
+	// contributedAt is the latest arrival in recordContribution.
+	contributedAt monotime.Time
+	isConfigured  bool
 }
 
 func (w *markWriter) configure(now monotime.Time, clock managerClock, start nodeapi.Mark) {
 	if w.isConfigured && start != w.start {
 		w.certainAt, w.learnedAt = min(now, clock.convertToLocal(now, time.Unix(0, int64(start))).Add(nodeapi.MaxClockError)), now
+		w.certainAt = max(w.certainAt, w.contributedAt+1) // that message may be unpublished, and of any age
 	}
 	w.start, w.isConfigured = start, true
+}
+
+// recordContribution takes a message of a backup source on which the stream depends. Only its mark tells whether it follows a start.
+func (w *markWriter) recordContribution(arrival monotime.Time, mark nodeapi.Mark) {
+	if w.contributedAt = arrival; mark < w.start {
+		w.certainAt = arrival + 1
+	}
 }
 
 // getMark returns zero for a message that needs no mark.
