@@ -78,6 +78,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a failover waits for a relay's table":                    208,
 		"a merge's replay repeats across a handover":              941,
 		"a backup gateway's backlog arrives with a new start":     4057,
+		"a stream that starts during an outage has no detour":     9650,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

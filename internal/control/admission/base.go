@@ -64,15 +64,14 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 }
 
 // planRequested returns the generations that implement stream.Spec: a base, and
-// a bypass if the stream has one now, if the base cannot avoid a drain, or if the outage cuts the base off.
+// a bypass if the base uses anything that is drained or down.
 func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	base, refused := in.planBase(stream)
 	if refused != nil {
 		return nil, refused
 	}
 	generations := []state.Generation{base}
-	hasBypass := len(stream.Generations) > 0 && stream.Newest().Kind == state.Bypass
-	if in.State.Excluded().Intersects(base.Plan) || (hasBypass && in.State.Outage().Intersects(base.Plan)) || missesReachableReceiver(in.State, base.Plan) {
+	if in.State.Excluded().Intersects(base.Plan) || in.State.Outage().Intersects(base.Plan) {
 		if bypass, err := in.planBypass(stream, base); err == nil {
 			generations = append(generations, bypass)
 		}
@@ -92,17 +91,6 @@ func (in Input) checkHigherRate(stream *state.Stream, generations []state.Genera
 	}
 	return &refusedPlan{streamID: stream.ID, request: newPlanRequest(in.State.Graph(), stream), err: &planner.Refusal{Reason: planner.ReasonUnreachable, Message: fmt.Sprintf(
 		"no path to %s has capacity for rate_mbps %v during the failure of %s", formatIDs(cutOff), stream.Spec.RateMbps, formatIDs(outage.IDs()))}}
-}
-
-// missesReachableReceiver reports whether the outage cuts p off from a receiver that has another path.
-func missesReachableReceiver(current *state.State, p *plan.Plan) bool {
-	if !current.Outage().Intersects(p) {
-		return false
-	}
-	isReachable := current.Unavailable().MarkReachable(p.Source)
-	return slices.ContainsFunc(p.ListReceivers(current.Graph()), func(receiver topology.NodeIndex) bool {
-		return isReachable[receiver] && !current.Outage().Delivers(p, receiver)
-	})
 }
 
 // planBase plans on the full topology, whatever is down, and gives up its preferences one at a time.

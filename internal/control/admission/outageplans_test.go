@@ -22,6 +22,18 @@ func TestRequestDuringAnOutageReachesItsReceivers(t *testing.T) {
 	}
 }
 
+func TestRequestDuringAnOutageCoversASecondFailure(t *testing.T) {
+	c := newCluster(t, topologytest.BuildTopology(t, "S:a,1000 S:b,1000,2 S:c,50,6 a:R,1000 b:R,1000,2 c:R,50,6 a:b,1000 b:c a:c"))
+	c.down = []string{"b"}
+	c.runFor(5 * time.Second)
+	c.mustSubmit(c.newBooking("created", 1, 0, 0))
+	if stream := c.FindStream("created"); !c.Outage().Intersects(stream.Base().Plan) {
+		t.Fatal("the base plan does not use relay b")
+	} else if exposed := c.ListExposedFailures(stream); len(exposed) > 0 {
+		t.Errorf("the exposed failures are %v, expected none", exposed)
+	}
+}
+
 func TestDrainDoesNotMoveProtectionToAFailedRelay(t *testing.T) {
 	for _, allowExposed := range []bool{false, true} {
 		c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b S:c a:R b:R c:R a:b b:c a:c"))
