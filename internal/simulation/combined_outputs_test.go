@@ -1,17 +1,14 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -19,6 +16,12 @@ var outputScheduleCount = flag.Uint64("output-schedules", 8, "number of combined
 
 func TestCombinedSchedulesWithOutputChanges(t *testing.T) {
 	runSeeds(t, *outputScheduleCount, runOutputSchedule)
+}
+
+var transferScheduleCount = flag.Uint64("transfer-schedules", 3, "number of combined schedules in which a URL moves between the keys of two gateways")
+
+func TestCombinedSchedulesWithOutputTransfers(t *testing.T) {
+	runSeeds(t, *transferScheduleCount, func(t *testing.T, seed uint64) { runCombinedChannels(t, seed, (*process).runKeyTransfer) })
 }
 
 func TestOutputSeedsThatFoundDefects(t *testing.T) {
@@ -29,31 +32,13 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		"the second take of a chain cuts before the first":        175,
 		"a running taker cuts before its source has the table":    390,
 		"a slow gateway repeats what it gets from its site's key": 479,
+		"a slow holder keeps sending what it gives to its site":   389,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
 			runOutputSchedule(t, seed)
 		})
 	}
-}
-
-func TestOutputMovesFromASlowGatewayToItsSite(t *testing.T) {
-	t.Parallel()
-	runCombinedChannels(t, 389, func(p *process) {
-		p.markKnownBug = func(violations []oracle.Violation) (others []oracle.Violation) {
-			var symptom error
-			for _, violation := range violations {
-				if text := fmt.Sprint(violation); strings.HasPrefix(text, "repeated: g0-a:10011 ") {
-					symptom = errors.New(text)
-				} else {
-					others = append(others, violation)
-				}
-			}
-			knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
-			return others
-		}
-		p.runOutputChanges()
-	})
 }
 
 func runOutputSchedule(t *testing.T, seed uint64) {
@@ -158,4 +143,26 @@ func (p *process) runKeyChange(c *channel) {
 	urls[from], urls[to] = api.URLList{}, slices.Concat(urls[to], urls[from])
 	p.sleepUntil(p.drawTime(p.random.IntN(2)))
 	p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
+}
+
+// runKeyTransfer moves a URL from the key of one gateway of a pair to that of the other.
+func (p *process) runKeyTransfer() {
+	c := p.drawChannel()
+	stream := p.createStream(c, 0, oracle.Never, admission.CreateStream{})
+	siteID := drawPreferredElement(p.random, c.spec.Receivers, func(id string) bool { return len(p.listGateways(id)) == 2 })
+	outputs, urls := c.selectOutputs(siteID)
+	if stream == nil || len(outputs) < 2 {
+		return
+	}
+	gatewayIDs, from := p.listGateways(siteID), outputs[1].Gateways[0]
+	to := gatewayIDs[1-slices.Index(gatewayIDs, from)]
+	if urls[from], urls[to] = (api.URLList{}), urls[from]; p.random.IntN(2) == 0 {
+		p.startProcess(func(p *process) { p.changeLatency(c) })
+	}
+	p.sleepUntil(p.drawTime(p.random.IntN(2)))
+	p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
+	p.sleepUntil(p.instants[1] + 5*time.Second)
+	if slices.ContainsFunc(p.record.Faults, func(fault *oracle.Fault) bool { return fault.Gateway == to }) {
+		outputs[1].Gateways = []string{to} // The output depends on one gateway at a time.
+	}
 }

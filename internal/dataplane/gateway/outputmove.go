@@ -16,19 +16,24 @@ const moveTimeout = maxHoldTime
 // outputMove moves a URL between the key of one gateway of a pair, its owner, and the key of their site. The two get their
 // tables at different times, so each keeps the URL's old key until the owner holds the lease. The change then moves no sender (I4).
 type outputMove struct {
-	// applied is the entry in effect. While a move waits, entry and partner are those of the table.
+	// applied is the entry in effect. While a move waits, entry is the one that completes it.
 	applied, entry *nodeapi.Output
-	partner        *nodeapi.Partner
 	isOwner        bool
 	deadline       monotime.Time
 	queriedAt      monotime.Time
 }
 
-// outputBoundary divides the messages of a URL between its site's key and an owner that has no lease for it (outputquery.go).
+// outputBoundary divides the messages of a URL between two gateways that share no lease for it (outputquery.go).
 type outputBoundary struct {
-	// firstPosition is the first message that the output has got, and partnerStart that of the owner's output.
+	// firstPosition is the first message that the output has got, and partnerStart that of the partner's output.
 	firstPosition, partnerStart streampos.Position
 	hasReachedPartnerStart      bool
+	// transferDeadline is set while the table gives the URL of this gateway to its partner (outputtransfer.go).
+	transferDeadline monotime.Time
+}
+
+func (o *streamOutput) hasEndedAtPartnerStart() bool {
+	return o.hasReachedPartnerStart && o.backlog.Len() == 0
 }
 
 // limitMessages returns the messages that precede partnerStart.
@@ -62,11 +67,6 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	if move.applied == nil {
 		return entry, partner
 	}
-	for _, output := range r.listOutputs() {
-		if !isCeded(entry, output.url) { // an update may have reversed the move
-			output.partnerStart, output.hasReachedPartnerStart = streampos.Position{}, false
-		}
-	}
 	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
 	hasMoves := len(entering)+len(leaving) > 0
 	if hasMoves && move.entry == nil {
@@ -91,7 +91,7 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	if maps.Copy(deferred.Intervals, entry.Intervals); len(entry.URLs)+len(entry.SiteURLs) == 0 {
 		deferred.Latency = move.applied.Latency // an entry without URLs has no automatic latency
 	}
-	move.entry, move.partner, move.isOwner = entry, partner, len(ownEntering) > 0 || gainsURL
+	move.entry, move.isOwner = entry, len(ownEntering) > 0 || gainsURL
 	return &deferred, r.site.lease.entry
 }
 
@@ -110,26 +110,34 @@ func filterURLs(urls []string, isKept func(string) bool) []string {
 func (r *receiver) completeMoves(now monotime.Time) {
 	move, site := &r.move, r.site
 	isPartnerAbsent := !site.lease.HasCurrentClaim() && site.lease.GetPartnerClaim().Rank == 0
-	isDue := now >= move.deadline
+	isDue, leaving, entering := now >= move.deadline, listMovedURLs(move.applied, move.entry), r.listEnteringOutputs()
 	switch {
 	case !move.isOwner: // An owner that seems absent may only be slow.
-		isDue = isDue || site.isHeldByPartner() || r.queryPartnerStarts(now)
+		ceded := r.listCededOutputs()
+		isDue = isDue || site.isHeldByPartner() || (len(ceded) > 0 && !slices.ContainsFunc(ceded, func(output *streamOutput) bool { return !output.hasEndedAtPartnerStart() }))
+	case site.isSending && !site.isExclusive && len(leaving) == 0: // The partner may take over, and would send the URL too.
+		isDue = true
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
 		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
-	case site.isBehindHolder(now) && len(listMovedURLs(move.applied, move.entry)) > 0:
+	case site.isBehindHolder(now) && len(leaving) > 0:
 		return // the partner has sent what this gateway is playing
-	case isDue:
-		r.eventCount++ // the partner stops at another position
+	case isDue, len(leaving) == 0 && slices.ContainsFunc(entering, func(output *streamOutput) bool { return output.partnerStart.Epoch != 0 }):
+		isDue = true
+		r.eventCount++ // the partner stops or starts at another position
 	}
-	if entry := move.entry; isDue {
-		move.entry, move.isOwner = nil, false
-		leaving := listMovedURLs(move.applied, entry)
-		r.applyEntry(now, entry, move.partner)
-		for _, output := range r.timedOutputs {
-			if slices.Contains(leaving, output.url) {
-				output.sentThrough = site.sentThrough
-			}
+	if !isDue {
+		return
+	}
+	r.sendStartQueries(now, entering)
+	entry := move.entry
+	move.entry, move.isOwner = nil, false
+	r.applyEntry(now, entry, r.partner)
+	for _, output := range r.listOutputs() {
+		if slices.Contains(leaving, output.url) {
+			output.sentThrough = site.sentThrough
+		} else if slices.ContainsFunc(entering, func(previous *streamOutput) bool { return previous.url == output.url }) {
+			output.sentThrough = site.monitor.playedThrough
 		}
-		r.set.schedules.reconcile()
 	}
+	r.set.schedules.reconcile()
 }

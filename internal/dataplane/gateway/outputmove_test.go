@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -56,6 +57,96 @@ func TestOutputChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
 			}
 		}
 	}
+}
+
+// newKeyNetwork returns a network that has sent for a second with siteURL under key, and the first entries of its gateways.
+func newKeyNetwork(t *testing.T, key string, otherSiteURLs []string) (*network, map[string]nodeapi.Stream) {
+	n := newTakeNetwork(t)
+	originals := map[string]nodeapi.Stream{"a": *n.getEntry("a"), "b": *n.getEntry("b")}
+	n.stopEncoders(true)
+	for _, id := range []string{"a", "b"} {
+		n.setOutputKey(id, originals[id], key, otherSiteURLs)
+		n.getNode(id).start()
+	}
+	n.advance(1500 * time.Millisecond)
+	n.packetCount = 0
+	n.stopEncoders(false)
+	n.advance(time.Second)
+	return n, originals
+}
+
+func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {
+		for _, ids := range [][3]string{{"s", "a", "b"}, {"b", "s", "a"}, {"a", "b", "s"}} {
+			t.Run(fmt.Sprintf("order of the tables %v, other outputs %d", ids, len(otherSiteURLs)), func(t *testing.T) {
+				t.Parallel()
+				n, originals := newKeyNetwork(t, "a", otherSiteURLs)
+				originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+				for _, id := range ids {
+					n.getNode(id).table.ManagerClockOrigin = handoverTime.Add(-time.Duration(n.getNode(id).readClock()))
+				}
+				for _, id := range ids {
+					if id == "s" {
+						n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, id)
+					} else {
+						n.setOutputKey(id, originals[id], "b", otherSiteURLs)
+					}
+					n.advance(100 * time.Millisecond)
+				}
+				n.advance(time.Second)
+				if outputs := n.getNode("a").measure().Receivers[1].Outputs; len(outputs) != len(otherSiteURLs) {
+					t.Errorf("a has the outputs %v after the move", outputs)
+				}
+				n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestGatewayKeepsAURLOnlyForAMoveToItsPartner(t *testing.T) {
+	for _, test := range []struct {
+		name               string
+		hasPartnerURLFirst bool
+		expectedTime       time.Duration
+	}{{"the partner is down", false, networkLatency + plan.MaxGap}, {"both have had the URL", true, 0}} {
+		t.Run(test.name, func(t *testing.T) {
+			n, originals := newKeyNetwork(t, "a", nil)
+			if n.getNode("b").isStopped = true; test.hasPartnerURLFirst {
+				originals["a"].Output.SetPartnerURLs([]string{siteURL})
+				n.setOutputKey("a", originals["a"], "a", nil)
+			}
+			n.setOutputKey("a", originals["a"], "b", nil)
+			previousCount := len(n.decoders[siteURL].messages)
+			n.advance(moveTimeout)
+			if sent := time.Duration(len(n.decoders[siteURL].messages)-previousCount) * packetInterval; (sent - test.expectedTime).Abs() > packetInterval {
+				t.Errorf("a sent %v of the stream after the update, expected %v", sent, test.expectedTime)
+			}
+		})
+	}
+}
+
+func TestOutputMovesToTheSiteKeyDuringATakeover(t *testing.T) {
+	const tableDelay = 200 * time.Millisecond
+	otherSiteURLs := []string{"udp://127.0.0.1:6012"}
+	n, originals := newKeyNetwork(t, "a", otherSiteURLs)
+	n.setOutputKey("b", originals["b"], "site", otherSiteURLs)
+	n.advance(20 * time.Millisecond)
+	n.getNode("a").table.IsDrained = true // This moves the lease to b while a has the old key.
+	n.getNode("a").applyTable()
+	n.advance(tableDelay)
+	n.setOutputKey("a", originals["a"], "site", otherSiteURLs)
+	n.advance(moveTimeout + time.Second)
+	extraCount := -n.finish()
+	extraCount += len(n.decoders[siteURL].messages)
+	if repeated := time.Duration(extraCount) * packetInterval; repeated < 0 || repeated > tableDelay+maxRepeatTime {
+		t.Fatalf("the output got %d packets more than were sent, expected at most those of the table's delay", extraCount)
+	}
+	var symptom error
+	if extraCount > 0 {
+		symptom = fmt.Errorf("%d packets repeated", extraCount)
+	}
+	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
 }
 
 func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
-// The gateway that a URL moves to takes no lease for it if it has never had the URL's old key, as after a restart. Its partner
-// therefore asks it, on their link, with which message its output starts, and ends its own output ahead of that message.
+// A lease does not order the two gateways' outputs of a URL that moves if one has restarted, if the move is between their own keys, or after
+// a takeover. The one that gives the URL up therefore asks its partner, on their link, with which message its output starts, and ends ahead of that.
 
 // The kinds are below the first byte of any heartbeat, so an older build ignores them.
 const (
@@ -24,7 +25,7 @@ const (
 // maxStartFrameCount bounds the frames that wait for a Step. A query is repeated.
 const maxStartFrameCount = 1024
 
-// startMessage is the body of a routed frame. A query has no Position.
+// startMessage is the body of a routed frame. The Position of a query is how far a URL that moves to the site's key has got, or zero.
 type startMessage struct {
 	Kind                uint8
 	Stream, URLChecksum uint32
@@ -73,7 +74,7 @@ func (g *Gateway) handleStartFrames(now monotime.Time) {
 			case !bytes.Equal(frame.path, wire.FormatPath([]string{neighborID, g.engine.GetNodeID()})):
 			case frame.Kind == kindStartQuery:
 				r.answerStartQuery(now, neighborID, frame.startMessage)
-			case frame.Kind == kindStartResponse && r.move.entry != nil && neighborID == r.site.lease.entry.ID:
+			case frame.Kind == kindStartResponse:
 				r.acceptStartResponse(now, frame.startMessage)
 			}
 		}
@@ -83,38 +84,69 @@ func (g *Gateway) handleStartFrames(now monotime.Time) {
 
 // answerStartQuery sends nothing until the output has a message.
 func (r *receiver) answerStartQuery(now monotime.Time, neighborID string, message startMessage) {
-	output := message.findOutput(r.timedOutputs)
-	if output == nil || r.env.isHeld {
-		return
+	var start streampos.Position
+	if output := message.findOutput(r.timedOutputs); output != nil && output.transferDeadline == 0 && message.Position.Epoch == 0 {
+		start = cmp.Or(output.firstPosition, r.playout.FindFirstPosition(output.start))
+	} else if r.site != nil && neighborID == r.site.lease.entry.ID && message.Position.Epoch != 0 {
+		if output := message.findOutput(r.site.outputs); output != nil {
+			start, output.sentThrough = output.firstPosition, message.Position
+		}
 	}
-	if message.Kind, message.Position = kindStartResponse, output.firstPosition; message.Position.Epoch == 0 {
-		message.Position = r.playout.FindFirstPosition(output.start)
-	}
-	if message.Position.Epoch != 0 {
+	if message.Kind, message.Position = kindStartResponse, start; start.Epoch != 0 && !r.env.isHeld {
 		r.env.sendStartMessage(now, neighborID, message)
 	}
 }
 
 func (r *receiver) acceptStartResponse(now monotime.Time, message startMessage) {
-	if output := message.findOutput(r.listCededOutputs()); output != nil && output.partnerStart.Epoch == 0 {
-		output.partnerStart = message.Position
-		r.move.deadline = max(r.move.deadline, now.Add(r.playout.GetLatency()+plan.MaxGap))
+	output := message.findOutput(r.listQueryingOutputs())
+	if output == nil || output.partnerStart.Epoch != 0 {
+		return
+	}
+	output.partnerStart = message.Position
+	if deadline := now.Add(r.playout.GetLatency() + plan.MaxGap); output.transferDeadline != 0 {
+		output.transferDeadline = deadline
+	} else {
+		r.move.deadline = max(r.move.deadline, deadline)
 	}
 }
 
-// listCededOutputs returns the site's outputs that the table gives only to the partner.
+// listCededOutputs returns the site's outputs that a waiting move gives only to the partner.
 func (r *receiver) listCededOutputs() []*streamOutput {
+	if r.move.entry == nil {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(r.site.outputs), func(output *streamOutput) bool { return !isCeded(r.move.entry, output.url) })
 }
 
-// queryPartnerStarts reports whether there are ceded outputs, and all have reached the partner's start.
-func (r *receiver) queryPartnerStarts(now monotime.Time) (haveEnded bool) {
-	outputs := r.listCededOutputs()
+// listEnteringOutputs returns the outputs of this gateway that a waiting move gives to the site.
+func (r *receiver) listEnteringOutputs() []*streamOutput {
+	if r.move.entry == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.timedOutputs), func(output *streamOutput) bool { return !slices.Contains(r.move.entry.SiteURLs, output.url) })
+}
+
+func (r *receiver) listQueryingOutputs() []*streamOutput {
+	transferred := slices.DeleteFunc(slices.Clone(r.timedOutputs), func(output *streamOutput) bool { return output.transferDeadline == 0 })
+	return slices.Concat(r.listCededOutputs(), r.listEnteringOutputs(), transferred)
+}
+
+func (r *receiver) queryPartnerStarts(now monotime.Time) {
 	if now.Sub(r.move.queriedAt) >= maxRepeatTime {
 		r.move.queriedAt = now
-		for _, output := range outputs {
-			r.env.sendStartMessage(now, r.site.lease.entry.ID, startMessage{Kind: kindStartQuery, Stream: r.info.Number, URLChecksum: crc32.ChecksumIEEE([]byte(output.url))})
+		r.sendStartQueries(now, r.listQueryingOutputs())
+	}
+}
+
+// sendStartQueries asks every neighbour, because a table without a lease does not name the partner. A relay ignores a query.
+func (r *receiver) sendStartQueries(now monotime.Time, outputs []*streamOutput) {
+	for _, output := range outputs {
+		query := startMessage{Kind: kindStartQuery, Stream: r.info.Number, URLChecksum: crc32.ChecksumIEEE([]byte(output.url))}
+		if slices.Contains(r.listEnteringOutputs(), output) {
+			query.Position = r.site.monitor.playedThrough
+		}
+		for neighborID := range r.env.engine.IterateNeighbors() {
+			r.env.sendStartMessage(now, neighborID, query)
 		}
 	}
-	return len(outputs) > 0 && !slices.ContainsFunc(outputs, func(output *streamOutput) bool { return !output.hasReachedPartnerStart || output.backlog.Len() > 0 })
 }

@@ -58,7 +58,12 @@ type receiver struct {
 	recorder  receiverRecorder
 
 	directOutputs []*streamOutput
-	move          outputMove
+	// entry and partner are those of the table.
+	entry   *nodeapi.Output
+	partner *nodeapi.Partner
+	move    outputMove
+	// hasTransfers is set while an output has a transferDeadline.
+	hasTransfers bool
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
 	eventCount                uint64
@@ -80,8 +85,10 @@ func newReceiver(owner *streamState, set *receiverSet) *receiver {
 }
 
 func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
-	entry, partner = r.deferMoves(now, entry, partner)
-	r.applyEntry(now, entry, partner)
+	deferredEntry, deferredPartner := r.deferMoves(now, r.deferTransfers(now, entry), partner)
+	r.applyEntry(now, deferredEntry, deferredPartner)
+	r.awaitTransferredPeers(now)
+	r.entry, r.partner = entry, partner
 }
 
 func (r *receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
@@ -331,6 +338,10 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 			output.Flush(now)
 		}
 		return monotime.Never
+	}
+	if r.move.entry != nil || r.hasTransfers {
+		r.queryPartnerStarts(now)
+		r.completeTransfers(now)
 	}
 	if r.move.entry != nil {
 		r.completeMoves(now)

@@ -40,6 +40,8 @@ type siteOutputs struct {
 	// hasGap is set from a discontinuity at this gateway to the next message.
 	hasGap    bool
 	isSending bool
+	// isExclusive is the latest result of updateLease.
+	isExclusive bool
 }
 
 func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entry *nodeapi.Partner) {
@@ -166,11 +168,11 @@ func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 		isExclusive = s.lease.update(now, s.getRank(now))
 	}
 	hasSentWithoutLease := isAlone && s.isSending && !s.lease.WasTakenOver()
-	isExclusive = (isExclusive || hasSentWithoutLease) && s.receiver.env.canPlay(now)
+	s.isExclusive = (isExclusive || hasSentWithoutLease) && s.receiver.env.canPlay(now)
 	for _, output := range s.outputs {
-		output.mayPartnerSend = !isExclusive
+		output.mayPartnerSend = !s.isExclusive
 	}
-	return isExclusive
+	return s.isExclusive
 }
 
 func (s *siteOutputs) isHeldByPartner() bool { return s.lease.GetTerm() != 0 && !s.lease.IsHolder() }
