@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -36,7 +37,7 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed
-		if isReverting || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
+		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.
 			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
 			return !isUnavoidablyLate && paths.canAvoid(stream, failure)
@@ -45,6 +46,30 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		}
 	}
 	return ids
+}
+
+// awaitsGatewayBuffer reports whether one gateway of a pair plays stream, and the other has a path but could not yet replace it.
+func (h *Health) awaitsGatewayBuffer(current *state.State, stream *state.Stream, paths reachability) bool {
+	base, hasURLs := stream.Base().Plan, func(key string) bool { return len(stream.Spec.Outputs[key]) > 0 }
+	isBuffering := func(gateway topology.NodeIndex) bool {
+		return slices.Contains(h.GetMeasurements(gateway).BufferingStreams, stream.Number)
+	}
+	for _, siteID := range stream.Spec.Receivers {
+		for _, gateway := range h.graph.FindGateways(siteID) {
+			partner, isPaired := h.graph.FindPartner(gateway)
+			if !isPaired || (!hasURLs(siteID) && !hasURLs(h.graph.NodeID(gateway))) || !base.IncludesNode(gateway) || h.outage.ContainsNode(partner) ||
+				!paths.markReachable(base.Source, topology.NoFailure)[gateway] {
+				continue
+			}
+			ownState := h.GetReceivers(gateway)[stream.Number].State
+			isUnready := ownState == "" || ownState == api.EndpointWaiting || isBuffering(gateway)
+			if isUnready && isReceiving(h.GetReceivers(partner)[stream.Number]) && !isBuffering(partner) &&
+				current.ViewTable(h.graph.NodeID(gateway)).BuildEntry(stream).Output != nil { // the partner of a source has none
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // reachability caches which nodes a source reaches without what is unavailable and one further failure.

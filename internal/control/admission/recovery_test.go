@@ -131,3 +131,25 @@ func TestRollingRestartCompletesWithADistantSendingPair(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamIsRecoveringUntilAReturnedGatewayCouldTakeOver(t *testing.T) {
+	c := newPairClusterWithGatewayOutputs(t)
+	newMeasurements := func(state api.EndpointState, bufferingStreams ...uint32) nodeapi.Measurements {
+		return nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: state}}, BufferingStreams: bufferingStreams}
+	}
+	for name, test := range map[string]struct {
+		returned, partner nodeapi.Measurements
+		expected          []string
+	}{
+		"it has no table":    {nodeapi.Measurements{}, newMeasurements(api.EndpointOnAir), []string{"news"}},
+		"it has no message":  {newMeasurements(api.EndpointWaiting), newMeasurements(api.EndpointOnAir), []string{"news"}},
+		"its buffer fills":   {newMeasurements(api.EndpointOnAir, 1), newMeasurements(api.EndpointOnAir), []string{"news"}},
+		"it plays":           {newMeasurements(api.EndpointOnAir), newMeasurements(api.EndpointOnAir), nil},
+		"both buffers fill":  {newMeasurements(api.EndpointOnAir, 1), newMeasurements(api.EndpointOnAir, 1), nil},
+		"the stream is idle": {newMeasurements(api.EndpointWaiting), newMeasurements(api.EndpointLost), nil},
+	} {
+		c.recordMeasurements("A", test.returned)
+		c.recordMeasurements("B", test.partner)
+		expectIDs(t, "recovering streams while "+name, c.listRecoveringStreams(), test.expected...)
+	}
+}

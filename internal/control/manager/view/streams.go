@@ -75,7 +75,7 @@ func (v View) addMeasurements(document api.Stream, stream *state.Stream) api.Str
 	verdicts := v.judgeStream(stream)
 	verdicts.addInputStatuses(&document)
 	for _, site := range verdicts.sites {
-		status := verdicts.buildReceiverStatus(&site.receiverVerdict)
+		status := verdicts.buildReceiverStatus(site.selectReportedGateway())
 		if status.State == api.EndpointOnAir {
 			document.OnAirReceiverCount++
 		}
@@ -112,6 +112,19 @@ func (s *streamVerdict) addInputStatuses(document *api.Stream) {
 	if document.HasDeadStandby() {
 		document.Warnings = append(document.Warnings, "only one of the two inputs is on air, so the stream has no standby")
 	}
+}
+
+// selectReportedGateway returns the gateway whose measurements stand for the site. Among equal verdicts, that is the one that sends the site's outputs.
+func (s *siteVerdict) selectReportedGateway() *receiverVerdict {
+	hasStandbyOutput := func(gateway *receiverVerdict) bool {
+		return slices.ContainsFunc(gateway.status.Outputs, func(output api.OutputStatus) bool { return output.IsStandby })
+	}
+	for index := range s.gateways {
+		if other := &s.gateways[index]; hasStandbyOutput(&s.receiverVerdict) && other.Verdict == s.Verdict && len(other.status.Outputs) > 0 && !hasStandbyOutput(other) {
+			return other
+		}
+	}
+	return &s.receiverVerdict
 }
 
 // buildReceiverStatus joins a gateway's status, which says only that messages reach it, with the verdict.
