@@ -6,4 +6,14 @@
 - **Fix.** The gateway that gives a URL up asks its partner with which message its output starts, and stops ahead of that.
 - **Tried.** Ending the wait when the partner seems absent. That repeats messages if the partner is only slow (seed 275). Seeds 68 and 479 were fixed by skipping what the partner had sent.
 - **Tests.** `TestOutputMovesToAGatewayThatRestarts`, and seed 17 in `TestOutputSeedsThatFoundDefects`.
-- **Still open.** Seed 389 moves a URL from a slow gateway to the site's key. The partner takes it for dead before either has had a claim, and knows nothing of its progress. Test: `TestOutputMovesFromASlowGatewayToItsSite`.
+
+## From a slow gateway to the site's key
+
+- **Cause** in seed 389. The URL's gateway held the lease, so its partner adopted the new key at once. It then lost contact, and waited for the site's queue to empty
+  before it changed the key. Its partner took over meanwhile, and both sent the URL for up to 2 s.
+- **Wrong guess.** That neither gateway had had a claim.
+- **Fix.** A holder without contact changes the key at once, and its query tells the partner how far the URL has got. A gateway that has already lost the lease stops when its partner answers that it sends the URL.
+- **Test.** The seed, in `TestOutputSeedsThatFoundDefects`.
+- **Still open.** Until the URL's gateway has the update, it cannot know that a partner which has taken over sends the URL too. A partner that waited for it would leave the URL of a dead gateway silent.
+  Test: `TestOutputMovesToTheSiteKeyDuringATakeover`, which repeats the table's delay of 200 ms, and repeated 2 s more before the fix.
+  From reading: if a slow gateway never gets the lease, the partner starts after 2 s at its own position, so that gateway's lag is lost, with a counted discontinuity.

@@ -7,5 +7,5 @@
   The table has checksums of the partner's URLs, so that a gateway can tell a move from a removal, which must stop at once.
 - **Rejected.** Dividing the messages by the source's mark. That is exact only if both tables arrive within the latency, and needs two bindings of one SRT address.
 - **Wrong guess.** That both gateways are present. 3 of 300 schedules repeated messages, because one that returned from a fault still waited under the old key, or its partner had stopped waiting.
-- **Limit.** A URL that moves from one gateway's key straight to the other's is a new output there.
+- **Later.** [A move from one gateway's key straight to the other's](move-between-two-gateway-keys.md).
 - **Test.** `TestOutputChangesItsKeyWithoutLossOrRepeats`, and `TestCombinedSchedulesWithOutputChanges`.

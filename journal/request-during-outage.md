@@ -10,3 +10,16 @@ that the outage cuts off, and the reconciler added the bypass 1.5 s later.
 after a marker has crossed the bypass. If no bypass fits, the request is still admitted, with the warning that names the receivers that are cut off.
 
 **Test.** `TestRequestDuringAnOutageReachesItsReceivers`.
+
+## Active without a detour
+
+The simulation found the rest of it in combined seed 9650: a gap of 1.3 s at the cut of a pair's link, 12 s after another link had failed.
+
+**Cause.** The stream was 0.3 s old, and only its detour crossed the failed link. It was therefore exposed until the reconciler added a bypass.
+I first looked for a fault of the pair's lease.
+
+**Fix.** A request plans a bypass whenever its base plan uses what is down, as the reconciler would.
+
+**Cost.** During an outage such a request runs the planner twice, and its bypass holds capacity 1.5 s earlier.
+
+**Tests.** `TestRequestDuringAnOutageCoversASecondFailure`, and the seed in `TestCombinedSeedsThatFoundDefects`.
