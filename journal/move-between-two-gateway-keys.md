@@ -2,8 +2,9 @@
 
 - **Found by** reading the code of [deferred moves](output-key-change.md).
 - **Cause.** The URL is a new output at the second gateway, which gets no earlier message. The first discarded its buffer at once.
-- **Fix.** The first gateway keeps the URL until the second's first message, with the query of [key-change-during-gateway-fault.md](key-change-during-gateway-fault.md).
-  It asks every neighbour, because its table names no partner. Without a response it stops after the latency and 300 ms.
-- **Cost.** If the pair's link is down, up to 300 ms repeat.
-- **Rejected.** Dividing the messages by the source's mark. That loses messages if the second gateway gets its table late.
+- **Fix.** The first gateway keeps the URL until the first message with the mark of the new output's start, which its table now has. If the second gateway gets its table later than that message,
+  it names its first one in response to the query of [key-change-during-gateway-fault.md](key-change-during-gateway-fault.md). A first gateway that is late stops when the second may begin.
+- **Tried.** The query alone, with a timeout. 79 of 300 schedules repeated messages: without a latency, with the pair's link cut, or with a gateway that was paused or late.
 - **Tests.** `TestOutputMovesBetweenTheKeysOfTwoGateways`, `TestGatewayKeepsAURLOnlyForAMoveToItsPartner` and `TestCombinedSchedulesWithOutputTransfers`.
+- **Still open.** If a gateway gets the update more than one latency after the source, the delay is lost or repeats. With `latency_ms` 0 that was up to 30 ms in the simulation, whose schedules therefore have a latency.
+  Test: `TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency`.

@@ -145,9 +145,10 @@ func (p *process) runKeyChange(c *channel) {
 	p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
 }
 
-// runKeyTransfer moves a URL from the key of one gateway of a pair to that of the other.
+// runKeyTransfer moves a URL from the key of one gateway of a pair to that of the other. The latency must exceed the time between their tables.
 func (p *process) runKeyTransfer() {
 	c := p.drawChannel()
+	c.spec.LatencyMs = new(drawElement(p.random, 150, 400, float64(p.highLatency.Milliseconds())))
 	stream := p.createStream(c, 0, oracle.Never, admission.CreateStream{})
 	siteID := drawPreferredElement(p.random, c.spec.Receivers, func(id string) bool { return len(p.listGateways(id)) == 2 })
 	outputs, urls := c.selectOutputs(siteID)

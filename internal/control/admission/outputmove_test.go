@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -28,5 +29,10 @@ func TestPartnerURLChecksumsNeedClusterVersion3(t *testing.T) {
 	}
 	if !c.BuildTable("east-a").Streams[0].Output.HasPartnerURL(url) {
 		t.Error("the table lacks the partner's URL at cluster version 3")
+	}
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east-a": {url}, "east-b": {}}}})
+	start := c.BuildTable("east-a").Streams[0].Output.Intervals[url].Start
+	if partnerStart := c.BuildTable("east-b").Streams[0].Output.GetPartnerStart(url); partnerStart != start || start == 0 {
+		t.Errorf("the partner's output has the start %d, expected %d", partnerStart, start)
 	}
 }

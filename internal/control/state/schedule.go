@@ -180,12 +180,15 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 		return
 	}
 	output.IsSuspended, output.Start = slices.Contains(stream.SuspendedReceivers, siteID), stream.ReceiverStarts[siteID]
-	// A gateway with the checksums waits for its partner to defer a move, which an older build does not do.
-	if partner, isPaired := s.graph.FindPartner(node); isPaired && s.graph.NodeID(partner) != siteID && s.HasClusterVersion(nodeapi.ClusterVersion3) {
-		output.SetPartnerURLs(stream.Spec.Outputs[s.graph.NodeID(partner)])
-	}
 	if ofSite, ofGateway := stream.OutputIntervals[siteID], stream.OutputIntervals[s.graph.NodeID(node)]; len(ofSite)+len(ofGateway) > 0 {
 		output.Intervals = maps.Collect(maps.All(ofSite))
 		maps.Copy(output.Intervals, ofGateway)
+	}
+	// A gateway with the checksums waits for its partner to defer a move, which an older build does not do.
+	if partner, isPaired := s.graph.FindPartner(node); isPaired && s.graph.NodeID(partner) != siteID && s.HasClusterVersion(nodeapi.ClusterVersion3) {
+		output.SetPartnerURLs(stream.Spec.Outputs[s.graph.NodeID(partner)])
+		for url, interval := range stream.OutputIntervals[s.graph.NodeID(partner)] {
+			output.SetPartnerStart(url, interval.Start)
+		}
 	}
 }

@@ -28,8 +28,8 @@ type outputBoundary struct {
 	// firstPosition is the first message that the output has got, and partnerStart that of the partner's output.
 	firstPosition, partnerStart streampos.Position
 	hasReachedPartnerStart      bool
-	// transferDeadline is set while the table gives the URL of this gateway to its partner (outputtransfer.go).
-	transferDeadline monotime.Time
+	// transfer is set while the table gives the URL of this gateway to its partner.
+	transfer *outputTransfer
 }
 
 func (o *streamOutput) hasEndedAtPartnerStart() bool {
@@ -44,13 +44,19 @@ func (b *outputBoundary) limitMessages(messages []playout.Message) []playout.Mes
 	if b.firstPosition.Epoch == 0 && len(messages) > 0 {
 		b.firstPosition = messages[0].Position
 	}
-	for index := 0; b.partnerStart.Epoch != 0 && index < len(messages); index++ {
-		if position := messages[index].Position; position.Epoch == b.partnerStart.Epoch && position.Offset >= b.partnerStart.Offset {
-			b.hasReachedPartnerStart = true
+	for index := 0; (b.partnerStart.Epoch != 0 || b.transfer != nil) && index < len(messages); index++ {
+		if b.hasReachedPartnerStart = b.isSentByPartner(messages[index].Header); b.hasReachedPartnerStart {
 			return messages[:index]
 		}
 	}
 	return messages
+}
+
+func (b *outputBoundary) isSentByPartner(header playout.Header) bool {
+	if header.Position.Epoch == b.partnerStart.Epoch {
+		return header.Position.Offset >= b.partnerStart.Offset
+	}
+	return b.transfer != nil && header.Mark >= b.transfer.start
 }
 
 func isCeded(entry *nodeapi.Output, url string) bool {

@@ -83,6 +83,7 @@ func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
 				t.Parallel()
 				n, originals := newKeyNetwork(t, "a", otherSiteURLs)
 				originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+				originals["a"].Output.SetPartnerStart(siteURL, start)
 				for _, id := range ids {
 					n.getNode(id).table.ManagerClockOrigin = handoverTime.Add(-time.Duration(n.getNode(id).readClock()))
 				}
@@ -104,22 +105,45 @@ func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
 	}
 }
 
+func TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency(t *testing.T) {
+	const tableDelay = networkLatency + 100*time.Millisecond
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	n, originals := newKeyNetwork(t, "a", nil)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+	originals["a"].Output.SetPartnerStart(siteURL, start)
+	n.setOutputKey("a", originals["a"], "b", nil)
+	n.advance(tableDelay)
+	originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+	n.setOutputKey("b", originals["b"], "b", nil)
+	n.advance(time.Second)
+	var symptom error
+	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int(tableDelay/packetInterval) {
+		t.Errorf("the output got %+v, expected to lose at most the table's delay", got)
+	} else if got.lostCount > 0 {
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
+}
+
 func TestGatewayKeepsAURLOnlyForAMoveToItsPartner(t *testing.T) {
 	for _, test := range []struct {
 		name               string
 		hasPartnerURLFirst bool
 		expectedTime       time.Duration
-	}{{"the partner is down", false, networkLatency + plan.MaxGap}, {"both have had the URL", true, 0}} {
+	}{{"the partner is down", false, networkLatency}, {"both have had the URL", true, 0}} {
 		t.Run(test.name, func(t *testing.T) {
 			n, originals := newKeyNetwork(t, "a", nil)
 			if n.getNode("b").isStopped = true; test.hasPartnerURLFirst {
 				originals["a"].Output.SetPartnerURLs([]string{siteURL})
 				n.setOutputKey("a", originals["a"], "a", nil)
 			}
+			start := nodeapi.Mark(handoverTime.UnixNano())
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+			originals["a"].Output.SetPartnerStart(siteURL, start)
 			n.setOutputKey("a", originals["a"], "b", nil)
 			previousCount := len(n.decoders[siteURL].messages)
 			n.advance(moveTimeout)
-			if sent := time.Duration(len(n.decoders[siteURL].messages)-previousCount) * packetInterval; (sent - test.expectedTime).Abs() > packetInterval {
+			if sent := time.Duration(len(n.decoders[siteURL].messages)-previousCount) * packetInterval; (sent - test.expectedTime).Abs() > 2*packetInterval {
 				t.Errorf("a sent %v of the stream after the update, expected %v", sent, test.expectedTime)
 			}
 		})

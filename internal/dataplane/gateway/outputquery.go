@@ -85,7 +85,7 @@ func (g *Gateway) handleStartFrames(now monotime.Time) {
 // answerStartQuery sends nothing until the output has a message.
 func (r *receiver) answerStartQuery(now monotime.Time, neighborID string, message startMessage) {
 	var start streampos.Position
-	if output := message.findOutput(r.timedOutputs); output != nil && output.transferDeadline == 0 && message.Position.Epoch == 0 {
+	if output := message.findOutput(r.timedOutputs); output != nil && output.transfer == nil && message.Position.Epoch == 0 {
 		start = cmp.Or(output.firstPosition, r.playout.FindFirstPosition(output.start))
 	} else if r.site != nil && neighborID == r.site.lease.entry.ID && message.Position.Epoch != 0 {
 		if output := message.findOutput(r.site.outputs); output != nil {
@@ -102,11 +102,8 @@ func (r *receiver) acceptStartResponse(now monotime.Time, message startMessage) 
 	if output == nil || output.partnerStart.Epoch != 0 {
 		return
 	}
-	output.partnerStart = message.Position
-	if deadline := now.Add(r.playout.GetLatency() + plan.MaxGap); output.transferDeadline != 0 {
-		output.transferDeadline = deadline
-	} else {
-		r.move.deadline = max(r.move.deadline, deadline)
+	if output.partnerStart = message.Position; output.transfer == nil {
+		r.move.deadline = max(r.move.deadline, now.Add(r.playout.GetLatency()+plan.MaxGap))
 	}
 }
 
@@ -127,7 +124,7 @@ func (r *receiver) listEnteringOutputs() []*streamOutput {
 }
 
 func (r *receiver) listQueryingOutputs() []*streamOutput {
-	transferred := slices.DeleteFunc(slices.Clone(r.timedOutputs), func(output *streamOutput) bool { return output.transferDeadline == 0 })
+	transferred := slices.DeleteFunc(slices.Clone(r.timedOutputs), func(output *streamOutput) bool { return output.transfer == nil })
 	return slices.Concat(r.listCededOutputs(), r.listEnteringOutputs(), transferred)
 }
 

@@ -1,16 +1,27 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // A URL that moves from one gateway's key straight to its partner's is a new output there, which starts one latency later.
-// The gateway that has had the URL keeps it until that output's first message (outputquery.go), so the move needs no lease.
+// The gateway that has had the URL keeps it until that output's first message, so the move needs no lease. That is the first
+// with the mark of the output's start, unless the partner has had its table later and names another (outputquery.go).
+
+// outputTransfer is the state of such a URL at the gateway that has had it.
+type outputTransfer struct {
+	// start is that of the partner's output, and latency is its playout latency.
+	start   nodeapi.Mark
+	latency time.Duration
+	// From overlapAt the partner may be sending. deadline ends the transfer of a stream without messages.
+	overlapAt, deadline monotime.Time
+}
 
 // deferTransfers returns entry with the URLs that this gateway keeps. It precedes the update of r.entry.
 func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nodeapi.Output {
@@ -22,9 +33,9 @@ func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nod
 	deferred := *entry
 	for _, output := range r.timedOutputs {
 		if isCeded(entry, output.url) && !r.entry.HasPartnerURL(output.url) && !r.env.isHeld {
-			output.transferDeadline = now.Add(r.playout.GetLatency() + plan.MaxGap)
+			output.transfer = r.newTransfer(now, entry.GetPartnerStart(output.url), cmp.Or(entry.Latency, r.move.applied.Latency))
 		}
-		if output.transferDeadline != 0 {
+		if output.transfer != nil {
 			intervals := map[string]nodeapi.OutputInterval{output.url: r.move.applied.Intervals[output.url]}
 			maps.Copy(intervals, deferred.Intervals)
 			deferred.URLs, deferred.Intervals = append(slices.Clip(deferred.URLs), output.url), intervals
@@ -37,6 +48,11 @@ func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nod
 	return &deferred
 }
 
+func (r *receiver) newTransfer(now monotime.Time, start nodeapi.Mark, latency time.Duration) *outputTransfer {
+	startAt, ownLatency := min(now, r.env.clock.convertToLocal(now, time.Unix(0, int64(start)))), r.playout.GetLatency()
+	return &outputTransfer{start: start, latency: latency, overlapAt: startAt.Add(min(latency, ownLatency)), deadline: now.Add(ownLatency + moveTimeout)}
+}
+
 // awaitTransferredPeers makes each output that entry takes from the partner keep its messages while the SRT peer stays there. It precedes the update of r.entry.
 func (r *receiver) awaitTransferredPeers(now monotime.Time) {
 	for _, output := range r.timedOutputs {
@@ -46,12 +62,14 @@ func (r *receiver) awaitTransferredPeers(now monotime.Time) {
 	}
 }
 
-// completeTransfers removes the outputs that have reached the partner's start or their deadline.
+// completeTransfers removes the outputs that have reached the partner's start or their deadline, or whose late messages would mix with the partner's.
 func (r *receiver) completeTransfers(now monotime.Time) {
 	hasChanged := false
 	for _, output := range r.timedOutputs {
-		if output.transferDeadline != 0 && (output.hasEndedAtPartnerStart() || now >= output.transferDeadline) {
-			output.transferDeadline, hasChanged = 0, true
+		transfer := output.transfer
+		if transfer != nil && (output.hasEndedAtPartnerStart() || now >= transfer.deadline ||
+			(now >= transfer.overlapAt && r.playout.GetOldestAge(now) > transfer.latency+maxRepeatTime)) {
+			output.transfer, hasChanged = nil, true
 		}
 	}
 	if hasChanged {

@@ -62,7 +62,7 @@ type receiver struct {
 	entry   *nodeapi.Output
 	partner *nodeapi.Partner
 	move    outputMove
-	// hasTransfers is set while an output has a transferDeadline.
+	// hasTransfers is set while an output has a transfer.
 	hasTransfers bool
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.

@@ -123,6 +123,15 @@ func (b *Buffer) GetLatestReleaseTime() monotime.Time { return b.pacer.position 
 // GetLatency returns the latency that now applies.
 func (b *Buffer) GetLatency() time.Duration { return b.latency }
 
+// GetOldestAge returns the time since the ingest of the oldest message, or zero.
+func (b *Buffer) GetOldestAge(now monotime.Time) time.Duration {
+	if b.queue.Len() == 0 {
+		return 0
+	}
+	oldest, _ := b.queue.Peek()
+	return now.Sub(oldest.ingestedAt) - oldest.clock.offset
+}
+
 // SetLatency changes the latency that now applies, at once. It then approaches Config.Latency again.
 func (b *Buffer) SetLatency(latency time.Duration) { b.latency = latency }
 
