@@ -16,9 +16,9 @@ import (
 
 // outputTransfer is the state of such a URL at the gateway that has had it.
 type outputTransfer struct {
-	// start is that of the partner's output, and latency is its playout latency.
-	start   nodeapi.Mark
-	latency time.Duration
+	// start is that of the partner's output, which plays extraLatency later than this gateway.
+	start        nodeapi.Mark
+	extraLatency time.Duration
 	// From overlapAt the partner may be sending. deadline ends the transfer of a stream without messages.
 	overlapAt, deadline monotime.Time
 }
@@ -33,7 +33,7 @@ func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nod
 	deferred := *entry
 	for _, output := range r.timedOutputs {
 		if isCeded(entry, output.url) && !r.entry.HasPartnerURL(output.url) && !r.env.isHeld {
-			output.transfer = r.newTransfer(now, entry.GetPartnerStart(output.url), cmp.Or(entry.Latency, r.move.applied.Latency))
+			output.transfer = r.newTransfer(now, entry, output.url)
 		}
 		if output.transfer != nil {
 			intervals := map[string]nodeapi.OutputInterval{output.url: r.move.applied.Intervals[output.url]}
@@ -48,9 +48,14 @@ func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nod
 	return &deferred
 }
 
-func (r *receiver) newTransfer(now monotime.Time, start nodeapi.Mark, latency time.Duration) *outputTransfer {
-	startAt, ownLatency := min(now, r.env.clock.convertToLocal(now, time.Unix(0, int64(start)))), r.playout.GetLatency()
-	return &outputTransfer{start: start, latency: latency, overlapAt: startAt.Add(min(latency, ownLatency)), deadline: now.Add(ownLatency + moveTimeout)}
+func (r *receiver) newTransfer(now monotime.Time, entry *nodeapi.Output, url string) *outputTransfer {
+	start, latency := entry.GetPartnerStart(url), r.playout.GetLatency()
+	deadline := now.Add(latency + moveTimeout)
+	if r.site == nil && len(r.entry.PartnerURLChecksums) == 0 { // a buffer that is not in use follows a change of the latency at once
+		latency = cmp.Or(entry.Latency, r.move.applied.Latency)
+	}
+	startAt := min(now, r.env.clock.convertToLocal(now, time.Unix(0, int64(start))))
+	return &outputTransfer{start: start, extraLatency: latency - r.playout.GetLatency(), overlapAt: startAt.Add(latency), deadline: deadline}
 }
 
 // awaitTransferredPeers makes each output that entry takes from the partner keep its messages while the SRT peer stays there. It precedes the update of r.entry.
@@ -68,7 +73,7 @@ func (r *receiver) completeTransfers(now monotime.Time) {
 	for _, output := range r.timedOutputs {
 		transfer := output.transfer
 		if transfer != nil && (output.hasEndedAtPartnerStart() || now >= transfer.deadline ||
-			(now >= transfer.overlapAt && r.playout.GetOldestAge(now) > transfer.latency+maxRepeatTime)) {
+			(now >= transfer.overlapAt && r.playout.GetOldestAge(now) > r.playout.GetLatency()+transfer.extraLatency+maxRepeatTime)) {
 			output.transfer, hasChanged = nil, true
 		}
 	}
