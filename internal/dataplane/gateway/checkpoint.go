@@ -5,6 +5,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -37,6 +38,9 @@ func (r *receiver) restoreCheckpoint(now monotime.Time) []playout.SavedMessage {
 	r.forwarder.ResumeOutput(now, wire.PacketID{Epoch: wire.Epoch(saved.Next.Epoch), Sequence: saved.Next.GetSequence()})
 	for _, output := range r.timedOutputs {
 		output.awaitPeer(now)
+	}
+	if slices.ContainsFunc(r.timedOutputs, func(output *streamOutput) bool { return output.address.Scheme == endpoint.SchemeSRT }) {
+		r.eventCount++ // at the shutdown, a decoder discards what still waits for its latency
 	}
 	return saved.Messages
 }

@@ -138,3 +138,32 @@ func TestReplacingOutputWaitsUntilItsPredecessorHasLeftTheSRTDecoder(t *testing.
 	n.advance(7 * time.Second)
 	n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap)
 }
+
+func TestDrainedGatewayReportsItsLeaseUntilTheSRTDecoderHasPlayed(t *testing.T) {
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.advance(time.Second)
+	n.getNode("a").table.IsDrained = true
+	n.getNode("a").applyTable()
+	n.advance(decoder.lingerTime)
+	during := n.getNode("a").measure().LeasedStreams
+	n.advance(time.Second)
+	if after := n.getNode("a").measure().LeasedStreams; len(during) != 1 || len(after) != 0 {
+		t.Errorf("LeasedStreams is %v while the decoder plays and %v afterwards, expected [1] and []", during, after)
+	}
+}
+
+func TestOrderlyRestartWithAnSRTOutputIsADiscontinuity(t *testing.T) {
+	for url, expectedCount := range map[string]uint64{timedURL: 0, exclusiveDecoderURL: 1} {
+		n := newTakeNetwork(t)
+		n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT] = n.getNode("b")
+		n.getEntry("b").Output.URLs = []string{url}
+		n.getNode("b").applyTable()
+		n.advance(maxHoldTime + 3*time.Second)
+		n.getNode("b").gateway.Close()
+		gatewayFaults["kill"](n, "b", 200*time.Millisecond)
+		n.advance(time.Second)
+		if receiver := n.getNode("b").gateway.streams[0].receiver; receiver.eventCount != expectedCount {
+			t.Errorf("%s: eventCount is %d, expected %d", url, receiver.eventCount, expectedCount)
+		}
+	}
+}

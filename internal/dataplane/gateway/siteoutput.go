@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
@@ -42,6 +43,8 @@ type siteOutputs struct {
 	isSending bool
 	// isExclusive is the latest result of updateLease.
 	isExclusive bool
+	// Until lingerEndAt, an SRT peer still plays what this gateway sent before it lost the lease. An exit would end that.
+	lingerEndAt monotime.Time
 }
 
 func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entry *nodeapi.Partner) {
@@ -91,6 +94,16 @@ func (s *siteOutputs) setSending(isSending bool) {
 	}
 }
 
+// computeLingerEnd returns when the peers of the outputs will have played the last message, if those close now.
+func (s *siteOutputs) computeLingerEnd(now monotime.Time) (endAt monotime.Time) {
+	for _, output := range s.outputs {
+		if lingering, isLingering := output.handle.(LingeringOutput); isLingering {
+			endAt = max(endAt, now.Add(lingering.GetLingerTime()+plan.MaxGap))
+		}
+	}
+	return endAt
+}
+
 // recordGap notes that this gateway may lack messages before position.
 func (s *siteOutputs) recordGap(position streampos.Position) {
 	s.timeline.Add(position)
@@ -119,6 +132,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if isExclusive && !s.isSending {
 		s.startSending(now)
 	} else if s.isSending && !s.lease.IsHolder() {
+		s.lingerEndAt = s.computeLingerEnd(now)
 		s.setSending(false)
 		r.set.schedules.reconcile()
 	}

@@ -20,7 +20,8 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 		if s.inputs.backup != nil {
 			measurements.BackupInputs[s.info.Number] = s.inputs.backup.measure(now)
 		}
-		if shared := s.findLease(); shared != nil && (shared.IsHolder() || !shared.IsAcknowledged()) {
+		isLingering := g.isDrained && s.receiver != nil && s.receiver.site != nil && now < s.receiver.site.lingerEndAt
+		if shared := s.findLease(); shared != nil && (shared.IsHolder() || !shared.IsAcknowledged() || isLingering) {
 			measurements.LeasedStreams = append(measurements.LeasedStreams, s.info.Number)
 		}
 		if s.receiver != nil {
