@@ -28,6 +28,9 @@ type SourceSelection struct {
 	Mode api.SourceMode `json:"mode"`
 	// MaxSkew is for api.SourceModeMerge. Zero means api.DefaultMaxSkewMs.
 	MaxSkew time.Duration `json:"max_skew_ns,omitempty"`
+	// ReplayDelay is for api.SourceModeMerge, from ClusterVersion3. A new holder of the lease starts its epoch no sooner after its partner's
+	// latest progress. An epoch clears every log, so the links must have repaired the packets that precede the replay by then.
+	ReplayDelay time.Duration `json:"replay_delay_ns,omitempty"`
 	// Revision rises with each manual selection, and SelectsBackup tells which input the latest one
 	// named. The gateways follow a selection once, as soon as that input has a signal.
 	Revision      uint64 `json:"revision,omitempty"`

@@ -125,6 +125,9 @@ func (s *State) addInputs(entry *nodeapi.Stream, stream *Stream, gateway topolog
 		if maxSkewMs := stream.Spec.MaxSkewMs; maxSkewMs != nil {
 			entry.Selection.MaxSkew = max(ConvertMsToDuration(*maxSkewMs), 1) // zero would mean the default
 		}
+		if source != backup {
+			entry.Selection.ReplayDelay = s.computeReplayDelay(stream)
+		}
 	}
 	if base.Plan.RemoteBackup != nil {
 		entry.Partner = s.buildRemotePartner(stream, gateway)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -43,32 +44,18 @@ type mergePoint struct {
 	safe    rtp.ID
 	safeAt  monotime.Time
 	history holdQueue[rtp.Origin]
+	// partnerAdvancedAt is when the partner last claimed a new packet.
+	partnerAdvancedAt monotime.Time
 	// marks holds when the packets after safe were published.
 	marks []publicationMark
+	// lastIngest is the time in the stream of the latest packet that this gateway has published.
+	lastIngest monotime.Time
 	// hasStreamClock is set once the local input's clockOffset gives the timestamps that the receivers know.
 	hasStreamClock bool
 	lag            inputLag
-}
-
-// lagSlewDivisor stretches the spacing of the packets by 2% until inputLag.remaining is zero.
-const lagSlewDivisor = 50
-
-// inputLag backdates the packets of an input that lagged behind the failed source's. The
-// receivers' latency then hides the skew, which their playout would otherwise reproduce as a pause.
-type inputLag struct {
-	// advancedAt is when the partner last claimed a new packet. It is zero once this gateway has published one.
-	advancedAt, lastArrival monotime.Time
-	remaining               time.Duration
-}
-
-func (l *inputLag) measureLag(arrival monotime.Time) time.Duration {
-	if l.remaining -= max(arrival.Sub(l.lastArrival), 0) / lagSlewDivisor; l.advancedAt != 0 {
-		if l.remaining, l.advancedAt = arrival.Sub(l.advancedAt), 0; l.remaining > highestMaxSkew {
-			l.remaining = 0 // the encoder has paused
-		}
-	}
-	l.remaining, l.lastArrival = max(l.remaining, 0), arrival
-	return l.remaining
+	// beforeHole precedes the latest hole that the backup source has had as the holder, at holeAt.
+	beforeHole rtp.ID
+	holeAt     monotime.Time
 }
 
 type mergeInput struct {
@@ -79,8 +66,8 @@ type mergeInput struct {
 }
 
 type publicationMark struct {
-	last        rtp.ID
-	publishedAt monotime.Time
+	last                rtp.ID
+	ingest, publishedAt monotime.Time
 }
 
 func (m *mergePoint) configure(now monotime.Time, mtu int) {
@@ -135,18 +122,28 @@ func (m *mergePoint) acceptPacket(now monotime.Time, origin rtp.Origin, packet [
 	if isIgnored && !m.ignored.MatchPacket(now, rtp.Packet{Origin: origin, Data: packet}) {
 		return true
 	}
-	if m.selector.lease != nil {
+	if m.lag.observePacket(origin); m.selector.lease != nil {
 		m.history.add(&m.selector.pipeline.info, origin, packet)
 	}
 	if m.merger != nil {
 		m.merger.Push(now, rtp.Packet{Origin: origin, Data: packet})
+		if m.selector.pipeline.source == nil && m.merger.HasWaitingPackets() {
+			m.beforeHole, m.holeAt = m.merger.GetLast(), now
+		}
 	}
 	return true
 }
 
+// needsPrimaryInput reports whether the backup source has a hole that the stream has not passed yet. It then
+// claims a lower rank, so that a source which is drained or waits to restore merges both inputs until then.
+func (m *mergePoint) needsPrimaryInput(now monotime.Time) bool {
+	return m.holeAt != 0 && now.Sub(m.holeAt) < highestMaxSkew+plan.MaxGap && !m.safe.IsAfter(m.beforeHole)
+}
+
 // WritePacket implements rtp.Sink.
 func (m *mergePoint) WritePacket(arrival monotime.Time, packet []byte) {
-	m.selector.local.appendRecord(inputRecord{arrival: arrival.Add(-m.lag.measureLag(arrival))}, packet)
+	m.lastIngest = m.lag.backdateArrival(arrival)
+	m.selector.local.appendRecord(inputRecord{arrival: m.lastIngest}, packet)
 }
 
 // SkipPackets implements rtp.Sink.
@@ -246,8 +243,11 @@ func (m *mergePoint) followPartner(now monotime.Time) {
 	id := rtp.ID{SSRC: claim.Progress.Epoch, Sequence: uint16(claim.Progress.Offset), IsValid: claim.Progress.Offset&validSequenceBit != 0}
 	// A claim from before a handover can be behind. Sequence numbers wrap, so only a recent packet shows that.
 	if isBehind := m.safe.IsAfter(id) && now.Sub(m.safeAt) < plan.MaxGap; id.IsValid && !isBehind {
+		if id != m.safe {
+			m.partnerAdvancedAt = now
+		}
 		if id != m.safe && m.selector.pipeline.source == nil {
-			m.lag.advancedAt = now
+			m.lag.claimed, m.lag.claimedIngest = id, now.Add(-shared.GetPartnerDelay()-time.Duration(claim.LatencyMs)*time.Millisecond)
 		}
 		m.safe, m.safeAt = id, now
 	}
@@ -263,10 +263,11 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 		newest = m.marks[len(m.marks)-1].last
 	}
 	if last := m.merger.GetLast(); last != newest {
-		m.marks = append(m.marks, publicationMark{last: last, publishedAt: now})
+		m.marks = append(m.marks, publicationMark{last: last, ingest: m.lastIngest, publishedAt: now})
 	}
 	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.pipeline.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*m.selector.lease.GetPartnerDelay()
 	for len(m.marks) > 0 && now.Sub(m.marks[0].publishedAt) >= margin {
+		m.selector.lease.LatencyMs = uint16(min(now.Sub(m.marks[0].ingest).Milliseconds(), math.MaxUint16))
 		m.safe, m.safeAt, m.marks = m.marks[0].last, now, m.marks[1:]
 	}
 }
@@ -280,6 +281,7 @@ func (m *mergePoint) trimHistory(now monotime.Time) {
 		if isNext || (isAhead && now.Sub(origin.GetIngestTime()) < highestMaxSkew+plan.MaxGap) {
 			return
 		}
+		m.lag.observePacket(origin)
 		m.history.Pop()
 	}
 }

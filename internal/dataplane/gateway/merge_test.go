@@ -9,7 +9,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -65,80 +64,108 @@ func TestTakeoverByALaggingInputDoesNotPauseForItsSkew(t *testing.T) {
 }
 
 func TestMergeReplaysAPacketThatWasUnderRepair(t *testing.T) {
-	n := newNetwork(t, api.SourceModeMerge, atPartner)
-	for _, id := range []string{"r1", "r2", "r3", "r4"} {
-		table := &n.getNode(id).table
-		table.Links = table.Links[:len(table.Links)-1]
+	for name, fault := range map[string]func(source *networkNode){
+		"failure": func(source *networkNode) { source.isStopped = true },
+		"drain": func(source *networkNode) {
+			source.table.IsDrained = true
+			source.applyTable()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const linkDelay = 90 * time.Millisecond
+			n := newNetwork(t, api.SourceModeMerge, atPartner)
+			for _, id := range []string{"r1", "r2", "r3", "r4"} {
+				table := &n.getNode(id).table
+				table.Links = table.Links[:len(table.Links)-1]
+			}
+			n.addLinks(linkDelay, "r1:r3 r2:r4")
+			n.getEntry("s").Selection.ReplayDelay = 2*(linkDelay+plan.RetryMargin) - plan.MaxLateness
+			n.editTables(slices.Clone)
+			n.advance(3 * time.Second)
+			lossyArc := n.arcs[[2]string{"r1", "r3"}]
+			lossyArc.SetConditions(wan.Conditions{MTU: 1000})
+			n.advance(2 * packetInterval)
+			lossyArc.SetConditions(wan.Conditions{})
+			n.advance(60 * time.Millisecond)
+			fault(n.getNode("s"))
+			n.advance(time.Second)
+			n.expectReception("a "+directURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
+			n.expectEvents("a")
+		})
 	}
-	n.addLinks(90*time.Millisecond, "r1:r3 r2:r4")
-	n.editTables(slices.Clone)
-	n.advance(3 * time.Second)
-	lossyArc := n.arcs[[2]string{"r1", "r3"}]
-	lossyArc.SetConditions(wan.Conditions{MTU: 1000})
-	n.advance(2 * packetInterval)
-	lossyArc.SetConditions(wan.Conditions{})
-	n.advance(60 * time.Millisecond)
-	n.getNode("s").isStopped = true
-	n.advance(time.Second)
-	got := n.summarizeReception("a "+directURL, n.finish())
-	if got.ssrcs != "1" || got.repeatCount > 0 {
-		t.Errorf("the receiver got %+v, expected one flow without repeats", got)
-	}
-	var symptom error
-	if got.lostCount > 0 {
-		n.expectEvents("a", EventLoss)
-		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
-	}
-	knownbug.ExpectFailure(t, "merge-replay-omits-packet-under-repair", symptom)
-}
-
-// finishAndFindLoss fails the test if siteURL has a repeat or lacks more than maxLostCount packets, and returns an error if it lacks any.
-func (n *network) finishAndFindLoss(maxLostCount int) error {
-	n.t.Helper()
-	got := n.summarizeReception(siteURL, n.finish())
-	if got.ssrcs != "1" || got.repeatCount > 0 || got.lostCount > maxLostCount {
-		n.t.Errorf("the output got %+v, expected one flow without repeats and at most %d lost packets", got, maxLostCount)
-	}
-	if got.lostCount > 0 {
-		return fmt.Errorf("%d packets are lost", got.lostCount)
-	}
-	return nil
 }
 
 func TestDrainedSourceFillsTheHolesOfTheBackupInput(t *testing.T) {
-	n := newNetwork(t, api.SourceModeMerge, atPartner)
-	n.encoders[1].dropsPacket = func(index int) bool { return index == 2*packetsPerSecond }
-	n.advance(1500 * time.Millisecond)
-	n.getNode("s").table.IsDrained = true
-	n.getNode("s").applyTable()
-	n.advance(time.Second)
-	knownbug.ExpectFailure(t, "merge-with-one-input", n.finishAndFindLoss(1))
+	for _, location := range []backupLocation{atPartner, atOtherSite} {
+		for _, lagCounts := range [][2]int{{0, 0}, {25, 0}, {0, 25}} {
+			t.Run(fmt.Sprint(location, lagCounts), func(t *testing.T) {
+				n := newNetwork(t, api.SourceModeMerge, location)
+				n.encoders[0].lagCount, n.encoders[1].lagCount = lagCounts[0], lagCounts[1]
+				n.encoders[1].dropsPacket = func(index int) bool { return index == 2*packetsPerSecond }
+				n.advance(1500 * time.Millisecond)
+				n.getNode("s").table.IsDrained = true
+				n.getNode("s").applyTable()
+				if n.advance(time.Second); len(n.getNode("s").measure().LeasedStreams) > 0 {
+					t.Error("the drained source has kept the lease")
+				}
+				n.expectReception(siteURL, n.finish()-lagCounts[1], reception{ssrcs: "1"}, plan.DetectionTime)
+				n.expectEvents("a")
+			})
+		}
+	}
 }
 
 func TestMergeWithoutAPrimaryInputChangesToSwitch(t *testing.T) {
-	n := newNetwork(t, api.SourceModeMerge, atOtherSite)
-	n.advance(1500 * time.Millisecond)
-	n.encoders[0].isStopped = true
-	n.advance(500 * time.Millisecond)
-	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
-		streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch}
-		return streams
-	}, "s", "t")
-	n.advance(500 * time.Millisecond)
-	knownbug.ExpectFailure(t, "merge-with-one-input", n.finishAndFindLoss(int(plan.MaxLateness/packetInterval)))
+	for _, location := range []backupLocation{atPartner, atOtherSite} {
+		for _, update := range []struct {
+			firstID, secondID string
+			interval          time.Duration
+		}{{"s", "t", 0}, {"s", "t", 200 * time.Millisecond}, {"t", "s", 30 * time.Millisecond}, {"t", "s", 200 * time.Millisecond}} {
+			t.Run(fmt.Sprint(location, update), func(t *testing.T) {
+				n := newNetwork(t, api.SourceModeMerge, location)
+				n.advance(1500 * time.Millisecond)
+				n.encoders[0].isStopped = true
+				n.advance(500 * time.Millisecond)
+				for _, id := range []string{update.firstID, update.secondID} {
+					n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+						streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch}
+						return streams
+					}, id)
+					n.advance(update.interval)
+				}
+				n.advance(700 * time.Millisecond)
+				n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, plan.DetectionTime)
+				n.expectEvents("a")
+			})
+		}
+	}
 }
 
 func TestMergeDoesNotPauseWhenItsLeadingEncoderFails(t *testing.T) {
-	const skew = 100 * time.Millisecond
-	n := newNetwork(t, api.SourceModeMerge, atSameGateway)
-	n.encoders[1].lagCount = int(skew / packetInterval)
-	n.advance(1500 * time.Millisecond)
-	n.encoders[0].isStopped = true
-	n.advance(time.Second)
-	n.expectReception(siteURL, n.finish()-n.encoders[1].lagCount, reception{ssrcs: "1"}, skew+smoothGap)
-	var symptom error
-	if gap := n.decoders[siteURL].computeMaxGap(); gap > smoothGap {
-		symptom = fmt.Errorf("the output paused for %v", gap)
+	const lagCount = int(100 * time.Millisecond / packetInterval)
+	for _, location := range []backupLocation{atSameGateway, atPartner} {
+		for leading := range 2 {
+			t.Run(fmt.Sprint(location, leading), func(t *testing.T) {
+				n := newNetwork(t, api.SourceModeMerge, location)
+				n.encoders[1-leading].lagCount = lagCount
+				for _, isStopped := range []bool{false, true, false, true} {
+					n.encoders[leading].isStopped = isStopped
+					n.advance(1500 * time.Millisecond)
+				}
+				n.expectReception(siteURL, n.finish()-lagCount, reception{ssrcs: "1"}, smoothGap)
+			})
+		}
 	}
-	knownbug.ExpectFailure(t, "merge-with-one-input", symptom)
+}
+
+func TestDrainOfAMergesSourceDoesNotPauseForTheSkew(t *testing.T) {
+	for _, lagCount := range []int{10, 30} {
+		n := newNetwork(t, api.SourceModeMerge, atOtherSite)
+		n.encoders[1].lagCount = lagCount
+		n.advance(1500 * time.Millisecond)
+		n.getNode("s").table.IsDrained = true
+		n.getNode("s").applyTable()
+		n.advance(time.Second)
+		n.expectReception(siteURL, n.finish()-lagCount, reception{ssrcs: "1"}, smoothGap)
+	}
 }

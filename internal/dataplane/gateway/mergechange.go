@@ -4,6 +4,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/rtp"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // mergeChange lets a merge start and end on air (I4), although its backup input may be ahead of the primary one or behind it.
@@ -67,5 +68,23 @@ func (m *mergePoint) startOnAir(now monotime.Time) {
 		m.safe, m.safeAt = change.last, now
 		m.merger.Resume(now, m.safe, highestMaxSkew)
 		m.inputs[primaryIndex].classifier, m.inputs[backupIndex].classifier = change.classifier, change.classifier
+	}
+}
+
+// followEndedMerge keeps a standby's ended merge until the partner has ended its own, and has had the time to hand the
+// lease over. A partner without a signal does that at once, because the stream has depended on this gateway's input.
+func (s *selector) followEndedMerge(now monotime.Time) {
+	if ended := s.endedMerge; ended != nil {
+		if ended.followPartner(now); now.Sub(ended.safeAt) > plan.MaxLateness {
+			s.endedMerge = nil
+		}
+	}
+}
+
+// replayEndedMerge starts an epoch with the packets that the partner's merge may have missed.
+func (s *selector) replayEndedMerge(now monotime.Time) {
+	if ended := s.endedMerge; ended != nil {
+		ended.start(now)
+		s.endedMerge, s.pipeline.change = nil, mergeChange{ended: ended, endedAt: now}
 	}
 }

@@ -29,6 +29,8 @@ type selector struct {
 	// lease is nil if both inputs are at this gateway, and merge is nil for a switched stream.
 	lease *streamLease
 	merge *mergePoint
+	// endedMerge is a merge that an update has ended while the partner originated the stream; see followEndedMerge.
+	endedMerge *mergePoint
 	// publishedTerm is the latest term in which this gateway originated the stream, until stoppedAt.
 	publishedTerm uint32
 	stoppedAt     monotime.Time
@@ -45,7 +47,7 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 	s.restoreSelection()
 	switch isFirst := s.pipeline.source != nil; {
 	case entry.Partner == nil:
-		s.lease = nil
+		s.lease, s.endedMerge = nil, nil
 	case s.lease == nil || s.lease.entry.ID != entry.Partner.ID:
 		// A source that gets a partner while it is on air holds the lease from the start. Its terms are the odd ones.
 		if s.publishedTerm = 0; isFirst && s.pipeline.forwarder.IsPublishing() {
@@ -59,12 +61,14 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		s.lease.entry = entry.Partner
 	}
 	if s.entry.Mode != api.SourceModeMerge {
-		s.pipeline.endMerge(now)
+		if s.pipeline.endMerge(now); s.merge != nil && s.merge.merger == nil {
+			s.endedMerge, s.merge.contribution.packer = s.merge, nil
+		}
 		s.merge = nil
 		return
 	}
 	if s.merge == nil {
-		s.merge, s.selected = &mergePoint{selector: s}, s.local
+		s.merge, s.endedMerge, s.selected = &mergePoint{selector: s}, nil, s.local
 	}
 	s.merge.configure(now, entry.MTU)
 }
@@ -82,6 +86,8 @@ func (s *selector) acceptRecord(from *source, record inputRecord, message []byte
 		// The other input may make up for what has happened to this one.
 	case from == s.selected && s.pipeline.forwarder.IsPublishing():
 		s.pipeline.publishUnmerged(s.local, from, record, message)
+	case s.endedMerge != nil && record.signal == 0:
+		s.endedMerge.acceptInput(from, record.arrival, message)
 	}
 }
 
@@ -142,6 +148,9 @@ func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 		} else if !isBackup { // The history would not outlast the qualification, and the backup input may have no signal.
 			score = max(score, min(input.health.GetScore(now, true), health.ScoreDegraded))
 		}
+		if s.merge.needsPrimaryInput(now) {
+			score = min(score, health.ScoreDegraded)
+		}
 	}
 	if input.input.access == accessQueued { // the next booking starts with the input that is on air
 		if score, isPreferred = health.ScoreFailed, false; input.isUsedByHolder() {
@@ -170,6 +179,7 @@ func (s *selector) updateLease(now monotime.Time) {
 	if s.merge != nil {
 		s.merge.followPartner(now)
 	} else {
+		s.followEndedMerge(now)
 		if s.lease.GetPartnerClaim().Progress.Offset == s.entry.Revision {
 			s.followedRevision = s.entry.Revision
 		}
@@ -189,9 +199,14 @@ func (s *selector) updateLease(now monotime.Time) {
 		s.lease.Update(now, 0)
 	}
 	s.stopUnlessHolder(now)
-	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm {
+	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm && !s.isReplayDelayed(now) {
 		s.startEpoch(now, term)
 	}
+}
+
+// isReplayDelayed reports whether a link may still be repairing a packet that the replay of a merge would omit.
+func (s *selector) isReplayDelayed(now monotime.Time) bool {
+	return s.merge != nil && s.merge.merger == nil && !s.pipeline.hasEnded && now.Sub(s.merge.partnerAdvancedAt) < s.entry.ReplayDelay
 }
 
 func (s *selector) startEpoch(now monotime.Time, term uint32) {
@@ -205,6 +220,8 @@ func (s *selector) startEpoch(now monotime.Time, term uint32) {
 	s.pipeline.forwarder.StartPublishing(now, term)
 	if s.merge != nil {
 		s.merge.start(now)
+	} else {
+		s.replayEndedMerge(now)
 	}
 	s.pipeline.logger.Info("gateway now originates the stream", "partner", s.lease.entry.ID, "term", s.publishedTerm)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // removeBackupSource is the edit of the source gateway's table.
@@ -174,4 +175,26 @@ func TestAddedBackupSourceWithoutASignalWaitsForASourceThatIsCutOff(t *testing.T
 			n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, cutTime+networkLatency)
 		})
 	}
+}
+
+func TestStalledSourceKeepsItsBacklogFromAStandbyThatGetsItsSignal(t *testing.T) {
+	const silentTime = 300 * time.Millisecond
+	n := newNetwork(t, api.SourceModeMerge, atPartner)
+	n.encoders[1].isStopped = true
+	n.advance(time.Second)
+	n.getNode("s").isStopped = true
+	n.advance(silentTime)
+	n.encoders[1].isStopped = false
+	gatewayFaults["pause"](n, "s", 100*time.Millisecond)
+	n.advance(time.Second)
+	got := n.summarizeReception(siteURL, n.finish())
+	if got.repeatCount > 0 || got.lostCount > int(silentTime/packetInterval)+1 {
+		t.Errorf("the output got %+v, expected no repeat and every packet that the backup input has had", got)
+	}
+	var symptom error
+	if got.lostCount > 0 {
+		n.expectEvents("a", EventLoss)
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "backup-signal-during-a-stall", symptom)
 }

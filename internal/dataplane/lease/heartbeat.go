@@ -49,7 +49,8 @@ type Claim struct {
 	// ClockOffset and Progress are what the partner needs to continue the holder's work. This package does not interpret them.
 	ClockOffset uint32
 	Progress    streampos.Position
-	// LatencyMs is the latency with which the gateway now plays the stream, or zero. A claim of minClaimSize has none.
+	// LatencyMs is the latency with which the gateway now plays the stream, or the age of a merge's Progress, or zero.
+	// A claim of minClaimSize has none.
 	LatencyMs uint16
 }
 

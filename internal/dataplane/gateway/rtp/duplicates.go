@@ -13,6 +13,8 @@ const (
 	generationTime = 5 * time.Second
 	// skewInterval is the period of one measurement of the skew.
 	skewInterval = time.Second
+	// LagSlewDivisor stretches the spacing of backdated packets by 2% until they have their own arrival times again.
+	LagSlewDivisor = 50
 )
 
 // duplicateDetector recognizes the second copy of a packet, and measures the time between the two.
@@ -27,6 +29,9 @@ type duplicateDetector struct {
 	// skews holds the lowest sample since skewStartedAt, and in the interval before. The minimum ignores jitter.
 	skews         [2]time.Duration
 	skewStartedAt monotime.Time
+	// laggingIndex is the input that had the second copy of the latest sample, at matchedAt.
+	laggingIndex int
+	matchedAt    monotime.Time
 }
 
 type mediaEntry struct {
@@ -62,6 +67,9 @@ func (d *duplicateDetector) matchMedia(now monotime.Time, packet Packet, maxSkew
 	entry.arrivals[packet.InputIndex], d.inputEpochs[packet.InputIndex] = packet.Arrival, entry.epoch
 	d.media.set(now, packet.ID, entry)
 	d.recordSkew(now, skew)
+	if d.laggingIndex, d.matchedAt = packet.InputIndex, now; packet.Arrival < entry.arrivals[1-packet.InputIndex] {
+		d.laggingIndex = 1 - packet.InputIndex
+	}
 	return true
 }
 
@@ -101,6 +109,14 @@ func (d *duplicateDetector) getSkew(now monotime.Time) time.Duration {
 		return 0
 	}
 	return d.skews[1]
+}
+
+// getLag returns how far an input is behind the other one, up to maxSkew. Once either has failed, that falls to zero.
+func (d *duplicateDetector) getLag(now monotime.Time, inputIndex int, maxSkew time.Duration) time.Duration {
+	if inputIndex != d.laggingIndex {
+		return 0
+	}
+	return max(min(d.skews[0], d.skews[1], maxSkew)-now.Sub(d.matchedAt)/LagSlewDivisor, 0)
 }
 
 // expiringMap drops an entry one to two generationTimes after its latest update. The zero value is empty.

@@ -195,14 +195,22 @@ func (m *Merger) acceptMedia(now monotime.Time, packet Packet) {
 	m.acceptedCount++
 	m.inputs[packet.InputIndex].raiseHighest(packet.ID)
 	m.duplicates.addMedia(now, packet)
-	m.buffer.addMedia(packet, now.Add(m.MaxSkew), m.Sink)
+	m.buffer.addMedia(m.backdatePacket(now, packet), now.Add(m.MaxSkew), m.Sink)
+}
+
+// backdatePacket gives a packet of the lagging input the arrival that it would have had at the leading one.
+// The receivers' playout would otherwise reproduce the skew as a pause when that input fails.
+func (m *Merger) backdatePacket(now monotime.Time, packet Packet) Packet {
+	lag := m.duplicates.getLag(now, packet.InputIndex, m.MaxSkew)
+	packet.Arrival, packet.Delay = packet.Arrival.Add(-lag), packet.Delay-lag
+	return packet
 }
 
 func (m *Merger) acceptAuxiliary(now monotime.Time, packet Packet) {
 	if m.IsMismatched(now, packet.InputIndex) {
 		m.Sink.RejectPacket(packet.InputIndex)
 	} else if !m.duplicates.auxiliary.MatchPacket(now, packet) {
-		m.buffer.addAuxiliary(packet, m.Sink)
+		m.buffer.addAuxiliary(m.backdatePacket(now, packet), m.Sink)
 	}
 }
 
