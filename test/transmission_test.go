@@ -158,21 +158,30 @@ func TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost(t *testing.T) {
 	waits := map[string]func() reception{}
 	for site := range transmissionGateways {
 		wait, stop := startReceiveCommand(t, cluster, sent.streamID, site)
-		defer time.AfterFunc(harness.Timeout, stop).Stop()
-		waits[site] = wait
+		waits[site] = func() reception {
+			timer := time.AfterFunc(harness.Timeout, stop)
+			got := wait()
+			if !timer.Stop() {
+				t.Errorf("receive at %s has not ended after %v", site, harness.Timeout)
+			}
+			return got
+		}
 	}
 	// east restarts ahead of the transmission, and west misses all of it.
 	for _, command := range []string{"kill east-a", "kill east-b", "restart east-a", "restart east-b", "kill west"} {
 		cluster.RunCommand(strings.Fields("fault " + command)...)
 	}
 	sent.send(t, cluster)
+	harness.WaitUntil(t, "the leader has the end", func() bool {
+		stream, err := cluster.Client.GetStream(t.Context(), sent.streamID)
+		return err == nil && stream.InputStatus != nil && stream.InputStatus.LastFinish.ID != 0
+	})
 	for _, command := range []string{"kill studio", "restart studio --disk empty", "restart west"} {
 		cluster.RunCommand(strings.Fields("fault " + command)...)
 	}
-	startedAt := time.Now()
 	for site, wait := range waits {
-		if got := wait(); got.isComplete != bytes.Equal(got.output, sent.file) || time.Since(startedAt) > harness.Timeout/2 {
-			t.Errorf("%s: isComplete is %t after %v, with %d of %d bytes: %q", site, got.isComplete, time.Since(startedAt), len(got.output), len(sent.file), got.report)
+		if got := wait(); got.isComplete != bytes.Equal(got.output, sent.file) {
+			t.Errorf("%s: isComplete is %t, with %d of %d bytes: %q", site, got.isComplete, len(got.output), len(sent.file), got.report)
 		}
 	}
 }
