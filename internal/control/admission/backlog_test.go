@@ -31,3 +31,14 @@ func TestLowerBurstJustBeforeTheEndKeepsTheMargin(t *testing.T) {
 	c.mustSubmit(admission.UpdateStream{ID: "match", Patch: api.StreamPatch{BurstMs: new(100.0)}})
 	c.expectProblem(c.newBooking("next", 10, 9*time.Second, time.Hour), api.ProblemRefused)
 }
+
+func TestEndMarginCoversTheLatencyOfAnSRTInput(t *testing.T) {
+	c := newFullCluster(t)
+	match := c.newBooking("match", 10, 0, 2*time.Second)
+	match.Spec.Input = "srt://:9000?latency=10000"
+	c.mustSubmit(match)
+	c.expectProblem(c.newBooking("next", 10, 11*time.Second, time.Hour), api.ProblemRefused)
+	c.mustSubmit(admission.UpdateStream{ID: "match", Patch: api.StreamPatch{Input: new("srt://:9001")}})
+	c.expectProblem(c.newBooking("next", 10, 11*time.Second, time.Hour), api.ProblemRefused)
+	c.mustSubmit(c.newBooking("next", 10, 17*time.Second, time.Hour))
+}

@@ -78,7 +78,23 @@ func (in Input) validateTimes(startAt, endAt time.Time) error {
 
 // computeEndMargin returns how long after its end a stream may load its links.
 func computeEndMargin(stream *state.Stream) time.Duration {
-	return nodeapi.MaxClockError + stream.Burst() + repairMargin
+	return nodeapi.MaxClockError + computeBacklogTime(stream) + repairMargin
+}
+
+// computeBacklogTime returns how long the source may hold what it has accepted. An SRT latency of up to repairMargin needs no time of its own.
+func computeBacklogTime(stream *state.Stream) time.Duration {
+	inputLatency, _ := findInputLatency(stream)
+	return stream.Burst() + max(inputLatency-repairMargin, 0)
+}
+
+// findInputLatency returns the highest latency in the URLs of the stream's SRT inputs, if it has any.
+func findInputLatency(stream *state.Stream) (latency time.Duration, isFound bool) {
+	for _, url := range [...]string{stream.Spec.Input, stream.Spec.BackupInput} {
+		if address, err := endpoint.ParseInput(url); err == nil && address.Scheme == endpoint.SchemeSRT {
+			latency, isFound = max(latency, address.SRT.ReceiveLatency), true
+		}
+	}
+	return latency, isFound
 }
 
 // computePeriod returns when stream needs its reservations.
@@ -133,8 +149,9 @@ func (in Input) updateSchedule(previous, stream *state.Stream) error {
 	if stream.Period = computePeriod(stream); previous.IsInTables() && isTruncation(previous.Period, stream.Period) {
 		stream.Period = previous.Period // A gateway that lacks the new end keeps sending, so only the confirmation releases the rest.
 	}
-	if stream.Burst() < previous.Burst() && in.mayBeOnAir(previous) && in.hasPassed(spec.EndAt, -previous.Burst()) && previous.Period.GetReserved().Covers(stream.Period.Reserved) {
-		stream.Period = previous.Period // A burst that the source has already accepted can outlast the new margin.
+	if backlogTime := computeBacklogTime(previous); computeBacklogTime(stream) < backlogTime && in.mayBeOnAir(previous) &&
+		in.hasPassed(spec.EndAt, -backlogTime) && previous.Period.GetReserved().Covers(stream.Period.Reserved) {
+		stream.Period = previous.Period // What the source has already accepted can outlast the new margin.
 	}
 	return nil
 }

@@ -110,11 +110,9 @@ func newDeletion(stream *state.Stream) state.StreamChange {
 // An SRT input holds it for a latency that its peer may raise.
 // A burst waits at the source, and a playout buffer that paces it can hold it for twice the latency.
 func computeDrainTimeout(stream *state.Stream) time.Duration {
-	var inputLatency time.Duration
-	for _, url := range [...]string{stream.Spec.Input, stream.Spec.BackupInput} {
-		if address, err := endpoint.ParseInput(url); err == nil && address.Scheme == endpoint.SchemeSRT {
-			inputLatency = max(inputLatency, address.SRT.ReceiveLatency, endpoint.MaxPeerLatency)
-		}
+	inputLatency, hasSRTInput := findInputLatency(stream)
+	if hasSRTInput {
+		inputLatency = max(inputLatency, endpoint.MaxPeerLatency)
 	}
 	return max(inputLatency+stream.Burst()+2*state.ConvertMsToDuration(stream.LatencyMs())+drainMargin, stream.EarlierDrainTimeout)
 }
