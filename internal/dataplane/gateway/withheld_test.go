@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
@@ -162,5 +163,34 @@ func TestLowerRateAppliesBehindWhatTheInputBuffers(t *testing.T) {
 	p.expectAllDelivered(directURL)
 	if p.send(rateBps, 2*time.Second, 1316); p.inputStatus.PolicerDropCount == 0 {
 		t.Error("the policer still admits the earlier rate")
+	}
+}
+
+func TestBacklogBehindAReplacedInputKeepsItsSpacingAtTheNextChange(t *testing.T) {
+	const inputLatency, interval = time.Second, 10 * time.Millisecond
+	for _, change := range []func(*nodeapi.Stream){
+		func(entry *nodeapi.Stream) { entry.Input = &nodeapi.Input{URL: inputURL} },
+		func(entry *nodeapi.Stream) { entry.IsDeleted = true },
+	} {
+		p := newPair(t, time.Second)
+		input := p.endpoints[inputURL]
+		input.latency, input.bufferedCount = inputLatency, 9
+		p.source.entry.Input = &nodeapi.Input{URL: backupURL}
+		p.applyTable(p.source, p.source.entry)
+		for range inputLatency / interval {
+			p.queueInput(1, 1316)
+			p.advance(interval)
+		}
+		input.bufferedCount = 0
+		p.advance(interval)
+		change(&p.source.entry)
+		p.applyTable(p.source, p.source.entry)
+		p.advance(3 * inputLatency)
+		p.expectAllDelivered(timedURL)
+		var symptom error
+		if times := p.endpoints[timedURL].times; times[len(times)-1].Sub(times[0]) < inputLatency/2-2*interval {
+			symptom = fmt.Errorf("a backlog of %v left within %v", inputLatency, times[len(times)-1].Sub(times[0]))
+		}
+		knownbug.ExpectFailure(t, "input-backlog-bursts-at-the-next-change", symptom)
 	}
 }
