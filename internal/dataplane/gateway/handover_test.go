@@ -11,13 +11,16 @@ import (
 )
 
 // applyBookings installs the pair's stream as a booking, and another with the same endpoints that starts gap after its end.
-func (p *pair) applyBookings(gap, laterLatency time.Duration, hasEnded, hasStarted bool) {
+func (p *pair) applyBookings(gap, laterLatency time.Duration, hasEnded, hasStarted bool, laterEdits ...func(*nodeapi.Stream)) {
 	for _, s := range []*site{p.source, p.receiver} {
 		earlier, later := s.entry, s.entry
 		earlier.EndAt, earlier.IsDeleted = time.Unix(1e9, 0), hasEnded
 		later.Number, later.ID, later.StartAt, later.IsScheduled = 2, "later", earlier.EndAt.Add(gap), !hasStarted
 		if s.entry.Output != nil {
 			later.Output = &nodeapi.Output{Mode: api.ModeReliable, URLs: []string{timedURL}, Latency: laterLatency}
+		}
+		for _, edit := range laterEdits {
+			edit(&later)
 		}
 		p.applyTable(s, earlier, later)
 	}

@@ -38,9 +38,14 @@ func (p *policer) configure(rateBps int64, burst time.Duration) {
 // configureFrom is configure, except that a lower rate or burst applies only to the arrivals from startAt on.
 func (p *policer) configureFrom(startAt monotime.Time, rateBps int64, burst time.Duration) {
 	if target := newPolicerLimits(rateBps, burst); target != p.target {
-		p.target, p.targetAt = target, startAt
-		p.nanosecondsPerByte, p.burst = min(p.nanosecondsPerByte, target.nanosecondsPerByte), max(p.burst, burst)
+		p.target = target
+		p.raiseLimitsUntil(startAt, target)
 	}
+}
+
+// raiseLimitsUntil admits at least limits for the arrivals before endAt.
+func (p *policer) raiseLimitsUntil(endAt monotime.Time, limits policerLimits) {
+	p.nanosecondsPerByte, p.burst, p.targetAt = min(p.nanosecondsPerByte, limits.nanosecondsPerByte), max(p.burst, limits.burst), endAt
 }
 
 func (p *policer) applyTarget() {

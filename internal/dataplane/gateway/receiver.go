@@ -315,6 +315,8 @@ func (r *receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
 		if !r.change.replay.IsReplaying() { // the first new message shows whether a replay lacks any
 			r.notifyOutputs(now, EventInputLoss)
 		}
+	case framing.SignalInputBuffering:
+		r.deferTakes(now)
 	case framing.SignalStreamEnded:
 		r.drain.hasEndSignal = true
 	}

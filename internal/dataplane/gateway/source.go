@@ -57,6 +57,7 @@ type source struct {
 	clockOffset  framing.Timestamp
 	health       health.Monitor
 	transmission transmissionRecord
+	start        inputStart
 
 	entry                   nodeapi.Input
 	dropCount, discardCount uint64
@@ -92,7 +93,9 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 		s.pipeline.schedules.add(s.input)
 	}
 	s.input.isOver = s.pipeline.hasEnded && (s.input.isOver || s.drainTime == 0)
-	s.held.keepIf(func(record inputRecord) bool { return record.arrival >= s.pipeline.startedAt })
+	s.held.keepIf(func(record inputRecord) bool {
+		return record.arrival >= s.pipeline.startedAt && (s.pipeline.isScheduled || !s.precedesStart(record.arrival))
+	})
 }
 
 func (s *source) close() {
@@ -149,6 +152,7 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 	if s.backlog != nil && !s.isDeferred(now) {
 		pollAt = min(pollAt, s.backlog.pollQueued(now))
 	} else if s.replaced == nil && s.input.isOpen && !s.isDeferred(now) {
+		s.start.latency = s.getInputLatency()
 		pollAt = s.input.handle.Poll(now, s)
 		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
@@ -188,9 +192,13 @@ func (s *source) Offer(arrival monotime.Time, message []byte) bool {
 func (s *source) offerMessage(receivedAt, arrival monotime.Time, message []byte, meteredSize int) bool {
 	// The kernel stamps datagrams with the wall clock, which can step, and a replaced input overlaps the next one.
 	policedAt := max(receivedAt, s.policer.lastArrival)
-	if arrival = max(arrival, s.offered.lastMessageAt); s.pipeline.precedesStart(arrival) {
+	if arrival = max(arrival, s.offered.lastMessageAt); s.precedesStart(arrival) {
 		s.health.Record(arrival, message) // so that the stream starts with the input that has a signal
-		s.acceptRecord(inputRecord{arrival: arrival}, message)
+		if s.pipeline.precedesStart(arrival) {
+			s.acceptRecord(inputRecord{arrival: arrival}, message)
+		} else {
+			s.signalBuffering(arrival)
+		}
 		return s.env.isHeld
 	}
 	s.offered.record(arrival, meteredSize)
@@ -258,7 +266,7 @@ func (s *source) packRecord(record inputRecord, message []byte) {
 }
 
 func (s *source) appendRecord(record inputRecord, message []byte) {
-	s.packer.SetMark(s.now, s.pipeline.marks.getMark(record.arrival, s.env.clock, &s.pipeline.info))
+	s.packer.SetMark(s.now, s.pipeline.marks.getMark(s.computeReceiveTime(record.arrival), s.env.clock, &s.pipeline.info))
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
 		s.packer.Append(s.now, ingest, message)
 	} else {

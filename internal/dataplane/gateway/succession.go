@@ -24,6 +24,13 @@ func handOverInput(earlier, later *binding[Input, *source]) bool {
 		if previous.drainTime > 0 { // The input passes messages on after their arrival, and the earlier booking no longer gets those.
 			next.offered.lastMessageAt = max(next.offered.lastMessageAt, to.startedAt)
 		}
+		if latency := previous.start.latency; latency > 0 {
+			next.start.inheritedUntil = from.endedAt
+			if from.endAt.Equal(to.startAt) { // The two convert that instant to this gateway's clock separately.
+				next.start.inheritedUntil = to.startedAt
+			}
+			next.policer.raiseLimitsUntil(from.endedAt.Add(latency), previous.policer.policerLimits)
+		}
 		next.policer.fullAt = min(previous.policer.fullAt, previous.now.Add(next.policer.burst))
 		if fromMerge, toMerge := from.findMergePoint(), to.findMergePoint(); fromMerge != nil && toMerge != nil {
 			toMerge.contribution.health, toMerge.selector.stoppedAt = fromMerge.contribution.health, fromMerge.selector.stoppedAt

@@ -65,6 +65,8 @@ const (
 	SignalReplayStarted
 	// SignalSenderStarted precedes the first message of a native sender.
 	SignalSenderStarted
+	// SignalInputBuffering replaces messages that the input passes on after the stream's start, and had received before it.
+	SignalInputBuffering
 )
 
 // Timestamp is the source gateway's monotonic clock in microseconds. It wraps every 71 minutes.

@@ -31,6 +31,8 @@ type input struct {
 	lostCount    atomic.Uint64
 	// current is nil without a sender.
 	current atomic.Pointer[connection]
+	// latency is the time.Duration that current has negotiated.
+	latency atomic.Int64
 	// previous is the latest connection that has delivered a packet.
 	previous atomic.Pointer[connection]
 }
@@ -58,6 +60,7 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 		return err
 	}
 	connected.socket.EnlargeReadQueue()
+	i.latency.Store(int64(getReceiveLatency(new(connected.socket.GetStatistics()))))
 	i.current.Store(connected)
 	defer i.current.CompareAndSwap(connected, nil)
 	if ctx.Err() != nil { // StopReceiving may have missed this connection.
@@ -126,8 +129,8 @@ func (i *input) CountBuffered() (messageCount uint64) {
 }
 
 func (i *input) GetLatency() time.Duration {
-	if connected := i.current.Load(); connected != nil {
-		return getReceiveLatency(new(connected.socket.GetStatistics()))
+	if i.current.Load() != nil {
+		return time.Duration(i.latency.Load())
 	}
 	return 0
 }

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// The arrival of a BufferingInput's message is when the input passes it on. Whether the message
+// follows a start (I15) depends on when the gateway received it, which is the input's latency earlier.
+
+// bufferingSignalInterval lets a receiver miss one framing.SignalInputBuffering before a take times out.
+const bufferingSignalInterval = plan.MaxGap / 3
+
+// inputStart is the part of a source that relates a BufferingInput's messages to a start.
+type inputStart struct {
+	// latency is that of the input at its latest Poll.
+	latency time.Duration
+	// inheritedUntil is the end of a booking that has handed the input over before its drain was complete.
+	inheritedUntil monotime.Time
+	signalAt       monotime.Time
+}
+
+// precedesStart reports whether the gateway received the message of arrival before the stream's start, and for no earlier booking.
+func (s *source) precedesStart(arrival monotime.Time) bool {
+	receivedAt := arrival.Add(-s.start.latency)
+	return s.pipeline.precedesStart(arrival) || (receivedAt >= s.start.inheritedUntil && receivedAt < s.pipeline.startedAt)
+}
+
+// signalBuffering replaces a message that the input passes on after the start, and had received before it.
+func (s *source) signalBuffering(arrival monotime.Time) {
+	if arrival >= s.start.signalAt {
+		s.start.signalAt = arrival.Add(bufferingSignalInterval)
+		s.acceptRecord(inputRecord{arrival: arrival, signal: framing.SignalInputBuffering}, nil)
+	}
+}
+
+// computeReceiveTime takes the arrival of a record that s publishes, which may be from the stream's other input.
+func (s *source) computeReceiveTime(arrival monotime.Time) monotime.Time {
+	if selector := s.pipeline.selector; selector != nil {
+		return arrival.Add(-selector.selected.start.latency)
+	}
+	return arrival.Add(-s.start.latency)
+}
+
+// deferTakes keeps the stream's pending takes from treating it as silent.
+func (r *receiver) deferTakes(now monotime.Time) {
+	for _, output := range r.listOutputs() {
+		if output.isTakePending() && output.dueAt > now {
+			output.dueAt = max(output.dueAt, now.Add(r.playout.GetLatency()+plan.MaxGap))
+		}
+	}
+}

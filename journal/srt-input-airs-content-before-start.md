@@ -1,0 +1,9 @@
+# An SRT input aired what it had received before a start
+
+- **Found by** a tester of the connectors.
+- **Symptom.** With a latency of 2 s, an output got the last 1.9 s from before a booking's start, and from before a `resume`.
+- **Cause.** An SRT message's arrival is when the library passes it on. The end of a stream allowed for that, and the start and the marks did not.
+- **Fix.** Both now use the arrival less the latency. A booking that takes over the input still gets what its predecessor could not deliver.
+- **Side effect, fixed.** A booked take then looked silent for that latency, and cut 712 ms too early in virtual time. The source now sends a signal in place of those messages, which defers the cut.
+- **Cost.** A booking, a `resume`, an added output and a take begin one SRT latency later.
+- **Tests.** `TestBookingOmitsWhatItsInputReceivedBeforeTheStart`, `TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension`, `TestBookedTakeWaitsForTheLatencyOfItsInput`.
