@@ -99,6 +99,15 @@ type BufferingInput interface {
 	StopReceiving()
 }
 
+// AdoptingInput is an Input that can keep its socket for another URL, and so misses no message at that change.
+type AdoptingInput interface {
+	Input
+	// CanAdopt reports whether address needs the same socket.
+	CanAdopt(address endpoint.Endpoint) bool
+	// Adopt applies the options of such an address to the messages that Poll has not passed on.
+	Adopt(address endpoint.Endpoint)
+}
+
 // Ingress is where an Input hands its messages to the policer.
 type Ingress interface {
 	// Offer copies a message of 1 to api.MaxMessageSize bytes into the stream.

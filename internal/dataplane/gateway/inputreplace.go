@@ -24,22 +24,49 @@ func (s *source) replaceInput(now monotime.Time, nextURL string) {
 		s.flushBacklog()
 		s.readBacklog(now)
 	}
-	s.discardHeld()
+	next, _ := endpoint.ParseInput(nextURL)
+	if !next.SharesAddress(s.input.address) || !s.canKeepSocket(s.input, next) {
+		s.discardHeld()
+	}
 	s.endSender()
 	// A held gateway does not know when the change took effect.
 	if input := s.findBufferingInput(); input != nil && input.GetLatency() > 0 && s.pipeline.isOnAir() && !s.env.isHeld {
 		input.StopReceiving()
 		s.replaced = &replacedInput{handle: input, policer: s.policer, sampledDropCount: s.input.sampledDropCount}
-		next, _ := endpoint.ParseInput(nextURL)
 		s.replaced.interruptsSender = next.Port == s.input.address.Port && input.CountBuffered() > 0
 		if next.Scheme != endpoint.SchemeNative {
 			s.backlog = &inputBacklog{source: s, maxDelay: input.GetLatency()}
 		}
 		s.input.openEndpoint = openEndpoint[Input]{}
+	} else if nextURL != s.input.url && s.offered.getState(now) == api.EndpointOnAir && s.mustBindAgain(next) {
+		s.signalLoss() // What arrives before the next socket is bound is lost uncounted.
 	}
 	s.health.AllowFormatChange()
 	s.input.remove()
 	s.input = nil
+}
+
+// mustBindAgain reports whether next has the address of the current input, and needs another socket.
+func (s *source) mustBindAgain(next endpoint.Endpoint) bool {
+	current := s.input.address
+	if next.SharesAddress(current) {
+		return !s.canKeepSocket(s.input, next)
+	}
+	return next.IP.IsMulticast() && next.IP == current.IP && next.Port == current.Port
+}
+
+// canKeepSocket is false on a held gateway, whose socket may hold the messages of another stream that has had the address meanwhile.
+func (s *source) canKeepSocket(replaced *binding[Input, *source], next endpoint.Endpoint) bool {
+	return !s.env.isHeld && replaced.findAdopter(next) != nil
+}
+
+// keepSocket is handOverInput for two consecutive URLs of s.
+func (s *source) keepSocket(replaced, next *binding[Input, *source]) bool {
+	if !s.canKeepSocket(replaced, next.address) {
+		return false
+	}
+	next.sampledDropCount = replaced.sampledDropCount
+	return true
 }
 
 // pollReplaced returns when to call it again.

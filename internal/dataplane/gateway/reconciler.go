@@ -1,6 +1,10 @@
 package gateway
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
 
 // bindingSet holds the schedules of all the input addresses, or all the output addresses, of a gateway.
 type bindingSet[T closer, Owner any] struct {
@@ -36,7 +40,11 @@ func (s *bindingSet[T, Owner]) reconcile() {
 			continue
 		}
 		for _, rival := range b.rivals {
-			if b.isOpen && !rival.isOpen && rival.needsEndpoint() && rival.address.Equal(b.address) && s.handOver(b, rival) {
+			adopter := b.findAdopter(rival.address)
+			if b.isOpen && !rival.isOpen && rival.needsEndpoint() && (adopter != nil || rival.address.Equal(b.address)) && s.handOver(b, rival) {
+				if adopter != nil {
+					adopter.Adopt(rival.address)
+				}
 				rival.openEndpoint, b.openEndpoint, rival.openErr = b.openEndpoint, openEndpoint[T]{}, nil
 			}
 		}
@@ -49,4 +57,12 @@ func (s *bindingSet[T, Owner]) reconcile() {
 			*b.info = b.stream.info
 		}
 	}
+}
+
+// findAdopter returns the endpoint of b if that is an AdoptingInput which can serve address, and otherwise nil.
+func (b *binding[T, Owner]) findAdopter(address endpoint.Endpoint) AdoptingInput {
+	if input, isAdopting := any(b.handle).(AdoptingInput); isAdopting && b.isOpen && input.CanAdopt(address) {
+		return input
+	}
+	return nil
 }

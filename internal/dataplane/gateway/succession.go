@@ -6,6 +6,9 @@ import "github.com/palomar-broadcast/treecast/internal/monotime"
 // any other two streams, because the waiting messages may have been meant for either.
 func handOverInput(earlier, later *binding[Input, *source]) bool {
 	previous, next := earlier.owner, later.owner
+	if previous == next {
+		return next.keepSocket(earlier, later)
+	}
 	from, to := previous.pipeline, next.pipeline
 	isForward := from.isBookedBefore(&to.period)
 	if earlier.isRemoved || (!isForward && !to.isBookedBefore(&from.period)) { // an extension takes it back

@@ -116,3 +116,16 @@ func TestRestartedSenderLosesNothingWithASmallSocketBuffer(t *testing.T) {
 	}
 	receiver.ExpectMessages(messages...)
 }
+
+func TestAdoptedOptionsApplyToTheSameSocket(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	receiver, sender := gatewaytest.OpenInput(t, driver, url+"?sources=192.0.2.1"), gatewaytest.OpenOutput(t, driver, url)
+	opened, _ := receiver.Input.(*input)
+	next := gatewaytest.ParseEndpoint(t, url+"?sources=127.0.0.1&buffer_size=100000", endpoint.Input)
+	if !opened.CanAdopt(next) || opened.CanAdopt(gatewaytest.ParseEndpoint(t, newFreeURL(t, "0.0.0.0"), endpoint.Input)) {
+		t.Fatal("expected CanAdopt for other options, and not for another address")
+	}
+	sender.WriteMessages("waiting")
+	opened.Adopt(next)
+	receiver.ExpectMessages("waiting")
+}

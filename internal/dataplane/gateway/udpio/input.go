@@ -15,7 +15,7 @@ import (
 // maxPollDatagramCount bounds the time that a flood on one input takes from the event loop.
 const maxPollDatagramCount = 1024
 
-// input implements gateway.AsyncInput.
+// input implements gateway.AsyncInput and gateway.AdoptingInput.
 type input struct {
 	reader              *udpbatch.Reader
 	socket              *udpbatch.Socket
@@ -58,6 +58,19 @@ func (i *input) openSocket() error {
 func (i *input) SetPoller(poller gateway.Poller) error {
 	i.poller = poller
 	return poller.AddSocket(i.socket.Descriptor())
+}
+
+func (i *input) CanAdopt(address endpoint.Endpoint) bool {
+	if !i.local.Addr().IsMulticast() { // A group is joined for each allowed source.
+		address.BufferSize, address.Sources = i.address.BufferSize, i.address.Sources
+	}
+	return address.Equal(i.address)
+}
+
+func (i *input) Adopt(address endpoint.Endpoint) {
+	if i.address, i.requestedBufferSize = address, 0; !address.Sources.Allows(i.selector.latest.sender.Addr()) {
+		i.selector = senderSelector{rejectedCount: i.selector.rejectedCount}
+	}
 }
 
 // reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket
