@@ -6,7 +6,8 @@ A tester of the operator's tools removed a manager, took a backup, added it agai
 
 **Fix.** While it collects the nodes' lists, a restore rejects only the managers that are revoked permanently.
 
-**Open.** A running leader still rejects a removed manager's list, so such a list is not recovered if no node that has it answers during the restore. To accept it
-would let a removed manager's key readmit itself at any time. The leader adopts the list once that manager is added again.
+**Second cause.** A running leader also rejected that list, so it was lost if no node answered during the restore. To accept it as it was would let a removed manager's key readmit itself.
+From cluster version 3, the leader that readmits a manager signs that fact separately, and every later list carries it. A restored leader adopts the readmission, and then the list.
+A manager that was readmitted below version 3 has no such signature.
 
-**Tests.** `TestRestoreKeepsTheRevocationsOfAReadmittedManager`, and for the open part `TestLeaderRecoversTheRevocationsOfAReadmittedManager`.
+**Tests.** `TestRestoreKeepsTheRevocationsOfAReadmittedManager`, `TestLeaderRecoversTheRevocationsOfAReadmittedManager`.

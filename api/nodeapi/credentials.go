@@ -16,6 +16,9 @@ type Revocations struct {
 	Tokens []string `json:"tokens,omitempty"`
 	// MembershipChanges counts how often each manager was removed or added again. It is revoked while its count is odd.
 	MembershipChanges map[string]uint64 `json:"membership_changes,omitempty"`
+	// Readmissions has, for each manager that was added again, a list with only its count, signed by the leader that added it. Managers
+	// that were restored to the time of its removal need that to trust its signature. It is empty below cluster version 3.
+	Readmissions map[string]Revocations `json:"readmissions,omitempty"`
 	// Signature covers the fields above, and Signer is the DER certificate of the manager that made it.
 	// With them, a node can return the list to managers that have lost it, and cannot add to it.
 	Signature []byte `json:"signature,omitempty"`

@@ -11,7 +11,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/pki/pkitest"
@@ -67,19 +66,24 @@ func TestOnlySignedRevocationsAreRecovered(t *testing.T) {
 func TestLeaderRecoversTheRevocationsOfAReadmittedManager(t *testing.T) {
 	c, authority := newCluster(t, newTransitTopology(100)), pkitest.NewAuthority(t)
 	leader, readmitted := authority.IssueCredentials("manager-1", pki.RoleManager), authority.IssueCredentials("manager-3", pki.RoleManager)
-	list := must.Get(readmitted.SignRevocations(nodeapi.Revocations{Nodes: []string{"t1"}, MembershipChanges: map[string]uint64{"manager-3": 2}}))
-	reviewAfter := func(request admission.Request) {
-		c.mustSubmit(request)
-		leader.AddRevocations(c.GetRevocations())
-		c.mustSubmit(admission.ReviewRevocations{Reports: map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{list}}}, Signer: leader})
+	c.mustSubmit(admission.RevokeManager{ID: "manager-3", Signer: leader})
+	backup := c.Clone()
+	c.mustSubmit(admission.ReadmitManager{ID: "manager-3", Signer: leader})
+	c.mustSubmit(admission.RevokeNode{ID: "t1", Signer: readmitted})
+	list, selfSigned := c.GetRevocations(), nodeapi.Revocations{Nodes: []string{"t1"}, MembershipChanges: map[string]uint64{"manager-3": 2}}
+	selfSigned.Readmissions = map[string]nodeapi.Revocations{"manager-3": must.Get(readmitted.SignRevocations(selfSigned))}
+	c.State = backup
+	reviewTwice := func(list nodeapi.Revocations) {
+		for range 2 {
+			leader.AddRevocations(c.GetRevocations())
+			c.mustSubmit(admission.ReviewRevocations{Reports: map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{list}}}, Signer: leader})
+		}
 	}
-	var symptom error
-	if reviewAfter(admission.RevokeManager{ID: "manager-3", Signer: leader}); !c.IsRevoked("t1") {
-		symptom = errors.New("t1 is not revoked in a state that has the list's signer as removed")
+	if reviewTwice(must.Get(readmitted.SignRevocations(selfSigned))); c.IsRevoked("t1") || !c.GetRevocations().RejectsNode("manager-3") {
+		t.Fatal("a removed manager has signed its own readmission")
 	}
-	knownbug.ExpectFailure(t, "readmitted-signer", symptom)
-	if reviewAfter(admission.ReadmitManager{ID: "manager-3", Signer: leader}); !c.IsRevoked("t1") {
-		t.Error("t1 is not revoked after the signer was added again")
+	if reviewTwice(list); !c.IsRevoked("t1") {
+		t.Error("t1 is not revoked in a state that had the list's signer as removed")
 	}
 }
 

@@ -79,7 +79,15 @@ func (r ReadmitManager) decide(in Input) (Decision, error) {
 	if !current.RejectsNode(r.ID) {
 		return Decision{}, nil
 	}
-	decision, err := in.commitRevocations(r.Signer, nodeapi.Revocations{MembershipChanges: map[string]uint64{r.ID: current.MembershipChanges[r.ID] + 1}})
+	added := nodeapi.Revocations{MembershipChanges: map[string]uint64{r.ID: current.MembershipChanges[r.ID] + 1}}
+	if in.State.HasClusterVersion(nodeapi.ClusterVersion3) {
+		readmission, err := r.Signer.SignRevocations(added)
+		if err != nil {
+			return Decision{}, err
+		}
+		added.Readmissions = map[string]nodeapi.Revocations{r.ID: readmission}
+	}
+	decision, err := in.commitRevocations(r.Signer, added)
 	if err == nil {
 		decision.Command.Credentials.BeginRemoval = &state.ManagerRemoval{ID: r.ID, Actor: in.Actor, NotBefore: in.Now.Add(readmissionTimeout).UTC()}
 	}

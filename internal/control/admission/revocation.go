@@ -18,7 +18,15 @@ type RevocationSigner interface {
 
 // commitRevocations returns the decision that adds the entries of added to the cluster's list and signs the result.
 func (in Input) commitRevocations(signer RevocationSigner, added nodeapi.Revocations, events ...api.Event) (Decision, error) {
-	list, err := signer.SignRevocations(in.State.GetRevocations().Union(added))
+	current := in.State.GetRevocations()
+	list := current.Union(added)
+	if len(current.Readmissions)+len(added.Readmissions) > 0 {
+		list.Readmissions = map[string]nodeapi.Revocations{}
+		maps.Copy(list.Readmissions, current.Readmissions)
+		maps.Copy(list.Readmissions, added.Readmissions)
+		maps.DeleteFunc(list.Readmissions, func(id string, _ nodeapi.Revocations) bool { return list.RejectsNode(id) })
+	}
+	list, err := signer.SignRevocations(list)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -135,9 +143,12 @@ func (in Input) findLostRevocations(signer RevocationSigner, reports map[string]
 	var lost nodeapi.Revocations
 	current := in.State.GetRevocations()
 	for _, report := range reports {
-		for _, list := range report.Revocations {
-			if added := list.Subtract(current); !lost.Includes(added) && signer.VerifyRevocations(list) == nil {
-				lost = lost.Union(added)
+		for _, reported := range report.Revocations {
+			// If the state has the signer as removed, its readmission lets the next review accept the list.
+			for _, list := range append(slices.Collect(maps.Values(reported.Readmissions)), reported) {
+				if added := list.Subtract(current); !lost.Includes(added) && signer.VerifyRevocations(list) == nil {
+					lost = lost.Union(added)
+				}
 			}
 		}
 	}

@@ -46,10 +46,11 @@ type ManagerRemoval struct {
 // credentialMetadata is the part of metadata that only a CredentialChange modifies.
 type credentialMetadata struct {
 	// These are the fields of nodeapi.Revocations that go with metadata.RevokedNodes.
-	RevokedTokens     []string          `json:"revoked_tokens,omitempty"`
-	MembershipChanges map[string]uint64 `json:"membership_changes,omitempty"`
-	Signature         []byte            `json:"signature,omitempty"`
-	Signer            []byte            `json:"signer,omitempty"`
+	RevokedTokens     []string                       `json:"revoked_tokens,omitempty"`
+	MembershipChanges map[string]uint64              `json:"membership_changes,omitempty"`
+	Readmissions      map[string]nodeapi.Revocations `json:"readmissions,omitempty"`
+	Signature         []byte                         `json:"signature,omitempty"`
+	Signer            []byte                         `json:"signer,omitempty"`
 
 	Certificates    map[string]*CertificateRecord `json:"certificates,omitempty"`
 	PendingRemovals []ManagerRemoval              `json:"pending_removals,omitempty"`
@@ -65,7 +66,7 @@ func (s *State) GetRevocations() nodeapi.Revocations {
 	stored := s.metadata.Credentials
 	return nodeapi.Revocations{
 		Nodes: slices.Sorted(slices.Values(s.metadata.RevokedNodes)), Tokens: stored.RevokedTokens,
-		MembershipChanges: stored.MembershipChanges, Signature: stored.Signature, Signer: stored.Signer,
+		MembershipChanges: stored.MembershipChanges, Readmissions: stored.Readmissions, Signature: stored.Signature, Signer: stored.Signer,
 	}
 }
 
@@ -119,7 +120,7 @@ func (s *State) applyRevocations(list nodeapi.Revocations) error {
 		return fmt.Errorf("%w: another credential was revoked", ErrConflict)
 	}
 	stored := &s.metadata.Credentials
-	stored.RevokedTokens, stored.MembershipChanges = list.Tokens, list.MembershipChanges
+	stored.RevokedTokens, stored.MembershipChanges, stored.Readmissions = list.Tokens, list.MembershipChanges, list.Readmissions
 	stored.Signature, stored.Signer = list.Signature, list.Signer
 	stored.deletePendingRemovals(list.RejectsNode)
 	s.metadata.Tokens = slices.DeleteFunc(slices.Clone(s.metadata.Tokens), func(token Token) bool { return list.HasToken(token.Fingerprint()) })
