@@ -81,12 +81,9 @@ func listDependentGateways(current *state.State, health *Health, stream *state.S
 // listDrainedGatewayOutages returns the outage after the power-off of each drained gateway of stream. Such a gateway stays in its plans.
 func listDrainedGatewayOutages(current *state.State, stream *state.Stream) (outages []*coverage.Outage) {
 	graph := current.Graph()
-	for _, drain := range current.ListDrains() {
-		target, _ := graph.FindFailure(drain.Target)
-		for _, element := range graph.Elements(target) {
-			if graph.IsGatewayFailure(element) && isAffectedByGatewayDrain(stream, drain) && coverage.UsesFailure(graph, stream.Base().Plan, element) {
-				outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.FailureID(element))))
-			}
+	for _, gateway := range listDrainedGateways(current, stream) {
+		if stream.Base().Plan.IncludesNode(gateway) {
+			outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.NodeID(gateway))))
 		}
 	}
 	return outages

@@ -80,6 +80,51 @@ func isAffectedByGatewayDrain(stream *state.Stream, drain state.Drain) bool {
 	return drain.AppliesTo(stream) && (stream.IsInTables() || (!drain.EndAt.IsZero() && !stream.IsPreempted()))
 }
 
+// checkDrainedGateways refuses to give a drained gateway the only input or the only own outputs of stream, because it may be powered off at any time.
+// previous is nil for a create. A stream that has not started is admitted, because the drain may end first.
+func (in Input) checkDrainedGateways(previous, stream *state.Stream) error {
+	graph := in.State.Graph()
+	if stream.Phase != state.PhaseStarted || stream.Spec.AllowExposed {
+		return nil
+	}
+	for _, gateway := range listDrainedGateways(in.State, stream) {
+		isInForce := in.State.IsElementDrained(graph.NodeFailure(gateway))
+		if isInForce && dependsOnGateway(graph, stream, gateway) && (previous == nil || !dependsOnGateway(graph, previous, gateway)) {
+			return in.explainRefusal(&refusedPlan{streamID: stream.ID}, &planner.Refusal{
+				Reason: planner.ReasonExposed, Failures: []topology.FailureIndex{graph.NodeFailure(gateway)}, Message: fmt.Sprintf(
+					"gateway %s is drained, and would have the stream's only input or its site's only outputs; use its partner, or undrain it", graph.NodeID(gateway)),
+			})
+		}
+	}
+	return nil
+}
+
+// listDrainedGateways returns the gateways of pairs that may be powered off while stream runs.
+func listDrainedGateways(current *state.State, stream *state.Stream) (gateways []topology.NodeIndex) {
+	graph := current.Graph()
+	for _, drain := range current.ListDrains() {
+		target, _ := graph.FindFailure(drain.Target)
+		for _, element := range graph.Elements(target) {
+			if gateway, _ := graph.FailedNode(element); graph.IsGatewayFailure(element) && graph.HasPartner(gateway) && isAffectedByGatewayDrain(stream, drain) {
+				gateways = append(gateways, gateway)
+			}
+		}
+	}
+	return gateways
+}
+
+// dependsOnGateway reports whether the specification of stream leaves no way for the partner of gateway to replace it.
+func dependsOnGateway(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) bool {
+	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
+	return (source == gateway && (backup == topology.NoNode || backup == gateway)) || hasUnpairedOutputs(graph, stream, gateway)
+}
+
+// hasUnpairedOutputs reports whether gateway has outputs of its own, and its partner has none.
+func hasUnpairedOutputs(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) bool {
+	partner, _ := graph.FindPartner(gateway)
+	return len(getOwnOutputs(graph, stream, gateway)) > 0 && len(getOwnOutputs(graph, stream, partner)) == 0
+}
+
 // listConcurrentTargets returns what other drains allow to be powered off at the same time as the target of drain.
 func listConcurrentTargets(current *state.State, drain state.Drain) (targets []topology.FailureIndex) {
 	for _, other := range current.ListDrains() {

@@ -183,3 +183,25 @@ func TestGatewayDrainWaitsForTheEndOfADeletedStream(t *testing.T) {
 	expectIDs(t, "moving streams", c.getDrain("A").MovingStreams, "news")
 	c.runUntil(5*time.Second, "the end of the drain", func() bool { return c.getDrain("A").SafeToPowerOff })
 }
+
+func TestRequestCannotMakeAStreamDependOnADrainedGateway(t *testing.T) {
+	c := newPairClusterWithGatewayOutputs(t)
+	c.createActiveStream("blocked", newSpec(1, "A", "S"))
+	c.mustSubmit(admission.Drain{Target: "A"})
+	fromSite, toGateway := newSpec(1, "P", "S"), newSpec(1, "S", "P")
+	toGateway.Outputs = map[string]api.URLList{"A": {"udp://192.0.2.1:6004"}}
+	for _, request := range []admission.Request{
+		admission.CreateStream{ID: "input", Spec: fromSite}, admission.CreateStream{ID: "output", Spec: toGateway},
+		admission.UpdateStream{ID: "news", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"B": nil}}},
+	} {
+		if refusal := c.expectProblem(request, api.ProblemRefused).Refusal; refusal.Reason != "exposed" || refusal.Failure != "A" {
+			t.Errorf("the refusal of %+v is %+v, expected an exposure to A", request, refusal)
+		}
+	}
+	booking := fromSite
+	booking.StartAt, toGateway.AllowExposed = c.now.Add(30*time.Minute), true
+	for id, spec := range map[string]api.StreamSpec{"booking": booking, "accepted": toGateway, "partner": newSpec(1, "B", "S"), "pair": newSendingPairSpec()} {
+		c.mustSubmit(admission.CreateStream{ID: id, Spec: spec})
+	}
+	c.mustSubmit(admission.UpdateStream{ID: "blocked", Patch: api.StreamPatch{RateMbps: new(2.0)}})
+}

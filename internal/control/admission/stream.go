@@ -46,6 +46,9 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		return in.awaitDeletions(r, draining)
 	}
 	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
+	if err := in.checkDrainedGateways(nil, stream); err != nil {
+		return Decision{}, err
+	}
 	in.mayPreempt = r.Preempt
 	in = in.selectStream(stream)
 	generations, refused := in.planRequested(stream)

@@ -65,7 +65,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if changes = append(changes, describeTakes(displacedIDs)...); len(changes) == 0 {
 		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
-	if err := checkIfMatch(r.IfMatch, previous); err != nil {
+	if err := cmp.Or(checkIfMatch(r.IfMatch, previous), in.checkDrainedGateways(previous, stream)); err != nil {
 		return Decision{}, err
 	}
 	stream.UpdateCount++

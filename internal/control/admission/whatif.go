@@ -53,7 +53,7 @@ func containsEndpoint(current *state.State, failure topology.FailureIndex, strea
 		if _, hasPartner := base.FindNode(partner); !hasPartner || !survives(partner) {
 			return true
 		}
-		return len(getOwnOutputs(graph, stream, receiver)) > 0 && len(getOwnOutputs(graph, stream, partner)) == 0
+		return hasUnpairedOutputs(graph, stream, receiver)
 	})
 }
 
