@@ -111,3 +111,17 @@ func TestOutageEndsWhenThePartnerDelivers(t *testing.T) {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }
+
+func TestFaultOfOneGatewayIsNoErrorWhileTheOutputsAreTaken(t *testing.T) {
+	f := newPairFixture(t)
+	f.addStall("east-a", 40, 50)
+	for _, absence := range []struct {
+		node       string
+		start, end float64
+	}{{"east-a", 30, 39.9}, {"east-a", 50, 60}, {"east-b", 30, 60}} {
+		f.addRecord(absence.node, absence.start, absence.end, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseNoOutput})
+	}
+	if actual, expected := f.formatReport(), "56 0 0, no-output east-a 30000, failover east-a 0"; actual != expected {
+		t.Errorf("got %q, expected %q", actual, expected)
+	}
+}

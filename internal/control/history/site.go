@@ -102,6 +102,7 @@ func (b *streamBuilder) addSite(report *streamReport, id string, gatewayIDs []st
 		}
 	}
 	site.preempted, site.suspended = site.extendUntilOnAir(site.preempted), site.extendUntilOnAir(site.suspended)
+	site.extendOutputAbsences()
 
 	incidents := site.listRecordedIncidents()
 	var onAir, errored, unknown intervalSet
@@ -148,6 +149,26 @@ func (s *siteHistory) extendUntilOnAir(periods intervalSet) (extended intervalSe
 		extended = extended.appendInterval(period)
 	}
 	return extended
+}
+
+// extendOutputAbsences continues a gateway's lack of outputs through its own faults, in which it records
+// none, for as long as its partner has none either. A fault that can reach no decoder is no errored time.
+func (s *siteHistory) extendOutputAbsences() {
+	lacksOutput := func(g *gatewayHistory) bool {
+		return len(g.faults) > 0 && g.faults[0].measured.Fault == api.CauseNoOutput
+	}
+	if len(s.gateways) != 2 || !lacksOutput(s.gateways[0]) || !lacksOutput(s.gateways[1]) {
+		return
+	}
+	for index, g := range s.gateways {
+		absence, partner := &g.faults[0].periods, s.gateways[1-index]
+		shared := partner.faults[0].periods.subtract(partner.unused)
+		for _, fault := range collectPeriods(g.incidents, g.isOwnFault) {
+			if latest := absence.clip(interval{fault.start - second, fault.start + 1}); len(latest) > 0 {
+				*absence = absence.union(shared.clip(interval{latest[len(latest)-1].end, fault.end}))
+			}
+		}
+	}
 }
 
 // listRecordedIncidents returns the gateways' incidents. One that the site's other gateway can make up for ends
