@@ -102,8 +102,11 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 // takeOutputs ranks stream above each stream that has one of its output addresses while it is on air.
 func (in Input) takeOutputs(stream *state.Stream) (displacedIDs []string) {
 	for _, c := range in.State.ListCollisions(stream) {
-		isDraining := c.Other.IsDeleted && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
-		if own, other := c.GetTakeRanks(); own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {
+		own, other := c.GetTakeRanks()
+		// A booking that has ended still plays out. At an equal rank, stream waits for that and loses nothing.
+		isEndedTaker := own < other && !c.Other.Spec.EndAt.IsZero() && !c.Other.Spec.EndAt.After(in.Now)
+		isDraining := (c.Other.IsDeleted || isEndedTaker) && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
+		if own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {
 			interval := stream.OutputIntervals[c.Address.OutputKey][c.Address.URL]
 			interval.TakeRank = max(interval.TakeRank, other+1)
 			stream.OutputIntervals.Set(c.Address.OutputKey, c.Address.URL, interval)

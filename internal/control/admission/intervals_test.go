@@ -82,6 +82,18 @@ func TestLatestTakeHasTheOutput(t *testing.T) {
 	}
 }
 
+// The booking still plays out at the gateway, where its rank would displace a stream with a lower one.
+func TestTakeOutranksATakerThatHasJustEnded(t *testing.T) {
+	c := newCluster(t, newTransitTopology(1000))
+	c.mustSubmit(newOutputRequest("programme", decoderURL, false))
+	news := newOutputRequest("news", decoderURL, true)
+	news.Spec.EndAt = c.newInput().Now.Add(time.Minute)
+	c.mustSubmit(news)
+	c.runFor(news.Spec.EndAt.Sub(c.newInput().Now) + 100*time.Millisecond)
+	c.mustSubmit(admission.UpdateStream{ID: "programme", TakeOutputs: true})
+	expectIDs(t, "taken_from", admission.ListDisplacedIDs(c.State, "programme"), "news")
+}
+
 func TestConcurrentRequestsCannotShareAnOutput(t *testing.T) {
 	for _, takesOutputs := range []bool{false, true} {
 		c := newCluster(t, newTransitTopology(1000))
