@@ -6,11 +6,7 @@
 | --- | --- | --- |
 | `TestCombinedSchedules` | 4057 | An output that was removed and added again got messages of the time between, while another gateway was slow |
 | The same | 9650 | A gap of 1.3 s at the cut of a pair's link |
-| The outside checker of histories, in 7 of 30 seeds | 8319, 8329 | A take paused its output for 1.1 s beside a paused gateway, and for 4.2 s beside a cut of a source pair's link |
-| The same | 8328 | Six reliable messages were lost while a paired gateway was isolated |
-| The same | 8326 | A gap of 442 ms with only a manager dead. A gap recurred in both reruns, and in one of two at `2bdc820` |
-| The same | 8303, 8308 | An answer listed a victim that its stream may not displace. Also seen at `2bdc820` |
-| The same | 8317 | A `gateway-down` incident covered one intact second |
+| The outside checker of histories | 8303, 8308 | An answer listed a victim that its stream may not displace. Also seen at `2bdc820` |
 | The outside checker of requests, in 2 of 30 seeds | 8301, 8321 | A listing showed two paths through one relay, and no `exposed_failures`. Both runs had a `node-down` event |
 
 The outside checkers shared a machine that stalled for up to 174 ms, and a seed does not fix their interleaving.

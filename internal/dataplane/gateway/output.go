@@ -23,6 +23,8 @@ type streamOutput struct {
 	receiver *receiver
 	// start excludes the messages that were ingested earlier.
 	start nodeapi.Mark
+	// isAddedOnAir is set if the stream was already playing. An output that replaces another has no later start to show that.
+	isAddedOnAir bool
 	// sentThrough is how far the URL had got under its site's key.
 	sentThrough streampos.Position
 	outputBoundary
@@ -45,7 +47,7 @@ type streamOutput struct {
 
 // newStreamOutput takes the empty URL for the native protocol.
 func newStreamOutput(owner *receiver, url string) *streamOutput {
-	created := &streamOutput{receiver: owner}
+	created := &streamOutput{receiver: owner, isAddedOnAir: owner.playout.HasReleased()}
 	created.outputBinding = outputBinding{
 		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput,
 		beforeClose: created.prepareClose,
@@ -91,24 +93,33 @@ func handOverOutput(earlier, later *outputBinding) bool {
 
 // bindOutputs returns a binding for each of urls. It reuses those of previous, and removes the others.
 func (r *receiver) bindOutputs(now monotime.Time, previous []*streamOutput, urls []string) (outputs []*streamOutput) {
+	var replaced *streamOutput
 	for _, output := range previous {
 		if slices.Contains(urls, output.url) {
 			outputs = append(outputs, output)
-		} else {
-			output.remove()
+			continue
+		}
+		if output.remove(); replaced == nil || output.backlog.Len() < replaced.backlog.Len() {
+			replaced = output
 		}
 	}
-	isReplacement := len(outputs) < len(previous)
 	for _, url := range urls {
 		if !slices.ContainsFunc(outputs, func(output *streamOutput) bool { return output.url == url }) {
 			added := newStreamOutput(r, url)
-			if r.set.schedules.add(&added.outputBinding); isReplacement {
+			if r.set.schedules.add(&added.outputBinding); replaced != nil {
 				added.awaitPeer(now)
+				added.backlog = replaced.backlog.Clone()
 			}
+			added.isOver = r.stream.hasEnded && slices.ContainsFunc(added.rivals, added.isOvertakenBy)
 			outputs = append(outputs, added)
 		}
 	}
 	return outputs
+}
+
+// isOvertakenBy reports whether rival is already playing at the address, although the messages of o would have to precede its own.
+func (o *streamOutput) isOvertakenBy(rival *outputBinding) bool {
+	return o.precedes(rival) && rival.access == accessGranted && rival.owner.receiver.playout.HasReleased()
 }
 
 // awaitPeer makes an output that continues the work of another gateway, process, stream or URL keep its messages until it can send them.

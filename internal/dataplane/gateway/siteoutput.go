@@ -162,7 +162,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 // isBlockedBy reports whether all the outputs wait for output. One that was added later than another which is on air waits in its own backlog.
 func (s *siteOutputs) isBlockedBy(output *streamOutput) bool {
 	return output.access == accessQueued && !slices.ContainsFunc(s.outputs, func(other *streamOutput) bool {
-		return other.access == accessGranted && other.start < output.start
+		return other.access == accessGranted && (other.start < output.start || output.isAddedOnAir)
 	})
 }
 
@@ -229,7 +229,9 @@ func (s *siteOutputs) endPredecessors() {
 
 // isComplete reports whether this gateway has, or will get, every message that is yet to be sent.
 func (s *siteOutputs) isComplete() bool {
-	hasJoined := s.receiver.position.Epoch != 0 || s.sentThrough.Offset == 0
+	// A progress at the start of an epoch may be that of a holder with a full playout buffer.
+	isAtStart := s.sentThrough.Offset == 0 && (s.sentThrough.Epoch == 0 || s.sentThrough.Epoch == uint32(s.receiver.forwarder.GetEpoch()))
+	hasJoined := s.receiver.position.Epoch != 0 || isAtStart
 	return hasJoined && s.timeline.Covers(s.sentThrough, s.missedThrough)
 }
 

@@ -42,8 +42,14 @@ func TestHolderThatStallsAndIsCutOffRepeatsAtMost20Milliseconds(t *testing.T) {
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1", repeatCount: before.repeatCount}, maxProgressSkew)
 }
 
-func TestAddedOutputThatWaitsDoesNotPauseTheOthers(t *testing.T) {
-	const start, sharedURL = nodeapi.Mark(1), "udp://127.0.0.1:6012"
+func TestAddedOutputThatWaitsDoesNotPauseTheOthers(t *testing.T) { runOutputThatWaits(t, 1) }
+
+// An output that replaces another continues its interval, so it has no later start than the others.
+func TestReplacingOutputThatWaitsDoesNotPauseTheOthers(t *testing.T) { runOutputThatWaits(t, 0) }
+
+// runOutputThatWaits gives a stream on air a further output with start, at which an ended stream still plays.
+func runOutputThatWaits(t *testing.T, start nodeapi.Mark) {
+	const sharedURL = "udp://127.0.0.1:6012"
 	n := newTakeNetwork(t)
 	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
 		ending := buildTaker(streams[0], 1500*time.Millisecond)
@@ -67,4 +73,23 @@ func TestAddedOutputThatWaitsDoesNotPauseTheOthers(t *testing.T) {
 	if index := getPacketIndex(shared[lastIndex-firstIndex]); index != lastIndex {
 		t.Errorf("got packet %d in place of the ended stream's last, %d", index, lastIndex)
 	}
+}
+
+// The holder has every message of the stream in its playout buffer, so its progress is still at offset 0.
+func TestGatewayThatRestartsBeforeTheFirstMessageIsDueLeavesTheLease(t *testing.T) {
+	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
+	n.stopEncoders(true)
+	n.getNode("a").isStopped, n.getNode("b").table.IsDrained = true, true
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.Latency = 900 * time.Millisecond })
+		return streams
+	})
+	n.advance(time.Second)
+	n.packetCount = 0
+	n.stopEncoders(false)
+	n.advance(400 * time.Millisecond)
+	n.setCut(true, "a", "r3") // so that a hears b before it has a packet
+	n.getNode("a").start()
+	n.advance(3 * time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, maxProgressSkew)
 }

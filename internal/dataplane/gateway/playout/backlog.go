@@ -88,3 +88,12 @@ func (b *Backlog) DiscardWhile(isObsolete func(position streampos.Position, dueA
 
 // Clear discards every message.
 func (b *Backlog) Clear() { b.queue = messagequeue.Queue[backlogEntry]{} }
+
+// Clone returns a backlog that continues like b, with its own copies of the messages.
+func (b *Backlog) Clone() Backlog {
+	clone := Backlog{pacer: b.pacer, releasedDueAt: b.releasedDueAt}
+	for entry, data := range b.queue.All() {
+		clone.queue.Push(entry, data)
+	}
+	return clone
+}

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+func TestEndedBookingDoesNotInterruptTheStreamAtItsNewOutput(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		ending := buildTaker(streams[0], 1500*time.Millisecond)
+		editOutput(&ending, func(output *nodeapi.Output) {
+			output.URLs, output.SiteURLs, output.Intervals = []string{"udp://127.0.0.1:6010"}, []string{"udp://127.0.0.1:6012"}, nil
+		})
+		return append(streams, ending)
+	})
+	n.advance(2 * time.Second)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsDeleted = true; return streams })
+	n.advance(500 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[1], func(output *nodeapi.Output) { output.URLs, output.SiteURLs = []string{timedURL}, []string{siteURL} })
+		return streams
+	})
+	n.advance(3 * time.Second)
+	packetCount := n.finish()
+	for _, decoder := range []string{siteURL, "a " + timedURL} {
+		n.expectReception(decoder, packetCount, reception{ssrcs: "1"}, smoothGap)
+	}
+}
+
+func TestReplacingOutputGetsTheBacklogOfAHandover(t *testing.T) {
+	const replacingURL = "udp://127.0.0.1:6010"
+	n := newTakeNetwork(t)
+	n.addNextBooking(time.Second, 0)
+	n.advance(time.Second)
+	n.startNextBooking()
+	n.advance(1200 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[1], func(output *nodeapi.Output) { output.URLs = []string{replacingURL} })
+		return streams
+	})
+	n.advance(2 * time.Second)
+	packetCount := n.finish()
+	if count := len(n.decoders["a "+timedURL].messages) + len(n.decoders["a "+replacingURL].messages); count != packetCount {
+		t.Errorf("the two outputs got %d packets, expected %d", count, packetCount)
+	}
+}

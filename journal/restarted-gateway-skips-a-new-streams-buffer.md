@@ -1,0 +1,7 @@
+# A restarted gateway took a new stream's lease without its buffer
+
+- **Found by** the simulation, with the requests and the checks of the outside checker of histories.
+- **Symptom.** A stream started while one gateway of a pair was dead and the other was drained. The first returned within the stream's latency, and the site lost the first 0.6 s.
+- **Cause.** A gateway that has had no packet lacks nothing if the holder's progress is at offset 0. But the progress stays there until the first message leaves the playout buffer.
+- **Fix.** That holds only if the holder has no epoch yet, or if this gateway is at the start of the same one.
+- **Test.** `TestGatewayThatRestartsBeforeTheFirstMessageIsDueLeavesTheLease`.
