@@ -79,6 +79,8 @@ func (c *connection) monitor(check func(*proxy.Statistics) error) {
 		case !c.isDrained(&statistics) && silence < getReceiveLatency(&statistics)+drainTimeout:
 		case statistics.Instantaneous.PktRecvBuf > 0 && silence < getReceiveLatency(&statistics)+gateway.MaxPeerLatency:
 			// gosrt adds a delay of the first packet to the latency, unless the proxy could measure it.
+		case c.socket.IsPeerKeyMissing():
+			c.close(errors.New("the announcement of the peer's new key did not arrive: raise its kmpreannounce"))
 		case hasPeerLeft:
 			c.close(errPeerClosed)
 		case silence >= c.idleTimeout:

@@ -36,6 +36,8 @@ type Conn struct {
 	canMarkFragments bool
 	// nextSequence is the sequence number that gosrt gives the next packet, modulo MaxBufferedPacketCount.
 	nextSequence uint32
+	// probeStartedAt is when the first packet of the latest probe pair was written.
+	probeStartedAt time.Time
 	// earlyPackets has the packets that gosrt has released before EnlargeReadQueue.
 	earlyPackets chan packet.Packet
 }
@@ -94,6 +96,7 @@ func (c *Conn) WriteMessage(message []byte) error {
 	for index := uint8(0); len(message) > 0; index++ {
 		size := min(len(message), c.payloadSize)
 		c.session.fragments.recordPacket(c.nextSequence, fragment{index: index, lastIndex: lastIndex})
+		c.separateProbePair()
 		if _, err := c.library.Write(message[:size]); err != nil {
 			return err
 		}
@@ -131,6 +134,9 @@ func (c *Conn) GetFirstPacketDelay() time.Duration {
 // HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.
 // The connection stays open, so that its owner can read the remaining packets.
 func (c *Conn) HasPeerLeft() bool { return c.session.hasPeerLeft.Load() }
+
+// IsPeerKeyMissing reports whether the peer has been disconnected because it used a key whose announcement did not arrive.
+func (c *Conn) IsPeerKeyMissing() bool { return c.session.peerKeys.isMissing.Load() }
 
 // HasPeerShutDown reports whether the peer has left by a shutdown.
 func (c *Conn) HasPeerShutDown() bool { return c.session.hasPeerShutDown.Load() }

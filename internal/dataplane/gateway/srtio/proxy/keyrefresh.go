@@ -75,7 +75,11 @@ func (k *keyRefresh) attemptSend(datagram []byte) bool {
 }
 
 func (k *keyRefresh) findAnnouncement(dataPacket []byte) *keyAnnouncement {
-	return &k.announcements[packet.PacketEncryption(binary.BigEndian.Uint32(dataPacket[messageWordOffset:])>>keyFlagShift)&packet.EvenAndOddKey]
+	return &k.announcements[getKeyFlag(dataPacket)]
+}
+
+func getKeyFlag(dataPacket []byte) packet.PacketEncryption {
+	return packet.PacketEncryption(binary.BigEndian.Uint32(dataPacket[messageWordOffset:])>>keyFlagShift) & packet.EvenAndOddKey
 }
 
 // repeatRequest reports whether packets wait for the confirmation of a key, which it then announces again.

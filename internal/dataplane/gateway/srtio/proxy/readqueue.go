@@ -1,10 +1,6 @@
 package proxy
 
-import (
-	"reflect"
-
-	"github.com/datarhei/gosrt/packet"
-)
+import "github.com/datarhei/gosrt/packet"
 
 // readQueueLength is 2 s of full packets at 170 Mbit/s. An empty queue takes 512 KiB.
 const readQueueLength = 1 << 15
@@ -13,11 +9,10 @@ const readQueueLength = 1 << 15
 // once, and drops those beyond its queue of 1,024 although it has acknowledged them. It has no option for that
 // length and the proxy cannot delay its timer, so this replaces the unexported channel.
 func (c *Conn) EnlargeReadQueue() {
-	field := reflect.ValueOf(c.library).Elem().FieldByName("readQueue")
-	if !field.IsValid() || field.Type() != reflect.TypeFor[chan packet.Packet]() {
-		return // Another version of gosrt then fails TestStalledInputLosesNothingThatItHasAcknowledged.
+	queue := findLibraryField[chan packet.Packet](c, "readQueue")
+	if queue == nil {
+		return
 	}
-	queue := (*chan packet.Packet)(field.Addr().UnsafePointer())
 	c.earlyPackets, *queue = *queue, make(chan packet.Packet, readQueueLength)
 	c.GetStatistics() // It takes the lock under which gosrt releases packets, so no later one enters earlyPackets.
 }

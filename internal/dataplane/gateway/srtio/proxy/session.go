@@ -41,6 +41,7 @@ type session struct {
 	library   atomic.Pointer[netip.AddrPort]
 	fragments fragmentTable
 	keys      keyRefresh
+	peerKeys  peerKeys
 	clock     peerClock
 
 	receivedCount     atomic.Uint64
@@ -72,8 +73,17 @@ func newSession(peer netip.AddrPort) (*session, error) {
 
 // forwardToLibrary queues one datagram of the peer in toLibrary.
 func (s *session) forwardToLibrary(datagram []byte) {
+	if s.peerKeys.isMissing.Load() {
+		return
+	}
 	s.receivedCount.Add(1)
 	switch {
+	case isData(datagram) && !s.peerKeys.admitPacket(datagram):
+		if s.peerKeys.isMissing.Load() {
+			s.hasPeerLeft.Store(true)
+			s.sendShutdown()
+		}
+		return
 	case isData(datagram):
 		s.receivedDataCount.Add(1)
 		if correction := s.clock.buildCorrection(datagram); correction != nil {
@@ -85,6 +95,10 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		if ack := new(packet.CIFACK); ack.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) == nil && !ack.IsLite {
 			s.windowEnd.Store(ack.LastACKPacketSequenceNumber.Add(ack.AvailableBufferSize).Val())
 		}
+	case isExtension(datagram, packet.EXTTYPE_KMREQ):
+		if material, isValid := parseKeyMaterial(datagram); isValid {
+			s.peerKeys.recordAnnouncement(&material)
+		}
 	case isExtension(datagram, packet.EXTTYPE_KMRSP):
 		s.keys.handleResponse(datagram)
 	case isControl(datagram, packet.CTRLTYPE_SHUTDOWN):
@@ -93,6 +107,9 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		return
 	case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
 		s.updateHandshake(func(state *handshake) { state.handleReceived(datagram) })
+		if received := s.getHandshake().received; received.HasKM {
+			s.peerKeys.recordAnnouncement(received.SRTKM)
+		}
 	}
 	s.toLibrary.queueDatagram(datagram)
 }
