@@ -32,7 +32,7 @@ type BundleSummary struct {
 
 // SyncBundles makes directory hold a cluster.json and a bundle for each node of topology.
 // It creates the cluster if directory has none. An existing bundle keeps its keys and settings
-// and gets the topology's list of managers. A metricsPort other than zero sets the port of
+// and gets the topology's list of managers and addresses. A metricsPort other than zero sets the port of
 // the metrics address of each relay and gateway.
 func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([]BundleSummary, error) {
 	nodes, err := listNodes(&topology)
@@ -47,14 +47,18 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 	if err != nil {
 		return nil, err
 	}
+	previousAddresses, err := readAddresses(directory)
+	if err != nil {
+		return nil, err
+	}
 	summaries := make([]BundleSummary, len(nodes))
 	metricsPorts := assignMetricsPorts(nodes, metricsPort, readMetricsPorts(directory, nodes, metricsPort))
 	for index, node := range nodes {
-		if summaries[index], err = writer.syncBundle(node, wildcards[node.ID], metricsPorts[node.ID]); err != nil {
+		if summaries[index], err = writer.syncBundle(node, previousAddresses[node.ID], wildcards[node.ID], metricsPorts[node.ID]); err != nil {
 			return nil, err
 		}
 	}
-	if err := os.RemoveAll(filepath.Join(directory, incompleteFileName)); err != nil {
+	if err := errors.Join(writeAddresses(directory, nodes), os.RemoveAll(filepath.Join(directory, incompleteFileName))); err != nil {
 		return nil, err
 	}
 	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
@@ -125,7 +129,7 @@ func assignMetricsPorts(nodes []Node, firstPort uint16, storedPorts map[string]u
 }
 
 // syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty.
-func (w *bundleWriter) syncBundle(node Node, wildcardAddress string, metricsPort uint16) (BundleSummary, error) {
+func (w *bundleWriter) syncBundle(node Node, previous nodeAddresses, wildcardAddress string, metricsPort uint16) (BundleSummary, error) {
 	isNew := isMissing(GetBundleDirectory(w.directory, node.ID))
 	if isNew {
 		if err := w.writeBundle(node); err != nil {
@@ -138,6 +142,7 @@ func (w *bundleWriter) syncBundle(node Node, wildcardAddress string, metricsPort
 		return BundleSummary{}, err
 	}
 	stored.Managers = node.Managers
+	previous.updateAddresses(&stored, node)
 	hostAddress := stored.ListenAddress
 	if wildcardAddress != "" && (stored.ListenAddress == node.ListenAddress || stored.ListenAddress == wildcardAddress) {
 		stored.ListenAddress, hostAddress = wildcardAddress, node.ListenAddress // The metrics stay off the circuits.

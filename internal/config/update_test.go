@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -43,6 +44,26 @@ func TestRepeatedInitKeepsTheMetricsPortsOfExistingBundles(t *testing.T) {
 			if address := must.Get(config.LoadNode(config.GetNodeFile(directory, id))).MetricsAddress; address != fmt.Sprint("192.0.2.7:", expected) {
 				t.Errorf("first port %d: metrics_address of %s is %s, expected port %d", step.firstPort, id, address, expected)
 			}
+		}
+	}
+}
+
+func TestRepeatedInitFollowsAnAddressUnlessItWasEdited(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	must.Get(config.SyncBundles(directory, network, 7410))
+	gatewayFile := config.GetNodeFile(directory, "bos-1")
+	edited := bytes.ReplaceAll(must.Get(os.ReadFile(gatewayFile)), []byte("[2001:db8::1]"), []byte("10.0.0.1"))
+	if err := os.WriteFile(gatewayFile, edited, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	network.Managers[0].Address, network.Relays[0].Address, network.Sites[0].Address = "192.0.2.5:7500", "192.0.2.6:7502", "192.0.2.7:7503"
+	must.Get(config.SyncBundles(directory, network, 0))
+	for id, expected := range map[string][3]string{
+		"manager-1": {"192.0.2.5:7500", "192.0.2.5:7501", ""}, "nyc": {"192.0.2.6:7502", "", "192.0.2.6:7410"}, "bos-1": {"10.0.0.1:7403", "", "10.0.0.1:7410"},
+	} {
+		node := must.Get(config.LoadNode(config.GetNodeFile(directory, id)))
+		if actual := [3]string{node.ListenAddress, node.RaftListenAddress, node.MetricsAddress}; actual != expected {
+			t.Errorf("the addresses of %s are %q, expected %q", id, actual, expected)
 		}
 	}
 }
