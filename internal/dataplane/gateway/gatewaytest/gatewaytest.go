@@ -68,6 +68,8 @@ func ParseEndpoint(t testing.TB, url string, direction endpoint.Direction) endpo
 // Recorder is a gateway.Ingress that keeps what it is offered.
 type Recorder struct {
 	Messages []string
+	// Arrivals holds the arrival of every message so far.
+	Arrivals []monotime.Time
 	// StartIndices holds the length of Messages at each StartTransmission.
 	StartIndices []int
 	// Ends holds the argument of each EndTransmission.
@@ -81,8 +83,8 @@ type Recorder struct {
 }
 
 // Offer implements gateway.Ingress.
-func (r *Recorder) Offer(_ monotime.Time, message []byte) bool {
-	r.Messages = append(r.Messages, string(message))
+func (r *Recorder) Offer(arrival monotime.Time, message []byte) bool {
+	r.Messages, r.Arrivals = append(r.Messages, string(message)), append(r.Arrivals, arrival)
 	return true
 }
 

@@ -230,3 +230,26 @@ func TestClosedPortOfACalledEncoderIsALoss(t *testing.T) {
 		t.Errorf("LossIndices is %v, expected one loss ahead of the new connection's message", receiver.LossIndices)
 	}
 }
+
+func TestLateReadOfTheFirstPacketKeepsTheSpacing(t *testing.T) {
+	t.Parallel()
+	const interval = 200 * time.Millisecond
+	f := newFixture(t)
+	sender, receiver := f.openOutput("mode=listener"), newFixture(t).openInput("mode=listener")
+	opened, _ := receiver.Input.(*input)
+	connected := newConnection(must.Get(opened.service.dialPeer(f.address)), gatewaytest.Timeout)
+	for index, message := range []string{"first", "second"} {
+		f.waitForConnections(sender, 1).WriteMessages(message)
+		gatewaytest.WaitUntil(t, "gosrt has released the message", func() bool {
+			statistics := connected.socket.GetStatistics()
+			return statistics.Accumulated.PktRecvUnique > uint64(index) && statistics.Instantaneous.PktRecvBuf == 0
+		})
+		time.Sleep(interval)
+	}
+	go func() {
+		_ = opened.servePeer(t.Context(), "peer", func() (*connection, error) { return connected, nil })
+	}()
+	if receiver.ExpectMessages("first", "second"); receiver.Arrivals[1].Sub(receiver.Arrivals[0]) < interval/2 {
+		t.Errorf("the arrivals are %v apart, expected at least %v", receiver.Arrivals[1].Sub(receiver.Arrivals[0]), interval)
+	}
+}

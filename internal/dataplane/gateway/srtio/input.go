@@ -84,13 +84,10 @@ func (i *input) servePeer(ctx context.Context, peer string, connect func() (*con
 
 // receiveMessages passes the peer's messages to sender, and returns why the connection ended.
 func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) error {
-	messages, clock := reassembler{nextSequence: connected.socket.InitialSequence}, arrivalClock{origin: monotime.Never}
+	releaseClock := connected.socket.GetReleaseClock() // It precedes monotime.Now, so a stall between the two gives an upper bound.
+	messages, clock := reassembler{nextSequence: connected.socket.InitialSequence}, arrivalClock{origin: monotime.Now().Add(-releaseClock)}
 	cause := connected.readPackets(func(received packet.Packet) error {
-		dueBy := monotime.Now()
-		if clock.origin == monotime.Never { // The packets behind an overdue first one are no burst of the sender.
-			dueBy = dueBy.Add(min(0, getReceiveLatency(new(connected.socket.GetStatistics()))-connected.socket.GetFirstPacketDelay()))
-		}
-		arrival := clock.computeArrival(dueBy, received.Header())
+		arrival := clock.computeArrival(monotime.Now(), received.Header())
 		message, lostCount := messages.addPacket(received.Header(), received.Data())
 		if previous := i.previous.Swap(connected); lostCount > 0 || (previous != nil && previous != connected && !previous.isComplete()) {
 			i.lostCount.Add(lostCount)

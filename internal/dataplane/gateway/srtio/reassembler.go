@@ -67,7 +67,7 @@ func (r *reassembler) reset() (packetCount uint64) {
 
 // arrivalClock recovers the sender's spacing, which gosrt rounds to its 10 ms tick.
 type arrivalClock struct {
-	// origin is the local time of zero on the connection's clock. It starts as monotime.Never.
+	// origin is the local time of zero on the connection's clock. It starts as an upper bound.
 	origin monotime.Time
 }
 

@@ -126,9 +126,13 @@ func (c *Conn) CanStall() bool {
 // A writer must call it periodically, and close the connection if the wait lasts.
 func (c *Conn) RepeatKeyRequest() bool { return c.session.keys.repeatRequest() }
 
-// GetFirstPacketDelay returns how much of its latency the first data packet had used up when it arrived. That can exceed the latency.
-func (c *Conn) GetFirstPacketDelay() time.Duration {
-	return time.Duration(c.session.clock.firstDelay.Load())
+// GetReleaseClock returns the PktTsbpdTime of a packet that is due now, or zero if this version of gosrt does not show it.
+func (c *Conn) GetReleaseClock() time.Duration {
+	start, base := findLibraryField[time.Time](c, "start"), findLibraryField[uint64](c, "tsbpdTimeBase")
+	if start == nil || base == nil {
+		return 0
+	}
+	return time.Duration(*base)*time.Microsecond + time.Since(*start)
 }
 
 // HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.

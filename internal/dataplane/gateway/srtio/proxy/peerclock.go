@@ -3,7 +3,6 @@ package proxy
 import (
 	"bytes"
 	"encoding/binary"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,14 +16,11 @@ const (
 
 // peerClock finds the delay of a peer's first data packet. gosrt takes the peer's clock from that packet, so it
 // would add the delay to the latency, and release as much at once when its drift tracer corrects the clock.
-// Only firstDelay is safe for concurrent use.
 type peerClock struct {
 	// timestamp is that of the least delayed control packet, which arrived at arrivedAt.
 	timestamp uint32
 	arrivedAt time.Time
 	hasData   bool
-	// firstDelay is a time.Duration. It is zero unless gosrt's clock was corrected.
-	firstDelay atomic.Int64
 }
 
 // computeDelay returns a lower bound of how much longer datagram took than the recorded packet.
@@ -55,7 +51,6 @@ func (c *peerClock) buildCorrection(dataPacket []byte) []byte {
 	if delay < libraryTick || current < getTimestamp(dataPacket) { // gosrt cannot go back across a wrap.
 		return nil
 	}
-	c.firstDelay.Store(int64(delay))
 	correction := bytes.Clone(dataPacket)
 	binary.BigEndian.PutUint32(correction, newSequence(binary.BigEndian.Uint32(dataPacket)-MaxBufferedPacketCount).Val())
 	binary.BigEndian.PutUint32(correction[timestampOffset:], current)
