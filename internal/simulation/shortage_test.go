@@ -96,10 +96,10 @@ func TestOverloadSchedules(t *testing.T) {
 	runSeeds(t, *overloadScheduleCount, func(t *testing.T, seed uint64) { checkPromises(t, runOverloadSchedule(t, seed)) })
 }
 
-func TestOverloadSeedsThatRecoverTooSlowly(t *testing.T) {
+func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
-	expectSlowRecovery(t, runOverloadSchedule(t, 34).Finish(), "gap")
-	expectSlowRecovery(t, runOverloadSchedule(t, 576).Finish(), "lost")
+	checkPromises(t, runOverloadSchedule(t, 34))  // a catch-up that becomes urgent loses its queued repairs
+	checkPromises(t, runOverloadSchedule(t, 576)) // repeated requests make a third of a long repair duplicates
 }
 
 // runOverloadSchedule checks I14: hosts that are 50 to 70% busy lose 30 to 100% of their CPU time for up to 1 s.

@@ -1,8 +1,6 @@
 package streamlog
 
 import (
-	"slices"
-
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -24,12 +22,14 @@ type Cursor struct {
 	deferred       rangeSet
 	deferredEnd    uint64
 	deferredReadAt monotime.Time
+	// lastResent is the latest run of consecutive sequences that ReadResend has returned.
+	lastResent Range
 }
 
 // MoveTo moves the cursor to sequence and drops its resends.
 func (c *Cursor) MoveTo(sequence uint64) {
 	c.start, c.next, c.resends = sequence, sequence, c.resends[:0]
-	c.deferred, c.deferredEnd = nil, 0
+	c.deferred, c.deferredEnd, c.lastResent = nil, 0, Range{}
 }
 
 // SkipTo drops the packets before sequence from the backlog and from the resends.
@@ -42,10 +42,17 @@ func (c *Cursor) SkipTo(sequence uint64) {
 // DeferBefore makes later resends of the packets before sequence wait until no new packet does.
 func (c *Cursor) DeferBefore(sequence uint64) { c.deferredEnd = max(c.deferredEnd, sequence) }
 
-// ResumeFrom undoes DeferBefore for the packets from sequence on. Repair must queue them again.
+// ResumeFrom undoes DeferBefore for the packets from sequence on.
 func (c *Cursor) ResumeFrom(sequence uint64) {
-	if sequence < c.deferredEnd {
-		c.deferredEnd, c.deferred = sequence, slices.DeleteFunc(c.deferred, func(r Range) bool { return r.To > sequence })
+	if sequence >= c.deferredEnd {
+		return
+	}
+	queued := c.deferred
+	c.deferredEnd, c.deferred = sequence, nil
+	for _, run := range queued {
+		for ; !run.IsEmpty(); run.From++ {
+			c.Resend(run.From)
+		}
 	}
 }
 
@@ -62,10 +69,14 @@ func (c *Cursor) ExcludeBefore(sequence uint64) { c.start = max(c.start, sequenc
 
 // Repair queues the packets that a child lacks, and makes the cursor follow the
 // holes among them. It leaves out a packet that filled a hole after inFlightSince:
-// that one has been resent already, and crossed the request.
+// that one has been resent already, and crossed the request. So has the start of a
+// repair that is still in progress. If that start was lost, the rest reveals it to the child.
 func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 	previousStart := c.start
 	c.start = min(c.start, missing.From)
+	if run := c.lastResent; run.From <= missing.From && run.To < min(missing.To, c.next) && run.To == c.FirstUnsent() {
+		missing.From = max(missing.From, run.To)
+	}
 	for sequence := max(missing.From, log.base); sequence < min(missing.To, log.next); sequence++ {
 		if entry := log.getSlot(sequence); !entry.isHole() && (entry.filledAt <= inFlightSince || sequence < previousStart) {
 			c.Resend(sequence)
@@ -101,9 +112,14 @@ func (c *Cursor) ReadResend(now monotime.Time, log *Log) (sequence uint64, packe
 	if packet == nil {
 		sequence, packet = c.resends.takePacket(log)
 	}
-	if packet != nil {
-		c.resendRun++
+	if packet == nil {
+		return 0, nil
 	}
+	if sequence != c.lastResent.To {
+		c.lastResent.From = sequence
+	}
+	c.lastResent.To = sequence + 1
+	c.resendRun++
 	return sequence, packet
 }
 

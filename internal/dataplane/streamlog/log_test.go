@@ -128,3 +128,38 @@ func TestCursorSkipsHolesAndRepairsOnce(t *testing.T) {
 	cursor.Repair(log, Range{0, 5}, 35)
 	check(0, 1, 2, 8, 3, 4)
 }
+
+func TestResumeFromKeepsTheDeferredPacketsQueued(t *testing.T) {
+	log, cursor := newTestLog(20), &Cursor{}
+	insertPackets(log, 10, 5)
+	readAll(cursor, log)
+	cursor.DeferBefore(5)
+	for sequence := range uint64(5) {
+		insertPackets(log, 20, sequence)
+		cursor.Resend(sequence)
+	}
+	cursor.ResumeFrom(2)
+	cursor.Repair(log, Range{2, 5}, 15) // The packets filled their holes within the last round trip.
+	if actual := readAll(cursor, log); !slices.Equal(actual, []uint64{2, 3, 4, 0, 1}) {
+		t.Errorf("read %v, expected 2 to 4, and then 0 and 1", actual)
+	}
+}
+
+func TestRepeatedRequestDoesNotRestartARepairInProgress(t *testing.T) {
+	log, cursor := newTestLog(20), &Cursor{}
+	insertPackets(log, 10, 0, 1, 2, 3, 4)
+	readAll(cursor, log)
+	cursor.Repair(log, Range{0, 5}, 15)
+	cursor.ReadResend(0, log)
+	cursor.Repair(log, Range{0, 5}, 15) // The request has crossed packet 0.
+	if actual := readAll(cursor, log); !slices.Equal(actual, []uint64{1, 2, 3, 4}) {
+		t.Errorf("read %v, expected 1 to 4", actual)
+	}
+	cursor.Repair(log, Range{0, 5}, 15)
+	cursor.ReadResend(0, log)
+	cursor.ReadResend(0, log)
+	cursor.Repair(log, Range{0, 1}, 15) // Packet 0 was lost, and packet 1 has arrived.
+	if actual := readAll(cursor, log); !slices.Equal(actual, []uint64{0, 2, 3, 4}) {
+		t.Errorf("read %v, expected 0 and 2 to 4", actual)
+	}
+}
