@@ -62,6 +62,8 @@ type Stream struct {
 	MTU int `json:"mtu" cbor:"5,keyasint"`
 	// Priority orders shedding: an overloaded node stops carrying the lowest first, and the newest among equals.
 	Priority int `json:"priority,omitempty" cbor:"6,keyasint,omitempty"`
+	// HasMaxLatency is set if the stream has max_latency_ms, whose plan leaves no time for longer batches.
+	HasMaxLatency bool `json:"has_max_latency,omitempty" cbor:"21,keyasint,omitempty"`
 	// Routes has one element for each generation that includes this node, oldest first.
 	Routes []Route `json:"routes" cbor:"7,keyasint"`
 	// Input is set at the source and Output at each receiver, with or without URLs.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,9 +114,8 @@ func TestLatencyAndBurstChangeGraduallyWithoutLoss(t *testing.T) {
 	checkPromises(t, network)
 }
 
-// startLongChain returns a network whose stream "interview" crosses seven relays.
-func startLongChain(t *testing.T, maxLatency time.Duration) *Network {
-	t.Helper()
+// buildLongChain returns two sites that are joined by two paths of seven relays.
+func buildLongChain() api.Topology {
 	const relayCount = 7
 	description := api.Topology{Sites: []api.TopologyNode{{ID: "nyc-1"}, {ID: "lax-1"}}}
 	for _, prefix := range []string{"a", "b"} {
@@ -129,7 +129,13 @@ func startLongChain(t *testing.T, maxLatency time.Duration) *Network {
 			description.Links, parentID = append(description.Links, api.TopologyLink{A: parentID, B: id, CapacityMbps: 100, DelayMs: 2}), id
 		}
 	}
-	network := startNetworkWithOptions(t, description, Options{Seed: 1})
+	return description
+}
+
+// startLongChain returns a network whose stream "interview" crosses seven relays.
+func startLongChain(t *testing.T, maxLatency time.Duration) *Network {
+	t.Helper()
+	network := startNetworkWithOptions(t, buildLongChain(), Options{Seed: 1})
 	submitRequest(t, network, newInterview(new(float64(maxLatency.Milliseconds()))))
 	waitUntilActive(t, network)
 	return network
@@ -159,6 +165,29 @@ func TestMaxLatencyHoldsAcrossNodesThatWaitForACore(t *testing.T) {
 		symptom = fmt.Errorf("the latency is %v, expected at most %v", output.deliveredAt.Sub(output.sentAt), maxLatency)
 	}
 	knownbug.ExpectFailure(t, "max-latency-omits-hop-time", symptom)
+}
+
+func TestMaxLatencyHoldsBesideAnOverloadedRelay(t *testing.T) {
+	t.Parallel()
+	description := buildLongChain()
+	for _, node := range slices.Concat(description.Relays, description.Sites) {
+		description.Links = append(description.Links, api.TopologyLink{A: "hub", B: node.ID, CapacityMbps: 100, DelayMs: 40})
+	}
+	description.Relays = append(description.Relays, api.TopologyNode{ID: "hub"})
+	network := startNetworkWithOptions(t, description, Options{Seed: 1})
+	problem, _ := errors.AsType[*api.Problem](network.Submit(newInterview(new(10.0))))
+	submitRequest(t, network, newInterview(&problem.Refusal.MinLatencyMs))
+	waitUntilActive(t, network)
+	network.Run(time.Second)
+	network.SetSlowdown("hub", Slowdown{StopTime: 30 * time.Millisecond, RunTime: 2 * time.Millisecond})
+	network.Run(2 * time.Second)
+	if network.getNode("hub").engine.Counters().OverloadTime < time.Second {
+		t.Fatal("the hub was overloaded for less than 1 s")
+	}
+	if _, receiver := measureInterview(network); receiver.LateCount > 0 {
+		t.Errorf("%d messages were late for a max_latency_ms of %v", receiver.LateCount, problem.Refusal.MinLatencyMs)
+	}
+	checkPromises(t, network)
 }
 
 func TestMaxLatencyHoldsAcrossManyBusyRelays(t *testing.T) {

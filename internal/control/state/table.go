@@ -82,6 +82,7 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 	entry := nodeapi.Stream{
 		Number: stream.Number, ID: stream.ID, RateBps: stream.Base().RateBps,
 		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
+		HasMaxLatency: stream.Spec.MaxLatencyMs != nil,
 	}
 	stream.fillSchedule(&entry)
 	for _, generation := range stream.listTableGenerations(s.graph) {

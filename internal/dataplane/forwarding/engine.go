@@ -129,6 +129,7 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 		e.installStream(now, entry)
 		e.installContribution(now, entry)
 	}
+	e.load.hasMaxLatencyStream = slices.ContainsFunc(e.timers, func(s *Stream) bool { return s.entry.HasMaxLatency })
 }
 
 func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {

@@ -50,6 +50,8 @@ type loadMonitor struct {
 	isDrained     bool
 	// normalInterval and batchInterval are the latest argument and result of SelectBatchInterval.
 	normalInterval, batchInterval time.Duration
+	// hasMaxLatencyStream is set if any stream of the table has max_latency_ms.
+	hasMaxLatencyStream bool
 	// meanLag is the mean wait beyond batchInterval. It also shows a host on which the node often waits for a
 	// core. That is a reason to add no optional traffic, but only a queue that stands is one to defer a stream.
 	meanLag time.Duration
@@ -86,9 +88,10 @@ func (e *Engine) RecordRead(oldestArrival monotime.Time, isDrained bool) {
 // SelectBatchInterval returns the least time between two Steps, given the one that the caller would use. It doubles
 // with each feedLag of the mean lag, because fewer wake-ups and larger batches save CPU time and drop nothing.
 // Near an overload it is the longest, because short batches also cost the neighbour, which may share the host.
+// A node with a max_latency_ms stream has no time to give to a neighbour, so only its own lag counts.
 func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 	e.load.normalInterval, e.load.batchInterval = normal, min(normal<<(e.load.meanLag/feedLag), link.HelloInterval)
-	if e.node.isNearOverload {
+	if e.node.isNearOverload && !e.load.hasMaxLatencyStream {
 		e.load.batchInterval = link.HelloInterval
 	}
 	return e.load.batchInterval
