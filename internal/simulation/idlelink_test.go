@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestIdleLinkThatDropsFullSizeDatagramsGoesDown(t *testing.T) {
@@ -16,9 +14,7 @@ func TestIdleLinkThatDropsFullSizeDatagramsGoesDown(t *testing.T) {
 		t.Fatal("a link is down before the fault")
 	}
 	network.SetLinkConditions("b1", "b2", wan.Conditions{MTU: 1200})
-	var symptom error
-	if network.Run(10 * time.Second); network.AreLinksUp() {
-		symptom = errors.New("link b1:b2 is still up after 10 s")
+	if network.Run(2 * time.Second); network.AreLinksUp() {
+		t.Error("link b1:b2 is still up after 2 s")
 	}
-	knownbug.ExpectFailure(t, "idle-link-hides-an-mtu-fault", symptom)
 }

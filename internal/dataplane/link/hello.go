@@ -25,6 +25,9 @@ const (
 	lossyTime  = time.Minute
 
 	minProbeInterval = 16 * time.Millisecond
+	// A link without stream packets is padded once in paddingPeriodFactor probe intervals:
+	// about each second, and with at most a fifth of its control share.
+	paddingPeriodFactor = 64
 )
 
 // helloTimers is the sending side of liveness.
@@ -36,7 +39,7 @@ type helloTimers struct {
 	load, peerLoad                   wire.Load
 	isLate                           bool
 	probeInterval                    time.Duration
-	packetSentAt                     monotime.Time
+	packetSentAt, packetReceivedAt   monotime.Time
 	// interval and isIdle are what the latest hello has advertised.
 	interval           time.Duration
 	isIdle, isPeerIdle bool
@@ -44,7 +47,7 @@ type helloTimers struct {
 	activeInterval time.Duration
 	// minInterval is the argument of SetMinInterval.
 	minInterval time.Duration
-	// probe is a full-size plaintext: a Hello, then zeros.
+	// probe is a full-size plaintext: a Hello or nothing, then zeros.
 	probe []byte
 }
 
@@ -117,7 +120,18 @@ func (s *Session) pollHello(now monotime.Time) monotime.Time {
 		s.isProbeRequested, s.probeSentAt = false, now
 		s.sendHello(now, true)
 	}
+	s.padIdleLink(now)
 	return s.getHelloDeadline()
+}
+
+// padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
+// hello reports its size, so a peer that has missed it requests probes. A link whose stream packets pass stays up.
+func (s *Session) padIdleLink(now monotime.Time) {
+	if s.health != Down && now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt)) >= paddingPeriodFactor*s.probeInterval {
+		s.probeSentAt = now
+		clear(s.probe)
+		s.Send(now, s.probe)
+	}
 }
 
 func (s *Session) sendHello(now monotime.Time, isProbe bool) {

@@ -130,6 +130,8 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 
 	if payload == nil {
 		plaintext = s.receiveSessionFrame(now, header.Counter, plaintext)
+	} else {
+		s.packetReceivedAt = now
 	}
 	if s.health == Down {
 		return nil, nil, nil
