@@ -41,8 +41,7 @@ Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) also use
 **Open:** the gaps exceed 300 ms. A host that is short of CPU time before the fault still loses messages: 0.5 and 5.7 million in two runs with only the longer batches.
 `TestRecoveryFromStallsWithoutSpareCPUTime` shows the gaps and the loss in simulation.
 
-**Cost.** All of the first 1,000 overload schedules passed before these fixes, and two fail now. Seed 34 has a gap of 315 ms, because of the longer batches, and seed 576
-loses one message. I did not trace either, and kept the fixes for their gain on real processes. `TestOverloadSeedsThatRecoverTooSlowly` marks both.
+**Cost.** All of the first 1,000 overload schedules passed before these fixes, and two failed afterwards. Both were [older defects of the repair queue](repair-queue-drops-and-repeats.md).
 
 ## Against the release, at `0c6edeb`
 

@@ -1,9 +1,15 @@
-# An idle link hides that it drops full-size datagrams
+# An idle link hid that it dropped full-size datagrams
 
-**Open.** A tester of the bypasses lowered the MTU of a backup link, and killed the primary relay 20 s later. In 5 of 7 runs the link had stayed up, and the gap was about 830 ms. Nothing was lost.
+**Found by** a tester of the bypasses, who lowered the MTU of a backup link, and killed the primary relay 20 s later. In 5 of 7 runs the link had stayed up, and the gap was about 830 ms. Nothing was lost.
 
-**Cause.** A session sends full-size probes only while it comes up, or after it has missed a large datagram.
+**Cause.** A session sent full-size probes only while it came up, or after it had missed a large datagram.
 
-**Fix.** None has been tried. A periodic probe must fit the control share of the thinnest link.
+**Fix.** On a link without stream packets, each end sends one full-size datagram of padding about every second. The next hello reports its size, like that of any
+datagram, and a peer that has missed it requests probes. Every release already ignores padding and compares those sizes.
 
-**Test.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown`.
+**Rejected.** A periodic probe does not work, because hellos do not report a probe's size. A periodic request for one costs several probes on a long link, and starts the timer of a suspicion
+each time. Padding a link that has streams would take it down although their packets pass, so such a link is still tested only up to their size.
+
+**Cost.** 12 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
+
+**Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets`.

@@ -19,6 +19,8 @@ Twelve runs on two cores then had medians of 188 to 199 ms.
 waits for a core doubles its batch interval, up to 8 ms. And the playout removes an excess of its clock at only 0.5 ms a second. Only a measured time in each relay would be exact,
 which needs a field on the wire. `TestMaxLatencyHoldsAcrossNodesThatWaitForACore` marks this.
 
-**A regression, open.** Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) now use batches of 8 ms, and a plan allows 2 ms for each hop. A tester throttled a relay beside a path of five hops with a limit of 41 ms.
-The median rose from 26 to 44 ms, and 63 to 87% of the messages were late, against 0.2% at `2bdc820`. Nothing was lost. The longer batches stay, because the bug that they reduce loses messages.
-A limit of 2 ms for those neighbours has not been evaluated. My one attempt did not reproduce this trigger in the simulation, so only the test of nodes that wait for a core shows the effect of such batches.
+**A regression.** Nodes [next to an overload](lasting-overload-hurts-too-many-streams.md) used batches of 8 ms, and a plan allows 2 ms for each hop. A tester throttled a relay beside a path of five hops with a limit of 41 ms.
+The median rose from 26 to 44 ms, and 63 to 87% of the messages were late, against 0.2% at `2bdc820`. Nothing was lost.
+
+The table now marks the streams with `max_latency_ms`, and a node that has one keeps its batch interval beside an overload: `TestMaxLatencyHoldsBesideAnOverloadedRelay`.
+Such a node no longer saves its neighbour the CPU time of short batches. Older nodes ignore the field. An existing stream gets it with its next change, or with `raise-version`.

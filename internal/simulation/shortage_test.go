@@ -27,6 +27,7 @@ const (
 	latencyRecoveryTime = 20 * time.Second
 	// normalLatencyMargin covers the longer paths after a relay's death.
 	normalLatencyMargin = 100 * time.Millisecond
+	priorityCount       = 3
 )
 
 // overloadSchedule is a random network of 24 streams whose nodes share hosts.
@@ -148,11 +149,15 @@ func (s *overloadSchedule) runShortage(busyShare float64, killsRelay bool) {
 }
 
 // checkRecovery runs from the end of a shortage until latency has been normal for two seconds.
-func (s *overloadSchedule) checkRecovery() {
+// It returns the longest gap that ended after gapRecoveryTime.
+func (s *overloadSchedule) checkRecovery() (longestGap time.Duration) {
 	for elapsed, normalCount := time.Duration(0), 0; normalCount < 2; elapsed += time.Second {
 		s.network.Run(time.Second)
 		traffic, extremes := s.network.TakeTraffic(), s.network.TakeExtremes()
 		s.logStep("from %v after: %v, %+v", elapsed, traffic, extremes)
+		if elapsed >= gapRecoveryTime {
+			longestGap = max(longestGap, extremes.Gap)
+		}
 		// The second copy of a hitless stream is planned, like a feed, so it counts on neither side.
 		if planned := int64(s.normalTraffic.DuplicateBytes); elapsed >= gapRecoveryTime && 4*(int64(traffic.DuplicateBytes)-planned) > int64(traffic.SentBytes)-planned {
 			s.network.recordViolation("duplicate traffic", "%d of %d bytes in the second from %v after the shortage", traffic.DuplicateBytes, traffic.SentBytes, elapsed)
@@ -160,12 +165,13 @@ func (s *overloadSchedule) checkRecovery() {
 		if normalCount++; extremes.Latency > s.normalLatency+normalLatencyMargin {
 			if normalCount = 0; elapsed >= latencyRecoveryTime {
 				s.network.recordViolation("high latency", "%v at %v after the shortage, and normally %v", extremes.Latency, elapsed, s.normalLatency)
-				return
+				return longestGap
 			}
 		}
 	}
 	// Outputs behind a playout buffer may need the rest of latencyRecoveryTime.
 	s.network.RunUntil(s.network.latencyCheckStart.Sub(s.network.now)+time.Second, func() bool { return s.network.now.Sub(s.network.starvedAt) > time.Second })
+	return longestGap
 }
 
 func TestPrioritiesUnderLastingOverload(t *testing.T) {
@@ -185,20 +191,34 @@ func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 
 func TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", errors.Join(runPrioritySchedule(t, 153), runPrioritySchedule(t, 181)))
+	for seed, minKeptCounts := range map[uint64][priorityCount]int{153: {0, 4, 7}, 181: {0, 3, 8}, 228: {0, 6, 7}} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			keptCounts, symptom := runPrioritySchedule(t, seed)
+			for priority, minKeptCount := range minKeptCounts {
+				if keptCounts[priority] < minKeptCount {
+					t.Errorf("%d streams of priority %d kept every promise, expected at least %d", keptCounts[priority], priority, minKeptCount)
+				}
+			}
+			if !slices.IsSorted(keptCounts[:]) {
+				t.Errorf("the kept streams by ascending priority are %v, expected ascending counts", keptCounts)
+			}
+			knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", symptom)
+		})
+	}
 }
 
 func checkPrioritySchedule(t *testing.T, seed uint64) {
-	if err := runPrioritySchedule(t, seed); err != nil {
+	if _, err := runPrioritySchedule(t, seed); err != nil {
 		t.Error(err)
 	}
 }
 
 // runPrioritySchedule gives one host 1.25 times the load that it can carry. That limit is
 // without standby feeds, and with a quarter of the wake-ups and hellos: one iteration in about 8 ms.
-// The result describes the streams that broke a promise although they fit.
-func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
-	const overloadFactor, priorityCount = 1.25, 3
+// keptCounts counts the streams that kept every promise, by priority. err describes those that broke one although they fit.
+func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]int, err error) {
+	const overloadFactor = 1.25
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
 	s.addHosts(1, 0.5)
 	computeCores := func(byteCount uint64) float64 {
@@ -208,7 +228,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	fixedCores := s.usedCores[0] - packetCores - computeCores(s.normalTraffic.FeedBytes)
 	keptIDs := runLastingOverload(t, s.network, s.hosts[0], packetCores/overloadFactor+fixedCores/4)
 
-	var keptCounts, streamCounts [priorityCount]int
+	var streamCounts [priorityCount]int
 	streams := s.network.State().ListStreams()
 	for _, stream := range streams {
 		if streamCounts[stream.Spec.Priority]++; slices.Contains(keptIDs, stream.ID) {
@@ -228,7 +248,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	if top := priorityCount - 1; keptCounts[top] < streamCounts[top] {
 		err = errors.Join(err, fmt.Errorf("%d streams of the highest priority broke a promise", streamCounts[top]-keptCounts[top]))
 	}
-	return err
+	return keptCounts, err
 }
 
 // runLastingOverload limits host to coreCount for 10 s, and returns the streams that kept every promise.

@@ -2,8 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,26 +11,28 @@ import (
 
 func TestRecoveryFromStallsWithoutSpareCPUTime(t *testing.T) {
 	t.Parallel()
-	expectSlowRecovery(t, runStallSchedule(t, 10), "gap", "lost")
-}
-
-// expectSlowRecovery marks the violations of the given kinds as expected, and reports all others.
-func expectSlowRecovery(t *testing.T, violations []string, kinds ...string) {
-	t.Helper()
+	// The schedule has had 3 gaps of up to 350 ms, and 6 losses.
+	const maxGap = 500 * time.Millisecond
+	maxCounts := map[string]int{"gap": 6, "lost": 12}
+	network, longestGap := runStallSchedule(t, 10)
 	var symptom error
-	for _, violation := range violations {
-		if slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(violation, ": "+kind+": ") }) {
-			symptom = errors.Join(symptom, errors.New(violation))
-		} else {
-			t.Error(violation)
+	for _, violation := range network.Finish() {
+		symptom = errors.Join(symptom, errors.New(violation))
+	}
+	for kind, count := range network.violationCounts {
+		if count > maxCounts[kind] {
+			t.Errorf("%d violations of kind %q, expected at most %d", count, kind, maxCounts[kind])
 		}
+	}
+	if longestGap > maxGap {
+		t.Errorf("the longest gap is %v, expected at most %v", longestGap, maxGap)
 	}
 	knownbug.ExpectFailure(t, "cpu-loss-at-the-peak", symptom)
 }
 
 // runStallSchedule models a nearly full host that loses cores: a third of the nodes stop for 300 to 1,000 ms, and
-// every node then has only the CPU time that it used before, less a tenth for its standby feeds. It returns the violations.
-func runStallSchedule(t *testing.T, seed uint64) []string {
+// every node then has only the CPU time that it used before, less a tenth for its standby feeds. longestGap is the result of checkRecovery.
+func runStallSchedule(t *testing.T, seed uint64) (network *Network, longestGap time.Duration) {
 	const tick = 10 * time.Millisecond
 	s := startOverloadSchedule(t, seed, func(_ int, spec *api.StreamSpec) { spec.Mode = api.ModeReliable })
 	s.addHosts(len(s.network.nodes), 0.3)
@@ -55,6 +55,5 @@ func runStallSchedule(t *testing.T, seed uint64) []string {
 		s.network.Run(tick)
 	}
 	s.network.MarkSwitchover()
-	s.checkRecovery()
-	return s.network.Finish()
+	return s.network, s.checkRecovery()
 }
