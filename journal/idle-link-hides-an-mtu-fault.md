@@ -4,12 +4,12 @@
 
 **Cause.** A session sent full-size probes only while it came up, or after it had missed a large datagram.
 
-**Fix.** On a link without stream packets, each end sends one full-size datagram of padding about every second. The next hello reports its size, like that of any
+**Fix.** On a link without stream packets, each end sends one full-size datagram of padding about every 4 s. The next hello reports its size, like that of any
 datagram, and a peer that has missed it requests probes. Every release already ignores padding and compares those sizes.
 
 **Rejected.** A periodic probe does not work, because hellos do not report a probe's size. A periodic request for one costs several probes on a long link, and starts the timer of a suspicion
 each time. Padding a link that has streams would take it down although their packets pass, so such a link is still tested only up to their size.
 
-**Cost.** 12 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
+**Cost.** 3 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
 
 **Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets`.

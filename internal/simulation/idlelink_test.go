@@ -14,7 +14,7 @@ func TestIdleLinkThatDropsFullSizeDatagramsGoesDown(t *testing.T) {
 		t.Fatal("a link is down before the fault")
 	}
 	network.SetLinkConditions("b1", "b2", wan.Conditions{MTU: 1200})
-	if network.Run(2 * time.Second); network.AreLinksUp() {
-		t.Error("link b1:b2 is still up after 2 s")
+	if network.Run(5 * time.Second); network.AreLinksUp() {
+		t.Error("link b1:b2 is still up after 5 s")
 	}
 }

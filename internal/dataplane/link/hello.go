@@ -26,8 +26,8 @@ const (
 
 	minProbeInterval = 16 * time.Millisecond
 	// A link without stream packets is padded once in paddingPeriodFactor probe intervals:
-	// about each second, and with at most a fifth of its control share.
-	paddingPeriodFactor = 64
+	// about every 4 s, and with at most a thousandth of its capacity.
+	paddingPeriodFactor = 256
 )
 
 // helloTimers is the sending side of liveness.
@@ -125,9 +125,11 @@ func (s *Session) pollHello(now monotime.Time) monotime.Time {
 }
 
 // padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
-// hello reports its size, so a peer that has missed it requests probes. A link whose stream packets pass stays up.
+// hello reports its size, so a peer that has missed it requests probes. A link whose stream packets pass stays up,
+// and an overloaded end gets no added traffic (I14).
 func (s *Session) padIdleLink(now monotime.Time) {
-	if s.health != Down && now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt)) >= paddingPeriodFactor*s.probeInterval {
+	idleTime := now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt))
+	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && !s.HasOverloadedEnd() {
 		s.probeSentAt = now
 		clear(s.probe)
 		s.Send(now, s.probe)

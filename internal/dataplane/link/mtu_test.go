@@ -19,7 +19,7 @@ func TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			l := newTestLink(t)
 			l.isSilent, l.filter = test.isSilent, dropIf(func(datagram []byte) bool { return len(datagram) > 1450 })
-			if l.run(2 * time.Second); !slices.Equal(l.downReasons[1], test.expectedReasons) {
+			if l.run(5 * time.Second); !slices.Equal(l.downReasons[1], test.expectedReasons) {
 				t.Errorf("down reasons are %v, expected %v", l.downReasons[1], test.expectedReasons)
 			}
 		})
