@@ -10,6 +10,8 @@ datagram, and a peer that has missed it requests probes. Every release already i
 **Rejected.** A periodic probe does not work, because hellos do not report a probe's size. A periodic request for one costs several probes on a long link, and starts the timer of a suspicion
 each time. Padding a link that has streams would take it down although their packets pass, so such a link is still tested only up to their size.
 
+**Near an overload** a node sends no padding. I added that, and lengthened the period from 1 s, after the first version had failed [priority seed 45](lasting-overload-hurts-too-many-streams.md#the-outcome-is-chaotic).
+
 **Cost.** 3 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
 
 **Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets`.

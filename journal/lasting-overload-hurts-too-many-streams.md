@@ -18,3 +18,18 @@ The source keeps 8 streams, where 12 would fit. Its deferred share swings betwee
 **What did not help.** Half the gain (17 failures), a limit on the proportional term (13), counting every long iteration as lag (15), and a deeper shaper (12).
 Later, catch-up during a deferral and a limit on the integral term each added failures. With the age of a link's oldest unsent packet as its lag, the source kept
 10 streams, but 17 of 128 schedules failed in place of 16.
+
+## The outcome is chaotic
+
+One added datagram a second on [idle links](idle-link-hides-an-mtu-fault.md) took seed 45 from 14 kept streams to 7, while the mean of 320 schedules stayed at 18.9. So one seed says little about a change.
+
+Traces of five failing seeds show bursts of lag after the controllers have settled. In four, a burst follows when nodes two hops from the overload return to short batches and feeds, on the same host.
+That is not the whole cause: long batches at those nodes too, without feeds, still failed seeds 45 and 228. None of these variants was kept:
+
+| Variant, over 320 schedules | Failures | Mean of kept streams |
+| --- | --- | --- |
+| Without padding | 4 | 18.9 |
+| With padding each second, as in the following rows | 8 | 18.9 |
+| The neighbours of a node that defers streams yield all their feeds. On dedicated hosts that only slows failovers | 3 | 19.2 |
+| A node's share leaves out the streams that its neighbours already defer | 6 | 18.7 |
+| Both | 3 | 19.0 |

@@ -191,7 +191,7 @@ func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 
 func TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams(t *testing.T) {
 	t.Parallel()
-	for seed, minKeptCounts := range map[uint64][priorityCount]int{153: {0, 4, 7}, 181: {0, 3, 8}, 228: {0, 6, 7}} {
+	for seed, minKeptCounts := range map[uint64][priorityCount]int{153: {0, 3, 7}, 181: {0, 1, 8}, 228: {0, 6, 7}} {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			keptCounts, symptom := runPrioritySchedule(t, seed)

@@ -126,10 +126,10 @@ func (s *Session) pollHello(now monotime.Time) monotime.Time {
 
 // padIdleLink sends a full-size datagram in place of the stream packets that would test the link's MTU. The next
 // hello reports its size, so a peer that has missed it requests probes. A link whose stream packets pass stays up,
-// and an overloaded end gets no added traffic (I14).
+// and a node with the longest batches, which is near an overload, adds no traffic (I14).
 func (s *Session) padIdleLink(now monotime.Time) {
 	idleTime := now.Sub(max(s.packetSentAt, s.packetReceivedAt, s.probeSentAt))
-	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && !s.HasOverloadedEnd() {
+	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval {
 		s.probeSentAt = now
 		clear(s.probe)
 		s.Send(now, s.probe)
