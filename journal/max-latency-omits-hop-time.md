@@ -23,4 +23,5 @@ which needs a field on the wire. `TestMaxLatencyHoldsAcrossNodesThatWaitForACore
 The median rose from 26 to 44 ms, and 63 to 87% of the messages were late, against 0.2% at `2bdc820`. Nothing was lost.
 
 The table now marks the streams with `max_latency_ms`, and a node that has one keeps its batch interval beside an overload: `TestMaxLatencyHoldsBesideAnOverloadedRelay`.
+In two reruns of the tester's case, no message was late.
 Such a node no longer saves its neighbour the CPU time of short batches. Older nodes ignore the field. An existing stream gets it with its next change, or with `raise-version`.

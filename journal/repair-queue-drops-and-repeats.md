@@ -7,7 +7,7 @@
 | 34 | A gap of 315 ms | When a catch-up became urgent, the cursor dropped its deferred packets, and relied on the request to queue them again. That leaves out what has filled a hole within the last round trip, so two packets waited for the next request | The deferred packets move to the urgent queue | `TestResumeFromKeepsTheDeferredPacketsQueued` |
 | 576 | One reliable message lost | On a full link, a slow stream's repairs came 25 ms apart. The child often saw no progress for 10 ms and asked again, and the parent queued the packet in flight again. A third of the repair was duplicates, and its end expired in the parent's log | A request does not restart a repair that is in progress. If its start was lost, the following packets show that to the child | `TestRepeatedRequestDoesNotRestartARepairInProgress` |
 
-`TestOverloadSeedsThatFoundDefects` runs both seeds. In seed 576, the highest latency fell from 2.2 to 1.7 s.
+`TestOverloadSeedsThatFoundDefects` runs both seeds, and the first 1,000 schedules pass. In seed 576, the highest latency fell from 2.2 to 1.7 s.
 
 **Wrong guess.** The longer batches were blamed for seed 34, and only exposed it. Keeping a queued packet beyond the log's retention might have saved seed 576, but not the wasted capacity.
 
