@@ -5,3 +5,7 @@
 - **Cause.** A gateway that has had no packet lacks nothing if the holder's progress is at offset 0. But the progress stays there until the first message leaves the playout buffer.
 - **Fix.** That holds only if the holder has no epoch yet, or if this gateway is at the start of the same one.
 - **Test.** `TestGatewayThatRestartsBeforeTheFirstMessageIsDueLeavesTheLease`.
+
+The next sweep showed a second way. A gateway died just after its site was added to a stream, before the lease had a term. Its partner delayed the takeover by the latency, for a stalled holder
+that did not exist. The first gateway restarted within that time and took the lease, and the site lost 0.5 s. The delay now applies only to a lease that has had a holder.
+Test: `TestStandbyTakesALeaseThatItsDeadPartnerNeverHeld`.

@@ -81,6 +81,7 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 		}
 		displacedIDs = in.takeOutputs(stream)
 	}
+	in.followEndedTakers(stream)
 	for _, c := range in.State.ListNewCollisions(in.Now, stream) {
 		remedy := ""
 		switch {
@@ -103,9 +104,7 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 func (in Input) takeOutputs(stream *state.Stream) (displacedIDs []string) {
 	for _, c := range in.State.ListCollisions(stream) {
 		own, other := c.GetTakeRanks()
-		// A booking that has ended still plays out. At an equal rank, stream waits for that and loses nothing.
-		isEndedTaker := own < other && !c.Other.Spec.EndAt.IsZero() && !c.Other.Spec.EndAt.After(in.Now)
-		isDraining := (c.Other.IsDeleted || isEndedTaker) && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
+		isDraining := (c.Other.IsDeleted || in.isOutrankedByEndedTaker(c)) && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
 		if own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {
 			interval := stream.OutputIntervals[c.Address.OutputKey][c.Address.URL]
 			interval.TakeRank = max(interval.TakeRank, other+1)
@@ -114,6 +113,29 @@ func (in Input) takeOutputs(stream *state.Stream) (displacedIDs []string) {
 		}
 	}
 	return slices.Compact(displacedIDs)
+}
+
+// isOutrankedByEndedTaker reports whether c.Other is a booking that has ended, and displaces c.Stream while it plays out.
+func (in Input) isOutrankedByEndedTaker(c state.Collision) bool {
+	own, other := c.GetTakeRanks()
+	return c.IsTakeable() && own < other && !c.Other.Spec.EndAt.IsZero() && !c.Other.Spec.EndAt.After(in.Now)
+}
+
+// followEndedTakers gives a new output of stream the rank of such a booking. Its messages then wait, as at any handover.
+func (in Input) followEndedTakers(stream *state.Stream) {
+	stored, collisions := in.State.FindStream(stream.ID), in.State.ListCollisions(stream)
+	for _, c := range collisions {
+		key, url := c.Address.OutputKey, c.Address.URL
+		if !in.isOutrankedByEndedTaker(c) || (stored != nil && slices.Contains(stored.Spec.Outputs[key], url)) {
+			continue
+		}
+		// The rank must not displace a stream on air.
+		if !slices.ContainsFunc(collisions, func(other state.Collision) bool { return other.Address.URL == url && other.IsConcurrent(in.Now) }) {
+			interval := stream.OutputIntervals[key][url]
+			_, interval.TakeRank = c.GetTakeRanks()
+			stream.OutputIntervals.Set(key, url, interval)
+		}
+	}
 }
 
 func describeTakes(displacedIDs []string) []string {

@@ -82,16 +82,30 @@ func TestLatestTakeHasTheOutput(t *testing.T) {
 	}
 }
 
-// The booking still plays out at the gateway, where its rank would displace a stream with a lower one.
-func TestTakeOutranksATakerThatHasJustEnded(t *testing.T) {
+// newEndedTakerCluster has a booking that has taken decoderURL and just ended. It still plays out, and displaces any lower rank.
+func newEndedTakerCluster(t *testing.T) *cluster {
 	c := newCluster(t, newTransitTopology(1000))
 	c.mustSubmit(newOutputRequest("programme", decoderURL, false))
 	news := newOutputRequest("news", decoderURL, true)
 	news.Spec.EndAt = c.newInput().Now.Add(time.Minute)
 	c.mustSubmit(news)
 	c.runFor(news.Spec.EndAt.Sub(c.newInput().Now) + 100*time.Millisecond)
+	return c
+}
+
+func TestTakeOutranksATakerThatHasJustEnded(t *testing.T) {
+	c := newEndedTakerCluster(t)
 	c.mustSubmit(admission.UpdateStream{ID: "programme", TakeOutputs: true})
 	expectIDs(t, "taken_from", admission.ListDisplacedIDs(c.State, "programme"), "news")
+}
+
+func TestNewOutputWaitsForATakerThatHasJustEnded(t *testing.T) {
+	c := newEndedTakerCluster(t)
+	c.mustSubmit(admission.UpdateStream{ID: "programme", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east": {}}}})
+	c.mustSubmit(newOutputRequest("next", decoderURL, false))
+	if rank := c.FindStream("next").OutputIntervals["east"][decoderURL].TakeRank; rank != 1 {
+		t.Errorf("got the rank %d, expected 1 like the ended booking", rank)
+	}
 }
 
 func TestConcurrentRequestsCannotShareAnOutput(t *testing.T) {

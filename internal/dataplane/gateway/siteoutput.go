@@ -173,7 +173,7 @@ func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 		s.lease.PartnerActedAt = now // the partner still sends a URL under its own key
 	}
 	// Until its own first message is due, a standby that has joined late would only keep a stalled holder from sending the earlier ones.
-	if s.lease.TakeoverDelay = 0; !isAlone && !s.isComplete() && s.queue.Len() == 0 && s.receiver.playout.Len() > 0 {
+	if s.lease.TakeoverDelay = 0; !isAlone && s.lease.GetTerm() != 0 && !s.isComplete() && s.queue.Len() == 0 && s.receiver.playout.Len() > 0 {
 		s.lease.TakeoverDelay = s.receiver.playout.GetLatency()
 	}
 	if leader := s.findLeader(); s.isSending && leader != nil && !leader.isHeldByPartner() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 )
 
 func TestDrainedGatewayKeepsTheLeaseUntilTheFormerHolderReceivesAgain(t *testing.T) {
@@ -92,4 +93,27 @@ func TestGatewayThatRestartsBeforeTheFirstMessageIsDueLeavesTheLease(t *testing.
 	n.getNode("a").start()
 	n.advance(3 * time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, maxProgressSkew)
+}
+
+func TestStandbyTakesALeaseThatItsDeadPartnerNeverHeld(t *testing.T) {
+	n := newTakeNetwork(t)
+	output := n.getEntry("a").Output
+	setOutputs := func(output *nodeapi.Output, ids ...string) {
+		for _, id := range ids {
+			n.getEntry(id).Output = output
+			n.getNode(id).applyTable()
+		}
+	}
+	setOutputs(nil, "a", "b")
+	n.advance(time.Second)
+	setOutputs(output, "a", "b")
+	n.setCut(true, "b") // a sends its first claim, and gets no answer
+	n.arcs[[2]string{"a", "b"}].SetConditions(wan.Conditions{})
+	n.advance(2 * packetInterval)
+	n.getNode("a").isStopped = true
+	n.setCut(false, "b")
+	n.advance(networkLatency / 2)
+	if term := n.getNode("b").gateway.streams[0].findLease().GetTerm(); term != 2 {
+		t.Errorf("the term is %d, expected 2, so that a restart of a cannot skip what b has buffered", term)
+	}
 }
