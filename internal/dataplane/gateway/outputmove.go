@@ -112,6 +112,17 @@ func filterURLs(urls []string, isKept func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return !isKept(url) })
 }
 
+// continueMovedOutputs passes the wait for a peer, with its backlog, from each of previous that has changed its key to its successor.
+func (r *receiver) continueMovedOutputs(previous []*streamOutput) {
+	for _, output := range r.listOutputs() {
+		index := slices.IndexFunc(previous, func(other *streamOutput) bool { return other.isRemoved && other.url == output.url })
+		if index >= 0 && (r.site == nil || r.site.isSending || !slices.Contains(r.site.outputs, output)) {
+			from := previous[index]
+			output.backlog, output.awaitedAt, output.peerDeadline = from.backlog, from.awaitedAt, max(output.peerDeadline, from.peerDeadline)
+		}
+	}
+}
+
 // completeMoves applies the table's entry once the lease allows that.
 func (r *receiver) completeMoves(now monotime.Time) {
 	move, site := &r.move, r.site
@@ -139,9 +150,11 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	move.entry, move.isOwner = nil, false
 	r.applyEntry(now, entry, r.partner)
 	for _, output := range r.listOutputs() {
-		if slices.Contains(leaving, output.url) {
+		switch {
+		case output.backlog.Len() > 0: // it has not sent what it has got
+		case slices.Contains(leaving, output.url):
 			output.sentThrough = site.sentThrough
-		} else if slices.ContainsFunc(entering, func(previous *streamOutput) bool { return previous.url == output.url }) {
+		case slices.ContainsFunc(entering, func(previous *streamOutput) bool { return previous.url == output.url }):
 			output.sentThrough = site.monitor.playedThrough
 		}
 	}

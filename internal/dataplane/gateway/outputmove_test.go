@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
@@ -171,6 +172,54 @@ func TestOutputMovesToTheSiteKeyDuringATakeover(t *testing.T) {
 		symptom = fmt.Errorf("%d packets repeated", extraCount)
 	}
 	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
+}
+
+// secondConnection is a connection to an exclusiveDecoder that succeeds only after the first has closed.
+type secondConnection struct{ *exclusiveDecoder }
+
+func (c secondConnection) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+	return c, nil
+}
+
+func (c secondConnection) FillStatus(status *api.OutputStatus) {
+	if c.freeAt != 0 {
+		c.exclusiveDecoder.FillStatus(status)
+	}
+}
+
+func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
+	for _, firstKey := range []string{"site", "a"} {
+		t.Run("from the key "+firstKey, func(t *testing.T) {
+			n, decoder := newNetworkWithExclusiveDecoder(t)
+			n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT] = secondConnection{decoder}
+			start, urls := nodeapi.Mark(handoverTime.UnixNano()), []string{exclusiveDecoderURL}
+			moveURL := func(owner string, start nodeapi.Mark) {
+				for _, id := range []string{"s", "a", "b"} {
+					n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+						streams[0].LatestStart = start
+						editOutput(&streams[0], func(output *nodeapi.Output) {
+							output.URLs, output.SiteURLs, output.PartnerURLChecksums = urls, nil, nil
+							if output.Intervals = map[string]nodeapi.OutputInterval{urls[0]: {Start: start}}; id != owner {
+								output.URLs, output.Intervals = nil, nil
+								output.SetPartnerURLs(urls)
+								output.SetPartnerStart(urls[0], start)
+							}
+						})
+						return streams
+					}, id)
+				}
+			}
+			if n.advance(time.Second); firstKey == "a" {
+				moveURL("a", 0)
+				n.advance(moveTimeout + time.Second)
+			} else {
+				start = 0 // the URL keeps its interval
+			}
+			moveURL("b", start)
+			n.advance(8 * time.Second)
+			n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap)
+		})
+	}
 }
 
 func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {

@@ -63,6 +63,7 @@ func (r *receiver) awaitTransferredPeers(now monotime.Time) {
 	for _, output := range r.timedOutputs {
 		if r.entry != nil && isCeded(r.entry, output.url) && output.firstPosition.Epoch == 0 {
 			output.awaitPeer(now.Add(r.playout.GetLatency()))
+			output.peerDeadline = max(output.peerDeadline, output.awaitedAt.Add(maxHoldTime+MaxPeerLatency)) // the peer may have negotiated more than the URL's latency
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (r *receiver) configure(now monotime.Time, entry *nodeapi.Output, partner *
 }
 
 func (r *receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
+	previous := r.listOutputs()
 	r.setOutputs(now, entry.URLs)
 	info := r.info
 	r.playout.Configure(playout.Config{
@@ -103,7 +104,7 @@ func (r *receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner 
 			r.site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
 		}
 	}
-	if !r.hasPlayout() {
+	if r.continueMovedOutputs(previous); !r.hasPlayout() {
 		r.playout.Clear() // An output that is added later would get these messages, and not those that follow them.
 	}
 	r.configureIntervals(now, entry)
