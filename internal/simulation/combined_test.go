@@ -79,6 +79,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a merge's replay repeats across a handover":              941,
 		"a backup gateway's backlog arrives with a new start":     4057,
 		"a stream that starts during an outage has no detour":     9650,
+		"a merge's source counts what it sends without contact":   31675,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

@@ -48,6 +48,8 @@ type mergePoint struct {
 	partnerAdvancedAt monotime.Time
 	// marks holds when the packets after safe were published.
 	marks []publicationMark
+	// isolatedAt is the latest time without contact. A packet that was published before it may have left only then.
+	isolatedAt monotime.Time
 	// lastIngest is the time in the stream of the latest packet that this gateway has published.
 	lastIngest monotime.Time
 	// hasStreamClock is set once the local input's clockOffset gives the timestamps that the receivers know.
@@ -266,7 +268,10 @@ func (m *mergePoint) advanceSafe(now monotime.Time) {
 		m.marks = append(m.marks, publicationMark{last: last, ingest: m.lastIngest, publishedAt: now})
 	}
 	margin := m.selector.local.packer.GetHoldTime(now) + m.selector.pipeline.forwarder.GetShaperDelay(now) + plan.MaxLateness + 2*m.selector.lease.GetPartnerDelay()
-	for len(m.marks) > 0 && now.Sub(m.marks[0].publishedAt) >= margin {
+	if !m.selector.lease.HasContact(now) {
+		m.isolatedAt = now
+	}
+	for len(m.marks) > 0 && now.Sub(max(m.marks[0].publishedAt, min(m.isolatedAt, m.marks[0].publishedAt.Add(maxHoldTime)))) >= margin {
 		m.selector.lease.LatencyMs = uint16(min(now.Sub(m.marks[0].ingest).Milliseconds(), math.MaxUint16))
 		m.safe, m.safeAt, m.marks = m.marks[0].last, now, m.marks[1:]
 	}

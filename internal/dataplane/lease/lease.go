@@ -84,6 +84,9 @@ func (l *Lease) IsPartnerReachable(now monotime.Time) bool {
 	return l.session.state == partnerUp || l.session.contact.hasDirectContact(now)
 }
 
+// HasContact reports whether a neighbour returns this gateway's echoes in time.
+func (l *Lease) HasContact(now monotime.Time) bool { return l.session.contact.hasContact(now) }
+
 // IsEchoLate reports whether an echo is taking longer than the previous one. It is the first sign of a lost contact, and often a false one.
 func (l *Lease) IsEchoLate(now monotime.Time) bool {
 	return l.session.contact.getWaitTime(now) > l.session.contact.roundTrip
