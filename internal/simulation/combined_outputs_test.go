@@ -1,14 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -37,6 +40,37 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
 			runOutputSchedule(t, seed)
+		})
+	}
+}
+
+func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
+	for _, test := range []struct {
+		defect   string
+		seed     uint64
+		prefixes []string
+	}{
+		{"a gateway is drained while its URL moves to the site", 1012, []string{"gap: g0-b:10004 ", "lost: g0-b:10004 lacks 200 "}},
+		{"a gateway is drained while the site's URL moves to it", 1762, []string{"gap: g0:10004 got p0#409 ", "late: g0:10004 got p0#409 "}},
+		{"the holder restarts while a running stream takes its output", 1169, []string{"gap: g0:10012 got p3#626 "}},
+	} {
+		t.Run(test.defect, func(t *testing.T) {
+			t.Parallel()
+			runCombinedChannels(t, test.seed, func(p *process) {
+				p.markKnownBug = func(violations []oracle.Violation) (others []oracle.Violation) {
+					var symptom error
+					for _, violation := range violations {
+						if text := fmt.Sprint(violation); slices.ContainsFunc(test.prefixes, func(prefix string) bool { return strings.HasPrefix(text, prefix) }) {
+							symptom = errors.New(text)
+						} else {
+							others = append(others, violation)
+						}
+					}
+					knownbug.ExpectFailure(t, "output-changes-beside-drains-and-faults", symptom)
+					return others
+				}
+				p.runOutputChanges()
+			})
 		})
 	}
 }
