@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestEndedBookingDoesNotInterruptTheStreamAtItsNewOutput(t *testing.T) {
@@ -46,4 +48,31 @@ func TestReplacingOutputGetsTheBacklogOfAHandover(t *testing.T) {
 	if count := len(n.decoders["a "+timedURL].messages) + len(n.decoders["a "+replacingURL].messages); count != packetCount {
 		t.Errorf("the two outputs got %d packets, expected %d", count, packetCount)
 	}
+}
+
+func TestSiteThatIsAddedWhileAGatewayIsCutOffGetsItsStart(t *testing.T) {
+	n := newTakeNetwork(t)
+	output := n.getEntry("a").Output
+	setOutput := func(output *nodeapi.Output) {
+		for _, id := range []string{"a", "b"} {
+			n.getEntry(id).Output = output
+			n.getNode(id).applyTable()
+		}
+	}
+	setOutput(nil)
+	n.setCut(true, "a")
+	n.advance(8 * time.Second) // the heartbeats of the earlier lease end
+	setOutput(output)
+	n.advance(300 * time.Millisecond)
+	n.setCut(false, "a")
+	n.advance(2 * time.Second)
+	received := n.decoders[siteURL].messages
+	missing := time.Duration(getPacketIndex(received[0])-getPacketIndex(n.decoders["b "+timedURL].messages[0])) * packetInterval
+	var symptom error
+	if missing > time.Second {
+		t.Errorf("the site's output starts %v after that of b, expected at most 1s", missing)
+	} else if missing > 0 {
+		symptom = fmt.Errorf("the site's output lacks the first %v that b has received", missing)
+	}
+	knownbug.ExpectFailure(t, "returning-gateway-skips-a-receivers-start", symptom)
 }

@@ -150,16 +150,37 @@ func (r *receiver) hasEndedAtSourceOnly() bool {
 // cutTakes cuts the takes of s. It also cuts those that displace s, which must precede its backlog after a takeover.
 func (s *siteOutputs) cutTakes(now monotime.Time) monotime.Time {
 	deadline := s.receiver.cutTakes(now, s.outputs, s.queue.Len() > 0)
-	s.lease.ClockOffset = sumTakeRanks(s.outputs)
 	for _, output := range s.outputs {
 		for _, rival := range output.rivals {
 			rival.owner.receiver.cutIfDue(now, rival.owner)
 		}
-		if output.isTakePending() {
-			s.lease.ClockOffset = 0
-		}
+	}
+	if s.lease.ClockOffset = 0; s.hasCutOwnPart(now) {
+		s.lease.ClockOffset = sumTakeRanks(s.outputs)
 	}
 	return deadline
+}
+
+// hasCutOwnPart reports whether every take has cut, or else those from the streams that this gateway sends.
+// With one displaced stream at each gateway, each would otherwise wait for the other's claim.
+func (s *siteOutputs) hasCutOwnPart(now monotime.Time) bool {
+	isPending, hasCut := false, false
+	for _, output := range s.outputs {
+		if output.isTakePending() && !output.isTakeDue(now) {
+			return false
+		}
+		isPending = isPending || output.isTakePending()
+		for _, rival := range output.rivals {
+			switch site := rival.owner.receiver.site; {
+			case site != nil && site.isHeldByPartner():
+			case !output.isTakePending():
+				hasCut = hasCut || rival.isTakenBy(&output.outputBinding)
+			case rival.access == accessGranted:
+				return false
+			}
+		}
+	}
+	return !isPending || hasCut
 }
 
 // isAwaitingCut reports whether the taker's first messages wait for the partner's cut. A partner that lacks the table delays them by plan.MaxGap at most.

@@ -268,3 +268,42 @@ func TestTakeBehindAHandoverDoesNotPause(t *testing.T) {
 		})
 	}
 }
+
+// buildSilentStream returns the entry of a stream without an encoder, which has the site's output url with takeRank.
+func buildSilentStream(entry nodeapi.Stream, number uint32, url string, takeRank uint64) nodeapi.Stream {
+	if entry.Number, entry.ID = number, fmt.Sprint("silent-", number); entry.Input != nil {
+		entry.Input = &nodeapi.Input{URL: fmt.Sprint("udp://127.0.0.1:", 5010+number)}
+	}
+	editOutput(&entry, func(output *nodeapi.Output) {
+		output.URLs, output.SiteURLs, output.Intervals = nil, []string{url}, map[string]nodeapi.OutputInterval{url: {TakeRank: takeRank}}
+	})
+	return entry
+}
+
+func TestTakeFromStreamsThatDifferentGatewaysSend(t *testing.T) {
+	const otherURL, takenURL = "udp://127.0.0.1:6012", "udp://127.0.0.1:6014"
+	n := newTakeNetwork(t)
+	// The programme's lease follows that of an earlier taker, so it stays at b.
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.SiteURLs = []string{takenURL, siteURL} })
+		return append(streams, buildSilentStream(streams[0], 3, takenURL, 1))
+	})
+	for _, isDrained := range []bool{true, false} {
+		n.getNode("a").table.IsDrained = isDrained
+		n.getNode("a").applyTable()
+		n.advance(time.Second)
+	}
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		return append(streams, buildSilentStream(streams[0], 4, otherURL, 0))
+	})
+	n.advance(500 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		taker := buildTaker(streams[0], 200*time.Millisecond)
+		editOutput(&taker, func(output *nodeapi.Output) {
+			output.SiteURLs, output.Intervals[otherURL] = []string{otherURL, siteURL}, nodeapi.OutputInterval{TakeRank: 1}
+		})
+		return slices.Insert(streams, 1, taker)
+	})
+	n.advance(2 * time.Second)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 20*time.Millisecond)
+}
