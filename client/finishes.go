@@ -15,6 +15,8 @@ type finishTracker struct {
 	// known is the latest end that the receiver has accounted for, and laterCount how many it has returned since.
 	known      api.Finish
 	laterCount uint64
+	// latestChecksum covers the messages that preceded the latest of those.
+	latestChecksum api.Checksum
 }
 
 // isNew reports whether reported follows known.
@@ -24,7 +26,8 @@ func (t *finishTracker) isNew(reported api.Finish) bool {
 
 // isLatestReturned reports whether reported is the latest end that the receiver has returned.
 func (t *finishTracker) isLatestReturned(reported api.Finish) bool {
-	return t.isNew(reported) && t.laterCount > 0 && reported.Count == t.known.Count+t.laterCount
+	hasSourceRestarted := reported.Count == t.laterCount && reported.Checksum == t.latestChecksum
+	return t.isNew(reported) && t.laterCount > 0 && (reported.Count == t.known.Count+t.laterCount || hasSourceRestarted)
 }
 
 // accept makes reported the known end, if it is new.
@@ -36,16 +39,11 @@ func (t *finishTracker) accept(reported api.Finish) {
 
 // reception is what a receiver has returned between two ends.
 type reception struct {
-	checksum         api.Checksum
-	hasDiscontinuity bool
+	checksum api.Checksum
+	// mayBeIncomplete is set by a discontinuity, and after an end that only the managers have reported.
+	mayBeIncomplete bool
 	// finishes is the receiver's state at the end of the reception, and includes that end.
 	finishes finishTracker
-}
-
-// matchFinish reports whether reported is the end of this reception, and not that of an earlier or a later transmission.
-func (r *reception) matchFinish(reported api.Finish) bool {
-	hasSourceRestarted := r.finishes.isNew(reported) && reported.Count == 1 && r.finishes.laterCount == 1
-	return hasSourceRestarted || r.finishes.isLatestReturned(reported)
 }
 
 // VerifyTransmission reports whether the messages between the latest io.EOF and the one before it, or OpenReceiver,
@@ -53,13 +51,13 @@ func (r *reception) matchFinish(reported api.Finish) bool {
 // restarts cannot tell whether it has missed any. After one, VerifyTransmission compares the messages' checksum with the
 // source's. It then waits up to 3 s for the managers, and returns false without their answer.
 func (r *Receiver) VerifyTransmission() bool {
-	if r.ended == nil || !r.ended.hasDiscontinuity {
+	if r.ended == nil || !r.ended.mayBeIncomplete {
 		return r.ended != nil
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, finishPollInterval)
 	defer cancel()
 	for interval := time.Duration(0); ctxtime.Sleep(ctx, interval) == nil; interval = verificationPollInterval {
-		if reported := r.getNativeInput(ctx).LastFinish; r.ended.matchFinish(reported) {
+		if reported := r.getNativeInput(ctx).LastFinish; r.ended.finishes.isLatestReturned(reported) {
 			return reported.Checksum == r.ended.checksum
 		}
 	}

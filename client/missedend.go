@@ -70,12 +70,13 @@ func (r *Receiver) waitForEnd(ctx context.Context) (api.Finish, error) {
 			r.finishes.accept(status.LastFinish)
 		}
 		switch {
-		case r.finishes.isNew(status.LastFinish), status.HasFinished && phase != afterTransmission:
-			return status.LastFinish, nil
-		case status.State == api.EndpointWaiting && phase == midTransmission:
-			return status.LastFinish, nil // A restart of the source gateway has ended the sender's connection.
 		case status.State == api.EndpointOnAir:
 			phase = midTransmission
+		case status.HasFinished && phase != afterTransmission:
+			return status.LastFinish, nil
+		case status.State != api.EndpointWaiting: // A later sender may have paused, and an end would cut its transmission in two.
+		case r.finishes.isNew(status.LastFinish), phase == midTransmission: // A restart of the source gateway ends the sender's connection.
+			return status.LastFinish, nil
 		}
 	}
 	return api.Finish{}, ctx.Err()

@@ -87,14 +87,14 @@ func (r *Receiver) Receive() ([]byte, error) {
 	next := r.waitForFrame()
 	switch r.mayHaveMissedEnd = next.err != nil; {
 	case next.err != nil:
-		r.current.hasDiscontinuity = true
+		r.current.mayBeIncomplete = true
 		return nil, convertToUnexpectedEOF(r.reconnect(next.err))
 	case next.frameType == native.FrameEnd:
 		r.endReception(next.finish)
 		return nil, io.EOF
 	case next.frameType == native.FrameDiscontinuity:
 		reason := api.DiscontinuityReason(next.payload)
-		r.current.hasDiscontinuity = true
+		r.current.mayBeIncomplete = true
 		if r.mayHaveMissedEnd = reason != api.DiscontinuitySenderAbort; !r.mayHaveMissedEnd {
 			r.phase = beforeTransmission
 		} else if reason == api.DiscontinuityLoss {
@@ -111,12 +111,13 @@ func (r *Receiver) Receive() ([]byte, error) {
 // endReception takes the managers' latest end if they have reported this one, and otherwise nil.
 func (r *Receiver) endReception(reported *api.Finish) {
 	r.current.finishes = r.finishes
+	r.current.finishes.latestChecksum = r.current.checksum
 	if r.current.finishes.laterCount++; reported == nil {
-		r.finishes.laterCount++
+		r.finishes = r.current.finishes
 	} else {
 		r.finishes.accept(*reported)
 	}
-	r.phase, r.ended, r.current = afterTransmission, new(r.current), reception{}
+	r.phase, r.ended, r.current = afterTransmission, new(r.current), reception{mayBeIncomplete: reported != nil}
 }
 
 // IsReady reports whether Receive can return without waiting. A caller that

@@ -106,6 +106,7 @@ func TestReceiverEndsIfItMissesAWholeSecondTransmission(t *testing.T) {
 		"an end after that one":                 {finishTracker{known: first}, second, true},
 		"only the end that Receive returned":    {finishTracker{laterCount: 1}, first, false},
 		"an end after the one that it returned": {finishTracker{laterCount: 1}, second, true},
+		"a returned end after a restart":        {finishTracker{known: first, laterCount: 1}, api.Finish{ID: 9, Count: 1}, false},
 		"an end after a restart of the source":  {finishTracker{known: first}, api.Finish{ID: 9, Count: 1}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -156,5 +157,32 @@ func TestChecksumShowsWhetherADiscontinuityHasCostMessages(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestRemainderOfATransmissionIsNeverVerified(t *testing.T) {
+	var whole api.Checksum
+	native.UpdateChecksum(&whole, []byte("start and remainder"))
+	// The managers' end is that of the previous transmission, or precedes a repair of this one.
+	for state, expectedEndCount := range map[api.EndpointState]int{api.EndpointLost: 1, api.EndpointWaiting: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			frames, endCount := make(frameChannel, 2), 0
+			receiver := Receiver{ctx: t.Context(), connection: frames, getNativeInput: func(context.Context) api.InputStatus {
+				return api.InputStatus{State: state, LastFinish: api.Finish{ID: 7, Count: 1, Checksum: whole}}
+			}}
+			frames <- frame{frameType: native.FrameDiscontinuity, payload: []byte(api.DiscontinuityJoin)}
+			endAt := time.Now().Add(time.Minute)
+			time.AfterFunc(time.Minute, func() {
+				frames <- frame{frameType: native.FrameMessage, payload: []byte("remainder")}
+				frames <- frame{frameType: native.FrameEnd}
+			})
+			for time.Now().Before(endAt) || endCount < expectedEndCount {
+				if _, err := receiver.Receive(); errors.Is(err, io.EOF) {
+					if endCount++; endCount > expectedEndCount || (state == api.EndpointLost && time.Now().Before(endAt)) || receiver.VerifyTransmission() {
+						t.Errorf("state %s: end %d is premature or verified", state, endCount)
+					}
+				}
+			}
+		})
 	}
 }

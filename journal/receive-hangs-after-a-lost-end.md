@@ -20,5 +20,8 @@ The hang remained if the source gateway restarted before the receiver had any me
 The source now sends each end to the leader in a report of its own, and confirms it to the sender only afterwards, or after 1 s. The leader keeps it across the
 gateway's restart (`TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost`). The end has a count, so a client that has returned one end recognizes a second.
 
+A tester of that fix found that the client returned the managers' end also during a pause of a later transmission, and then verified the remainder as whole.
+It now takes that end only while the input has no sender, and always compares the checksum of what follows it (`TestRemainderOfATransmissionIsNeverVerified`).
+
 Rejected: a file at the source, which an empty disk loses; a log entry for each end, which makes `send` need a quorum; and ending every receiver that sees a restart of the source.
 The end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer.
