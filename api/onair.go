@@ -74,7 +74,7 @@ type InputStatus struct {
 type Finish struct {
 	// ID is an opaque value that differs for each end, and is not zero.
 	ID int64 `json:"id"`
-	// Count is the number of the stream's ends since the source gateway started, including this one.
+	// Count is the number of the stream's ends, including this one. It starts again only after both a restart of the source gateway and a change of the leader.
 	Count    uint64   `json:"count"`
 	Checksum Checksum `json:"checksum"`
 }

@@ -15,8 +15,6 @@ type finishTracker struct {
 	// known is the latest end that the receiver has accounted for, and laterCount how many it has returned since.
 	known      api.Finish
 	laterCount uint64
-	// latestChecksum covers the messages that preceded the latest of those.
-	latestChecksum api.Checksum
 }
 
 // isNew reports whether reported follows known.
@@ -26,8 +24,7 @@ func (t *finishTracker) isNew(reported api.Finish) bool {
 
 // isLatestReturned reports whether reported is the latest end that the receiver has returned.
 func (t *finishTracker) isLatestReturned(reported api.Finish) bool {
-	hasSourceRestarted := reported.Count == t.laterCount && reported.Checksum == t.latestChecksum
-	return t.isNew(reported) && t.laterCount > 0 && (reported.Count == t.known.Count+t.laterCount || hasSourceRestarted)
+	return t.isNew(reported) && t.laterCount > 0 && reported.Count == t.known.Count+t.laterCount
 }
 
 // accept makes reported the known end, if it is new.

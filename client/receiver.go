@@ -111,7 +111,6 @@ func (r *Receiver) Receive() ([]byte, error) {
 // endReception takes the managers' latest end if they have reported this one, and otherwise nil.
 func (r *Receiver) endReception(reported *api.Finish) {
 	r.current.finishes = r.finishes
-	r.current.finishes.latestChecksum = r.current.checksum
 	if r.current.finishes.laterCount++; reported == nil {
 		r.finishes = r.current.finishes
 	} else {

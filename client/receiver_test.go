@@ -106,7 +106,6 @@ func TestReceiverEndsIfItMissesAWholeSecondTransmission(t *testing.T) {
 		"an end after that one":                 {finishTracker{known: first}, second, true},
 		"only the end that Receive returned":    {finishTracker{laterCount: 1}, first, false},
 		"an end after the one that it returned": {finishTracker{laterCount: 1}, second, true},
-		"a returned end after a restart":        {finishTracker{known: first, laterCount: 1}, api.Finish{ID: 9, Count: 1}, false},
 		"an end after a restart of the source":  {finishTracker{known: first}, api.Finish{ID: 9, Count: 1}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -132,7 +131,7 @@ func TestChecksumShowsWhetherADiscontinuityHasCostMessages(t *testing.T) {
 		isComplete bool
 	}{
 		"nothing is missing":               {api.Finish{ID: 8, Count: 4, Checksum: received}, true},
-		"the source has restarted":         {api.Finish{ID: 8, Count: 1, Checksum: received}, true},
+		"the count has started again":      {api.Finish{ID: 8, Count: 1, Checksum: received}, false},
 		"a message is missing":             {api.Finish{ID: 8, Count: 4, Checksum: longer}, false},
 		"a whole transmission is missing":  {api.Finish{ID: 9, Count: 5, Checksum: received}, false},
 		"only an earlier end is reported":  {known, false},

@@ -22,6 +22,8 @@ gateway's restart (`TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost`). The 
 
 A tester of that fix found that the client returned the managers' end also during a pause of a later transmission, and then verified the remainder as whole.
 It now takes that end only while the input has no sender, and always compares the checksum of what follows it (`TestRemainderOfATransmissionIsNeverVerified`).
+The same tester got status 0 with a later file, after the receiver had missed a whole one and the source had restarted: the client took any first end of a
+new process for its own. The leader now continues the count across that restart (`TestCountOfEndsContinuesAcrossARestartOfTheSource`).
 
 Rejected: a file at the source, which an empty disk loses; a log entry for each end, which makes `send` need a quorum; and ending every receiver that sees a restart of the source.
 The end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer.

@@ -12,6 +12,8 @@ import (
 type reportedFinish struct {
 	finish    api.Finish
 	installed nodeapi.Position
+	// earlierCount is the number of ends that earlier processes of the gateway have reported, which finish.Count omits.
+	earlierCount uint64
 }
 
 // mergeFinishes returns previous, which it does not modify, with the ends in report and without the streams that its node has left.
@@ -28,7 +30,11 @@ func mergeFinishes(previous map[uint32]reportedFinish, report *EncodedReport) ma
 		})
 	}
 	for streamNumber, finish := range report.Finishes {
-		merged[streamNumber] = reportedFinish{finish, report.Installed}
+		latest := merged[streamNumber]
+		if finish.ID != latest.finish.ID && finish.Count <= latest.finish.Count {
+			latest.earlierCount += latest.finish.Count
+		}
+		merged[streamNumber] = reportedFinish{finish, report.Installed, latest.earlierCount}
 	}
 	return merged
 }
@@ -36,7 +42,9 @@ func mergeFinishes(previous map[uint32]reportedFinish, report *EncodedReport) ma
 // GetLastFinish returns the latest end of a native transmission that any process of gateway has reported for the stream, or the zero value.
 func (h *Health) GetLastFinish(gateway topology.NodeIndex, streamNumber uint32) api.Finish {
 	if record := h.records[gateway]; record != nil {
-		return record.finishes[streamNumber].finish
+		latest := record.finishes[streamNumber]
+		latest.finish.Count += latest.earlierCount
+		return latest.finish
 	}
 	return api.Finish{}
 }
