@@ -31,7 +31,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	in.State = in.Health.avoidBypassedLinks(in.State)
 	in = in.selectStream(stream)
 	moved, refused := in.planMove(stream)
-	if refused != nil && stream.ReplanRefusal == "" {
+	if refused != nil && (stream.ReplanRefusal == "" || awaitsStableLink(stream)) {
 		in.Options.DisableRateSearch = true
 		if decision, err := in.defragmentOrRefuse(r, refused); err == nil {
 			return decision, nil
@@ -144,7 +144,7 @@ func usesDecommissioned(current *state.State, stream *state.Stream) bool {
 	})
 }
 
-// planMove returns a better base generation, if there is one. It returns a refusal only if the stream has to move.
+// planMove returns a better base generation, if there is one. It returns a refusal only if the stream has to move, or lacks capacity for its protection.
 func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	graph, base := in.State.Graph(), stream.Base()
 	if in.State.Excluded().Intersects(base.Plan) {
@@ -176,15 +176,19 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 			moved.Kind = state.Moved
 			return []state.Generation{moved}, nil
 		}
-		if lessExposed := in.planLessExposure(stream, request); lessExposed != nil {
+		if lessExposed, _ := in.planLessExposure(stream, request); lessExposed != nil {
 			return lessExposed, nil
 		}
 		return nil, refused
 	}
-	if lessExposed := in.planLessExposure(stream, request); lessExposed != nil {
+	lessExposed, refused := in.planLessExposure(stream, request)
+	if lessExposed != nil {
 		return lessExposed, nil
 	}
-	return in.planFullReservation(stream), nil
+	if raised := in.planFullReservation(stream); raised != nil {
+		return raised, nil
+	}
+	return nil, refused
 }
 
 // planFullReservation returns a generation for a stream for which an earlier release reserved too little, or nil.
@@ -205,14 +209,27 @@ func hasLateTakeover(graph *topology.Graph, base state.Generation) bool {
 	return base.Plan.HasBackupSource && base.Plan.ComputeTiming(graph, base.RateBps).TakeoverGap > plan.MaxGap
 }
 
-// planLessExposure returns a generation that fewer failures can interrupt than the base of stream, or nil.
-func (in Input) planLessExposure(stream *state.Stream, request planner.Request) []state.Generation {
-	if graph, base := in.State.Graph(), stream.Base(); base.IsExposed {
-		request.Previous = nil // an edit would keep the exposure
-		moved, err := in.findGeneration(stream, state.Moved, request)
-		if err == nil && len(moved.Plan.ListExposedFailures(graph)) < len(base.Plan.ListExposedFailures(graph)) {
-			return []state.Generation{moved}
-		}
+// planLessExposure returns a generation that fewer failures can interrupt than the base of stream, or a refusal if such a plan lacks only capacity.
+func (in Input) planLessExposure(stream *state.Stream, request planner.Request) ([]state.Generation, *refusedPlan) {
+	graph, base := in.State.Graph(), stream.Base()
+	if !base.IsExposed {
+		return nil, nil
 	}
-	return nil
+	isLessExposed := func(p *plan.Plan) bool {
+		return len(p.ListExposedFailures(graph)) < len(base.Plan.ListExposedFailures(graph))
+	}
+	request.Previous = in.clearedPlan // an edit of base would keep the exposure
+	moved, err := in.findGeneration(stream, state.Moved, request)
+	if err == nil && isLessExposed(moved.Plan) {
+		return []state.Generation{moved}, nil
+	}
+	refusal, isRefusal := errors.AsType[*planner.Refusal](err)
+	if !isRefusal || refusal.Reason != planner.ReasonCapacity || !isLessExposed(refusal.Plan) {
+		return nil, nil
+	}
+	// A refusal makes other streams move. A bypass must not wait for that, and a plan that is out of service is not worth it.
+	if unavailable := in.State.Unavailable(); needsCover(stream) || unavailable.Intersects(base.Plan) || unavailable.Intersects(refusal.Plan) {
+		return nil, nil
+	}
+	return nil, &refusedPlan{streamID: stream.ID, request: request, err: err}
 }

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,4 +41,30 @@ func TestStreamWithAllowExposedGetsReleasedCapacityAfterAnUndrain(t *testing.T) 
 	}
 	c.mustSubmit(admission.DeleteStream{ID: "other"})
 	c.runUntil(10*time.Second, "a protected plan", func() bool { return len(c.getStream("news").ExposedFailures) == 0 })
+}
+
+func TestUndrainMovesOtherStreamsForAnExposedOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherLinks      string
+		expectedWarning string
+	}{
+		"with another path": {otherLinks: " T:e e:f,10,20 U:f"},
+		"without one":       {expectedWarning: "c:d"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, topologytest.BuildTopology(t, "S:a S:c T:a T:c a:b c:d,10 R:b R:d U:b U:d"+test.otherLinks))
+			c.createActiveStream("news", newSpec(5, "S", "R"))
+			c.expectDrainResult(admission.Drain{Target: "R:d", AllowExposed: true})
+			if c.createActiveStream("other", newSpec(5, "T", "U")); !c.usesTarget(c.FindStream("other").Base(), "c:d") {
+				t.Fatal("the other stream does not hold the capacity of c:d")
+			}
+			c.mustSubmit(admission.Undrain{Target: "R:d"})
+			c.runFor(10 * time.Second)
+			stream := c.getStream("news")
+			if isExposed := len(stream.ExposedFailures) > 0; isExposed != (test.expectedWarning != "") || !strings.Contains(strings.Join(stream.Warnings, ";"), test.expectedWarning) {
+				t.Errorf("exposed_failures is %v with the warnings %q, expected the warning %q", stream.ExposedFailures, stream.Warnings, test.expectedWarning)
+			}
+			expectIDs(t, "exposed failures of the other stream", c.getStream("other").ExposedFailures)
+		})
+	}
 }

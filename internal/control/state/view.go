@@ -62,6 +62,8 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	}
 	if stream.ReplanRefusal != "" && s.unavailable.Intersects(stream.Newest().Plan) {
 		document.Warnings = append(document.Warnings, "no plan avoids what is down or drained: "+stream.ReplanRefusal)
+	} else if stream.ReplanRefusal != "" && stream.Base().IsExposed {
+		document.Warnings = append(document.Warnings, "the last attempt at a better plan failed: "+stream.ReplanRefusal)
 	}
 	return document
 }
