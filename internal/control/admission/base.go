@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -70,6 +71,7 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 	if refused != nil {
 		return nil, refused
 	}
+	base.IsExposedByDrain = stream.Spec.AllowExposed && in.State.HasClusterVersion(nodeapi.ClusterVersion3) && isExposedByDrain(in.State, base.Plan)
 	generations := []state.Generation{base}
 	if in.State.Excluded().Intersects(base.Plan) || in.State.Outage().Intersects(base.Plan) {
 		if bypass, err := in.planBypass(stream, base); err == nil {

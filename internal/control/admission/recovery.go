@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -31,16 +32,16 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		key := strings.Join(excluded.IDs(), " ")
 		paths, found := pathsByExcluded[key]
 		if !found {
-			paths = reachability{graph: h.graph, unavailable: h.outage.Union(excluded), cache: map[reachabilityKey][]bool{}}
+			paths = newReachability(h.graph, h.outage.Union(excluded))
 			pathsByExcluded[key] = paths
 		}
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
-		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed
+		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !base.IsExposedByDrain
 		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.
 			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
-			return !isUnavoidablyLate && paths.canAvoid(stream, failure)
+			return !isUnavoidablyLate && paths.canAvoid(base.Plan, failure)
 		})) {
 			ids = append(ids, stream.ID)
 		}
@@ -84,11 +85,30 @@ type reachabilityKey struct {
 	failure topology.FailureIndex
 }
 
-// canAvoid reports whether each receiver of stream that has a path also has one without failure.
-func (r reachability) canAvoid(stream *state.Stream, failure topology.FailureIndex) bool {
-	base := stream.Base().Plan
-	before, after := r.markReachable(base.Source, topology.NoFailure), r.markReachable(base.Source, failure)
-	return !slices.ContainsFunc(base.ListReceivers(r.graph), func(receiver topology.NodeIndex) bool { return before[receiver] && !after[receiver] })
+func newReachability(graph *topology.Graph, unavailable *coverage.Outage) reachability {
+	return reachability{graph: graph, unavailable: unavailable, cache: map[reachabilityKey][]bool{}}
+}
+
+// canAvoid reports whether a source of p survives failure, and each such source keeps a path to every receiver that it reaches now.
+func (r reachability) canAvoid(p *plan.Plan, failure topology.FailureIndex) bool {
+	origins := slices.DeleteFunc(p.ListOrigins(r.graph), func(origin topology.NodeIndex) bool {
+		return r.unavailable.ContainsNode(origin) || r.graph.ContainsNode(failure, origin)
+	})
+	return len(origins) > 0 && !slices.ContainsFunc(origins, func(origin topology.NodeIndex) bool {
+		before, after := r.markReachable(origin, topology.NoFailure), r.markReachable(origin, failure)
+		return slices.ContainsFunc(p.ListReceivers(r.graph), func(receiver topology.NodeIndex) bool { return before[receiver] && !after[receiver] })
+	})
+}
+
+// isExposedByDrain reports whether p has an exposure that only the drains of current make unavoidable.
+func isExposedByDrain(current *state.State, p *plan.Plan) bool {
+	if current.Excluded().IsEmpty() {
+		return false
+	}
+	drained, intact := newReachability(current.Graph(), current.Excluded()), newReachability(current.Graph(), current.Excluded().GetEmpty())
+	return slices.ContainsFunc(p.ListExposedFailures(current.Graph()), func(failure topology.FailureIndex) bool {
+		return !drained.canAvoid(p, failure) && intact.canAvoid(p, failure)
+	})
 }
 
 func (r reachability) markReachable(source topology.NodeIndex, failure topology.FailureIndex) []bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
+	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 func (c *cluster) listRecoveringStreams() []string {
@@ -152,4 +153,40 @@ func TestStreamIsRecoveringUntilAReturnedGatewayCouldTakeOver(t *testing.T) {
 		c.recordMeasurements("B", test.partner)
 		expectIDs(t, "recovering streams while "+name, c.listRecoveringStreams(), test.expected...)
 	}
+}
+
+func TestExposureThatASourceCannotAvoidIsNoRecovery(t *testing.T) {
+	pair := topologytest.BuildTopology(t, "A:a B:b A:B a:b a:c a:d b:c b:d R:c R:d")
+	pair.Sites = []api.TopologyNode{{ID: "R"}, {ID: "P", Gateways: []api.TopologyNode{{ID: "A"}, {ID: "B"}}}}
+	pairSpec := newSpec(1, "A", "R")
+	pairSpec.Input, pairSpec.BackupSource, pairSpec.BackupInput = "rtp://:5000", "B", "rtp://:5002"
+	for _, test := range []struct {
+		network api.Topology
+		spec    api.StreamSpec
+		down    []string
+	}{
+		{pair, pairSpec, []string{"A", "B", "a", "b", "A:B"}},
+		{newRemoteTopology(1), newRemoteSpec(1, api.SourceModeSwitch, "east"), []string{"t2", "north:t3", "west", "north"}},
+	} {
+		for _, id := range test.down {
+			c := newCluster(t, test.network)
+			c.createActiveStream("s", test.spec)
+			c.down = []string{id}
+			c.runFor(10 * time.Second)
+			expectIDs(t, "recovering streams without "+id, c.listRecoveringStreams())
+		}
+	}
+}
+
+func TestStreamThatWasPlannedDuringADrainIsRecoveringAfterIt(t *testing.T) {
+	c, spec := newCluster(t, newTransitTopology(100)), newSpec(8, "west", "east")
+	spec.AllowExposed = true
+	c.createActiveStream("s", spec)
+	c.expectDrainResult(admission.Drain{Target: "e1", AllowExposed: true})
+	c.mustSubmit(newRateUpdate(9))
+	c.createActiveStream("new", spec)
+	expectIDs(t, "recovering streams during the drain", c.listRecoveringStreams())
+	c.mustSubmit(admission.Undrain{Target: "e1"})
+	expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "new", "s")
+	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
 }

@@ -135,8 +135,8 @@ func (t *replanTimer) awaitsProtection(now time.Time, applied *state.State, stre
 	if !t.isDue(now, applied, stream) {
 		return true
 	}
-	paths := reachability{graph: applied.Graph(), unavailable: applied.Excluded(), cache: map[reachabilityKey][]bool{}}
-	return slices.ContainsFunc(stream.Base().Plan.ListExposedFailures(applied.Graph()), func(failure topology.FailureIndex) bool { return paths.canAvoid(stream, failure) })
+	base, paths := stream.Base().Plan, newReachability(applied.Graph(), applied.Excluded())
+	return slices.ContainsFunc(base.ListExposedFailures(applied.Graph()), func(failure topology.FailureIndex) bool { return paths.canAvoid(base, failure) })
 }
 
 // isDeficient reports whether stream lacks something that more free capacity could give it.

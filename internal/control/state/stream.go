@@ -39,6 +39,8 @@ type Generation struct {
 	// LimitsRateFrom, unless zero, is when the earlier generations carry at most RateBps, to no other receivers than those of Plan,
 	// whether or not the nodes have this one: it came with an extension from that instant. It needs cluster version 3.
 	LimitsRateFrom ledger.Instant `json:"limits_rate_from,omitempty"`
+	// IsExposedByDrain is true if a stream with allow_exposed could have had less exposure without the drains. It needs cluster version 3.
+	IsExposedByDrain bool `json:"exposed_by_drain,omitempty"`
 
 	// Apply sets the remaining fields.
 	Number      uint32           `json:"number,omitempty"`
