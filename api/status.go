@@ -18,7 +18,8 @@ type Status struct {
 	StreamCount           int `json:"stream_count"`
 	InstallingStreamCount int `json:"installing_stream_count"`
 	ExposedStreamCount    int `json:"exposed_stream_count"`
-	// RecoveringStreamCount counts the streams that do not yet have the protection that the relays and links in service allow.
+	// RecoveringStreamCount counts the streams that do not yet have the protection that the relays and links in service allow,
+	// or still have a bypass that they no longer need.
 	RecoveringStreamCount int          `json:"recovering_stream_count"`
 	Relays                HealthCounts `json:"relays"`
 	Gateways              HealthCounts `json:"gateways"`

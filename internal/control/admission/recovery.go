@@ -24,6 +24,7 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 	}
 	pathsByExcluded := map[string]reachability{} // A booking also avoids the maintenance windows that are still ahead.
 	var ids []string
+	bypassed := h.avoidBypassedLinks(current)
 	for _, stream := range current.ListStreams() {
 		if !stream.IsInTables() {
 			continue
@@ -37,6 +38,8 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		}
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
+		// The next drain would judge the stream by a bypass that is about to be retired.
+		isReverting = isReverting || (hasSurplusBypass(bypassed, stream) && h.canReturnToBase(stream))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !base.IsExposedByDrain
 		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.

@@ -190,3 +190,15 @@ func TestStreamThatWasPlannedDuringADrainIsRecoveringAfterIt(t *testing.T) {
 	expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "new", "s")
 	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
 }
+
+func TestStreamIsRecoveringUntilItsBypassIsRetired(t *testing.T) {
+	c := newTransitCluster(t)
+	c.mustSubmit(admission.Drain{Target: "e1"})
+	c.runFor(5 * time.Second)
+	expectIDs(t, "recovering streams during the drain", c.listRecoveringStreams())
+	c.mustSubmit(admission.Undrain{Target: "e1"})
+	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	if stream := c.getStream("s"); stream.Generation != stream.BaseGeneration {
+		t.Errorf("generation is %d after the recovery, expected base_generation %d", stream.Generation, stream.BaseGeneration)
+	}
+}

@@ -237,7 +237,7 @@ func classifyOutputs(outputs []api.OutputStatus) outputSummary {
 			return outputSummary{fault: api.CauseOutputFailed, detail: output.URL + ": " + output.Error}
 		case output.IsStandby:
 			hasStandby = true
-		case isUnconnected && strings.HasPrefix(strings.ToLower(output.URL), endpoint.SchemeSRT):
+		case verdict.LacksSRTPeer(output):
 			idleURL = output.URL
 		case !isUnconnected || output.URL != endpoint.SchemeNative:
 			isSending = true
