@@ -109,7 +109,8 @@ func computePeriod(stream *state.Stream) ledger.Period {
 	// be exclusive, and each booking must outlast the margins of those before and after it.
 	if input, err := endpoint.ParseInput(stream.Spec.Input); err == nil && input.ConflictsWith(input) && stream.Spec.BackupSource == "" &&
 		(endAt.IsZero() || endAt.Sub(startAt) >= nodeapi.MaxClockError+endMargin) {
-		period.HandoverKey = fmt.Sprintln(stream.Spec.Source, stream.Spec.Input, endMargin)
+		// The input implies the rest of the margin, which the keys of earlier releases lack.
+		period.HandoverKey = fmt.Sprintln(stream.Spec.Source, stream.Spec.Input, nodeapi.MaxClockError+stream.Burst()+repairMargin)
 	}
 	return period
 }
@@ -142,6 +143,9 @@ func (in Input) updateSchedule(previous, stream *state.Stream) error {
 	}
 	if stream.IsEndAnnounced = stream.IsEndAnnounced && !hasNewEnd; stream.IsPreempted() {
 		return nil
+	}
+	if !hasNewStart && computePeriod(stream) == computePeriod(previous) {
+		return nil // The stored period may have the shorter margin of an earlier release, and a longer one may not fit.
 	}
 	if hasNewStart {
 		stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, previous.IsInTables())}
