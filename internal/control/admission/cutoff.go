@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -64,12 +65,19 @@ func losesPath(origins []topology.NodeIndex, receiver topology.NodeIndex, before
 
 // listDependentGateways returns the ids of the gateways that stream would cut off, or reach only
 // over an unstable link or a drained gateway, if it had only generations and the targets in poweredOff were down.
-func listDependentGateways(current *state.State, health *Health, stream *state.Stream, generations []state.Generation, poweredOff ...string) []string {
+// drains are those of the cluster, because a selection of the state has the stream's later windows as in force.
+func listDependentGateways(current *state.State, drains []state.Drain, health *Health, stream *state.Stream, generations []state.Generation, poweredOff ...string) []string {
 	outages := []*coverage.Outage{current.Outage()}
 	if !stream.IsDormant() {
 		outages = health.listPossibleOutages(current.Graph(), current.Outage())
 	}
-	for _, outage := range append(outages, listDrainedGatewayOutages(current, stream)...) {
+	graph := current.Graph()
+	for _, gateway := range listDrainedGateways(graph, selectConcurrentDrains(graph, drains, stream, generations, poweredOff), stream) {
+		if stream.Base().Plan.IncludesNode(gateway) { // A drained gateway stays in its plans.
+			outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.NodeID(gateway))))
+		}
+	}
+	for _, outage := range outages {
 		after := routing{generations, outage.Union(coverage.NewOutage(current.Graph(), poweredOff...))}
 		if ids := listCutOffGateways(current.Graph(), stream.Base().Plan, routing{stream.Generations, outage}, after); len(ids) > 0 {
 			return ids
@@ -78,15 +86,20 @@ func listDependentGateways(current *state.State, health *Health, stream *state.S
 	return nil
 }
 
-// listDrainedGatewayOutages returns the outage after the power-off of each drained gateway of stream. Such a gateway stays in its plans.
-func listDrainedGatewayOutages(current *state.State, stream *state.Stream) (outages []*coverage.Outage) {
-	graph := current.Graph()
-	for _, gateway := range listDrainedGateways(current, stream) {
-		if stream.Base().Plan.IncludesNode(gateway) {
-			outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.NodeID(gateway))))
-		}
-	}
-	return outages
+// selectConcurrentDrains returns the drains in force, and the later windows that overlap a window of something
+// that stream loses: a target in poweredOff, or one that its base plan uses and generations do not.
+func selectConcurrentDrains(graph *topology.Graph, drains []state.Drain, stream *state.Stream, generations []state.Generation, poweredOff []string) []state.Drain {
+	lostWindows := slices.DeleteFunc(slices.Clone(drains), func(window state.Drain) bool {
+		target, _ := graph.FindFailure(window.Target)
+		usesTarget := func(generation state.Generation) bool { return coverage.UsesFailure(graph, generation.Plan, target) }
+		return window.EndAt.IsZero() || !window.AppliesTo(stream) || !usesTarget(stream.Base()) ||
+			(!slices.Contains(poweredOff, window.Target) && slices.ContainsFunc(generations, usesTarget))
+	})
+	return slices.DeleteFunc(slices.Clone(drains), func(drain state.Drain) bool {
+		return drain.IsPending && !slices.ContainsFunc(lostWindows, func(window state.Drain) bool {
+			return ledger.NewInterval(drain.StartAt, drain.EndAt).Overlaps(ledger.NewInterval(window.StartAt, window.EndAt))
+		})
+	})
 }
 
 // omitsGateway reports whether after lacks a source or a receiving gateway of before. The planner omits an avoided gateway that has a partner.

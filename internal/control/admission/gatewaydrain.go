@@ -62,7 +62,7 @@ func assessGateways(current *state.State, health *Health, drain state.Drain, str
 		// The relays and links of a risk group cut off receivers until the stream has left them.
 		isEvacuated := !coverage.NewOutage(graph, state.ListEvacuatedIDs(graph, target)...).Intersects(stream.Newest().Plan)
 		if lacksStandby || !isPaired || current.Outage().ContainsNode(partner) ||
-			(isEvacuated && len(listDependentGateways(current, health, stream, stream.Generations, graph.FailureID(target))) > 0) {
+			(isEvacuated && len(listDependentGateways(current, current.ListDrains(), health, stream, stream.Generations, graph.FailureID(target))) > 0) {
 			return false, true
 		}
 		// A drain in progress waits for the decoders of a partner that has just started. A preview does not count on them.
@@ -87,7 +87,7 @@ func (in Input) checkDrainedGateways(previous, stream *state.Stream) error {
 	if stream.Phase != state.PhaseStarted || stream.Spec.AllowExposed {
 		return nil
 	}
-	for _, gateway := range listDrainedGateways(in.State, stream) {
+	for _, gateway := range listDrainedGateways(graph, in.State.ListDrains(), stream) {
 		isInForce := in.State.IsElementDrained(graph.NodeFailure(gateway))
 		if isInForce && dependsOnGateway(graph, stream, gateway) && (previous == nil || !dependsOnGateway(graph, previous, gateway)) {
 			return in.explainRefusal(&refusedPlan{streamID: stream.ID}, &planner.Refusal{
@@ -99,10 +99,9 @@ func (in Input) checkDrainedGateways(previous, stream *state.Stream) error {
 	return nil
 }
 
-// listDrainedGateways returns the gateways of pairs that may be powered off while stream runs.
-func listDrainedGateways(current *state.State, stream *state.Stream) (gateways []topology.NodeIndex) {
-	graph := current.Graph()
-	for _, drain := range current.ListDrains() {
+// listDrainedGateways returns the gateways of pairs that drains allow to be powered off while stream runs.
+func listDrainedGateways(graph *topology.Graph, drains []state.Drain, stream *state.Stream) (gateways []topology.NodeIndex) {
+	for _, drain := range drains {
 		target, _ := graph.FindFailure(drain.Target)
 		for _, element := range graph.Elements(target) {
 			if gateway, _ := graph.FailedNode(element); graph.IsGatewayFailure(element) && graph.HasPartner(gateway) && isAffectedByGatewayDrain(stream, drain) {

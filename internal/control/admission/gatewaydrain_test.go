@@ -205,3 +205,23 @@ func TestRequestCannotMakeAStreamDependOnADrainedGateway(t *testing.T) {
 	}
 	c.mustSubmit(admission.UpdateStream{ID: "blocked", Patch: api.StreamPatch{RateMbps: new(2.0)}})
 }
+
+func TestLaterWindowOfAGatewayBlocksNoDrain(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, times := range [][2]time.Duration{{}, {0, 5 * time.Minute}, {3 * day, 4 * day}} {
+		c, spec := newSingleHomedPairCluster(t), newSpec(1, "S", "P")
+		spec.StartAt = c.now
+		c.createActiveStream("news", spec)
+		for _, target := range []string{"A", "c"} {
+			c.mustSubmit(admission.Drain{Target: target, StartAt: c.now.Add(7 * day), EndAt: c.now.Add(8 * day)})
+		}
+		c.runFor(5 * time.Second)
+		drain := admission.Drain{Target: "b", AllowExposed: true}
+		if times[1] > 0 {
+			drain.StartAt, drain.EndAt = c.now.Add(times[0]), c.now.Add(times[1])
+		}
+		if preview := must.Get(admission.PreviewDrain(c.newInput(), drain)); !preview.SafeToPowerOff {
+			t.Errorf("the preview for the times %v is %+v, expected it to be safe", times, preview)
+		}
+	}
+}

@@ -38,9 +38,9 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 		}
 	}
 	generations, err := r.addBypass(in, stream, moved)
-	if cutOff := listDependentGateways(in.State, in.Health, stream, generations); moved != nil && len(cutOff) > 0 {
+	if cutOff := listDependentGateways(in.State, in.allTime.ListDrains(), in.Health, stream, generations); moved != nil && len(cutOff) > 0 {
 		refused = &refusedPlan{err: fmt.Errorf("no other path to %s is up, stable and without a drained gateway", formatIDs(cutOff))}
-		if len(listDependentGateways(in.State, nil, stream, generations)) == 0 {
+		if len(listDependentGateways(in.State, in.allTime.ListDrains(), nil, stream, generations)) == 0 {
 			refused.err = fmt.Errorf("%w on every other path to %s", errUnstableLink, formatIDs(cutOff))
 		}
 		generations, err = r.addBypass(in, stream, nil)

@@ -119,7 +119,7 @@ func (in Input) restoreUntil(previous *state.Stream, preemptAt time.Time) Decisi
 
 // moveBeforeRestoration is moveBeforeExtension for a victim that is still on air. The move's confirmation causes the next attempt.
 func (in Input) moveBeforeRestoration(stream *state.Stream, generations []state.Generation) Decision {
-	if !stream.IsActive || generations[0].Plan.Equal(stream.Base().Plan) || len(listDependentGateways(in.State, in.Health, stream, generations)) > 0 {
+	if !stream.IsActive || generations[0].Plan.Equal(stream.Base().Plan) || len(listDependentGateways(in.State, in.allTime.ListDrains(), in.Health, stream, generations)) > 0 {
 		return Decision{}
 	}
 	generations[0].Kind = state.Moved
