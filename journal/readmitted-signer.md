@@ -8,6 +8,8 @@ A tester of the operator's tools removed a manager, took a backup, added it agai
 
 **Second cause.** A running leader also rejected that list, so it was lost if no node answered during the restore. To accept it as it was would let a removed manager's key readmit itself.
 From cluster version 3, the leader that readmits a manager signs that fact separately, and every later list carries it. A restored leader adopts the readmission, and then the list.
-A manager that was readmitted below version 3 has no such signature.
+
+**Open.** A manager that was readmitted below version 3 has no such signature. The leader adopts its list only once it is added again
+(`TestLeaderRecoversTheRevocationsOfAManagerReadmittedBelowVersion3`).
 
 **Tests.** `TestRestoreKeepsTheRevocationsOfAReadmittedManager`, `TestLeaderRecoversTheRevocationsOfAReadmittedManager`.

@@ -12,3 +12,4 @@ Never cancelling a window without a start would be simpler, but the released man
 **Open.** With two drains in force, two such requests still end one each, unless they share an `Idempotency-Key`: `TestRepeatedUndrainKeepsASecondDrainInForce`.
 A retry has the same bytes as a second undrain, which the released manual lets end the second drain. Ending both at once would return a relay to service during
 another operator's window. Refusing the request as ambiguous would stop the manual's upgrade script during a window.
+Ignoring a second request of the same token was also considered: operators share tokens, so it would ignore a real undrain without an error.

@@ -3,6 +3,6 @@
 A tester of the core promises changed the rate of a stream with `allow_exposed` during a drain. The undrain's wait ended 1.5 s before its protected plan.
 
 - **Cause:** The wait excuses an exposure that the stream's own request accepted, and the update made the drain's exposure look like one.
-- **Fix:** A generation records that only the drains made its exposure unavoidable. That needs cluster version 3.
+- **Fix:** A generation records that only the drains made its exposure unavoidable. That needs cluster version 3. The test marks the bug at version 2.
 - **Rejected:** Excusing no avoidable exposure. A path around each of several risk groups does not imply a plan around all, so the wait might never end.
 - **Test:** `TestStreamThatWasPlannedDuringADrainIsRecoveringAfterIt`.

@@ -56,14 +56,29 @@ func newCluster(t testing.TB, network api.Topology) *cluster {
 	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0), lastEntries: map[uint32]*state.Stream{}}
 	c.replaceLeader()
 	c.mustSubmit(admission.Bootstrap{Topology: network, AdminTokenHash: state.HashSecret("first secret")})
+	c.registerNodeKeys(network)
+	return c
+}
+
+// newVersion2Cluster returns a cluster that has not raised its version since an upgrade.
+func newVersion2Cluster(t testing.TB, network api.Topology) *cluster {
+	c := &cluster{State: state.New(), t: t, now: time.Unix(1e9, 0), lastEntries: map[uint32]*state.Stream{}}
+	c.replaceLeader()
+	if err := c.Apply(c.Position(), &state.Command{Topology: &network, ClusterVersion: nodeapi.ClusterVersion2}); err != nil {
+		t.Fatal(err)
+	}
+	c.registerNodeKeys(network)
+	return c
+}
+
+func (c *cluster) registerNodeKeys(network api.Topology) {
 	var registrations []*state.Command
 	for _, node := range slices.Concat(network.Relays, network.Sites) {
 		registrations = append(registrations, &state.Command{TopologyVersion: 1, NodeKey: &state.NodeKey{NodeID: node.ID, PublicKey: []byte(node.ID)}})
 	}
 	if err := c.Apply(c.Position(), registrations...); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
-	return c
 }
 
 func newSmallCluster(t testing.TB) *cluster {

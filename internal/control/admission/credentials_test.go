@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/pki/pkitest"
@@ -156,5 +157,24 @@ func TestClusterKeepsAnAdminTokenThatDoesNotExpire(t *testing.T) {
 	c.expectEvents("second restore", admission.BeginEpoch{Epoch: 3, Signer: signer}, "cluster-restored")
 	if newest := c.ListNewestEvents(5); len(newest) != 5 || newest[0].Subject != "temporary" {
 		t.Errorf("the five newest events are %+v, expected them to span both restores", newest)
+	}
+}
+
+func TestLeaderRecoversTheRevocationsOfAManagerReadmittedBelowVersion3(t *testing.T) {
+	c, authority := newCluster(t, newTransitTopology(100)), pkitest.NewAuthority(t)
+	leader, readmitted := authority.IssueCredentials("manager-1", pki.RoleManager), authority.IssueCredentials("manager-3", pki.RoleManager)
+	list := must.Get(readmitted.SignRevocations(nodeapi.Revocations{Nodes: []string{"t1"}, MembershipChanges: map[string]uint64{"manager-3": 2}}))
+	reviewAfter := func(request admission.Request) {
+		c.mustSubmit(request)
+		leader.AddRevocations(c.GetRevocations())
+		c.mustSubmit(admission.ReviewRevocations{Reports: map[string]nodeapi.CredentialReport{"w1": {Revocations: []nodeapi.Revocations{list}}}, Signer: leader})
+	}
+	var symptom error
+	if reviewAfter(admission.RevokeManager{ID: "manager-3", Signer: leader}); !c.IsRevoked("t1") {
+		symptom = errors.New("t1 is not revoked in a state that has the list's signer as removed")
+	}
+	knownbug.ExpectFailure(t, "readmitted-signer", symptom)
+	if reviewAfter(admission.ReadmitManager{ID: "manager-3", Signer: leader}); !c.IsRevoked("t1") {
+		t.Error("t1 is not revoked after the signer was added again")
 	}
 }

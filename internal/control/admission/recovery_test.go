@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
@@ -179,16 +181,27 @@ func TestExposureThatASourceCannotAvoidIsNoRecovery(t *testing.T) {
 }
 
 func TestStreamThatWasPlannedDuringADrainIsRecoveringAfterIt(t *testing.T) {
-	c, spec := newCluster(t, newTransitTopology(100)), newSpec(8, "west", "east")
+	expectIDs(t, "recovering streams after the undrain", listRecoveringAfterChanges(newCluster(t, newTransitTopology(100))), "new", "s")
+	var symptom error
+	if len(listRecoveringAfterChanges(newVersion2Cluster(t, newTransitTopology(100)))) == 0 {
+		symptom = errors.New("no stream is recovering at cluster version 2")
+	}
+	knownbug.ExpectFailure(t, "undrain-wait-ignores-changed-stream", symptom)
+}
+
+// listRecoveringAfterChanges updates one stream and creates another during a drain, and returns the recovering streams just after its end.
+func listRecoveringAfterChanges(c *cluster) []string {
+	spec := newSpec(8, "west", "east")
 	spec.AllowExposed = true
 	c.createActiveStream("s", spec)
 	c.expectDrainResult(admission.Drain{Target: "e1", AllowExposed: true})
 	c.mustSubmit(newRateUpdate(9))
 	c.createActiveStream("new", spec)
-	expectIDs(t, "recovering streams during the drain", c.listRecoveringStreams())
+	expectIDs(c.t, "recovering streams during the drain", c.listRecoveringStreams())
 	c.mustSubmit(admission.Undrain{Target: "e1"})
-	expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "new", "s")
+	recovering := c.listRecoveringStreams()
 	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	return recovering
 }
 
 func TestStreamIsRecoveringUntilItsBypassIsRetired(t *testing.T) {

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,11 +9,19 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
 func TestVictimGetsTheCapacityOfARetiredBypass(t *testing.T) {
-	c := newCluster(t, topologytest.BuildTopology(t, "S:a S:b R:a R:b S:c c:d,10,10 R:d T:c U:d T:e,10 U:e V:c V:e"))
+	network := topologytest.BuildTopology(t, "S:a S:b R:a R:b S:c c:d,10,10 R:d T:c U:d T:e,10 U:e V:c V:e")
+	if err := checkVictimAfterBypass(newCluster(t, network)); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "retired-bypass-triggers-no-retry", checkVictimAfterBypass(newVersion2Cluster(t, network)))
+}
+
+func checkVictimAfterBypass(c *cluster) error {
 	victim, newcomer := newSpec(5, "T", "U"), newSpec(5, "T", "V")
 	victim.Protection, victim.Preemptible = api.ProtectionHitless, true
 	newcomer.Protection, newcomer.Priority = api.ProtectionHitless, 5
@@ -23,10 +32,13 @@ func TestVictimGetsTheCapacityOfARetiredBypass(t *testing.T) {
 	c.runUntil(10*time.Second, "a bypass", func() bool { return c.FindStream("unrelated").Newest().Kind == state.Bypass })
 	c.mustSubmit(admission.DeleteStream{ID: "news"})
 	if c.runFor(5 * time.Second); !c.FindStream("victim").IsPreempted() {
-		t.Fatal("the victim fits beside the bypass")
+		c.t.Fatal("the victim fits beside the bypass")
 	}
 	c.down = nil
-	c.runUntil(10*time.Second, "the victim's return", func() bool { return !c.FindStream("victim").IsPreempted() })
+	if c.runFor(10 * time.Second); c.FindStream("victim").IsPreempted() {
+		return errors.New("the victim is pre-empted 10 s after the relay's return")
+	}
+	return nil
 }
 
 func TestStreamWithAllowExposedGetsReleasedCapacityAfterAnUndrain(t *testing.T) {
