@@ -8,7 +8,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 )
 
-const verificationPollInterval = 100 * time.Millisecond
+const (
+	verificationPollInterval = 100 * time.Millisecond
+	// verificationTimeout outlasts an election of the leader.
+	verificationTimeout = 10 * time.Second
+)
 
 // finishTracker relates the ends that a receiver has returned to those that the managers report.
 type finishTracker struct {
@@ -46,16 +50,19 @@ type reception struct {
 // VerifyTransmission reports whether the messages between the latest io.EOF and the one before it, or OpenReceiver,
 // are exactly those of one whole transmission. A discontinuity does not rule that out, because a gateway that
 // restarts cannot tell whether it has missed any. After one, VerifyTransmission compares the messages' checksum with the
-// source's. It then waits up to 3 s for the managers, and returns false without their answer.
+// source's. It returns false if the managers lack that for 3 s, or do not answer within 10 s.
 func (r *Receiver) VerifyTransmission() bool {
 	if r.ended == nil || !r.ended.mayBeIncomplete {
 		return r.ended != nil
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, finishPollInterval)
+	ctx, cancel := context.WithTimeout(r.ctx, verificationTimeout)
 	defer cancel()
-	for interval := time.Duration(0); ctxtime.Sleep(ctx, interval) == nil; interval = verificationPollInterval {
+	for range finishPollInterval / verificationPollInterval {
 		if reported := r.getNativeInput(ctx).LastFinish; r.ended.finishes.isLatestReturned(reported) {
 			return reported.Checksum == r.ended.checksum
+		}
+		if ctxtime.Sleep(ctx, verificationPollInterval) != nil {
+			break
 		}
 	}
 	return false

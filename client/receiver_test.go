@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
 
@@ -184,4 +185,15 @@ func TestRemainderOfATransmissionIsNeverVerified(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReceiverEndsIfTheSourceAndTheLeaderHaveLostTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		// The receiver has missed the whole transmission. A new leader reports this status for a restarted source gateway.
+		receiver := Receiver{getNativeInput: func(context.Context) api.InputStatus { return api.InputStatus{State: api.EndpointWaiting} }}
+		_, symptom := receiver.waitForEnd(ctx)
+		knownbug.ExpectFailure(t, "receive-hangs-after-a-lost-end", symptom)
+	})
 }

@@ -8,5 +8,6 @@
 - **Fix.** From cluster version 3, the table gives both source gateways the round trip of the plan's longest link, less 30 ms. A new holder starts its epoch no sooner after its partner's latest progress.
   That is no longer than an ordinary repair pauses the stream, and it is capped so that the takeover stays within the plan's worst failover.
 - **Cost.** With a link of 90 ms, a drain or a takeover pauses a native receiver for 194 ms. Links of up to 15 ms add nothing.
-- **Limits.** A packet whose repair is lost too can still be missing. So can one on a stream with `max_latency_ms`, which has no budget for the wait.
+- **Open.** A packet whose repair is lost too can still be missing. So can one below cluster version 3, or on a stream with `max_latency_ms`, which has no budget for the wait
+  (`TestMergeWithoutAReplayDelayKeepsAPacketUnderRepair`, marked as expected to fail).
 - **Tests.** `TestMergeReplaysAPacketThatWasUnderRepair`, `TestDrainOfAMergesSourceWaitsForARepair`.

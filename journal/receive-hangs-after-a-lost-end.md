@@ -26,4 +26,6 @@ The same tester got status 0 with a later file, after the receiver had missed a 
 new process for its own. The leader now continues the count across that restart (`TestCountOfEndsContinuesAcrossARestartOfTheSource`).
 
 Rejected: a file at the source, which an empty disk loses; a log entry for each end, which makes `send` need a quorum; and ending every receiver that sees a restart of the source.
-The end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer.
+
+**Open:** the end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer
+(`TestReceiverEndsIfTheSourceAndTheLeaderHaveLostTheEnd`, marked as expected to fail).

@@ -152,7 +152,8 @@ func checkReception(t *testing.T, name string, sent transmission, got reception,
 }
 
 func TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost(t *testing.T) {
-	cluster := harness.StartCluster(t, transmissionTopology)
+	// The end is soft state of the leader, which a stall of the host cannot replace if it is the only manager.
+	cluster := harness.StartCluster(t, transmissionTopology+"managers: [{id: manager-1}]\n")
 	sent := transmission{streamID: "file", file: bytes.Repeat([]byte("content"), 1000), partCount: 1}
 	cluster.CreateStream(sent.streamID, api.StreamSpec{Source: "studio", Receivers: []string{"east", "west"}, RateMbps: 1})
 	waits := map[string]func() reception{}

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -63,6 +64,27 @@ func TestTakeoverByALaggingInputDoesNotPauseForItsSkew(t *testing.T) {
 	n.expectReception(siteURL, n.finish()-lagCount, reception{ssrcs: "1"}, plan.DetectionTime)
 }
 
+const longLinkDelay = 90 * time.Millisecond
+
+// startRepair returns a merge whose long link has lost two packets 60 ms ago.
+func startRepair(t *testing.T, replayDelay time.Duration) *network {
+	n := newNetwork(t, api.SourceModeMerge, atPartner)
+	for _, id := range []string{"r1", "r2", "r3", "r4"} {
+		table := &n.getNode(id).table
+		table.Links = table.Links[:len(table.Links)-1]
+	}
+	n.addLinks(longLinkDelay, "r1:r3 r2:r4")
+	n.getEntry("s").Selection.ReplayDelay = replayDelay
+	n.editTables(slices.Clone)
+	n.advance(3 * time.Second)
+	lossyArc := n.arcs[[2]string{"r1", "r3"}]
+	lossyArc.SetConditions(wan.Conditions{MTU: 1000})
+	n.advance(2 * packetInterval)
+	lossyArc.SetConditions(wan.Conditions{})
+	n.advance(60 * time.Millisecond)
+	return n
+}
+
 func TestMergeReplaysAPacketThatWasUnderRepair(t *testing.T) {
 	for name, fault := range map[string]func(source *networkNode){
 		"failure": func(source *networkNode) { source.isStopped = true },
@@ -72,27 +94,30 @@ func TestMergeReplaysAPacketThatWasUnderRepair(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const linkDelay = 90 * time.Millisecond
-			n := newNetwork(t, api.SourceModeMerge, atPartner)
-			for _, id := range []string{"r1", "r2", "r3", "r4"} {
-				table := &n.getNode(id).table
-				table.Links = table.Links[:len(table.Links)-1]
-			}
-			n.addLinks(linkDelay, "r1:r3 r2:r4")
-			n.getEntry("s").Selection.ReplayDelay = 2*(linkDelay+plan.RetryMargin) - plan.MaxLateness
-			n.editTables(slices.Clone)
-			n.advance(3 * time.Second)
-			lossyArc := n.arcs[[2]string{"r1", "r3"}]
-			lossyArc.SetConditions(wan.Conditions{MTU: 1000})
-			n.advance(2 * packetInterval)
-			lossyArc.SetConditions(wan.Conditions{})
-			n.advance(60 * time.Millisecond)
+			n := startRepair(t, 2*(longLinkDelay+plan.RetryMargin)-plan.MaxLateness)
 			fault(n.getNode("s"))
 			n.advance(time.Second)
 			n.expectReception("a "+directURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
 			n.expectEvents("a")
 		})
 	}
+}
+
+func TestMergeWithoutAReplayDelayKeepsAPacketUnderRepair(t *testing.T) {
+	const maxLostCount = 8
+	n := startRepair(t, 0)
+	n.getNode("s").isStopped = true
+	n.advance(time.Second)
+	got := n.summarizeReception("a "+directURL, n.finish())
+	if got.ssrcs != "1" || got.repeatCount > 0 || got.lostCount > maxLostCount {
+		t.Errorf("the receiver got %+v, expected one flow without repeats and at most %d lost packets", got, maxLostCount)
+	}
+	var symptom error
+	if got.lostCount > 0 {
+		n.expectEvents("a", EventLoss)
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "merge-replay-omits-packet-under-repair", symptom)
 }
 
 func TestDrainedSourceFillsTheHolesOfTheBackupInput(t *testing.T) {
