@@ -5,5 +5,6 @@
 - **Cause.** An SRT message's arrival is when the library passes it on. The end of a stream allowed for that, and the start and the marks did not.
 - **Fix.** Both now use the arrival less the latency. A booking that takes over the input still gets what its predecessor could not deliver.
 - **Side effect, fixed.** A booked take then looked silent for that latency, and cut 712 ms too early in virtual time. The source now sends a signal in place of those messages, which defers the cut.
-- **Cost.** A booking, a `resume`, an added output and a take begin one SRT latency later.
+- **Cost.** A booking, a `resume`, an added output and a take begin one SRT latency later. During an upgrade, a receiving gateway of an earlier release ignores the signal,
+  so a booked take pauses its output for the latency less 300 ms, as a tester measured. Upgrading the receiving gateways first avoids that.
 - **Tests.** `TestBookingOmitsWhatItsInputReceivedBeforeTheStart`, `TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension`, `TestBookedTakeWaitsForTheLatencyOfItsInput`.
