@@ -195,9 +195,12 @@ func (p *process) runKeyTransfer() {
 		p.startProcess(func(p *process) { p.changeLatency(c) })
 	}
 	p.sleepUntil(p.drawTime(p.random.IntN(2)))
-	p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
+	move, _ := p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
 	p.sleepUntil(p.instants[1] + 5*time.Second)
-	if slices.ContainsFunc(p.record.Faults, func(fault *oracle.Fault) bool { return fault.Gateway == to }) {
-		outputs[1].Gateways = []string{to} // The output depends on one gateway at a time.
+	// The oracle excuses the faults of outputs[1].Gateways. That must be a gateway only if its fault falls into its own part of the run.
+	if slices.ContainsFunc(p.record.Faults, func(fault *oracle.Fault) bool {
+		return (fault.Gateway == to && fault.EndAt >= move.SentAt) || (fault.Gateway == from && fault.StartAt > move.AnsweredAt+stream.MaxLatency)
+	}) {
+		outputs[1].Gateways = []string{to}
 	}
 }

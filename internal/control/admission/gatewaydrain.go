@@ -70,7 +70,7 @@ func assessGateways(current *state.State, health *Health, drain state.Drain, str
 		if lacksDecoders && !drain.IsPending && !current.IsElementDrained(element) {
 			return false, true
 		}
-		isMoving = isMoving || holdsLease || isAwaited
+		isMoving = isMoving || holdsLease || isAwaited || health.awaitsNativeReceivers(gateway, partner, stream)
 	}
 	return isMoving, false
 }
