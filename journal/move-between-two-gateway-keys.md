@@ -8,3 +8,5 @@
 - **Tests.** `TestOutputMovesBetweenTheKeysOfTwoGateways`, `TestGatewayKeepsAURLOnlyForAMoveToItsPartner` and `TestCombinedSchedulesWithOutputTransfers`.
 - **Still open.** If a gateway gets the update more than one latency after the source, the delay is lost or repeats. With `latency_ms` 0 that was up to 30 ms in the simulation, whose schedules therefore have a latency.
   Test: `TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency`.
+- **Also open.** A tester of this fix moved the URL again within the latency, and lost up to one latency, as before the fix. The URL then has a new start at the first gateway, which excludes its buffer.
+  That is now a counted discontinuity. Test: `TestOutputMovesBackDuringAMoveToThePartner`.

@@ -126,6 +126,31 @@ func TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency(t *testing.T) {
 	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
 }
 
+func TestOutputMovesBackDuringAMoveToThePartner(t *testing.T) {
+	const updateInterval = 100 * time.Millisecond
+	n, originals := newKeyNetwork(t, "a", nil)
+	for index, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		start := nodeapi.Mark(handoverTime.UnixNano()) + nodeapi.Mark(index)
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+		originals[ids[0]].Output.Intervals = nil
+		originals[ids[0]].Output.SetPartnerStart(siteURL, start)
+		originals[ids[1]].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+		for _, id := range ids {
+			n.setOutputKey(id, originals[id], ids[1], nil)
+		}
+		n.advance(updateInterval)
+	}
+	n.advance(time.Second)
+	var symptom error
+	count := n.getNode("a").measure().Receivers[1].DiscontinuityCount
+	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((networkLatency+updateInterval)/packetInterval) || count != 1 {
+		t.Errorf("the output got %+v with %d discontinuities, expected to lose at most the latency, with one", got, count)
+	} else if got.lostCount > 0 {
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
+}
+
 func TestGatewayKeepsAURLOnlyForAMoveToItsPartner(t *testing.T) {
 	for _, test := range []struct {
 		name               string

@@ -27,6 +27,9 @@ type outputTransfer struct {
 func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nodeapi.Output {
 	for _, output := range r.listOutputs() {
 		if !isCeded(entry, output.url) { // an update may have reversed a move
+			if output.transfer != nil && r.playout.Len() > 0 {
+				r.eventCount++ // the URL's new start excludes the buffer
+			}
 			output.outputBoundary = outputBoundary{firstPosition: output.firstPosition}
 		}
 	}
