@@ -71,3 +71,8 @@ func TestAGatewayWithABacklogGivesUpANewLease(t *testing.T) {
 	t.Parallel()
 	runCombinedSchedule(t, 6329)
 }
+
+func TestRestartedGatewayWaitsForTheBookingThatItsPartnerPlaysOut(t *testing.T) {
+	t.Parallel()
+	runCombinedSchedule(t, 20452)
+}

@@ -52,6 +52,11 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 	if r.env.isHeld { // the silence is then not the source's
 		r.drain.startedAt = now
 	}
+	// A standby that has restarted lacks the last messages, which its partner has yet to send. The next stream must still wait for them.
+	playedOutAt := r.stream.endedAt.Add(r.playout.GetLatency() + plan.MaxGap)
+	if r.site != nil && r.site.isHeldByPartner() && !r.site.isComplete() && now < playedOutAt {
+		return playedOutAt
+	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.lastMessageAt).Add(r.stream.info.peakBurst + drainTimeout)
 	if !r.drain.hasEndSignal && now < timeoutAt {
 		r.yieldOutputs(now)
