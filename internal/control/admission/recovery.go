@@ -40,7 +40,8 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		// The next drain would judge the stream by a bypass that is about to be retired.
 		isReverting = isReverting || (hasSurplusBypass(bypassed, stream) && h.canReturnToBase(stream))
-		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !base.IsExposedByDrain
+		awaitsAttempt := base.IsExposedByDrain && (stream.ReplanRefusal == "" || awaitsStableLink(stream))
+		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !awaitsAttempt
 		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.
 			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
@@ -101,6 +102,12 @@ func (r reachability) canAvoid(p *plan.Plan, failure topology.FailureIndex) bool
 		before, after := r.markReachable(origin, topology.NoFailure), r.markReachable(origin, failure)
 		return slices.ContainsFunc(p.ListReceivers(r.graph), func(receiver topology.NodeIndex) bool { return before[receiver] && !after[receiver] })
 	})
+}
+
+// hasAvoidableExposure reports whether a path that avoids the drains of current also avoids one of the exposures of p.
+func hasAvoidableExposure(current *state.State, p *plan.Plan) bool {
+	paths := newReachability(current.Graph(), current.Excluded())
+	return slices.ContainsFunc(p.ListExposedFailures(current.Graph()), func(failure topology.FailureIndex) bool { return paths.canAvoid(p, failure) })
 }
 
 // isExposedByDrain reports whether p has an exposure that only the drains of current make unavoidable.

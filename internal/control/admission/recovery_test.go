@@ -215,3 +215,15 @@ func TestStreamIsRecoveringUntilItsBypassIsRetired(t *testing.T) {
 		t.Errorf("generation is %d after the recovery, expected base_generation %d", stream.Generation, stream.BaseGeneration)
 	}
 }
+
+func TestAcceptedExposureThatNoPlanRemovesIsNoRecovery(t *testing.T) {
+	for name, link := range map[string]string{"low capacity": "R:b,10", "long delay": "R:b,100,400"} {
+		c, spec := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:b R:a "+link)), newSpec(20, "S", "R")
+		spec.AllowExposed = true
+		c.mustSubmit(admission.Drain{Target: "b", AllowExposed: true})
+		c.createActiveStream("s", spec)
+		c.mustSubmit(admission.Undrain{Target: "b"})
+		c.runFor(5 * time.Second)
+		expectIDs(t, name+": recovering streams", c.listRecoveringStreams())
+	}
+}

@@ -188,6 +188,9 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	if raised := in.planFullReservation(stream); raised != nil {
 		return raised, nil
 	}
+	if refused == nil && base.IsExposedByDrain && hasAvoidableExposure(in.State, base.Plan) { // The recorded refusal ends the stream's recovery.
+		refused = &refusedPlan{streamID: stream.ID, request: request, err: errors.New("no plan with fewer exposed failures was found")}
+	}
 	return nil, refused
 }
 

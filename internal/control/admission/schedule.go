@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palomar-broadcast/treecast/internal/control/state"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 const (
@@ -132,11 +131,7 @@ func (t *replanTimer) awaitsProtection(now time.Time, applied *state.State, stre
 	if t == nil || !stream.Base().IsExposed {
 		return false
 	}
-	if !t.isDue(now, applied, stream) {
-		return true
-	}
-	base, paths := stream.Base().Plan, newReachability(applied.Graph(), applied.Excluded())
-	return slices.ContainsFunc(base.ListExposedFailures(applied.Graph()), func(failure topology.FailureIndex) bool { return paths.canAvoid(base, failure) })
+	return !t.isDue(now, applied, stream) || hasAvoidableExposure(applied, stream.Base().Plan)
 }
 
 // isDeficient reports whether stream lacks something that more free capacity could give it.
