@@ -5,6 +5,8 @@
 - **Cause.** An SRT message's arrival is when the library passes it on. The end of a stream allowed for that, and the start and the marks did not.
 - **Fix.** Both now use the arrival less the latency. A booking that takes over the input still gets what its predecessor could not deliver.
 - **Side effect, fixed.** A booked take then looked silent for that latency, and cut 712 ms too early in virtual time. The source now sends a signal in place of those messages, which defers the cut.
+- **Regression, fixed.** The source kept only its latest start. A tester showed that a second one within the latency, at any site, made the first output skip up to that latency. It now keeps the earlier starts.
+- **Open.** A receiver waits for a mark for 6 s plus twice `burst_ms`. What an SRT latency has above that still airs after a `resume` (`TestResumedReceiverOmitsTheSuspensionBehindAVeryLongLatency`, marked as expected to fail).
 - **Cost.** A booking, a `resume`, an added output and a take begin one SRT latency later. During an upgrade, a receiving gateway of an earlier release ignores the signal,
   so a booked take pauses its output for the latency less 300 ms, as a tester measured. Upgrading the receiving gateways first avoids that.
 - **Tests.** `TestBookingOmitsWhatItsInputReceivedBeforeTheStart`, `TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension`, `TestBookedTakeWaitsForTheLatencyOfItsInput`.

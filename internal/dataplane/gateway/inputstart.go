@@ -45,6 +45,13 @@ func (s *source) computeReceiveTime(arrival monotime.Time) monotime.Time {
 	return arrival.Add(-s.start.latency)
 }
 
+func (p *inputPipeline) getMaxInputLatency() (latency time.Duration) {
+	for _, input := range p.appendInputs(nil) {
+		latency = max(latency, input.start.latency)
+	}
+	return latency
+}
+
 // deferTakes keeps the stream's pending takes from treating it as silent.
 func (r *receiver) deferTakes(now monotime.Time) {
 	for _, output := range r.listOutputs() {

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 const bufferingLatency = time.Second
@@ -22,19 +24,44 @@ func TestBookingOmitsWhatItsInputReceivedBeforeTheStart(t *testing.T) {
 	p.expectAllDelivered(timedURL, directURL)
 }
 
-func TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension(t *testing.T) {
+// resumeReceiver returns a pair whose receiver has just got a start, and whose input has latency.
+func resumeReceiver(t *testing.T, latency time.Duration) *pair {
 	p := newPair(t, 0)
-	p.endpoints[inputURL].latency = bufferingLatency
+	p.endpoints[inputURL].latency = latency
 	p.setManagerClock(p.source, 0)
 	p.setManagerClock(p.receiver, 0)
 	start := nodeapi.Mark(handoverTime.UnixNano())
 	p.source.entry.LatestStart, p.receiver.entry.Output.Start = start, start
 	p.changeStream(func(*nodeapi.Stream) {})
-	p.send(rateBps, bufferingLatency, 1316)
-	p.sent = nil
-	p.send(rateBps, time.Second, 1316)
-	p.advance(time.Second)
-	p.expectAllDelivered(timedURL)
+	return p
+}
+
+func TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension(t *testing.T) {
+	for _, hasStartAtAnotherSite := range []bool{false, true} {
+		p := resumeReceiver(t, bufferingLatency)
+		if p.send(rateBps, bufferingLatency/2, 1316); hasStartAtAnotherSite {
+			p.source.entry.LatestStart += nodeapi.Mark(bufferingLatency / 2)
+			p.applyTable(p.source, p.source.entry)
+		}
+		p.send(rateBps, bufferingLatency/2, 1316)
+		p.sent = nil
+		p.send(rateBps, time.Second, 1316)
+		p.advance(time.Second)
+		p.expectAllDelivered(timedURL)
+	}
+}
+
+func TestResumedReceiverOmitsTheSuspensionBehindAVeryLongLatency(t *testing.T) {
+	const latency, maxLeakTime = MaxPeerLatency, 2100 * time.Millisecond
+	p := resumeReceiver(t, latency)
+	p.send(rateBps/8, latency, 1316)
+	var symptom error
+	if times := p.endpoints[timedURL].times; len(times) > 0 {
+		if symptom = fmt.Errorf("the output got %v of its suspension", p.now.Sub(times[0])); p.now.Sub(times[0]) > maxLeakTime {
+			t.Error(symptom)
+		}
+	}
+	knownbug.ExpectFailure(t, "srt-input-airs-content-before-start", symptom)
 }
 
 func TestBookedTakeWaitsForTheLatencyOfItsInput(t *testing.T) {

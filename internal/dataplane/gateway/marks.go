@@ -43,16 +43,28 @@ func computeMaxAge(info *StreamInfo) time.Duration {
 
 // markWriter chooses the marks of a stream at its source.
 type markWriter struct {
-	start nodeapi.Mark
-	// The messages that arrive from certainAt on follow start. learnedAt is zero for the start in the stream's first entry.
-	certainAt, learnedAt monotime.Time
+	knownStart
+	// earlier holds the starts that the messages in a BufferingInput may still need, oldest first.
+	earlier []knownStart
 	// contributedAt is the latest arrival in recordContribution.
 	contributedAt monotime.Time
 	isConfigured  bool
 }
 
-func (w *markWriter) configure(now monotime.Time, clock managerClock, start nodeapi.Mark) {
+type knownStart struct {
+	start nodeapi.Mark
+	// The messages that arrive from certainAt on follow start. learnedAt is zero for the start in the stream's first entry.
+	certainAt, learnedAt monotime.Time
+}
+
+func (w *markWriter) configure(now monotime.Time, clock managerClock, start nodeapi.Mark, inputLatency time.Duration) {
 	if w.isConfigured && start != w.start {
+		if w.earlier = append(w.earlier, w.knownStart); inputLatency == 0 || start < w.start { // A restore can lower the start.
+			w.earlier = nil
+		}
+		for len(w.earlier) > 1 && now.Sub(w.earlier[1].certainAt) > inputLatency {
+			w.earlier = w.earlier[1:]
+		}
 		w.certainAt, w.learnedAt = min(now, clock.convertToLocal(now, time.Unix(0, int64(start))).Add(nodeapi.MaxClockError)), now
 		w.certainAt = max(w.certainAt, w.contributedAt+1) // that message may be unpublished, and of any age
 	}
@@ -62,20 +74,24 @@ func (w *markWriter) configure(now monotime.Time, clock managerClock, start node
 // recordContribution takes a message of a backup source on which the stream depends. Only its mark tells whether it follows a start.
 func (w *markWriter) recordContribution(arrival monotime.Time, mark nodeapi.Mark) {
 	if w.contributedAt = arrival; mark < w.start {
-		w.certainAt = arrival + 1
+		w.certainAt, w.earlier = arrival+1, nil
 	}
 }
 
 // getMark returns zero for a message that needs no mark.
 func (w *markWriter) getMark(arrival monotime.Time, clock managerClock, info *StreamInfo) nodeapi.Mark {
-	if w.start == 0 || arrival < w.certainAt {
+	known := w.knownStart
+	for index := len(w.earlier) - 1; index >= 0 && arrival < known.certainAt; index-- {
+		known = w.earlier[index]
+	}
+	if known.start == 0 || arrival < known.certainAt {
 		return 0
 	}
 	oldest := arrival.Add(-computeMaxAge(info) - nodeapi.MaxClockError)
-	if w.learnedAt <= oldest && clock.limitMark(w.start, oldest) == w.start {
+	if known.learnedAt <= oldest && clock.limitMark(known.start, oldest) == known.start {
 		return 0
 	}
-	return w.start
+	return known.start
 }
 
 const (

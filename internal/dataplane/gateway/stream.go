@@ -21,7 +21,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
 		peakRateBps: max(s.info.peakRateBps, entry.RateBps), peakBurst: max(s.info.peakBurst, entry.Burst),
 	}
-	s.inputs.marks.configure(now, s.env.clock, entry.LatestStart)
+	s.inputs.marks.configure(now, s.env.clock, entry.LatestStart, s.inputs.getMaxInputLatency())
 	if (entry.Input == nil) != (s.inputs.source == nil) {
 		s.remove(now)
 	} else if entry.Output == nil && s.receiver != nil {
