@@ -36,6 +36,7 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		"a running taker cuts before its source has the table":    390,
 		"a slow gateway repeats what it gets from its site's key": 479,
 		"a slow holder keeps sending what it gives to its site":   389,
+		"a standby adopts the latency of a holder that restarted": 1169,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +53,7 @@ func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 	}{
 		{"a gateway is drained while its URL moves to the site", 1012, []string{"gap: g0-b:10004 ", "lost: g0-b:10004 lacks 200 "}},
 		{"a gateway is drained while the site's URL moves to it", 1762, []string{"gap: g0:10004 got p0#409 ", "late: g0:10004 got p0#409 "}},
-		{"the holder restarts while a running stream takes its output", 1169, []string{"gap: g0:10012 got p3#626 "}},
+		{"a gateway fails while a stream takes its output", 1751, []string{"gap: g0:10002 got p3#638 "}},
 	} {
 		t.Run(test.defect, func(t *testing.T) {
 			t.Parallel()

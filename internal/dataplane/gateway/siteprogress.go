@@ -52,7 +52,8 @@ func (s *siteOutputs) compareProgress(now monotime.Time, released []playout.Mess
 func (s *siteOutputs) synchronizeLatency() {
 	buffer, claimed := &s.receiver.playout, time.Duration(s.lease.GetPartnerClaim().LatencyMs)*time.Millisecond
 	hasOwnDecoder := len(s.receiver.timedOutputs) > 0 && buffer.HasReleased()
-	if claimed != 0 && (claimed-buffer.GetLatency()).Abs() > plan.HeartbeatInterval && s.isHeldByPartner() && s.lease.HasCurrentClaim() && !hasOwnDecoder {
+	isHoldersClaim := s.isHeldByPartner() && s.lease.HasCurrentClaim() && s.lease.IsAcknowledged() // a holder that has restarted claims no term
+	if claimed != 0 && (claimed-buffer.GetLatency()).Abs() > plan.HeartbeatInterval && isHoldersClaim && !hasOwnDecoder {
 		buffer.SetLatency(claimed)
 	}
 	s.lease.LatencyMs = uint16(buffer.GetLatency().Milliseconds())
