@@ -9,3 +9,5 @@
 - **Designs that were rejected, without a trial.** A higher rank for the gateway with older messages comes too late if the other has a packet first, and a restarted standby could claim it and displace the holder.
   A shorter wait would also let a backup source displace a source that only has its table later.
 - **Test.** `TestSiteThatIsAddedWhileAGatewayIsCutOffGetsItsStart`.
+
+The same wait delays the first messages of such a pair by up to 1 s if the gateway stays away, and loses none. The outside checker reports that as `late` for a stream with a lower latency.
