@@ -15,3 +15,5 @@ each time. Padding a link that has streams would take it down although their pac
 **Cost.** 3 kbit/s in each direction of an idle link, and less below 3 Mbit/s.
 
 **Tests.** `TestIdleLinkThatDropsFullSizeDatagramsGoesDown` and `TestFullSizeDatagramsTestOnlyALinkWithoutStreamPackets`.
+
+**Open.** A link with streams in one direction is not tested in the other, and one with small packets not at full size. `TestLinkThatDropsFullSizeDatagramsAgainstItsStreamsGoesDown` is marked.

@@ -7,3 +7,7 @@ Found by a tester of the connectors. When the path lost an encoder's key announc
 - **Test:** `TestInputDeliversNothingWithAKeyThatLibsrtFailedToAnnounce`, against libsrt.
 - **Wrong guess:** Discarding packets until an announcement arrives. libsrt announces both keys at once, so a late announcement cannot be told from the next one, and the input never caught up.
 - **Cost:** An announcement that arrives only after the change of keys costs a reconnection.
+
+**Open: a regression of this fix.** A tester of the fix paused the gateway for a whole `kmpreannounce` period, and lost 241 of 1,501 messages where the earlier build lost none.
+libsrt apparently makes a new key only on an acknowledgement, and without one changes back to its old key. The input sees the same packets as after a lost announcement, so it disconnects.
+The fix stays, because this loss is reported and the garbage was not. By default that period is 4,096 of 16 million packets. `TestInputKeepsAnEncoderThatReturnsToItsOldKey` is marked.
