@@ -51,14 +51,16 @@ func (r *receiver) configureTake(now monotime.Time, output *streamOutput, rank u
 	if output.takeRank != rank {
 		output.setTakeRank(rank)
 	}
+	latency = max(latency, r.playout.GetLatency()) // a running stream reaches a lower latency only gradually
 	switch {
 	case !output.isTakePending() || !r.stream.isOnAir():
 		output.dueAt, output.setupDeadline = 0, 0
 	case output.dueAt != 0:
-	case r.env.isHeld: // the take may have begun long ago
+	case r.env.isHeld && r.env.unheldAt == 0: // the take may have begun long before this process
 		output.dueAt = now
+	case r.env.isHeld: // the take may have begun with the hold
+		output.dueAt = max(now, r.env.unheldAt.Add(latency+plan.MaxGap))
 	default:
-		latency = max(latency, r.playout.GetLatency()) // a running stream reaches a lower latency only gradually
 		output.dueAt, output.setupDeadline = now.Add(latency+plan.MaxGap), now.Add(latency+takeSetupTimeout)
 	}
 }

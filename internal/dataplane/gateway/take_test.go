@@ -95,6 +95,23 @@ func TestTakeSurvivesTheHoldersFailure(t *testing.T) {
 	}
 }
 
+func TestTakeThatArrivesDuringAShortHoldCutsWithoutAPause(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.advance(time.Second)
+	node := n.getNode("a")
+	node.gateway.SetHeld(node.readClock(), false) // A node calls it before each Step.
+	node.gateway.SetHeld(node.readClock(), true)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		return append(streams, buildTaker(streams[0], 800*time.Millisecond))
+	})
+	n.holdGateway("a", 20*time.Millisecond)
+	n.advance(2 * time.Second)
+	packetCount := n.finish()
+	for _, decoder := range []string{siteURL, "a " + timedURL} {
+		n.expectReception(decoder, packetCount, reception{ssrcs: "12"}, 50*time.Millisecond)
+	}
+}
+
 func TestSilentTakerStillDisplacesTheProgramme(t *testing.T) {
 	n := newTakeNetwork(t)
 	n.encoders[1].isStopped = true
