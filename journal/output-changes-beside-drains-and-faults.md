@@ -1,19 +1,23 @@
 # A move or a take that coincides with a drain or a gateway's fault
 
-**Open.** The simulation found these in output seeds 501 to 2000, and in 4,000 combined seeds. All also fail at `30b9e61`. No fix has been tried.
+**Open.** The simulation found these in output seeds 1 to 2000, 4,000 combined seeds and 400 transfer seeds. `TestOutputSeedsWithAnOpenDefect` marks the first seed of each row.
 
-| Output seeds | Trigger | Symptom | Cause, from reading |
+| Seed | Trigger | Symptom | Cause, from reading |
 | --- | --- | --- | --- |
-| 1012, 1034 | A gateway is drained within 50 ms of the move of its URL to the site's key | 2 s are lost | It changes the key and hands the lease over before its partner has the update. The partner then waits for it to take the lease |
-| 1762, 987 | The same, with a move in the other direction | A gap of 1.1 s | Each gateway acts on another holder |
-| 600 | The URL's gateway is already drained | 40 ms are lost | It never gets the lease, so both change the key at their own timeout |
-| 593, 1342, 1249 | The URL's gateway cannot send or is paused, or the pair's link is cut | Up to 2 s repeat, or one message is lost | The queries on the pair's link do not arrive |
-| 1751, 1711, 612 | A take starts or ends while a gateway fails | A gap of 0.5 to 1.2 s | Unknown |
+| Output 600, 20060 | The URL of a drained standby moves to the site's key | 20 to 40 ms are lost | It never gets the lease, so both gateways change the key at their own timeout |
+| Output 593 | The URL of a holder that cannot send moves to the site's key | 60 ms repeat | It sends under its own key until it has the update. Its query does not arrive, so the partner starts at its last claim |
+| Output 1249 | The site's only URL moves to a gateway that is paused for 2.7 s | 160 ms repeat, 1.5 s later | The partner's lease has ended at its timeout, so no claim has its progress |
+| Combined 41881 | A pair gets its outputs back while its first gateway has a backlog | They start 1 s late, and lose nothing | Probably the wait for the first claim of a new lease |
 
-| Combined seed | Symptom |
-| --- | --- |
-| 40143 | A gap of 338 ms at a take |
-| 41881 | A message is 114 ms later than the oracle allows |
-| 31751 | A victim returns before its displacer is deleted, because an update has removed the receiver at which they conflict. That is correct, and the schedule does not expect it |
+**Rejected.** A drained standby could take the lease for the move, which would make seed 600 exact. But all the site's outputs would then pass to a gateway
+that was safe to power off, and their SRT decoders would reconnect twice.
 
-**Test.** `TestOutputSeedsWithAnOpenDefect` marks 1012, 1762 and 1751.
+**Fixed.** See [drain-interrupts-a-move](drain-interrupts-a-move.md), [moved-url-skips-the-holders-lead](moved-url-skips-the-holders-lead.md) and [take-cuts-early-after-a-pause](take-cuts-early-after-a-pause.md).
+
+These seeds fail although the gateways act as the manual says. The expectations are unchanged.
+
+| Seed | What happens | What the schedule or the oracle lacks |
+| --- | --- | --- |
+| Output 1711, 612 | The second taker of a chain has the output for 1 s, while its only source gateway has failed | `checkGaps` excuses a fault of the programme before or after a gap, and not of a taker between them |
+| Combined 31751 | A victim returns before its displacer is deleted, because an update has removed the receiver at which they conflict | `runPreemption` ends the blackout only at the deletion |
+| Transfer 234 | A URL moves to a gateway 160 ms after its links have returned. It starts 340 ms late, and loses nothing | `runKeyTransfer` compares the move with the fault's `EndAt`, without the oracle's `catchUpTime` |

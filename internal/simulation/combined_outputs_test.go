@@ -37,6 +37,10 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		"a slow gateway repeats what it gets from its site's key": 479,
 		"a slow holder keeps sending what it gives to its site":   389,
 		"a standby adopts the latency of a holder that restarted": 1169,
+		"a gateway is drained while its URL moves to the site":    1012,
+		"a gateway is drained while the site's URL moves to it":   1762,
+		"a moved URL skips what the previous holder has sent":     1342,
+		"a take cuts early at a gateway that has paused":          1751,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -47,13 +51,15 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 
 func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 	for _, test := range []struct {
-		defect   string
-		seed     uint64
-		prefixes []string
+		defect     string
+		seed       uint64
+		runChannel func(*process)
+		prefixes   []string
 	}{
-		{"a gateway is drained while its URL moves to the site", 1012, []string{"gap: g0-b:10004 ", "lost: g0-b:10004 lacks 200 "}},
-		{"a gateway is drained while the site's URL moves to it", 1762, []string{"gap: g0:10004 got p0#409 ", "late: g0:10004 got p0#409 "}},
-		{"a gateway fails while a stream takes its output", 1751, []string{"gap: g0:10002 got p3#638 "}},
+		{"the URL of a drained standby moves to the site", 600, (*process).runOutputChanges, []string{"lost: g4-a:10016 lacks 4 "}},
+		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, []string{"repeated: g2-a:10005 got p0#569 "}},
+		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, []string{"repeated: g1:10005 got p0#430 "}},
+		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, []string{"late: g3:10016 got p2#750 "}},
 	} {
 		t.Run(test.defect, func(t *testing.T) {
 			t.Parallel()
@@ -70,7 +76,7 @@ func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 					knownbug.ExpectFailure(t, "output-changes-beside-drains-and-faults", symptom)
 					return others
 				}
-				p.runOutputChanges()
+				test.runChannel(p)
 			})
 		})
 	}

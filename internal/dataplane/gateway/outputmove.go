@@ -75,7 +75,8 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	}
 	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
 	hasMoves := len(entering)+len(leaving) > 0
-	if hasMoves && move.entry == nil {
+	isNew := hasMoves && move.entry == nil
+	if isNew {
 		if move.deadline = now.Add(moveTimeout); len(leaving) > 0 { // An owner that has just started is ready after one latency.
 			move.deadline = max(move.deadline, now.Add(r.playout.GetLatency()+moveTimeout/2))
 		}
@@ -97,7 +98,9 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	if maps.Copy(deferred.Intervals, entry.Intervals); len(entry.URLs)+len(entry.SiteURLs) == 0 {
 		deferred.Latency = move.applied.Latency // an entry without URLs has no automatic latency
 	}
-	move.entry, move.isOwner = entry, len(ownEntering) > 0 || gainsURL
+	if move.entry, move.isOwner = entry, len(ownEntering) > 0 || gainsURL; move.isOwner && isNew {
+		r.site.lease.drainDeferredUntil = now.Add(moveTimeout) // the partner completes the move only while the owner holds the lease
+	}
 	return &deferred, r.site.lease.entry
 }
 
@@ -135,7 +138,9 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	case site.isSending && !site.isExclusive && len(leaving) == 0: // The partner may take over, and would send the URL too.
 		isDue = true
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
-		isDue = site.queue.Len() == 0 && (isDue || isPartnerAbsent || len(move.entry.SiteURLs) > 0)
+		// The previous holder's progress may be ahead of this playout, and does not apply to an entering URL.
+		hasCaughtUp := len(entering) == 0 || site.timeline.Covers(site.monitor.playedThrough, site.sentThrough)
+		isDue = site.queue.Len() == 0 && (isDue || (hasCaughtUp && (isPartnerAbsent || len(move.entry.SiteURLs) > 0)))
 	case site.isBehindHolder(now) && len(leaving) > 0:
 		return // the partner has sent what this gateway is playing
 	case isDue, len(leaving) == 0 && slices.ContainsFunc(entering, func(output *streamOutput) bool { return output.partnerStart.Epoch != 0 }):

@@ -76,6 +76,24 @@ func newKeyNetwork(t *testing.T, key string, otherSiteURLs []string) (*network, 
 	return n, originals
 }
 
+func TestHolderThatIsDrainedDuringAMoveCompletesItFirst(t *testing.T) {
+	for _, keys := range [][2]string{{"a", "site"}, {"site", "a"}} {
+		t.Run(fmt.Sprint("keys ", keys), func(t *testing.T) {
+			t.Parallel()
+			otherSiteURLs := []string{"udp://127.0.0.1:6012"}
+			n, originals := newKeyNetwork(t, keys[0], otherSiteURLs)
+			n.getNode("a").table.IsDrained = true
+			n.setOutputKey("a", originals["a"], keys[1], otherSiteURLs)
+			n.advance(200 * time.Millisecond)
+			n.setOutputKey("b", originals["b"], keys[1], otherSiteURLs)
+			if n.advance(moveTimeout); len(n.getNode("a").measure().LeasedStreams) > 0 {
+				t.Error("the drained gateway holds the lease after moveTimeout")
+			}
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+		})
+	}
+}
+
 func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
 	start := nodeapi.Mark(handoverTime.UnixNano())
 	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {

@@ -29,6 +29,8 @@ type streamLease struct {
 	entry *nodeapi.Partner
 	// backlogTime is how long a held holder keeps messages that its partner lacks, and that a handover would discard.
 	backlogTime time.Duration
+	// Until drainDeferredUntil, a drain does not lower the rank of the holder.
+	drainDeferredUntil monotime.Time
 }
 
 // openLease returns a new lease. The heartbeats use it after the next collectPartners.
@@ -41,7 +43,7 @@ func (l *streamLease) update(now monotime.Time, rank lease.Rank) (isExclusive bo
 	if l.IsLagging() && rank > rankUnready {
 		rank = min(rank-1, rankImpaired)
 	}
-	if l.env.isDrained {
+	if l.env.isDrained && (!l.IsHolder() || now >= l.drainDeferredUntil) {
 		rank = min(rank, rankReady) - 1
 	}
 	switch holdTime := now.Sub(l.env.unheldAt); {
