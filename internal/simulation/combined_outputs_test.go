@@ -58,6 +58,7 @@ func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 	}{
 		{"the URL of a drained standby moves to the site", 600, (*process).runOutputChanges, []string{"lost: g4-a:10016 lacks 4 "}},
 		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, []string{"repeated: g2-a:10005 got p0#569 "}},
+		{"the URL of a slow gateway moves to the site", 21119, (*process).runOutputChanges, []string{"repeated: g1-a:10011 got p1#691 "}},
 		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, []string{"repeated: g1:10005 got p0#430 "}},
 		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, []string{"late: g3:10016 got p2#750 "}},
 	} {
