@@ -12,7 +12,7 @@ the load that a host can carry, 13 failed, and 10 of those hurt the highest prio
 
 The last fix took the failures among the first 128 schedules from 16 to 0.
 
-**Open.** 5 of the first 320 schedules fail: 153, 160, 181, 228 and 274. `TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams` marks 153, 181 and 228, each with a least number of kept streams.
+**Open.** 5 of the first 320 schedules fail: 153, 160, 181, 228 and 274. `TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams` marks 153, 181 and 228, each with a least number of kept streams. The idle links' padding lowered those of 153 and 181, which had kept 11 streams each and now keep 10 and 9.
 The source keeps 8 streams, where 12 would fit. Its deferred share swings between 25% and 55%, and a stream that is deferred that often never catches up.
 
 **What did not help.** Half the gain (17 failures), a limit on the proportional term (13), counting every long iteration as lag (15), and a deeper shaper (12).

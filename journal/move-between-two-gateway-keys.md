@@ -10,3 +10,4 @@
   Test: `TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency`.
 - **Also open.** A tester of this fix moved the URL again within the latency, and lost up to one latency, as before the fix. The URL then has a new start at the first gateway, which excludes its buffer.
   That is now a counted discontinuity. Test: `TestOutputMovesBackDuringAMoveToThePartner`.
+  That count also fired when the second update removed the URL, which another tester found (`TestRemovalOfAURLDuringItsMoveIsNoDiscontinuity`). If it replaces the URL, the loss is still uncounted.

@@ -1,4 +1,4 @@
-# Pauses at takes that are no defect
+# The checker counts a suspended taker as a pause
 
 - **Found by** the outside checker of histories, in seeds 8319 and 8329: a take paused its output for 1.1 s and for 4.2 s. Their records were not kept.
 - **Cause.** The checker takes any silence between the displaced stream's last message and the taker's first for a pause, even if the taker's receiver is suspended. A suspended taker

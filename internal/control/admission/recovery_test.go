@@ -227,3 +227,20 @@ func TestAcceptedExposureThatNoPlanRemovesIsNoRecovery(t *testing.T) {
 		expectIDs(t, name+": recovering streams", c.listRecoveringStreams())
 	}
 }
+
+func TestRefusalDuringADrainDoesNotEndTheRecoveryAfterIt(t *testing.T) {
+	c, spec := newCluster(t, topologytest.BuildTopology(t, "S:a S:b a:b R:a R:b")), newSpec(20, "S", "R")
+	spec.AllowExposed = true
+	c.mustSubmit(admission.Drain{Target: "b", AllowExposed: true})
+	c.createActiveStream("s", spec)
+	for _, c.down = range [][]string{{"a"}, nil} {
+		c.runFor(5 * time.Second)
+	}
+	if c.FindStream("s").ReplanRefusal == "" {
+		t.Fatal("the outage left no refusal")
+	}
+	c.mustSubmit(admission.Undrain{Target: "b"})
+	expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "s")
+	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	expectIDs(t, "exposed failures", c.getStream("s").ExposedFailures)
+}

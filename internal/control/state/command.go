@@ -72,7 +72,7 @@ type StreamChange struct {
 	Add         []Generation `json:"add,omitempty"`
 	// Confirm records that the nodes have installed every earlier change.
 	Confirm bool `json:"confirm,omitempty"`
-	// ReplanRefusal sets Stream.ReplanRefusal. A new generation or a new drain clears it.
+	// ReplanRefusal sets Stream.ReplanRefusal. A new generation, a new drain or, from cluster version 3, an undrain clears it.
 	ReplanRefusal string `json:"replan_refusal,omitempty"`
 }
 

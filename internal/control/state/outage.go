@@ -100,7 +100,9 @@ func (s *State) applyExclusions(command *Command) error {
 	if command.Drain == nil && command.Undrain == "" && command.RevokeNode == "" {
 		return nil
 	}
-	s.removeDrain(command.Undrain, command.UndrainStartAt)
+	if s.removeDrain(command.Undrain, command.UndrainStartAt); command.Undrain != "" && s.HasClusterVersion(nodeapi.ClusterVersion3) {
+		s.clearReplanRefusals()
+	}
 	if drain := command.Drain; drain != nil {
 		if failure, found := s.graph.FindFailure(drain.Target); !found || s.graph.IsOnlyGateway(failure) {
 			return fmt.Errorf("drain target %q is neither a relay nor a link nor a risk group nor a gateway of a pair", drain.Target)

@@ -169,6 +169,23 @@ func TestOutputMovesBackDuringAMoveToThePartner(t *testing.T) {
 	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
 }
 
+func TestRemovalOfAURLDuringItsMoveIsNoDiscontinuity(t *testing.T) {
+	n, originals := newKeyNetwork(t, "a", nil)
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+	originals["a"].Output.SetPartnerStart(siteURL, start)
+	n.setOutputKey("a", originals["a"], "b", nil)
+	n.advance(100 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.SetPartnerURLs(nil) })
+		return streams
+	}, "a")
+	n.advance(time.Second)
+	if count := n.getNode("a").measure().Receivers[1].DiscontinuityCount; count != 0 {
+		t.Errorf("discontinuity_count is %d, expected 0", count)
+	}
+}
+
 func TestGatewayKeepsAURLOnlyForAMoveToItsPartner(t *testing.T) {
 	for _, test := range []struct {
 		name               string

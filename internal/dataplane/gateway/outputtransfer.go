@@ -27,7 +27,7 @@ type outputTransfer struct {
 func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nodeapi.Output {
 	for _, output := range r.listOutputs() {
 		if !isCeded(entry, output.url) { // an update may have reversed a move
-			if output.transfer != nil && r.playout.Len() > 0 {
+			if output.transfer != nil && r.playout.Len() > 0 && slices.Contains(slices.Concat(entry.URLs, entry.SiteURLs), output.url) {
 				r.eventCount++ // the URL's new start excludes the buffer
 			}
 			output.outputBoundary = outputBoundary{firstPosition: output.firstPosition}
