@@ -95,6 +95,19 @@ func TestNewcomerWaitsForAVictimsReceiverThatHasLostTheManagers(t *testing.T) {
 	}
 }
 
+func TestPreemptedStreamShowsItsUpdatedProtection(t *testing.T) {
+	c := newFullCluster(t)
+	spec := newSpec(10, "S", "R")
+	spec.Preemptible, spec.Protection = true, api.ProtectionHitless
+	c.createActiveStream("filler", spec)
+	c.mustSubmit(c.newUrgentRequest(10, 0, 0))
+	c.expectState("filler", api.StreamPreempted)
+	c.mustSubmit(admission.UpdateStream{ID: "filler", Patch: api.StreamPatch{Protection: new(api.ProtectionShared)}})
+	if actual := c.getStream("filler").Protection; actual != api.ProtectionShared {
+		t.Errorf("protection is %s, expected %s", actual, api.ProtectionShared)
+	}
+}
+
 func TestRestorationStartsANewInterval(t *testing.T) {
 	c := newFullCluster(t)
 	c.createPreemptible("filler", 10, 0)

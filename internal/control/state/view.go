@@ -41,7 +41,8 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
 		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))
 	}
-	if stream.Base().Plan.Hitless && stream.Newest().Plan.Hitless {
+	// An update does not replace the plan of a pre-empted stream.
+	if stream.Base().Plan.Hitless && stream.Newest().Plan.Hitless && !stream.IsPreempted() {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
 	}
 	for _, failure := range exposed {
