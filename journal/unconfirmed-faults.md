@@ -12,4 +12,5 @@ None has a reproduction on an unloaded machine, or a test.
 | A tester of the operator's tools | A past incident's `lost_count` changed by 1 or 2 between reads |
 | A tester of the drains | A booking that starts in 2 s was admitted on a drained gateway without a warning |
 | The outside checker of histories | Six messages were lost uncounted before the only gateway was terminated, beside a stall of 84 ms |
+| The same | Two sites lost about 2.3 s of one reliable stream, 2 s after the only gateway of one had restarted. The run was not recorded, and 18 repetitions of its seed, 41003, had no loss |
 | Reading | `covered_burst_ms` ignores that a stream with `max_latency_ms` plays 7 ms earlier |
