@@ -29,6 +29,22 @@ func (o *streamOutput) hasDisplacedRival() bool {
 	return slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool { return rival.isTakenBy(&o.outputBinding) })
 }
 
+// followsTake reports whether o is on air and waits for another take. It then cuts at once, so that the displaced stream does not return in between.
+func (o *streamOutput) followsTake() bool {
+	return o.dueAt != 0 && o.access == accessQueued && o.holder.owner.hasDisplacedRival()
+}
+
+// isHandoverToTakeDue reports whether another take is booked to start at the end of o, and a source's clock may have reached that time.
+func (o *streamOutput) isHandoverToTakeDue(now monotime.Time) bool {
+	clock, endAt := o.stream.env.clock, o.stream.endAt
+	if endAt.IsZero() || clock.convertToLocal(now, endAt).Sub(now).Abs() > nodeapi.MaxClockError {
+		return false
+	}
+	return slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool {
+		return rival.takeRank > 0 && !rival.isOver && rival.stream.startAt.Equal(endAt)
+	})
+}
+
 // isTakeDue is false behind an earlier take that has yet to cut.
 func (o *streamOutput) isTakeDue(now monotime.Time) bool {
 	return o.isTakePending() && o.dueAt != 0 && now >= o.dueAt && (o.access != accessQueued || !o.holder.owner.isTakePending())
@@ -63,6 +79,9 @@ func (r *receiver) configureTake(now monotime.Time, output *streamOutput, rank u
 	default:
 		output.dueAt, output.setupDeadline = now.Add(latency+plan.MaxGap), now.Add(latency+takeSetupTimeout)
 	}
+	if output.followsTake() && output.holder.access != accessDisplaced { // a predecessor that has played out is over before cutTakes runs
+		output.dueAt, output.setupDeadline = min(now, output.dueAt), 0
+	}
 }
 
 // cutTakes runs before outputs get the messages of a step. It returns when the next take is due.
@@ -70,12 +89,11 @@ func (r *receiver) cutTakes(now monotime.Time, outputs []*streamOutput, hasMessa
 	deadline := monotime.Never
 	for _, output := range outputs {
 		switch {
-		case output.cutRank > 0 && !hasMessage && r.hasEndedAtSourceOnly():
+		case output.cutRank > 0 && !hasMessage && r.hasEndedAtSourceOnly() && !output.isHandoverToTakeDue(now):
 			output.cutRank, output.takeTimer = 0, takeTimer{}
 			r.set.schedules.reconcile()
 		case !output.isTakePending():
-		// One that follows another take cuts at once, so that the displaced stream does not return in between.
-		case hasMessage && r.hasReachedStart(output), output.dueAt != 0 && output.access == accessQueued && output.holder.owner.hasDisplacedRival():
+		case hasMessage && r.hasReachedStart(output), output.followsTake():
 			output.dueAt, output.setupDeadline = min(now, cmp.Or(output.dueAt, now)), 0
 		case output.setupDeadline != 0 && r.isReceivingBefore(now, output.start): // markReader ends this after computeMaxAge
 			output.dueAt = max(output.dueAt, now.Add(r.playout.GetLatency()+plan.MaxGap/2))
