@@ -24,3 +24,6 @@ No change to the product was found that helps while the demand exceeds the CPU t
 
 The test keeps its workload and limits. Its marker tolerates late delivery and false failovers only if the report has `host_saturated` and no other violation.
 A reviewer noted that an event loop which is 50 ms late sets that field, whatever the cause.
+
+**The test can still fail.** At `50b25bc`, one run of CI on a saturated host lost 1,105 best-effort messages and no reliable one, which the marker does not tolerate.
+In three alternating runs of each, `8b07595` and `30b9e61` took 1.06 to 1.43 and 1.10 to 1.38 cores as the host's speed varied, and lost nothing.
