@@ -22,3 +22,5 @@ These seeds fail although the gateways act as the manual says. The expectations 
 | Output 1711, 612, 21322 | The second taker of a chain has the output for 1 s, while its only source gateway has failed | `checkGaps` excuses a fault of the programme before or after a gap, and not of a taker between them |
 | Combined 31751 | A victim returns before its displacer is deleted, because an update has removed the receiver at which they conflict | `runPreemption` ends the blackout only at the deletion |
 | Transfer 234 | A URL moves to a gateway 160 ms after its links have returned. It starts 340 ms late, and loses nothing | `runKeyTransfer` compares the move with the fault's `EndAt`, without the oracle's `catchUpTime` |
+
+Of the first 10,000 combined seeds, only 3352 fails at `4726567`, and it passed at `0c6edeb`. By its log it is like 31751: the victim returns early, after an update has removed a receiver that it shares with its displacer.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -110,7 +111,12 @@ func checkTokenRevocation(t *testing.T, cluster *harness.Cluster) {
 	must.Get(cluster.Client.RevokeToken(t.Context(), "stolen"))
 	revokedAt := time.Now()
 	defer time.AfterFunc(limit, receiver.Close).Stop()
-	if _, err := receiver.Receive(); !strings.Contains(fmt.Sprint(err), "revoked") {
+	_, err := receiver.Receive()
+	// The sender has the same token, and its gateway may have the revocation first.
+	if discontinuity, found := errors.AsType[*client.DiscontinuityError](err); found && discontinuity.Reason == api.DiscontinuitySenderAbort {
+		_, err = receiver.Receive()
+	}
+	if !strings.Contains(fmt.Sprint(err), "revoked") {
 		t.Fatalf("the receiver ended with error %v, expected a revocation", err)
 	}
 	harness.WaitUntil(t, "the sender fails", func() bool { return sender.Send([]byte("revoked")) != nil })

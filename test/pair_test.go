@@ -3,6 +3,7 @@ package test
 import (
 	"flag"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,8 +136,18 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 		stream := must.Get(cluster.Client.GetStream(t.Context(), "final"))
 		return len(stream.Warnings) == 0 && stream.InputStatus.IsStandby && !stream.BackupInputStatus.IsStandby && stream.ReceiverStatus["east"].DiscontinuityCount == 1
 	})
-	if incidents := waitForIncident(t, cluster, "final", api.CauseSourceSwitch).Incidents; incidents[0].Site != "east" {
-		t.Errorf("the incidents are %+v, expected them under the pair's site", incidents)
+	// The source and the receiver each record the switch, and their records reach the managers in either order.
+	var incidents []api.Incident
+	harness.WaitUntil(t, "the switch is an incident of the site east", func() bool {
+		incidents = waitForIncident(t, cluster, "final", api.CauseSourceSwitch).Incidents
+		return slices.ContainsFunc(incidents, func(incident api.Incident) bool {
+			return incident.Site == "east" && incident.Cause == api.CauseSourceSwitch
+		})
+	})
+	if slices.ContainsFunc(incidents, func(incident api.Incident) bool {
+		return incident.Site != "east" && (incident.Site != "studio" || incident.Cause != api.CauseSourceSwitch)
+	}) {
+		t.Errorf("the incidents are %+v, expected them under the pairs' sites, and only the switch at the source", incidents)
 	}
 	t.Log(cluster.RunCommand("stream", "show", "final"))
 }

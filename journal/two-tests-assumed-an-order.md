@@ -1,0 +1,8 @@
+# Two tests assumed an order between two gateways
+
+Each failed once in twelve copies of the process tests. In both cases the product was right.
+
+- `TestCredentials/RevocationClosesConnections`: The sender and the receiver share the revoked token. If the source gateway closes first, the receiver gets `sender-abort` ahead of its own revocation.
+  The test now accepts that one discontinuity, and still requires the revocation within 2 s.
+- `TestOperatorSeesADeadStandbyAndSwitchesByHand`: It expected the first incident at the receiving site. The source's site has its own, which is earlier and usually reached the managers later.
+  The test now waits for the receiver's, and checks the site of every incident.
