@@ -7,16 +7,28 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // appendCheckpoint empties the playout buffer. A receiver that appends nothing joins at the live edge, with a counted discontinuity.
 func (r *receiver) appendCheckpoint(checkpoint *Checkpoint) {
-	if len(r.timedOutputs) > 0 && r.position.Epoch != 0 && !r.isSuspended && !r.hasOutputBacklog() {
-		checkpoint.Streams = append(checkpoint.Streams, StreamCheckpoint{
-			Number: r.stream.info.Number, ID: r.stream.info.ID, Messages: r.playout.TakeMessages(checkpoint.TakenAt),
-			Fragments: r.unpacker.GetFragments(), Next: r.position,
-		})
+	next := r.position
+	if next.Epoch == 0 && r.held.Len() == 0 { // No packet has arrived, as before a booking's start. The markers tell the epoch.
+		next = streampos.New(uint32(r.forwarder.GetEpoch()), 0)
 	}
+	if len(r.timedOutputs) == 0 || next.Epoch == 0 || r.isSuspended {
+		return
+	}
+	saved := StreamCheckpoint{
+		Number: r.stream.info.Number, ID: r.stream.info.ID, Messages: r.playout.TakeMessages(checkpoint.TakenAt),
+		Backlogs: map[string][]playout.SavedMessage{}, Fragments: r.unpacker.GetFragments(), Next: next,
+	}
+	for _, output := range r.timedOutputs {
+		if output.backlog.Len() > 0 {
+			saved.Backlogs[output.url] = output.backlog.SaveMessages(checkpoint.TakenAt)
+		}
+	}
+	checkpoint.Streams = append(checkpoint.Streams, saved)
 }
 
 // restoreCheckpoint continues where the previous process stopped, if the source can still repair all that followed.
@@ -32,13 +44,17 @@ func (r *receiver) restoreCheckpoint(now monotime.Time) []playout.SavedMessage {
 	if age := now.Sub(checkpoint.TakenAt); age < 0 || age > info.Burst+maxHoldTime {
 		return nil
 	}
-	r.position = saved.Next
 	r.unpacker.SetFragments(saved.Fragments)
 	r.playout.RestoreMessages(now, checkpoint.TakenAt, saved.Messages)
 	r.forwarder.ResumeOutput(now, wire.PacketID{Epoch: wire.Epoch(saved.Next.Epoch), Sequence: saved.Next.GetSequence()})
 	for _, output := range r.timedOutputs {
 		output.awaitPeer(now)
+		output.backlog.RestoreMessages(now, saved.Backlogs[output.url])
 	}
+	if saved.Next.Offset == 0 && len(saved.Messages) == 0 { // The stream has yet to start at this gateway.
+		return nil
+	}
+	r.position = saved.Next
 	if slices.ContainsFunc(r.timedOutputs, func(output *streamOutput) bool { return output.address.Scheme == endpoint.SchemeSRT }) {
 		r.eventCount++ // at the shutdown, a decoder discards what still waits for its latency
 	}

@@ -46,6 +46,8 @@ type StreamCheckpoint struct {
 	Number   uint32
 	ID       string
 	Messages []playout.SavedMessage
+	// Backlogs has, for each output URL, the due messages that precede Messages.
+	Backlogs map[string][]playout.SavedMessage
 	// Fragments is the start of a message that the packet at Next continues.
 	Fragments []byte
 	Next      streampos.Position

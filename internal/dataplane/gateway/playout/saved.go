@@ -37,3 +37,19 @@ func (b *Buffer) RestoreMessages(now, savedAt monotime.Time, messages []SavedMes
 		}, saved.Data)
 	}
 }
+
+// SaveMessages returns the stored messages. The result is valid until the next Push or Release.
+func (b *Backlog) SaveMessages(now monotime.Time) []SavedMessage {
+	saved := make([]SavedMessage, 0, b.queue.Len())
+	for entry, message := range b.queue.All() {
+		saved = append(saved, SavedMessage{DueIn: entry.dueAt.Sub(now), Position: entry.Position, Mark: entry.Mark, Data: message})
+	}
+	return saved
+}
+
+// RestoreMessages stores what SaveMessages returned, with the same spacing.
+func (b *Backlog) RestoreMessages(now monotime.Time, messages []SavedMessage) {
+	for _, saved := range messages {
+		b.queue.Push(backlogEntry{Header{Position: saved.Position, Mark: saved.Mark}, now.Add(saved.DueIn)}, saved.Data)
+	}
+}

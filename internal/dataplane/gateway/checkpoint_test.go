@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+)
+
+// restartReceiverOnAir keeps the receiver down for downTime while the source sends, and gives its next process the checkpoint and streams.
+func (p *pair) restartReceiverOnAir(downTime time.Duration, streams ...nodeapi.Stream) {
+	var checkpoint Checkpoint
+	p.receiver.gateway.options.SaveCheckpoint = func(saved Checkpoint) { checkpoint = saved }
+	p.receiver.gateway.Close()
+	previous := p.endpoints[timedURL]
+	p.isCut = true
+	p.send(rateBps/4, downTime, 1316)
+	p.startSite(p.receiver)
+	p.applyTable(p.receiver)
+	p.isCut, p.receiver.gateway.options.Checkpoint = false, checkpoint
+	p.applyTable(p.receiver, streams...)
+	p.endpoints[timedURL].messages = slices.Concat(previous.messages, p.endpoints[timedURL].messages)
+}
+
+func TestOrderlyRestartKeepsTheStartOfABooking(t *testing.T) {
+	for name, onAirTime := range map[string]time.Duration{
+		"starts during the restart":              0,
+		"waits behind its predecessor's playout": 700 * time.Millisecond,
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, 1500*time.Millisecond)
+			listBookings := func(s *site, hasChanged bool) []nodeapi.Stream {
+				earlier, later := s.entry, s.entry
+				earlier.EndAt, earlier.IsDeleted, earlier.IsBookedEnd = handoverTime, hasChanged, hasChanged
+				later.Number, later.ID, later.StartAt, later.IsScheduled = 2, "later", handoverTime, !hasChanged
+				editOutput(&later, func(output *nodeapi.Output) { output.Latency = 200 * time.Millisecond })
+				return []nodeapi.Stream{earlier, later}
+			}
+			p.applyTable(p.source, listBookings(p.source, false)...)
+			p.applyTable(p.receiver, listBookings(p.receiver, false)...)
+			p.send(rateBps/4, 2*time.Second, 1316)
+			p.advance(tick)
+			p.applyTable(p.source, listBookings(p.source, true)...)
+			p.applyTable(p.receiver, listBookings(p.receiver, true)...)
+			p.send(rateBps/4, onAirTime, 1316)
+			p.restartReceiverOnAir(700*time.Millisecond, listBookings(p.receiver, true)...)
+			p.send(rateBps/4, 2*time.Second, 1316)
+			p.advance(4 * time.Second)
+			p.expectAllDelivered(timedURL)
+		})
+	}
+}
