@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 func TestDeletedStreamDeliversWhatWasAccepted(t *testing.T) {
@@ -81,5 +83,39 @@ func TestInputThatAnotherStreamNeedsCountsWhatItBuffers(t *testing.T) {
 	p.advance(100 * time.Millisecond)
 	if events := p.endpoints[directURL].events; !input.isClosed || p.endpoints[inputURL].isClosed || !slices.Equal(events, []Event{EventInputLoss}) {
 		t.Errorf("the receiver has the events %v, expected one input loss and the address at the next stream", events)
+	}
+}
+
+// sharedInputDriver opens any number of inputs with one URL, as for the callers of an SRT server. It maps each stream number to its input.
+type sharedInputDriver struct {
+	memoryDriver
+	inputs map[uint32]*memoryEndpoint
+}
+
+func (d sharedInputDriver) OpenInput(_ monotime.Time, stream *StreamInfo, _ endpoint.Endpoint) (Input, error) {
+	d.inputs[stream.Number] = &memoryEndpoint{latency: time.Second}
+	return memoryInput{d.inputs[stream.Number]}, nil
+}
+
+func TestEndOfAStreamKeepsAnotherInputWithTheSameURL(t *testing.T) {
+	for name, endAt := range map[string]time.Time{"deletion": {}, "booked end": handoverTime} {
+		t.Run(name, func(t *testing.T) {
+			p, driver := newPair(t, 0), sharedInputDriver{inputs: map[uint32]*memoryEndpoint{}}
+			p.source.gateway.options.Drivers[endpoint.SchemeSRT] = driver
+			ended, kept := p.source.entry, p.source.entry
+			ended.Input = &nodeapi.Input{URL: "srt://192.0.2.9:9000"}
+			ended.EndAt, kept.Number, kept.ID, kept.Input = endAt, 2, "kept", ended.Input
+			p.applyTable(p.source, ended, kept)
+			p.advance(2 * time.Second)
+			endedInput, keptInput := driver.inputs[1], driver.inputs[2]
+			ended.IsDeleted, ended.IsBookedEnd = true, !endAt.IsZero()
+			p.applyTable(p.source, ended, kept)
+			if p.advance(endedInput.latency); endedInput.isClosed {
+				t.Error("the input of the ended stream has closed within its latency")
+			}
+			if p.advance(time.Second); !endedInput.isClosed || keptInput.isClosed {
+				t.Errorf("isClosed is %v for the ended stream and %v for the other, expected true and false", endedInput.isClosed, keptInput.isClosed)
+			}
+		})
 	}
 }

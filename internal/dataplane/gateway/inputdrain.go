@@ -51,7 +51,7 @@ func (s *source) completeInputDrain(now monotime.Time) monotime.Time {
 	if !s.pipeline.hasEnded || s.input.isOver {
 		return monotime.Never
 	}
-	isNeeded := slices.ContainsFunc(s.input.rivals, func(rival *binding[Input, *source]) bool { return rival.stream.isOnAir() })
+	isNeeded := slices.ContainsFunc(s.input.rivals, func(rival *binding[Input, *source]) bool { return rival.stream.isOnAir() && !rival.isOpen })
 	if closeAt := s.pipeline.endedAt.Add(s.drainTime + plan.MaxLateness); now < closeAt && !isNeeded {
 		return closeAt
 	}

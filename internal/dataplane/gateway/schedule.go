@@ -36,6 +36,8 @@ func (b *binding[T, Owner]) precedes(other *binding[T, Owner]) bool {
 		return !b.isTailTaken || b.takeRank >= other.takeRank // a displaced stream does not return between two takes
 	case rival.isBookedBefore(&own.period) || !own.hasEnded || b.takeRank != other.takeRank:
 		return false
+	case b.isOpen && other.isOpen: // Concurrent streams have an endpoint each, as two callers of one SRT server do.
+		return false
 	}
 	return !rival.hasEnded || cmp.Or(cmp.Compare(own.endedAt, rival.endedAt), cmp.Compare(own.info.Number, rival.info.Number)) < 0
 }
