@@ -16,12 +16,18 @@ type bindingSet[T closer, Owner any] struct {
 // add inserts b into the schedule of its address. It has no access until the next reconcile.
 func (s *bindingSet[T, Owner]) add(b *binding[T, Owner]) {
 	for _, other := range s.bindings {
-		hasSamePort := b.address.Port != 0 && b.address.Port == other.address.Port
-		if hasSamePort && (b.url == other.url || b.address.SharesAddress(other.address)) {
+		if b.isRivalOf(other) {
 			b.rivals, other.rivals = append(b.rivals, other), append(other.rivals, b)
 		}
 	}
 	s.bindings = append(s.bindings, b)
+}
+
+// isRivalOf reports whether the two bindings name one address, or cannot be open together because of a source port.
+func (b *binding[T, Owner]) isRivalOf(other *binding[T, Owner]) bool {
+	hasSamePort := b.address.Port != 0 && b.address.Port == other.address.Port
+	hasSourcePort := b.address.Socket.LocalPort != 0 || other.address.Socket.LocalPort != 0
+	return (hasSamePort && (b.url == other.url || b.address.SharesAddress(other.address))) || (hasSourcePort && b.address.ConflictsBySourcePort(other.address))
 }
 
 // reconcile makes the open endpoints match the schedules. It depends on no event, so it may run at any time.
