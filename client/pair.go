@@ -63,17 +63,28 @@ func (c *Client) connectPair(ctx context.Context, ticket api.Ticket, renewTicket
 		pair.legs[index].events = make(chan legEvent, legQueueLength)
 		go c.runLeg(pair.ctx, pair.legs[index].events, splitTicket(ticket)[index], renewTicket)
 	}
-	for first, second := &pair.legs[0], &pair.legs[1]; !first.hasAnswered() || !second.hasAnswered(); {
-		hasEvent, err := pair.waitForEvent(first.isConnected || second.isConnected)
-		if err != nil {
-			pair.cancel()
-			return nil, err
-		}
-		if !hasEvent {
-			break
-		}
+	if err := pair.waitForAnswers(); err != nil {
+		pair.cancel()
+		return nil, err
 	}
 	return pair, nil
+}
+
+// waitForAnswers gives a gap to a leg that has not answered in time. It may miss a whole transmission, which its gateway would not report.
+func (p *pairConnection) waitForAnswers() error {
+	first, second := &p.legs[0], &p.legs[1]
+	for hasEvent := true; hasEvent && (!first.hasAnswered() || !second.hasAnswered()); {
+		var err error
+		if hasEvent, err = p.waitForEvent(first.isConnected || second.isConnected); err != nil {
+			return err
+		}
+	}
+	for _, current := range []*leg{first, second} {
+		if !current.hasAnswered() {
+			current.gap = api.DiscontinuityReconnect
+		}
+	}
+	return nil
 }
 
 // splitTicket returns a ticket for each gateway.

@@ -110,3 +110,26 @@ func TestPairReportsAGapThatOnlyOneRestartedGatewayHasAnnounced(t *testing.T) {
 		}
 	})
 }
+
+func TestPairStartsWithTheLegThatAnsweredInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pair := &pairConnection{ctx: t.Context()}
+		timely, late := make(chan legEvent, legQueueLength), make(chan legEvent, legQueueLength)
+		pair.legs[0].events, pair.legs[1].events = timely, late
+		timely <- legEvent{}
+		if err := pair.waitForAnswers(); err != nil {
+			t.Fatal(err)
+		}
+		first := legEvent{frameType: native.FrameMessage, payload: []byte("first"), position: streampos.New(1, 3).SelectRecord(1)}
+		second := legEvent{frameType: native.FrameMessage, payload: []byte("second"), position: streampos.New(1, 9).SelectRecord(1)}
+		timely <- first
+		timely <- second
+		late <- legEvent{}
+		late <- second
+		for _, expected := range []string{"first", "second"} {
+			if _, payload, err := pair.readFrame(); string(payload) != expected {
+				t.Fatalf("got %q and error %v, expected %q", payload, err, expected)
+			}
+		}
+	})
+}

@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // restartReceiverOnAir keeps the receiver down for downTime while the source sends, and gives its next process the checkpoint and streams.
@@ -20,7 +22,9 @@ func (p *pair) restartReceiverOnAir(downTime time.Duration, streams ...nodeapi.S
 	p.applyTable(p.receiver)
 	p.isCut, p.receiver.gateway.options.Checkpoint = false, checkpoint
 	p.applyTable(p.receiver, streams...)
-	p.endpoints[timedURL].messages = slices.Concat(previous.messages, p.endpoints[timedURL].messages)
+	if next := p.endpoints[timedURL]; next != previous {
+		next.messages = slices.Concat(previous.messages, next.messages)
+	}
 }
 
 func TestOrderlyRestartKeepsTheStartOfABooking(t *testing.T) {
@@ -50,4 +54,22 @@ func TestOrderlyRestartKeepsTheStartOfABooking(t *testing.T) {
 			p.expectAllDelivered(timedURL)
 		})
 	}
+}
+
+// The managers release an ended stream at once if its only gateway is down, so the next process gets a table without it.
+func TestOrderlyRestartKeepsTheEndOfAReleasedStream(t *testing.T) {
+	const latency = time.Second
+	p := newPair(t, latency)
+	p.send(rateBps/4, 2*latency, 1316)
+	sentCount := len(p.sent)
+	p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted = true })
+	p.restartReceiverOnAir(0)
+	p.advance(2 * latency)
+	var symptom error
+	if lostCount := sentCount - len(p.endpoints[timedURL].messages); lostCount > 0 {
+		if symptom = fmt.Errorf("the last %d of %d messages are lost", lostCount, sentCount); lostCount > sentCount/2+1 {
+			t.Error(symptom)
+		}
+	}
+	knownbug.ExpectFailure(t, "orderly-restart-at-a-handover", symptom)
 }
