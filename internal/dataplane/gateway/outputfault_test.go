@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -78,6 +80,24 @@ func TestTakeoverBeforeTheFirstMessageAwaitsTheDecoder(t *testing.T) {
 	n.getNode("a").isStopped, decoder.freeAt = true, n.now.Add(time.Second)
 	n.advance(4 * time.Second)
 	n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, smoothGap)
+}
+
+func TestTakeoverAwaitsTheIdleTimeoutOfLibsrt(t *testing.T) {
+	const idleTimeout = 5 * time.Second
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.advance(2 * time.Second)
+	startCount := n.packetCount
+	n.getNode("a").isStopped, decoder.freeAt = true, n.now.Add(idleTimeout)
+	n.advance(idleTimeout)
+	maxLostCount := n.packetCount - startCount + 1
+	n.advance(idleTimeout)
+	var symptom error
+	if lostCount := n.finish() - len(n.decoders[exclusiveDecoderURL].messages); lostCount > 0 {
+		if symptom = fmt.Errorf("%d messages are lost", lostCount); lostCount > maxLostCount {
+			t.Errorf("%v, and %d were sent within the idle timeout", symptom, maxLostCount)
+		}
+	}
+	knownbug.ExpectFailure(t, "srt-decoder-notices-a-takeover-late", symptom)
 }
 
 func TestHandoverWaitsUntilThePartnerHasLeftTheSRTDecoder(t *testing.T) {
