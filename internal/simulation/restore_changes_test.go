@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // restoreSchedule makes random changes around a backup. Each input has a programme of its own.
@@ -16,6 +17,8 @@ type restoreSchedule struct {
 	// decoders is keyed by URL.
 	decoders    map[string]*oracle.Output
 	createCount int
+	// drawsOtherKinds makes half of the changes those of drawOtherChange.
+	drawsOtherKinds bool
 }
 
 func (s *restoreSchedule) addEncoder() (url string) {
@@ -45,8 +48,11 @@ func (s *restoreSchedule) drawCreate() admission.CreateStream {
 	return admission.CreateStream{ID: fmt.Sprint("s", s.createCount), Spec: spec}
 }
 
-// drawChange returns a request of any kind. It may be invalid for stream.
+// drawChange returns a request that may be invalid for stream.
 func (s *restoreSchedule) drawChange(stream *state.Stream) admission.Request {
+	if s.drawsOtherKinds && s.random.IntN(2) == 0 {
+		return s.drawOtherChange(stream)
+	}
 	site, otherSite := drawElement(s.random, stream.Spec.Receivers...), fmt.Sprint("g", s.random.IntN(5))
 	var patch api.StreamPatch
 	switch s.random.IntN(14) {
@@ -80,6 +86,45 @@ func (s *restoreSchedule) drawChange(stream *state.Stream) admission.Request {
 		patch.RateMbps, patch.LatencyMs = new(3.0), drawElement(s.random, nil, new(400.0))
 	default:
 		patch.Priority, patch.EndAt = new(3), s.network.readWallClock().Add(time.Hour)
+	}
+	return admission.UpdateStream{ID: stream.ID, Patch: patch}
+}
+
+// drawOtherChange draws what drawChange lacks. Adding that there would change the schedule of each recorded seed.
+func (s *restoreSchedule) drawOtherChange(stream *state.Stream) admission.Request {
+	graph := s.network.state.Graph()
+	link := topology.LinkIndex(s.random.IntN(graph.LinkCount()))
+	var patch api.StreamPatch
+	switch s.random.IntN(11) {
+	case 0:
+		return admission.DerateLink{Link: graph.LinkID(link), Spec: &api.DeratingSpec{CapacityMbps: 3}}
+	case 1:
+		if drains := s.network.state.ListDrains(); len(drains) > 0 {
+			return admission.Undrain{Target: drains[0].Target}
+		}
+		return admission.Drain{Target: graph.LinkID(link), AllowExposed: true}
+	case 2:
+		description := s.network.state.ExportTopology()
+		description.Links[link].CapacityMbps--
+		return admission.ApplyTopology{Topology: description}
+	case 3:
+		patch.Protection = new(api.ProtectionHitless)
+	case 4:
+		patch.BurstMs = new(drawElement(s.random, 100.0, 700))
+	case 5:
+		patch.BackupSource = new("")
+	case 6:
+		patch.BackupSource, patch.BackupInput, patch.SourceMode = new(stream.Spec.Source), new(s.addEncoder()), new(api.SourceModeSwitch)
+	case 7:
+		patch.EndAt = s.network.readWallClock().Add(time.Second)
+	case 8:
+		patch.Labels, patch.Preemptible = map[string]*string{"event": new("cup")}, new(true)
+	case 9:
+		patch.Outputs = map[string]api.URLList{drawElement(s.random, stream.Spec.Receivers...): {}}
+	default:
+		booking := s.drawCreate()
+		booking.Spec.StartAt = s.network.readWallClock().Add(2 * time.Second)
+		return booking
 	}
 	return admission.UpdateStream{ID: stream.ID, Patch: patch}
 }

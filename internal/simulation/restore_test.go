@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -31,12 +32,17 @@ func (nullSigner) VerifyRevocations(nodeapi.Revocations) error { return nil }
 func formatRequest(request admission.Request) []byte { return must.Get(json.Marshal(request)) }
 
 func TestRestoreChangesExactlyThePreviewedOutputs(t *testing.T) {
-	runSeeds(t, *restoreScheduleCount, runRestoreSchedule)
-	t.Run("a receiver has resumed since the backup", func(t *testing.T) { runRestoreSchedule(t, 16) })
+	runSeeds(t, *restoreScheduleCount, func(t *testing.T, seed uint64) { runRestoreSchedule(t, seed, false) })
+	t.Run("a receiver has resumed since the backup", func(t *testing.T) { runRestoreSchedule(t, 16, false) })
 }
 
-func runRestoreSchedule(t *testing.T, seed uint64) {
-	s := &restoreSchedule{decoders: map[string]*oracle.Output{}}
+func TestRestoreAfterOtherKindsOfChange(t *testing.T) {
+	runSeeds(t, *restoreScheduleCount, func(t *testing.T, seed uint64) { runRestoreSchedule(t, seed, true) })
+	t.Run("a gateway becomes its partner's parent again", func(t *testing.T) { runRestoreSchedule(t, 156, true) })
+}
+
+func runRestoreSchedule(t *testing.T, seed uint64, drawsOtherKinds bool) {
+	s := &restoreSchedule{decoders: map[string]*oracle.Output{}, drawsOtherKinds: drawsOtherKinds}
 	s.wideSchedule, s.equipment.Decoders = wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 7)), lastPort: 10_000}, map[uint16]*oracle.Output{}
 	s.network = startNetworkWithOptions(t, s.generateWheel(), Options{Seed: seed, Equipment: &s.equipment})
 	for range 2 {
@@ -76,9 +82,13 @@ func runRestoreSchedule(t *testing.T, seed uint64) {
 // takeBackupBeforeBooking books a stream that starts at once, and returns the state as it would have been hours earlier.
 func (s *restoreSchedule) takeBackupBeforeBooking() *state.State {
 	booking := s.drawCreate()
-	booking.Spec.StartAt = s.network.readWallClock().Add(time.Second)
+	booking.Spec.StartAt, booking.Spec.AllowExposed = s.network.readWallClock().Add(time.Second), s.drawsOtherKinds
 	backup := s.network.state.Clone()
-	submitRequest(s.t, s.network, booking)
+	if err := s.network.Submit(booking); api.IsProblem(err, api.ProblemRefused) {
+		return backup // An earlier change has drained or derated what the booking needs.
+	} else if err != nil {
+		s.t.Fatal(err)
+	}
 	must.Get(admission.Execute(admission.Input{State: backup, Now: booking.Spec.StartAt.Add(-2 * time.Hour)}, booking))
 	return backup
 }

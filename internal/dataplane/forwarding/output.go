@@ -110,7 +110,7 @@ func (o *output) skipTo(now monotime.Time, end uint64) {
 
 func (o *output) advanceTo(next uint64) {
 	if o.next = next; !o.stream.isTransit {
-		o.stream.log.DiscardBefore(next)
+		o.stream.log.ReleaseBefore(next) // The next table may give the gateway a child that lacks them.
 	}
 }
 

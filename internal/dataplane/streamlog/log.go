@@ -226,10 +226,16 @@ func (l *Log) EvictExpired(now monotime.Time) {
 // Release frees the sequences below end that the log learnt of before seenBefore.
 // Unlike evicted ones, ExtendFrom can add them again.
 func (l *Log) Release(end uint64, seenBefore monotime.Time) {
-	base, floor := l.base, l.floor
+	base := l.base
 	for base < min(end, l.next) && l.SeenAt(base) < seenBefore {
 		base++
 	}
+	l.ReleaseBefore(base)
+}
+
+// ReleaseBefore is DiscardBefore, except that ExtendFrom can add those sequences again.
+func (l *Log) ReleaseBefore(base uint64) {
+	floor := l.floor
 	l.DiscardBefore(base)
 	l.floor = floor
 }
