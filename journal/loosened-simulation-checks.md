@@ -11,5 +11,8 @@
 
 The third cannot go altogether. The nodes subscribe 15 s before a start, while the previous booking still has the capacity, and send only markers.
 
+The simulation's driver also reported misdelivery in wide schedules such as 688, because it did not follow an open output to the next stream at its address.
+`TestWideSeedsThatFoundDefects` has that seed, and 225, 854 and 1186, in which a link [degraded without a fault](lag-and-deferral.md#links-that-degrade-without-a-fault).
+
 `emulate` exempts the probe inside a failed gateway, also one of a pair. P3 allows that: it promises the messages to the partner, whose probe is checked in full
 (`TestFailureOfAPairedGatewayDoesNotExemptItsPartner`). It exempts the source's failure because its streams have no backup source.

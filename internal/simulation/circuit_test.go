@@ -142,9 +142,11 @@ func TestLinkTestLosesNothingBehindAThinPolicer(t *testing.T) {
 
 func TestLinkTestAddsOneRoundTripBehindALongThinPolicer(t *testing.T) {
 	t.Parallel()
-	const maxAddedLatency = 70 * time.Millisecond
+	const maxAddedLatency, maxToleratedLatency = 70 * time.Millisecond, 300 * time.Millisecond
 	var symptom error
-	if addedLatency := measureThinPolicerTest(t, 30, 0); addedLatency > maxAddedLatency {
+	if addedLatency := measureThinPolicerTest(t, 30, 0); addedLatency > maxToleratedLatency {
+		t.Errorf("the test added %v of latency, and the open bug at most %v", addedLatency, maxToleratedLatency)
+	} else if addedLatency > maxAddedLatency {
 		symptom = fmt.Errorf("the test added %v of latency, expected at most %v", addedLatency, maxAddedLatency)
 	}
 	knownbug.ExpectFailure(t, "link-test-on-thin-circuit", symptom)

@@ -1,17 +1,14 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
 
@@ -51,32 +48,22 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 
 func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 	for _, test := range []struct {
-		defect     string
-		seed       uint64
-		runChannel func(*process)
-		prefixes   []string
+		defect      string
+		seed        uint64
+		runChannel  func(*process)
+		pattern     string
+		breachCount int
 	}{
-		{"the URL of a drained standby moves to the site", 600, (*process).runOutputChanges, []string{"lost: g4-a:10016 lacks 4 "}},
-		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, []string{"repeated: g2-a:10005 got p0#569 "}},
-		{"the URL of a slow gateway moves to the site", 21119, (*process).runOutputChanges, []string{"repeated: g1-a:10011 got p1#691 "}},
-		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, []string{"repeated: g1:10005 got p0#430 "}},
-		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, []string{"late: g3:10016 got p2#750 "}},
+		{"the URL of a drained standby moves to the site", 600, (*process).runOutputChanges, "^lost: g4-a:10016 lacks 4 ", 1},
+		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, "^repeated: g2-a:10005 got p0#569 .* after p0#574 ", 1},
+		{"the URL of a slow gateway moves to the site", 21119, (*process).runOutputChanges, "^repeated: g1-a:10011 got p1#691 .* after p1#875 ", 1},
+		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, "^repeated: g1:10005 got p0#430 .* after p0#640 ", 1},
+		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, `^late: g3:10016 got p2#750 .* at 8\.6`, 22},
 	} {
 		t.Run(test.defect, func(t *testing.T) {
 			t.Parallel()
 			runCombinedChannels(t, test.seed, func(p *process) {
-				p.markKnownBug = func(violations []oracle.Violation) (others []oracle.Violation) {
-					var symptom error
-					for _, violation := range violations {
-						if text := fmt.Sprint(violation); slices.ContainsFunc(test.prefixes, func(prefix string) bool { return strings.HasPrefix(text, prefix) }) {
-							symptom = errors.New(text)
-						} else {
-							others = append(others, violation)
-						}
-					}
-					knownbug.ExpectFailure(t, "output-changes-beside-drains-and-faults", symptom)
-					return others
-				}
+				p.expectViolations("output-changes-beside-drains-and-faults", map[string]int{test.pattern: test.breachCount})
 				test.runChannel(p)
 			})
 		})

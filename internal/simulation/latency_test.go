@@ -154,15 +154,18 @@ func TestMaxLatencyLeavesTimeForTheBatchesOfBusyGateways(t *testing.T) {
 // A node that often waits for a core lengthens its batch interval up to 8 ms.
 func TestMaxLatencyHoldsAcrossNodesThatWaitForACore(t *testing.T) {
 	t.Parallel()
-	const maxLatency = 200 * time.Millisecond
+	const maxLatency, maxToleratedLatency = 200 * time.Millisecond, 240 * time.Millisecond
 	network := startLongChain(t, maxLatency)
 	for _, node := range network.nodes {
 		network.SetSlowdown(node.id, Slowdown{StopTime: 6 * time.Millisecond, RunTime: 2 * time.Millisecond})
 	}
 	network.Run(40 * time.Second)
 	var symptom error
-	if output := network.getStream("interview").receivers["lax-1:6000"]; output.deliveredAt.Sub(output.sentAt) > maxLatency {
-		symptom = fmt.Errorf("the latency is %v, expected at most %v", output.deliveredAt.Sub(output.sentAt), maxLatency)
+	output := network.getStream("interview").receivers["lax-1:6000"]
+	if latency := output.deliveredAt.Sub(output.sentAt); latency > maxToleratedLatency {
+		t.Errorf("the latency is %v, and with the open bug at most %v", latency, maxToleratedLatency)
+	} else if latency > maxLatency {
+		symptom = fmt.Errorf("the latency is %v, expected at most %v", latency, maxLatency)
 	}
 	knownbug.ExpectFailure(t, "max-latency-omits-hop-time", symptom)
 }

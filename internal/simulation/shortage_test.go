@@ -275,7 +275,7 @@ func runLastingOverload(t *testing.T, network *Network, host *Host, coreCount fl
 func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 	t.Parallel()
 	const streamCount, fittingCount = 20, 12
-	for gatewayID, minKeptCount := range map[string]int{"in": 6, "out": fittingCount} {
+	for gatewayID, minKeptCount := range map[string]int{"in": 8, "out": fittingCount} {
 		t.Run(gatewayID, func(t *testing.T) {
 			description := buildTwoPaths(5)
 			for index := range description.Links {
@@ -294,8 +294,12 @@ func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 			keptIDs := runLastingOverload(t, network, host, host.GetCPUTime().Seconds()*2/3)
 			if t.Logf("%d of %d streams kept every promise: %v", len(keptIDs), streamCount, keptIDs); len(keptIDs) < minKeptCount {
 				t.Errorf("expected at least %d", minKeptCount)
-			} else if len(keptIDs) < fittingCount {
-				knownbug.TolerateFailure(t, "lasting-overload-hurts-too-many-streams", fmt.Errorf("%d streams fit", fittingCount))
+			} else if minKeptCount < fittingCount {
+				var symptom error
+				if len(keptIDs) < fittingCount {
+					symptom = fmt.Errorf("%d streams fit", fittingCount)
+				}
+				knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", symptom)
 			}
 		})
 	}

@@ -6,10 +6,15 @@ import (
 	"time"
 )
 
-// Violation is the first breach of one kind at one output.
-type Violation struct{ Kind, Output, Detail string }
+// Violation has the breaches of one kind at one output. Detail describes the first.
+type Violation struct {
+	Kind, Output, Detail string
+	BreachCount          int
+}
 
-func (v Violation) String() string { return fmt.Sprintf("%s: %s %s", v.Kind, v.Output, v.Detail) }
+func (v Violation) String() string {
+	return fmt.Sprintf("%s: %s %s; breach_count=%d", v.Kind, v.Output, v.Detail, v.BreachCount)
+}
 
 // Result is the verdict on a Record.
 type Result struct {
@@ -47,8 +52,10 @@ type outputChecker struct {
 }
 
 func (c outputChecker) addViolation(kind, format string, arguments ...any) {
-	if !slices.ContainsFunc(c.result.Violations, func(v Violation) bool { return v.Kind == kind && v.Output == c.output.Name }) {
-		c.result.Violations = append(c.result.Violations, Violation{kind, c.output.Name, fmt.Sprintf(format, arguments...)})
+	if index := slices.IndexFunc(c.result.Violations, func(v Violation) bool { return v.Kind == kind && v.Output == c.output.Name }); index >= 0 {
+		c.result.Violations[index].BreachCount++
+	} else {
+		c.result.Violations = append(c.result.Violations, Violation{kind, c.output.Name, fmt.Sprintf(format, arguments...), 1})
 	}
 }
 
