@@ -14,13 +14,15 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
-var requestSeedCount = flag.Uint64("request-seeds", 1, "number of seeds from 0 for TestRandomRequestsKeepEveryInvariant")
+var requestSeedCount = flag.Uint64("request-seeds", 1, "number of seeds from 0 for each test of random requests")
 
 // requestGenerator draws valid and invalid requests of every kind that changes streams or the network.
 type requestGenerator struct {
 	*cluster
 	random *rand.Rand
 	signer admission.RevocationSigner
+	// drawsOtherKinds makes two in five requests those of drawOtherRequest.
+	drawsOtherKinds bool
 }
 
 func drawElement[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -101,6 +103,9 @@ func (g requestGenerator) drawTopology() api.Topology {
 }
 
 func (g requestGenerator) drawAnyRequest() admission.Request {
+	if g.drawsOtherKinds && g.random.IntN(5) < 2 {
+		return g.drawOtherRequest()
+	}
 	id, graph := fmt.Sprint("s", g.random.IntN(16)), g.Graph()
 	target, link := graph.FailureID(topology.FailureIndex(g.random.IntN(graph.FailureCount()))), graph.LinkID(topology.LinkIndex(g.random.IntN(graph.LinkCount())))
 	startAt, endAt := g.drawTimes()

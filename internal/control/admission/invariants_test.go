@@ -27,12 +27,8 @@ func TestRandomRequestsKeepEveryInvariant(t *testing.T) {
 	slices.Sort(seeds)
 	for _, seed := range slices.Compact(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			g := requestGenerator{newCluster(t, newRandomTestTopology(t)), rand.New(rand.NewPCG(seed, 1)), signer}
-			for range 300 {
-				g.runRandomStep()
-				g.readEveryView()
-				g.checkSnapshotLedger()
-			}
+			g := requestGenerator{newCluster(t, newRandomTestTopology(t)), rand.New(rand.NewPCG(seed, 1)), signer, false}
+			g.runRandomSteps()
 			for event := range g.IterateEvents() {
 				eventCounts[event.Kind]++
 			}
@@ -40,6 +36,18 @@ func TestRandomRequestsKeepEveryInvariant(t *testing.T) {
 	}
 	if t.Log(eventCounts); min(eventCounts[api.EventStreamPreempted], eventCounts[api.EventStreamRestored], eventCounts[api.EventLinkOverbooked], eventCounts[api.EventDrainBooked]) == 0 {
 		t.Error("the runs lack a pre-emption, a restoration, an overbooked link or a window")
+	}
+}
+
+func formatJSON(value any) []byte { return must.Get(json.Marshal(value)) }
+
+func (g requestGenerator) runRandomSteps() {
+	for range 300 {
+		previous := g.Clone()
+		g.runRandomStep()
+		g.readEveryView()
+		g.checkSnapshotLedger()
+		g.checkTableDiffs(previous)
 	}
 }
 
@@ -90,7 +98,7 @@ func (c *cluster) requireProblem(err error) api.Problem {
 }
 
 func (c *cluster) checkRequest(request admission.Request) {
-	description, hash := fmt.Sprintf("%T %s", request, must.Get(json.Marshal(request))), must.Get(c.ComputeHash())
+	description, hash := fmt.Sprintf("%T %s", request, formatJSON(request)), must.Get(c.ComputeHash())
 	_, err := admission.DryRun(c.newInput(), request)
 	preview := c.requireProblem(err)
 	c.checkRemedies(request, preview, description)

@@ -198,23 +198,48 @@ func TestHeldAdministrativeChangeIsRejectedAsExpired(t *testing.T) {
 	}
 }
 
-func TestHeldAttemptOfFollowerHasNoEffect(t *testing.T) {
-	proxy := newHoldingProxy()
-	f := startFixtureWithOptions(t, managertest.Options{ManagerCount: 3, RunManager: proxy.runManager})
-	f.managerID = f.findFollower()
-	changes := f.prepareChanges()
+// forceElection restarts both followers. Unlike replaceLeader, it keeps the connections to the leader open.
+func (f fixture) forceElection() {
+	f.managerID = f.GetStatus().Leader
+	followerIDs := slices.DeleteFunc(slices.Collect(maps.Keys(f.Config.API)), func(id string) bool { return id == f.managerID })
+	for _, id := range followerIDs {
+		f.Stop(id)
+	}
+	f.WaitUntil("the leader has stepped down", func() bool { return f.sendRequest("GET /readyz", "").status == http.StatusServiceUnavailable })
+	for _, id := range followerIDs {
+		f.StartManager(id)
+	}
+	f.WaitUntil("each manager has a leader", func() bool {
+		return !slices.ContainsFunc(followerIDs, func(id string) bool {
+			f.managerID = id
+			return f.sendRequest("GET /readyz", "").status != http.StatusOK
+		})
+	})
+}
 
-	proxy.isHolding.Store(true)
-	var attempts sync.WaitGroup
-	for _, change := range changes {
-		attempts.Go(func() { f.sendRequest(change.request.line, change.request.body) })
+func TestHeldAttemptOfFollowerHasNoEffect(t *testing.T) {
+	for name, changesLeader := range map[string]bool{"same leader": false, "new leader": true} {
+		t.Run(name, func(t *testing.T) {
+			proxy := newHoldingProxy()
+			f := startFixtureWithOptions(t, managertest.Options{ManagerCount: 3, RunManager: proxy.runManager})
+			f.managerID = f.findFollower()
+			changes := f.prepareChanges()
+
+			proxy.isHolding.Store(true)
+			var attempts sync.WaitGroup
+			for _, change := range changes {
+				attempts.Go(func() { f.sendRequest(change.request.line, change.request.body) })
+			}
+			attempts.Wait()
+			for _, change := range changes {
+				f.completeRequest(change.request)
+			}
+			if f.undoChanges(changes); changesLeader {
+				f.forceElection()
+			}
+			f.releaseAttempts(proxy)
+		})
 	}
-	attempts.Wait()
-	for _, change := range changes {
-		f.completeRequest(change.request)
-	}
-	f.undoChanges(changes)
-	f.releaseAttempts(proxy)
 }
 
 func TestRetryWithIdempotencyKeyHasNoSecondEffect(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,6 +147,35 @@ func TestPreviousEpochElectsNoLeaderAfterARestore(t *testing.T) {
 				c.waitForConvergence()
 			})
 		})
+	}
+}
+
+func TestReplicasStartInAnyOrderAfterARecovery(t *testing.T) {
+	for _, command := range []string{"restore", "new-epoch"} {
+		for _, order := range []string{"m1 m2 m3", "m1 m3 m2", "m2 m1 m3", "m2 m3 m1", "m3 m1 m2", "m3 m2 m1"} {
+			t.Run(command+" on m1, then "+order, func(t *testing.T) {
+				runClusterTest(t, 3, 4, func(t *testing.T, c *testCluster) {
+					backup := c.takeBackup()
+					c.waitForConvergence()
+					c.stopReplicas("m1", "m2", "m3")
+					var err error
+					if command == "restore" {
+						_, err = c.buildRecovery("m1").RestoreBackup(t.Context(), bytes.NewReader(backup))
+					} else {
+						_, err = c.buildRecovery("m1").RecoverLog(t.Context())
+					}
+					c.require(err)
+					for id := range strings.FieldsSeq(order) {
+						c.startReplicas(id)
+						if time.Sleep(settleTime); c.findLeader() != "" {
+							c.commit("after the start of " + id)
+						}
+					}
+					c.commit("with every replica")
+					c.waitForConvergence()
+				})
+			})
+		}
 	}
 }
 
