@@ -30,4 +30,4 @@ Rejected: a file at the source, which an empty disk loses; a log entry for each 
 **Open:** the end is soft state, so it is lost if the source restarts and, before or afterwards, the leader changes or does not answer
 (`TestReceiverEndsIfTheSourceAndTheLeaderHaveLostTheEnd`, marked as expected to fail).
 
-`TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost` has one manager, so that an election cannot trigger that bug. It was also given 30 s for each site in place of 15 s in all, and a wait for the leader.
+`TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost` has one manager, so that an election cannot trigger that bug. It waits for the leader to have the end only if the sender took the 1 s after which the source confirms without it.

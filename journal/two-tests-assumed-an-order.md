@@ -6,3 +6,7 @@ Each failed once in twelve copies of the process tests. In both cases the produc
   The test now accepts that one discontinuity, and still requires the revocation within 2 s.
 - `TestOperatorSeesADeadStandbyAndSwitchesByHand`: It expected the first incident at the receiving site. The source's site has its own, which is earlier and usually reached the managers later.
   The test now waits for the receiver's, and checks the site of every incident.
+
+With four clusters on two cores, the second test still failed 2 of 20 runs: the stream returned to its primary input within a second of the manual switch.
+In the one later run that recorded this, a stall had paused the test's own encoder for 218 ms, which is a loss of signal. The encoders now measure their pauses,
+and only a measured pause excuses that switch, or an `input-lost` at the source. With six clusters, the encoders pause for seconds and the test can still fail.

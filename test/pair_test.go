@@ -126,15 +126,20 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 	input, backupInput := harness.FindFreeUDPAddress(t), harness.FindFreeUDPAddress(t)
 	cluster.RunCommand("stream", "create", "final", "--source", "studio-b", "--input", "udp://"+input, "--backup-source", "studio", "--backup-input", "udp://"+backupInput,
 		"--receivers", "east", "--rate-mbps", "3", "--wait")
-	harness.StartRTPSender(t, input)
+	sender := harness.StartRTPSender(t, input)
 	harness.WaitUntil(t, "stream show warns of the standby", func() bool { return strings.Contains(cluster.RunCommand("stream", "show", "final"), "has no standby") })
 	waitForAlarm(t, cluster, api.AlarmStandbyLost, "final")
 
-	harness.StartRTPSender(t, backupInput)
+	backupSender := harness.StartRTPSender(t, backupInput)
 	cluster.RunCommand("stream", "switch", "final", "backup")
+	// A stall of the host also pauses the test's encoders. From 80 ms on it can cause a switch, and from 300 ms on it is an incident.
+	getLongestPause := func() time.Duration { return max(sender.GetLongestPause(), backupSender.GetLongestPause()) }
 	harness.WaitUntil(t, "the backup input is on air, after one discontinuity", func() bool {
 		stream := must.Get(cluster.Client.GetStream(t.Context(), "final"))
-		return len(stream.Warnings) == 0 && stream.InputStatus.IsStandby && !stream.BackupInputStatus.IsStandby && stream.ReceiverStatus["east"].DiscontinuityCount == 1
+		if len(stream.Warnings) == 0 && stream.InputStatus.IsStandby && !stream.BackupInputStatus.IsStandby && stream.ReceiverStatus["east"].DiscontinuityCount == 1 {
+			return true
+		}
+		return getLongestPause() >= 80*time.Millisecond && strings.Contains(cluster.RunCommand("stream", "report", "final"), "from the backup to the primary input")
 	})
 	// The source and the receiver each record the switch, and their records reach the managers in either order.
 	var incidents []api.Incident
@@ -145,7 +150,8 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 		})
 	})
 	if slices.ContainsFunc(incidents, func(incident api.Incident) bool {
-		return incident.Site != "east" && (incident.Site != "studio" || incident.Cause != api.CauseSourceSwitch)
+		isExpectedAtSource := incident.Cause == api.CauseSourceSwitch || (incident.Cause == api.CauseInputLost && getLongestPause() >= 300*time.Millisecond)
+		return incident.Site != "east" && (incident.Site != "studio" || !isExpectedAtSource)
 	}) {
 		t.Errorf("the incidents are %+v, expected them under the pairs' sites, and only the switch at the source", incidents)
 	}

@@ -156,14 +156,16 @@ func TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost(t *testing.T) {
 	cluster := harness.StartCluster(t, transmissionTopology+"managers: [{id: manager-1}]\n")
 	sent := transmission{streamID: "file", file: bytes.Repeat([]byte("content"), 1000), partCount: 1}
 	cluster.CreateStream(sent.streamID, api.StreamSpec{Source: "studio", Receivers: []string{"east", "west"}, RateMbps: 1})
+	const endTimeout = 15 * time.Second
+	var deadline time.Time
 	waits := map[string]func() reception{}
 	for site := range transmissionGateways {
 		wait, stop := startReceiveCommand(t, cluster, sent.streamID, site)
 		waits[site] = func() reception {
-			timer := time.AfterFunc(harness.Timeout, stop)
+			timer := time.AfterFunc(time.Until(deadline), stop)
 			got := wait()
 			if !timer.Stop() {
-				t.Errorf("receive at %s has not ended after %v", site, harness.Timeout)
+				t.Errorf("receive at %s has not ended %v after the last restart", site, endTimeout)
 			}
 			return got
 		}
@@ -172,14 +174,18 @@ func TestReceiversLearnOfAnEndThatTheSourceGatewayHasLost(t *testing.T) {
 	for _, command := range []string{"kill east-a", "kill east-b", "restart east-a", "restart east-b", "kill west"} {
 		cluster.RunCommand(strings.Fields("fault " + command)...)
 	}
-	sent.send(t, cluster)
-	harness.WaitUntil(t, "the leader has the end", func() bool {
-		stream, err := cluster.Client.GetStream(t.Context(), sent.streamID)
-		return err == nil && stream.InputStatus != nil && stream.InputStatus.LastFinish.ID != 0
-	})
+	sentAt := time.Now()
+	// The source confirms an end before the leader has it only after waiting for 1 s.
+	if sent.send(t, cluster); time.Since(sentAt) >= time.Second {
+		harness.WaitUntil(t, "the leader has the end", func() bool {
+			stream, err := cluster.Client.GetStream(t.Context(), sent.streamID)
+			return err == nil && stream.InputStatus != nil && stream.InputStatus.LastFinish.ID != 0
+		})
+	}
 	for _, command := range []string{"kill studio", "restart studio --disk empty", "restart west"} {
 		cluster.RunCommand(strings.Fields("fault " + command)...)
 	}
+	deadline = time.Now().Add(endTimeout)
 	for site, wait := range waits {
 		if got := wait(); got.isComplete != bytes.Equal(got.output, sent.file) {
 			t.Errorf("%s: isComplete is %t, with %d of %d bytes: %q", site, got.isComplete, len(got.output), len(sent.file), got.report)

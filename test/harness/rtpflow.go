@@ -31,7 +31,12 @@ const (
 // RTPSender is an ST 2022-7 encoder. The timestamp of each packet is its index.
 type RTPSender struct {
 	SentCount atomic.Int64
+	// longestPause is in nanoseconds.
+	longestPause atomic.Int64
 }
+
+// GetLongestPause returns an upper bound of the time between two packets so far. A stall of the host raises it.
+func (s *RTPSender) GetLongestPause() time.Duration { return time.Duration(s.longestPause.Load()) }
 
 // StartRTPSender sends the same packets to each of addresses until the test ends.
 func StartRTPSender(t testing.TB, addresses ...string) *RTPSender {
@@ -39,8 +44,9 @@ func StartRTPSender(t testing.TB, addresses ...string) *RTPSender {
 	startGoroutine(t, func(ctx context.Context) {
 		defer socket.Close()
 		packet := append([]byte{0x80, 33}, make([]byte, rtpPacketSize-2)...)
+		previousAt := time.Now()
 		for dueAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Until(dueAt)) {
-			index := sender.SentCount.Add(1) - 1
+			index, startedAt := sender.SentCount.Add(1)-1, time.Now()
 			binary.BigEndian.PutUint16(packet[2:], uint16(firstRTPSequence+index))
 			binary.BigEndian.PutUint32(packet[4:], uint32(index))
 			for _, address := range addresses {
@@ -48,7 +54,8 @@ func StartRTPSender(t testing.TB, addresses ...string) *RTPSender {
 					t.Errorf("send packet %d: %v", index, err)
 				}
 			}
-			dueAt = dueAt.Add(RTPInterval)
+			sender.longestPause.Store(max(sender.longestPause.Load(), int64(time.Since(previousAt))))
+			dueAt, previousAt = dueAt.Add(RTPInterval), startedAt
 		}
 	})
 	return sender
