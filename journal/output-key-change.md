@@ -8,4 +8,4 @@
 - **Rejected.** Dividing the messages by the source's mark. That is exact only if both tables arrive within the latency, and needs two bindings of one SRT address.
 - **Wrong guess.** That both gateways are present. 3 of 300 schedules repeated messages, because one that returned from a fault still waited under the old key, or its partner had stopped waiting.
 - **Later.** [A move from one gateway's key straight to the other's](move-between-two-gateway-keys.md).
-- **Test.** `TestOutputChangesItsKeyWithoutLossOrRepeats`, and `TestCombinedSchedulesWithOutputChanges`.
+- **Test.** `TestOutputChangesItsKeyWithoutLossOrRepeats`, and `TestCombinedSchedulesWithOutputChanges`. If the URL does not keep its interval, 17 of its first 30 seeds fail.

@@ -22,6 +22,8 @@ On eight cores the refusal went from 26.5 s to 2.6 s. An open-ended request that
 **One slow request for each core** still held every planner. A request now gives up its planner after 1 s, and continues on one of as many slow ones.
 If none is free for 2 s, it is `overloaded`.
 
+At `bd7f0b3` on eight cores, the leader stayed below 590 MiB in those three cases. Other requests took at most 0.9 s beside the refusals, 0.04 s beside the preview and 0.7 s beside the label.
+
 **Limit.** A change of risk groups or of a pair's links still sums all plans.
 
 **Tests.** `TestPreviewEndsWithItsClientOrItsTimeoutAndDelaysNoCreate`, `TestRefusalOmitsTheSuggestionsThatAreOverdue`,
