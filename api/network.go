@@ -129,6 +129,8 @@ type Drain struct {
 	ExposedStreams []string `json:"exposed_streams"`
 	// BlockedStreams have no plan that avoids the target.
 	BlockedStreams []string `json:"blocked_streams"`
+	// Warnings names the moving or blocked streams whose decoders an operator must move to a gateway's partner.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // TopologyDiff lists the ids that a topology change adds, removes and modifies.

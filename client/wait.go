@@ -12,6 +12,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/idlist"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -78,7 +79,8 @@ func (c *Client) WaitUntilDrainedAt(ctx context.Context, target string, startAt 
 	var drain api.Drain
 	err := pollUntil(ctx, func() (err error) {
 		if drain, err = c.GetDrainAt(ctx, target, startAt); err == nil && (drain.Drained || !drain.StartAt.IsZero()) && len(drain.MovingStreams) > 0 {
-			return newPendingError("%d streams are still moving off %s", len(drain.MovingStreams), target)
+			summary := fmt.Sprintf("%d streams are still moving off %s (%s)", len(drain.MovingStreams), target, idlist.Format(drain.MovingStreams))
+			return pendingError(strings.Join(append([]string{summary}, drain.Warnings...), "; "))
 		}
 		return err
 	})

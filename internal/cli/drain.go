@@ -106,6 +106,9 @@ func writeDrain(output io.Writer, drain api.Drain, verb string) error {
 	table.addRow("Moving streams:", formatIDList(drain.MovingStreams))
 	table.addRow("Exposed streams:", strings.Join(drain.ExposedStreams, ", "))
 	table.addRow("Blocked streams:", strings.Join(drain.BlockedStreams, ", "))
+	for _, warning := range drain.Warnings {
+		table.addRow("Warning:", warning)
+	}
 	verdict := "unsafe to power off: streams are still moving (--wait waits for them)"
 	switch {
 	case drain.SafeToPowerOff:

@@ -72,7 +72,7 @@ func listDependentGateways(current *state.State, drains []state.Drain, health *H
 		outages = health.listPossibleOutages(current.Graph(), current.Outage())
 	}
 	graph := current.Graph()
-	for _, gateway := range listDrainedGateways(graph, selectConcurrentDrains(graph, drains, stream, generations, poweredOff), stream) {
+	for _, gateway := range state.ListDrainedGateways(graph, selectConcurrentDrains(graph, drains, stream, generations, poweredOff), stream) {
 		if stream.Base().Plan.IncludesNode(gateway) { // A drained gateway stays in its plans.
 			outages = append(outages, current.Outage().Union(coverage.NewOutage(graph, graph.NodeID(gateway))))
 		}

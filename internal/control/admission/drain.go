@@ -259,6 +259,7 @@ func assessDrain(current *state.State, health *Health, target string, startAt *t
 	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0 &&
 		(drain.AllowExposed || len(document.ExposedStreams) == 0)
+	document.Warnings = listDecoderWarnings(current, health, failure, document)
 	return document, nil
 }
 
@@ -301,6 +302,7 @@ func PreviewDrain(in Input, request Drain) (api.Drain, error) {
 	// The reports tell what blocks the drain, but not that the leases will have moved.
 	reported, _ := DescribeDrain(driver.State(), in.Health, drain.Target, &drain.StartAt)
 	preview.BlockedStreams, preview.SafeToPowerOff = reported.BlockedStreams, preview.SafeToPowerOff && len(reported.BlockedStreams) == 0
+	preview.Warnings = reported.Warnings
 	slices.Sort(affected)
 	preview.Drained, preview.Drains = before.Drained, state.DescribeDrains(booked)
 	preview.MovingStreams = selectReplannedIDs(subtractIDs(affected, preview.BlockedStreams), in.State, driver.State())

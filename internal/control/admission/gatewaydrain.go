@@ -38,12 +38,39 @@ func describeGatewayDrain(current *state.State, health *Health, drain state.Drai
 		}
 	}
 	document.SafeToPowerOff = document.Drained && len(document.MovingStreams)+len(document.BlockedStreams) == 0
+	document.Warnings = listDecoderWarnings(current, health, target, *document)
+}
+
+// listDecoderWarnings names, for each gateway in target, the pending streams of document whose decoders an operator must move.
+func listDecoderWarnings(current *state.State, health *Health, target topology.FailureIndex, document api.Drain) (warnings []string) {
+	graph := current.Graph()
+	for _, element := range graph.Elements(target) {
+		gateway, _ := graph.FailedNode(element)
+		if !graph.IsGatewayFailure(element) || !graph.HasPartner(gateway) {
+			continue
+		}
+		partner, _ := graph.FindPartner(gateway)
+		ids := slices.DeleteFunc(slices.Concat(document.MovingStreams, document.BlockedStreams), func(id string) bool {
+			stream := current.FindStream(id)
+			if stream == nil { // It has been deleted.
+				return true
+			}
+			_, lacksDecoders := health.assessPartnerOutputs(gateway, partner, stream)
+			return !lacksDecoders
+		})
+		if len(ids) > 0 && !current.Outage().ContainsNode(partner) {
+			warnings = append(warnings, fmt.Sprintf("%[1]s: more outputs reach a decoder at %[2]s than at %[3]s; connect the decoder to %[3]s, "+
+				"or close the outputs at %[2]s with 'treecast stream update ID --remove-outputs %[2]s' and add them again after the undrain",
+				formatIDs(ids), graph.NodeID(gateway), graph.NodeID(partner)))
+		}
+	}
+	return warnings
 }
 
 // assessGateways reports whether a gateway in the target of drain has yet to hand stream over, and whether stream cannot do without one.
 func assessGateways(current *state.State, health *Health, drain state.Drain, stream *state.Stream) (isMoving, isBlocked bool) {
 	graph, inForce := current.Graph(), drain
-	if inForce.IsPending = false; !isAffectedByGatewayDrain(stream, inForce) {
+	if inForce.IsPending = false; !state.IsAffectedByGatewayDrain(stream, inForce) {
 		return false, false
 	}
 	target, _ := graph.FindFailure(drain.Target)
@@ -75,53 +102,22 @@ func assessGateways(current *state.State, health *Health, drain state.Drain, str
 	return isMoving, false
 }
 
-// isAffectedByGatewayDrain is drain.AppliesTo, except that a drain without an end is expected to end before the dormant bookings start.
-func isAffectedByGatewayDrain(stream *state.Stream, drain state.Drain) bool {
-	return drain.AppliesTo(stream) && (stream.IsInTables() || (!drain.EndAt.IsZero() && !stream.IsPreempted()))
-}
-
 // checkDrainedGateways refuses to give a drained gateway the only input or the only own outputs of stream, because it may be powered off at any time.
-// previous is nil for a create. A stream that has not started is admitted, because the drain may end first.
+// previous is nil for a create. A stream that has not started is admitted with a warning, because the drain may end first.
 func (in Input) checkDrainedGateways(previous, stream *state.Stream) error {
 	graph := in.State.Graph()
 	if stream.Phase != state.PhaseStarted || stream.Spec.AllowExposed {
 		return nil
 	}
-	for _, gateway := range listDrainedGateways(graph, in.State.ListDrains(), stream) {
-		isInForce := in.State.IsElementDrained(graph.NodeFailure(gateway))
-		if isInForce && dependsOnGateway(graph, stream, gateway) && (previous == nil || !dependsOnGateway(graph, previous, gateway)) {
+	for _, gateway := range in.State.ListRequiredDrainedGateways(stream) {
+		if previous == nil || state.DescribeGatewayDependency(graph, previous, gateway) == "" {
 			return in.explainRefusal(&refusedPlan{streamID: stream.ID}, &planner.Refusal{
 				Reason: planner.ReasonExposed, Failures: []topology.FailureIndex{graph.NodeFailure(gateway)}, Message: fmt.Sprintf(
-					"gateway %s is drained, and would have the stream's only input or its site's only outputs; use its partner, or undrain it", graph.NodeID(gateway)),
+					"gateway %s is drained, and would have %s; use its partner, or undrain it", graph.NodeID(gateway), state.DescribeGatewayDependency(graph, stream, gateway)),
 			})
 		}
 	}
 	return nil
-}
-
-// listDrainedGateways returns the gateways of pairs that drains allow to be powered off while stream runs.
-func listDrainedGateways(graph *topology.Graph, drains []state.Drain, stream *state.Stream) (gateways []topology.NodeIndex) {
-	for _, drain := range drains {
-		target, _ := graph.FindFailure(drain.Target)
-		for _, element := range graph.Elements(target) {
-			if gateway, _ := graph.FailedNode(element); graph.IsGatewayFailure(element) && graph.HasPartner(gateway) && isAffectedByGatewayDrain(stream, drain) {
-				gateways = append(gateways, gateway)
-			}
-		}
-	}
-	return gateways
-}
-
-// dependsOnGateway reports whether the specification of stream leaves no way for the partner of gateway to replace it.
-func dependsOnGateway(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) bool {
-	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
-	return (source == gateway && (backup == topology.NoNode || backup == gateway)) || hasUnpairedOutputs(graph, stream, gateway)
-}
-
-// hasUnpairedOutputs reports whether gateway has outputs of its own, and its partner has none.
-func hasUnpairedOutputs(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) bool {
-	partner, _ := graph.FindPartner(gateway)
-	return len(getOwnOutputs(graph, stream, gateway)) > 0 && len(getOwnOutputs(graph, stream, partner)) == 0
 }
 
 // listConcurrentTargets returns what other drains allow to be powered off at the same time as the target of drain.
@@ -144,7 +140,7 @@ func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, strea
 	if h == nil || stream.Phase != state.PhaseStarted || h.outage.ContainsNode(gateway) {
 		return false, false
 	}
-	ownURLs, partnerURLs := getOwnOutputs(h.graph, stream, gateway), getOwnOutputs(h.graph, stream, partner)
+	ownURLs, partnerURLs := state.GetOwnOutputs(h.graph, stream, gateway), state.GetOwnOutputs(h.graph, stream, partner)
 	own, isKnown := h.GetReceivers(gateway)[stream.Number]
 	_, ownFailedCount := countOutputs(own, ownURLs)
 	if ownFailedCount == len(ownURLs) || (isKnown && !isReceiving(own)) {
@@ -156,14 +152,6 @@ func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, strea
 	lacksDecoders = len(partnerURLs)-failedCount < min(len(partnerURLs), len(ownURLs)-ownFailedCount)
 	return lacksDecoders || h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || reportedCount < len(partnerURLs) ||
 		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number), lacksDecoders
-}
-
-// getOwnOutputs returns the URLs that only gateway sends. A gateway with its site's id has none, because those under that id move with the lease.
-func getOwnOutputs(graph *topology.Graph, stream *state.Stream, gateway topology.NodeIndex) api.URLList {
-	if id := graph.NodeID(gateway); findSiteID(graph, id) != id {
-		return stream.Spec.Outputs[id]
-	}
-	return nil
 }
 
 // isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.

@@ -1,6 +1,8 @@
 package admission_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +119,15 @@ func TestGatewayDrainNeedsAPartnerWhoseDecodersGetTheStream(t *testing.T) {
 		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != test.isSafe || preview.SafeToPowerOff != test.isSafe {
 			t.Errorf("%s: the drain is %+v and its preview %+v, expected safe_to_power_off %v", name, drain, preview, test.isSafe)
 		}
+		for _, document := range []api.Drain{preview, must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil))} {
+			if text := strings.Join(document.Warnings, "; "); test.isSafe != (text == "") || test.isSafe == strings.Contains(text, "news: more outputs reach a decoder at A than at B") {
+				t.Errorf("%s: the warnings are %q, expected the cause only for an unsafe drain", name, text)
+			}
+		}
+		c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"A": nil}}})
+		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); !drain.SafeToPowerOff || len(drain.Warnings) > 0 {
+			t.Errorf("%s: the drain is %+v without outputs at A, expected it to be safe", name, drain)
+		}
 	}
 }
 
@@ -224,4 +235,33 @@ func TestLaterWindowOfAGatewayBlocksNoDrain(t *testing.T) {
 			t.Errorf("the preview for the times %v is %+v, expected it to be safe", times, preview)
 		}
 	}
+}
+
+func TestBookingThatDependsOnADrainedGatewayHasAWarning(t *testing.T) {
+	c, fromGateway, toGateway := newPairCluster(t), newSpec(1, "A", "S"), newSpec(1, "S", "P")
+	toGateway.Outputs = map[string]api.URLList{"P": {"udp://192.0.2.1:6000"}, "A": {"udp://192.0.2.1:6002"}}
+	c.mustSubmit(admission.Drain{Target: "A"})
+	c.mustSubmit(admission.Drain{Target: "A", StartAt: c.now.Add(time.Minute), EndAt: c.now.Add(time.Hour)})
+	if message := c.expectProblem(admission.CreateStream{ID: "now", Spec: toGateway}, api.ProblemRefused).Refusal.Message; !strings.Contains(message, "outputs under its own id") {
+		t.Errorf("the refusal is %q, expected it to name the gateway's own outputs", message)
+	}
+	for _, test := range []struct {
+		id       string
+		spec     api.StreamSpec
+		delay    time.Duration
+		expected []string
+	}{
+		{"input", fromGateway, 2 * time.Second, []string{"gateway A is drained, and has the stream's only input"}},
+		{"output", toGateway, 2 * time.Second, []string{"gateway A is drained, and has outputs under its own id while its partner has none"}},
+		{"partner", newSpec(1, "B", "S"), 2 * time.Second, nil},
+		{"tomorrow", fromGateway, 24 * time.Hour, nil},
+	} {
+		test.spec.StartAt = c.now.Add(test.delay)
+		c.mustSubmit(admission.CreateStream{ID: test.id, Spec: test.spec})
+		warnings := slices.DeleteFunc(c.getStream(test.id).Warnings, func(warning string) bool { return strings.Contains(warning, "maintenance window") })
+		expectIDs(t, "warnings of "+test.id, warnings, test.expected...)
+	}
+	c.mustSubmit(admission.Undrain{Target: "A"})
+	c.mustSubmit(admission.Undrain{Target: "A"})
+	expectIDs(t, "warnings after the undrain", c.getStream("input").Warnings)
 }

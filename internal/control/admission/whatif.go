@@ -53,7 +53,7 @@ func containsEndpoint(current *state.State, failure topology.FailureIndex, strea
 		if _, hasPartner := base.FindNode(partner); !hasPartner || !survives(partner) {
 			return true
 		}
-		return hasUnpairedOutputs(graph, stream, receiver)
+		return state.HasUnpairedOutputs(graph, stream, receiver)
 	})
 }
 

@@ -144,6 +144,7 @@ interface Drain {
   moving_streams: string[];
   exposed_streams: string[];
   blocked_streams: string[];
+  warnings?: string[];
 }
 
 interface Derating {

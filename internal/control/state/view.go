@@ -29,7 +29,7 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 
 // SummarizeStream is DescribeStream without the plan and its timing.
 func (s *State) SummarizeStream(stream *Stream) api.Stream {
-	exposed, warnings := s.ListExposedFailures(stream), s.listWindowWarnings(stream)
+	exposed, warnings := s.ListExposedFailures(stream), append(s.listWindowWarnings(stream), s.listDrainedGatewayWarnings(stream)...)
 	s = s.SelectConditions(stream)
 	document := api.Stream{
 		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: stream.GetState(), ExposedFailures: []string{}, Warnings: warnings,

@@ -149,7 +149,8 @@ export function assessDerating(derating) {
 export function describeDrainProgress(progress) {
   const exposed = "exposed_streams" in progress ? progress.exposed_streams : [];
   const lists = { moving: progress.moving_streams, "exposed without it": exposed, "cannot move": progress.blocked_streams };
-  return joinParts(Object.entries(lists).map(([name, ids]) => ids.length > 0 && `${name}: ${formatIds(ids)}`), "; ");
+  const warnings = "exposed_streams" in progress ? (progress.warnings ?? []) : [];
+  return joinParts([...Object.entries(lists).map(([name, ids]) => ids.length > 0 && `${name}: ${formatIds(ids)}`), ...warnings], "; ");
 }
 
 /**
