@@ -58,7 +58,7 @@ func (in Input) planBypassOn(reserved *ledger.Ledger, stream *state.Stream, base
 	} else {
 		bypass.Plan, bypass.IsPartial, err = findPartialPlan(reserved, request, in.Options.Planner)
 	}
-	if err == nil && len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), bypass.Plan, request.Receivers) {
+	if err == nil && len(stream.Generations) > 0 && omitsServedReceiver(in.State, stream.Newest(), bypass.Plan, listRequiredReceivers(in.State, base, request)) {
 		err = errors.New("no bypass fits that reaches every receiver of the current one")
 	}
 	return bypass, err
@@ -93,6 +93,18 @@ func (in Input) completeBypass(stream *state.Stream) []state.Generation {
 		return []state.Generation{bypass}
 	}
 	return nil
+}
+
+// listRequiredReceivers returns the receivers that a bypass for request must keep if the current one serves them:
+// those that a source has another path to, and those that base does not deliver and whose every path is drained.
+func listRequiredReceivers(current *state.State, base state.Generation, request planner.Request) []topology.NodeIndex {
+	remote, hasUndrainedPath := request.RemoteBackup, current.Outage().Union(current.Excluded()).MarkReachable(request.Source)
+	return slices.DeleteFunc(slices.Concat(request.Receivers, base.Plan.ListReceivers(current.Graph())), func(receiver topology.NodeIndex) bool {
+		isOmitted := !slices.Contains(request.Receivers, receiver) ||
+			(remote != nil && slices.Contains(remote.OmittedBySource, receiver) && slices.Contains(remote.OmittedByBackup, receiver))
+		// addBypass makes a second attempt for a receiver that is omitted only because of an unstable link.
+		return isOmitted && (current.Outage().Delivers(base.Plan, receiver) || hasUndrainedPath[receiver])
+	})
 }
 
 // omitsServedReceiver reports whether replacement lacks one of receivers that a bypass still

@@ -86,6 +86,21 @@ func listDependentGateways(current *state.State, drains []state.Drain, health *H
 	return nil
 }
 
+// needsOneDrainedPath reports whether the bypass of stream omits a receiver that needs either the target of drain or that of a concurrent one.
+// Each of those alone could be powered off, but an operator may power off all that is safe.
+func needsOneDrainedPath(current *state.State, drain state.Drain, stream *state.Stream) bool {
+	graph, base, others := current.Graph(), stream.Base().Plan, current.Outage()
+	for _, target := range listConcurrentTargets(current, drain) {
+		if id := graph.FailureID(target); id != drain.Target {
+			others = others.Union(coverage.NewOutage(graph, id))
+		}
+	}
+	before, after := routing{stream.Generations, others}, routing{stream.Generations, others.Union(coverage.NewOutage(graph, drain.Target))}
+	return slices.ContainsFunc(base.ListReceivers(graph), func(receiver topology.NodeIndex) bool {
+		return !stream.Newest().Plan.IncludesNode(receiver) && losesPath(base.ListOrigins(graph), receiver, before, after)
+	})
+}
+
 // selectConcurrentDrains returns the drains in force, and the later windows that overlap a window of something
 // that stream loses: a target in poweredOff, or one that its base plan uses and generations do not.
 func selectConcurrentDrains(graph *topology.Graph, drains []state.Drain, stream *state.Stream, generations []state.Generation, poweredOff []string) []state.Drain {

@@ -245,7 +245,7 @@ func assessDrain(current *state.State, health *Health, target string, startAt *t
 			}
 		case mustMove || stream.Newest().Number > stream.ConfirmedGeneration:
 			document.MovingStreams = append(document.MovingStreams, stream.ID)
-		case len(listDependentGateways(current, current.ListDrains(), health, stream, stream.Generations, target)) > 0:
+		case len(listDependentGateways(current, current.ListDrains(), health, stream, stream.Generations, target)) > 0, needsOneDrainedPath(current, drain, stream):
 			document.BlockedStreams = append(document.BlockedStreams, stream.ID)
 		case addsExposure(graph, stream.Base().Plan, stream.Newest().Plan), exposesLease(stream):
 			document.ExposedStreams = append(document.ExposedStreams, stream.ID)

@@ -24,6 +24,7 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 	}
 	pathsByExcluded := map[string]reachability{} // A booking also avoids the maintenance windows that are still ahead.
 	var ids []string
+	pathsWithDrained := newReachability(h.graph, h.outage)
 	bypassed := h.avoidBypassedLinks(current)
 	for _, stream := range current.ListStreams() {
 		if !stream.IsInTables() {
@@ -42,7 +43,7 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		isReverting = isReverting || (hasSurplusBypass(bypassed, stream) && h.canReturnToBase(stream))
 		awaitsAttempt := base.IsExposedByDrain && (stream.ReplanRefusal == "" || awaitsStableLink(stream))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !awaitsAttempt
-		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(current.ListPlanExposures(stream), func(failure topology.FailureIndex) bool {
+		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(listRecoverableExposures(current, stream, paths, pathsWithDrained), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.
 			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
 			return !isUnavoidablyLate && paths.canAvoid(base.Plan, failure)
@@ -51,6 +52,25 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		}
 	}
 	return ids
+}
+
+// listRecoverableExposures is current.ListPlanExposures without the failures that concern only receivers whose every path from a source is drained.
+// Such a receiver blocks that drain, and no plan can protect it.
+func listRecoverableExposures(current *state.State, stream *state.Stream, paths, pathsWithDrained reachability) []topology.FailureIndex {
+	exposures, base := current.ListPlanExposures(stream), stream.Base().Plan
+	if len(exposures) == 0 {
+		return nil
+	}
+	receivers := base.ListReceivers(paths.graph)
+	reachable := slices.DeleteFunc(slices.Clone(receivers), func(receiver topology.NodeIndex) bool {
+		return slices.ContainsFunc(base.ListOrigins(paths.graph), func(origin topology.NodeIndex) bool {
+			return !paths.markReachable(origin, topology.NoFailure)[receiver] && pathsWithDrained.markReachable(origin, topology.NoFailure)[receiver]
+		})
+	})
+	if len(reachable) == len(receivers) {
+		return exposures
+	}
+	return current.SelectConditions(stream).Outage().ListExposedFailures(state.ListPlans(stream.Generations), reachable, stream.UncoveredArcs)
 }
 
 // awaitsGatewayBuffer reports whether one gateway of a pair plays stream, and the other has a path but could not yet replace it.

@@ -244,3 +244,53 @@ func TestRefusalDuringADrainDoesNotEndTheRecoveryAfterIt(t *testing.T) {
 	c.runUntil(5*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
 	expectIDs(t, "exposed failures", c.getStream("s").ExposedFailures)
 }
+
+// newClusterWithHomes has a stream from S, and also from T if hasBackupSource. Its plan reaches R through c and d, although addedLinks may offer more.
+func newClusterWithHomes(t *testing.T, hasBackupSource bool, addedLinks string) *cluster {
+	const links = "S:a S:b T:a T:b a:b a:c b:d a:d b:c c:d a:e b:e R:c R:d Q:a Q:b U:a U:b "
+	c, spec := newCluster(t, topologytest.BuildTopology(t, links+addedLinks)), newSpec(1, "S", "R", "Q", "U")
+	if hasBackupSource {
+		spec.Input, spec.BackupSource, spec.BackupInput = "rtp://:5000", "T", "rtp://:5002"
+	}
+	c.mustSubmit(admission.Drain{Target: "e"})
+	c.createActiveStream("news", spec)
+	c.mustSubmit(admission.Undrain{Target: "e"})
+	return c
+}
+
+func TestReceiverWithBothHomesDrainedBlocksOnlyThoseDrains(t *testing.T) {
+	for _, hasBackupSource := range []bool{false, true} {
+		for _, allowExposed := range []bool{false, true} {
+			c := newClusterWithHomes(t, hasBackupSource, "")
+			c.down = []string{"U"}
+			for _, home := range []string{"c", "d"} {
+				c.mustSubmit(admission.Drain{Target: home, AllowExposed: allowExposed})
+				c.runFor(5 * time.Second)
+			}
+			if c.usesTarget(c.FindStream("news").Newest(), "d") {
+				t.Errorf("hasBackupSource %v, allowExposed %v: no bypass avoids d: %q", hasBackupSource, allowExposed, c.getStream("news").Warnings)
+			}
+			expectIDs(t, "blocked streams", c.getDrain("d").BlockedStreams, "news")
+			if isSafe := c.getDrain("c").SafeToPowerOff; isSafe != allowExposed {
+				t.Errorf("hasBackupSource %v, allowExposed %v: safe_to_power_off of c is %v", hasBackupSource, allowExposed, isSafe)
+			}
+			expectIDs(t, "recovering streams", c.listRecoveringStreams())
+			if c.mustSubmit(admission.Undrain{Target: "c"}); allowExposed {
+				expectIDs(t, "recovering streams after the undrain", c.listRecoveringStreams(), "news")
+			}
+		}
+	}
+}
+
+func TestDrainOfTheOnlyPathOfABypassIsBlocked(t *testing.T) {
+	for _, hasBackupSource := range []bool{false, true} {
+		c := newClusterWithHomes(t, hasBackupSource, "R:e")
+		c.down = []string{"c", "d"}
+		c.runFor(5 * time.Second)
+		c.mustSubmit(admission.Drain{Target: "e"})
+		c.runFor(10 * time.Second)
+		expectIDs(t, "unreached receivers", c.ListUnreachedReceivers(c.FindStream("news"), c.Outage()))
+		expectIDs(t, "abandoned changes", c.listEventSubjects(api.EventChangeAbandoned))
+		expectIDs(t, "blocked streams", c.getDrain("e").BlockedStreams, "news")
+	}
+}
