@@ -97,7 +97,7 @@ func assessGateways(current *state.State, health *Health, drain state.Drain, str
 		if lacksDecoders && !drain.IsPending && !current.IsElementDrained(element) {
 			return false, true
 		}
-		isMoving = isMoving || holdsLease || isAwaited || health.awaitsNativeReceivers(gateway, partner, stream)
+		isMoving = isMoving || holdsLease || isAwaited || health.sendsMovedOutputs(gateway, partner, stream) || health.awaitsNativeReceivers(gateway, partner, stream)
 	}
 	return isMoving, false
 }
@@ -152,6 +152,19 @@ func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, strea
 	lacksDecoders = len(partnerURLs)-failedCount < min(len(partnerURLs), len(ownURLs)-ownFailedCount)
 	return lacksDecoders || h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || reportedCount < len(partnerURLs) ||
 		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number), lacksDecoders
+}
+
+// sendsMovedOutputs reports whether gateway still has an output that an update has moved to partner. It keeps that for one latency. h may be nil.
+func (h *Health) sendsMovedOutputs(gateway, partner topology.NodeIndex, stream *state.Stream) bool {
+	if h == nil || h.outage.ContainsNode(gateway) {
+		return false
+	}
+	hasURL := func(node topology.NodeIndex, redactedURL string) bool {
+		return slices.ContainsFunc(state.GetOwnOutputs(h.graph, stream, node), func(url string) bool { return endpoint.Redact(url) == redactedURL })
+	}
+	return slices.ContainsFunc(h.GetReceivers(gateway)[stream.Number].Outputs, func(output api.OutputStatus) bool {
+		return hasURL(partner, output.URL) && !hasURL(gateway, output.URL)
+	})
 }
 
 // isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.

@@ -80,6 +80,10 @@ func TestGatewayDrainWaitsUntilThePartnerSendsItsOwnOutputs(t *testing.T) {
 		{wrapStatus(api.EndpointFailed, 0, outputs...), newMeasurements(api.EndpointWaiting), true},
 		{wrapStatus(api.EndpointFailed, 1, api.OutputStatus{URL: outputs[0].URL, Error: "no route"}), newMeasurements(api.EndpointWaiting), true},
 	} {
+		if status, isReported := test.own.Receivers[1]; isReported { // A has only its own output.
+			status.Outputs = status.Outputs[:1]
+			test.own.Receivers[1] = status
+		}
 		c.recordMeasurements("A", test.own)
 		c.recordMeasurements("B", test.partner)
 		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != test.isSafe || len(drain.BlockedStreams) > 0 {
@@ -264,4 +268,28 @@ func TestBookingThatDependsOnADrainedGatewayHasAWarning(t *testing.T) {
 	c.mustSubmit(admission.Undrain{Target: "A"})
 	c.mustSubmit(admission.Undrain{Target: "A"})
 	expectIDs(t, "warnings after the undrain", c.getStream("input").Warnings)
+}
+
+func TestGatewayDrainWaitsForAnOutputThatMovesToThePartner(t *testing.T) {
+	const url = "udp://192.0.2.1:6000"
+	for name, test := range map[string]struct {
+		outputs map[string]api.URLList
+		isSafe  bool
+	}{
+		"moved":            {map[string]api.URLList{"B": {url}}, false},
+		"at both gateways": {map[string]api.URLList{"A": {url}, "B": {url}}, true},
+	} {
+		c, spec := newPairCluster(t), newSpec(1, "S", "P")
+		spec.Outputs = test.outputs
+		c.createActiveStream("news", spec)
+		c.mustSubmit(admission.Drain{Target: "A"})
+		isSafeWith := func(outputs ...api.OutputStatus) bool {
+			c.recordMeasurements("A", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: outputs}}})
+			return must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)).SafeToPowerOff
+		}
+		c.recordMeasurements("B", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: []api.OutputStatus{{URL: url}}}}})
+		if during, after := isSafeWith(api.OutputStatus{URL: url}), isSafeWith(); during != test.isSafe || !after {
+			t.Errorf("%s: safe_to_power_off is %v while A has the output and then %v, expected %v and true", name, during, after, test.isSafe)
+		}
+	}
 }
