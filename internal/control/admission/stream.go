@@ -53,9 +53,15 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	in = in.selectStream(stream)
 	generations, refused := in.planRequested(stream)
 	if refused != nil {
+		if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {
+			return Decision{}, err
+		}
 		return in.defragmentOrRefuse(r, refused)
 	}
 	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
+	if err := in.checkHandovers(stream); err != nil {
+		return Decision{}, err
+	}
 	description := fmt.Sprintf("%v Mbit/s from %s to %s%s", spec.RateMbps, spec.Source, formatIDs(spec.Receivers), describeTimes(spec.StartAt, spec.EndAt))
 	return commitWithEvent(
 		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Schedule: &stream.Schedule, Add: generations}}},

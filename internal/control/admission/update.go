@@ -65,7 +65,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if changes = append(changes, describeTakes(displacedIDs)...); len(changes) == 0 {
 		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
-	if err := cmp.Or(checkIfMatch(r.IfMatch, previous), in.checkDrainedGateways(previous, stream)); err != nil {
+	if err := cmp.Or(checkIfMatch(r.IfMatch, previous), in.checkDrainedGateways(previous, stream), in.checkHandovers(stream)); err != nil {
 		return Decision{}, err
 	}
 	stream.UpdateCount++
@@ -124,6 +124,9 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 	if *stream.Spec.BurstMs != *previous.Spec.BurstMs || !arePointeesEqual(stream.Spec.MaxLatencyMs, previous.Spec.MaxLatencyMs) ||
 		!arePointeesEqual(stream.Spec.MaxSkewMs, previous.Spec.MaxSkewMs) {
 		stream.LatencyParts = computeLatencyParts(in.State.Graph(), append(slices.Clip(change.Add), previous.Base())[0], stream.Spec)
+		if err := in.checkHandovers(stream); err != nil {
+			return Decision{}, err
+		}
 	}
 	in.keepDrainTimeout(previous, stream)
 	return commitWithEvent(
