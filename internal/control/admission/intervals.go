@@ -75,6 +75,7 @@ func continueIntervals(url string, removedURLs []string, intervals map[string]no
 // claimAddresses refuses stream if it would share an address with another stream (I15), unless mayTake lets it take that
 // output. It returns the ids of the streams that lose an address by this request, and the deleted streams that must drain first.
 func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs []string, draining []*state.Stream, err error) {
+	in.keepTakeRanks(stream)
 	if mayTake {
 		if err := in.RequireClusterVersion(nodeapi.ClusterVersion2, api.QueryTakeOutputs); err != nil {
 			return nil, nil, err
@@ -98,6 +99,29 @@ func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs
 		return nil, nil, in.newAddressProblem(c.Stream, c.Other, c.Describe(), remedy)
 	}
 	return displacedIDs, slices.Compact(draining), nil
+}
+
+// keepTakeRanks gives a new URL of stream the rank that its stored version has against the same output of another stream.
+// Two URLs can each share an address with that output and none with each other, such as those of two interfaces.
+func (in Input) keepTakeRanks(stream *state.Stream) {
+	stored := in.State.FindStream(stream.ID)
+	if stored == nil || len(stored.OutputIntervals) == 0 {
+		return
+	}
+	storedCollisions := in.State.ListCollisions(stored)
+	for _, c := range in.State.ListCollisions(stream) {
+		key, url := c.Address.OutputKey, c.Address.URL
+		if !c.IsTakeable() || !c.IsConcurrent(in.Now) || slices.Contains(stored.Spec.Outputs[key], url) {
+			continue
+		}
+		for _, earlier := range storedCollisions {
+			rank, _ := earlier.GetTakeRanks()
+			if interval := stream.OutputIntervals[key][url]; earlier.IsTake() && earlier.Other == c.Other && earlier.OtherAddress.PlacedURL == c.OtherAddress.PlacedURL && rank > interval.TakeRank {
+				interval.TakeRank = rank
+				stream.OutputIntervals.Set(key, url, interval)
+			}
+		}
+	}
 }
 
 // takeOutputs ranks stream above each stream that has one of its output addresses while it is on air.

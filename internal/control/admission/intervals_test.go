@@ -148,3 +148,17 @@ func TestResumptionReachesBothEndsOfAStream(t *testing.T) {
 		t.Errorf("got the start %d at the source and %+v at the receiver, expected %d and no start for the moved output", source.LatestStart, output, expected)
 	}
 }
+
+func TestTakerKeepsItsRankAtAnotherInterface(t *testing.T) {
+	const group = "udp://232.1.1.1:6000"
+	for _, urls := range []api.URLList{{group + "?interface=blue"}, {group + "?interface=red", group + "?interface=blue"}} {
+		c := newCluster(t, newTransitTopology(1000))
+		c.mustSubmit(newOutputRequest("programme", group, false))
+		c.mustSubmit(newOutputRequest("news", group+"?interface=red", true))
+		c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east": urls}}})
+		expectIDs(t, "taken_from", admission.ListDisplacedIDs(c.State, "news"), "programme")
+		if shared := c.ListSharedOutputs(c.now); len(shared) > 0 {
+			t.Errorf("with the outputs %v, %s", urls, shared[0].Describe())
+		}
+	}
+}
