@@ -153,3 +153,25 @@ func TestHundredsOfVictimsReturnWithin5Seconds(t *testing.T) {
 		return admission.ListVictimIDs(c.State, "news") == nil && c.IsSettled(listStreamIDs(c.State))
 	})
 }
+
+func TestVictimLeavesTheCapacityOfADeletionToAHigherPriority(t *testing.T) {
+	c := newFullCluster(t)
+	c.createPreemptible("promo", 4, 1)
+	for index, id := range []string{"match", "short", "long"} {
+		request := c.newUrgentRequest([]float64{8, 4.5, 4.5}[index], 0, 0)
+		request.ID, request.Spec.Preemptible, request.Spec.Priority = id, id == "match", 2+index
+		c.mustSubmit(request)
+		c.runFor(3 * time.Second)
+	}
+	c.mustSubmit(admission.DeleteStream{ID: "short"})
+	c.freezeTables("R")
+	c.mustSubmit(admission.DeleteStream{ID: "long"})
+	c.runFor(1500 * time.Millisecond)
+	if len(c.ListDeletedStreams()) != 1 {
+		t.Fatalf("%d streams are draining, expected 1", len(c.ListDeletedStreams()))
+	}
+	c.expectState("promo", api.StreamPreempted)
+	c.freezeTables()
+	c.runFor(5 * time.Second)
+	c.expectState("match", api.StreamActive)
+}

@@ -50,13 +50,42 @@ func newRestoration(now time.Time, victims []*state.Stream) restoration {
 }
 
 func (r restoration) decide(in Input) (decision Decision, err error) {
-	decision, _, r.pending, err = in.decideBatch(r.pending)
+	decision, r.pending, err = in.restoreInOrder(r.pending)
 	timeout := restorationInterval
 	if decision.Await = nil; len(r.pending) > 0 { // A restoration frees no capacity to wait for.
 		decision.Retry, timeout = r, roundTimeout
 	}
 	r.round.setDeadline(in.Now.Add(timeout))
 	return decision, err
+}
+
+// restoreInOrder is decideBatch that gives no victim what an earlier one of requests needs once the deleted streams are released.
+// It then drops the requests that it has not decided, because that release starts another round.
+func (in Input) restoreInOrder(requests []Request) (decision Decision, remaining []Request, err error) {
+	if decision, _, remaining, err = in.decideBatch(requests); err != nil || len(in.State.ListDeletedStreams()) == 0 {
+		return decision, remaining, err
+	}
+	released := in.selectAllTime()
+	released.State = buildDrainedState(released.State)
+	afterRelease, _, _, err := released.decideBatch(requests)
+	restoredIDs, laterIDs := listRestoredIDs(decision), listRestoredIDs(afterRelease)
+	if err != nil || len(subtractIDs(laterIDs, restoredIDs)) == 0 {
+		return decision, remaining, err
+	}
+	decision, _, _, err = in.decideBatch(slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
+		victim, _ := request.(restoreVictim)
+		return !slices.Contains(restoredIDs, victim.id) || !slices.Contains(laterIDs, victim.id)
+	}))
+	return decision, nil, err
+}
+
+func listRestoredIDs(decision Decision) (ids []string) {
+	for _, event := range cmp.Or(decision.Command, &state.Command{}).Events {
+		if event.Kind == api.EventStreamRestored {
+			ids = append(ids, event.Subject)
+		}
+	}
+	return ids
 }
 
 // restoreVictim gives a pre-empted stream its whole period back if that fits, and otherwise postpones its pre-emption if it can.
