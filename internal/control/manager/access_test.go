@@ -85,3 +85,16 @@ func TestNodeCredentialsActOnlyAsThatNode(t *testing.T) {
 	relay.expectProblem("POST "+nodeapi.ReportPath, "{}", api.ProblemForbidden, "revoked")
 	admin.waitForResponse("GET /metrics", "treecast_manager_watches 6")
 }
+
+// The other replicas may have elected a leader that has created the token.
+func TestLeaderWithoutQuorumDoesNotRejectAnUnknownToken(t *testing.T) {
+	f := startFixture(t, 3)
+	f.managerID, f.token = f.GetStatus().Leader, "unknown"
+	f.expectProblem("GET /v1/streams", "", api.ProblemUnauthenticated)
+	for managerID := range f.Config.API {
+		if managerID != f.managerID {
+			f.Stop(managerID)
+		}
+	}
+	f.expectProblem("GET /v1/streams", "", api.ProblemNoQuorum)
+}

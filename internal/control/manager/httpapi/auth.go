@@ -31,7 +31,7 @@ func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
 		if !s.config.Replica.HasCaughtUp() {
 			return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 		}
-		token, err := s.authorizeToken(secret, role)
+		token, err := s.authorizeToken(request.Context(), secret, role)
 		if err != nil {
 			return err
 		}
@@ -66,8 +66,14 @@ func (s *Server) checkRevocation(token state.Token) error {
 	return nil
 }
 
-func (s *Server) authorizeToken(secret string, role api.Role) (state.Token, error) {
+func (s *Server) authorizeToken(ctx context.Context, secret string, role api.Role) (state.Token, error) {
 	token, found := s.config.Store.Load().FindToken(secret)
+	if session := getSession(ctx); !found && session != nil { // A deposed leader lacks the tokens that its successor has created.
+		if err := session.ConfirmLeadership(ctx); err != nil {
+			return token, err
+		}
+		token, found = s.config.Store.Load().FindToken(secret)
+	}
 	switch {
 	case !found:
 		return token, api.NewProblem(api.ProblemUnauthenticated, "the token is unknown or revoked")
