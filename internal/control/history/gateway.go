@@ -238,7 +238,10 @@ type outageEffect struct {
 
 // assessRestart compares the spans before and after the start of a new process.
 func (g *gatewayHistory) assessRestart(startedAt int64) outageEffect {
-	effect, index := outageEffect{end: startedAt, messageRate: g.builder.source.messageRate}, g.countSpansBefore(startedAt)
+	effect, index := outageEffect{end: startedAt, messageRate: g.builder.source.getMessageRate("", startedAt)}, g.countSpansBefore(startedAt)
+	if index > 0 { // The source still revises its rate, and the process that has ended does not.
+		effect.messageRate = cmp.Or(g.spans[index-1].MessageRate, effect.messageRate)
+	}
 	if index == len(g.spans) || g.spans[index].StartAt >= startedAt+restartAllowance {
 		return effect
 	}

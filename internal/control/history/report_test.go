@@ -266,3 +266,21 @@ func TestPagesByUntilAndAfterSkipNoEvent(t *testing.T) {
 		}
 	}
 }
+
+// The span that is open revises its rate, which must not change the loss of an earlier outage.
+func TestLossOfAPastOutageIgnoresALaterMessageRate(t *testing.T) {
+	for _, restartedID := range []string{"east", "studio"} {
+		f := newStreamFixture(t, restartedID)
+		f.addProcess(restartedID, 0, 10)
+		f.addProcess(restartedID, 20, 100)
+		if f.addLinkFailure("r1", restartedID, 10, 20); restartedID == "studio" {
+			f.addRecord("east", 10, 20, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident})
+		}
+		f.addRecord("studio", 50, 100, nodeapi.HistoryRecord{RecordID: nodeapi.RecordID{Boot: 20}, Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(50).UnixNano(), MessageRate: 2000})
+		f.commit()
+		incidents := must.Get(BuildStreamHistory(t.Context(), f, f.state, "match", Query{Now: time.Now(), MaxIncidentCount: 10})).Incidents
+		if len(incidents) != 1 || incidents[0].LostCount != 1000 {
+			t.Errorf("after a restart of %s the incidents are %+v, expected one with 1000 lost messages", restartedID, incidents)
+		}
+	}
+}

@@ -285,7 +285,7 @@ func (s *siteHistory) describeSegment(part segment) incident {
 	case part.Cause == api.CauseGatewayDown:
 		fault.target = part.gateway.id
 	default:
-		fault.target, fault.lostCount = part.gateway.findFailedLink(part.interval), estimateLoss(b.source.messageRate, part.interval)
+		fault.target, fault.lostCount = part.gateway.findFailedLink(part.interval), estimateLoss(b.source.getMessageRate("", part.start), part.interval)
 	}
 	return fault
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -26,8 +27,9 @@ type sourceHistory struct {
 	// removals holds the instant at which each input was closed by a gateway that kept running.
 	removals []incident
 	// outages is keyed by gateway.
-	outages     map[string]intervalSet
-	messageRate float32
+	outages map[string]intervalSet
+	// spans holds the input spans that have a message rate, in order of their start.
+	spans []*record
 }
 
 func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
@@ -47,7 +49,9 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 				if node := b.nodes.getNode(gateway); !stored.IsOpen && node.wasRunningAt(min(stored.EndAt, node.getLastSeen()-int64(plan.DetectionTime))) {
 					source.removals = append(source.removals, incident{interval: interval{stored.EndAt, stored.EndAt}, target: gateway})
 				}
-				source.messageRate = cmp.Or(stored.MessageRate, source.messageRate)
+				if stored.MessageRate > 0 {
+					source.spans = append(source.spans, stored)
+				}
 			case nodeapi.RecordInputIncident:
 				if source.addIncident(stored); stored.Cause == api.CauseInputLost {
 					silences = append(silences, interval{stored.StartAt, stored.EndAt})
@@ -68,11 +72,27 @@ func (b *streamBuilder) buildSourceHistory() (source sourceHistory) {
 	}
 	source.silent = monitored.subtract(source.flowing)
 	source.stopped = source.silent.intersect(newIntervalSet(started...))
+	slices.SortStableFunc(source.spans, func(a, b *record) int { return cmp.Or(cmp.Compare(a.StartAt, b.StartAt), cmp.Compare(a.Node, b.Node)) })
 	sortIncidents(source.removals)
 	sortIncidents(source.switches)
 	sortIncidents(source.silences)
 	sortIncidents(source.discards)
 	return source
+}
+
+// getMessageRate returns the rate of the latest span that started before the given time, or else of the first.
+// It prefers the spans of gateway, because one that ended with its process is never revised.
+func (s *sourceHistory) getMessageRate(gateway string, before int64) float32 {
+	var own, latest, first float32
+	for _, span := range s.spans {
+		if first = cmp.Or(first, span.MessageRate); span.StartAt >= before {
+			break
+		}
+		if latest = span.MessageRate; span.Node == gateway {
+			own = span.MessageRate
+		}
+	}
+	return cmp.Or(own, latest, first)
 }
 
 // measure returns what the records say about the stream's inputs at one instant.
@@ -139,7 +159,7 @@ func (s *sourceHistory) explain(incidents []incident, fault incident, delay time
 	case gateway != "" && (!fault.isNetworkFault() || outage.start < ingest.start+second):
 		return s.splitAtOutage(incidents, fault, gateway, outage.shift(delay))
 	case isUnclassified && !s.silent.overlaps(interval{ingest.start, ingest.start + second}):
-		fault.cause, fault.target, fault.lostCount = api.CauseNetworkLoss, "", estimateLoss(s.messageRate, fault.interval)
+		fault.cause, fault.target, fault.lostCount = api.CauseNetworkLoss, "", estimateLoss(s.getMessageRate("", fault.start), fault.interval)
 	case isUnclassified || fault.cause == api.CauseInputLost:
 		fault.cause = api.CauseInputLost
 		if silence := findLatest(s.silences, ingest.end); silence.touches(ingest) {
@@ -163,7 +183,7 @@ func (s *sourceHistory) splitAtOutage(incidents []incident, fault incident, gate
 		fault.end, fault.isOngoing = outage.end, false
 	}
 	if whole.cause == "" || (whole.cause == api.CauseGatewayDown && fault.interval != whole.interval) {
-		fault.lostCount = estimateLoss(s.messageRate, fault.interval)
+		fault.lostCount = estimateLoss(s.getMessageRate(gateway, outage.start), fault.interval)
 	}
 	fault.cause, fault.target = api.CauseGatewayDown, gateway
 	return append(incidents, fault)
