@@ -107,7 +107,7 @@ func (r *receiver) recordEvent(now monotime.Time, event Event) {
 func (r *receiver) sample(now monotime.Time) {
 	recorder := &r.recorder
 	if r.drain.hasEndSignal && r.stream.hasEnded {
-		recorder.Drain(now)
+		recorder.DrainAfterSample(now, recorder.sampledAt)
 	}
 	recorder.Sample(now)
 	start, messageCount := cmp.Or(recorder.sampledAt, now), takeIncrease(&recorder.sampledMessageCount, recorder.GetTotals().MessageCount)

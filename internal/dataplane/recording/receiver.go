@@ -183,6 +183,14 @@ func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
 	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
 }
 
+// DrainAfterSample is Drain. If the stream had no output in the sample at sampledAt, its buffered messages have none either.
+func (r *Receiver) DrainAfterSample(now, sampledAt monotime.Time) {
+	if series := r.incidents[api.CauseNoOutput]; series != nil && series.latest.EndAt >= int64(sampledAt) {
+		r.RecordNoOutput(sampledAt, max(now, r.lastDeparture), "")
+	}
+	r.Drain(now)
+}
+
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.
 func (r *Receiver) IsPlaying(now monotime.Time) bool {
 	return r.IsOnAir() && int64(now) > r.current.OnAirAt

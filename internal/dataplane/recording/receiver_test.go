@@ -131,3 +131,17 @@ func TestBacklogDoesNotRaiseTheMessageRate(t *testing.T) {
 		t.Errorf("the message rate is %v, expected %v", rate, expected)
 	}
 }
+
+func TestAbsenceOfOutputsLastsThroughTheFinalPlayout(t *testing.T) {
+	const sampleInterval = 25 * messageInterval
+	for laterSampleCount, expected := range []string{"no-output 700ms 0", "no-output 100ms 0"} {
+		s := newTestStream()
+		s.deliver(250)
+		s.RecordNoOutput(s.now.Add(-sampleInterval), s.now, "")
+		s.deliver(25 * (1 + laterSampleCount))
+		s.DrainAfterSample(s.now, s.now.Add(-sampleInterval))
+		if actual := strings.Join(s.describeIncidents(), ", "); actual != expected {
+			t.Errorf("after %d samples with an output, the incidents are %q, expected %q", laterSampleCount, actual, expected)
+		}
+	}
+}
