@@ -20,9 +20,9 @@ func newInitCommand() *cobra.Command {
 each node (DIRECTORY/nodes/ID). The topology must list managers and every address.
 
 Run on an existing DIRECTORY, init adds the missing bundles and updates the list of
-managers in the others. It never replaces a key, and it does not change the topology that
-the managers start with: use 'treecast topology apply' for that. To issue a bundle again,
-for example for a new address, delete its directory first.`,
+managers in the others. It never replaces a key. In the topology that the managers start
+with, it changes only their addresses: use 'treecast topology apply' for the rest. To issue
+a bundle again, for example for a new address, delete its directory first.`,
 		Example: "  treecast init --topology topology.yaml --dir cluster --metrics-port 7410",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -23,8 +23,8 @@ func readAddresses(directory string) (addresses map[string]nodeAddresses, err er
 	return map[string]nodeAddresses{}, nil
 }
 
-func writeAddresses(directory string, nodes []Node) error {
-	addresses := map[string]nodeAddresses{}
+// writeAddresses adds nodes to addresses. A node that has left the topology keeps its entry, as it keeps its bundle.
+func writeAddresses(directory string, addresses map[string]nodeAddresses, nodes []Node) error {
 	for _, node := range nodes {
 		addresses[node.ID] = nodeAddresses{node.ListenAddress, node.RaftListenAddress}
 	}
@@ -50,4 +50,11 @@ func (previous nodeAddresses) updateAddresses(stored *Node, node Node) {
 	if metricsHost, metricsPort, err := net.SplitHostPort(stored.MetricsAddress); err == nil && metricsHost == previousHost {
 		stored.MetricsAddress = net.JoinHostPort(host, metricsPort)
 	}
+}
+
+// isEditedHost reports whether host is known to be neither that of previous nor that of node.
+func (previous nodeAddresses) isEditedHost(host string, node Node) bool {
+	previousHost, _, err := net.SplitHostPort(previous.Address)
+	nodeHost, _, _ := net.SplitHostPort(node.ListenAddress) // listNodes has validated it.
+	return err == nil && host != previousHost && host != nodeHost
 }

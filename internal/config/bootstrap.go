@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/durable"
 )
 
 // Bootstrap is the content of bootstrap.json: the initial state of a new cluster.
@@ -33,4 +35,31 @@ func LoadBootstrap(path string) (*Bootstrap, error) {
 func encodeBootstrap(topology api.Topology, adminToken string) ([]byte, error) {
 	digest := sha256.Sum256([]byte(adminToken))
 	return encodeJSON(Bootstrap{Version: FormatVersion, Topology: topology, AdminTokenSHA256: hex.EncodeToString(digest[:])})
+}
+
+// updateFounders gives the managers of the bootstrap.json at path, if that exists, their addresses in managers.
+// A cluster that is founded with a wrong address has no leader that could correct it.
+func updateFounders(path string, managers []api.TopologyManager) error {
+	if isMissing(path) {
+		return nil
+	}
+	bootstrap, err := LoadBootstrap(path)
+	if err != nil {
+		return err
+	}
+	founders := bootstrap.Topology.Managers
+	previous := slices.Clone(founders)
+	for _, manager := range managers {
+		if index := slices.IndexFunc(founders, func(founder api.TopologyManager) bool { return founder.ID == manager.ID }); index >= 0 {
+			founders[index] = manager
+		}
+	}
+	if slices.Equal(founders, previous) {
+		return nil
+	}
+	data, err := encodeJSON(bootstrap)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return durable.WriteFile(path, data, secretFileMode)
 }

@@ -58,7 +58,7 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 			return nil, err
 		}
 	}
-	if err := errors.Join(writeAddresses(directory, nodes), os.RemoveAll(filepath.Join(directory, incompleteFileName))); err != nil {
+	if err := errors.Join(writeAddresses(directory, previousAddresses, nodes), os.RemoveAll(filepath.Join(directory, incompleteFileName))); err != nil {
 		return nil, err
 	}
 	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
@@ -147,10 +147,16 @@ func (w *bundleWriter) syncBundle(node Node, previous nodeAddresses, wildcardAdd
 	if wildcardAddress != "" && (stored.ListenAddress == node.ListenAddress || stored.ListenAddress == wildcardAddress) {
 		stored.ListenAddress, hostAddress = wildcardAddress, node.ListenAddress // The metrics stay off the circuits.
 	}
+	if host, _, err := net.SplitHostPort(stored.MetricsAddress); err == nil && previous.isEditedHost(host, node) {
+		hostAddress = stored.MetricsAddress
+	}
 	if host, _, err := net.SplitHostPort(hostAddress); err == nil && metricsPort != 0 && stored.Role != pki.RoleManager {
 		stored.MetricsAddress = net.JoinHostPort(host, strconv.Itoa(int(metricsPort)))
 	}
 	if err := replaceJSON(nodeFile, stored); err != nil {
+		return BundleSummary{}, err
+	}
+	if err := updateFounders(filepath.Join(GetBundleDirectory(w.directory, node.ID), BootstrapFileName), node.Managers); err != nil {
 		return BundleSummary{}, err
 	}
 	return summarizeBundle(w.directory, node.ID, isNew)

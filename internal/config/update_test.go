@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -65,5 +67,52 @@ func TestRepeatedInitFollowsAnAddressUnlessItWasEdited(t *testing.T) {
 		if actual := [3]string{node.ListenAddress, node.RaftListenAddress, node.MetricsAddress}; actual != expected {
 			t.Errorf("the addresses of %s are %q, expected %q", id, actual, expected)
 		}
+	}
+}
+
+func TestRepeatedInitFollowsTheAddressOfANodeThatWasRemovedAndAddedAgain(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	founders := network.Managers
+	for _, address := range []string{"192.0.2.8:7400", "192.0.2.9:7400"} {
+		network.Managers = append(slices.Clone(founders), api.TopologyManager{ID: "added", Address: address})
+		must.Get(config.SyncBundles(directory, network, 0))
+		if actual := must.Get(config.LoadNode(config.GetNodeFile(directory, "added"))).ListenAddress; actual != address {
+			t.Errorf("listen_address is %s, expected %s", actual, address)
+		}
+		network.Managers = founders
+		must.Get(config.SyncBundles(directory, network, 0))
+	}
+}
+
+func TestRepeatedInitCorrectsTheAddressesOfTheFoundingManagers(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	must.Get(config.SyncBundles(directory, network, 0))
+	path := must.Get(config.LoadNode(config.GetNodeFile(directory, "manager-1"))).BootstrapFile
+	expected := must.Get(config.LoadBootstrap(path))
+	expected.Topology.Managers[0].Address, expected.Topology.Managers[0].RaftAddress = "192.0.2.5:7500", "192.0.2.5:7501"
+
+	network.Managers[0].Address, network.Relays[0].Address = "192.0.2.5:7500", "192.0.2.6:7502"
+	network.Managers = append(network.Managers, api.TopologyManager{ID: "added", Address: "192.0.2.8:7400"})
+	must.Get(config.SyncBundles(directory, network, 0))
+
+	if actual := must.Get(config.LoadBootstrap(path)); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("bootstrap.json has %+v, expected %+v", actual, expected)
+	}
+	if mode := must.Get(os.Stat(path)).Mode(); mode != 0o600 {
+		t.Errorf("bootstrap.json has mode %v, expected 0600", mode)
+	}
+}
+
+func TestRepeatedInitKeepsAnEditedMetricsHost(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	must.Get(config.SyncBundles(directory, network, 7410))
+	path := config.GetNodeFile(directory, "nyc")
+	edited := bytes.Replace(must.Get(os.ReadFile(path)), []byte(must.Get(config.LoadNode(path)).MetricsAddress), []byte("127.0.0.1:7410"), 1)
+	if err := os.WriteFile(path, edited, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	must.Get(config.SyncBundles(directory, network, 7410))
+	if actual := must.Get(config.LoadNode(path)).MetricsAddress; actual != "127.0.0.1:7410" {
+		t.Errorf("metrics_address is %s, expected 127.0.0.1:7410", actual)
 	}
 }
