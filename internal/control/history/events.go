@@ -67,7 +67,7 @@ func (q EventQuery) compareEvents(a, b api.Event) int {
 func scanEvents(ctx context.Context, store Store, page archive.Range, query EventQuery) (events []api.Event, err error) {
 	for {
 		results, err := store.Scan(ctx, []archive.Range{page})
-		if err = cmp.Or(ctx.Err(), err); err != nil {
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return nil, err
 		}
 		// Beyond the limit, the union lacks the entries of a replica that has reached it.

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"testing"
@@ -61,5 +63,17 @@ func TestReportOfTenThousandBookingsHasBoundedMemory(t *testing.T) {
 	})
 	if err != nil || streamCount != bookingCount+1 || heapGrowth > maxHeapGrowth {
 		t.Errorf("the report has %d streams and the error %v, and holds %d bytes; expected %d streams in at most %d bytes", streamCount, err, heapGrowth, bookingCount+1, maxHeapGrowth)
+	}
+}
+
+func TestCancelledReadsReturnTheCause(t *testing.T) {
+	f, cause := newStreamFixture(t, ""), errors.New("the token is revoked")
+	f.commit()
+	ctx, cancel := context.WithCancelCause(t.Context())
+	cancel(cause)
+	reportErr := VisitStreamHistories(ctx, f, f.state, Query{Now: time.Now()}, func(api.StreamHistory) error { return nil })
+	_, eventsErr := ListEvents(ctx, f, f.state, EventQuery{Limit: 1})
+	if !errors.Is(reportErr, cause) || !errors.Is(eventsErr, cause) {
+		t.Errorf("the errors are %v and %v, expected %v", reportErr, eventsErr, cause)
 	}
 }

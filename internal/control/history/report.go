@@ -88,7 +88,7 @@ func VisitStreamHistories(ctx context.Context, store Store, current *state.State
 	var pending []version
 	for isLastPage := false; !isLastPage; {
 		results, err := store.Scan(ctx, []archive.Range{page})
-		if err = cmp.Or(ctx.Err(), err); err != nil {
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
 		}
 		// Beyond the limit, the union lacks the entries of a replica that has reached it.

@@ -43,7 +43,7 @@ func writeStreamList(ctx context.Context, writer io.Writer, streams iter.Seq[api
 			stream = redactStreamIDs(stream)
 		}
 		pending.WriteString(separator)
-		if err := cmp.Or(ctx.Err(), huma.DefaultJSONFormat.Marshal(pending, stream)); err != nil {
+		if err := cmp.Or(context.Cause(ctx), huma.DefaultJSONFormat.Marshal(pending, stream)); err != nil {
 			return err
 		}
 		if _, err := writer.Write(bytes.TrimSpace(pending.Bytes())); err != nil {
