@@ -97,10 +97,13 @@ func listByUrgency(current *state.State, isDormant bool) []*state.Stream {
 	streams := slices.DeleteFunc(slices.Clone(current.ListStreams()), func(stream *state.Stream) bool {
 		return stream.IsDormant() != isDormant || stream.Phase == state.PhaseStopping
 	})
-	slices.SortStableFunc(streams, func(a, b *state.Stream) int {
-		return cmp.Or(cmp.Compare(a.Phase, b.Phase), cmp.Compare(b.Spec.Priority, a.Spec.Priority))
-	})
+	slices.SortStableFunc(streams, CompareUrgency)
 	return streams
+}
+
+// CompareUrgency is negative if a must be planned again before b.
+func CompareUrgency(a, b *state.Stream) int {
+	return cmp.Or(cmp.Compare(a.Phase, b.Phase), cmp.Compare(b.Spec.Priority, a.Spec.Priority))
 }
 
 func newReplanTimer(now time.Time, applied *state.State, stream *state.Stream) *replanTimer {

@@ -15,6 +15,6 @@ func (s *Session) CollectCredentialReports() map[string]nodeapi.CredentialReport
 // SubmitPeriodicRequest commits request if it changes anything. If it does not, it sends no message to another node.
 func (s *Session) SubmitPeriodicRequest(ctx context.Context, request admission.Request) {
 	if decision, err := admission.Decide(s.buildInput(s.config.Store.Load(), ""), request); err != nil || decision.Command != nil {
-		s.submitOwnRequest(ctx, request, nil)
+		s.submitOwnRequest(ctx, Change{Request: request}, nil)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 )
 
 // reconcileInterval adds at most this much to the time until a stream is active.
@@ -28,11 +29,12 @@ func (s *Session) runReconciler(ctx context.Context) {
 		}
 		// The next step would repeat a request that does not plan, so it waits until those are applied.
 		var inlineRequests sync.WaitGroup
-		for _, request := range reconciler.Step(s.config.Log.GetTime(), s.config.Store.Load()) {
+		applied := s.config.Store.Load()
+		for _, request := range reconciler.Step(s.config.Log.GetTime(), applied) {
 			if admission.IsPlanningRequest(request) {
-				planning.startRequest(ctx, request)
+				planning.startRequest(ctx, applied, request)
 			} else {
-				inlineRequests.Go(func() { s.submitOwnRequest(ctx, request, nil) })
+				inlineRequests.Go(func() { s.submitOwnRequest(ctx, Change{Request: request}, nil) })
 			}
 		}
 		inlineRequests.Wait()
@@ -43,24 +45,45 @@ func (s *Session) runReconciler(ctx context.Context) {
 type planningTasks struct {
 	session *Session
 	tasks   sync.WaitGroup
-	// replannedStreams holds the ids of the streams that have a ReplanStream in progress.
-	replannedStreams sync.Map
+	// replans holds a replanTask for the id of each stream that has a ReplanStream in progress.
+	replans sync.Map
 }
 
-func (p *planningTasks) startRequest(ctx context.Context, request admission.Request) {
+type replanTask struct {
+	stream *state.Stream
+	// decided is closed once the first decision is staged.
+	decided <-chan struct{}
+}
+
+func (p *planningTasks) startRequest(ctx context.Context, applied *state.State, request admission.Request) {
+	if replan, isReplan := request.(admission.ReplanStream); isReplan {
+		p.startReplan(ctx, applied.FindStream(replan.ID), replan)
+		return
+	}
+	p.tasks.Go(func() { p.session.submitOwnRequest(ctx, Change{Request: request}, p.session.replanPool) })
+}
+
+// startReplan decides request after those of more urgent streams, which thus get scarce capacity. Equally urgent ones are decided in parallel.
+func (p *planningTasks) startReplan(ctx context.Context, stream *state.Stream, request admission.ReplanStream) {
+	decided := make(chan struct{})
+	if _, isInProgress := p.replans.LoadOrStore(request.ID, replanTask{stream, decided}); isInProgress {
+		return
+	}
 	p.tasks.Go(func() {
-		if replan, isReplan := request.(admission.ReplanStream); isReplan {
-			if _, isInProgress := p.replannedStreams.LoadOrStore(replan.ID, nil); isInProgress {
-				return
+		markDecided := sync.OnceFunc(func() { close(decided) })
+		defer p.replans.Delete(request.ID)
+		defer markDecided()
+		for _, value := range p.replans.Range {
+			if other, _ := value.(replanTask); other.stream.IsDormant() == stream.IsDormant() && admission.CompareUrgency(other.stream, stream) < 0 {
+				<-other.decided
 			}
-			defer p.replannedStreams.Delete(replan.ID)
 		}
-		p.session.submitOwnRequest(ctx, request, p.session.replanPool)
+		p.session.submitOwnRequest(ctx, Change{Request: request, onDecided: markDecided}, p.session.replanPool)
 	})
 }
 
 // submitOwnRequest only logs a failure, because the reconciler repeats what is still due.
-func (s *Session) submitOwnRequest(ctx context.Context, request admission.Request, pool *plannerPool) {
+func (s *Session) submitOwnRequest(ctx context.Context, change Change, pool *plannerPool) {
 	// Each new leader would repeat the request, so a panic in one decision would stop every replica.
 	// Recovery is safe because a decision modifies no shared state.
 	defer func() {
@@ -68,7 +91,8 @@ func (s *Session) submitOwnRequest(ctx context.Context, request admission.Reques
 			s.config.Logger.Error("reconciler request panicked", "panic", value, "stack", string(debug.Stack()))
 		}
 	}()
-	if err := s.executeChange(ctx, Change{Request: request, isBackground: true}, pool); err != nil && ctx.Err() == nil {
-		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", request), "error", err)
+	change.isBackground = true
+	if err := s.executeChange(ctx, change, pool); err != nil && ctx.Err() == nil {
+		s.config.Logger.Warn("reconciler request failed", "request", fmt.Sprintf("%T", change.Request), "error", err)
 	}
 }

@@ -99,7 +99,7 @@ func (s *Session) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.committer.run(ctx) })
 	tasks.Go(func() error { return s.committer.forwardBackgroundWakeups(ctx) })
 	tasks.Go(func() error {
-		s.submitOwnRequest(ctx, admission.BeginLeadership{ManagerID: s.config.ID}, nil)
+		s.submitOwnRequest(ctx, Change{Request: admission.BeginLeadership{ManagerID: s.config.ID}}, nil)
 		close(s.begun)
 		store.FillTimingCaches(s.config.Store.Load())
 		s.runReconciler(ctx)

@@ -34,6 +34,8 @@ type Change struct {
 
 	// isBackground marks a request of the reconciler, whose commit may be delayed.
 	isBackground bool
+	// onDecided, unless nil, is called after each decision. The staged state then has its command.
+	onDecided func()
 	// owner is nil for the reconciler's requests that do not plan. The requests with claims wait for those.
 	owner *claimOwner
 	// initial is nil until a decision with a Retry has changed the state, and is then the state before that.
@@ -176,6 +178,9 @@ func (s *Session) executeChange(ctx context.Context, change Change, pool *planne
 		var staged stagedDecision
 		if err := pool.run(ctx, func(yield yieldFunc) { staged = s.stageDecision(ctx, yield, change) }); err != nil {
 			return err
+		}
+		if change.onDecided != nil {
+			change.onDecided()
 		}
 		if claimed, isClaimed := errors.AsType[claimedError](staged.err); isClaimed {
 			if err := s.waitForClaims(ctx, change.owner, claimed); err != nil {
