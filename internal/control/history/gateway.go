@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -330,4 +331,16 @@ func (g *gatewayHistory) addFailovers() {
 			g.incidents = append(g.incidents, failure)
 		}
 	}
+}
+
+// findTimeAfterPlayout returns the time from which g had sent the last message of a stream that ended with due.
+func (g *gatewayHistory) findTimeAfterPlayout(due intervalSet) intervalSet {
+	if len(due) == 0 || len(g.spans) == 0 {
+		return nil
+	}
+	last := g.spans[len(g.spans)-1]
+	if last.IsOpen || last.EndAt < due[len(due)-1].end || !g.builder.nodes.getNode(g.id).wasRunningAt(last.EndAt) {
+		return nil
+	}
+	return intervalSet{{last.EndAt, math.MaxInt64}}
 }

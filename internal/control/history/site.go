@@ -175,16 +175,18 @@ func (s *siteHistory) extendOutputAbsences() {
 // when that delivers. If it does so from the start, the incident becomes a failover.
 func (s *siteHistory) listRecordedIncidents() (incidents []incident) {
 	for _, g := range s.gateways {
-		var partnerDelivery intervalSet
+		var partnerDelivery, partnerEnd intervalSet
 		for _, partner := range s.gateways {
 			if partner != g {
 				partnerDelivery = partnerDelivery.union(partner.onAir.subtract(collectPeriods(partner.incidents, partner.isOwnFault)))
 				lacksOutput := func(fault *incident) bool { return fault.cause == api.CauseNoOutput }
 				partnerDelivery = partnerDelivery.subtract(partner.unused.intersect(collectPeriods(partner.incidents, lacksOutput)))
+				partnerEnd = partner.findTimeAfterPlayout(s.due)
 			}
 		}
 		for _, fault := range g.incidents {
-			if g.isOwnFault(&fault) && partnerDelivery.contains(interval{fault.start, fault.start + int64(plan.MaxGap)}) {
+			takeover := intervalSet{{fault.start, fault.start + int64(plan.MaxGap)}}.subtract(partnerEnd)
+			if g.isOwnFault(&fault) && len(takeover) > 0 && partnerDelivery.contains(takeover[0]) {
 				fault.detail = fmt.Sprintf("%s at %s for %v; the site's other gateway delivered", fault.cause, g.id, fault.getDuration().Round(time.Millisecond))
 				fault.cause, fault.end, fault.lostCount = api.CauseFailover, fault.start, 0
 			} else if covered := partnerDelivery.clip(fault.interval).selectLong(plan.MaxGap); g.isOwnFault(&fault) && len(covered) > 0 {
