@@ -24,7 +24,7 @@ type gatewayHistory struct {
 	known, onAir intervalSet
 	// waiting is the time before a span's first message arrived, and finished the part of it that follows a native sender's end.
 	waiting, finished intervalSet
-	// unused is the time in which only the site's other gateway had output URLs.
+	// unused is the time in which only the site's other gateway had output URLs, or in which the site lacked this gateway.
 	unused intervalSet
 	// down is the time of the gateway's outages, whether or not the stream was flowing.
 	down      intervalSet
@@ -46,13 +46,16 @@ func (b *streamBuilder) buildGatewayHistory(id string, expected intervalSet) *ga
 			g.spans = append(g.spans, stored)
 		}
 	}
+	var absent intervalSet
 	for index, v := range b.versions {
-		if slices.Contains(v.UnusedGateways, id) {
-			g.unused = g.unused.appendInterval(b.versions.getPeriod(index, b.end))
+		if period := b.versions.getPeriod(index, b.end); slices.Contains(v.UnusedGateways, id) {
+			g.unused = g.unused.appendInterval(period)
+		} else if v.hasSiteWithout(b.sites[id], id) {
+			g.unused, absent = g.unused.appendInterval(period), absent.appendInterval(period)
 		}
 	}
 	g.addSpans()
-	outages := g.addOutages(expected.union(g.findFinalPlayout(expected)))
+	outages := g.addOutages(expected.union(g.findFinalPlayout(expected)).subtract(absent))
 	for _, stored := range b.records[id] {
 		if stored.Kind == nodeapi.RecordReceiverIncident {
 			g.addMeasuredIncident(newIncident(stored))

@@ -125,3 +125,28 @@ func TestFaultOfOneGatewayIsNoErrorWhileTheOutputsAreTaken(t *testing.T) {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }
+
+func TestGatewayIsNotJudgedWhileItsSiteLacksIt(t *testing.T) {
+	for name, period := range map[string][2]float64{"added": {60, 100}, "removed": {0, 5}} {
+		f := newPairFixture(t)
+		single := f.stream
+		single.Hops, f.entries = single.Hops[:3], nil
+		if period[0] > 0 {
+			f.addVersion(0, single)
+		}
+		if f.addVersion(period[0], f.stream); period[1] < 100 {
+			f.addVersion(period[1], single)
+		}
+		f.addVersion(100, version{})
+		for _, node := range []string{"studio", "east-a"} {
+			f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+		}
+		f.addRecord("studio", 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+		f.addRecord("east-a", 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverSpan, OnAirAt: f.getTime(14).UnixNano(), PlayoutDelay: 4 * time.Second})
+		f.addStall("east-b", 20, 30)
+		f.addRecord("east-b", period[0], period[1], nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverSpan})
+		if actual, expected := f.formatReport(), "86 0 0"; actual != expected {
+			t.Errorf("%s: got %q, expected %q", name, actual, expected)
+		}
+	}
+}

@@ -154,6 +154,17 @@ func newVersion(graph *topology.Graph, stream *state.Stream) version {
 	return v
 }
 
+// hasSiteWithout reports whether site is a receiver, and gatewayID is not one of its gateways.
+func (v version) hasSiteWithout(site, gatewayID string) (hasSite bool) {
+	for _, node := range v.Hops {
+		if node.Site == site && node.Node == gatewayID {
+			return false
+		}
+		hasSite = hasSite || node.Site == site
+	}
+	return hasSite
+}
+
 // incarnation holds the versions of one stream, oldest first. An id has several if it was deleted and created again.
 type incarnation []version
 
