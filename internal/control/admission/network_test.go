@@ -9,6 +9,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 func (c *cluster) newRelayRemoval(id string) admission.ApplyTopology {
@@ -146,6 +147,32 @@ func TestStreamsLeaveARevokedRelay(t *testing.T) {
 	}
 	c.mustSubmit(admission.RevokeNode{ID: "east", Signer: newSigner(t)})
 	c.expectProblem(admission.CreateStream{ID: "later", Spec: newSpec(8, "west", "east")}, api.ProblemInvalid)
+}
+
+func TestRevokedGatewayCannotBeAddedToAStream(t *testing.T) {
+	c := newCluster(t, topology.ConvertToPairs(newRemoteTopology(1)))
+	backedUp := newRemoteSpec(1, api.SourceModeSwitch, "east")
+	backedUp.BackupSource += "-b"
+	outputs := map[string]api.URLList{"east-a": {"udp://192.0.2.1:6000"}}
+	existing := backedUp
+	existing.Outputs = outputs
+	c.createActiveStream("existing", existing)
+	plain := newSpec(1, backedUp.Source, "east")
+	plain.Input = "udp://127.0.0.1:5100"
+	c.createActiveStream("plain", plain)
+	for _, id := range []string{backedUp.BackupSource, "east-a"} {
+		c.mustSubmit(admission.RevokeNode{ID: id, Signer: newSigner(t)})
+	}
+	c.runFor(10 * time.Second)
+
+	backedUp.Input, backedUp.BackupInput, plain.Input = "udp://127.0.0.1:5102", "udp://127.0.0.1:5104", "udp://127.0.0.1:5106"
+	plain.Outputs = map[string]api.URLList{"east-a": {"udp://192.0.2.1:6002"}}
+	c.expectProblem(admission.CreateStream{ID: "later", Spec: backedUp}, api.ProblemInvalid)
+	c.expectProblem(admission.CreateStream{ID: "later", Spec: plain}, api.ProblemInvalid)
+	c.expectProblem(admission.UpdateStream{ID: "plain", Patch: api.StreamPatch{Outputs: plain.Outputs}}, api.ProblemInvalid)
+	c.expectProblem(admission.UpdateStream{ID: "plain", Patch: api.StreamPatch{BackupSource: &backedUp.BackupSource, BackupInput: &backedUp.BackupInput}}, api.ProblemInvalid)
+	c.mustSubmit(admission.UpdateStream{ID: "plain", Patch: api.StreamPatch{Outputs: map[string]api.URLList{"east": {"udp://192.0.2.1:6004"}}}})
+	c.mustSubmit(admission.UpdateStream{ID: "existing", Patch: api.StreamPatch{SuspendReceivers: []string{"east"}}})
 }
 
 func TestTokenLifecycle(t *testing.T) {

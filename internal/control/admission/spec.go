@@ -194,6 +194,15 @@ func validateNotRevoked(current *state.State, sites ...string) error {
 	return nil
 }
 
+// listNamedSites returns the ids of the sites and gateways that spec names, other than its source.
+func listNamedSites(spec api.StreamSpec) []string {
+	ids := slices.Concat(spec.Receivers, slices.Sorted(maps.Keys(spec.Outputs)))
+	if spec.BackupSource != "" {
+		ids = append(ids, spec.BackupSource)
+	}
+	return ids
+}
+
 func validateURLs(graph *topology.Graph, spec api.StreamSpec) error {
 	if _, err := endpoint.ParseInput(spec.Input); err != nil {
 		return newInvalidProblem("input: %v", err)

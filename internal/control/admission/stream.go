@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -78,7 +79,7 @@ func checkStreamCount(current *state.State) error {
 
 func checkNewStream(current *state.State, spec api.StreamSpec) error {
 	source, _ := current.Graph().ResolveSources(spec.Source, spec.BackupSource)
-	return cmp.Or(checkStreamCount(current), validateNotRevoked(current, append([]string{current.Graph().NodeID(source)}, spec.Receivers...)...))
+	return cmp.Or(checkStreamCount(current), validateNotRevoked(current, slices.Concat([]string{current.Graph().NodeID(source)}, listNamedSites(spec))...))
 }
 
 // computeStreamMTU returns a packet size that every link carries, so that any later plan can use any link.

@@ -164,7 +164,7 @@ func (r UpdateStream) buildSpec(current *state.State, spec api.StreamSpec) (api.
 		patched.Source = graph.NodeID(source) // another backup source must not move the input
 	}
 	return patched, cmp.Or(validateRemovedSites(current, r.Patch), validateSpec(current, patched),
-		validateNotRevoked(current, subtractIDs(patched.Receivers, spec.Receivers)...))
+		validateNotRevoked(current, subtractIDs(listNamedSites(patched), listNamedSites(spec))...))
 }
 
 // omitUnknownSites returns spec without the receivers and outputs that an earlier release has let leave the topology.
