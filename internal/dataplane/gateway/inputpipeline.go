@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -86,6 +87,9 @@ func (p *inputPipeline) configureSelector(now monotime.Time, entry *nodeapi.Stre
 	}
 	if p.selector == nil || p.selector.local != local {
 		p.selector = &selector{pipeline: p, local: local, selected: local}
+		if entry.Selection.Revision != 0 && p.publishedCount == 0 {
+			p.selector.startDeadline = now.Add(health.LossTimeout)
+		}
 	}
 	p.selector.configure(now, entry)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -21,6 +22,19 @@ type inputStart struct {
 	// inheritedUntil is the end of a booking that has handed the input over before its drain was complete.
 	inheritedUntil monotime.Time
 	signalAt       monotime.Time
+	// lacksAddress is set while an earlier stream has the address, and no socket keeps this stream's datagrams.
+	lacksAddress bool
+}
+
+// reportLateAddress signals the loss of the datagrams from a booking's start until it got its address, as after a pause of the gateway.
+func (s *source) reportLateAddress(now monotime.Time) {
+	switch startedAt := s.pipeline.startedAt; {
+	case s.input.access == accessQueued:
+		s.start.lacksAddress = s.input.address.Scheme == endpoint.SchemeUDP
+	case s.start.lacksAddress && s.input.isOpen:
+		s.start.lacksAddress = false
+		s.held.hasGap = s.held.hasGap || (s.pipeline.isOnAir() && startedAt != 0 && now.Sub(startedAt) > plan.MaxLateness)
+	}
 }
 
 // precedesStart reports whether the gateway received the message of arrival before the stream's start, and for no earlier booking.

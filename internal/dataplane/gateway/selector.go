@@ -40,6 +40,8 @@ type selector struct {
 	isSpent bool
 	// isForced is set while the stream uses a degraded input because an operator has selected it.
 	isForced bool
+	// Until startDeadline, a stream that has just come to this gateway waits for the signal of the input that an operator has selected.
+	startDeadline monotime.Time
 }
 
 func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
@@ -80,6 +82,7 @@ func (s *selector) acceptRecord(from *source, record inputRecord, message []byte
 		s.updateLease(from.now) // The message may end TakeoverDelay, and only a merge keeps it for a replay.
 	}
 	switch {
+	case record.signal == 0 && s.isAwaitingSelection(from.now) && s.entry.SelectsBackup != (from == s.pipeline.backup):
 	case s.merge != nil && record.signal == 0:
 		s.merge.acceptInput(from, record.arrival, message)
 	case s.merge != nil && record.signal != framing.SignalStreamEnded:
@@ -91,8 +94,16 @@ func (s *selector) acceptRecord(from *source, record inputRecord, message []byte
 	}
 }
 
+// isAwaitingSelection reports whether the other input stays off air, and the selected one needs no qualification.
+func (s *selector) isAwaitingSelection(now monotime.Time) bool {
+	return now < s.startDeadline && s.merge == nil && s.entry.Revision != s.followedRevision
+}
+
 // step follows the steps of the inputs.
 func (s *selector) step(now monotime.Time) monotime.Time {
+	if s.pipeline.env.isHeld && now < s.startDeadline { // no input opens meanwhile
+		s.startDeadline = now.Add(health.LossTimeout)
+	}
 	switch {
 	case s.lease != nil:
 		s.updateLease(now)
@@ -138,8 +149,8 @@ func (s *selector) fillStatus(now monotime.Time, input *source, status *api.Inpu
 
 func (s *selector) rankInput(now monotime.Time, input *source) lease.Rank {
 	isInUse, isBackup := s.isInUse(input), input == s.pipeline.backup
-	score := input.health.GetScore(now, isInUse)
 	isPreferred := s.entry.Revision != s.followedRevision && s.entry.SelectsBackup == isBackup
+	score := input.health.GetScore(now, isInUse || (isPreferred && s.isAwaitingSelection(now)))
 	if s.merge != nil {
 		// Until its partner has claimed a packet, the source does not know where a replay must start.
 		isPreferred = !isBackup && (isInUse || (score != health.ScoreFailed && now.Sub(s.stoppedAt) >= waitToRestoreTime && s.merge.safe.IsValid))

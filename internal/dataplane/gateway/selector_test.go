@@ -198,3 +198,25 @@ func TestStalledSourceKeepsItsBacklogFromAStandbyThatGetsItsSignal(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "backup-signal-during-a-stall", symptom)
 }
+
+func TestRestartedSourceStartsWithTheSelectedInput(t *testing.T) {
+	for _, location := range []backupLocation{atSameGateway, atPartner, atOtherSite} {
+		for hasBackupSignal, expected := range map[bool]string{true: "12", false: "121"} {
+			n := newNetwork(t, api.SourceModeSwitch, location)
+			sourceIDs := []string{"s", n.encoders[1].gatewayID}
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch, Revision: 1, SelectsBackup: true}
+				return streams
+			}, sourceIDs...)
+			n.advance(1200 * time.Millisecond)
+			n.encoders[1].isStopped = !hasBackupSignal
+			for _, id := range sourceIDs {
+				n.getNode(id).start()
+			}
+			n.advance(1500 * time.Millisecond)
+			if ssrcs := n.summarizeReception(siteURL, n.finish()).ssrcs; ssrcs != expected {
+				t.Errorf("%s, hasBackupSignal=%t: the output got the encoders %s, expected %s", location, hasBackupSignal, ssrcs, expected)
+			}
+		}
+	}
+}

@@ -137,7 +137,9 @@ func (s *source) step(now monotime.Time) monotime.Time {
 			return !s.pipeline.precedesStart(record.arrival) && !s.followsEnd(record.arrival)
 		})
 	}
-	return min(s.input.ensureOpen(now), s.pollInput(now), s.pipeline.change.stepMerge(now), s.completeInputDrain(now), s.signalStreamEnd(now), s.packer.Flush(now))
+	openAt := s.input.ensureOpen(now)
+	s.reportLateAddress(now)
+	return min(openAt, s.pollInput(now), s.pipeline.change.stepMerge(now), s.completeInputDrain(now), s.signalStreamEnd(now), s.packer.Flush(now))
 }
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {

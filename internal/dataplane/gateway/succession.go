@@ -1,6 +1,12 @@
 package gateway
 
-import "github.com/palomar-broadcast/treecast/internal/monotime"
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
 
 // handOverInput moves the state of an input, other than its socket, from one booking to another. It refuses
 // any other two streams, because the waiting messages may have been meant for either.
@@ -15,8 +21,10 @@ func handOverInput(earlier, later *binding[Input, *source]) bool {
 		return false
 	}
 	next.health, previous.health, later.sampledDropCount = previous.health, next.health, earlier.sampledDropCount
+	keepsSender := allowsSameSender(earlier, later)
+	next.start.lacksAddress = next.start.lacksAddress && !keepsSender
 	for record, message := range previous.held.All() {
-		if !isForward || record.arrival >= max(from.endedAt, to.startedAt) {
+		if keepsSender && (!isForward || record.arrival >= max(from.endedAt, to.startedAt)) {
 			next.held.add(&to.info, record, message)
 		}
 	}
@@ -40,6 +48,18 @@ func handOverInput(earlier, later *binding[Input, *source]) bool {
 		}
 	}
 	return true
+}
+
+// allowsSameSender reports whether the source filter of later would have passed the messages that the input of earlier has read.
+func allowsSameSender(earlier, later *binding[Input, *source]) bool {
+	previous, next := earlier.address.Sources, later.address.Sources
+	if slices.Equal(previous.Allowed, next.Allowed) && slices.Equal(previous.Blocked, next.Blocked) {
+		return true
+	}
+	var status api.InputStatus
+	earlier.handle.FillStatus(&status)
+	sender, err := netip.ParseAddrPort(status.Sender)
+	return err == nil && next.Allows(sender.Addr())
 }
 
 // awaitsPredecessor reports whether the booking that has handed its input over still has messages
