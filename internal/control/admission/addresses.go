@@ -57,10 +57,10 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 	added := slices.DeleteFunc(placeEndpoints(graph, subtractURLs(state.ListURLs(graph, spec), state.ListURLs(graph, previous))), func(placed siteEndpoint) bool {
 		return placed.Scheme == endpoint.SchemeProbe && in.Options.AllowProbes
 	})
-	if len(added) == 0 {
-		return checkNewLoop(in.State, id, previous, spec)
+	var nodes nodeAddressIndex
+	if len(added) > 0 {
+		nodes = indexNodeAddresses(graph)
 	}
-	nodes := indexNodeAddresses(in.State.Graph())
 	for _, placed := range added {
 		if placed.Scheme == endpoint.SchemeProbe {
 			return newInvalidProblem("%s: must start with udp://, rtp:// or srt://; only an emulated workload has probes", placed.describe())
@@ -72,7 +72,7 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 			return api.NewProblem(api.ProblemAddressInUse, "%s uses the address of node %s; choose another port", placed.describe(), nodeID)
 		}
 	}
-	if err := checkSourcePorts(in.State, id, spec, added); err != nil {
+	if err := checkSourcePorts(in.State, id, previous, spec, added); err != nil {
 		return err
 	}
 	return checkNewLoop(in.State, id, previous, spec)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -63,6 +64,17 @@ func TestEndpointsThatCannotWorkAreRefused(t *testing.T) {
 			t.Errorf("%+v: error is %v", test, err)
 		}
 	}
+}
+
+func TestExtensionCannotOverlapABookingWithItsSourcePort(t *testing.T) {
+	c := newCluster(t, newAddressedTopology("192.0.2.1:7402"))
+	first := newURLRequest("first", "west", "", "east", "udp://192.0.2.50:6000?localport=5004")
+	second := newURLRequest("second", "west", "", "east", "udp://192.0.2.50:6002?localport=5004")
+	first.Spec.EndAt, second.Spec.StartAt = c.now.Add(time.Hour), c.now.Add(2*time.Hour)
+	c.mustSubmit(first)
+	c.mustSubmit(second)
+	c.mustSubmit(admission.UpdateStream{ID: "first", Patch: api.StreamPatch{EndAt: second.Spec.StartAt}})
+	c.expectProblemDetail(admission.UpdateStream{ID: "first", Patch: api.StreamPatch{EndAt: c.now.Add(3 * time.Hour)}}, api.ProblemAddressInUse, "stream second")
 }
 
 func TestLoopThroughAnotherStreamIsRefused(t *testing.T) {

@@ -10,8 +10,14 @@ import (
 )
 
 // checkSourcePorts refuses an added endpoint of stream id that its gateway cannot bind beside a concurrent one, because of either's source port.
-func checkSourcePorts(current *state.State, id string, spec api.StreamSpec, added []siteEndpoint) error {
-	for _, placed := range added {
+// If the times have changed, it also compares the other endpoints with the streams that have become concurrent.
+func checkSourcePorts(current *state.State, id string, previous, spec api.StreamSpec, added []siteEndpoint) error {
+	checked := added
+	if !previous.StartAt.Equal(spec.StartAt) || !previous.EndAt.Equal(spec.EndAt) {
+		checked = slices.Concat(added, placeEndpoints(current.Graph(), state.ListURLs(current.Graph(), spec)))
+	}
+	for index, placed := range checked {
+		isAdded := index < len(added)
 		port := placed.Socket.LocalPort
 		if placed.IsListener() {
 			port = int(placed.Port)
@@ -34,11 +40,11 @@ func checkSourcePorts(current *state.State, id string, spec api.StreamSpec, adde
 			})
 		}
 		const format = "%s needs port %d, which stream %s also binds at that gateway; choose another source port"
-		if hasConflict(&spec) {
+		if isAdded && hasConflict(&spec) {
 			return api.NewProblem(api.ProblemAddressInUse, format, placed.describe(), port, id)
 		}
 		for _, other := range current.ListStreams() {
-			if other.ID != id && state.AreConcurrent(&spec, &other.Spec) && hasConflict(&other.Spec) {
+			if other.ID != id && state.AreConcurrent(&spec, &other.Spec) && (isAdded || !state.AreConcurrent(&previous, &other.Spec)) && hasConflict(&other.Spec) {
 				return api.NewProblem(api.ProblemAddressInUse, format, placed.describe(), port, other.ID)
 			}
 		}

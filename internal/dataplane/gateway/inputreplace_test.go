@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 type adoptingInput struct{ Input }
@@ -77,6 +79,8 @@ func TestLateHandoverPassesOnOnlyWhatTheNextURLAllows(t *testing.T) {
 			p.advance(time.Second)
 			if output := p.endpoints[laterOutputURL]; (len(output.messages) > 0) != test.hasMessage || !slices.Equal(output.events, test.expectedEvents) {
 				t.Errorf("the later booking has %d messages and the events %v, expected hasMessage=%t and %v", len(output.messages), output.events, test.hasMessage, test.expectedEvents)
+			} else if len(output.events) > 0 {
+				knownbug.ExpectFailure(t, "late-handover-ignores-the-source-filter", fmt.Errorf("the later booking starts with the events %v", output.events))
 			}
 		})
 	}
