@@ -27,8 +27,10 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options,
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
 	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
 	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
-	selections := selectionFile{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}
-	gatewayOptions.SpentSelections, gatewayOptions.SaveSpentSelections = selections.loadSelections(), selections.startWriter(ctx)
+	selections := sourceStateFile[[]gateway.SpentSelection]{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}
+	gatewayOptions.SpentSelections, gatewayOptions.SaveSpentSelections = selections.loadValue(), selections.startWriter(ctx)
+	terms := sourceStateFile[uint32]{path: filepath.Join(options.Config.DataDirectory, termFileName), logger: options.Logger}
+	gatewayOptions.PreviousTerm, gatewayOptions.SaveTerm = terms.loadValue(), terms.startWriter(ctx)
 	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
 		gatewayOptions.Poller, gatewayOptions.History = events, history.log
 		history.gateway = gateway.New(engine, gatewayOptions)

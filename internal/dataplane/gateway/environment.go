@@ -24,6 +24,16 @@ type environment struct {
 	unheldAt monotime.Time
 	// playedAt is the time of the latest Step in which the playout buffers ran.
 	playedAt monotime.Time
+	// savedTerm is the latest argument of Options.SaveTerm.
+	savedTerm uint32
+}
+
+// saveTerm lets the next process take a source lease over in a higher term, so that a partner which returns cannot displace it.
+func (e *environment) saveTerm(term uint32) {
+	if term > max(e.savedTerm, e.options.PreviousTerm) && e.options.SaveTerm != nil {
+		e.savedTerm = term
+		e.options.SaveTerm(term)
+	}
 }
 
 // canPlay reports whether the playout buffers may release messages. They continue on a

@@ -83,6 +83,7 @@ type networkNode struct {
 	inputs     memoryDriver
 	checkpoint Checkpoint
 	selections []SpentSelection
+	term       uint32
 	isStopped  bool
 	// datagram is what the engine is writing for arc.
 	datagram []byte
@@ -279,6 +280,7 @@ func (n *networkNode) start() {
 		Drivers:    map[string]Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
 		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved Checkpoint) { n.checkpoint = saved },
 		SpentSelections: n.selections, SaveSpentSelections: func(saved []SpentSelection) { n.selections = saved },
+		PreviousTerm: n.term, SaveTerm: func(saved uint32) { n.term = saved },
 	})
 	n.inputs, n.isStopped = memoryDriver{}, false
 	n.applyTable()

@@ -25,6 +25,10 @@ type Options struct {
 	// SpentSelections is the latest list that a previous process passed to SaveSpentSelections, which may be nil and must not block.
 	SpentSelections     []SpentSelection
 	SaveSpentSelections func([]SpentSelection)
+	// PreviousTerm is the latest value that a previous process passed to SaveTerm, which may be nil and must not block.
+	// It is the highest term that any source lease has had at this gateway.
+	PreviousTerm uint32
+	SaveTerm     func(uint32)
 	// Finishes may be nil.
 	Finishes FinishReporter
 	// History gets the records of the streams. It may be nil.

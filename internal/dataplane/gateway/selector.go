@@ -58,7 +58,7 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		if s.lease = s.pipeline.openLease(now, entry.Partner, isFirst, s.publishedTerm); !isFirst {
 			s.lease.PartnerActedAt = now // the stream has had no time to arrive
 		}
-		s.lease.IsIncumbent = s.publishedTerm != 0
+		s.lease.IsIncumbent, s.lease.PreviousTerm = s.publishedTerm != 0, s.pipeline.env.options.PreviousTerm
 	default:
 		s.lease.entry = entry.Partner
 	}
@@ -210,6 +210,7 @@ func (s *selector) updateLease(now monotime.Time) {
 		s.lease.Update(now, 0)
 	}
 	s.stopUnlessHolder(now)
+	s.pipeline.env.saveTerm(s.lease.GetTerm())
 	if term := s.lease.GetTerm(); s.lease.IsHolder() && term != s.publishedTerm && !s.isReplayDelayed(now) {
 		s.startEpoch(now, term)
 	}
@@ -221,7 +222,8 @@ func (s *selector) isReplayDelayed(now monotime.Time) bool {
 }
 
 func (s *selector) startEpoch(now monotime.Time, term uint32) {
-	if s.publishedTerm = term; term > 1 {
+	isInitial := s.pipeline.source != nil && !s.lease.HasPartnerClaimed() // its term can exceed 1 after a restart
+	if s.publishedTerm = term; term > 1 && !isInitial {
 		s.recordSwitch(now, s.local)
 	}
 	if s.pipeline.source == nil && s.lease.entry.IsPending && !s.lease.HasPartnerClaimed() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -90,6 +91,35 @@ func TestSelectionTakesEffectOnceAcrossARestart(t *testing.T) {
 				t.Errorf("the output got the encoders %s, expected 121", ssrcs)
 			}
 		})
+	}
+}
+
+func TestReturningSourceYieldsToAPartnerThatHasRestarted(t *testing.T) {
+	for _, hasDisk := range []bool{true, false} {
+		n := newNetwork(t, api.SourceModeSwitch, atPartner)
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+			streams[0].Selection = &nodeapi.SourceSelection{Mode: api.SourceModeSwitch, Revision: 1, SelectsBackup: true}
+			return streams
+		}, "s", "t")
+		n.advance(1200 * time.Millisecond)
+		n.getNode("t").isStopped = true
+		if n.advance(500 * time.Millisecond); !hasDisk {
+			n.getNode("s").term = 0
+		}
+		n.getNode("s").start()
+		n.advance(2 * time.Second)
+		n.getNode("t").isStopped = false
+		n.advance(time.Second)
+		var symptom error
+		switch ssrcs := n.summarizeReception(siteURL, n.finish()).ssrcs; {
+		case ssrcs == "1212" && !hasDisk:
+			symptom = errors.New("the returning gateway has displaced its partner")
+		case ssrcs != "121":
+			t.Errorf("hasDisk=%t: the output got the encoders %s, expected 121", hasDisk, ssrcs)
+		}
+		if !hasDisk {
+			knownbug.ExpectFailure(t, "returning-source-displaces-a-restarted-partner", symptom)
+		}
 	}
 }
 

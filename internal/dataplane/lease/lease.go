@@ -38,6 +38,8 @@ type Lease struct {
 	TakeoverDelay time.Duration
 	// IsIncumbent keeps the lease here if the partner has taken it before the two first heard each other.
 	IsIncumbent bool
+	// PreviousTerm, if set, bounds the terms that earlier runs of this gateway have known. An absent partner may hold the next one.
+	PreviousTerm uint32
 
 	session *session
 	stream  uint32
@@ -118,6 +120,11 @@ func (l *Lease) Update(now monotime.Time, rank Rank) (isExclusive bool) {
 		l.hasClaim, l.claimDeadline, l.partner.Rank = false, 0, 0
 	}
 	previousTerm := l.term
+	if status == partnerAbsent && l.term == 0 && l.PreviousTerm != 0 {
+		if l.term = l.PreviousTerm + 1; l.IsHolder() { // The takeover below starts from a term of the partner.
+			l.term++
+		}
+	}
 	if isExclusive = l.applyStatus(status); l.term != previousTerm {
 		l.session.sendAt, l.session.relaySendAt = now, now
 	}
