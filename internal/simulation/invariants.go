@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -40,28 +42,45 @@ func (n *node) checkBranches() {
 	}
 	n.checkedInputs = inputs
 	clear(n.claimedBps)
+	var bookings []forwarding.BranchStatus
 	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
 		if branch.Class > scheduler.Degraded {
 			return
 		}
 		// The Degraded class yields to these, and a booking that has sent nothing uses no capacity, so neither can overbook an arc.
 		stream := network.streams[branch.Stream]
-		hasMessages := branch.HasPackets && stream.committed != nil // The packets of a deleted booking only signal its end.
+		hasMessages := branch.LoggedByteCount >= messageSize && stream.committed != nil // Fewer bytes are only signals.
 		isInSetup := !hasMessages && stream.spec.StartAt.After(network.readWallClock())
 		if branch.Class <= scheduler.Backup && !isInSetup {
-			n.claimedBps[branch.Peer] += branch.RateBps
+			if n.claimedBps[branch.Peer] += branch.RateBps; !stream.spec.StartAt.IsZero() || !stream.spec.EndAt.IsZero() {
+				bookings = append(bookings, branch)
+			}
 		}
 		if reservedBps := n.getReservedBps(branch); branch.RateBps > reservedBps {
 			network.recordViolation("unreserved", "stream %s claims %d bit/s in class %d on %s and has %d",
 				network.streams[branch.Stream].id, branch.RateBps, branch.Class, network.describeArc(n.outgoingArcs[branch.Peer]), reservedBps)
 		}
 	})
+	n.deductHandovers(bookings)
 	for peer, arc := range n.outgoingArcs {
 		if int(arc) >= network.state.Graph().ArcCount() {
 			continue // The link has left the topology.
 		}
 		if limitBps := network.getReservableBps(arc); n.claimedBps[peer] > limitBps && network.countIndependentFailures() <= 1 {
 			network.recordViolation("overbooked", "guarantees on %s add up to %d bit/s of %d", network.describeArc(arc), n.claimedBps[peer], limitBps)
+		}
+	}
+}
+
+// deductHandovers counts two bookings once if one passes its input to the other. Each message enters only one of them, so they share their reservation.
+func (n *node) deductHandovers(bookings []forwarding.BranchStatus) {
+	for _, earlier := range bookings {
+		from := n.network.streams[earlier.Stream].spec
+		if index := slices.IndexFunc(bookings, func(later forwarding.BranchStatus) bool {
+			to := n.network.streams[later.Stream].spec
+			return later.Peer == earlier.Peer && !from.EndAt.IsZero() && to.StartAt.Equal(from.EndAt) && to.Source == from.Source && to.Input == from.Input
+		}); index >= 0 {
+			n.claimedBps[earlier.Peer] -= min(earlier.RateBps, bookings[index].RateBps)
 		}
 	}
 }

@@ -212,8 +212,8 @@ type BranchStatus struct {
 	Peer    PeerIndex
 	Class   scheduler.Class
 	RateBps int64
-	// HasPackets is false while the source has sent only markers.
-	HasPackets bool
+	// LoggedByteCount is the total size of the packets in the stream's log.
+	LoggedByteCount int
 }
 
 // BranchRevision changes whenever the result of VisitBranches may have changed.
@@ -224,7 +224,7 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
 		for _, branch := range stream.branches {
 			class, rateBps := branch.getEntitlement()
-			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.index, Class: class, RateBps: rateBps, HasPackets: stream.log.Next() > 0})
+			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.index, Class: class, RateBps: rateBps, LoggedByteCount: stream.log.ByteCount()})
 		}
 	}
 }
