@@ -9,4 +9,6 @@
 - **Open.** A receiver waits for a mark for 6 s plus twice `burst_ms`. What an SRT latency has above that still airs after a `resume` (`TestResumedReceiverOmitsTheSuspensionBehindAVeryLongLatency`, marked as expected to fail).
 - **Cost.** A booking, a `resume`, an added output and a take begin one SRT latency later. During an upgrade, a receiving gateway of an earlier release ignores the signal,
   so a booked take pauses its output for the latency less 300 ms, as a tester measured. Upgrading the receiving gateways first avoids that.
+  That stays open (`TestBookedTakeWaitsForItsInputAtAGatewayOfAnEarlierRelease`, marked as expected to fail). Such a gateway cuts at a fixed time after the start, whatever the source sends,
+  so only the earlier content could fill the pause. Withholding it only from cluster version 3 was rejected: every booking with an SRT input would air it until `raise-version`.
 - **Tests.** `TestBookingOmitsWhatItsInputReceivedBeforeTheStart`, `TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension`, `TestBookedTakeWaitsForTheLatencyOfItsInput`.

@@ -14,5 +14,5 @@ None has a reproduction on an unloaded machine, or a test.
 | The outside checker of histories | Six messages were lost uncounted before the only gateway was terminated, beside a stall of 84 ms |
 | The same | Two sites lost about 2.3 s of one reliable stream, 2 s after the only gateway of one had restarted. The run was not recorded, and 18 repetitions of its seed, 41003, had no loss |
 | The same | One report had 10 s of availability where 7 s were delivered |
-| The checker's requests in the simulation | In 320 schedules, one reordered 8 messages without a fault, one lost 10 at the replacement of an output, and four left a request unanswered. That driver is not in the repository, and lacks the leader's claims |
+| The checker's requests in the simulation | In 320 schedules, four left a request unanswered. That driver is not in the repository, and lacks the leader's claims |
 | Reading | `covered_burst_ms` ignores that a stream with `max_latency_ms` plays 7 ms earlier |

@@ -7,6 +7,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const bufferingLatency = time.Second
@@ -64,8 +66,9 @@ func TestResumedReceiverOmitsTheSuspensionBehindAVeryLongLatency(t *testing.T) {
 	knownbug.ExpectFailure(t, "srt-input-airs-content-before-start", symptom)
 }
 
-func TestBookedTakeWaitsForTheLatencyOfItsInput(t *testing.T) {
-	n := newTakeNetwork(t)
+// bookBufferedTake returns a network with a booked taker whose input has bufferingLatency, and the function that runs its start.
+func bookBufferedTake(t *testing.T) (n *network, runStart func()) {
+	n = newTakeNetwork(t)
 	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
 		taker := buildTaker(streams[0], networkLatency)
 		taker.IsScheduled = true
@@ -73,9 +76,40 @@ func TestBookedTakeWaitsForTheLatencyOfItsInput(t *testing.T) {
 	})
 	n.getNode("s").inputs[backupURL].latency = bufferingLatency
 	n.advance(time.Second)
-	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsScheduled = false; return streams })
-	n.advance(2 * bufferingLatency)
+	return n, func() {
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsScheduled = false; return streams })
+		n.advance(2 * bufferingLatency)
+	}
+}
+
+func TestBookedTakeWaitsForTheLatencyOfItsInput(t *testing.T) {
+	n, runStart := bookBufferedTake(t)
+	runStart()
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 20*time.Millisecond)
+}
+
+// signalIgnoringSink omits the packets without a message, as the build 78c6add ignores framing.SignalInputBuffering.
+type signalIgnoringSink struct{ *receiver }
+
+func (s signalIgnoringSink) Deliver(now monotime.Time, payload []byte) {
+	if len(payload) >= packetSize {
+		s.receiver.Deliver(now, payload)
+	}
+}
+
+func TestBookedTakeWaitsForItsInputAtAGatewayOfAnEarlierRelease(t *testing.T) {
+	n, runStart := bookBufferedTake(t)
+	for _, id := range []string{"a", "b"} {
+		taker := n.getNode(id).gateway.streams[1]
+		taker.forwarder.SetSink(signalIgnoringSink{taker.receiver})
+	}
+	runStart()
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, bufferingLatency-plan.MaxGap+20*time.Millisecond)
+	var symptom error
+	if gap := n.decoders[siteURL].computeMaxGap(); gap > plan.MaxGap {
+		symptom = fmt.Errorf("the output paused for %v", gap)
+	}
+	knownbug.ExpectFailure(t, "srt-input-airs-content-before-start", symptom)
 }
 
 func TestHandoverToALowerRateKeepsWhatTheInputBuffers(t *testing.T) {
