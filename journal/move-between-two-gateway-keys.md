@@ -7,7 +7,10 @@
 - **Tried.** The query alone, with a timeout. 79 of 300 schedules repeated messages: without a latency, with the pair's link cut, or with a gateway that was paused or late.
 - **Tests.** `TestOutputMovesBetweenTheKeysOfTwoGateways`, `TestGatewayKeepsAURLOnlyForAMoveToItsPartner` and `TestCombinedSchedulesWithOutputTransfers`.
 - **Still open.** If a gateway gets the update more than one latency after the source, the delay is lost or repeats. With `latency_ms` 0 that was up to 30 ms in the simulation, whose schedules therefore have a latency.
-  Test: `TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency`.
-- **Also open.** A tester of this fix moved the URL again within the latency, and lost up to one latency, as before the fix. The URL then has a new start at the first gateway, which excludes its buffer.
-  That is now a counted discontinuity. Test: `TestOutputMovesBackDuringAMoveToThePartner`.
+  Tests: `TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency`, and transfer seed 146 in `TestOutputSeedsWithAnOpenDefect`.
+- **A reversal, fixed.** A tester of this fix moved the URL back within the latency, and lost up to one latency. The URL then has a new start at the first gateway, which excluded its buffer.
+  A gateway that has not yet stopped now ignores that start, and its response to the query stops the partner. Test: `TestOutputMovesBackDuringAMoveToThePartner`.
+- **Also open.** A move on to the site's key within the latency still loses that much, as a counted discontinuity. Test: `TestOutputMovesOnToTheSiteDuringAMoveToThePartner`.
   That count also fired when the second update removed the URL, which another tester found (`TestRemovalOfAURLDuringItsMoveIsNoDiscontinuity`). If it replaces the URL, the loss is still uncounted.
+  With SRT, a move back just after the second gateway has started lost about one latency on real processes, because the decoder returned to the first gateway. That is uncounted, and open (`TestSRTOutputMovesBackBeforeItsDecoderHasFollowed`).
+  A discontinuity at the second gateway for the backlog that it discards did not show in the site's status, so it was undone.

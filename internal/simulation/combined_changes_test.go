@@ -191,11 +191,10 @@ func (p *process) runPreemption(c *channel) {
 		victim.Blackouts = append(victim.Blackouts, &oracle.Blackout{Outputs: c.outputs, Stop: oracle.Request{SentAt: stopAt, AnsweredAt: oracle.Never}, Resume: resume, SetupTime: oracle.RestorationTime})
 		return
 	}
-	p.sleepUntil(drawElement(p.random, stopAt+p.drawMilliseconds(-100, 300), p.drawTime(1)))
+	restoredAt := p.watchVictim(victim.ID, urgent.spec.Receivers[0], drawElement(p.random, stopAt+p.drawMilliseconds(-100, 300), p.drawTime(1)))
 	p.deleteStream(newcomer)
-	release := newcomer.Delete
 	p.sleepUntil(p.managerFaultEnd) // Only a manager restores a victim.
-	release.AnsweredAt = p.network.Elapsed()
+	release := oracle.Request{SentAt: min(newcomer.Delete.SentAt, restoredAt), AnsweredAt: min(p.network.Elapsed(), max(restoredAt, p.managerFaultEnd))}
 	p.extendObservation(oracle.RestorationTime)
 	if shown.IsPreempted() {
 		victim.Blackouts = append(victim.Blackouts, &oracle.Blackout{Outputs: c.outputs, Stop: newcomer.Create, Resume: release, SetupTime: oracle.RestorationTime})
@@ -204,6 +203,19 @@ func (p *process) runPreemption(c *channel) {
 		p.logStep("%s had a preempt_at of %v", victim.ID, stopAt)
 		victim.EndChanges = []oracle.EndChange{{Request: newcomer.Create, EndAt: stopAt}, {Request: release, EndAt: oracle.Never, SetupTime: oracle.RestorationTime}}
 	}
+}
+
+// watchVictim waits until endAt. It returns when the leader first showed the victim as restored and
+// without the receiver sharedSiteID, at which it conflicts with its displacer, or oracle.Never.
+func (p *process) watchVictim(id, sharedSiteID string, endAt time.Duration) (restoredAt time.Duration) {
+	restoredAt = oracle.Never
+	p.waitUntil(func() bool {
+		if shown := p.network.state.FindStream(id); !shown.IsPreempted() && shown.PreemptAt.IsZero() && !slices.Contains(shown.Spec.Receivers, sharedSiteID) {
+			restoredAt = min(restoredAt, p.network.Elapsed())
+		}
+		return p.network.Elapsed() >= endAt
+	})
+	return restoredAt
 }
 
 // runBlackout suspends a receiver, or removes it or its outputs, and undoes that.

@@ -38,10 +38,28 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 		"a gateway is drained while the site's URL moves to it":   1762,
 		"a moved URL skips what the previous holder has sent":     1342,
 		"a take cuts early at a gateway that has paused":          1751,
+		"the URL of a drained standby moves to the site":          600,
+		"the URL of a slow gateway moves to the site":             21119,
+		"the second taker's source reads slowly":                  1711,
+		"the second taker's source is paused":                     612,
+		"the second taker's source is dead":                       21322,
+		"the first taker's source cannot receive":                 20886,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
 			runOutputSchedule(t, seed)
+		})
+	}
+}
+
+func TestTransferSeedsThatFoundDefects(t *testing.T) {
+	for defect, seed := range map[string]uint64{
+		"a URL moves to a gateway that is catching up":     234,
+		"a transfer ends before the source has the update": 294,
+	} {
+		t.Run(defect, func(t *testing.T) {
+			t.Parallel()
+			runCombinedChannels(t, seed, (*process).runKeyTransfer)
 		})
 	}
 }
@@ -54,9 +72,9 @@ func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 		pattern     string
 		breachCount int
 	}{
-		{"the URL of a drained standby moves to the site", 600, (*process).runOutputChanges, "^lost: g4-a:10016 lacks 4 ", 1},
+		{"a URL moves to a drained standby while the pair's link is down", 21347, (*process).runOutputChanges, "^repeated: g0:10007 got p1#606 ", 3},
 		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, "^repeated: g2-a:10005 got p0#569 .* after p0#574 ", 1},
-		{"the URL of a slow gateway moves to the site", 21119, (*process).runOutputChanges, "^repeated: g1-a:10011 got p1#691 .* after p1#875 ", 1},
+		{"a URL moves from a gateway that gets the update late", 146, (*process).runKeyTransfer, "^repeated: g2-a:10009 got p1#896 ", 27},
 		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, "^repeated: g1:10005 got p0#430 .* after p0#640 ", 1},
 		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, `^late: g3:10016 got p2#750 .* at 8\.6`, 22},
 	} {
@@ -190,12 +208,8 @@ func (p *process) runKeyTransfer() {
 		p.startProcess(func(p *process) { p.changeLatency(c) })
 	}
 	p.sleepUntil(p.drawTime(p.random.IntN(2)))
-	move, _ := p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls})
-	p.sleepUntil(p.instants[1] + 5*time.Second)
-	// The oracle excuses the faults of outputs[1].Gateways. That must be a gateway only if its fault falls into its own part of the run.
-	if slices.ContainsFunc(p.record.Faults, func(fault *oracle.Fault) bool {
-		return (fault.Gateway == to && fault.EndAt >= move.SentAt) || (fault.Gateway == from && fault.StartAt > move.AnsweredAt+stream.MaxLatency)
-	}) {
-		outputs[1].Gateways = []string{to}
+	if move, isAccepted := p.updateStream(stream, fmt.Sprint("move the output of ", from, " to ", to), api.StreamPatch{Outputs: urls}); isAccepted {
+		outputs[1].Transfer = &oracle.Transfer{Request: move, Gateway: to}
 	}
+	p.sleepUntil(p.instants[1] + 5*time.Second)
 }

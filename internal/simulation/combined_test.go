@@ -80,6 +80,8 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a backup gateway's backlog arrives with a new start":     4057,
 		"a stream that starts during an outage has no detour":     9650,
 		"a merge's source counts what it sends without contact":   31675,
+		"a victim returns when it loses the contested receiver":   31751,
+		"a booking's victim returns without that receiver":        3352,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

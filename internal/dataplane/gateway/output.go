@@ -23,6 +23,8 @@ type streamOutput struct {
 	receiver *receiver
 	// start excludes the messages that were ingested earlier.
 	start nodeapi.Mark
+	// ignoredStart is the start that the table has given the URL at the reversal of a transfer, which this gateway has sent throughout.
+	ignoredStart nodeapi.Mark
 	// isAddedOnAir is set if the stream was already playing. An output that replaces another has no later start to show that.
 	isAddedOnAir bool
 	// sentThrough is how far the URL had got under its site's key.

@@ -21,6 +21,7 @@ type outputMove struct {
 	isOwner        bool
 	deadline       monotime.Time
 	queriedAt      monotime.Time
+	partnerEnd     partnerEnd
 }
 
 // outputBoundary divides the messages of a URL between two gateways that share no lease for it (outputquery.go).
@@ -76,6 +77,9 @@ func (r *receiver) deferMoves(now monotime.Time, entry *nodeapi.Output, partner 
 	entering, leaving := listMovedURLs(entry, move.applied), listMovedURLs(move.applied, entry)
 	hasMoves := len(entering)+len(leaving) > 0
 	isNew := hasMoves && move.entry == nil
+	if isNew || !hasMoves {
+		move.partnerEnd = partnerEnd{}
+	}
 	if isNew {
 		if move.deadline = now.Add(moveTimeout); len(leaving) > 0 { // An owner that has just started is ready after one latency.
 			move.deadline = max(move.deadline, now.Add(r.playout.GetLatency()+moveTimeout/2))
@@ -131,7 +135,15 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	move, site := &r.move, r.site
 	isPartnerAbsent := !site.lease.HasCurrentClaim() && site.lease.GetPartnerClaim().Rank == 0
 	isDue, leaving, entering := now >= move.deadline, listMovedURLs(move.applied, move.entry), r.listEnteringOutputs()
+	var gained []string
+	if move.partnerEnd.position.Epoch != 0 {
+		gained = r.listGainedURLs()
+	}
 	switch {
+	case len(gained) > 0:
+		if isDue = true; !site.isSending && !site.isComplete() {
+			r.eventCount++
+		}
 	case !move.isOwner: // An owner that seems absent may only be slow.
 		ceded := r.listCededOutputs()
 		isDue = isDue || site.isHeldByPartner() || (len(ceded) > 0 && !slices.ContainsFunc(ceded, func(output *streamOutput) bool { return !output.hasEndedAtPartnerStart() }))
@@ -150,12 +162,18 @@ func (r *receiver) completeMoves(now monotime.Time) {
 	if !isDue {
 		return
 	}
-	r.sendStartQueries(now, entering)
-	entry := move.entry
-	move.entry, move.isOwner = nil, false
+	if r.changesSender() {
+		r.sendStartQueries(now, kindEndNotice, slices.Concat(entering, r.listCededOutputs()))
+	} else {
+		r.sendStartQueries(now, kindStartQuery, entering)
+	}
+	entry, end := move.entry, move.partnerEnd
+	move.entry, move.isOwner, move.partnerEnd = nil, false, partnerEnd{}
 	r.applyEntry(now, entry, r.partner)
 	for _, output := range r.listOutputs() {
 		switch {
+		case slices.Contains(gained, output.url):
+			end.continueOutput(now, output, &site.timeline)
 		case output.backlog.Len() > 0: // it has not sent what it has got
 		case slices.Contains(leaving, output.url):
 			output.sentThrough = site.sentThrough

@@ -94,6 +94,52 @@ func TestHolderThatIsDrainedDuringAMoveCompletesItFirst(t *testing.T) {
 	}
 }
 
+func TestOutputOfADrainedStandbyChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
+	otherSiteURLs := []string{"udp://127.0.0.1:6012"}
+	for _, keys := range [][2]string{{"b", "site"}, {"site", "b"}} {
+		for _, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
+			t.Run(fmt.Sprintf("keys %v, order of the tables %v", keys, ids), func(t *testing.T) {
+				t.Parallel()
+				n, originals := newKeyNetwork(t, keys[0], otherSiteURLs)
+				n.getNode("b").table.IsDrained = true
+				n.getNode("b").applyTable()
+				for _, id := range ids {
+					n.advance(200 * time.Millisecond)
+					n.setOutputKey(id, originals[id], keys[1], otherSiteURLs)
+				}
+				if n.advance(moveTimeout + time.Second); n.getNode("a").gateway.streams[0].receiver.move.entry != nil || n.getNode("b").gateway.streams[0].receiver.move.entry != nil {
+					t.Error("the move is not complete")
+				}
+				n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestGatewayKeepsAMovedURLUntilTheSourceHasTheUpdate(t *testing.T) {
+	// The receivers stop waiting for a mark after computeMaxAge.
+	for _, tableDelay := range []time.Duration{networkLatency + moveTimeout + time.Second, 10 * time.Second} {
+		t.Run(tableDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			start := nodeapi.Mark(handoverTime.UnixNano())
+			n, originals := newKeyNetwork(t, "a", nil)
+			originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+			originals["a"].Output.SetPartnerStart(siteURL, start)
+			for _, id := range []string{"s", "a", "b"} {
+				n.getNode(id).table.ManagerClockOrigin = handoverTime.Add(-time.Duration(n.getNode(id).readClock()))
+			}
+			n.setOutputKey("a", originals["a"], "b", nil)
+			n.setOutputKey("b", originals["b"], "b", nil)
+			n.advance(tableDelay)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+			if n.advance(time.Second); len(n.getNode("a").measure().Receivers[1].Outputs) != 0 {
+				t.Error("a has an output after the move")
+			}
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+		})
+	}
+}
+
 func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
 	start := nodeapi.Mark(handoverTime.UnixNano())
 	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {
@@ -124,6 +170,30 @@ func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
 	}
 }
 
+func TestTakeEndsTheMoveOfItsURLAtTheOtherGateway(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprint("the moved stream is deleted: ", isDeleted), func(t *testing.T) {
+			t.Parallel()
+			start := nodeapi.Mark(handoverTime.UnixNano())
+			n, originals := newKeyNetwork(t, "a", nil)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+			originals["a"].Output.SetPartnerStart(siteURL, start)
+			originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+			n.setOutputKey("a", originals["a"], "b", nil)
+			n.setOutputKey("b", originals["b"], "b", nil)
+			n.advance(100 * time.Millisecond)
+			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+				taker := buildTaker(streams[0], networkLatency/4)
+				editOutput(&taker, func(output *nodeapi.Output) { output.URLs = streams[0].Output.URLs })
+				streams[0].IsDeleted = isDeleted
+				return append(streams, taker)
+			})
+			n.advance(time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 3*maxRepeatTime)
+		})
+	}
+}
+
 func TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency(t *testing.T) {
 	const tableDelay = networkLatency + 100*time.Millisecond
 	start := nodeapi.Mark(handoverTime.UnixNano())
@@ -144,24 +214,46 @@ func TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency(t *testing.T) {
 	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
 }
 
-func TestOutputMovesBackDuringAMoveToThePartner(t *testing.T) {
-	const updateInterval = 100 * time.Millisecond
+const moveInterval = 100 * time.Millisecond
+
+// moveRepeatedly gives siteURL each of keys in turn, beginning under that of a. As in the leader's tables, only a move to the site keeps its start.
+func moveRepeatedly(t *testing.T, keys ...string) *network {
 	n, originals := newKeyNetwork(t, "a", nil)
-	for index, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
-		start := nodeapi.Mark(handoverTime.UnixNano()) + nodeapi.Mark(index)
-		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
-		originals[ids[0]].Output.Intervals = nil
-		originals[ids[0]].Output.SetPartnerStart(siteURL, start)
-		originals[ids[1]].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
-		for _, id := range ids {
-			n.setOutputKey(id, originals[id], ids[1], nil)
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	for _, key := range keys {
+		if key != "site" {
+			start++
 		}
-		n.advance(updateInterval)
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+		for _, id := range []string{"a", "b"} {
+			if originals[id].Output.Intervals = nil; key == id || key == "site" {
+				originals[id].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+			} else {
+				originals[id].Output.SetPartnerStart(siteURL, start)
+			}
+			n.setOutputKey(id, originals[id], key, nil)
+		}
+		n.advance(moveInterval)
 	}
 	n.advance(time.Second)
+	return n
+}
+
+func TestOutputMovesBackDuringAMoveToThePartner(t *testing.T) {
+	for _, keys := range [][]string{{"b", "a"}, {"b", "a", "b"}, {"b", "a", "b", "a"}} {
+		t.Run(fmt.Sprint(keys), func(t *testing.T) {
+			t.Parallel()
+			n := moveRepeatedly(t, keys...)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+		})
+	}
+}
+
+func TestOutputMovesOnToTheSiteDuringAMoveToThePartner(t *testing.T) {
+	n := moveRepeatedly(t, "b", "site")
 	var symptom error
 	count := n.getNode("a").measure().Receivers[1].DiscontinuityCount
-	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((networkLatency+updateInterval)/packetInterval) || count != 1 {
+	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((networkLatency+moveInterval)/packetInterval) || count != 1 {
 		t.Errorf("the output got %+v with %d discontinuities, expected to lose at most the latency, with one", got, count)
 	} else if got.lostCount > 0 {
 		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
@@ -247,39 +339,73 @@ func (c secondConnection) FillStatus(status *api.OutputStatus) {
 	}
 }
 
+// moveDecoderURL gives exclusiveDecoderURL the key of owner in every table.
+func (n *network) moveDecoderURL(owner string, start nodeapi.Mark) {
+	urls := []string{exclusiveDecoderURL}
+	for _, id := range []string{"s", "a", "b"} {
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+			streams[0].LatestStart = start
+			editOutput(&streams[0], func(output *nodeapi.Output) {
+				output.URLs, output.SiteURLs, output.PartnerURLChecksums = urls, nil, nil
+				if output.Intervals = map[string]nodeapi.OutputInterval{urls[0]: {Start: start}}; id != owner {
+					output.URLs, output.Intervals = nil, nil
+					output.SetPartnerURLs(urls)
+					output.SetPartnerStart(urls[0], start)
+				}
+			})
+			return streams
+		}, id)
+	}
+}
+
 func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
 	for _, firstKey := range []string{"site", "a"} {
 		t.Run("from the key "+firstKey, func(t *testing.T) {
 			n, decoder := newNetworkWithExclusiveDecoder(t)
 			n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT] = secondConnection{decoder}
-			start, urls := nodeapi.Mark(handoverTime.UnixNano()), []string{exclusiveDecoderURL}
-			moveURL := func(owner string, start nodeapi.Mark) {
-				for _, id := range []string{"s", "a", "b"} {
-					n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
-						streams[0].LatestStart = start
-						editOutput(&streams[0], func(output *nodeapi.Output) {
-							output.URLs, output.SiteURLs, output.PartnerURLChecksums = urls, nil, nil
-							if output.Intervals = map[string]nodeapi.OutputInterval{urls[0]: {Start: start}}; id != owner {
-								output.URLs, output.Intervals = nil, nil
-								output.SetPartnerURLs(urls)
-								output.SetPartnerStart(urls[0], start)
-							}
-						})
-						return streams
-					}, id)
-				}
-			}
+			start := nodeapi.Mark(handoverTime.UnixNano())
 			if n.advance(time.Second); firstKey == "a" {
-				moveURL("a", 0)
+				n.moveDecoderURL("a", 0)
 				n.advance(moveTimeout + time.Second)
 			} else {
 				start = 0 // the URL keeps its interval
 			}
-			moveURL("b", start)
+			n.moveDecoderURL("b", start)
 			n.advance(8 * time.Second)
 			n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap)
 		})
 	}
+}
+
+// refusedConnection is one that an exclusiveDecoder never takes, because the other gateway has connected again by the time it is free.
+type refusedConnection struct{ *exclusiveDecoder }
+
+func (c refusedConnection) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+	return c, nil
+}
+
+func (refusedConnection) FillStatus(*api.OutputStatus) {}
+func (refusedConnection) Write(monotime.Time, []byte)  {}
+func (refusedConnection) Close()                       {}
+
+func TestSRTOutputMovesBackBeforeItsDecoderHasFollowed(t *testing.T) {
+	const returnDelay = networkLatency + moveInterval
+	n, decoder := newNetworkWithExclusiveDecoder(t)
+	n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT], decoder.lingerTime = refusedConnection{decoder}, 2*moveInterval
+	start := nodeapi.Mark(handoverTime.UnixNano())
+	n.moveDecoderURL("a", 0)
+	n.advance(moveTimeout + time.Second)
+	n.moveDecoderURL("b", start)
+	n.advance(returnDelay)
+	n.moveDecoderURL("a", start+1)
+	n.advance(networkLatency + moveTimeout)
+	var symptom error
+	if got := n.summarizeReception(exclusiveDecoderURL, n.finish()); got.repeatCount > 0 || got.lostCount > int(returnDelay/packetInterval)+1 {
+		t.Errorf("the output got %+v, expected to lose at most the time between the moves", got)
+	} else if got.lostCount > 0 {
+		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
 }
 
 func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {

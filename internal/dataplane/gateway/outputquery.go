@@ -20,6 +20,8 @@ import (
 const (
 	kindStartQuery = iota + 1
 	kindStartResponse
+	// kindEndNotice is the last query for a URL whose sender changes (outputend.go). Its Position is how far the URL has got.
+	kindEndNotice
 )
 
 // maxStartFrameCount bounds the frames that wait for a Step. A query is repeated.
@@ -53,7 +55,7 @@ func (e *environment) sendStartMessage(now monotime.Time, neighborID string, mes
 
 // receiveRouted leaves a startMessage to the next Step, because it must not call the engine.
 func (g *Gateway) receiveRouted(now monotime.Time, path, body []byte) {
-	if len(body) == 0 || body[0] > kindStartResponse || wire.IsEchoPath(path, g.engine.GetNodeID()) {
+	if len(body) == 0 || body[0] > kindEndNotice || wire.IsEchoPath(path, g.engine.GetNodeID()) {
 		g.partners.Receive(now, path, body)
 		return
 	}
@@ -72,7 +74,8 @@ func (g *Gateway) handleStartFrames(now monotime.Time) {
 		for neighborID := range g.engine.IterateNeighbors() {
 			switch r := g.streams[index].receiver; {
 			case !bytes.Equal(frame.path, wire.FormatPath([]string{neighborID, g.engine.GetNodeID()})):
-			case frame.Kind == kindStartQuery:
+			case frame.Kind == kindStartQuery, frame.Kind == kindEndNotice:
+				r.followGivingPartner(now, neighborID, frame.startMessage)
 				r.answerStartQuery(now, neighborID, frame.startMessage)
 			case frame.Kind == kindStartResponse:
 				r.acceptStartResponse(now, frame.startMessage)
@@ -86,7 +89,10 @@ func (g *Gateway) handleStartFrames(now monotime.Time) {
 func (r *receiver) answerStartQuery(now monotime.Time, neighborID string, message startMessage) {
 	var start streampos.Position
 	if output := message.findOutput(r.timedOutputs); output != nil && output.transfer == nil && message.Position.Epoch == 0 {
-		start = cmp.Or(output.firstPosition, r.playout.FindFirstPosition(output.start))
+		buffered, _ := r.playout.FindFirstMessage(output.start)
+		if start = cmp.Or(output.firstPosition, buffered); output.isDisplacedBy(now.Add(2 * maxRepeatTime)) {
+			start = streampos.New(r.position.Epoch, 0) // The partner does not know the taker, and must stop ahead of its cut.
+		}
 	} else if r.site != nil && neighborID == r.site.lease.entry.ID && message.Position.Epoch != 0 {
 		if output := message.findOutput(r.site.outputs); output != nil {
 			start, output.sentThrough = output.firstPosition, message.Position
@@ -97,9 +103,10 @@ func (r *receiver) answerStartQuery(now monotime.Time, neighborID string, messag
 	}
 }
 
+// acceptStartResponse keeps the first response, unless a later one names the start of an epoch because of a take.
 func (r *receiver) acceptStartResponse(now monotime.Time, message startMessage) {
 	output := message.findOutput(r.listQueryingOutputs())
-	if output == nil || output.partnerStart.Epoch != 0 {
+	if output == nil || (output.partnerStart.Epoch != 0 && (output.partnerStart.Offset == 0 || message.Position.Offset != 0)) {
 		return
 	}
 	if output.partnerStart = message.Position; output.transfer == nil {
@@ -131,16 +138,18 @@ func (r *receiver) listQueryingOutputs() []*streamOutput {
 func (r *receiver) queryPartnerStarts(now monotime.Time) {
 	if now.Sub(r.move.queriedAt) >= maxRepeatTime {
 		r.move.queriedAt = now
-		r.sendStartQueries(now, r.listQueryingOutputs())
+		r.sendStartQueries(now, kindStartQuery, r.listQueryingOutputs())
 	}
 }
 
 // sendStartQueries asks every neighbour, because a table without a lease does not name the partner. A relay ignores a query.
-func (r *receiver) sendStartQueries(now monotime.Time, outputs []*streamOutput) {
+func (r *receiver) sendStartQueries(now monotime.Time, kind uint8, outputs []*streamOutput) {
 	for _, output := range outputs {
-		query := startMessage{Kind: kindStartQuery, Stream: r.info.Number, URLChecksum: crc32.ChecksumIEEE([]byte(output.url))}
+		query := startMessage{Kind: kind, Stream: r.info.Number, URLChecksum: crc32.ChecksumIEEE([]byte(output.url))}
 		if slices.Contains(r.listEnteringOutputs(), output) {
 			query.Position = r.site.monitor.playedThrough
+		} else if kind == kindEndNotice {
+			query.Position = r.site.sentThrough
 		}
 		for neighborID := range r.env.engine.IterateNeighbors() {
 			r.env.sendStartMessage(now, neighborID, query)

@@ -26,7 +26,12 @@ type outputTransfer struct {
 // deferTransfers returns entry with the URLs that this gateway keeps. It precedes the update of r.entry.
 func (r *receiver) deferTransfers(now monotime.Time, entry *nodeapi.Output) *nodeapi.Output {
 	for _, output := range r.listOutputs() {
-		if !isCeded(entry, output.url) { // an update may have reversed a move
+		switch {
+		case isCeded(entry, output.url):
+		case output.transfer != nil && !output.hasReachedPartnerStart && slices.Contains(entry.URLs, output.url):
+			// The move is reversed before the partner's first message. The partner's query learns that this output sends the whole buffer.
+			output.ignoredStart, output.outputBoundary = entry.Intervals[output.url].Start, outputBoundary{}
+		default:
 			if output.transfer != nil && r.playout.Len() > 0 && slices.Contains(slices.Concat(entry.URLs, entry.SiteURLs), output.url) {
 				r.eventCount++ // the URL's new start excludes the buffer
 			}
@@ -76,6 +81,9 @@ func (r *receiver) completeTransfers(now monotime.Time) {
 	hasChanged := false
 	for _, output := range r.timedOutputs {
 		transfer := output.transfer
+		if transfer != nil && r.isReceivingBefore(now, transfer.start) { // the source lacks the update; markReader ends this after computeMaxAge
+			transfer.deadline = max(transfer.deadline, now.Add(r.playout.GetLatency()+moveTimeout))
+		}
 		if transfer != nil && (output.hasEndedAtPartnerStart() || now >= transfer.deadline ||
 			(now >= transfer.overlapAt && r.playout.GetOldestAge(now) > r.playout.GetLatency()+transfer.extraLatency+maxRepeatTime)) {
 			output.transfer, hasChanged = nil, true

@@ -129,10 +129,15 @@ func (r *receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 	r.drain.update(now, r.stream.hasEnded)
 	for _, output := range r.listOutputs() {
 		interval := entry.Intervals[output.url]
+		if interval.Start != 0 && interval.Start == output.ignoredStart {
+			interval.Start = output.start
+		}
 		output.start = max(entry.Start, interval.Start)
 		isEmpty := !r.stream.endAt.IsZero() && r.stream.endAt.UnixNano() < int64(output.start)
 		output.isOver = r.stream.hasEnded && (output.isOver || r.drain.isComplete || isEmpty)
-		r.marks.latestStart = max(r.marks.latestStart, output.start)
+		if r.marks.latestStart = max(r.marks.latestStart, output.start); output.transfer != nil {
+			r.marks.latestStart = max(r.marks.latestStart, output.transfer.start)
+		}
 		r.configureTake(now, output, interval.TakeRank, entry.Latency)
 	}
 }
@@ -141,6 +146,7 @@ func (r *receiver) discardMessages() {
 	r.delivered.isActive = false
 	if r.playout.Clear(); r.site != nil {
 		r.site.queue.Clear()
+		r.move.partnerEnd.backlog.Clear()
 	}
 	for _, output := range r.listOutputs() {
 		output.backlog.Clear()

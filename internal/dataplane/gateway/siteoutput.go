@@ -125,6 +125,9 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if len(messages) > 0 {
 		r.playoutDrops.record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
+	if !s.isSending {
+		r.keepForGainedURLs(now, messages)
+	}
 	s.followPartner()
 	s.synchronizeLatency()
 	s.compareProgress(now, messages)
@@ -151,6 +154,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		messages, releaseAt = s.releaseMessages(now)
 		deadline = min(deadline, releaseAt)
 		s.recordProgress(now, messages)
+		r.keepForGainedURLs(now, messages)
 	}
 	for _, output := range s.outputs {
 		deadline = min(deadline, r.writeBatch(now, output, messages))

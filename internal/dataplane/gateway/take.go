@@ -29,6 +29,18 @@ func (o *streamOutput) hasDisplacedRival() bool {
 	return slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool { return rival.isTakenBy(&o.outputBinding) })
 }
 
+// isDisplacedBy reports whether a take has displaced o, or is expected to by the time at.
+func (o *streamOutput) isDisplacedBy(at monotime.Time) bool {
+	return slices.ContainsFunc(o.rivals, func(rival *outputBinding) bool {
+		taker := rival.owner
+		if !taker.isTakePending() || taker.dueAt == 0 || taker.takeRank <= o.takeRank || o.precedes(rival) {
+			return o.isTakenBy(rival)
+		}
+		_, firstAt := taker.receiver.playout.FindFirstMessage(taker.start)
+		return min(taker.dueAt, firstAt) <= at || o.isTakenBy(rival)
+	})
+}
+
 // followsTake reports whether o is on air and waits for another take. It then cuts at once, so that the displaced stream does not return in between.
 func (o *streamOutput) followsTake() bool {
 	return o.dueAt != 0 && o.access == accessQueued && o.holder.owner.hasDisplacedRival()

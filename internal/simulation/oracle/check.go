@@ -76,8 +76,9 @@ func (c outputChecker) checkContent() {
 // mayHaveBacklog reports whether delivery can be behind what an outage has delayed. That leaves at twice its rate.
 func (c outputChecker) mayHaveBacklog(delivery Delivery) bool {
 	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
-		outage := f.getInterval()
-		return (f.hitsAll(c.output.Gateways) || f.hitsAll(delivery.Programme.Gateways)) && interval{outage.start, 2*outage.end - outage.start}.contains(delivery.getSendTime())
+		outage, sentAt := f.getInterval(), delivery.getSendTime()
+		isHit := c.hitsOutput(f, delivery.Programme, interval{sentAt, sentAt}) || f.hitsAll(delivery.Programme.Gateways)
+		return isHit && interval{outage.start, 2*outage.end - outage.start}.contains(sentAt)
 	})
 }
 
@@ -105,7 +106,7 @@ func (c outputChecker) checkOrder() {
 func (c outputChecker) checkGaps() {
 	for index := 1; index < len(c.output.Deliveries); index++ {
 		previous, delivery := c.output.Deliveries[index-1], c.output.Deliveries[index]
-		if delivery.At-previous.At <= maxGap {
+		if pause := delivery.At - previous.At; pause <= maxGap || pause-c.computeSilentTakeTime(interval{previous.At, delivery.At}) <= maxGap {
 			continue
 		}
 		sendTimes := interval{previous.getSendTime(), delivery.getSendTime()}
@@ -115,7 +116,7 @@ func (c outputChecker) checkGaps() {
 			continue // The taker has sent nothing, which checkLoss judges.
 		}
 		isOutage := c.hasFault(interval{sendTimes.start, delivery.At}, func(f *Fault) bool {
-			return f.hitsAll(c.output.Gateways) || f.hitsAll(previous.Programme.Gateways) || f.hitsAll(delivery.Programme.Gateways)
+			return c.hitsOutput(f, delivery.Programme, sendTimes) || f.hitsAll(previous.Programme.Gateways) || f.hitsAll(delivery.Programme.Gateways)
 		})
 		if !isOutage && slices.ContainsFunc(c.streams, func(s *Stream) bool { return c.isOnAirThroughout(s, sendTimes) }) {
 			c.addViolation("gap", "got %v after %v", delivery, previous)

@@ -58,6 +58,19 @@ func TestCheckRecord(t *testing.T) {
 			r.Faults, r.Streams[0].Programme.IsSwitched = []*Fault{{StartAt: 4 * time.Second, EndAt: 5 * time.Second, Gateway: gateway}}, isSwitched
 		}
 	}
+	silenceTaker := func(r *Record) {
+		take(r)
+		r.Streams[1].Programme.Gateways, r.Faults = []string{"in-c"}, []*Fault{{StartAt: 3 * time.Second, EndAt: 7 * time.Second, Gateway: "in-c"}}
+		first := *r.Streams[1]
+		first.Programme, first.Create, first.Delete = r.Streams[2].Programme, newRequest(2), newRequest(4)
+		r.Streams[2] = &first
+	}
+	transfer := func(second int, failedGateway string) func(*Record) {
+		return func(r *Record) {
+			fail(failedGateway, false)(r)
+			r.Outputs[0].Gateways, r.Outputs[0].Transfer = []string{"out-a"}, &Transfer{newRequest(second), "out-b"}
+		}
+	}
 	for name, test := range map[string]struct {
 		edit         func(*Record)
 		runs         []run
@@ -86,17 +99,24 @@ func TestCheckRecord(t *testing.T) {
 		"take is interleaved": {
 			take, []run{{end: 402}, {stream: 1, first: 402, end: 403}, {first: 402, end: 403}, {stream: 1, first: 403, end: 602}, {first: 602, end: 1000}}, "interleaved",
 		},
-		"takeover":                       {fail("out-a", false), []run{{end: 382}, {first: 380, end: 1000, isFromPartner: true}}, ""},
-		"takeover repeats 50 ms":         {fail("out-a", false), []run{{end: 386}, {first: 380, end: 1000, isFromPartner: true}}, "repeated"},
-		"takeover repeats twice":         {fail("out-a", false), []run{{end: 382}, {first: 381, end: 400, isFromPartner: true}, {first: 399, end: 1000}}, "repeated"},
-		"switch":                         {fail("in-a", true), []run{{end: 400}, {first: 412, end: 1000}}, ""},
-		"only the backup encoder sends":  {stopPrimary, []run{{first: 135, end: 1000}}, ""},
-		"the backup encoder starts late": {stopPrimary, []run{{first: 145, end: 1000}}, "lost"},
-		"merge loses":                    {fail("in-a", false), []run{{end: 400}, {first: 412, end: 1000}}, "lost"},
+		"second taker is silent":            {silenceTaker, []run{{end: 202}, {stream: 2, first: 202, end: 402}, {first: 602, end: 1000}}, ""},
+		"silent taker returns late":         {silenceTaker, []run{{end: 202}, {stream: 2, first: 202, end: 402}, {first: 640, end: 1000}}, "gap"},
+		"second taker is silent unprovoked": {func(r *Record) { silenceTaker(r); r.Faults[0].Gateway = "in-d" }, []run{{end: 202}, {stream: 2, first: 202, end: 402}, {first: 602, end: 1000}}, "gap"},
+		"transfer to a recovering gateway":  {transfer(6, "out-b"), []run{{end: 600}, {first: 640, end: 1000, isFromPartner: true}}, ""},
+		"loss before a transfer to it":      {transfer(6, "out-b"), []run{{end: 500}, {first: 501, end: 600}, {first: 600, end: 1000, isFromPartner: true}}, "lost"},
+		"transfer from a failed gateway":    {transfer(5, "out-a"), []run{{end: 380}, {first: 505, end: 1000, isFromPartner: true}}, ""},
+		"loss after a transfer from it":     {transfer(5, "out-a"), []run{{end: 380}, {first: 520, end: 1000, isFromPartner: true}}, "lost"},
+		"takeover":                          {fail("out-a", false), []run{{end: 382}, {first: 380, end: 1000, isFromPartner: true}}, ""},
+		"takeover repeats 50 ms":            {fail("out-a", false), []run{{end: 386}, {first: 380, end: 1000, isFromPartner: true}}, "repeated"},
+		"takeover repeats twice":            {fail("out-a", false), []run{{end: 382}, {first: 381, end: 400, isFromPartner: true}, {first: 399, end: 1000}}, "repeated"},
+		"switch":                            {fail("in-a", true), []run{{end: 400}, {first: 412, end: 1000}}, ""},
+		"only the backup encoder sends":     {stopPrimary, []run{{first: 135, end: 1000}}, ""},
+		"the backup encoder starts late":    {stopPrimary, []run{{first: 145, end: 1000}}, "lost"},
+		"merge loses":                       {fail("in-a", false), []run{{end: 400}, {first: 412, end: 1000}}, "lost"},
 	} {
 		output := &Output{Name: "out", Gateways: []string{"out-a", "out-b"}}
 		record := &Record{Outputs: []*Output{output}}
-		timely := [][]Delivery{addStream(record, newRequest(0)), addStream(record, NoRequest)}
+		timely := [][]Delivery{addStream(record, newRequest(0)), addStream(record, NoRequest), addStream(record, NoRequest)}
 		if test.edit != nil {
 			test.edit(record)
 		}

@@ -37,8 +37,16 @@ type Programme struct {
 type Output struct {
 	Name string
 	// Gateways holds the one or two gateways that may send to it.
-	Gateways   []string
+	Gateways []string
+	// Transfer is set if an update has moved the address from its only gateway to another.
+	Transfer   *Transfer
 	Deliveries []Delivery
+}
+
+// Transfer gives Gateway the messages that are ingested from some instant of the Request on.
+type Transfer struct {
+	Request
+	Gateway string
 }
 
 // Delivery is the arrival of a message at an Output.

@@ -69,6 +69,30 @@ func (r *outputRules) hasFault(during interval, matches func(*Fault) bool) bool 
 	return slices.ContainsFunc(r.faults, func(f *Fault) bool { return f.getInterval().overlaps(during) && matches(f) })
 }
 
+// hitsOutput reports whether f leaves the output no gateway for some message that programme has sent within sendTimes.
+func (r *outputRules) hitsOutput(f *Fault, programme *Programme, sendTimes interval) bool {
+	transfer, tolerance := r.output.Transfer, programme.getTolerance()
+	if transfer == nil {
+		return f.hitsAll(r.output.Gateways)
+	}
+	return (f.hitsAll(r.output.Gateways) && sendTimes.start <= transfer.AnsweredAt+tolerance) || (f.Gateway == transfer.Gateway && sendTimes.end >= transfer.SentAt-tolerance)
+}
+
+// computeSilentTakeTime returns for how much of pause a taker has had the output while a fault left it no input. A silent taker keeps its outputs.
+func (r *outputRules) computeSilentTakeTime(pause interval) (silentTime time.Duration) {
+	for _, taker := range r.streams {
+		for _, fault := range r.faults {
+			if taker.TakesOutputs && fault.hitsAll(taker.Programme.Gateways) {
+				start, end := max(taker.Create.SentAt, taker.StartAt, fault.StartAt), min(taker.EndAt, taker.Delete.AnsweredAt, fault.getInterval().end)
+				if start < end {
+					silentTime = max(silentTime, min(pause.end, end+taker.MaxLatency)-max(pause.start, start))
+				}
+			}
+		}
+	}
+	return silentTime
+}
+
 // findCarrier returns a stream that may have made delivery, or nil if the delivery is forbidden.
 func (r *outputRules) findCarrier(delivery Delivery) *Stream {
 	for _, stream := range r.streams {
@@ -161,7 +185,7 @@ func (r *outputRules) isScheduled(programme *Programme, sentAt time.Duration) bo
 // isUnreachable reports whether a fault has left no gateway to ingest or to send the message of sentAt.
 func (r *outputRules) isUnreachable(programme *Programme, sentAt time.Duration) bool {
 	return r.hasFault(interval{sentAt, sentAt + maxGap}, func(f *Fault) bool { return f.hitsAll(programme.Gateways) }) ||
-		r.hasFault(interval{sentAt, sentAt + r.maxDelay}, func(f *Fault) bool { return f.hitsAll(r.output.Gateways) })
+		r.hasFault(interval{sentAt, sentAt + r.maxDelay}, func(f *Fault) bool { return r.hitsOutput(f, programme, interval{sentAt, sentAt}) })
 }
 
 // mayBeDisplaced reports whether another programme can have the output when the message of sentAt is due.
@@ -170,7 +194,7 @@ func (r *outputRules) mayBeDisplaced(programme *Programme, sentAt time.Duration)
 		take := interval{max(taker.Create.SentAt, taker.StartAt), min(taker.EndAt, taker.Delete.AnsweredAt) + taker.MaxLatency + maxLateness}
 		for _, fault := range r.faults {
 			// The output returns when the taker has drained, and an outage delays that.
-			if outage := fault.getInterval(); outage.overlaps(take) && (fault.hitsAll(taker.Programme.Gateways) || fault.hitsAll(r.output.Gateways)) {
+			if outage := fault.getInterval(); outage.overlaps(take) && (fault.hitsAll(taker.Programme.Gateways) || r.hitsOutput(fault, taker.Programme, take)) {
 				take.end += fault.EndAt - fault.StartAt
 			}
 		}

@@ -202,12 +202,12 @@ func (b *Buffer) computePlayoutTime(entry timing) monotime.Time {
 	return min(entry.ingestedAt.Add(entry.clock.offset+b.latency), entry.arrivedAt.Add(2*b.latency))
 }
 
-// FindFirstPosition returns the position of the oldest message whose mark is at least start, or zero.
-func (b *Buffer) FindFirstPosition(start nodeapi.Mark) streampos.Position {
+// FindFirstMessage returns the position and the playout time of the oldest message whose mark is at least start, or zero and monotime.Never.
+func (b *Buffer) FindFirstMessage(start nodeapi.Mark) (streampos.Position, monotime.Time) {
 	for entry := range b.queue.All() {
 		if entry.header.Mark >= start {
-			return entry.header.Position
+			return entry.header.Position, b.computePlayoutTime(entry)
 		}
 	}
-	return streampos.Position{}
+	return streampos.Position{}, monotime.Never
 }
