@@ -78,7 +78,11 @@ func newSiteOutputs(now monotime.Time, r *receiver, partner *nodeapi.Partner, is
 	} else if isSending {
 		term = 4
 	}
-	return &siteOutputs{receiver: r, lease: r.stream.openLease(now, partner, isFirst, term), isSending: isSending}
+	s := &siteOutputs{receiver: r, lease: r.stream.openLease(now, partner, isFirst, term), isSending: isSending}
+	if isSending {
+		s.inheritProgress()
+	}
+	return s
 }
 
 // setSending keeps the standby's SRT outputs closed, because an SRT peer connects to one gateway only.
@@ -180,7 +184,7 @@ func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 	if s.lease.TakeoverDelay = 0; !isAlone && s.lease.GetTerm() != 0 && !s.isComplete() && s.queue.Len() == 0 && s.receiver.playout.Len() > 0 {
 		s.lease.TakeoverDelay = s.receiver.playout.GetLatency()
 	}
-	if leader := s.findLeader(); s.isSending && leader != nil && !leader.isHeldByPartner() {
+	if leader := s.findLeader(); s.isSending && (s.isPartnerUnawareOfProgress() || (leader != nil && !leader.isHeldByPartner())) {
 		isExclusive = s.lease.Update(now, math.MaxUint8)
 	} else {
 		isExclusive = s.lease.update(now, s.getRank(now))

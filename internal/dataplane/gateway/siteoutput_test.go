@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,4 +118,72 @@ func TestStandbyTakesALeaseThatItsDeadPartnerNeverHeld(t *testing.T) {
 	if term := n.getNode("b").gateway.streams[0].findLease().GetTerm(); term != 2 {
 		t.Errorf("the term is %d, expected 2, so that a restart of a cannot skip what b has buffered", term)
 	}
+}
+
+func TestDrainedGatewayKeepsItsOutputUntilANewPartnerHasEveryMessage(t *testing.T) {
+	for _, ids := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		for _, partnerLead := range []time.Duration{-50 * time.Millisecond, 0, 50 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%s is added %v earlier", ids[1], partnerLead), func(t *testing.T) {
+				t.Parallel()
+				runAddedPartner(t, ids[0], ids[1], partnerLead)
+			})
+		}
+	}
+}
+
+// runAddedPartner gives the stream to addedID, partnerLead before the table of drainedID names that partner. Another stream keeps their session up.
+func runAddedPartner(t *testing.T, drainedID, addedID string, partnerLead time.Duration) {
+	n := newTakeNetwork(t)
+	n.stopEncoders(true)
+	for _, id := range []string{"r3", "r4", "a", "b"} {
+		n.getEntry(id).Routes = []nodeapi.Route{newRoute(1)}
+	}
+	n.getEntry("r3").Routes[0].PrimaryParent = "r1"
+	for _, ends := range [][2]string{{"a", "r3"}, {"r4", "r3"}, {"b", "r4"}} {
+		n.setParents(ends[0], ends[1], "", 0)
+	}
+	originals := map[string]nodeapi.Stream{"a": *n.getEntry("a"), "b": *n.getEntry("b")}
+	setEntry := func(id string, entries ...nodeapi.Stream) {
+		n.getNode(id).table.Streams = slices.Concat(entries, []nodeapi.Stream{buildSilentStream(originals[id], 2, "udp://127.0.0.1:6012", 0)})
+		n.getNode(id).applyTable()
+	}
+	single := originals[drainedID]
+	editOutput(&single, func(output *nodeapi.Output) { output.URLs, output.SiteURLs = []string{siteURL}, nil })
+	single.Partner, n.getNode(drainedID).table.IsDrained = nil, true
+	setEntry(drainedID, single)
+	setEntry(addedID)
+	parentID := originals[addedID].Routes[0].PrimaryParent
+	parent := &n.getNode(parentID).table
+	routes, earlier := parent.Streams[0].Routes, parent.Streams[0].Routes[0]
+	earlier.PrimaryChildren = slices.DeleteFunc(slices.Clone(earlier.PrimaryChildren), func(id string) bool { return id == addedID })
+	parent.Streams[0].Routes = []nodeapi.Route{earlier}
+	for _, node := range n.nodes {
+		node.start()
+	}
+	n.advance(1500 * time.Millisecond)
+	n.packetCount = 0
+	n.stopEncoders(false)
+	n.advance(time.Second)
+	// No message is due while the tables change, so the holder makes no progress.
+	const pause = 160 * time.Millisecond
+	packetCount := n.packetCount
+	n.stopEncoders(true)
+	n.advance(pause)
+	n.packetCount = packetCount
+	n.stopEncoders(false)
+	n.advance(networkLatency - 3*pause/4)
+	ids := []string{drainedID, addedID}
+	if partnerLead > 0 {
+		slices.Reverse(ids)
+	}
+	setEntry(ids[0], originals[ids[0]])
+	n.advance(partnerLead.Abs())
+	setEntry(ids[1], originals[ids[1]])
+	n.advance(50 * time.Millisecond)
+	parent.Streams[0].Routes = routes
+	n.getNode(parentID).applyTable()
+	if n.advance(2 * time.Second); len(n.getNode(drainedID).measure().LeasedStreams) > 0 {
+		t.Error("the drained gateway still holds a lease")
+	}
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, pause+20*time.Millisecond)
 }

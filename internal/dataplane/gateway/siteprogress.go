@@ -154,6 +154,20 @@ func (s *siteOutputs) recordProgress(now monotime.Time, messages []playout.Messa
 	}
 }
 
+// inheritProgress starts the progress of a gateway that was sending without a lease just ahead of its playout buffer.
+// A partner would otherwise assume that the stream has yet to start, and that it lacks nothing.
+func (s *siteOutputs) inheritProgress() {
+	if first, _ := s.receiver.playout.FindFirstMessage(0); first.Epoch != 0 {
+		s.timeline.Add(first)
+		s.sentThrough = streampos.Position{Epoch: first.Epoch, Offset: first.Offset - 1}
+	}
+}
+
+// isPartnerUnawareOfProgress reports whether the partner has claimed its rank before it got any claim of the holder.
+func (s *siteOutputs) isPartnerUnawareOfProgress() bool {
+	return s.sentThrough.Epoch != 0 && s.lease.HasCurrentClaim() && s.lease.GetPartnerClaim().Term == 0
+}
+
 // recordIdlePosition takes a position that precedes every message which is yet to enter the playout buffer.
 func (s *siteOutputs) recordIdlePosition(position streampos.Position) {
 	if s.receiver.playout.Len()+s.queue.Len() == 0 {
