@@ -31,6 +31,7 @@ type checkpointFile struct {
 type storedCheckpoint struct {
 	TakenAt time.Time
 	Streams []gateway.StreamCheckpoint
+	Takes   gateway.TakeCheckpoint
 }
 
 func (c *storedCheckpoint) decode(data []byte) error {
@@ -48,7 +49,7 @@ func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
 	if len(checkpoint.Streams) == 0 {
 		return
 	}
-	stored := storedCheckpoint{TakenAt: time.Now().Add(checkpoint.TakenAt.Sub(monotime.Now())), Streams: checkpoint.Streams}
+	stored := storedCheckpoint{TakenAt: time.Now().Add(checkpoint.TakenAt.Sub(monotime.Now())), Streams: checkpoint.Streams, Takes: checkpoint.Takes}
 	f.runWithTimeout("cannot save the playout buffers", func() error {
 		var encoded bytes.Buffer
 		if err := gob.NewEncoder(&encoded).Encode(stored); err != nil {
@@ -71,7 +72,7 @@ func (f checkpointFile) load() gateway.Checkpoint {
 	if !isLoaded {
 		return gateway.Checkpoint{}
 	}
-	return gateway.Checkpoint{TakenAt: monotime.Now().Add(time.Until(stored.TakenAt)), Streams: stored.Streams}
+	return gateway.Checkpoint{TakenAt: monotime.Now().Add(time.Until(stored.TakenAt)), Streams: stored.Streams, Takes: stored.Takes}
 }
 
 // runWithTimeout reports whether access has succeeded. It logs any failure but a missing file.

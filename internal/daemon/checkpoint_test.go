@@ -38,6 +38,15 @@ func TestCorruptCheckpointIsDiscarded(t *testing.T) {
 	}
 }
 
+func TestCheckpointKeepsItsTakes(t *testing.T) {
+	file := checkpointFile{path: filepath.Join(t.TempDir(), checkpointFileName), logger: slog.New(slog.DiscardHandler)}
+	expected := gateway.TakeCheckpoint{IsComplete: true, Entries: []gateway.SavedTake{{Number: 7, URL: "udp://192.0.2.1:6000", DueIn: 1e9}}}
+	file.save(gateway.Checkpoint{Streams: []gateway.StreamCheckpoint{{Number: 7}}, Takes: expected})
+	if loaded := file.load().Takes; !reflect.DeepEqual(loaded, expected) {
+		t.Errorf("the takes are %+v, expected %+v", loaded, expected)
+	}
+}
+
 // test/upgrade/testdata/record.sh has recorded the file.
 func TestCheckpointOfTheReleasedBuildOpensWhole(t *testing.T) {
 	var stored storedCheckpoint

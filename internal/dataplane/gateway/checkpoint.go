@@ -60,3 +60,34 @@ func (r *receiver) restoreCheckpoint(now monotime.Time) []playout.SavedMessage {
 	}
 	return saved.Messages
 }
+
+// appendTakes saves the takes that have begun.
+func (r *receiver) appendTakes(checkpoint *Checkpoint) {
+	for _, output := range r.listOutputs() {
+		saved := SavedTake{Number: r.info.Number, URL: output.url}
+		switch {
+		case output.cutRank > 0:
+		case output.dueAt != 0:
+			saved.DueIn = output.dueAt.Sub(checkpoint.TakenAt)
+		default:
+			continue
+		}
+		checkpoint.Takes.Entries = append(checkpoint.Takes.Entries, saved)
+	}
+}
+
+// findTakeDueTime returns when the take of url by the stream number is due, or zero if it may have cut.
+// hasBegun is false if the take is known to be later than c.
+func (c *Checkpoint) findTakeDueTime(now monotime.Time, number uint32, url string) (dueAt monotime.Time, hasBegun bool) {
+	if now < c.TakenAt {
+		return 0, true
+	}
+	hasBegun = !c.Takes.IsComplete
+	for _, saved := range c.Takes.Entries {
+		if saved.Number == number && saved.URL == url {
+			return c.TakenAt.Add(saved.DueIn), true
+		}
+		hasBegun = hasBegun || saved.Number == number // url may replace a URL that has cut
+	}
+	return 0, hasBegun
+}

@@ -178,10 +178,11 @@ func (g *Gateway) Close() {
 }
 
 func (g *Gateway) takeCheckpoint() Checkpoint {
-	checkpoint := Checkpoint{TakenAt: g.playedAt}
+	checkpoint := Checkpoint{TakenAt: g.playedAt, Takes: TakeCheckpoint{IsComplete: g.hasTable && !g.isHeld}}
 	for _, s := range g.streams {
 		if s.receiver != nil {
 			s.receiver.appendCheckpoint(&checkpoint)
+			s.receiver.appendTakes(&checkpoint)
 		}
 	}
 	return checkpoint

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
@@ -43,6 +44,21 @@ type Checkpoint struct {
 	// TakenAt is on the clock of the process that has the checkpoint. Whoever stores it must convert that.
 	TakenAt monotime.Time
 	Streams []StreamCheckpoint
+	Takes   TakeCheckpoint
+}
+
+// TakeCheckpoint holds the takes that had begun at Checkpoint.TakenAt.
+type TakeCheckpoint struct {
+	// IsComplete is set if the gateway's table was current, so that any other take has begun later.
+	IsComplete bool
+	Entries    []SavedTake
+}
+
+// SavedTake is the take of the output URL by the stream Number. DueIn counts from Checkpoint.TakenAt, and is zero after the cut.
+type SavedTake struct {
+	Number uint32
+	URL    string
+	DueIn  time.Duration
 }
 
 // StreamCheckpoint is one stream's part of a Checkpoint.

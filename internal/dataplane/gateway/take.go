@@ -84,16 +84,33 @@ func (r *receiver) configureTake(now monotime.Time, output *streamOutput, rank u
 	case !output.isTakePending() || !r.stream.isOnAir():
 		output.dueAt, output.setupDeadline = 0, 0
 	case output.dueAt != 0:
-	case r.env.isHeld && r.env.unheldAt == 0: // the take may have begun long before this process
-		output.dueAt = now
-	case r.env.isHeld: // the take may have begun with the hold
-		output.dueAt = max(now, r.env.unheldAt.Add(latency+plan.MaxGap))
+	case r.env.isHeld:
+		output.dueAt = max(now, r.computeEarliestDueTime(now, output, latency))
 	default:
 		output.dueAt, output.setupDeadline = now.Add(latency+plan.MaxGap), now.Add(latency+takeSetupTimeout)
 	}
 	if output.followsTake() && output.holder.access != accessDisplaced { // a predecessor that has played out is over before cutTakes runs
 		output.dueAt, output.setupDeadline = min(now, output.dueAt), 0
 	}
+}
+
+// computeEarliestDueTime bounds dueAt for a take that arrives during a hold, and so may be as old as that.
+func (r *receiver) computeEarliestDueTime(now monotime.Time, output *streamOutput, latency time.Duration) monotime.Time {
+	begunAt, checkpoint := r.env.unheldAt, &r.env.options.Checkpoint
+	if begunAt == 0 { // the hold has begun with this process
+		if dueAt, hasBegun := checkpoint.findTakeDueTime(now, r.info.Number, output.url); hasBegun {
+			return dueAt
+		}
+		begunAt = checkpoint.TakenAt
+	}
+	if clock := r.env.clock; !clock.origin.IsZero() {
+		for _, start := range []time.Time{r.stream.startAt, time.Unix(0, int64(output.start))} {
+			if start.After(clock.origin) {
+				begunAt = max(begunAt, min(now, clock.convertToLocal(now, start)))
+			}
+		}
+	}
+	return begunAt.Add(latency + plan.MaxGap)
 }
 
 // cutTakes runs before outputs get the messages of a step. It returns when the next take is due.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
@@ -323,4 +324,85 @@ func TestTakeFromStreamsThatDifferentGatewaysSend(t *testing.T) {
 	})
 	n.advance(2 * time.Second)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 20*time.Millisecond)
+}
+
+// addTaker gives every running node the entry of buildTaker.
+func (n *network) addTaker(latency time.Duration) {
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		return append(streams, buildTaker(streams[0], latency))
+	})
+}
+
+// restartHeld starts a new process of the gateway id, which gets its table during a hold.
+func (n *network) restartHeld(id string) {
+	node := n.getNode(id)
+	streams := node.table.Streams
+	node.table.Streams = nil
+	node.start()
+	node.gateway.SetHeld(node.readClock(), true)
+	node.table.Streams = streams
+	node.applyTable()
+	n.holdGateway(id, 20*time.Millisecond)
+}
+
+func TestOrderlyRestartKeepsTheTimeOfACut(t *testing.T) {
+	for name, test := range map[string]struct {
+		// takeAge is the time from the take to the shutdown.
+		takeAge    time.Duration
+		takerStops bool
+	}{
+		"take during the restart":   {},
+		"take before the restart":   {takeAge: 100 * time.Millisecond},
+		"silent taker that has cut": {takeAge: time.Second, takerStops: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTakeNetwork(t)
+			node, decoder := n.getNode("a"), "a "+timedURL
+			if n.advance(time.Second); test.takeAge > 0 {
+				n.addTaker(800 * time.Millisecond)
+				n.advance(test.takeAge)
+			}
+			if test.takerStops {
+				n.encoders[1].isStopped = true
+				n.advance(time.Second)
+			}
+			node.gateway.Close()
+			if node.isStopped = true; test.takeAge == 0 {
+				n.addTaker(800 * time.Millisecond)
+			}
+			n.restartHeld("a")
+			n.advance(2 * time.Second)
+			got, gap := n.summarizeReception(decoder, 0), n.decoders[decoder].computeMaxGap()
+			if got.ssrcs != "12" || gap > 100*time.Millisecond {
+				t.Errorf("the decoder got the encoders %q with a gap of %v, expected 12 and at most 100 ms", got.ssrcs, gap)
+			}
+		})
+	}
+}
+
+func TestBookedTakeThatStartsDuringALongHoldCutsWithoutAPause(t *testing.T) {
+	n := newTakeNetwork(t)
+	node, startAt := n.getNode("a"), time.Unix(1e9, 0)
+	node.table.ManagerClockOrigin = startAt.Add(-time.Duration(node.readClock()) - 2*time.Second)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		taker := buildTaker(streams[0], 800*time.Millisecond)
+		taker.StartAt, taker.IsScheduled = startAt, true
+		return append(streams, taker)
+	})
+	n.advance(500 * time.Millisecond)
+	node.gateway.SetHeld(node.readClock(), false)
+	node.gateway.SetHeld(node.readClock(), true)
+	n.advance(1500 * time.Millisecond)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[1].StartAt, streams[1].IsScheduled = time.Time{}, false
+		return streams
+	})
+	n.holdGateway("a", 100*time.Millisecond)
+	decoder, resumedAt := n.decoders["a "+timedURL], n.now
+	decoder.times = []monotime.Time{resumedAt}
+	n.advance(2 * time.Second)
+	if gap := decoder.computeMaxGap(); gap > 50*time.Millisecond {
+		t.Errorf("the output paused for %v after the hold, expected at most 50 ms", gap)
+	}
 }
