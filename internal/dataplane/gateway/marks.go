@@ -41,6 +41,12 @@ func computeMaxAge(info *StreamInfo) time.Duration {
 	return 2*(info.Burst+maxHoldTime) + nodeapi.MaxClockError
 }
 
+// isTooOldForMarks reports whether a message may precede the latest start, and has waited at its source for longer than computeMaxAge allows.
+// The queues limit bytes, so that happens to a sender below the stream's rate. A receiver would take the message for a later one.
+func (s *source) isTooOldForMarks(arrival monotime.Time) bool {
+	return s.now.Sub(arrival) > s.pipeline.info.Burst+maxHoldTime && s.computeReceiveTime(arrival) < s.pipeline.marks.certainAt
+}
+
 // markWriter chooses the marks of a stream at its source.
 type markWriter struct {
 	knownStart

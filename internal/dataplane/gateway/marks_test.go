@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -152,5 +153,24 @@ func TestStartDuringAPauseOfWholeTimestampPeriodsWithholdsNothing(t *testing.T) 
 		if reader.mark < reader.latestStart {
 			t.Fatalf("after a pause of %v, the mark is %v before the start", pause, time.Duration(reader.latestStart-reader.mark))
 		}
+	}
+}
+
+func TestAddedReceiverOmitsABacklogThatIsOlderThanAnyMark(t *testing.T) {
+	p, start := newPair(t, 0), nodeapi.Mark(handoverTime.UnixNano())
+	p.source.gateway.SetHeld(p.now, true)
+	p.send(rateBps/20, time.Second, 1316)
+	p.advance(2 * nodeapi.MaxClockError)
+	p.setManagerClock(p.source, 0)
+	p.setManagerClock(p.receiver, 0)
+	p.sent, p.source.entry.LatestStart, p.receiver.entry.Output.Start = nil, start, start
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.advance(10 * time.Second)
+	p.applyTable(p.source, p.source.entry)
+	p.source.gateway.SetHeld(p.now, false)
+	p.send(rateBps/20, 2*time.Second, 1316)
+	p.advance(time.Second)
+	if p.expectAllDelivered(timedURL); !slices.Contains(p.endpoints[directURL].events, EventInputLoss) {
+		t.Errorf("the events are %v, expected an input loss", p.endpoints[directURL].events)
 	}
 }

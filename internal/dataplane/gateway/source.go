@@ -46,6 +46,8 @@ type source struct {
 	isCatchingUp bool
 	// isLossReported is set while no message has followed the latest SignalInputLoss.
 	isLossReported bool
+	// isDiscardingBacklog is set if the latest message was too old for the marks.
+	isDiscardingBacklog bool
 	// endSignalAt is when a stream that has ended repeats its SignalStreamEnded.
 	endSignalAt monotime.Time
 	// drainTime is how long after the stream's end a BufferingInput still passes on what it had received by then.
@@ -260,6 +262,15 @@ func (s *source) EndTransmission(isComplete bool) {
 }
 
 func (s *source) packRecord(record inputRecord, message []byte) {
+	if record.signal == 0 && s.isTooOldForMarks(record.arrival) {
+		s.discardCount++
+		if s.isDiscardingBacklog {
+			return
+		}
+		record.signal, message, s.isDiscardingBacklog = framing.SignalInputLoss, nil, true
+	} else if record.signal == 0 {
+		s.isDiscardingBacklog = false
+	}
 	if selector := s.pipeline.selector; selector != nil {
 		selector.acceptRecord(s, record, message)
 	} else {
