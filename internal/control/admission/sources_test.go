@@ -56,3 +56,13 @@ func TestAddedBackupSourceIsPendingUntilTheChangeIsComplete(t *testing.T) {
 		c.runFor(time.Second)
 	}
 }
+
+func TestBypassOfADeadSourceLeavesItsPartnerNotPending(t *testing.T) {
+	c, spec := newPairCluster(t), newSendingPairSpec()
+	c.createActiveStream("news", spec)
+	c.down = []string{spec.Source}
+	c.runUntil(15*time.Second, "a bypass", func() bool { return len(c.FindStream("news").Generations) > 1 })
+	if c.BuildTable(spec.BackupSource).Streams[0].Partner.IsPending {
+		t.Error("IsPending is true, expected false without a change of the sources")
+	}
+}

@@ -96,7 +96,8 @@ func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi
 	if stream.Base().Plan.IsAtOrigin(s.graph, node) {
 		if s.addInputs(&entry, stream, node); entry.Partner != nil {
 			entry.Partner.IsPending = slices.ContainsFunc(stream.Generations, func(generation Generation) bool {
-				return !slices.Equal(generation.Plan.ListOrigins(s.graph), stream.Base().Plan.ListOrigins(s.graph))
+				// A bypass of the base may omit or reorder the sources, and changes no lease.
+				return generation.Number < stream.Base().Number && !slices.Equal(generation.Plan.ListOrigins(s.graph), stream.Base().Plan.ListOrigins(s.graph))
 			})
 		}
 	} else if !s.graph.IsRelay(node) {
