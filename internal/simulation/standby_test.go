@@ -133,3 +133,23 @@ func TestAFeedThatIsNotSentCountsAsPlanned(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedsYieldOnAContendedHostAndReturn(t *testing.T) {
+	t.Parallel()
+	network := startTwoPaths(t, api.StreamSpec{RateMbps: 1}, 40)
+	relay := network.getNode("b2")
+	checkFeeds := func(phase string, expectedCount int) {
+		t.Helper()
+		if _, flowingCount := relay.engine.CountFeeds(relay.readClock()); flowingCount != expectedCount {
+			t.Errorf("%s, %d feeds flow, expected %d", phase, flowingCount, expectedCount)
+		}
+	}
+	network.Run(feedYieldTime)
+	checkFeeds("before the contention", 1)
+	network.getNode("b1").engine.YieldFeeds()
+	network.Run(2 * time.Second)
+	checkFeeds("2 s after the contention", 0)
+	network.Run(10 * time.Second)
+	checkFeeds("12 s after the contention", 1)
+	checkPromises(t, network)
+}

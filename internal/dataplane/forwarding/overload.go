@@ -21,6 +21,8 @@ import (
 //	if that lasts           whole streams, from the lowest precedence
 //	above plan.MaxLateness  a relay's children move to their detours, where those lag less
 //
+// Standby feeds also yield before there is any lag, at a call of Engine.YieldFeeds.
+//
 // A stream that yields is deferred: it waits in the logs, and loses a packet only when no log has it any more.
 // Every node defers in the same order, so an overload of several nodes hurts no more streams than that of the worst.
 const (
@@ -95,6 +97,13 @@ func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 		e.load.batchInterval = link.HelloInterval
 	}
 	return e.load.batchInterval
+}
+
+// YieldFeeds makes all standby feeds on the node's links yield. They return within about feedRestoreTime of the latest call.
+// Feeds that yield only to lag would fill a shared host, and leave no CPU time for a failover.
+func (e *Engine) YieldFeeds() {
+	feeds := &e.load.feeds
+	feeds.share, feeds.integral, feeds.timeBelow = 1, 1, 0
 }
 
 // GetLag returns the age of the oldest work that the node had not done at the latest Step.

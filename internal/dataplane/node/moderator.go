@@ -16,6 +16,11 @@ const (
 	maxRelayInterval   = 2 * time.Millisecond
 	maxGatewayInterval = MaxPeriod
 
+	// The host is contended if an iteration takes contendedLoadPercent of that limit, and the
+	// wait for a core contendedWaitPercent. A lightly loaded node would have little to save.
+	contendedLoadPercent = 10
+	contendedWaitPercent = 20
+
 	// Both times are averages over about smoothingCount samples.
 	smoothingCount = 64
 	// minInterval is about the cost of a wake-up.
@@ -55,6 +60,11 @@ func (m *moderator) recordIteration(startedAt monotime.Time, duration, interval 
 	nextAt := min(max(m.nextAt.Add(interval), startedAt.Add(-interval)), startedAt.Add(interval))
 	// Intervals end at their multiples on the host's clock, so the nodes of one host share timer interrupts.
 	m.nextAt = nextAt.Add(-nextAt.ConvertToHostClock() % interval)
+}
+
+// isHostContended reports whether a busy loop waits for a core. That precedes any lag, because the loop still keeps up.
+func (m *moderator) isHostContended() bool {
+	return 100*m.iterationTime >= contendedLoadPercent*m.maxInterval && 100*m.wakeLatency >= contendedWaitPercent*m.maxInterval
 }
 
 // computeInterval returns the batch interval, rounded down to period times a power of two.

@@ -34,3 +34,26 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestHostIsContendedOnlyIfABusyLoopWaitsForACore(t *testing.T) {
+	const short, long = 50 * time.Microsecond, 600 * time.Microsecond
+	for name, test := range map[string]struct {
+		iterationTime, wakeLatency time.Duration
+		iterationCount             int
+		isExpected                 bool
+	}{
+		"busy":             {long, short, 1000, false},
+		"waiting":          {short, long, 1000, false},
+		"one stall":        {time.Second, time.Second, 1, false},
+		"busy and waiting": {long, long, 1000, true},
+	} {
+		limiter := newModerator(DefaultRelayPeriod, false)
+		for range test.iterationCount {
+			limiter.recordWakeLatency(test.wakeLatency)
+			limiter.recordIteration(monotime.Now(), test.iterationTime, limiter.computeInterval())
+		}
+		if isContended := limiter.isHostContended(); isContended != test.isExpected {
+			t.Errorf("%s: isHostContended is %t, expected %t", name, isContended, test.isExpected)
+		}
+	}
+}

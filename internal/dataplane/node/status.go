@@ -24,6 +24,9 @@ func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) 
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
 	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
+	if n.moderator.isHostContended() {
+		n.engine.YieldFeeds()
+	}
 }
 
 // Status is a consistent view of a node's counters and links.
