@@ -64,6 +64,14 @@ func TestTransferSeedsThatFoundDefects(t *testing.T) {
 	}
 }
 
+func TestHolderThatIsCutOffDuringAMoveToItsPartnerRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	runCombinedChannels(t, 30022, func(p *process) {
+		p.expectViolations("output-changes-beside-drains-and-faults", map[string]int{"^late: g0:10003 got p0#1185 ": 6, "^repeated: g0:10003 got p0#1185 .* after p0#1381 ": 3})
+		p.runOutputChanges()
+	})
+}
+
 func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 	for _, test := range []struct {
 		defect      string
