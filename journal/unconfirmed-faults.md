@@ -5,12 +5,7 @@ None has a reproduction on an unloaded machine, or a test.
 | Finder | Symptom |
 | --- | --- |
 | A tester of the core | On two cores, a CPU loss of 300 ms led to stalls of 2 s. A pair's output lost 0.1 to 1.5 s that a single gateway delivered |
-| The same | With both relays of one receiver drained and another site's gateway dead, a stream with a remote backup source got no bypass, and `undrain --wait` hung |
 | A tester of the SRT fixes | One overloaded run had 150 corrupt messages although the input [checks its keys](srt-input-used-an-old-key.md) |
-| A tester of the operator's tools | A past incident's `lost_count` changed by 1 or 2 between reads |
-| A tester of the drains | A booking that starts in 2 s was admitted on a drained gateway without a warning |
 | The outside checker of histories | Six messages were lost uncounted before the only gateway was terminated, beside a stall of 84 ms. It fits the [end of a released stream](orderly-restart-at-a-handover.md). 35 runs with only that fault had no such loss |
 | The same | Two sites lost about 2.3 s of one reliable stream, 2 s after the only gateway of one had restarted. The run was not recorded, and 43 repetitions of its seed, 41003, had no loss. Nor had 56 other runs with faults of only gateways, beyond a take and a replaced output |
-| The same | One report had 10 s of availability where 7 s were delivered |
 | The checker's requests in the simulation | In 320 schedules, four left a request unanswered. That driver is not in the repository, and lacks the leader's claims |
-| Reading | `covered_burst_ms` ignores that a stream with `max_latency_ms` plays 7 ms earlier |
