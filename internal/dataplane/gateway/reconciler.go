@@ -25,9 +25,13 @@ func (s *bindingSet[T, Owner]) add(b *binding[T, Owner]) {
 
 // isRivalOf reports whether the two bindings name one address, or cannot be open together because of a source port.
 func (b *binding[T, Owner]) isRivalOf(other *binding[T, Owner]) bool {
-	hasSamePort := b.address.Port != 0 && b.address.Port == other.address.Port
 	hasSourcePort := b.address.Socket.LocalPort != 0 || other.address.Socket.LocalPort != 0
-	return (hasSamePort && (b.url == other.url || b.address.SharesAddress(other.address))) || (hasSourcePort && b.address.ConflictsBySourcePort(other.address))
+	return b.sharesAddress(other) || (hasSourcePort && b.address.ConflictsBySourcePort(other.address))
+}
+
+// sharesAddress is false for rivals by a source port alone. Their take ranks belong to different addresses, and do not compare.
+func (b *binding[T, Owner]) sharesAddress(other *binding[T, Owner]) bool {
+	return b.address.Port != 0 && b.address.Port == other.address.Port && (b.url == other.url || b.address.SharesAddress(other.address))
 }
 
 // reconcile makes the open endpoints match the schedules. It depends on no event, so it may run at any time.

@@ -18,6 +18,7 @@ func (b *binding[T, Owner]) decideAccess() (result access, holder *binding[T, Ow
 			if result != accessQueued || rival.precedes(holder) {
 				result, holder = accessQueued, rival
 			}
+		case !b.sharesAddress(rival):
 		case rival.takeRank > b.takeRank && rival.cutRank > b.cutRank:
 			return accessDisplaced, rival
 		case rival.takeRank < b.takeRank && rival.cutRank >= b.cutRank && result == accessGranted:
@@ -33,8 +34,8 @@ func (b *binding[T, Owner]) precedes(other *binding[T, Owner]) bool {
 	own, rival := b.stream, other.stream
 	switch {
 	case own.isBookedBefore(&rival.period):
-		return !b.isTailTaken || b.takeRank >= other.takeRank // a displaced stream does not return between two takes
-	case rival.isBookedBefore(&own.period) || !own.hasEnded || b.takeRank != other.takeRank:
+		return !b.isTailTaken || b.takeRank >= other.takeRank || !b.sharesAddress(other) // a displaced stream does not return between two takes
+	case rival.isBookedBefore(&own.period) || !own.hasEnded || (b.takeRank != other.takeRank && b.sharesAddress(other)):
 		return false
 	case b.isOpen && other.isOpen: // Concurrent streams have an endpoint each, as two callers of one SRT server do.
 		return false
@@ -45,7 +46,7 @@ func (b *binding[T, Owner]) precedes(other *binding[T, Owner]) bool {
 // isTakenBy reports whether rival is concurrent with b and has cut at a higher rank.
 func (b *binding[T, Owner]) isTakenBy(rival *binding[T, Owner]) bool {
 	isConcurrent := !b.stream.isBookedBefore(&rival.stream.period) && !rival.stream.isBookedBefore(&b.stream.period)
-	return isConcurrent && !rival.isOver && rival.cutRank > b.takeRank
+	return isConcurrent && !rival.isOver && rival.cutRank > b.takeRank && b.sharesAddress(rival)
 }
 
 // getTakerID returns api.OutputStatus.TakenBy.

@@ -26,9 +26,18 @@ func (d sourcePortDriver) OpenOutput(now monotime.Time, stream *StreamInfo, addr
 
 func TestOutputWaitsForTheSourcePortOfAnEndedStream(t *testing.T) {
 	const earlierURL, laterURL = "udp://127.0.0.1:6001?localport=7000", "udp://127.0.0.1:6002?localport=7000"
-	for name, isBooked := range map[string]bool{"deletion": false, "handover": true} {
+	for name, test := range map[string]struct {
+		isBooked               bool
+		earlierRank, laterRank uint64
+	}{
+		"deletion":               {},
+		"handover":               {isBooked: true},
+		"deletion of a taker":    {earlierRank: 1},
+		"deletion before a take": {laterRank: 1},
+	} {
 		t.Run(name, func(t *testing.T) {
-			p, outputs := newPair(t, time.Second), memoryDriver{}
+			p, outputs, isBooked := newPair(t, time.Second), memoryDriver{}, test.isBooked
+			intervals := map[string]nodeapi.OutputInterval{earlierURL: {TakeRank: test.earlierRank}, laterURL: {TakeRank: test.laterRank}}
 			p.receiver.gateway.options.Drivers[endpoint.SchemeUDP] = sourcePortDriver{outputs}
 			for _, hasChanged := range []bool{false, true} {
 				for _, s := range []*site{p.source, p.receiver} {
@@ -37,8 +46,10 @@ func TestOutputWaitsForTheSourcePortOfAnEndedStream(t *testing.T) {
 					if isBooked {
 						earlier.EndAt, earlier.IsBookedEnd, later.StartAt = handoverTime, hasChanged, handoverTime
 					}
-					editOutput(&earlier, func(output *nodeapi.Output) { output.URLs = []string{earlierURL} })
-					editOutput(&later, func(output *nodeapi.Output) { output.URLs, output.Latency = []string{laterURL}, 200*time.Millisecond })
+					editOutput(&earlier, func(output *nodeapi.Output) { output.URLs, output.Intervals = []string{earlierURL}, intervals })
+					editOutput(&later, func(output *nodeapi.Output) {
+						output.URLs, output.Intervals, output.Latency = []string{laterURL}, intervals, 200*time.Millisecond
+					})
 					if isBooked || hasChanged {
 						p.applyTable(s, earlier, later)
 					} else {

@@ -43,7 +43,7 @@ func (o *streamOutput) isDisplacedBy(at monotime.Time) bool {
 
 // followsTake reports whether o is on air and waits for another take. It then cuts at once, so that the displaced stream does not return in between.
 func (o *streamOutput) followsTake() bool {
-	return o.dueAt != 0 && o.access == accessQueued && o.holder.owner.hasDisplacedRival()
+	return o.dueAt != 0 && o.access == accessQueued && o.sharesAddress(o.holder) && o.holder.owner.hasDisplacedRival()
 }
 
 // isHandoverToTakeDue reports whether another take is booked to start at the end of o, and a source's clock may have reached that time.
@@ -65,7 +65,7 @@ func (o *streamOutput) isTakeDue(now monotime.Time) bool {
 // setTakeRank keeps the effect of an earlier cut, which may be that of the URL that o replaces.
 func (o *streamOutput) setTakeRank(rank uint64) {
 	for _, rival := range o.rivals {
-		if rival.stream == o.stream {
+		if rival.stream == o.stream && o.sharesAddress(rival) {
 			o.cutRank = max(o.cutRank, rival.cutRank)
 		}
 	}
