@@ -150,3 +150,25 @@ func TestGatewayIsNotJudgedWhileItsSiteLacksIt(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartOfTheOnlyLiveSourceGatewayIsNoSwitch(t *testing.T) {
+	for backupEnd, expected := range map[float64]string{30: "86 4 0, gateway-down studio 4000", 100: "86 4 0, source-switch studio 4000"} {
+		f := newPairFixture(t)
+		f.entries = nil
+		f.addVersion(0, f.stream)
+		f.addVersion(100, version{})
+		f.addStall("studio", 40, 43)
+		f.addRecord("backup", 0, backupEnd, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+		for _, node := range []string{"studio", "backup"} {
+			f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordInputSpan, OnAirAt: f.getTime(10).UnixNano()})
+		}
+		for _, node := range []string{"east-a", "east-b"} {
+			f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordRun})
+			f.addRecord(node, 0, 100, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverSpan, OnAirAt: f.getTime(14).UnixNano(), PlayoutDelay: 4 * time.Second})
+			f.addRecord(node, 44, 48, nodeapi.HistoryRecord{Kind: nodeapi.RecordReceiverIncident, Cause: api.CauseSourceSwitch})
+		}
+		if actual := f.formatReport(); actual != expected {
+			t.Errorf("with a backup that runs until %v s: got %q, expected %q", backupEnd, actual, expected)
+		}
+	}
+}

@@ -148,6 +148,9 @@ func (s *sourceHistory) explain(incidents []incident, fault incident, delay time
 	if fault.cause == api.CauseSourceSwitch {
 		if latest := findLatest(s.switches, ingest.end+deathTolerance); latest.end > ingest.start-deathTolerance {
 			fault.detail = latest.detail
+		} else if gateway != "" && outage.end < ingest.end && !s.flowing.containsInstant(outage.end-1) {
+			// No other input has made up for the outage. To a receiver, the higher term of the restarted gateway looks like a switch.
+			fault.cause = ""
 		}
 	}
 	switch removal := findLatest(s.removals, ingest.end+deathTolerance); {
