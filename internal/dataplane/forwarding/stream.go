@@ -53,6 +53,9 @@ type Stream struct {
 	upstreams      []*upstream
 	repair         repairState
 
+	// earlierEpochs precede previousEpoch, newest first. A source gateway that was absent may return with one of them.
+	earlierEpochs [8]wire.Epoch
+
 	repairCount uint64
 	deadline    monotime.Time
 	timerIndex  int

@@ -108,7 +108,8 @@ func (s *Stream) hasOnlyStandbyFeeds() bool {
 // terms do not tell, only the order of two epochs on one upstream, or the silence of the current one, shows that.
 func (s *Stream) followEpoch(now monotime.Time, upstream *upstream, id wire.PacketID) bool {
 	isNewTerm := id.Epoch.Supersedes(s.epoch)
-	isSuccessor := id.Epoch != s.previousEpoch && (isNewTerm || upstream.epoch == s.epoch)
+	isObsolete := id.Epoch == s.previousEpoch || (s.epoch.Supersedes(id.Epoch) && slices.Contains(s.earlierEpochs[:], id.Epoch))
+	isSuccessor := !isObsolete && (isNewTerm || upstream.epoch == s.epoch)
 	if !upstream.isSubscribed || s.awaitsOtherPaths(now, upstream, id) || (!isSuccessor && now.Sub(s.receivedAt) < epochTimeout) {
 		return false
 	}
@@ -152,6 +153,10 @@ func (s *Stream) resetEpoch(now monotime.Time, first wire.PacketID) {
 
 // clearEpoch drops the packets and everything that is known about their epoch.
 func (s *Stream) clearEpoch() {
+	if s.previousEpoch != 0 {
+		copy(s.earlierEpochs[1:], s.earlierEpochs[:])
+		s.earlierEpochs[0] = s.previousEpoch
+	}
 	s.previousEpoch, s.epoch, s.receivedAt = s.epoch, 0, 0
 	s.log.Reset(0)
 	s.keys = streamkey.Ring{}
