@@ -8,3 +8,7 @@
 In three reruns the drain ended 1.4 to 4.6 s after the update, and nothing was lost.
 
 **Test.** `TestGatewayDrainWaitsForAnOutputThatMovesToThePartner`. An older test had each gateway report the outputs of both, and now gives the drained one only its own.
+
+**A regression.** A tester of this fix called one SRT server under the site's key and under the partner's, with two secret stream ids, and the drain never ended.
+A report has redacted URLs, so the site's standby output looked like the partner's. Only entries beyond those that the gateway should have now count:
+`TestGatewayDrainTellsAMovedOutputFromTheSitesWithAnotherSecret`.

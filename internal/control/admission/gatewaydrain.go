@@ -159,12 +159,17 @@ func (h *Health) sendsMovedOutputs(gateway, partner topology.NodeIndex, stream *
 	if h == nil || h.outage.ContainsNode(gateway) {
 		return false
 	}
-	hasURL := func(node topology.NodeIndex, redactedURL string) bool {
-		return slices.ContainsFunc(state.GetOwnOutputs(h.graph, stream, node), func(url string) bool { return endpoint.Redact(url) == redactedURL })
+	var surplus []string
+	for _, output := range h.GetReceivers(gateway)[stream.Number].Outputs {
+		surplus = append(surplus, output.URL)
 	}
-	return slices.ContainsFunc(h.GetReceivers(gateway)[stream.Number].Outputs, func(output api.OutputStatus) bool {
-		return hasURL(partner, output.URL) && !hasURL(gateway, output.URL)
-	})
+	// URLs that differ only in a secret are equal in a report, so each that gateway should have explains one entry.
+	for _, url := range slices.Concat(state.GetOwnOutputs(h.graph, stream, gateway), stream.Spec.Outputs[findSiteID(h.graph, h.graph.NodeID(gateway))]) {
+		if index := slices.Index(surplus, endpoint.Redact(url)); index >= 0 {
+			surplus = slices.Delete(surplus, index, index+1)
+		}
+	}
+	return slices.ContainsFunc(state.GetOwnOutputs(h.graph, stream, partner), func(url string) bool { return slices.Contains(surplus, endpoint.Redact(url)) })
 }
 
 // isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.

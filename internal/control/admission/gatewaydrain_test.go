@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
@@ -290,6 +291,22 @@ func TestGatewayDrainWaitsForAnOutputThatMovesToThePartner(t *testing.T) {
 		c.recordMeasurements("B", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: []api.OutputStatus{{URL: url}}}}})
 		if during, after := isSafeWith(api.OutputStatus{URL: url}), isSafeWith(); during != test.isSafe || !after {
 			t.Errorf("%s: safe_to_power_off is %v while A has the output and then %v, expected %v and true", name, during, after, test.isSafe)
+		}
+	}
+}
+
+func TestGatewayDrainTellsAMovedOutputFromTheSitesWithAnotherSecret(t *testing.T) {
+	const prefix = "srt://192.0.2.1:6000?streamid=key:"
+	c, spec := newPairCluster(t), newSpec(1, "S", "P")
+	spec.Outputs = map[string]api.URLList{"P": {prefix + "main"}, "B": {prefix + "backup"}}
+	c.createActiveStream("news", spec)
+	c.mustSubmit(admission.Drain{Target: "A"})
+	c.recordMeasurements("B", nodeapi.Measurements{LeasedStreams: []uint32{1}})
+	outputs := []api.OutputStatus{{URL: endpoint.Redact(prefix + "main"), IsStandby: true}, {URL: endpoint.Redact(prefix + "backup")}}
+	for count, isSafe := range map[int]bool{1: true, 2: false} {
+		c.recordMeasurements("A", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: outputs[:count]}}})
+		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != isSafe {
+			t.Errorf("the drain is %+v while A has %d outputs, expected safe_to_power_off %v", drain, count, isSafe)
 		}
 	}
 }
