@@ -56,3 +56,30 @@ The runs alternated on 32 cores. The CPUs waited 470, 21 and 1 s for the hypervi
 | `cpu-loss`: longest gap afterwards, s | 22.5; 25.8; 12.9 | 4.1; 1.7; 2.1 |
 
 In the undisturbed runs, the fixes together cost 1.5 to 1.7 cores at the peak.
+
+## Which limit discards the messages
+
+I counted each packet that a log dropped before a guaranteed branch had sent it, in seeds 1 to 24 of `runStallSchedule`. Four seeds lose messages: 4, 10, 12 and 22.
+
+- All 210 packets reached the log's age limit, `burst_ms` plus 2 s, in `Stream.evictPackets`: 179 at a relay and 31 at a source. None reached its size limit.
+- All were on primary branches, and 186 on a branch that was deferred at that moment.
+- Receivers skipped 179 packets, each after an `Expired` frame. None reached its own timeout.
+
+So the loss is the documented end of a deferral. Every node defers the same few streams, which bear the whole shortage while the others catch up.
+Real processes fit that: after the fault, the host stays over 90% busy for several seconds, and the runs with much loss have their longest gaps in the newest streams.
+I have no such count from them, because Palomar's processes did not run properly on the eight cores that I tried it on.
+
+| `cpu-loss`, alternating on 32 cores | `bd7f0b3` | With [feeds that yield sooner](feeds-fill-a-shared-host.md) |
+| --- | --- | --- |
+| Reliable messages lost | 388,897; 523,595; 4,202; 0; 0 | 83,819; 232,018; 0; 5; 0 |
+| Longest gap after the shortage, s | 6.4; 5.8; 2.5; 2.6; 2.2 | 3.7; 4.7; 2.1; 3.3; 2.8 |
+| Wait for the hypervisor, s | 30; 27; 6.2; 0.5; 0.6 | 30; 13; 1.2; 0.4; 0.5 |
+
+The loss follows the hypervisor's wait more than the build. No socket overflowed, and no emulated link or policer dropped anything.
+
+**Not tried,** because neither is small or safe:
+
+- A longer retention for a deferred branch. It also sizes the logs' memory, the keys' lifetime and the receivers' timeouts, and growing logs cost CPU time.
+- Ending a deferral before its oldest packet expires. Under a lasting overload, every deferred stream would return after 2 s and displace those of higher priority.
+
+**Unexplained.** In the quiet runs, the longest gaps begin during the shortage, and some are in old streams, which are deferred last. They may wait for a repair or for the 2 s of a link's recovery.

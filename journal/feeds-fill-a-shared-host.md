@@ -19,6 +19,16 @@ The last creates, a failover or the new plans after it then saturated the host b
 | Cores | 26.9 to 28.1 | 25.6 to 27.3 |
 | Wait for the hypervisor, s | 7.9; 6.5; 0.9; 0.3; 0.4; 0.5 | 10.0; 6.7; 0.4; 0.4; 0.4; 0.3 |
 
-**Cost.** On a contended host, failovers have no feeds, as in `78c6add`. I did not measure `full-rate`, where feeds had [shortened the gap](lag-and-deferral.md#on-real-processes).
+Two more comparisons alternated likewise. No run of `bd7f0b3` or `4527015`, which has the fix, lost a reliable message.
 
-**Wrong guess.** Gaps of 310 and 457 ms fitted a detour that replays a relay's cache of 450 ms. In later runs, the gaps above 250 ms came before the kill or at least 0.9 s after it.
+| Case | Build | Longest gap, ms | Violations | Cores | Wait for the hypervisor, s |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | `78c6add` | 46,763; 130; 113; 125 | 406,710; 0; 0; 0 | 29.4; 26.6; 25.8; 25.7 | 149; 3.5; 0.9; 0.4 |
+| | `4527015` | 160; 189; 113; 130 | 0; 12; 0; 0 | 26.0; 26.7; 25.8; 25.9 | 3.0; 7.0; 0.3; 0.5 |
+| `full-rate` | `bd7f0b3` | 989; 418; 587; 353 | 2,467; 171; 322; 14 | 25.0; 25.4; 25.8; 26.5 | 90; 34; 44; 1.4 |
+| | `4527015` | 364; 208; 213; 132 | 1; 37; 0; 0 | 23.9; 24.8; 24.6; 25.4 | 85; 14; 42; 2.2 |
+
+**Cost.** On a contended host, failovers have no feeds, as in `78c6add`. On a faster machine they had [shortened the gap](lag-and-deferral.md#on-real-processes) at full rate.
+The fix has not run on the slower machine.
+
+**Wrong guess.** Gaps of 310 and 457 ms fitted a detour that replays a relay's cache of 450 ms. In later runs, a longest gap above 250 ms came before the kill or at least 0.9 s after it.
