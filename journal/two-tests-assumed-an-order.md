@@ -9,4 +9,4 @@ Each failed once in twelve copies of the process tests. In both cases the produc
 
 With four clusters on two cores, the second test still failed 2 of 20 runs: the stream returned to its primary input within a second of the manual switch.
 In the one later run that recorded this, a stall had paused the test's own encoder for 218 ms, which is a loss of signal. The encoders now measure their pauses,
-and only a measured pause excuses that switch, or an `input-lost` at the source. With six clusters, the encoders pause for seconds and the test can still fail.
+and only a measured pause excuses an `input-lost` at the source. That switch needs a pause of the backup encoder, and a lost programme or an overloaded gateway as its reason. With six clusters, the encoders pause for seconds and the test can still fail.

@@ -3,6 +3,7 @@ package test
 import (
 	"flag"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -134,12 +135,13 @@ func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 	cluster.RunCommand("stream", "switch", "final", "backup")
 	// A stall of the host also pauses the test's encoders. From 80 ms on it can cause a switch, and from 300 ms on it is an incident.
 	getLongestPause := func() time.Duration { return max(sender.GetLongestPause(), backupSender.GetLongestPause()) }
+	returnAfterPause := regexp.MustCompile(`from the backup to the primary input: (the backup input had no programme|gateway \S+ was down, cut off or overloaded)`)
 	harness.WaitUntil(t, "the backup input is on air, after one discontinuity", func() bool {
 		stream := must.Get(cluster.Client.GetStream(t.Context(), "final"))
 		if len(stream.Warnings) == 0 && stream.InputStatus.IsStandby && !stream.BackupInputStatus.IsStandby && stream.ReceiverStatus["east"].DiscontinuityCount == 1 {
 			return true
 		}
-		return getLongestPause() >= 80*time.Millisecond && strings.Contains(cluster.RunCommand("stream", "report", "final"), "from the backup to the primary input")
+		return backupSender.GetLongestPause() >= 80*time.Millisecond && returnAfterPause.MatchString(cluster.RunCommand("stream", "report", "final"))
 	})
 	// The source and the receiver each record the switch, and their records reach the managers in either order.
 	var incidents []api.Incident
