@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
@@ -308,5 +310,27 @@ func TestGatewayDrainTellsAMovedOutputFromTheSitesWithAnotherSecret(t *testing.T
 		if drain := must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)); drain.SafeToPowerOff != isSafe {
 			t.Errorf("the drain is %+v while A has %d outputs, expected safe_to_power_off %v", drain, count, isSafe)
 		}
+	}
+}
+
+func TestGatewayDrainWaitsForAnOutputThatMovesToTheSite(t *testing.T) {
+	const siteURL, movedURL = "udp://192.0.2.1:6000", "udp://192.0.2.1:6002"
+	c, spec := newPairCluster(t), newSpec(1, "S", "P")
+	spec.Outputs = map[string]api.URLList{"P": {siteURL, movedURL}}
+	c.createActiveStream("news", spec)
+	c.mustSubmit(admission.Drain{Target: "A"})
+	c.recordMeasurements("B", nodeapi.Measurements{LeasedStreams: []uint32{1}})
+	isSafeWith := func(moved api.OutputStatus) bool {
+		outputs := []api.OutputStatus{{URL: siteURL, IsStandby: true}, moved}
+		c.recordMeasurements("A", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: outputs}}})
+		return must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)).SafeToPowerOff
+	}
+	var symptom error
+	if isSafeWith(api.OutputStatus{URL: movedURL}) {
+		symptom = errors.New("safe_to_power_off is true while A sends the moved URL")
+	}
+	knownbug.ExpectFailure(t, "drained-gateway-fails-during-a-move", symptom)
+	if !isSafeWith(api.OutputStatus{URL: movedURL, IsStandby: true}) {
+		t.Error("safe_to_power_off is false although each output of A is standby")
 	}
 }

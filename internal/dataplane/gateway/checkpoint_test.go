@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
@@ -72,4 +74,31 @@ func TestOrderlyRestartKeepsTheEndOfAReleasedStream(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, "orderly-restart-at-a-handover", symptom)
+}
+
+func TestBookingThatStartsDuringAnOrderlyRestartIsRecordedAsResumed(t *testing.T) {
+	p := newPair(t, 200*time.Millisecond)
+	for _, isScheduled := range []bool{true, false} {
+		p.advance(time.Second)
+		p.changeStream(func(entry *nodeapi.Stream) {
+			entry.Number, entry.ID, entry.StartAt, entry.IsScheduled = 2, "booking", handoverTime, isScheduled
+		})
+	}
+	p.restartReceiverOnAir(700 * time.Millisecond)
+	history := recording.NewLog(p.now, 1)
+	p.receiver.gateway.options.History = history
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.send(rateBps/4, 2*time.Second, 1316)
+	p.advance(4 * time.Second)
+	p.expectAllDelivered(timedURL)
+	records := history.TakeRecords(p.now, time.Now())
+	index := slices.IndexFunc(records, func(record nodeapi.HistoryRecord) bool { return record.Kind == nodeapi.RecordReceiverSpan })
+	if index < 0 {
+		t.Fatalf("the records are %+v, expected a receiver span", records)
+	}
+	var symptom error
+	if !records[index].IsResumed {
+		symptom = errors.New("the span lacks IsResumed, so a report estimates a lost_count although every message was delivered")
+	}
+	knownbug.ExpectFailure(t, "restart-reports-a-loss-for-a-starting-booking", symptom)
 }

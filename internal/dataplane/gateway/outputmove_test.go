@@ -524,3 +524,25 @@ func TestOutputMovesToTheSiteKeyInPlaceOfItsOnlyURL(t *testing.T) {
 		})
 	}
 }
+
+func TestFailureOfADrainedGatewayDuringAMoveToTheSiteIsADiscontinuity(t *testing.T) {
+	otherSiteURLs := []string{"udp://127.0.0.1:6012"}
+	n, originals := newKeyNetwork(t, "b", otherSiteURLs)
+	n.getNode("b").table.IsDrained = true
+	n.getNode("b").applyTable()
+	n.advance(time.Second)
+	for _, id := range []string{"a", "b"} {
+		n.setOutputKey(id, originals[id], "site", otherSiteURLs)
+	}
+	n.advance(moveTimeout / 2)
+	n.getNode("b").isStopped = true
+	n.advance(moveTimeout)
+	var symptom error
+	count := n.getNode("a").measure().Receivers[1].DiscontinuityCount
+	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((moveTimeout/2+smoothGap)/packetInterval) {
+		t.Errorf("the output got %+v, expected to lose at most the rest of moveTimeout", got)
+	} else if got.lostCount > 0 && count == 0 {
+		symptom = fmt.Errorf("%d packets are lost without a discontinuity", got.lostCount)
+	}
+	knownbug.ExpectFailure(t, "drained-gateway-fails-during-a-move", symptom)
+}

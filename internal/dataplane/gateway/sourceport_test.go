@@ -3,13 +3,16 @@ package gateway
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // sourcePortDriver has one source port, so it refuses an output while another one is open.
@@ -66,4 +69,35 @@ func TestOutputWaitsForTheSourcePortOfAnEndedStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTakerCutsOnlyWhenItHasItsSourcePort(t *testing.T) {
+	const deletedURL, takerURL = "udp://127.0.0.1:6020?localport=7000", timedURL + "?localport=7000"
+	const deletedLatency, takerLatency = 1500 * time.Millisecond, 200 * time.Millisecond
+	n := newTakeNetwork(t)
+	addStream := func(number uint32, url string, latency time.Duration, takeRank uint64) {
+		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+			added := buildTaker(streams[0], latency)
+			added.Number, added.ID, added.Partner = number, fmt.Sprint("stream-", number), nil
+			editOutput(&added, func(output *nodeapi.Output) {
+				output.URLs, output.SiteURLs, output.Intervals = []string{url}, nil, map[string]nodeapi.OutputInterval{url: {TakeRank: takeRank}}
+			})
+			return append(streams, added)
+		})
+		n.advance(2 * time.Second)
+	}
+	addStream(2, deletedURL, deletedLatency, 0)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[1].IsDeleted = true; return streams })
+	addStream(3, takerURL, takerLatency, 1)
+	displacedTimes, taker := n.decoders["a "+timedURL].times, n.decoders["a "+takerURL]
+	if taker == nil || len(taker.times) == 0 {
+		t.Fatalf("%s got no message", takerURL)
+	}
+	var symptom error
+	if gap, maxGap := taker.times[0].Sub(displacedTimes[len(displacedTimes)-1]), deletedLatency-takerLatency+plan.MaxGap; gap < 0 || gap > maxGap {
+		t.Errorf("the gap at the cut is %v, expected 0 to %v", gap, maxGap)
+	} else if gap > smoothGap {
+		symptom = fmt.Errorf("the decoder paused for %v", gap)
+	}
+	knownbug.ExpectFailure(t, "taker-cuts-before-it-has-its-source-port", symptom)
 }
