@@ -10,4 +10,7 @@ The check also precedes a pre-emption, with the closest plan's latency, so that 
 
 **Cost.** An overlap of up to 20 ms is admitted. A first attempt refused any, and then refused two automatic latencies at random, because their plans differed by 4 ms.
 
+**A regression.** A tester found that one update which extended a booking and lowered its `burst_ms` was refused, because the check before planning used the old latency.
+It now refuses only an overlap that remains with the latency of the new parameters on the stored plan (`TestOneUpdateExtendsABookingAndLowersItsLatency`).
+
 **Tests.** `TestHandoverThatNoGatewayOrdersIsRefused`, `TestUpdateCannotMakeAHandoverOverlap`, `TestRefusedHandoverDisplacesNoStream`.

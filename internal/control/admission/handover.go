@@ -42,6 +42,17 @@ func (in Input) checkHandoversOfClosestPlan(stream *state.Stream, refused *refus
 	return in.checkHandovers(estimated)
 }
 
+// checkHandoversOfUpdate is checkHandovers for an update that has no plan yet. If the update replaces the LatencyParts
+// of previous, an overlap must also remain with those that the stored plan gives. planChange checks the final ones.
+func (in Input) checkHandoversOfUpdate(previous, stream *state.Stream) error {
+	if err := in.checkHandovers(stream); err == nil || !changesLatencyParts(previous.Spec, stream.Spec) {
+		return err
+	}
+	estimated := new(*stream)
+	estimated.LatencyParts = computeLatencyParts(in.State.Graph(), previous.Base(), stream.Spec)
+	return in.checkHandovers(estimated)
+}
+
 // listOverlappingHandovers returns the collisions at a pair in which the later booking's first message is due before the earlier one's last.
 // It omits those that a gateway orders: the earlier booking has the address under the site's key, or under the later one's.
 func listOverlappingHandovers(current *state.State, now time.Time, stream *state.Stream) []state.Collision {

@@ -71,3 +71,13 @@ func TestRefusedHandoverDisplacesNoStream(t *testing.T) {
 	c.mustSubmit(first)
 	expectIDs(t, "victims without the output", admission.ListVictimIDs(c.State, "first"), "filler")
 }
+
+func TestOneUpdateExtendsABookingAndLowersItsLatency(t *testing.T) {
+	c := newPairCluster(t)
+	first, second := newHandoverRequest("first", c.now.Add(time.Hour), nil, "A"), newHandoverRequest("second", c.now.Add(3*time.Hour), nil, "B")
+	first.Spec.BurstMs, second.Spec.BurstMs = new(2000.0), new(500.0)
+	c.mustSubmit(first)
+	c.mustSubmit(second)
+	c.expectProblem(admission.UpdateStream{ID: "first", Patch: api.StreamPatch{EndAt: second.Spec.StartAt, BurstMs: new(1000.0)}}, api.ProblemAddressInUse)
+	c.mustSubmit(admission.UpdateStream{ID: "first", Patch: api.StreamPatch{EndAt: second.Spec.StartAt, BurstMs: new(200.0)}})
+}

@@ -65,7 +65,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if changes = append(changes, describeTakes(displacedIDs)...); len(changes) == 0 {
 		return Decision{}, nil // This includes the repetition of a request whose If-Match its first attempt has outdated.
 	}
-	if err := cmp.Or(checkIfMatch(r.IfMatch, previous), in.checkDrainedGateways(previous, stream), in.checkHandovers(stream)); err != nil {
+	if err := cmp.Or(checkIfMatch(r.IfMatch, previous), in.checkDrainedGateways(previous, stream), in.checkHandoversOfUpdate(previous, stream)); err != nil {
 		return Decision{}, err
 	}
 	stream.UpdateCount++
@@ -121,8 +121,7 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 			})
 		}
 	}
-	if *stream.Spec.BurstMs != *previous.Spec.BurstMs || !arePointeesEqual(stream.Spec.MaxLatencyMs, previous.Spec.MaxLatencyMs) ||
-		!arePointeesEqual(stream.Spec.MaxSkewMs, previous.Spec.MaxSkewMs) {
+	if changesLatencyParts(previous.Spec, stream.Spec) {
 		stream.LatencyParts = computeLatencyParts(in.State.Graph(), append(slices.Clip(change.Add), previous.Base())[0], stream.Spec)
 		if err := in.checkHandovers(stream); err != nil {
 			return Decision{}, err
@@ -133,6 +132,10 @@ func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan 
 		state.Command{Streams: []state.StreamChange{change}, Events: in.describeStart(previous, stream)},
 		in.newEvent(api.EventStreamUpdated, r.ID, "%s", strings.Join(changes, "; ")),
 	), nil
+}
+
+func changesLatencyParts(before, after api.StreamSpec) bool {
+	return *before.BurstMs != *after.BurstMs || !arePointeesEqual(before.MaxLatencyMs, after.MaxLatencyMs) || !arePointeesEqual(before.MaxSkewMs, after.MaxSkewMs)
 }
 
 // canAddGenerations reports whether stream has room for a base generation and a bypass.
