@@ -5,3 +5,6 @@
 - **Fix.** `backup_source` and the keys of `outputs` are checked too. An update is checked only for the ids that it adds, so a stream that already names such a gateway can still be changed or suspended.
   A `backup_source` that names a pair is accepted while one of its gateways remains.
 - **Test.** `TestRevokedGatewayCannotBeAddedToAStream`.
+
+The same tester saw the reverse: a `source` that named a pair was refused if the gateway with the lower id was revoked, because the name resolves to that one.
+A create now stores the partner's id (`TestSourceSiteSelectsTheGatewayThatIsNotRevoked`). The resolution itself is unchanged, so a revocation moves no stored stream's input.

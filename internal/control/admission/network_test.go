@@ -175,6 +175,25 @@ func TestRevokedGatewayCannotBeAddedToAStream(t *testing.T) {
 	c.mustSubmit(admission.UpdateStream{ID: "existing", Patch: api.StreamPatch{SuspendReceivers: []string{"east"}}})
 }
 
+func TestSourceSiteSelectsTheGatewayThatIsNotRevoked(t *testing.T) {
+	c := newPairCluster(t)
+	earlier, later := admission.CreateStream{ID: "earlier", Spec: newSpec(1, "P", "S")}, admission.CreateStream{ID: "later", Spec: newSpec(1, "P", "S")}
+	c.createActiveStream(earlier.ID, earlier.Spec)
+	c.mustSubmit(admission.RevokeNode{ID: "A", Signer: newSigner(t)})
+	c.runFor(10 * time.Second)
+	for _, request := range []admission.CreateStream{later, later, earlier} {
+		c.mustSubmit(request)
+	}
+	expectIDs(t, "sources", []string{c.FindStream("later").Spec.Source, c.FindStream("earlier").Spec.Source}, "B", "P")
+
+	c.expectProblem(admission.CreateStream{ID: "refused", Spec: newSpec(1, "A", "S")}, api.ProblemInvalid)
+	for _, backupSource := range []string{"P", "B"} {
+		spec := newSpec(1, "P", "S")
+		spec.Input, spec.BackupInput, spec.BackupSource = "udp://127.0.0.1:5100", "udp://127.0.0.1:5102", backupSource
+		c.expectProblemDetail(admission.CreateStream{ID: "refused", Spec: spec}, api.ProblemInvalid, "is revoked")
+	}
+}
+
 func TestTokenLifecycle(t *testing.T) {
 	c := newSmallCluster(t)
 	second := admission.CreateToken{Spec: api.TokenSpec{Name: "second", Role: api.RoleAdmin}, Secret: "second secret"}

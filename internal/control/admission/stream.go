@@ -22,12 +22,13 @@ type CreateStream struct {
 }
 
 func (r CreateStream) decide(in Input) (Decision, error) {
-	spec, err := CompleteSpec(in.State, r.ID, r.Spec)
+	requested, err := CompleteSpec(in.State, r.ID, r.Spec)
 	if err != nil {
 		return Decision{}, err
 	}
+	spec := replaceRevokedSource(in.State, requested)
 	if existing := in.State.FindStream(r.ID); existing != nil {
-		if !matchesStream(spec, existing) {
+		if !matchesStream(spec, existing) && !matchesStream(requested, existing) { // existing may precede the revocation
 			return Decision{}, api.NewProblem(api.ProblemConflict, "stream %s exists with another specification; update or delete it", r.ID)
 		}
 		return Decision{}, nil
@@ -68,6 +69,17 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		state.Command{Streams: []state.StreamChange{{ID: r.ID, Definition: &stream.Definition, Schedule: &stream.Schedule, Add: generations}}},
 		in.newEvent(api.EventStreamCreated, r.ID, "%s", strings.Join(append([]string{description}, describeTakes(displacedIDs)...), "; ")),
 	), nil
+}
+
+// replaceRevokedSource names the partner as the source if spec.Source is a pair that resolves to a revoked gateway.
+// It leaves spec unchanged if spec.BackupSource needs that partner.
+func replaceRevokedSource(current *state.State, spec api.StreamSpec) api.StreamSpec {
+	graph := current.Graph()
+	source, backup := graph.ResolveSources(spec.Source, spec.BackupSource)
+	if partner, isPaired := graph.FindPartner(source); isPaired && partner != backup && spec.Source != graph.NodeID(source) && current.IsRevoked(graph.NodeID(source)) {
+		spec.Source = graph.NodeID(partner)
+	}
+	return spec
 }
 
 func checkStreamCount(current *state.State) error {
