@@ -9,3 +9,6 @@ Found by a tester of the operator's tools, who tried the [earlier fix](init-kept
 | `--metrics-port` replaced an edited loopback host with the public one | It always took the host of `listen_address` | An edited host stays | `TestRepeatedInitKeepsAnEditedMetricsHost` |
 
 I rejected a refusal in `manager bootstrap` when `node.json` lists other addresses, because an operator may have edited those.
+
+My first fix took every metrics host that the topology lacks for an edit. A tester of it showed that `init` itself copies such a host from an edited
+`listen_address`, so a node did not start after a second edit. `addresses.json` now records the host (`TestMetricsHostFollowsEachEditOfTheListenAddress`).

@@ -13,6 +13,8 @@ const addressesFileName = "addresses.json"
 type nodeAddresses struct {
 	Address     string `json:"address"`
 	RaftAddress string `json:"raft_address,omitempty"`
+	// MetricsHost is the host of the bundle's metrics address before any edit. It is nil if that is unknown.
+	MetricsHost *string `json:"metrics_host,omitempty"`
 }
 
 // readAddresses returns the addresses by node id, or none if directory has no such file.
@@ -23,12 +25,10 @@ func readAddresses(directory string) (addresses map[string]nodeAddresses, err er
 	return map[string]nodeAddresses{}, nil
 }
 
-// writeAddresses adds nodes to addresses. A node that has left the topology keeps its entry, as it keeps its bundle.
-func writeAddresses(directory string, addresses map[string]nodeAddresses, nodes []Node) error {
-	for _, node := range nodes {
-		addresses[node.ID] = nodeAddresses{node.ListenAddress, node.RaftListenAddress}
-	}
-	return replaceJSON(filepath.Join(directory, addressesFileName), addresses)
+// hasEditedMetricsHost reports whether an operator has changed the host of stored.MetricsAddress since previous was recorded.
+func (previous nodeAddresses) hasEditedMetricsHost(stored Node) bool {
+	host, _, err := net.SplitHostPort(stored.MetricsAddress)
+	return err == nil && previous.MetricsHost != nil && host != *previous.MetricsHost
 }
 
 // updateAddresses gives stored the addresses of node wherever it still has those of previous.
@@ -50,11 +50,4 @@ func (previous nodeAddresses) updateAddresses(stored *Node, node Node) {
 	if metricsHost, metricsPort, err := net.SplitHostPort(stored.MetricsAddress); err == nil && metricsHost == previousHost {
 		stored.MetricsAddress = net.JoinHostPort(host, metricsPort)
 	}
-}
-
-// isEditedHost reports whether host is known to be neither that of previous nor that of node.
-func (previous nodeAddresses) isEditedHost(host string, node Node) bool {
-	previousHost, _, err := net.SplitHostPort(previous.Address)
-	nodeHost, _, _ := net.SplitHostPort(node.ListenAddress) // listNodes has validated it.
-	return err == nil && host != previousHost && host != nodeHost
 }

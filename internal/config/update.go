@@ -47,18 +47,18 @@ func SyncBundles(directory string, topology api.Topology, metricsPort uint16) ([
 	if err != nil {
 		return nil, err
 	}
-	previousAddresses, err := readAddresses(directory)
+	addresses, err := readAddresses(directory) // A node that has left the topology keeps its entry, as it keeps its bundle.
 	if err != nil {
 		return nil, err
 	}
 	summaries := make([]BundleSummary, len(nodes))
 	metricsPorts := assignMetricsPorts(nodes, metricsPort, readMetricsPorts(directory, nodes, metricsPort))
 	for index, node := range nodes {
-		if summaries[index], err = writer.syncBundle(node, previousAddresses[node.ID], wildcards[node.ID], metricsPorts[node.ID]); err != nil {
+		if summaries[index], err = writer.syncBundle(node, addresses, wildcards[node.ID], metricsPorts[node.ID]); err != nil {
 			return nil, err
 		}
 	}
-	if err := errors.Join(writeAddresses(directory, previousAddresses, nodes), os.RemoveAll(filepath.Join(directory, incompleteFileName))); err != nil {
+	if err := errors.Join(replaceJSON(filepath.Join(directory, addressesFileName), addresses), os.RemoveAll(filepath.Join(directory, incompleteFileName))); err != nil {
 		return nil, err
 	}
 	return summaries, WriteCluster(filepath.Join(directory, ClusterFileName), buildRelativeClusterConfig(topology.Managers))
@@ -128,8 +128,8 @@ func assignMetricsPorts(nodes []Node, firstPort uint16, storedPorts map[string]u
 	return ports
 }
 
-// syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty.
-func (w *bundleWriter) syncBundle(node Node, previous nodeAddresses, wildcardAddress string, metricsPort uint16) (BundleSummary, error) {
+// syncBundle replaces a listen_address that no operator has edited by wildcardAddress, unless that is empty. It updates the node's entry in addresses.
+func (w *bundleWriter) syncBundle(node Node, addresses map[string]nodeAddresses, wildcardAddress string, metricsPort uint16) (BundleSummary, error) {
 	isNew := isMissing(GetBundleDirectory(w.directory, node.ID))
 	if isNew {
 		if err := w.writeBundle(node); err != nil {
@@ -142,17 +142,23 @@ func (w *bundleWriter) syncBundle(node Node, previous nodeAddresses, wildcardAdd
 		return BundleSummary{}, err
 	}
 	stored.Managers = node.Managers
+	previous := addresses[node.ID]
+	isMetricsHostEdited := previous.hasEditedMetricsHost(stored)
 	previous.updateAddresses(&stored, node)
 	hostAddress := stored.ListenAddress
 	if wildcardAddress != "" && (stored.ListenAddress == node.ListenAddress || stored.ListenAddress == wildcardAddress) {
 		stored.ListenAddress, hostAddress = wildcardAddress, node.ListenAddress // The metrics stay off the circuits.
 	}
-	if host, _, err := net.SplitHostPort(stored.MetricsAddress); err == nil && previous.isEditedHost(host, node) {
+	if isMetricsHostEdited {
 		hostAddress = stored.MetricsAddress
 	}
 	if host, _, err := net.SplitHostPort(hostAddress); err == nil && metricsPort != 0 && stored.Role != pki.RoleManager {
 		stored.MetricsAddress = net.JoinHostPort(host, strconv.Itoa(int(metricsPort)))
 	}
+	if host, _, _ := net.SplitHostPort(stored.MetricsAddress); !isMetricsHostEdited { // It is empty without a metrics address.
+		previous.MetricsHost = &host
+	}
+	addresses[node.ID] = nodeAddresses{node.ListenAddress, node.RaftListenAddress, previous.MetricsHost}
 	if err := replaceJSON(nodeFile, stored); err != nil {
 		return BundleSummary{}, err
 	}

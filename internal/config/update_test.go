@@ -116,3 +116,19 @@ func TestRepeatedInitKeepsAnEditedMetricsHost(t *testing.T) {
 		t.Errorf("metrics_address is %s, expected 127.0.0.1:7410", actual)
 	}
 }
+
+func TestMetricsHostFollowsEachEditOfTheListenAddress(t *testing.T) {
+	network, directory := newTopology(), t.TempDir()
+	must.Get(config.SyncBundles(directory, network, 7410))
+	path := config.GetNodeFile(directory, "nyc")
+	for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
+		edited := bytes.Replace(must.Get(os.ReadFile(path)), []byte(must.Get(config.LoadNode(path)).ListenAddress), []byte(host+":7402"), 1)
+		if err := os.WriteFile(path, edited, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		must.Get(config.SyncBundles(directory, network, 7410))
+		if actual, expected := must.Get(config.LoadNode(path)).MetricsAddress, host+":7410"; actual != expected {
+			t.Errorf("metrics_address is %s, expected %s", actual, expected)
+		}
+	}
+}
