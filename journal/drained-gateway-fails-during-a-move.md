@@ -5,8 +5,8 @@
 **Cause.** If the site already has an output, its lease is at the partner, and the drained gateway does not get it. So both keep the URL's old key for `moveTimeout`, which is 2 s.
 The partner does not start earlier for a gateway that seems absent, because that may only be slow, and it counts no discontinuity when it starts.
 
-**Open: the drain.** It is `safe_to_power_off` during those 2 s, because the gateway reports no lease. In two runs a kill at that verdict lost 1.9 to 2 s.
-`TestGatewayDrainWaitsForAnOutputThatMovesToTheSite` is marked as expected to fail.
+**Fixed: the drain.** It was `safe_to_power_off` during those 2 s, because the gateway reports no lease. In two runs a kill at that verdict lost 1.9 to 2 s.
+The stream is now `moving` while the gateway reports a URL of the site that is not `standby` (`TestGatewayDrainWaitsForAnOutputThatMovesToTheSite`). Four reruns waited 2.2 to 2.8 s and lost nothing.
 
 **Open: the count.** `TestFailureOfADrainedGatewayDuringAMoveToTheSiteIsADiscontinuity` is marked as expected to fail.
 If the site had no output before, the drain waits for the lease, and a failure is counted.

@@ -154,22 +154,25 @@ func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, strea
 		slices.Contains(h.GetMeasurements(partner).BufferingStreams, stream.Number), lacksDecoders
 }
 
-// sendsMovedOutputs reports whether gateway still has an output that an update has moved to partner. It keeps that for one latency. h may be nil.
+// sendsMovedOutputs reports whether gateway still sends an output that an update has moved to partner or to their site. h may be nil.
 func (h *Health) sendsMovedOutputs(gateway, partner topology.NodeIndex, stream *state.Stream) bool {
 	if h == nil || h.outage.ContainsNode(gateway) {
 		return false
 	}
 	var surplus []string
 	for _, output := range h.GetReceivers(gateway)[stream.Number].Outputs {
-		surplus = append(surplus, output.URL)
+		if !output.IsStandby {
+			surplus = append(surplus, output.URL)
+		}
 	}
-	// URLs that differ only in a secret are equal in a report, so each that gateway should have explains one entry.
-	for _, url := range slices.Concat(state.GetOwnOutputs(h.graph, stream, gateway), stream.Spec.Outputs[findSiteID(h.graph, h.graph.NodeID(gateway))]) {
+	// URLs that differ only in a secret are equal in a report, so each that gateway should send explains one entry.
+	for _, url := range state.GetOwnOutputs(h.graph, stream, gateway) {
 		if index := slices.Index(surplus, endpoint.Redact(url)); index >= 0 {
 			surplus = slices.Delete(surplus, index, index+1)
 		}
 	}
-	return slices.ContainsFunc(state.GetOwnOutputs(h.graph, stream, partner), func(url string) bool { return slices.Contains(surplus, endpoint.Redact(url)) })
+	otherURLs := slices.Concat(state.GetOwnOutputs(h.graph, stream, partner), stream.Spec.Outputs[findSiteID(h.graph, h.graph.NodeID(gateway))])
+	return slices.ContainsFunc(otherURLs, func(url string) bool { return slices.Contains(surplus, endpoint.Redact(url)) })
 }
 
 // isReceiving reports whether messages arrive. One output that cannot open sets api.EndpointFailed, which hides that state.

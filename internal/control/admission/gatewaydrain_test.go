@@ -1,7 +1,6 @@
 package admission_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
@@ -325,11 +323,9 @@ func TestGatewayDrainWaitsForAnOutputThatMovesToTheSite(t *testing.T) {
 		c.recordMeasurements("A", nodeapi.Measurements{Receivers: map[uint32]api.ReceiverStatus{1: {State: api.EndpointOnAir, Outputs: outputs}}})
 		return must.Get(admission.DescribeDrain(c.State, c.newInput().Health, "A", nil)).SafeToPowerOff
 	}
-	var symptom error
 	if isSafeWith(api.OutputStatus{URL: movedURL}) {
-		symptom = errors.New("safe_to_power_off is true while A sends the moved URL")
+		t.Error("safe_to_power_off is true while A sends the moved URL")
 	}
-	knownbug.ExpectFailure(t, "drained-gateway-fails-during-a-move", symptom)
 	if !isSafeWith(api.OutputStatus{URL: movedURL, IsStandby: true}) {
 		t.Error("safe_to_power_off is false although each output of A is standby")
 	}
