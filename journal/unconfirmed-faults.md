@@ -9,3 +9,6 @@ None has a reproduction on an unloaded machine, or a test.
 | The outside checker of histories | Six messages were lost uncounted before the only gateway was terminated, beside a stall of 84 ms. It fits the [end of a released stream](orderly-restart-at-a-handover.md). 35 runs with only that fault had no such loss |
 | The same | Two sites lost about 2.3 s of one reliable stream, 2 s after the only gateway of one had restarted. The run was not recorded, and 43 repetitions of its seed, 41003, had no loss. Nor had 56 other runs with faults of only gateways, beyond a take and a replaced output |
 | The checker's requests in the simulation | In 320 schedules, four left a request unanswered. That driver is not in the repository, and lacks the leader's claims |
+| A tester of the upgrade | On starved cores, a URL moved between the site's key and a gateway's, and that gateway stopped after `drain --wait`. 4 of 42 steps lost up to 0.9 s, and none of 14 at `bd7f0b3`. One direction has [a fix](drained-gateway-fails-during-a-move.md) since |
+| The same | Outputs had no fresh content for 7.7 s after a pause, a restore and a kill, with managers of `78c6add`. Four reruns did not show it |
+| The benchmark | Two of three quiet runs of `peak` at `51c7045` had violations, and none of three at `78c6add`. Their kinds were not recorded |
