@@ -6,6 +6,8 @@ const (
 	ClusterVersion2 = 2
 	// ClusterVersion3 enables what the build 78c6add does not support.
 	ClusterVersion3 = 3
+	// ClusterVersion4 enables what the build dbaeebd does not support.
+	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest cluster version that this build supports. A new cluster starts with it.
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )

@@ -90,7 +90,7 @@ func TestNetworkCommands(t *testing.T) {
 		{"node undrain r4", 0, "r4 is in service"},
 		{"status --wait", 0, "Streams: 1 (0 installing, 0 exposed)"},
 		{"node undrain r9 --wait", 1, `"r9"`},
-		{"status", 0, "(up to cluster version 3) on 1 managers, 4 relays and 3 gateways"},
+		{"status", 0, "(up to cluster version 4) on 1 managers, 4 relays and 3 gateways"},
 		{"cluster raise-version", 0, "The cluster version is 3."},
 		{"cluster raise-version --to 4", 1, "not supported by, or no report has come from: east, manager-1"},
 		{"cluster raise-version --to 0", 2, "must not be below"},
