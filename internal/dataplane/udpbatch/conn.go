@@ -20,6 +20,9 @@ type Conn interface {
 	// VisitSendErrors calls visit for each destination to which the host has refused a datagram since the previous call.
 	VisitSendErrors(visit func(destination netip.AddrPort, err error))
 	LocalAddress() netip.AddrPort
+	// SetReceiveBufferSize requests size bytes, and ReceiveBufferSize returns how many the kernel has granted.
+	// The buffer holds at least that many bytes of full-size datagrams, unless a driver gives each a whole page.
+	SetReceiveBufferSize(size int) error
 	ReceiveBufferSize() int
 	Counters() Counters
 	Close() error

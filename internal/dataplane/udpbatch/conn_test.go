@@ -2,8 +2,12 @@ package udpbatch
 
 import (
 	"net/netip"
+	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -67,5 +71,41 @@ func TestDropsInTheHostsQueueAreCounted(t *testing.T) {
 	}
 	if counters := sender.Counters(); counters.QueueDropCount < sentCount-maxQueuedCount || counters.QueueDropCount >= sentCount || counters.SendDropCount > 0 {
 		t.Errorf("Counters = %+v, expected all but 1 to %d of %d datagrams as queue drops", counters, maxQueuedCount, sentCount)
+	}
+}
+
+// dropCapabilities removes all capabilities of the test's thread, which ends with the test.
+func dropCapabilities(t *testing.T) {
+	t.Helper()
+	runtime.LockOSThread()
+	var none [2]unix.CapUserData
+	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestUnprivilegedReceiveBufferHoldsItsGrantedSize(t *testing.T) {
+	text, err := os.ReadFile("/proc/sys/net/core/rmem_max")
+	if err != nil {
+		t.Skipf("read the host's limit: %v", err)
+	}
+	maxSize, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	dropCapabilities(t)
+	for _, test := range []struct {
+		requestedSize int
+		hasOffload    bool
+	}{{64 << 10, false}, {64 << 10, true}, {2 * maxSize, false}, {2 * maxSize, true}} {
+		sender := openSocket(t, "127.0.0.1:0", Options{DisableOffload: !test.hasOffload})
+		receiver := openSocket(t, "127.0.0.1:0", Options{ReceiveBufferSize: 8192})
+		if err := receiver.SetReceiveBufferSize(test.requestedSize); err != nil {
+			t.Fatal(err)
+		}
+		grantedSize := receiver.ReceiveBufferSize()
+		if expected := min(test.requestedSize, maxSize); grantedSize != expected {
+			t.Fatalf("%+v: ReceiveBufferSize = %d, expected %d", test, grantedSize, expected)
+		}
+		datagrams := generateDatagrams(slices.Repeat([]int{maxSegmentSize}, min(grantedSize, 8<<20)/maxSegmentSize))
+		sendDatagrams(sender, receiver.LocalAddress(), datagrams)
+		expectDatagrams(t, receiver, sender.LocalAddress(), datagrams)
 	}
 }
