@@ -146,32 +146,43 @@ func newSoakCommand() *cobra.Command {
 func newRelayCommand() *cobra.Command {
 	var streamCount uint16
 	var outputGbps float64
-	cmd := newScenarioCommand("relay", "Measure CPU and memory of one busy relay", func(seed uint64) relayload.Scenario {
-		return relayload.NewBusyScenario(seed, int(streamCount), outputGbps*1e9)
+	var sizes []int
+	var isRandom bool
+	cmd := newScenarioCommand("relay", "Measure CPU and memory of one busy relay", func(seed uint64) (relayload.Scenario, error) {
+		scenario := relayload.NewBusyScenario(seed, int(streamCount), outputGbps*1e9)
+		return scenario, scenario.SetMessageSizes(sizes, isRandom)
 	})
 	cmd.Flags().Uint16Var(&streamCount, "streams", 370, "number of streams")
 	cmd.Flags().Float64Var(&outputGbps, "output-gbps", 8, "payload rate that leaves the relay")
+	cmd.Flags().IntSliceVar(&sizes, "message-bytes", relayload.GetCommonSizes(), "message sizes, which the streams get in turn")
+	cmd.Flags().BoolVar(&isRandom, "random-sizes", false, "give each message a random size, from 188 bytes to that of its stream")
 	return cmd
 }
 
 func newLatencyCommand() *cobra.Command {
-	return newScenarioCommand("latency", "Measure the latency that a relay adds on a saturated link", relayload.NewSaturatedScenario)
+	return newScenarioCommand("latency", "Measure the latency that a relay adds on a saturated link", func(seed uint64) (relayload.Scenario, error) {
+		return relayload.NewSaturatedScenario(seed), nil
+	})
 }
 
 func newIdleCommand() *cobra.Command {
 	var linkCount uint8
-	cmd := newScenarioCommand("idle", "Measure the CPU time of a relay without streams", func(uint64) relayload.Scenario {
-		return relayload.NewIdleScenario(int(linkCount))
+	cmd := newScenarioCommand("idle", "Measure the CPU time of a relay without streams", func(uint64) (relayload.Scenario, error) {
+		return relayload.NewIdleScenario(int(linkCount)), nil
 	})
 	cmd.Flags().Uint8Var(&linkCount, "links", 11, "number of links; the default is the mean of Palomar's relays")
 	return cmd
 }
 
-func newScenarioCommand(name, summary string, newScenario func(seed uint64) relayload.Scenario) *cobra.Command {
+func newScenarioCommand(name, summary string, newScenario func(seed uint64) (relayload.Scenario, error)) *cobra.Command {
 	options := relayload.Options{WorkerCommand: []string{"/proc/self/exe", workerCommandName}}
 	cmd := newBenchmarkCommand(name, summary, 10*time.Second, func(ctx context.Context, seed uint64, duration time.Duration) (any, error) {
 		options.Duration = duration
-		return relayload.Run(ctx, newScenario(seed), options)
+		scenario, err := newScenario(seed)
+		if err != nil {
+			return nil, err
+		}
+		return relayload.Run(ctx, scenario, options)
 	})
 	cmd.Flags().DurationVar(&options.Period, "loop-period", node.DefaultRelayPeriod, "loop period of the relay")
 	return cmd

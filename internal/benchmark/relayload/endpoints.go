@@ -96,7 +96,7 @@ type stampingInput struct {
 	gateway.Input
 	gateway.Ingress
 	clock  probe.Clock
-	buffer [timestampSize + probe.MessageSize]byte
+	buffer [timestampSize + probe.MaxMessageSize]byte
 }
 
 func (i *stampingInput) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {

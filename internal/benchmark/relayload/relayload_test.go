@@ -23,6 +23,34 @@ func TestBusyScenarioHasTheRequestedOutput(t *testing.T) {
 	}
 }
 
+func TestMessageSizesReachTheSenders(t *testing.T) {
+	for _, test := range []struct {
+		sizes             []int
+		isRandom, isValid bool
+	}{{GetCommonSizes(), false, true}, {[]int{1316}, true, true}, {nil, false, false}, {[]int{100}, true, false}, {[]int{9000}, false, false}} {
+		scenario := NewBusyScenario(1, 40, 1e9)
+		if err := scenario.SetMessageSizes(test.sizes, test.isRandom); (err == nil) != test.isValid {
+			t.Errorf("%+v: SetMessageSizes = %v", test, err)
+		}
+		if !test.isValid {
+			continue
+		}
+		streamCounts := map[int]int{}
+		for _, assigned := range scenario.buildAssignments() {
+			for _, rate := range assigned.Rates {
+				if (rate.MinMessageBytes > 0) == test.isRandom {
+					streamCounts[rate.MessageBytes]++
+				}
+			}
+		}
+		for _, size := range test.sizes {
+			if expected := 40 / len(test.sizes); streamCounts[size] != expected {
+				t.Errorf("%+v: %d streams have size %d, expected %d", test, streamCounts[size], size, expected)
+			}
+		}
+	}
+}
+
 func TestSaturatedScenarioLeavesNoRoomForAStream(t *testing.T) {
 	freeBps := saturatedCapacityBps - plan.ComputeControlBps(saturatedCapacityBps)
 	for _, entry := range NewSaturatedScenario(1).buildAssignments()[relayID].Streams {

@@ -44,6 +44,8 @@ type stream struct {
 	sinks    []string
 	rateBps  int64
 	isGreedy bool
+	// messageBytes and minMessageBytes are those of probe.Rate.
+	messageBytes, minMessageBytes int
 }
 
 // NewIdleScenario returns linkCount links without a stream.
@@ -142,8 +144,9 @@ func (s stream) buildEntry(number uint32, parent string, children []string) node
 }
 
 func (s stream) getSenderRate() probe.Rate {
+	rate := probe.Rate{StreamBps: float64(s.rateBps), Factor: 1, MessageBytes: s.messageBytes, MinMessageBytes: s.minMessageBytes}
 	if s.isGreedy {
-		return probe.Rate{StreamBps: float64(s.rateBps), Factor: greedyFactor}
+		rate.Factor = greedyFactor
 	}
-	return probe.Rate{StreamBps: float64(s.rateBps), Factor: 1}
+	return rate
 }

@@ -23,6 +23,9 @@ import (
 const (
 	// MessageSize is the size of seven MPEG-TS packets.
 	MessageSize = 1316
+	// MinMessageSize and MaxMessageSize bound Rate.MessageBytes.
+	MinMessageSize = headerSize
+	MaxMessageSize = 1472
 
 	streamOffset   = 4
 	sequenceOffset = 8
@@ -36,7 +39,7 @@ const (
 )
 
 var getBodyTable = sync.OnceValue(func() []byte {
-	table := make([]byte, windowCount+MessageSize)
+	table := make([]byte, windowCount+MaxMessageSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(table) // It cannot fail.
 	return table
 })
@@ -48,7 +51,7 @@ type header struct {
 	isOverload bool
 }
 
-// encodeMessage fills message, which has from headerSize to MessageSize bytes.
+// encodeMessage fills message, which has from headerSize to MaxMessageSize bytes.
 func encodeMessage(message []byte, fields header) {
 	streamAndFlag := fields.stream << 1
 	if fields.isOverload {
@@ -65,7 +68,7 @@ func encodeMessage(message []byte, fields header) {
 
 // decodeMessage reports false unless message is exactly what encodeMessage wrote.
 func decodeMessage(message []byte) (header, bool) {
-	if len(message) < headerSize || len(message) > MessageSize {
+	if len(message) < headerSize || len(message) > MaxMessageSize {
 		return header{}, false
 	}
 	checksum := computeChecksum(message)

@@ -69,6 +69,31 @@ func TestSenderKeepsItsRateAndNeverExceedsIt(t *testing.T) {
 	}
 }
 
+func TestSenderKeepsItsRateWithOtherMessageSizes(t *testing.T) {
+	const rateBps = 8e6
+	for _, test := range []struct{ minSize, maxSize, expectedSizeCount int }{{0, 188, 1}, {0, MaxMessageSize, 1}, {100, 109, 10}} {
+		set := NewSet(Clock{})
+		set.SetRates(Rates{testStream: {StreamBps: rateBps, Factor: 1, MessageBytes: test.maxSize, MinMessageBytes: test.minSize}})
+		opened := set.openSender(0, testStream)
+		sizes := map[int]bool{}
+		var sentBits float64
+		for now := monotime.Time(0); now <= monotime.Time(time.Second); now = now.Add(time.Millisecond) {
+			opened.emitMessages(now, func(_ monotime.Time, message []byte) bool {
+				_, isValid := decodeMessage(message)
+				sizes[len(message)] = true
+				sentBits += float64(8 * len(message))
+				return isValid
+			})
+		}
+		if len(sizes) != test.expectedSizeCount || !sizes[test.maxSize] || opened.record.CompliantDropCount > 0 {
+			t.Errorf("%+v: sizes are %v, with %d invalid messages", test, sizes, opened.record.CompliantDropCount)
+		}
+		if sentBits > rateBps || sentBits < rateBps-16*MaxMessageSize {
+			t.Errorf("%+v: %v bits in a second, expected %v", test, sentBits, rateBps)
+		}
+	}
+}
+
 func TestBurstsEmptyTheTokenBucketAndNeverExceedIt(t *testing.T) {
 	const rateBps, depth, messageBits = 4e6, time.Second, 8 * MessageSize
 	for _, test := range []struct {

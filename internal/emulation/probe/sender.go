@@ -1,7 +1,9 @@
 package probe
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -17,6 +19,10 @@ type Rate struct {
 	// The sender sends Factor times StreamBps, the stream's payload rate.
 	StreamBps, Factor float64
 	Bursts            Bursts
+	// MessageBytes is the size of each message. Zero means MessageSize.
+	MessageBytes int
+	// MinMessageBytes, if positive, gives each message a uniformly random size from it to MessageBytes.
+	MinMessageBytes int
 }
 
 // Bursts tells a sender when to send all that its token bucket holds. The zero value sends no burst.
@@ -44,6 +50,8 @@ type sender struct {
 	bucketFullAt monotime.Time
 	// nextBurstAt is on the cluster's clock.
 	nextBurstAt time.Duration
+	// random is nil unless the messages have random sizes.
+	random *rand.Rand
 }
 
 // offerFunc takes a message that is due at dueAt, and reports whether it was accepted.
@@ -65,6 +73,9 @@ func (s *sender) emitMessages(now monotime.Time, offer offerFunc) monotime.Time 
 		s.emitMessage(offer)
 		if s.rate.Bursts.Depth > 0 {
 			s.emitDueBurst(offer)
+		}
+		if s.rate.MinMessageBytes > 0 {
+			s.setMessageSize(s.rate.MinMessageBytes + s.random.IntN(s.rate.MessageBytes-s.rate.MinMessageBytes+1))
 		}
 	}
 	return s.sentAt.Add(s.spacing)
@@ -110,12 +121,21 @@ func (s *sender) setRate(now monotime.Time, rate Rate) {
 	if s.rate = rate; rate.StreamBps <= 0 {
 		return
 	}
+	if rate.MinMessageBytes > 0 && s.random == nil {
+		s.random = rand.New(rand.NewPCG(uint64(s.record.Stream), 0))
+	}
+	s.setMessageSize(cmp.Or(rate.MessageBytes, MessageSize))
+	s.sentAt = max(s.sentAt, now.Add(-s.spacing))
+}
+
+// setMessageSize sets the size of the next messages to maxSize, or to less for a slow stream.
+func (s *sender) setMessageSize(maxSize int) {
+	rate := &s.rate
 	// The size suits the rate that passes the policer, so an overload does not widen the spacing at the receivers.
 	deliveredBytesPerSecond := rate.StreamBps * min(rate.Factor, 1) / 8
-	s.size = int(min(max(deliveredBytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), MessageSize))
+	s.size = int(min(max(deliveredBytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), float64(maxSize)))
 	s.spacing, s.cost = s.computeMessageTime(rate.StreamBps*rate.Factor), s.computeMessageTime(rate.StreamBps)
 	s.record.MaxSpacing = max(s.record.MaxSpacing, s.spacing)
-	s.sentAt = max(s.sentAt, now.Add(-s.spacing))
 }
 
 func (s *sender) computeMessageTime(rateBps float64) time.Duration {

@@ -19,7 +19,7 @@ type Set struct {
 	senders   map[uint32]*sender
 	receivers []*receiver
 	buckets   []history.Bucket
-	buffer    [MessageSize]byte
+	buffer    [MaxMessageSize]byte
 }
 
 // NewSet returns an empty Set whose records have the times of clock.
