@@ -24,6 +24,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/logqueue"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/witness"
 )
@@ -35,10 +36,11 @@ type Options struct {
 	Config      *config.Node
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
-	// Period, Listen and OnEvent are those of node.Options.
-	Period  time.Duration
-	Listen  udpbatch.ListenFunc
-	OnEvent func(forwarding.Event)
+	// Period, Listen, OnEvent and OnLateness are those of node.Options.
+	Period     time.Duration
+	Listen     udpbatch.ListenFunc
+	OnEvent    func(forwarding.Event)
+	OnLateness func(deadline, now monotime.Time)
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
 	Gateway gateway.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
@@ -81,6 +83,7 @@ func buildNodeOptions(options Options) node.Options {
 		ID: options.Config.ID, Address: options.Config.ListenAddress,
 		Identity: link.Identity{GetKey: credentials.GetLinkIdentity, VerifyPeer: credentials.VerifyLinkPeer},
 		Period:   options.Period, Listen: options.Listen, OnEvent: options.OnEvent, Logger: options.Logger,
+		OnLateness: options.OnLateness,
 	}
 }
 

@@ -26,7 +26,11 @@ func (n *Node) Run(ctx context.Context) error {
 		if !hasBacklog {
 			deadline, err = n.waitForWork(deadline)
 		}
-		n.counters.MaxLateness = max(n.counters.MaxLateness, monotime.Now().Sub(deadline))
+		now := monotime.Now()
+		n.counters.MaxLateness = max(n.counters.MaxLateness, now.Sub(deadline))
+		if now > deadline && n.options.OnLateness != nil {
+			n.options.OnLateness(deadline, now)
+		}
 	}
 	return errors.Join(err, n.close())
 }

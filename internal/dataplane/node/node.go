@@ -59,6 +59,8 @@ type Options struct {
 	OnEvent func(forwarding.Event)
 	// OnStall, if set, gets each period of more than plan.DetectionTime by which an iteration of the event loop was late.
 	OnStall func(start, end monotime.Time)
+	// OnLateness, if set, gets the deadline and the actual start of each iteration that starts after its deadline.
+	OnLateness func(deadline, now monotime.Time)
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 }

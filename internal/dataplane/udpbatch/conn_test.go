@@ -50,8 +50,8 @@ func TestICMPErrorsForADeadPeerCostOtherPeersNothing(t *testing.T) {
 		sendDatagrams(live, tested.LocalAddress(), datagrams)
 		expectDatagrams(t, tested, live.LocalAddress(), datagrams)
 	}
-	if counters := tested.Counters(); counters != (Counters{}) {
-		t.Errorf("Counters = %+v, expected no drop", counters)
+	if counters := tested.Counters(); counters != (Counters{SendTime: counters.SendTime}) || counters.SendTime <= 0 {
+		t.Errorf("Counters = %+v, expected a send time and no drop", counters)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,11 +21,14 @@ type Counters struct {
 	QueueDropCount uint64
 	// SendDropCount counts the datagrams that the kernel refused to send for any other reason.
 	SendDropCount uint64
+	// SendTime is the time that Writers have spent in the socket's send calls.
+	SendTime time.Duration
 }
 
 // dropLog records what a Socket lost.
 type dropLog struct {
 	counters        Counters
+	sendTime        atomic.Int64
 	kernelDropCount uint32
 	sendErrors      map[netip.AddrPort]unix.Errno
 	// sendDropMutex orders the updates of concurrent Writers.
@@ -37,7 +41,11 @@ type dropLog struct {
 }
 
 // Counters returns the socket's counters.
-func (l *dropLog) Counters() Counters { return l.counters }
+func (l *dropLog) Counters() Counters {
+	counters := l.counters
+	counters.SendTime = time.Duration(l.sendTime.Load())
+	return counters
+}
 
 // VisitSendErrors implements Conn.
 func (l *dropLog) VisitSendErrors(visit func(destination netip.AddrPort, err error)) {

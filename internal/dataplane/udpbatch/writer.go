@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
@@ -132,6 +134,7 @@ func isCongestion(errno unix.Errno) bool { return errno == unix.EAGAIN || errno 
 
 // send sends a prefix of headers and returns its length, or the error of the first.
 func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
+	startedAt := monotime.Now()
 	for range maxSendAttemptCount {
 		if count, errno = s.transfer(unix.SYS_SENDMMSG, headers, 0); count < len(headers) {
 			s.hasFailedCall.Store(true)
@@ -140,6 +143,7 @@ func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
 			break
 		}
 	}
+	s.sendTime.Add(int64(monotime.Now().Sub(startedAt)))
 	return count, errno
 }
 
