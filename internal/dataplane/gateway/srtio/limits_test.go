@@ -67,7 +67,8 @@ func (p *faultyPeer) readHandshake() (handshake packet.CIFHandshake) {
 	return handshake
 }
 
-func (p *faultyPeer) connect(streamID string, mss uint32) {
+// newConclusion exchanges the induction.
+func (p *faultyPeer) newConclusion(streamID string, mss uint32) *packet.CIFHandshake {
 	handshake := p.newInduction(1, mss)
 	p.sendHandshake(handshake, 0)
 	handshake.Version, handshake.ExtensionField = 5, 0
@@ -77,7 +78,11 @@ func (p *faultyPeer) connect(streamID string, mss uint32) {
 		SRTVersion: 0x010500,
 		SRTFlags:   packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
 	}
-	p.sendHandshake(handshake, 0)
+	return handshake
+}
+
+func (p *faultyPeer) connect(streamID string, mss uint32) {
+	p.sendHandshake(p.newConclusion(streamID, mss), 0)
 	p.socketID = p.readHandshake().SRTSocketId
 }
 

@@ -1,10 +1,12 @@
 package proxy
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"time"
 
+	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
@@ -63,6 +65,15 @@ type sendFunc func(data, control []byte) error
 
 // sendDatagram ignores an error, because SRT repairs or counts a lost datagram.
 func (send sendFunc) sendDatagram(datagram []byte) { _ = send(datagram, nil) }
+
+func (send sendFunc) sendControl(controlType packet.CtrlType, destinationID uint32, content packet.CIF) {
+	header := packet.PacketHeader{IsControlPacket: true, ControlType: controlType, DestinationSocketId: destinationID}
+	encodedHeader := header.Marshal()
+	datagram := bytes.NewBuffer(encodedHeader[:])
+	if content.Marshal(datagram) == nil {
+		send.sendDatagram(datagram.Bytes())
+	}
+}
 
 // batchWriter joins consecutive datagrams of one size into one send with segmentation offload.
 type batchWriter struct {

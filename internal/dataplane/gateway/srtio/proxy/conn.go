@@ -126,13 +126,10 @@ func (c *Conn) CanStall() bool {
 // A writer must call it periodically, and close the connection if the wait lasts.
 func (c *Conn) RepeatKeyRequest() bool { return c.session.keys.repeatRequest() }
 
-// GetReleaseClock returns the PktTsbpdTime of a packet that is due now, or zero if this version of gosrt does not show it.
+// GetReleaseClock returns the PktTsbpdTime of a packet that is due now.
 func (c *Conn) GetReleaseClock() time.Duration {
-	start, base := findLibraryField[time.Time](c, "start"), findLibraryField[uint64](c, "tsbpdTimeBase")
-	if start == nil || base == nil {
-		return 0
-	}
-	return time.Duration(*base)*time.Microsecond + time.Since(*start)
+	base := time.Duration(*getLibraryField[uint64](c.library, "tsbpdTimeBase")) * time.Microsecond
+	return base + time.Since(*getLibraryField[time.Time](c.library, "start"))
 }
 
 // HasPeerLeft reports whether the peer has sent a shutdown, closed its port or been disconnected.

@@ -2,10 +2,10 @@ package proxy
 
 import "reflect"
 
-// findLibraryField returns the address of an unexported field of gosrt's connection, or nil if this version lacks it.
-// Each name selects a field of the previous one. The tests of the callers fail if the result is nil.
-func findLibraryField[Field any](c *Conn, names ...string) *Field {
-	value := reflect.ValueOf(c.library).Elem()
+// getLibraryField returns the address of an unexported field of a gosrt listener or connection. Each name selects
+// a field of the previous one. It panics, and so every test fails, if the version in go.mod lacks the field.
+func getLibraryField[Field any](owner any, names ...string) *Field {
+	value := reflect.ValueOf(owner).Elem()
 	if dialed := value.FieldByName("conn"); dialed.IsValid() { // A caller wraps the connection.
 		value = dialed
 	}
@@ -13,12 +13,10 @@ func findLibraryField[Field any](c *Conn, names ...string) *Field {
 		for value.Kind() == reflect.Interface || value.Kind() == reflect.Pointer {
 			value = value.Elem()
 		}
-		if value = value.FieldByName(name); !value.IsValid() {
-			return nil
-		}
+		value = value.FieldByName(name)
 	}
 	if value.Type() != reflect.TypeFor[Field]() {
-		return nil
+		panic("gosrt's field has the unexpected type " + value.Type().String())
 	}
 	return (*Field)(value.Addr().UnsafePointer())
 }

@@ -12,11 +12,12 @@ import (
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+	srtnet "github.com/datarhei/gosrt/net"
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/net/ipv4"
 )
 
-// A caller that has not been accepted loses its session after pendingTimeout, or when maxPendingCount later ones wait.
+// A pending caller loses its session after pendingTimeout, or when maxPendingCount later ones are pending.
 const (
 	pendingTimeout  = 15 * time.Second
 	maxPendingCount = 128
@@ -33,13 +34,14 @@ type routeKey struct {
 type Listener struct {
 	public      *listeningSocket
 	library     srt.Listener
+	cookies     *srtnet.SYNCookie
 	onRejection func(Rejection)
 
 	mutex  sync.Mutex
 	routes map[routeKey]*Request
 	// requests is keyed by the address of each session's loopback socket.
 	requests map[netip.AddrPort]*Request
-	// pending lists the requests that have not been accepted, oldest first.
+	// pending lists the requests that wait for Accept or have been rejected, oldest first. Accept's caller bounds the others.
 	pending []*Request
 	// connectionCount counts the connections that have not been closed.
 	connectionCount int
@@ -67,7 +69,8 @@ func Listen(public *net.UDPConn, config srt.Config, onRejection func(Rejection))
 	}
 	l := &Listener{
 		public: socket, library: library, onRejection: onRejection,
-		routes: map[routeKey]*Request{}, requests: map[netip.AddrPort]*Request{},
+		cookies: *getLibraryField[*srtnet.SYNCookie](library, "syncookie"),
+		routes:  map[routeKey]*Request{}, requests: map[netip.AddrPort]*Request{},
 	}
 	go func() {
 		if err := l.routeDatagrams(); !errors.Is(err, net.ErrClosed) {
@@ -140,13 +143,13 @@ func (l *Listener) routeDatagrams() error {
 	}
 }
 
-// findRequest starts a session for the first handshake of a caller. It returns nil for a datagram to be ignored.
+// findRequest starts a session for the first conclusion of a caller. It returns nil for a datagram to be ignored.
 func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort, control []byte) *Request {
 	key := routeKey{peer: peer, libraryID: binary.BigEndian.Uint32(datagram[destinationOffset:])}
 	isHandshake := key.libraryID == 0 && isControl(datagram, packet.CTRLTYPE_HANDSHAKE)
 	if isHandshake {
 		parsed, isValid := parseHandshake(datagram)
-		if !isValid {
+		if !isValid || !l.admitHandshake(parsed, peer, control) {
 			return nil
 		}
 		key.callerID = parsed.SRTSocketId
@@ -159,11 +162,8 @@ func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort, control []b
 	return l.routes[key]
 }
 
-// addRequest and removeRequest need l.mutex.
+// addRequest, removeRequest, startPending and endPending need l.mutex.
 func (l *Listener) addRequest(key routeKey, control []byte) {
-	if len(l.pending) >= maxPendingCount {
-		l.removeRequest(l.pending[0])
-	}
 	relay, err := newSession(key.peer)
 	if err != nil {
 		go l.onRejection(Rejection{Peer: key.peer.Addr().Unmap(), Cause: err})
@@ -172,9 +172,8 @@ func (l *Listener) addRequest(key routeKey, control []byte) {
 	relay.toPeer = l.public.newReplyFunc(key.peer, control)
 	relay.library.Store(new(getAddrPort(l.library.Addr())))
 	request := &Request{listener: l, session: relay, source: key.peer, concluded: make(chan struct{})}
-	request.expiry = time.AfterFunc(pendingTimeout, request.close)
 	l.routes[key], l.requests[getAddrPort(relay.loopback.LocalAddr())] = request, request
-	l.pending = append(l.pending, request)
+	l.startPending(request)
 	go relay.forwardToPeer(request.handleResponse)
 }
 
@@ -183,6 +182,14 @@ func (l *Listener) removeRequest(removed *Request) {
 	maps.DeleteFunc(l.routes, func(_ routeKey, request *Request) bool { return request == removed })
 	maps.DeleteFunc(l.requests, func(_ netip.AddrPort, request *Request) bool { return request == removed })
 	removed.session.close()
+}
+
+func (l *Listener) startPending(request *Request) {
+	if len(l.pending) >= maxPendingCount {
+		l.removeRequest(l.pending[0])
+	}
+	request.expiry = time.AfterFunc(pendingTimeout, request.close)
+	l.pending = append(l.pending, request)
 }
 
 func (l *Listener) endPending(ended *Request) {
@@ -198,6 +205,7 @@ func (l *Listener) offerRequest(libraryRequest srt.ConnRequest) *Request {
 	if request == nil || request.isReported.Swap(true) {
 		return nil
 	}
+	l.endPending(request)
 	request.ConnRequest = libraryRequest
 	l.routes[routeKey{peer: request.source, libraryID: libraryRequest.SocketId()}] = request
 	return request

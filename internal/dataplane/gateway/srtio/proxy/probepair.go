@@ -22,11 +22,10 @@ func (c *Conn) separateProbePair() {
 		if time.Since(c.probeStartedAt) <= libraryTickInterval {
 			return
 		}
-		lock, probeTime := findLibraryField[sync.RWMutex](c, "snd", "lock"), findLibraryField[uint64](c, "snd", "probeTime")
-		if nowMs := c.GetStatistics().MsTimeStamp; lock != nil && probeTime != nil {
-			lock.Lock()
-			*probeTime = nowMs * 1000
-			lock.Unlock()
-		}
+		nowMs := c.GetStatistics().MsTimeStamp
+		lock := getLibraryField[sync.RWMutex](c.library, "snd", "lock")
+		lock.Lock()
+		defer lock.Unlock()
+		*getLibraryField[uint64](c.library, "snd", "probeTime") = nowMs * 1000
 	}
 }

@@ -9,10 +9,7 @@ const readQueueLength = 1 << 15
 // once, and drops those beyond its queue of 1,024 although it has acknowledged them. It has no option for that
 // length and the proxy cannot delay its timer, so this replaces the unexported channel.
 func (c *Conn) EnlargeReadQueue() {
-	queue := findLibraryField[chan packet.Packet](c, "readQueue")
-	if queue == nil {
-		return
-	}
+	queue := getLibraryField[chan packet.Packet](c.library, "readQueue")
 	c.earlyPackets, *queue = *queue, make(chan packet.Packet, readQueueLength)
 	c.GetStatistics() // It takes the lock under which gosrt releases packets, so no later one enters earlyPackets.
 }

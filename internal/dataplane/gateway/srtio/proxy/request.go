@@ -50,9 +50,16 @@ func (r *Request) Connect() (*Conn, error) {
 	}
 	r.listener.mutex.Lock()
 	defer r.listener.mutex.Unlock()
-	r.listener.endPending(r)
 	r.listener.connectionCount++
 	return newConn(library, r.session, r.session.getHandshake().sent, r.close, r.closeConnection), nil
+}
+
+// Reject refuses the caller. Its session stays pending, to answer repeated requests.
+func (r *Request) Reject(reason packet.RejectionReason) {
+	r.ConnRequest.Reject(reason)
+	r.listener.mutex.Lock()
+	defer r.listener.mutex.Unlock()
+	r.listener.startPending(r)
 }
 
 func (r *Request) closeConnection() {
@@ -73,6 +80,7 @@ func (r *Request) receive(datagram []byte) {
 		// Among a caller's handshakes, only the conclusion is known to be on the clock of its data.
 		if isConclusion(datagram) {
 			r.session.clock.recordControl(time.Now(), datagram)
+			r.replaceCookie(datagram)
 		}
 	}
 	r.session.forwardToLibrary(datagram)

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -174,15 +173,7 @@ func (s *session) close() {
 }
 
 func (s *session) sendShutdown() {
-	control := packet.NewPacket(nil)
-	defer control.Decommission()
-	header := control.Header()
-	header.IsControlPacket, header.ControlType = true, packet.CTRLTYPE_SHUTDOWN
-	header.DestinationSocketId = s.getHandshake().received.SRTSocketId
-	var encoded bytes.Buffer
-	if control.MarshalCIF(&packet.CIFShutdown{}) == nil && control.Marshal(&encoded) == nil {
-		s.toPeer.sendDatagram(encoded.Bytes())
-	}
+	s.toPeer.sendControl(packet.CTRLTYPE_SHUTDOWN, s.getHandshake().received.SRTSocketId, &packet.CIFShutdown{})
 }
 
 func isValidSize(size int) bool { return size >= srt.SRT_HEADER_SIZE && size < readBufferSize }
