@@ -88,6 +88,7 @@ func newPeakCommand(name, summary string, load peak.Load) *cobra.Command {
 	cmd.Flags().DurationVar(&options.Duration, "duration", 10*time.Second, "time from the end of the 15 s warm-up to the kill")
 	cmd.Flags().Float64Var(&options.CPULossPercent, "cpu-loss-percent", load.CPULossPercent, "percentage of the cores to take at the end of the warm-up")
 	cmd.Flags().DurationVar(&options.CPULossDuration, "cpu-loss-duration", time.Second, "how long to take them")
+	cmd.Flags().StringVar(&options.ReportPath, "report", "", "also write the whole report to `path`.json and path.html")
 	cmd.Flags().BoolVar(&hasTimeline, "timeline", false, "also print the figures of each second")
 	return cmd
 }

@@ -41,8 +41,8 @@ func writeRunText(output io.Writer, result *report.Report) error {
 		writeSection(output, result.Faults, []any{"AT", "FAULT", "LONGEST GAP", "LATENCY NORMAL AFTER"}, func(fault report.FaultEffect) []any {
 			return []any{formatSeconds(fault.AtSeconds), fault.Fault, fmt.Sprintf("%.1f ms", fault.MaxGapMs), fmt.Sprintf("%.0f ms", fault.RecoveryMs)}
 		}),
-		writeSection(output, result.WorstGaps, []any{"AT", "WORST GAPS", "STREAM", "RECEIVER", "AFTER"}, func(gap report.Gap) []any {
-			return []any{formatSeconds(gap.AtSeconds), fmt.Sprintf("%.1f ms", gap.DurationMs), gap.Stream, gap.Receiver, gap.Fault}
+		writeSection(output, result.WorstGaps, []any{"AT", "WORST GAPS", "STREAM", "RECEIVER", "AFTER", "CAUSE"}, func(gap report.Gap) []any {
+			return []any{formatSeconds(gap.AtSeconds), fmt.Sprintf("%.1f ms", gap.DurationMs), gap.Stream, gap.Receiver, gap.Fault, gap.DescribeCause()}
 		}),
 		writeSection(output, result.Warnings, []any{"WARNINGS"}, func(warning string) []any { return []any{warning} }),
 		writeSection(output, result.Violations, []any{"AT", "PROMISE", "STREAM", "RECEIVER", "VIOLATION"}, func(violation checker.Violation) []any {

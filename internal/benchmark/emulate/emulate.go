@@ -4,6 +4,7 @@ package emulate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,9 +20,13 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
+	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
+
+const fileMode = 0o600
 
 // ErrBrokenPromise reports a run that has ended normally, but with a violation or a false failover.
 var ErrBrokenPromise = errors.New("run broke a promise")
@@ -32,6 +37,8 @@ type Options struct {
 	Binary   string
 	Topology api.Topology
 	Events   []workload.Event
+	// ReportPath, if set, is where the whole report goes, with the extensions .json and .html.
+	ReportPath string
 	// OnStart, if set, gets the process id of the launcher.
 	OnStart func(pid int)
 	// OnProgress, if set, gets the workload's time whenever the launcher logs its progress, which is every 5 s.
@@ -48,12 +55,16 @@ type Report struct {
 	ReliableLostCount    uint64  `json:"reliable_lost_count"`
 	// RedundancyShares is nil if the program does not measure them.
 	*report.RedundancyShares
-	FalseFailoverCount int               `json:"false_failover_count"`
-	LinkGbps           float64           `json:"link_gbps"`
-	CPUCores           float64           `json:"cpu_cores"`
-	Faults             []json.RawMessage `json:"faults"`
-	Violations         []json.RawMessage `json:"violations"`
-	Timeline           []report.Period   `json:"timeline"`
+	FalseFailoverCount int     `json:"false_failover_count"`
+	LinkGbps           float64 `json:"link_gbps"`
+	CPUCores           float64 `json:"cpu_cores"`
+	// NodeTime is nil if the program does not measure it. The faults then have no quantiles either.
+	NodeTime   *report.NodeTime     `json:"node_time,omitempty"`
+	Faults     []report.FaultEffect `json:"faults"`
+	Violations []checker.Violation  `json:"violations"`
+	Timeline   []report.Period      `json:"timeline"`
+	// StealPercent is the share of the cores' time that a hypervisor withheld while the program ran. Run measures it.
+	StealPercent float64 `json:"steal_percent"`
 }
 
 // Run plays a workload. It returns the report together with an error if the run
@@ -71,11 +82,18 @@ func Run(ctx context.Context, options Options) (Report, error) {
 
 	var output bytes.Buffer
 	command := exec.CommandContext(ctx, options.Binary, "emulate", "--topology", topologyPath, "--workload", workloadPath, "--json")
+	if options.ReportPath != "" {
+		command.Args = append(command.Args, "--report", options.ReportPath+".html")
+	}
 	command.Stdout, command.Stderr = &output, os.Stderr
 	if options.OnProgress != nil {
 		command.Stderr = io.MultiWriter(os.Stderr, progressWriter(options.OnProgress))
 	}
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	before, err := host.MeasureProcessors()
+	if err != nil {
+		return Report{}, err
+	}
 	if err := command.Start(); err != nil {
 		return Report{}, err
 	}
@@ -87,7 +105,13 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	if len(result.Violations) > 0 || result.FalseFailoverCount > 0 {
 		err = fmt.Errorf("%w: %d false failovers and %d violations", ErrBrokenPromise, result.FalseFailoverCount, len(result.Violations))
 	}
-	return result, err
+	after, measureErr := host.MeasureProcessors()
+	_, result.StealPercent = report.MeasureHost(before, after)
+	var writeErr error
+	if options.ReportPath != "" {
+		writeErr = os.WriteFile(options.ReportPath+".json", output.Bytes(), fileMode)
+	}
+	return result, cmp.Or(measureErr, writeErr, err)
 }
 
 var progressLine = regexp.MustCompile(`delivering .* at=(\S+)\n`)
@@ -119,7 +143,6 @@ func FindNodeProcesses(launcherPID int, text string) (found []procfs.ProcStat) {
 }
 
 func writeInputs(options Options, topologyPath, workloadPath string) error {
-	const fileMode = 0o600
 	var events bytes.Buffer
 	network, err := json.Marshal(options.Topology)
 	if err := errors.Join(err, workload.Write(&events, options.Events)); err != nil {

@@ -3,7 +3,6 @@ package overload
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -64,11 +63,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		result.DeliveredGbps = append(result.DeliveredGbps, sample.DeliveredGbps)
 	}
 	brokenStreams := map[string]bool{}
-	for _, encoded := range report.Violations {
-		var violation struct {
-			Stream string `json:"stream"`
-		}
-		err = errors.Join(err, json.Unmarshal(encoded, &violation))
+	for _, violation := range report.Violations {
 		brokenStreams[violation.Stream] = true
 	}
 	delete(brokenStreams, "")

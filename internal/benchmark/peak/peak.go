@@ -10,8 +10,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
 	"github.com/palomar-broadcast/treecast/internal/emulation/cpuloss"
-	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
@@ -40,24 +38,8 @@ type Options struct {
 	// Duration is the time from the end of the warm-up to the kill.
 	Duration        time.Duration
 	CPULossDuration time.Duration
-}
-
-// Result holds the figures of a run. docs/emulation.md defines those that come from the launcher's report.
-type Result struct {
-	Timeline             []report.Period `json:"timeline,omitempty"`
-	AdmittedCount        int             `json:"admitted_count"`
-	ViolationCount       int             `json:"violation_count"`
-	FalseFailoverCount   int             `json:"false_failover_count"`
-	ReliableLostCount    uint64          `json:"reliable_lost_count"`
-	MaxGapMs             float64         `json:"max_gap_ms"`
-	MaxGapWithoutFaultMs float64         `json:"max_gap_without_fault_ms"`
-	// MaxGapAfterCPULossMs is the longest gap that ended more than history.CPURecoveryTime after the CPU loss.
-	MaxGapAfterCPULossMs float64 `json:"max_gap_after_cpu_loss_ms,omitempty"`
-	MaxLatencyMs         float64 `json:"max_latency_ms"`
-	CPUCores             float64 `json:"cpu_cores"`
-	LinkGbps             float64 `json:"link_gbps"`
-	MaxLinkGbps          float64 `json:"max_link_gbps"`
-	*report.RedundancyShares
+	// ReportPath is that of emulate.Options.
+	ReportPath string
 }
 
 // Run plays the load. A broken promise is a result, not an error. The CPU loss comes from
@@ -108,27 +90,8 @@ func (o Options) buildEmulation() (emulate.Options, error) {
 		}
 	}
 	last.AtSeconds = (warmUpTime + o.Duration).Seconds()
-	return emulate.Options{Binary: o.Binary, Topology: topology.ScaleCapacities(network, o.RateScale), Events: workload.ScaleRates(append(events, last), o.RateScale)}, nil
-}
-
-func (o Options) summarizeReport(measured emulate.Report) Result {
-	result := Result{
-		Timeline: measured.Timeline, AdmittedCount: measured.AdmittedCount, ViolationCount: len(measured.Violations),
-		FalseFailoverCount: measured.FalseFailoverCount, ReliableLostCount: measured.ReliableLostCount,
-		MaxGapMs: measured.MaxGapMs, MaxLatencyMs: measured.MaxLatencyMs,
-		CPUCores: measured.CPUCores, LinkGbps: measured.LinkGbps, RedundancyShares: measured.RedundancyShares,
-	}
-	recoveredAt := (warmUpTime + o.CPULossDuration + history.CPURecoveryTime).Truncate(time.Second)
-	for _, period := range measured.Timeline {
-		result.MaxLinkGbps = max(result.MaxLinkGbps, period.LinkGbps)
-		switch start := time.Duration(period.AtSeconds * float64(time.Second)).Round(time.Second); {
-		case o.CPULossPercent == 0:
-			result.MaxGapWithoutFaultMs = measured.MaxGapWithoutFaultMs
-		case start < warmUpTime:
-			result.MaxGapWithoutFaultMs = max(result.MaxGapWithoutFaultMs, period.MaxGapMs)
-		case start >= recoveredAt:
-			result.MaxGapAfterCPULossMs = max(result.MaxGapAfterCPULossMs, period.MaxGapMs)
-		}
-	}
-	return result
+	return emulate.Options{
+		Binary: o.Binary, ReportPath: o.ReportPath,
+		Topology: topology.ScaleCapacities(network, o.RateScale), Events: workload.ScaleRates(append(events, last), o.RateScale),
+	}, nil
 }

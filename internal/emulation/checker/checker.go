@@ -63,6 +63,12 @@ type Result struct {
 	// ExemptLostCounts divides it by the reason that no promise applied.
 	ExemptLostCounts               map[string]uint64
 	DuplicateCount, ReorderedCount uint64
+	// ConnectedLostCount counts the reliable messages that were lost, under a promise or not, while the receiver
+	// had a path to the source. MaxConnectedGap is the longest time without a message in that condition.
+	ConnectedLostCount uint64
+	MaxConnectedGap    time.Duration
+	// FinalSilences holds the times in that condition after the last message of each receiver that lacks later ones.
+	FinalSilences []history.LocalMaxGap
 }
 
 type checker struct {

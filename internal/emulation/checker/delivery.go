@@ -19,6 +19,8 @@ type receiverChecker struct {
 	exemptions, overloads intervalSet
 	// exemptionsByReason holds the parts of exemptions.
 	exemptionsByReason []exemption
+	// disconnections holds the times in which the receiver had no path to the source, or the stream no reservation.
+	disconnections intervalSet
 	// A CPU loss may interrupt delivery in cpuInterruptions, and add latency in cpuBacklogs.
 	cpuInterruptions, cpuBacklogs intervalSet
 	// bursts holds the times in which the sender's bursts may add to the latency.
@@ -29,6 +31,8 @@ type receiverChecker struct {
 
 func (c *checker) checkDeliveries() {
 	transmissions, receptions, listings := c.MergeTransmissions(), c.GroupReceptions(), c.groupListings()
+	gaps := c.GroupGaps()
+	paths := newConnectivity(c.History, c.timeline.Failures)
 	for _, stream := range c.Streams {
 		c.allOverloads = append(c.allOverloads, stream.Overloads...)
 	}
@@ -46,12 +50,17 @@ func (c *checker) checkDeliveries() {
 		}
 		for _, subscription := range stream.Subscriptions {
 			r.subscription, r.receptions = subscription, receptions[subscription.Key]
-			r.exemptions, r.exemptionsByReason = nil, append([]exemption{{"the receiver's gateway had failed", c.listGatewayOutages(subscription.Site)}}, exemptions...)
+			r.exemptions, r.exemptionsByReason = nil, append([]exemption{{"the receiver's gateway had failed", c.listGatewayOutages(subscription.Site), false}}, exemptions...)
+			r.disconnections = paths.listDisconnections(stream.Spec.Source, subscription.Site)
 			for _, exempt := range r.exemptionsByReason {
 				r.exemptions = append(r.exemptions, exempt.times...)
+				if !exempt.mayHavePath {
+					r.disconnections = append(r.disconnections, exempt.times...)
+				}
 			}
 			r.lossySwitchovers = listLossySwitchovers(failures, r.receptions)
 			r.checkReceiver()
+			r.measureConnectedGaps(gaps[subscription.Key])
 			r.trackDeliveryExercise()
 		}
 	}
@@ -101,9 +110,10 @@ func (r *receiverChecker) checkStart() {
 
 // checkEnd requires the sender's last messages at a receiver that stayed until the end of the run.
 func (r *receiverChecker) checkEnd(silence history.Interval) {
-	if !r.subscription.IsRemoved {
+	if count := r.subscription.CountMissingAtEnd(r.sent, r.receptions); count > 0 && !r.subscription.IsRemoved {
 		silence.Start = min(silence.Start, silence.End)
-		r.checkLoss(r.subscription.CountMissingAtEnd(r.sent, r.receptions), silence)
+		r.checkLoss(count, silence)
+		r.recordFinalSilence(silence)
 	}
 }
 
@@ -172,6 +182,9 @@ func (r *receiverChecker) checkGap(gap history.Interval, allowance time.Duration
 }
 
 func (r *receiverChecker) checkLoss(count uint64, sent history.Interval) {
+	if r.stream.Spec.Mode != api.ModeBestEffort && !r.disconnections.covers(sent) {
+		r.result.ConnectedLostCount += count
+	}
 	switch {
 	case count == 0:
 	case r.exemptions.covers(sent):

@@ -25,19 +25,21 @@ const (
 type exemption struct {
 	reason string
 	times  intervalSet
+	// mayHavePath is set if the failures exceed the promises, but the stream may still have a path to the receiver.
+	mayHavePath bool
 }
 
 // listExemptions returns the exemptions of all receivers of stream.
 func (c *checker) listExemptions(stream *history.Stream, failures []history.Failure, listings []listing) []exemption {
 	exposed, overlapping := c.listUncoveredTimes(stream, failures, listings)
 	exemptions := []exemption{
-		{"the source's gateway had failed", c.listGatewayOutages(stream.Spec.Source)},
-		{"the stream was pre-empted", c.checkPreemptions(stream, listings)},
-		{"the stream was admitted as exposed to the failure", exposed},
-		{"two failures on the stream's paths overlapped", overlapping},
+		{"the source's gateway had failed", c.listGatewayOutages(stream.Spec.Source), false},
+		{"the stream was pre-empted", c.checkPreemptions(stream, listings), false},
+		{"the stream was admitted as exposed to the failure", exposed, true},
+		{"two failures on the stream's paths overlapped", overlapping, true},
 	}
 	if c.IsPolicerDisabled {
-		exemptions = append(exemptions, exemption{"the sender exceeded its rate without a policer", listBacklogTimes(stream, stream.Overloads)})
+		exemptions = append(exemptions, exemption{"the sender exceeded its rate without a policer", listBacklogTimes(stream, stream.Overloads), false})
 	}
 	return exemptions
 }

@@ -16,6 +16,8 @@ type HostSample struct {
 	CoreCount int
 	// BusySeconds and IdleSeconds sum all cores. Time that a hypervisor took is busy.
 	BusySeconds, IdleSeconds float64
+	// StealSeconds sums the time that a hypervisor withheld from the cores.
+	StealSeconds float64
 	// SocketOverflowCount counts the kernel's drops at the outside receivers.
 	SocketOverflowCount uint64
 }
@@ -27,6 +29,8 @@ type NodeSample struct {
 	StartedAt, At time.Duration
 	CPUTime       time.Duration
 	ResidentBytes int
+	// SendTime is the time in send calls on the overlay socket, and RunQueueTime that in which threads waited for a core.
+	SendTime, RunQueueTime time.Duration
 	// SentBytes is the wire traffic on each link, by its key.
 	SentBytes        map[string]uint64
 	SentPayloadBytes uint64
@@ -48,6 +52,9 @@ type Observations struct {
 	LinkEvents []LinkEvent
 	Buckets    []Bucket
 	Exits      []Exit
+	Stalls     []Stall
+	// LocalMaxGaps is in order of time for each subscription.
+	LocalMaxGaps []LocalMaxGap
 }
 
 // Append adds the observations of other.
@@ -55,6 +62,8 @@ func (o *Observations) Append(other Observations) {
 	o.LinkEvents = append(o.LinkEvents, other.LinkEvents...)
 	o.Buckets = append(o.Buckets, other.Buckets...)
 	o.Exits = append(o.Exits, other.Exits...)
+	o.Stalls = append(o.Stalls, other.Stalls...)
+	o.LocalMaxGaps = append(o.LocalMaxGaps, other.LocalMaxGaps...)
 }
 
 // LinkState is one end's verdict on a link.
@@ -65,6 +74,8 @@ const (
 	LinkUp        LinkState = "up"
 	LinkSuspected LinkState = "suspected"
 	LinkDown      LinkState = "down"
+	// LinkBypassed means that the node has started a detour around the link, for whatever reason.
+	LinkBypassed LinkState = "bypassed"
 )
 
 // LinkEvent is a change of a link that Node decided by itself, not by following its peer. Peer is the key of the link.
@@ -80,4 +91,13 @@ type Exit struct {
 	At     time.Duration
 	Node   string
 	Status string
+}
+
+// MinStall is the shortest stall that a node records.
+const MinStall = 5 * time.Millisecond
+
+// Stall lasts from the deadline of an iteration of a node's event loop until that iteration started.
+type Stall struct {
+	Node string
+	Interval
 }

@@ -63,6 +63,8 @@ type Reception struct {
 	FirstAt, LastAt        time.Duration
 	MinLatency, MaxLatency time.Duration
 	MaxGap                 Interval
+	// LatestMaxGap is the local maximum that Observations.LocalMaxGaps does not have yet.
+	LatestMaxGap LocalMaxGap
 	// LastSentAt is the send time of the message that arrived at LastAt.
 	LastSentAt time.Duration
 

@@ -17,11 +17,11 @@ import (
 
 func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 	var err error
-	if measurement.Host, err = measureProcessors(); err != nil {
+	if measurement.Host, err = MeasureProcessors(); err != nil {
 		return fmt.Errorf("read CPU statistics: %w", err)
 	}
 	measurement.Host.SocketOverflowCount = s.outside.CountOverflows()
-	s.outside.AccessSet(func(set *probe.Set) { measurement.Observations.Buckets = set.TakeBuckets() })
+	s.outside.AccessSet(func(set *probe.Set) { measurement.Observations = set.TakeObservations() })
 	for _, result := range mapNodes(s, measureNode) {
 		if result != nil {
 			measurement.Nodes = append(measurement.Nodes, result.Sample)
@@ -48,7 +48,8 @@ var getAllowedCores = sync.OnceValues(func() (cores unix.CPUSet, err error) {
 	return cores, err
 })
 
-func measureProcessors() (history.HostSample, error) {
+// MeasureProcessors reads the counters of the cores that the process may use.
+func MeasureProcessors() (history.HostSample, error) {
 	cores, affinityErr := getAllowedCores()
 	fileSystem, err := procfs.NewDefaultFS()
 	if err := errors.Join(affinityErr, err); err != nil {
@@ -63,6 +64,7 @@ func sumCoreTimes(times map[int64]procfs.CPUStat, cores *unix.CPUSet, uptimeSeco
 		if cores.IsSet(int(index)) {
 			sample.CoreCount++
 			sample.IdleSeconds += core.Idle + core.Iowait
+			sample.StealSeconds += core.Steal
 		}
 	}
 	// The kernel measures idle time exactly, but samples busy time at its own tick,

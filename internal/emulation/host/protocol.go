@@ -16,7 +16,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 4
+const ProtocolVersion = 5
 
 // The methods that a launcher calls on a host.
 const (

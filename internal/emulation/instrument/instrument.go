@@ -32,18 +32,17 @@ type service struct {
 	mutex   sync.Mutex
 	version uint64
 
-	// configured is closed when the next four fields are set.
+	// configured is closed when the next five fields are set.
 	configured chan struct{}
 	options    StartOptions
 	clock      probe.Clock
 	startedAt  time.Duration
 	probes     *probe.Set
+	events     *eventLog
 
 	// started is closed when node is set.
 	started chan struct{}
 	node    *node.Node
-	// linkEvents belongs to the event loop.
-	linkEvents []history.LinkEvent
 }
 
 // Run is daemon.Run for a process that a launcher started.
@@ -73,7 +72,8 @@ func Run(ctx context.Context, options daemon.Options) error {
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	options.Period = s.options.LoopPeriod
 	options.Listen = s.network.Listen
-	options.OnEvent = s.recordEvent
+	options.OnEvent = s.events.recordEvent
+	options.OnLateness = s.events.recordLateness
 	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}
 	options.Gateway.DisablePolicer = s.options.DisablePolicer
 	options.OnStart = func(started *node.Node) {
@@ -93,6 +93,7 @@ func (s *service) Configure(settings Settings, _ *procedure.None) error {
 	if s.version == 0 {
 		s.options, s.clock = settings.StartOptions, probe.NewClock(settings.ClockOrigin)
 		s.startedAt, s.probes = s.clock.Now(), probe.NewSet(s.clock)
+		s.events = newEventLog(s.id, s.clock)
 		defer close(s.configured)
 	}
 	s.version = settings.Version

@@ -2,44 +2,25 @@ package instrument
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 )
 
-// maxLinkEventCount bounds the memory of a node whose launcher never measures it.
-const maxLinkEventCount = 10_000
-
-var linkStatesByEvent = map[forwarding.EventKind]history.LinkState{
-	forwarding.LinkUp:        history.LinkUp,
-	forwarding.LinkSuspected: history.LinkSuspected,
-	forwarding.LinkDown:      history.LinkDown,
-}
-
-func (s *service) recordEvent(event forwarding.Event) {
-	state, isLinkEvent := linkStatesByEvent[event.Kind]
-	if isLinkEvent && event.Reason != string(link.ReasonPeerDown) && len(s.linkEvents) < maxLinkEventCount {
-		peer := nodeapi.FormatLinkKey(event.Peer, event.LinkID)
-		s.linkEvents = append(s.linkEvents, history.LinkEvent{At: s.clock.ConvertTime(event.Time), Node: s.id, Peer: peer, State: state, Reason: event.Reason})
-	}
-}
-
 func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
-	err := s.executeOnLoop(func() {
-		measurement.Observations = history.Observations{LinkEvents: s.linkEvents, Buckets: s.probes.TakeBuckets()}
-		s.linkEvents = nil
-	})
+	err := s.executeOnLoop(func() { measurement.Observations = s.probes.TakeObservations() })
 	if err != nil {
 		return err
 	}
+	measurement.Observations.Append(s.events.takeObservations())
 	status, err := s.node.GetStatus(context.Background())
 	if err != nil {
 		return err
@@ -48,6 +29,7 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 		ID: s.id, StartedAt: s.startedAt, At: s.clock.Now(), SentBytes: map[string]uint64{},
 		LinkDropCount: s.network.Counters().QueueDropCount, SocketOverflowCount: status.Socket.OverflowCount, MaxLateness: status.Loop.MaxLateness,
 		DuplicateBytes: status.Engine.DuplicateBytes, PlannedFeedCount: status.PlannedFeedCount, FlowingFeedCount: status.FlowingFeedCount,
+		SendTime: status.Socket.SendTime,
 	}
 	for _, linkStatus := range status.Links {
 		measurement.Sample.SentBytes[nodeapi.FormatLinkKey(linkStatus.Peer, linkStatus.LinkID)] = linkStatus.SentBytes
@@ -55,7 +37,8 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 		measurement.Sample.SentFeedBytes += linkStatus.SentFeedBytes
 		measurement.Sample.ResentBytes += linkStatus.ResentBytes
 	}
-	return measureProcess(&measurement.Sample)
+	measurement.Sample.RunQueueTime, err = sumRunQueueTimes()
+	return errors.Join(err, measureProcess(&measurement.Sample))
 }
 
 func measureProcess(sample *history.NodeSample) error {
@@ -70,4 +53,23 @@ func measureProcess(sample *history.NodeSample) error {
 	statistics, err := process.Stat()
 	sample.CPUTime, sample.ResidentBytes = time.Duration(cpuTime.Nano()), statistics.ResidentMemory()
 	return err
+}
+
+// sumRunQueueTimes returns for how long the process's threads have waited for a core. It leaves out
+// the Go runtime's monitor, which is the second thread: that wakes most often, and delays no packet when it waits.
+func sumRunQueueTimes() (time.Duration, error) {
+	const monitorThreadIndex = 1 // The kernel lists threads in order of creation.
+	threads, err := procfs.AllThreads(os.Getpid())
+	if err != nil {
+		return 0, fmt.Errorf("list threads: %w", err)
+	}
+	var sum time.Duration
+	for index, thread := range threads {
+		if index == monitorThreadIndex {
+			continue
+		}
+		statistics, _ := thread.Schedstat() // A thread may have ended, and a kernel may have no such statistics.
+		sum += time.Duration(statistics.WaitingNanoseconds)
+	}
+	return sum, nil
 }

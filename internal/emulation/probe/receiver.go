@@ -19,6 +19,8 @@ type receiver struct {
 	// isGapAnnounced is true if a discontinuity followed the latest message in order.
 	isGapAnnounced bool
 	isDelayed      bool
+	// replayLatency is the latency at record.LatestMaxGap.ReplayedAt.
+	replayLatency time.Duration
 }
 
 func (r *receiver) receiveMessage(now monotime.Time, message []byte) {
@@ -59,7 +61,9 @@ func (r *receiver) recordNewMessage(at time.Duration, fields header, size int) {
 	}
 	bucket := r.set.findBucket(at)
 	bucket.DeliveredBytes += uint64(size)
-	r.recordGap(history.Interval{Start: record.LastAt, End: at}, bucket)
+	gap := history.Interval{Start: record.LastAt, End: at}
+	r.recordGap(gap, bucket)
+	r.trackLocalMaxGap(gap, at-fields.sentAt)
 	r.recordLatency(at, fields, bucket)
 
 	record.MessageCount++

@@ -14,12 +14,13 @@ type Rates map[uint32]Rate
 // Set holds the senders and receivers of one process, closed ones included.
 // SetRates is safe for concurrent use; one goroutine calls all other methods.
 type Set struct {
-	clock     Clock
-	rates     atomic.Pointer[Rates]
-	senders   map[uint32]*sender
-	receivers []*receiver
-	buckets   []history.Bucket
-	buffer    [MaxMessageSize]byte
+	clock        Clock
+	rates        atomic.Pointer[Rates]
+	senders      map[uint32]*sender
+	receivers    []*receiver
+	buckets      []history.Bucket
+	localMaxGaps []history.LocalMaxGap
+	buffer       [MaxMessageSize]byte
 }
 
 // NewSet returns an empty Set whose records have the times of clock.
@@ -49,12 +50,13 @@ func (s *Set) CopyRecords() history.ProbeRecords {
 	return records
 }
 
-// TakeBuckets returns the timeline since the previous call. The next call may
-// return a further bucket with the same start as the last one.
-func (s *Set) TakeBuckets() []history.Bucket {
-	buckets := s.buckets
+// TakeObservations returns the buckets and the gaps since the previous call. The next
+// call may return a further bucket with the same start as the last one.
+func (s *Set) TakeObservations() history.Observations {
+	observations := history.Observations{Buckets: s.buckets, LocalMaxGaps: s.localMaxGaps}
 	s.buckets = nil
-	return buckets
+	s.localMaxGaps = make([]history.LocalMaxGap, 0, len(s.localMaxGaps))
+	return observations
 }
 
 func (s *Set) openSender(now monotime.Time, stream uint32) *sender {

@@ -65,13 +65,11 @@ func (b builder) summarizeLoad(periods []Period) Load {
 // averagePeak averages the rates over the periods with the highest demand. The
 // highest single second would measure a burst instead.
 func (l *Load) averagePeak(periods []Period) {
-	var peakDemandBps, peakPeriodCount float64
+	var peakPeriodCount float64
+	minDemandBps := findMinPeakDemand(periods)
 	for _, period := range periods {
-		peakDemandBps = max(peakDemandBps, period.demandBps)
 		l.MaxHostCPUPercent = max(l.MaxHostCPUPercent, period.HostCPUPercent)
-	}
-	for _, period := range periods {
-		if period.demandBps >= peakDemandShare*peakDemandBps {
+		if period.demandBps >= minDemandBps {
 			peakPeriodCount++
 			l.DeliveredGbps += period.DeliveredGbps
 			l.LinkGbps += period.LinkGbps
@@ -81,6 +79,14 @@ func (l *Load) averagePeak(periods []Period) {
 	for _, sum := range []*float64{&l.DeliveredGbps, &l.LinkGbps, &l.CPUCores} {
 		*sum = roundToDecimals(*sum/max(peakPeriodCount, 1), rateDecimalCount)
 	}
+}
+
+// findMinPeakDemand returns the lowest demand of a period that belongs to the peak.
+func findMinPeakDemand(periods []Period) (demandBps float64) {
+	for _, period := range periods {
+		demandBps = max(demandBps, peakDemandShare*period.demandBps)
+	}
+	return demandBps
 }
 
 func computeDeliveredGbps(buckets []history.Bucket) float64 {

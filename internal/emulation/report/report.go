@@ -27,6 +27,7 @@ type Report struct {
 	Delivery
 	ReliableLostCount   uint64            `json:"reliable_lost_count"`
 	BestEffortLostCount uint64            `json:"best_effort_lost_count"`
+	ConnectedLostCount  uint64            `json:"connected_lost_count"`
 	ExemptLostCount     uint64            `json:"exempt_lost_count"`
 	ExemptLostCounts    map[string]uint64 `json:"exempt_lost_counts"`
 	DuplicateCount      uint64            `json:"duplicate_count"`
@@ -35,9 +36,11 @@ type Report struct {
 	FalseSuspicionCount int               `json:"false_suspicion_count"`
 	Load
 	RedundancyShares
+	NodeTime NodeTime `json:"node_time"`
+	Hosts    []Host   `json:"hosts"`
+	GapSummary
 
 	Faults     []FaultEffect            `json:"faults"`
-	WorstGaps  []Gap                    `json:"worst_gaps"`
 	Timeline   []Period                 `json:"timeline"`
 	Warnings   []string                 `json:"warnings"`
 	Promises   []checker.PromiseVerdict `json:"promises"`
@@ -50,22 +53,27 @@ type builder struct {
 	timeline history.Timeline
 	// series has one element for each history.BucketDuration of the run, over all receivers.
 	series []history.Bucket
-	// receivers names each subscription key.
-	receivers map[uint32]Gap
+	// receivers holds each subscription by its key.
+	receivers map[uint32]receiver
 }
 
 // BuildReport checks the promises on a history and computes its figures.
 func BuildReport(h *history.History) *Report {
-	b, verdict := newBuilder(h), checker.CheckPromises(h)
+	verdict := checker.CheckPromises(h)
+	b := newBuilder(h)
+	b.indexReceivers(verdict.FinalSilences)
 	periods := b.listPeriods()
 	r := &Report{
 		RateScale: h.RateScale, DurationSeconds: h.ConvertToSeconds(h.Run.End),
 		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
-		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(), WorstGaps: b.listWorstGaps(),
+		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(),
+		GapSummary: b.summarizeGaps(history.Interval{End: history.Never}), NodeTime: b.measurePeakNodeTime(periods),
+		Hosts: b.listHosts(), ConnectedLostCount: verdict.ConnectedLostCount,
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		ExemptLostCounts: verdict.ExemptLostCounts, DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
 		RedundancyShares: summarizeRedundancy(periods), Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
 	}
+	r.MaxConnectedGapMs = convertToMs(verdict.MaxConnectedGap)
 	for _, fault := range r.Faults {
 		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)
 	}
@@ -80,13 +88,20 @@ func BuildReport(h *history.History) *Report {
 }
 
 func newBuilder(h *history.History) builder {
-	b := builder{History: h, timeline: h.BuildTimeline(), series: mergeBuckets(h), receivers: map[uint32]Gap{}}
-	for _, stream := range h.Streams {
+	return builder{History: h, timeline: h.BuildTimeline(), series: mergeBuckets(h), receivers: map[uint32]receiver{}}
+}
+
+// indexReceivers counts finalSilences among the gaps, so that a receiver that never resumes has the longest.
+func (b builder) indexReceivers(finalSilences []history.LocalMaxGap) {
+	gaps := b.GroupGaps()
+	for _, silence := range finalSilences {
+		gaps[silence.Subscription] = append(gaps[silence.Subscription], silence)
+	}
+	for _, stream := range b.Streams {
 		for _, subscription := range stream.Subscriptions {
-			b.receivers[subscription.Key] = Gap{Stream: stream.ID, Receiver: subscription.Site}
+			b.receivers[subscription.Key] = receiver{Subscription: subscription, stream: stream, gaps: gaps[subscription.Key]}
 		}
 	}
-	return b
 }
 
 func (r *Report) summarizeRequests(requests []history.Request) {
@@ -102,9 +117,7 @@ func (r *Report) summarizeRequests(requests []history.Request) {
 		}
 	}
 	r.AdmittedCount, r.RefusedCount, r.UnansweredCount = createCounts[history.Acknowledged], createCounts[history.Refused], createCounts[history.Unanswered]
-	if slices.Sort(latencies); len(latencies) > 0 {
-		r.AdmissionP99Ms = convertToMs(latencies[(99*len(latencies)-1)/100])
-	}
+	r.AdmissionP99Ms = computeQuantiles(latencies).P99
 }
 
 // countFalseDetections counts the links that were suspected or went down without a fault on them or their ends.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -30,11 +31,21 @@ func recordFailover(t *testing.T) *history.History {
 
 func TestReportNamesTheWorstGapAndTheRecovery(t *testing.T) {
 	r := BuildReport(recordFailover(t))
-	if expected := []Gap{{110, "news", "east", 10.01, "kill r1"}}; !slices.Equal(r.WorstGaps, expected) {
-		t.Errorf("worst gaps are %+v, expected %+v", r.WorstGaps, expected)
+	expectedGaps := []Gap{{
+		DurationMs: 110, Stream: "news", Receiver: "east", AtSeconds: 10.01, Fault: "kill r1", Cause: CauseFailure,
+		Path: []string{"studio", "r1", "east"}, Detour: []string{"studio", "r2", "east"},
+	}}
+	if !reflect.DeepEqual(r.WorstGaps, expectedGaps) {
+		t.Errorf("worst gaps are %+v, expected %+v", r.WorstGaps, expectedGaps)
 	}
 	// The message that is sent after 500 ms is the first within 20 ms of the new level. It arrives 70 ms later.
-	if expected := []FaultEffect{{10, "kill r1", 0, 110, 600}}; !slices.Equal(r.Faults, expected) {
+	// The latency makes its last fall of 10 ms with the message that is sent after 700 ms, and arrives 50 ms later.
+	expected := []FaultEffect{{
+		AtSeconds: 10, Fault: "kill r1", MaxGapMs: 110, RecoveryMs: 600,
+		Failover:   Failover{AffectedReceiverCount: 1, ReplayMs: Quantiles{630, 630, 630, 630}},
+		GapSummary: GapSummary{Quantiles{110, 110, 110, 110}, expectedGaps},
+	}}
+	if !reflect.DeepEqual(r.Faults, expected) {
 		t.Errorf("faults are %+v, expected %+v", r.Faults, expected)
 	}
 	if r.MaxGapMs != 110 || r.MaxGapWithoutFaultMs != 10 || r.MaxLatencyMs != 120 || r.VerifiedMessageCount != 3000 {

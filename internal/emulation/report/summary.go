@@ -43,6 +43,8 @@ func (r *Report) ListSummaryRows() []SummaryRow {
 			r.AdmittedCount, r.RefusedCount, r.UnansweredCount, r.AdmissionP99Ms)},
 		{"Longest gap", fmt.Sprintf("%.1f ms (%.1f ms without a fault, %.1f ms at an outside UDP receiver)",
 			r.MaxGapMs, r.MaxGapWithoutFaultMs, r.MaxOutsideGapMs)},
+		{"Gaps", fmt.Sprintf("%v at 50 / 90 / 99 / 100%% of the receivers", r.GapQuantilesMs)},
+		{"With a path", fmt.Sprintf("longest gap %.1f ms, %d reliable messages lost", r.MaxConnectedGapMs, r.ConnectedLostCount)},
 		{"Latency", fmt.Sprintf("at most %.1f ms, back to normal within %.0f ms of each fault", r.MaxLatencyMs, r.MaxRecoveryMs)},
 		{"Messages", fmt.Sprintf("%d verified at %d receivers, %d duplicated, %d reordered, %d dropped by the policer",
 			r.VerifiedMessageCount, r.SubscriptionCount, r.DuplicateCount, r.ReorderedCount, r.PolicerDropCount)},
@@ -52,6 +54,8 @@ func (r *Report) ListSummaryRows() []SummaryRow {
 			100*r.FlowingFeedShare, 100*r.MaxDuplicateShare, 100*r.MaxRepairShare)},
 		{"At peak", fmt.Sprintf("%.3g Gbit/s delivered, %.3g Gbit/s over all links, %.2f cores, at most %d MiB a node",
 			r.DeliveredGbps, r.LinkGbps, r.CPUCores, r.MaxNodeMemoryMiB)},
+		{"Relays", r.NodeTime.Relays.String()},
+		{"Gateways", r.NodeTime.Gateways.String()},
 	}
 }
 

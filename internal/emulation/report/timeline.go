@@ -10,6 +10,8 @@ type Period struct {
 	Redundancy
 	CPUCores          float64 `json:"cpu_cores"`
 	HostCPUPercent    float64 `json:"host_cpu_percent"`
+	HostStealPercent  float64 `json:"host_steal_percent"`
+	MaxStallMs        float64 `json:"max_stall_ms"`
 	MaxGapMs          float64 `json:"max_gap_ms"`
 	MaxExtraLatencyMs float64 `json:"max_extra_latency_ms"`
 	SuspicionCount    int     `json:"suspicion_count"`
@@ -34,6 +36,7 @@ func (b builder) summarizePeriod(before, after history.Sample, buckets []history
 		AtSeconds: b.ConvertToSeconds(before.At), DeliveredGbps: computeDeliveredGbps(buckets),
 		MaxExtraLatencyMs: convertToMs(findMaxExtraLatency(buckets)), demandBps: min(before.DemandBps, after.DemandBps),
 	}
+	period.MaxStallMs = convertToMs(b.findMaxStall(history.Interval{Start: before.At, End: after.At}))
 	period.Redundancy = measureRedundancy(before, after)
 	for _, bucket := range buckets {
 		period.MaxGapMs = max(period.MaxGapMs, convertToMs(bucket.MaxGap.Duration()))
@@ -43,9 +46,10 @@ func (b builder) summarizePeriod(before, after history.Sample, buckets []history
 		period.CPUCores += node.computeRate((node.after.CPUTime - node.before.CPUTime).Seconds())
 	}
 	for hostIndex, host := range after.Hosts {
-		earlier := before.Hosts[hostIndex]
-		if busy, idle := host.BusySeconds-earlier.BusySeconds, host.IdleSeconds-earlier.IdleSeconds; busy > 0 && after.At <= b.Run.End {
-			period.HostCPUPercent = max(period.HostCPUPercent, roundToDecimals(100*busy/(busy+idle), 1))
+		if after.At <= b.Run.End {
+			cpuPercent, stealPercent := MeasureHost(before.Hosts[hostIndex], host)
+			period.HostCPUPercent = max(period.HostCPUPercent, cpuPercent)
+			period.HostStealPercent = max(period.HostStealPercent, stealPercent)
 		}
 	}
 	for _, event := range b.LinkEvents {

@@ -54,7 +54,8 @@ func RecordHistory(t testing.TB, path Path, faults ...history.Fault) *history.Hi
 		Snapshots: []history.Snapshot{{Interval: history.Interval{Start: time.Second, End: time.Second}, Streams: []api.Stream{listed}}},
 	}
 	set := runProbes(t, path)
-	h.ProbeRecords, h.Buckets = set.CopyRecords(), set.TakeBuckets()
+	h.ProbeRecords = set.CopyRecords()
+	h.Observations = set.TakeObservations()
 	return h
 }
 

@@ -1,0 +1,104 @@
+package report
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history/historytest"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+)
+
+const ms = time.Millisecond
+
+func TestFailoverIsDividedAtTheFirstDetectionBehindTheFailure(t *testing.T) {
+	h := recordFailover(t)
+	h.LinkEvents = []history.LinkEvent{
+		{At: killedAt + 100*ms, Node: "east", Peer: "r1", State: history.LinkDown},
+		{At: killedAt + 7*ms, Node: "east", Peer: "r1", State: history.LinkBypassed},
+		{At: killedAt + 2*ms, Node: "studio", Peer: "r1", State: history.LinkSuspected},
+		{At: killedAt - 50*ms, Node: "east", Peer: "r1", State: history.LinkSuspected},
+	}
+	if failover := BuildReport(h).Faults[0].Failover; failover.DetectMs.Max != 7 || failover.SubscribeMs.Max != 113 {
+		t.Errorf("the failover is %+v, expected 7 ms to detect and 113 ms to subscribe", failover)
+	}
+	h.Faults[0].Target = "r2"
+	if failover := BuildReport(h).Faults[0].Failover; failover != (Failover{}) {
+		t.Errorf("the failover is %+v, expected none for a relay on the backup path", failover)
+	}
+}
+
+func TestEachFaultHasTheQuantilesOfItsOwnGaps(t *testing.T) {
+	const secondAt = killedAt + time.Second
+	h := historytest.RecordHistory(t, historytest.HoldMessages(killedAt, 200*ms),
+		historytest.NewFault(killedAt, workload.OpPause, "r1"), historytest.NewFault(secondAt, workload.OpResume, "r1"))
+	for index := range 99 {
+		key := uint32(100 + index)
+		h.Streams[0].Subscriptions = append(h.Streams[0].Subscriptions, &history.Subscription{Key: key, Site: "east", IsRemoved: true})
+		gap := history.Interval{Start: killedAt, End: killedAt + time.Duration(index+1)*ms}
+		h.LocalMaxGaps = append(h.LocalMaxGaps, history.LocalMaxGap{Subscription: key, Interval: gap})
+	}
+	faults := BuildReport(h).Faults
+	for index, expected := range []Quantiles{{50, 90, 99, 210}, {10, 10, 10, 10}} {
+		if actual := faults[index].GapQuantilesMs; actual != expected {
+			t.Errorf("the gaps after %s are %v, expected %v", faults[index].Fault, actual, expected)
+		}
+	}
+}
+
+func TestReceiverThatNeverResumesHasTheWorstGap(t *testing.T) {
+	kill := historytest.NewFault(killedAt, workload.OpKill, "r1")
+	r := BuildReport(historytest.RecordHistory(t, historytest.DropMessages(killedAt, time.Hour), kill))
+	if r.Faults[0].GapQuantilesMs.Max != 19990 || r.MaxConnectedGapMs != 19990 || r.ConnectedLostCount != 2000 {
+		t.Errorf("gaps are %v, and %v ms with %d lost while connected, expected 19990 ms and 2000",
+			r.Faults[0].GapQuantilesMs, r.MaxConnectedGapMs, r.ConnectedLostCount)
+	}
+}
+
+func TestGapIsTracedOnlyToStallsOnItsPath(t *testing.T) {
+	newStall := func(node string, offset, duration time.Duration) history.Stall {
+		return history.Stall{Node: node, Interval: history.Interval{Start: killedAt + offset, End: killedAt + offset + duration}}
+	}
+	for _, test := range []struct {
+		stalls            []history.Stall
+		expectedCause     Cause
+		expectedStalledMs float64
+		expectedStalls    []Stall
+	}{
+		{[]history.Stall{newStall("r2", 0, 200*ms), newStall("r1", time.Second, 200*ms)}, CauseUnknown, 0, nil},
+		{[]history.Stall{newStall("east", 0, 20*ms)}, CauseUnknown, 20, []Stall{{"east", 10, 20}}},
+		{
+			[]history.Stall{newStall("studio", 0, 60*ms), newStall("r1", 50*ms, 100*ms)},
+			CauseStall, 150, []Stall{{"r1", 10.05, 100}, {"studio", 10, 60}},
+		},
+	} {
+		h := historytest.RecordHistory(t, historytest.HoldMessages(killedAt, 200*ms))
+		h.Stalls = test.stalls
+		gap := BuildReport(h).WorstGaps[0]
+		if gap.Cause != test.expectedCause || gap.StalledMs != test.expectedStalledMs || !slices.Equal(gap.Stalls, test.expectedStalls) {
+			t.Errorf("the gap is %+v, expected %+v", gap, test)
+		}
+	}
+}
+
+func TestTimeOfNodesAndHostsIsDividedByTheirCounters(t *testing.T) {
+	h := recordFailover(t)
+	const before, after = killedAt - 100*ms, killedAt + 900*ms
+	h.Samples = []history.Sample{
+		{At: before, Hosts: []history.HostSample{{CoreCount: 4}}, Nodes: []history.NodeSample{{ID: "r2", At: before}, {ID: "r3", At: before}, {ID: "east", At: before}}},
+		{At: after, Hosts: []history.HostSample{{CoreCount: 4, BusySeconds: 3, IdleSeconds: 1, StealSeconds: 0.2}}, Nodes: []history.NodeSample{
+			{ID: "r2", At: after, CPUTime: 600 * ms, SendTime: 200 * ms, RunQueueTime: 100 * ms},
+			{ID: "r3", At: after},
+			{ID: "east", At: after, CPUTime: 100 * ms, RunQueueTime: 2 * time.Second},
+		}},
+	}
+	r := BuildReport(h)
+	expected := NodeTime{Relays: TimeSplit{20, 10, 5, 65}, Gateways: TimeSplit{10, 0, 90, 0}, Busiest: TimeSplit{40, 20, 10, 30}, BusiestNodeID: "r2"}
+	if r.NodeTime != expected || r.Faults[0].NodeTime != expected {
+		t.Errorf("the nodes' time is %+v, and %+v at the fault, expected %+v", r.NodeTime, r.Faults[0].NodeTime, expected)
+	}
+	if expected := []Host{{CoreCount: 4, CPUPercent: 75, StealPercent: 5, MaxStealPercent: 5}}; !slices.Equal(r.Hosts, expected) {
+		t.Errorf("hosts are %+v, expected %+v", r.Hosts, expected)
+	}
+}
