@@ -63,6 +63,8 @@ type Engine struct {
 	counters   Counters
 	node       nodeMonitor
 	load       loadMonitor
+	// isBlackhole is the argument of SetBlackhole.
+	isBlackhole bool
 
 	sessions     sessionTable
 	tableHandler TableHandler

@@ -123,9 +123,15 @@ func (e *Engine) receiveSubscribe(now monotime.Time, peer *peer, subscribe wire.
 	}
 }
 
+// SetBlackhole injects a fault for tests: the engine discards each stream packet that a link has accepted, so its links stay up.
+func (e *Engine) SetBlackhole(isBlackhole bool) { e.isBlackhole = isBlackhole }
+
 // receivePacket takes a packet from a parent. A relay forwards it without
 // waiting for order; a receiving gateway releases it in order. A gateway of a pair does both.
 func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPacket) {
+	if s.engine.isBlackhole {
+		return
+	}
 	sequence, upstream := packet.Sequence, s.followUpstream(now, peer, packet.PacketID)
 	if upstream == nil {
 		return

@@ -63,6 +63,9 @@ func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey
 // ListLinks is Engine.ListLinks. Only the event loop may call it.
 func (n *Node) ListLinks() []forwarding.LinkStatus { return n.engine.ListLinks() }
 
+// SetBlackhole is Engine.SetBlackhole. Only the event loop may call it.
+func (n *Node) SetBlackhole(isBlackhole bool) { n.engine.SetBlackhole(isBlackhole) }
+
 // Changes returns a channel that gets a value after a field of the report, other
 // than its measurements, may have changed without an Apply. It serves one receiver.
 func (n *Node) Changes() <-chan struct{} { return n.changes }
