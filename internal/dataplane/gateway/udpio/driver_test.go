@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/net/nettest"
-
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -22,9 +20,11 @@ func newFreeURL(t *testing.T, host string) string {
 func TestDatagramsKeepBytesAndBoundaries(t *testing.T) {
 	for _, host := range []string{"127.0.0.1", "::1"} {
 		t.Run(host, func(t *testing.T) {
-			if host == "::1" && !nettest.SupportsIPv6() {
-				t.Skip("the host has no IPv6")
+			probe, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(host)})
+			if err != nil {
+				t.Skipf("the host lacks the address: %v", err)
 			}
+			probe.Close()
 			driver, url := NewDriver(), newFreeURL(t, host)
 			receiver := gatewaytest.OpenInput(t, driver, url)
 			var messages []string
