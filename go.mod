@@ -46,3 +46,5 @@ require (
 )
 
 ignore node_modules
+
+tool github.com/palomar-broadcast/treecast/test/runtests
