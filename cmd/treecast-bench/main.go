@@ -34,6 +34,7 @@ func main() {
 	root.AddCommand(
 		newPeakCommand("full-rate", "Kill the busiest relay under the first 100 streams of Palomar's peak", peak.Load{StreamCount: 100, RateScale: 1, HasFeeds: true}),
 		newPeakCommand("peak", "Kill the busiest relay under Palomar's peak, at a fifth of its rates", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true}),
+		newPeakCommand("peak-mixed", "Run peak with four message sizes and frame-sized bursts", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, IsMixed: true}),
 		newPeakCommand("peak-without-feeds", "Run peak without standby feeds", peak.Load{StreamCount: 400, RateScale: 0.2}),
 		newPeakCommand("silent", "Measure the CPU time of the peak's streams without data", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, IsSilent: true}),
 		newPeakCommand("cpu-loss", "Run peak, and take half of the cores for 1 s before the kill", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true, CPULossPercent: 50}),

@@ -22,20 +22,24 @@ func newFaultCommand() *cobra.Command {
 		Short: "Apply one fault to a cluster that 'up' runs",
 		Long: `Apply one fault, and print the node, link or risk group that it hit.
 
-  kill, pause, slow, resume, restart   TARGET is a node id, busiest-relay, leader, follower, managers or last
+  kill, pause, slow, restart           TARGET is a node id, busiest-relay, leader, follower, managers or last
+  stall, resume                        TARGET is one of those, or nodes: all relays and gateways
+  blackhole                            TARGET is a relay, busiest-relay or last
   cut, heal                            TARGET is a link, a risk group, busiest-link or last
   cpu-loss                             takes cores from all nodes at once, and needs root or CAP_SYS_NICE
 
-A slow node stops and runs in turn until it is resumed. A cut drops every packet, unless
+A slow node stops and runs in turn until it is resumed, and a stalled one does so at random.
+A blackhole keeps its links up and forwards no stream packet. A cut drops every packet, unless
 a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU.`,
 		Example: `  treecast fault kill busiest-relay --dir /tmp/cluster
   treecast fault restart last --disk empty --dir /tmp/cluster
   treecast fault slow chi --stop-ms 40 --run-ms 40 --dir /tmp/cluster
+  treecast fault stall nodes --stop-ms 30 --run-ms 20 --dir /tmp/cluster
   treecast fault cut duct-7 --dir /tmp/cluster
   treecast fault cut chi:nyc --loss-percent 2 --jitter-ms 5 --dir /tmp/cluster
   treecast fault cpu-loss --cpu-percent 50 --duration-ms 1000 --dir /tmp/cluster`,
 		Args:      cobra.RangeArgs(1, 2),
-		ValidArgs: []string{"kill", "pause", "slow", "resume", "restart", "cut", "heal", "cpu-loss"},
+		ValidArgs: []string{"kill", "pause", "slow", "stall", "blackhole", "resume", "restart", "cut", "heal", "cpu-loss"},
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if len(arguments) > 1 {
 				flags.fault.Target = arguments[1]
@@ -45,8 +49,8 @@ a flag selects loss, jitter, reordering, duplication, a lower capacity or an MTU
 	}
 	cmd.Flags().StringVar(&flags.directory, "dir", "", "`directory` of the cluster")
 	cmd.Flags().StringVar((*string)(&flags.fault.Disk), "disk", "", "`data` that a restarted node finds: keep, empty or stale (default keep)")
-	cmd.Flags().Float64Var(&flags.fault.StopMs, "stop-ms", 0, "`milliseconds` for which a slow node stops")
-	cmd.Flags().Float64Var(&flags.fault.RunMs, "run-ms", 0, "`milliseconds` for which a slow node runs")
+	cmd.Flags().Float64Var(&flags.fault.StopMs, "stop-ms", 0, "`milliseconds` for which a slow node stops, or a stalled one at most")
+	cmd.Flags().Float64Var(&flags.fault.RunMs, "run-ms", 0, "`milliseconds` for which a slow node runs, or a stalled one on average")
 	cmd.Flags().Float64Var(&flags.fault.CPUPercent, "cpu-percent", 0, "`percentage` of the cores that a cpu-loss takes")
 	cmd.Flags().Float64Var(&flags.fault.DurationMs, "duration-ms", 0, "`milliseconds` that a cpu-loss lasts")
 	cmd.Flags().BoolVar(&flags.fault.OneWay, "one-way", false, "cut only the direction from a to b")

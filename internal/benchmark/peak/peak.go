@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
+	"github.com/palomar-broadcast/treecast/internal/benchmark/relayload"
 	"github.com/palomar-broadcast/treecast/internal/emulation/cpuloss"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -26,6 +27,8 @@ type Load struct {
 	HasFeeds  bool
 	// IsSilent stops each sender as soon as it has started, and leaves out the kill of the busiest relay.
 	IsSilent bool
+	// IsMixed gives the streams four message sizes, and makes their senders emit each frame at once.
+	IsMixed bool
 	// CPULossPercent is the share of the cores that is lost at the end of the warm-up.
 	CPULossPercent float64
 }
@@ -82,7 +85,10 @@ func (o Options) buildEmulation() (emulate.Options, error) {
 	}
 	var events []workload.Event
 	last := workload.Event{Op: workload.OpKill, Fault: workload.Fault{Target: workload.TargetBusiestRelay}}
-	for _, create := range creates[:o.StreamCount] {
+	for index, create := range creates[:o.StreamCount] {
+		if o.IsMixed {
+			create.Traffic = selectMixedTraffic(index)
+		}
 		if events = append(events, create); o.IsSilent {
 			const silentFactor = 1e-9 // puts minutes between two messages
 			last = workload.Event{AtSeconds: create.AtSeconds, Op: workload.OpOverload, ID: create.ID, Factor: silentFactor}
@@ -94,4 +100,14 @@ func (o Options) buildEmulation() (emulate.Options, error) {
 		Binary: o.Binary, ReportPath: o.ReportPath,
 		Topology: topology.ScaleCapacities(network, o.RateScale), Events: workload.ScaleRates(append(events, last), o.RateScale),
 	}, nil
+}
+
+// selectMixedTraffic gives consecutive streams every combination of a common message size and a common frame rate.
+func selectMixedTraffic(streamIndex int) workload.Traffic {
+	sizes := relayload.GetCommonSizes()
+	framesPerSecond := []float64{25, 29.97, 50, 59.94}
+	return workload.Traffic{
+		MessageBytes:    new(sizes[streamIndex%len(sizes)]),
+		FrameIntervalMs: new(1000 / framesPerSecond[streamIndex/len(sizes)%len(framesPerSecond)]),
+	}
 }

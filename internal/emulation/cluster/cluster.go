@@ -20,6 +20,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -72,7 +73,7 @@ type Cluster struct {
 // Start launches a cluster and returns when it accepts streams. The caller must call Stop.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{logger: options.Logger, managers: map[string]*client.Client{}}
-	c.faults.stoppedNodes = map[string]bool{}
+	c.faults.latestOps = map[string]workload.Op{}
 	if err := c.launch(ctx, options); err != nil {
 		c.Stop()
 		return nil, err

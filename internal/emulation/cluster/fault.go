@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // faultState is what the resolution of a symbolic target remembers of earlier faults.
@@ -26,8 +27,8 @@ type faultState struct {
 	// network is the latest topology.
 	network            api.Topology
 	lastNode, lastLink string
-	// stoppedNodes holds the nodes that a fault has killed or paused.
-	stoppedNodes map[string]bool
+	// latestOps holds the latest fault of each node.
+	latestOps map[string]workload.Op
 	// snapshot is the latest listing. It selects the busiest relay and link while no manager answers.
 	snapshot history.Snapshot
 }
@@ -50,6 +51,11 @@ func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault,
 			return nil, err
 		}
 	}
+	if fault.Op.IsNodeFault() {
+		if err := fault.CheckNodeTarget(fault.Op, c.faults.network); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnknownTarget, err)
+		}
+	}
 	if fault.StartsFailure() {
 		fault.StreamCount = countCarriedStreams(workload.FindScope(c.faults.network, fault.Target), c.faults.snapshot.Streams)
 	}
@@ -61,6 +67,8 @@ func (c *Cluster) resolveAndApplyFault(ctx context.Context, fault history.Fault,
 		return c.applyCPULoss(ctx, fault)
 	case fault.Target == workload.TargetManagers:
 		return c.applyNodeFaults(ctx, fault, slices.Sorted(maps.Keys(c.managers))...)
+	case fault.Target == workload.TargetNodes:
+		return c.applyToAllNodes(ctx, fault)
 	case fault.Op.IsNodeFault():
 		return c.applyNodeFaults(ctx, fault, fault.Target)
 	}
@@ -83,7 +91,7 @@ func (c *Cluster) applyNodeFaults(ctx context.Context, fault history.Fault, node
 	for index, id := range nodeIDs {
 		if errs[index] == nil {
 			c.faults.lastNode = fault.Target
-			c.faults.stoppedNodes[id] = fault.Op == workload.OpKill || fault.Op == workload.OpPause
+			c.faults.latestOps[id] = fault.Op
 			nodeFault := fault
 			nodeFault.At, nodeFault.Target = times[index], id
 			applied = append(applied, nodeFault)
@@ -91,6 +99,22 @@ func (c *Cluster) applyNodeFaults(ctx context.Context, fault history.Fault, node
 	}
 	slices.SortFunc(applied, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
 	return applied, errors.Join(errs...)
+}
+
+// applyToAllNodes applies fault to workload.TargetNodes, and returns it as one fault with the time of the first node.
+func (c *Cluster) applyToAllNodes(ctx context.Context, fault history.Fault) ([]history.Fault, error) {
+	var nodeIDs []string
+	for _, node := range topology.ListNodes(c.faults.network) {
+		if _, isLaunched := c.hostIndices[node.ID]; isLaunched && !(history.Fault{Op: c.faults.latestOps[node.ID]}).StartsFailure() {
+			nodeIDs = append(nodeIDs, node.ID)
+		}
+	}
+	applied, err := c.applyNodeFaults(ctx, fault, nodeIDs...)
+	if len(applied) == 0 {
+		return nil, cmp.Or(err, errors.New("every relay and gateway has another fault"))
+	}
+	fault.At = applied[0].At
+	return []history.Fault{fault}, err
 }
 
 // applyCPULoss starts fault on all hosts at once. Its time is that of the last host.

@@ -57,7 +57,7 @@ func (c *Cluster) resolveTarget(ctx context.Context, op workload.Op, target stri
 		return c.waitForLeader(ctx)
 	case workload.TargetFollower:
 		return c.findFollower(ctx)
-	case workload.TargetManagers:
+	case workload.TargetManagers, workload.TargetNodes:
 		return target, nil
 	case workload.TargetLast:
 		if target = c.faults.lastNode; op.IsLinkFault() {
@@ -118,7 +118,9 @@ func (c *Cluster) waitForSnapshot(ctx context.Context) bool {
 }
 
 func (c *Cluster) listRunningManagers() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.managers)), func(id string) bool { return c.faults.stoppedNodes[id] })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.managers)), func(id string) bool {
+		return c.faults.latestOps[id] == workload.OpKill || c.faults.latestOps[id] == workload.OpPause
+	})
 }
 
 // listReplicaStatuses returns the own view of each replica that answers.

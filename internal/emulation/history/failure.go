@@ -60,11 +60,13 @@ type Timeline struct {
 	QuorumLosses []Interval
 	// CPULosses holds the times in which all hosts lacked some of their cores.
 	CPULosses []Interval
+	// StallFaults holds the stall faults of relays and gateways. They are not among Failures, so they suspend no promise.
+	StallFaults []Failure
 }
 
 // BuildTimeline derives the failures from the faults.
 func (h *History) BuildTimeline() Timeline {
-	var timeline Timeline
+	timeline := Timeline{StallFaults: h.listStallFaults()}
 	for _, failure := range h.listFailures() {
 		if failure.Component != ComponentManager {
 			failure.RecoveredAt = h.findRecovery(failure)
@@ -87,9 +89,10 @@ func (t Timeline) HasCPULoss(interval Interval) bool {
 	return slices.ContainsFunc(t.CPULosses, interval.Extend(CPURecoveryTime, 0).Overlaps)
 }
 
-// HasFailure reports whether the extent of a failure or of a CPU loss overlaps interval.
+// HasFailure reports whether the extent of a failure, a stall fault or a CPU loss overlaps interval.
 func (t Timeline) HasFailure(interval Interval) bool {
-	return t.HasCPULoss(interval) || slices.ContainsFunc(t.Failures, func(failure Failure) bool { return failure.Extent().Overlaps(interval) })
+	isOverlapping := func(failure Failure) bool { return failure.Extent().Overlaps(interval) }
+	return t.HasCPULoss(interval) || slices.ContainsFunc(t.Failures, isOverlapping) || slices.ContainsFunc(t.StallFaults, isOverlapping)
 }
 
 // HasQuorum reports whether most managers ran throughout interval.

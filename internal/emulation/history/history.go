@@ -137,13 +137,14 @@ type Fault struct {
 	At time.Duration
 	Op workload.Op
 	workload.Fault
-	// StreamCount is the number of streams that a kill, pause, slow or cut found on its target.
+	// StreamCount is the number of streams that a kill, pause, slow, blackhole or cut found on its target.
 	StreamCount int
 }
 
 // StartsFailure reports whether the fault's target stays failed until the next operation on it.
 func (f Fault) StartsFailure() bool {
-	return f.Op == workload.OpKill || f.Op == workload.OpPause || f.Op == workload.OpSlow || f.Op == workload.OpCut
+	return f.Op == workload.OpKill || f.Op == workload.OpPause || f.Op == workload.OpSlow ||
+		f.Op == workload.OpBlackhole || f.Op == workload.OpCut
 }
 
 // UnappliedFault is a fault of the workload that could not be applied.

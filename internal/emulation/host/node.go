@@ -92,15 +92,26 @@ func (n *node) applyFault(fault NodeFault, clock probe.Clock) (time.Duration, er
 		err := current.setPaused(fault.Op == workload.OpPause)
 		if errors.Is(err, os.ErrProcessDone) {
 			err = fmt.Errorf("%s is down; only restart brings it back", n.id)
-		} else if fault.Op == workload.OpSlow {
-			n.dutyCycle.start(current, fault.StopTime, fault.RunTime)
+		} else if fault.Op == workload.OpSlow || fault.Op == workload.OpStall {
+			n.dutyCycle.start(current, fault)
 		}
+		n.setBlackhole(err == nil && fault.Op == workload.OpBlackhole)
 		return at, err
 	}
-	if current.stop(syscall.SIGKILL); fault.Op == workload.OpRestart {
+	current.stop(syscall.SIGKILL)
+	n.setBlackhole(false)
+	if fault.Op == workload.OpRestart {
 		return at, n.startProcess(fault.Disk)
 	}
 	return at, nil
+}
+
+// setBlackhole requires the mutex.
+func (n *node) setBlackhole(isBlackhole bool) {
+	if n.settings.IsBlackhole != isBlackhole {
+		n.settings.IsBlackhole = isBlackhole
+		n.sendSettings()
+	}
 }
 
 func (n *node) changeSettings(change func(*instrument.Settings)) {

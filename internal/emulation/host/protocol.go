@@ -28,7 +28,7 @@ const (
 	ReserveAddress procedure.Method[procedure.None, string] = "ReserveAddress"
 	// StartNode starts a node for the first time.
 	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
-	// ApplyNodeFault kills, pauses, slows, resumes or restarts a node, and returns when it began to.
+	// ApplyNodeFault applies a fault to a node, and returns when it began.
 	ApplyNodeFault procedure.Method[NodeFault, time.Duration] = "ApplyNodeFault"
 	// ApplyCPULoss takes cores from all processes of the host, and returns when it began to.
 	ApplyCPULoss procedure.Method[CPULoss, time.Duration] = "ApplyCPULoss"
@@ -74,7 +74,7 @@ type NodeFault struct {
 	ID   string
 	Op   workload.Op
 	Disk workload.Disk
-	// StopTime and RunTime are the duty cycle of a slow node.
+	// StopTime and RunTime are the duty cycle of a slow or stalled node.
 	StopTime, RunTime time.Duration
 }
 

@@ -29,8 +29,9 @@ type service struct {
 	id      string
 	network *wan.Network
 
-	mutex   sync.Mutex
-	version uint64
+	mutex       sync.Mutex
+	version     uint64
+	isBlackhole bool
 
 	// configured is closed when the next five fields are set.
 	configured chan struct{}
@@ -94,15 +95,21 @@ func (s *service) Configure(settings Settings, _ *procedure.None) error {
 		s.options, s.clock = settings.StartOptions, probe.NewClock(settings.ClockOrigin)
 		s.startedAt, s.probes = s.clock.Now(), probe.NewSet(s.clock)
 		s.events = newEventLog(s.id, s.clock)
-		defer close(s.configured)
 	}
-	s.version = settings.Version
 	s.network.SetLinks(settings.Links)
 	for peer, conditions := range settings.Conditions {
 		s.network.SetConditions(peer, conditions)
 	}
 	s.probes.SetRates(settings.Rates)
-	return nil
+	if s.version == 0 {
+		close(s.configured)
+	}
+	s.version = settings.Version
+	if settings.IsBlackhole == s.isBlackhole {
+		return nil
+	}
+	s.isBlackhole = settings.IsBlackhole
+	return s.executeOnLoop(func() { s.node.SetBlackhole(settings.IsBlackhole) })
 }
 
 func (s *service) CopyProbeRecords(_ procedure.None, records *history.ProbeRecords) error {

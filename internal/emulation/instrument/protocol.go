@@ -49,6 +49,8 @@ type Settings struct {
 	// Conditions holds the faults of the link from each peer that has ever had one.
 	Conditions map[string]wan.Conditions
 	Rates      probe.Rates
+	// IsBlackhole is the argument of node.Node.SetBlackhole.
+	IsBlackhole bool
 }
 
 // Measurement is the response of Measure.

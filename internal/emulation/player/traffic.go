@@ -19,6 +19,7 @@ type traffic struct {
 	*player
 	record              *history.Stream
 	sender              host.Sender
+	shape               workload.Traffic
 	inputURL            string
 	hasOutsideReceivers bool
 	receivers           map[string]receiver // by gateway id
@@ -42,7 +43,7 @@ func (p *player) openTraffic(ctx context.Context, create workload.Event) *traffi
 	source, _ := p.graph.ResolveSources(create.Spec.Source, "")
 	record.Spec.Source = p.graph.NodeID(source)
 	t := &traffic{
-		player: p, record: record, receivers: map[string]receiver{}, factor: 1,
+		player: p, record: record, receivers: map[string]receiver{}, factor: 1, shape: create.Traffic,
 		sender: host.Sender{Site: record.Spec.Source, Stream: record.Key}, inputURL: probe.FormatInputURL(record.Key),
 	}
 	if t.hasOutsideReceivers, t.sender.IsOutside = p.outside.selectStream(create); t.sender.IsOutside {
@@ -179,7 +180,10 @@ func (t *traffic) setSendingRate(ctx context.Context, rateMbps float64) {
 	t.sendingMbps = rateMbps
 	// Admission rounds to whole bit/s, and the sender must not exceed the result.
 	rateBps := int64(rateMbps * bpsPerMbps)
-	rate := probe.Rate{StreamBps: float64(rateBps), Factor: t.factor, Bursts: t.bursts}
+	rate := probe.Rate{
+		StreamBps: float64(rateBps), Factor: t.factor, Bursts: t.bursts,
+		MessageBytes: t.shape.GetMessageBytes(), FrameInterval: t.shape.GetFrameInterval(),
+	}
 	t.abortOnError(ctx, host.SetRate.Send(ctx, t.cluster.FindHost(t.sender.Site), host.SenderRate{Sender: t.sender, Rate: rate}))
 
 	demandBps := rateBps * int64(len(t.receivers))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 // A message is a header and a body:
@@ -24,8 +25,8 @@ const (
 	// MessageSize is the size of seven MPEG-TS packets.
 	MessageSize = 1316
 	// MinMessageSize and MaxMessageSize bound Rate.MessageBytes.
-	MinMessageSize = headerSize
-	MaxMessageSize = 1472
+	MinMessageSize = workload.MinMessageBytes
+	MaxMessageSize = workload.MaxMessageBytes
 
 	streamOffset   = 4
 	sequenceOffset = 8

@@ -94,6 +94,29 @@ func TestSenderKeepsItsRateWithOtherMessageSizes(t *testing.T) {
 	}
 }
 
+func TestFramedSenderEmitsEachFrameAtOnceAndKeepsItsRate(t *testing.T) {
+	const frameInterval, messageBytes, messagesPerFrame = 40 * time.Millisecond, 1000, 20
+	set := NewSet(Clock{})
+	set.SetRates(Rates{testStream: {StreamBps: 4e6, Factor: 1, MessageBytes: messageBytes, FrameInterval: frameInterval}})
+	opened := set.openSender(0, testStream)
+	firstFrameAt := opened.emitMessages(0, nil)
+	now := opened.emitMessages(firstFrameAt, func(monotime.Time, []byte) bool { return true })
+	for range 100 {
+		sentBytes := 0
+		next := opened.emitMessages(now, func(dueAt monotime.Time, message []byte) bool {
+			sentBytes += len(message)
+			return dueAt == now
+		})
+		if sentBytes != messagesPerFrame*messageBytes || next != now.Add(frameInterval) {
+			t.Fatalf("a frame has %d bytes, and the next follows after %v", sentBytes, next.Sub(now))
+		}
+		now = next
+	}
+	if record := opened.record; record.CompliantDropCount != 0 || record.MaxSpacing != frameInterval {
+		t.Errorf("record is %+v, expected every message at the time of its frame, and that spacing", record)
+	}
+}
+
 func TestBurstsEmptyTheTokenBucketAndNeverExceedIt(t *testing.T) {
 	const rateBps, depth, messageBits = 4e6, time.Second, 8 * MessageSize
 	for _, test := range []struct {

@@ -23,6 +23,8 @@ type Rate struct {
 	MessageBytes int
 	// MinMessageBytes, if positive, gives each message a uniformly random size from it to MessageBytes.
 	MinMessageBytes int
+	// FrameInterval, if positive, delays each message to the end of its frame, so that a whole frame is due at once.
+	FrameInterval time.Duration
 }
 
 // Bursts tells a sender when to send all that its token bucket holds. The zero value sends no burst.
@@ -43,8 +45,8 @@ type sender struct {
 	rate    Rate
 	size    int
 	spacing time.Duration
-	// sentAt is the scheduled time of the previous message.
-	sentAt monotime.Time
+	// sentAt is the time of the previous message on the even schedule, and dueAt is the end of its frame.
+	sentAt, dueAt monotime.Time
 	// cost is the time in which the token bucket gains one message, and bucketFullAt is when it is full again.
 	cost         time.Duration
 	bucketFullAt monotime.Time
@@ -68,8 +70,9 @@ func (s *sender) emitMessages(now monotime.Time, offer offerFunc) monotime.Time 
 		return monotime.Never
 	}
 	s.sentAt = max(s.sentAt, now.Add(-MaxBacklog-s.spacing))
-	for s.sentAt.Add(s.spacing) <= now {
+	for dueAt := s.getNextDueTime(); dueAt <= now; dueAt = s.getNextDueTime() {
 		s.sentAt = s.sentAt.Add(s.spacing)
+		s.dueAt = dueAt
 		s.emitMessage(offer)
 		if s.rate.Bursts.Depth > 0 {
 			s.emitDueBurst(offer)
@@ -78,16 +81,27 @@ func (s *sender) emitMessages(now monotime.Time, offer offerFunc) monotime.Time 
 			s.setMessageSize(s.rate.MinMessageBytes + s.random.IntN(s.rate.MessageBytes-s.rate.MinMessageBytes+1))
 		}
 	}
-	return s.sentAt.Add(s.spacing)
+	return s.getNextDueTime()
+}
+
+func (s *sender) getNextDueTime() monotime.Time {
+	dueAt := s.sentAt.Add(s.spacing)
+	if s.rate.FrameInterval == 0 {
+		return dueAt
+	}
+	// Each stream's frames have their own phase, as those of independent encoders do.
+	const phasePerKey = 7_919_003 * time.Nanosecond
+	phase := time.Duration(s.record.Stream) * phasePerKey
+	return dueAt.Add((s.rate.FrameInterval - (s.set.clock.ConvertTime(dueAt)+phase)%s.rate.FrameInterval) % s.rate.FrameInterval)
 }
 
 func (s *sender) emitMessage(offer offerFunc) (isAccepted bool) {
 	message := s.set.buffer[:s.size]
-	encodeMessage(message, header{s.record.Stream, s.record.Next, s.set.clock.ConvertTime(s.sentAt), s.rate.isOverload()})
-	switch isAccepted = offer(s.sentAt, message); {
+	encodeMessage(message, header{s.record.Stream, s.record.Next, s.set.clock.ConvertTime(s.dueAt), s.rate.isOverload()})
+	switch isAccepted = offer(s.dueAt, message); {
 	case isAccepted:
 		s.record.Next.Sequence++
-		s.bucketFullAt = max(s.bucketFullAt, s.sentAt).Add(s.cost)
+		s.bucketFullAt = max(s.bucketFullAt, s.dueAt).Add(s.cost)
 	case s.rate.isOverload():
 		s.record.OverloadDropCount++
 	default:
@@ -99,11 +113,11 @@ func (s *sender) emitMessage(offer offerFunc) (isAccepted bool) {
 // emitDueBurst empties the token bucket if a burst is due. It skips a burst that
 // is overdue by more than MaxBacklog, such as one from before a restart of the gateway.
 func (s *sender) emitDueBurst(offer offerFunc) {
-	bursts, at := s.rate.Bursts, s.set.clock.ConvertTime(s.sentAt)
+	bursts, at := s.rate.Bursts, s.set.clock.ConvertTime(s.dueAt)
 	if at < s.nextBurstAt {
 		return
 	}
-	for isSending := at-s.nextBurstAt <= MaxBacklog+s.spacing; isSending && s.bucketFullAt.Sub(s.sentAt)+s.cost <= bursts.Depth; {
+	for isSending := at-s.nextBurstAt <= MaxBacklog+s.spacing; isSending && s.bucketFullAt.Sub(s.dueAt)+s.cost <= bursts.Depth; {
 		isSending = s.emitMessage(offer)
 	}
 	if s.nextBurstAt = history.Never; bursts.Interval > 0 {
@@ -136,6 +150,9 @@ func (s *sender) setMessageSize(maxSize int) {
 	s.size = int(min(max(deliveredBytesPerSecond*history.MaxMessageSpacing.Seconds(), headerSize), float64(maxSize)))
 	s.spacing, s.cost = s.computeMessageTime(rate.StreamBps*rate.Factor), s.computeMessageTime(rate.StreamBps)
 	s.record.MaxSpacing = max(s.record.MaxSpacing, s.spacing)
+	if frame := rate.FrameInterval; frame > 0 {
+		s.record.MaxSpacing = max(s.record.MaxSpacing, (s.spacing + frame - 1).Truncate(frame))
+	}
 }
 
 func (s *sender) computeMessageTime(rateBps float64) time.Duration {

@@ -102,3 +102,20 @@ func TestTimeOfNodesAndHostsIsDividedByTheirCounters(t *testing.T) {
 		t.Errorf("hosts are %+v, expected %+v", r.Hosts, expected)
 	}
 }
+
+func TestStallExplainsALinkThatGoesDownOnlyIfAStopCanOutlastTheTimeout(t *testing.T) {
+	for stopMs, expectedCount := range map[float64]int{30: 2, 100: 1} {
+		stall := historytest.NewFault(killedAt, workload.OpStall, "r1")
+		stall.StopMs = stopMs
+		h := historytest.RecordHistory(t, historytest.DeliverAll, stall, historytest.NewFault(2*killedAt, workload.OpResume, "r1"))
+		h.LinkEvents = []history.LinkEvent{
+			{At: killedAt + ms, Node: "east", Peer: "r1", State: history.LinkSuspected},
+			{At: killedAt + time.Second, Node: "east", Peer: "r1", State: history.LinkDown},
+			{At: 2*killedAt + 5*time.Second, Node: "east", Peer: "r1", State: history.LinkDown},
+		}
+		if r := BuildReport(h); r.FalseFailoverCount != expectedCount || r.FalseSuspicionCount != 0 {
+			t.Errorf("stop_ms %v: %d false failovers and %d false suspicions, expected %d and 0",
+				stopMs, r.FalseFailoverCount, r.FalseSuspicionCount, expectedCount)
+		}
+	}
+}

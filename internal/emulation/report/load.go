@@ -97,7 +97,7 @@ func computeDeliveredGbps(buckets []history.Bucket) float64 {
 	return float64(deliveredBytes) / bytesPerGigabit / (float64(len(buckets)) * history.BucketDuration.Seconds())
 }
 
-// sumNodeCounters leaves out the lateness and the overflows that a pause of the node itself caused.
+// sumNodeCounters leaves out the lateness and the overflows that a pause or a stall fault of the node itself caused.
 func (b builder) sumNodeCounters(load *Load) {
 	latest := map[string]history.NodeSample{}
 	for _, sample := range b.Samples {
@@ -109,7 +109,8 @@ func (b builder) sumNodeCounters(load *Load) {
 			interval := history.Interval{Start: previous.At, End: node.At}
 			load.LinkDropCount += node.LinkDropCount - previous.LinkDropCount
 			load.MaxNodeMemoryMiB = max(load.MaxNodeMemoryMiB, node.ResidentBytes>>20)
-			if node.At < b.Run.Start || slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
+			isStalled := b.timeline.FindMaxStop(interval, node.ID) > 0
+			if node.At < b.Run.Start || isStalled || slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
 				return failure.ID == node.ID && failure.Extent().Overlaps(interval)
 			}) {
 				continue

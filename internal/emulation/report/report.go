@@ -7,9 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -126,8 +128,11 @@ func (r *Report) countFalseDetections(b builder) {
 		isExplained := b.timeline.HasCPULoss(history.Interval{Start: event.At, End: event.At}) || slices.ContainsFunc(b.timeline.Failures, func(failure history.Failure) bool {
 			return failure.Extent().Contains(event.At) && failure.AffectsLink(event.Node, event.Peer)
 		})
+		peerID, _ := nodeapi.SplitLinkKey(event.Peer)
+		maxStop := b.timeline.FindMaxStop(history.Interval{Start: event.At, End: event.At}, event.Node, peerID)
 		switch {
 		case isExplained || !b.Run.Contains(event.At):
+		case maxStop >= plan.DetectionTime || (maxStop > 0 && event.State == history.LinkSuspected):
 		case event.State == history.LinkSuspected:
 			r.FalseSuspicionCount++
 		case event.State == history.LinkDown:

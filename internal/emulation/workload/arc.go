@@ -54,11 +54,12 @@ type Scope struct {
 	IsLink bool
 }
 
-// FindScope resolves a node id, a link id, the Name of an arc or a risk group. The result is empty for any other target.
+// FindScope resolves a node id, a link id, the Name of an arc, a risk group or TargetNodes.
+// The result is empty for any other target.
 func FindScope(network api.Topology, target string) Scope {
 	var scope Scope
 	for _, node := range topology.ListNodes(network) {
-		if node.ID == target || slices.Contains(node.RiskGroups, target) {
+		if node.ID == target || target == TargetNodes || slices.Contains(node.RiskGroups, target) {
 			scope.NodeIDs = append(scope.NodeIDs, node.ID)
 		}
 	}
@@ -78,7 +79,7 @@ func FindScope(network api.Topology, target string) Scope {
 // IsCutTarget reports whether target names a link or a risk group of network.
 func IsCutTarget(network api.Topology, target string) bool {
 	scope := FindScope(network, target)
-	return len(scope.Arcs) > 0 && !slices.Contains(scope.NodeIDs, target)
+	return len(scope.Arcs) > 0 && target != TargetNodes && !slices.Contains(scope.NodeIDs, target)
 }
 
 // IsOnTree reports whether one of the arcs is on a plan's tree.

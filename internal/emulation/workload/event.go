@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -23,10 +24,14 @@ const (
 	OpKill     Op = "kill"
 	OpPause    Op = "pause"
 	OpSlow     Op = "slow"
-	OpResume   Op = "resume"
-	OpRestart  Op = "restart"
-	OpCut      Op = "cut"
-	OpHeal     Op = "heal"
+	// OpStall stops a node at random times, as a busy hypervisor does.
+	OpStall Op = "stall"
+	// OpBlackhole makes a relay keep its links up and forward no stream packet.
+	OpBlackhole Op = "blackhole"
+	OpResume    Op = "resume"
+	OpRestart   Op = "restart"
+	OpCut       Op = "cut"
+	OpHeal      Op = "heal"
 	// OpCPULoss takes CPU time from all nodes at once.
 	OpCPULoss Op = "cpu-loss"
 )
@@ -43,7 +48,8 @@ func (op Op) IsRequest() bool { return op == OpCreate || op == OpUpdate || op ==
 
 // IsNodeFault reports whether the operation acts on a process.
 func (op Op) IsNodeFault() bool {
-	return op == OpKill || op == OpPause || op == OpSlow || op == OpResume || op == OpRestart
+	return op == OpKill || op == OpPause || op == OpSlow || op == OpStall || op == OpBlackhole ||
+		op == OpResume || op == OpRestart
 }
 
 // IsLinkFault reports whether the operation acts on a link.
@@ -62,6 +68,8 @@ type Event struct {
 	ID string
 	// Spec is the request of a create.
 	Spec api.StreamSpec
+	// Traffic describes the sender of a create.
+	Traffic Traffic
 	// Patch is the request of an update.
 	Patch api.StreamPatch
 	Booking
@@ -90,7 +98,7 @@ func (e Event) validate() error {
 	case e.ID == "":
 		return errors.New("id is missing")
 	case e.Op == OpCreate:
-		return validateSpec(e.Spec)
+		return cmp.Or(validateSpec(e.Spec), e.Traffic.validate(e.Spec))
 	case e.Op == OpUpdate && e.Patch.RateMbps != nil:
 		return validateRate(*e.Patch.RateMbps)
 	case e.Op == OpOverload && (e.Factor <= 0 || e.Factor > MaxOverloadFactor):

@@ -122,7 +122,8 @@ func bindDocument(event *Event) (any, error) {
 			streamHeader
 			*api.StreamSpec
 			*Booking
-		}{header, &event.Spec, &event.Booking}, nil
+			*Traffic
+		}{header, &event.Spec, &event.Booking, &event.Traffic}, nil
 	case OpUpdate:
 		return &struct {
 			streamHeader
@@ -141,12 +142,12 @@ func bindDocument(event *Event) (any, error) {
 			streamHeader
 			IntervalSeconds *float64 `json:"interval_s"`
 		}{header, &event.IntervalSeconds}, nil
-	case OpKill, OpPause, OpSlow, OpResume, OpRestart, OpCut, OpHeal, OpCPULoss:
+	case OpKill, OpPause, OpSlow, OpStall, OpBlackhole, OpResume, OpRestart, OpCut, OpHeal, OpCPULoss:
 		return &struct {
 			eventHeader
 			*Fault
 			After *optionalID `json:"after,omitzero"`
 		}{header.eventHeader, &event.Fault, (*optionalID)(&event.After)}, nil
 	}
-	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, burst, kill, pause, slow, resume, restart, cut, heal or cpu-loss", event.Op)
+	return nil, fmt.Errorf("op is %.100q, must be create, update, delete, overload, burst, %s", event.Op, faultOpNames)
 }

@@ -52,7 +52,10 @@ func newKnownIDs(network api.Topology) knownIDs {
 		network: network,
 		sites:   map[string]bool{},
 		streams: map[string]bool{},
-		targets: map[string]bool{TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true, TargetManagers: true},
+		targets: map[string]bool{
+			TargetBusiestRelay: true, TargetBusiestLink: true, TargetLeader: true, TargetFollower: true,
+			TargetManagers: true, TargetNodes: true,
+		},
 	}
 	for _, id := range ListManagerIDs(network) {
 		known.targets[id] = true
@@ -79,6 +82,9 @@ func (k knownIDs) checkFault(event Event) error {
 		return newCutTargetError(event.Op, target)
 	case event.Op.IsNodeFault() && IsCutTarget(k.network, target):
 		return fmt.Errorf("target of %s is %q, must be a node; cut takes a link or a risk group", event.Op, target)
+	case event.Op == OpBlackhole && k.targets[target] && target != TargetLast:
+		k.targets[TargetLast] = true
+		return event.Fault.CheckNodeTarget(event.Op, k.network)
 	case k.targets[target] || IsCutTarget(k.network, target):
 		k.targets[TargetLast] = true
 		return nil
