@@ -29,7 +29,7 @@ var managerIDs = []string{"manager-1", "manager-2", "manager-3"}
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
 func TestStoredDataOfEachReleaseOpensWhole(t *testing.T) {
-	for clusterVersion, commit := range []string{"c0872c7", "79b422b", "78c6add"} {
+	for clusterVersion, commit := range []string{"c0872c7", "79b422b", "78c6add", "dbaeebd"} {
 		t.Run(commit, func(t *testing.T) {
 			checkFixture(extractFixture(t, "testdata/"+commit+".tar.gz", uint32(clusterVersion)))
 		})

@@ -8,6 +8,7 @@
 # Each manager has a snapshot and a log tail. The keys protect nothing.
 # A release after c0872c7 also gets a pair, bookings, a history, spooled records and a playout checkpoint.
 # One with cluster version 2 also gets a take, a resumed receiver and a second maintenance window.
+# One with version 3 also gets a URL that has moved from a site's key to a gateway's, and the idempotency keys of all changes.
 set -euo pipefail
 treecast=$(realpath "$1") archive=$(realpath "$2")
 cd "$(mktemp -d)"
@@ -82,6 +83,10 @@ if "$treecast" status --json | grep -E '"cluster_version": ?[2-9]' > /dev/null; 
   run_command stream suspend match --receivers west
   run_command stream resume match --receivers west
   run_command link drain west:r1 --start +7h --end +8h --allow-exposed
+fi
+if "$treecast" status --json | grep -E '"cluster_version": ?[3-9]' > /dev/null; then
+  run_command stream create moved --source west --receivers north --rate-mbps 1 --output north=udp://127.77.2.4:29008 --wait
+  run_command stream update moved --remove-outputs north --output north-a=udp://127.77.2.4:29008 --wait
 fi
 sleep 8 # Nodes save their tables within 7.5 s.
 
