@@ -35,17 +35,58 @@ treecast link drain nyc:chi --start +5h --end +6h --allow-exposed
 for delay in 0.1 2.5 0.1 0.1 0.1 0.1 0.1; do echo message > /dev/udp/192.0.2.31/5030; sleep $delay; done
 treecast stream delete interrupted --wait`
 
-func TestReleasedBuildIsUpgradedAndRolledBackOnAir(t *testing.T) { runUpgradeAndRollback(t, "79b422b") }
-
-func TestClusterVersion2IsUpgradedAndRolledBackOnAir(t *testing.T) {
-	runUpgradeAndRollback(t, "78c6add")
+// nodeSet is a part of the nodes of releaseTopology. Spaces separate the ids in a list.
+type nodeSet struct {
+	managers, relays, pairedGateways string
+	hasSingleGateway                 bool
 }
 
-func runUpgradeAndRollback(t *testing.T, releasedCommit string) {
-	releasedBinaryVariable := releasedBinaryPrefix + releasedCommit
+// upgradePlan is an upgrade from a released build, in two steps with faults between them.
+type upgradePlan struct {
+	commit                string
+	firstNodes, lastNodes nodeSet
+	killedRelays          []string
+	// isLoaded adds the streams of a load.
+	isLoaded bool
+}
+
+func newPlanForOlderRelease(commit string) upgradePlan {
+	return upgradePlan{
+		commit:       commit,
+		firstNodes:   nodeSet{"manager-1 manager-2", "chi", "studio-a east-b", false},
+		lastNodes:    nodeSet{"manager-3", "nyc dfw", "studio-b east-a", true},
+		killedRelays: []string{"dfw", "chi"},
+	}
+}
+
+func TestReleasedBuildIsUpgradedAndRolledBackOnAir(t *testing.T) {
+	runUpgradeAndRollback(t, newPlanForOlderRelease("79b422b"))
+}
+
+func TestClusterVersion2IsUpgradedAndRolledBackOnAir(t *testing.T) {
+	runUpgradeAndRollback(t, newPlanForOlderRelease("78c6add"))
+}
+
+// Each link but nyc:dfw joins a node of each set, so the two orders give it both pairs of builds.
+var (
+	nodesWithChi = nodeSet{"manager-1 manager-2", "chi", "studio-a east-a", true}
+	nodesWithNyc = nodeSet{"manager-3", "nyc dfw", "studio-b east-b", false}
+	allRelays    = []string{"nyc", "chi", "dfw"}
+)
+
+func TestClusterVersion3IsUpgradedAndRolledBackUnderLoad(t *testing.T) {
+	runUpgradeAndRollback(t, upgradePlan{"dbaeebd", nodesWithChi, nodesWithNyc, allRelays, true})
+}
+
+func TestClusterVersion3IsUpgradedInTheOppositeOrder(t *testing.T) {
+	runUpgradeAndRollback(t, upgradePlan{"dbaeebd", nodesWithNyc, nodesWithChi, allRelays, true})
+}
+
+func runUpgradeAndRollback(t *testing.T, plan upgradePlan) {
+	releasedBinaryVariable := releasedBinaryPrefix + plan.commit
 	if os.Getenv(isolationVariable) == "" {
 		skipWithoutIsolation(t)
-		buildBinary(t, releasedBinaryVariable, "build-commit", releasedCommit)
+		buildBinary(t, releasedBinaryVariable, "build-commit", plan.commit)
 		runIsolated(t)
 		return
 	}
@@ -53,6 +94,10 @@ func runUpgradeAndRollback(t *testing.T, releasedCommit string) {
 	t.Setenv(harness.BinaryVariable, releasedBinary)
 	n := startPairNetwork(t, releaseTopology, "west")
 	n.runScript(createReleasedStreams)
+	background := &load{network: n}
+	if plan.isLoaded {
+		background.start()
+	}
 	siteDecoder, dualDecoder, westDecoder := startRTPRecorder(t, "192.0.2.100:6000"), startRTPRecorder(t, "192.0.2.100:6002"), startRTPRecorder(t, "192.0.2.100:6004")
 	switchedDecoder, suspendedDecoder := startRTPRecorder(t, "192.0.2.100:6010"), startRTPRecorder(t, "192.0.2.100:6012")
 	bookingDecoder := startRTPRecorder(t, "192.0.2.100:6040")
@@ -64,26 +109,28 @@ func runUpgradeAndRollback(t *testing.T, releasedCommit string) {
 		start := time.Now()
 		step()
 		n.expectStoredData(stored)
+		background.expectNoFailure()
 		t.Logf("%s: %.1f s, until packet %d", name, time.Since(start).Seconds(), len(encoder.getPackets()))
 	}
 
-	runStep("upgrade some nodes of each role", func() {
-		n.replaceBinary(newBinary, `managers="manager-1 manager-2" relays=chi paired_gateways="studio-a east-b"`)
-	})
-	runStep("kill a relay of each build", func() {
-		n.killAndRestartRelay("dfw")
-		n.killAndRestartRelay("chi")
+	runStep("upgrade some nodes of each role", func() { n.upgradeNodes(newBinary, plan.firstNodes) })
+	runStep("kill relays of each build", func() {
+		for _, id := range plan.killedRelays {
+			n.killAndRestartRelay(id)
+		}
 	})
 	runStep("change streams with a leader of each build", func() {
-		n.electLeader("manager-3")
+		n.electLeader(strings.Fields(plan.lastNodes.managers)...)
 		n.runBookings()
-		n.electLeader("manager-1", "manager-2")
+		n.electLeader(strings.Fields(plan.firstNodes.managers)...)
 		n.runBookings()
 	})
 	runStep("upgrade the other nodes", func() {
 		t.Setenv(harness.BinaryVariable, newBinary)
-		n.replaceBinary(newBinary, `managers=manager-3 relays="nyc dfw" paired_gateways="studio-b east-a"`)
-		n.replaceSingleGateway(newBinary)
+		if output := n.runScript("! " + n.readSection("Raise the cluster version")); !strings.Contains(output, "studio-") {
+			t.Errorf("the refusal %q does not name the source gateway with the released build", output)
+		}
+		n.upgradeNodes(newBinary, plan.lastNodes)
 	})
 	for _, step := range []struct{ name, binary string }{{"roll back", releasedBinary}, {"upgrade again", newBinary}} {
 		runStep(step.name, func() {
@@ -101,6 +148,9 @@ func runUpgradeAndRollback(t *testing.T, releasedCommit string) {
 		n.killAndRestartRelay("chi")
 	})
 
+	if plan.isLoaded {
+		background.stopAndVerify()
+	}
 	suspendedCount := len(encoder.getPackets())
 	n.runScript("treecast stream resume switched --receivers west")
 	suspendedDecoder.waitForNewPacket()
@@ -148,6 +198,13 @@ func (n *network) expectStoredData(expected storedData) {
 		n.t.Errorf("the stored data is\n%+v, expected\n%+v", actual, expected)
 	}
 	n.runScript(`for id in $managers; do ssh root@$id '! grep -E "differs? (at|from)" /run/treecast.log'; done`)
+}
+
+func (n *network) upgradeNodes(binary string, nodes nodeSet) {
+	n.replaceBinary(binary, fmt.Sprintf("managers=%q relays=%q paired_gateways=%q", nodes.managers, nodes.relays, nodes.pairedGateways))
+	if nodes.hasSingleGateway {
+		n.replaceSingleGateway(binary)
+	}
 }
 
 func (n *network) replaceSingleGateway(binary string) {
