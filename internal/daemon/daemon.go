@@ -21,6 +21,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/spool"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/tablesync"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/logqueue"
@@ -36,11 +37,12 @@ type Options struct {
 	Config      *config.Node
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
-	// Period, Listen, OnEvent and OnLateness are those of node.Options.
-	Period     time.Duration
-	Listen     udpbatch.ListenFunc
-	OnEvent    func(forwarding.Event)
-	OnLateness func(deadline, now monotime.Time)
+	// Period, Listen, OnEvent, OnLateness and PayloadMode are those of node.Options.
+	Period      time.Duration
+	Listen      udpbatch.ListenFunc
+	OnEvent     func(forwarding.Event)
+	OnLateness  func(deadline, now monotime.Time)
+	PayloadMode streamkey.Mode
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
 	Gateway gateway.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
@@ -83,7 +85,7 @@ func buildNodeOptions(options Options) node.Options {
 		ID: options.Config.ID, Address: options.Config.ListenAddress,
 		Identity: link.Identity{GetKey: credentials.GetLinkIdentity, VerifyPeer: credentials.VerifyLinkPeer},
 		Period:   options.Period, Listen: options.Listen, OnEvent: options.OnEvent, Logger: options.Logger,
-		OnLateness: options.OnLateness,
+		OnLateness: options.OnLateness, PayloadMode: options.PayloadMode,
 	}
 }
 

@@ -36,6 +36,8 @@ type Config struct {
 	OnEvent func(Event)
 	// Allocator, if set, supplies the memory of the stream logs in place of the Go heap.
 	Allocator streamlog.Allocator
+	// PayloadMode is streamkey.Workspace.Mode.
+	PayloadMode streamkey.Mode
 	// ForEachPeer, if set, replaces the loop over peers in which Step sends. It calls
 	// transmit once for each index below peerCount, and may do so concurrently. The
 	// Transmitter, Identity and Random must then be safe for that.
@@ -81,7 +83,7 @@ type Engine struct {
 
 	streamCache                              [streamCacheSize]*Stream
 	pipeline                                 pipeline
-	nonce                                    streamkey.Nonce
+	keyWorkspace                             streamkey.Workspace
 	receiveBuffer, payloadBuffer, sendBuffer [wire.MaxFramesSize]byte
 }
 
@@ -98,6 +100,7 @@ func New(config Config) *Engine {
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
+	engine.keyWorkspace.Mode = config.PayloadMode
 	engine.transmit = func(index PeerIndex) { engine.peers[index].transmit(engine.steppedAt) }
 	return engine
 }

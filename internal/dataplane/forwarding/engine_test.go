@@ -392,7 +392,7 @@ func (c *chain) receiveFuzzedPackets(from *peer, input []byte) {
 	source, forged := c.engines[sourceIndex].FindStream(testStream), receivedPacket{sealed: input[wire.MaxPacketHeaderSize:]}
 	forged.Parse(input)
 	authentic := receivedPacket{PacketHeader: wire.PacketHeader{PacketID: forged.PacketID}}
-	authentic.sealed = source.keys.Seal(nil, &from.engine.nonce, source.source.keyNumber, forged.PacketID, forged.sealed)
+	authentic.sealed = source.keys.Seal(nil, &from.engine.keyWorkspace, source.source.keyNumber, forged.PacketID, forged.sealed)
 	for _, packet := range []*receivedPacket{&authentic, &forged} {
 		from.engine.FindStream(testStream).receivePacket(c.now, from, packet)
 	}

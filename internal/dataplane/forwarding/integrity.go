@@ -74,7 +74,7 @@ func (s *Stream) requestVerification(now monotime.Time, parent *peer, packet *re
 
 // openPayload returns a plaintext that is valid until the next call.
 func (s *Stream) openPayload(sequence uint64, sealed []byte) ([]byte, bool) {
-	payload, isAuthentic := s.keys.Open(s.engine.payloadBuffer[:0], &s.engine.nonce, s.getPacketID(sequence), sealed)
+	payload, isAuthentic := s.keys.Open(s.engine.payloadBuffer[:0], &s.engine.keyWorkspace, s.getPacketID(sequence), sealed)
 	if !isAuthentic {
 		s.engine.counters.UnauthenticatedCount++
 	}

@@ -93,7 +93,7 @@ func (s *Stream) sealPacket(now monotime.Time, payload []byte) {
 		s.replaceKey(now)
 	}
 	id := s.getPacketID(s.log.Next())
-	s.storePacket(now, id.Sequence, s.keys.Seal(s.engine.payloadBuffer[:0], &s.engine.nonce, s.source.keyNumber, id, payload))
+	s.storePacket(now, id.Sequence, s.keys.Seal(s.engine.payloadBuffer[:0], &s.engine.keyWorkspace, s.source.keyNumber, id, payload))
 }
 
 func (s *Stream) replaceKey(now monotime.Time) {

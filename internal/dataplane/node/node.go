@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/streamkey"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -55,6 +56,8 @@ type Options struct {
 	NewGateway func(*forwarding.Engine, *poller.Poller) Gateway
 	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn.
 	Listen udpbatch.ListenFunc
+	// PayloadMode is that of forwarding.Config.
+	PayloadMode streamkey.Mode
 	// OnEvent, if set, gets each event of the engine.
 	OnEvent func(forwarding.Event)
 	// OnStall, if set, gets each period of more than plan.DetectionTime by which an iteration of the event loop was late.
@@ -145,7 +148,7 @@ func New(options Options) (*Node, error) {
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
-		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer,
+		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer, PayloadMode: options.PayloadMode,
 	})
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine, events)

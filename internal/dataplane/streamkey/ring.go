@@ -27,9 +27,6 @@ type Ring struct {
 	keys    [KeyCount]wire.Key
 }
 
-// Nonce is a buffer for Seal and Open. It lets them run without an allocation.
-type Nonce [wire.NonceSize]byte
-
 // Add replaces the key whose number has the same parity.
 func (r *Ring) Add(key wire.Key) {
 	if index := key.Number % KeyCount; !r.isSet[index] || r.keys[index] != key {
@@ -46,17 +43,17 @@ func (r *Ring) FindKey(sealed []byte) *wire.Key {
 }
 
 // Seal appends the sealed payload of packet id to buffer. The ring must have key keyNumber.
-func (r *Ring) Seal(buffer []byte, nonce *Nonce, keyNumber uint8, id wire.PacketID, payload []byte) []byte {
-	return r.getCipher(keyNumber).Seal(append(buffer, keyNumber), id.AppendNonce(nonce[:0]), payload, nil)
+func (r *Ring) Seal(buffer []byte, workspace *Workspace, keyNumber uint8, id wire.PacketID, payload []byte) []byte {
+	return workspace.seal(r.getCipher(keyNumber), append(buffer, keyNumber), id, payload)
 }
 
 // Open appends the payload of packet id to buffer. It reports false unless the
 // source sealed exactly these bytes for id, under a key of the ring.
-func (r *Ring) Open(buffer []byte, nonce *Nonce, id wire.PacketID, sealed []byte) ([]byte, bool) {
+func (r *Ring) Open(buffer []byte, workspace *Workspace, id wire.PacketID, sealed []byte) ([]byte, bool) {
 	if r.FindKey(sealed) == nil {
 		return nil, false
 	}
-	payload, err := r.getCipher(sealed[0]).Open(buffer, id.AppendNonce(nonce[:0]), sealed[1:], nil)
+	payload, err := workspace.open(r.getCipher(sealed[0]), buffer, id, sealed[1:])
 	return payload, err == nil
 }
 

@@ -16,9 +16,9 @@ func newRing(keys ...wire.Key) *Ring {
 }
 
 func TestOpenAcceptsOnlyWhatTheSourceSealed(t *testing.T) {
-	var nonce Nonce
+	var workspace Workspace
 	key, id, payload := wire.Key{Number: 255, Secret: [16]byte{1}}, wire.PacketID{Epoch: 2, Sequence: 3}, []byte("a payload in clear text")
-	sealed := newRing(key).Seal(nil, &nonce, key.Number, id, payload)
+	sealed := newRing(key).Seal(nil, &workspace, key.Number, id, payload)
 	if len(sealed) != len(payload)+wire.SealOverhead || bytes.Contains(sealed, payload) {
 		t.Fatalf("sealed payload is %q", sealed)
 	}
@@ -35,14 +35,14 @@ func TestOpenAcceptsOnlyWhatTheSourceSealed(t *testing.T) {
 		"other sequence":  {newRing(key), wire.PacketID{Epoch: 2, Sequence: 4}, false},
 		"other epoch":     {newRing(key), wire.PacketID{Epoch: 1, Sequence: 3}, false},
 	} {
-		if opened, ok := test.ring.Open(nil, &nonce, test.id, sealed); ok != test.expected || (ok && !bytes.Equal(opened, payload)) {
+		if opened, ok := test.ring.Open(nil, &workspace, test.id, sealed); ok != test.expected || (ok && !bytes.Equal(opened, payload)) {
 			t.Errorf("%s: Open returned %q and %v, expected %v", name, opened, ok, test.expected)
 		}
 	}
 	for index := range sealed {
 		changed := bytes.Clone(sealed)
 		changed[index] ^= 2
-		if _, ok := newRing(key).Open(nil, &nonce, id, changed); ok {
+		if _, ok := newRing(key).Open(nil, &workspace, id, changed); ok {
 			t.Errorf("Open accepted a change of byte %d", index)
 		}
 	}
