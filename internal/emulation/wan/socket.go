@@ -16,6 +16,7 @@ type socket struct {
 	udpbatch.Conn
 	reader  *udpbatch.Reader
 	network *Network
+	unpack  Unpacker
 
 	sources          []*source
 	sourcesByAddress map[netip.AddrPort][]*source
@@ -66,7 +67,9 @@ func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 	}
 	messages, isDrained := s.Conn.Read(now)
 	for index := range messages {
-		s.acceptMessage(now, &messages[index], index)
+		if !s.acceptBundle(now, &messages[index]) {
+			s.acceptMessage(now, &messages[index], index)
+		}
 	}
 	for _, from := range s.sources {
 		s.offerRetainedMessages(now, from, now)
@@ -101,7 +104,7 @@ func (s *socket) configureSources(links []nodeapi.Link) {
 	}
 }
 
-// acceptMessage takes the message at index of the latest read.
+// acceptMessage takes the message at index of the latest read. A negative index means that the reader does not hold it.
 func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, index int) {
 	candidates := s.sourcesByAddress[message.Source]
 	if len(candidates) != 1 {
@@ -111,7 +114,7 @@ func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, ind
 	from := candidates[0]
 	datagramCount := len(message.Data) / max(message.SegmentSize, 1)
 	offerAt := message.ArrivedAt.Add(from.link.GetTransitTime(len(message.Data) + (datagramCount+1)*wire.UDPOverhead))
-	if (len(from.retained) > 0 || (now < offerAt && datagramCount > 1)) && s.reader.Retain(index) {
+	if (len(from.retained) > 0 || (now < offerAt && datagramCount > 1)) && index >= 0 && s.reader.Retain(index) {
 		from.retained = append(from.retained, retainedMessage{Message: *message, offerAt: offerAt})
 		return
 	}
