@@ -32,7 +32,7 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options,
 	terms := sourceStateFile[uint32]{path: filepath.Join(options.Config.DataDirectory, termFileName), logger: options.Logger}
 	gatewayOptions.PreviousTerm, gatewayOptions.SaveTerm = terms.loadValue(), terms.startWriter(ctx)
 	return func(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
-		gatewayOptions.Poller, gatewayOptions.History = events, history.log
+		gatewayOptions.EventLoop, gatewayOptions.History = events, history.log
 		history.gateway = gateway.New(engine, gatewayOptions)
 		return history.gateway
 	}

@@ -65,6 +65,7 @@ type input struct {
 	node   *node
 	key    inputKey
 	stream *gateway.StreamInfo
+	poller gateway.Poller
 	queue  []queuedMessage
 	// hasDropped is set if the latest message did not fit queue.
 	hasDropped bool
@@ -87,7 +88,14 @@ func (i *input) receiveMessage(sender *stream, payload *[messageSize]byte) {
 	}
 	i.queue = append(i.queue, queuedMessage{stream: sender, arrivedAt: i.node.readClock(), followsDrop: i.hasDropped, payload: *payload})
 	i.hasDropped = false
+	i.poller.Wake()
 	i.node.wakeLoop(network.now)
+}
+
+// SetPoller implements gateway.AsyncInput.
+func (i *input) SetPoller(poller gateway.Poller) error {
+	i.poller = poller
+	return nil
 }
 
 // Poll implements gateway.Input.

@@ -43,8 +43,10 @@ func newEndpoints() *endpoints {
 	return &endpoints{clock: clock, probes: probe.NewSet(clock), latencies: newLatencyHistogram()}
 }
 
-func (e *endpoints) newGateway(engine *forwarding.Engine, _ *poller.Poller) node.Gateway {
-	return gateway.New(engine, gateway.Options{Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, DisablePolicer: true})
+func (e *endpoints) newGateway(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
+	return gateway.New(engine, gateway.Options{
+		Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, EventLoop: events, DisablePolicer: true,
+	})
 }
 
 // checkDelivery fails unless every receiver has got every message, once and in order, until now.
@@ -103,6 +105,10 @@ func (i *stampingInput) Poll(now monotime.Time, ingress gateway.Ingress) monotim
 	i.Ingress = ingress
 	binary.LittleEndian.PutUint64(i.buffer[:], uint64(i.clock.ConvertTime(now)))
 	return i.Input.Poll(now, i)
+}
+
+func (i *stampingInput) SetPoller(poller gateway.Poller) error {
+	return i.Input.(gateway.AsyncInput).SetPoller(poller)
 }
 
 func (i *stampingInput) Offer(arrival monotime.Time, message []byte) bool {

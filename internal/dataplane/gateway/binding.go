@@ -22,6 +22,8 @@ type openEndpoint[T closer] struct {
 	isOpen bool
 	// info is the handle's copy of its current stream's.
 	info *StreamInfo
+	// poller is set for an input.
+	poller *inputPoller
 }
 
 // binding is one stream's interval in the schedule of an address. It has the endpoint while its access is granted.
@@ -49,6 +51,8 @@ type binding[T closer, Owner any] struct {
 	openWith func(Driver, monotime.Time, *StreamInfo, endpoint.Endpoint) (T, error)
 	// beforeClose, if set, gets an endpoint that passes to no other stream.
 	beforeClose func(T)
+	// activateOwner makes the next step visit owner.
+	activateOwner func()
 
 	redactedURL string
 	openErr     error
@@ -61,6 +65,11 @@ type binding[T closer, Owner any] struct {
 func (b *binding[T, Owner]) remove() { b.isOver, b.isRemoved = true, true }
 
 func (b *binding[T, Owner]) needsEndpoint() bool { return b.access == accessGranted && !b.isStandby }
+
+// isWaiting reports whether another stream has the address.
+func (b *binding[T, Owner]) isWaiting() bool {
+	return b.access == accessQueued || b.access == accessDisplaced
+}
 
 // getRedactedURL caches its result, because redaction is too slow for each measurement on the event loop.
 func (b *binding[T, Owner]) getRedactedURL() string {
@@ -102,20 +111,12 @@ func (b *binding[T, Owner]) attemptOpen(now monotime.Time) (retryAt monotime.Tim
 }
 
 func (b *binding[T, Owner]) openHandle(now monotime.Time) (err error) {
-	options := &b.stream.env.options
-	driver := options.Drivers[b.address.Scheme]
+	driver := b.stream.env.options.Drivers[b.address.Scheme]
 	if driver == nil {
 		return fmt.Errorf("this gateway does not support the scheme %s", b.address.Scheme)
 	}
 	b.info = new(b.stream.info)
-	if b.handle, err = b.openWith(driver, now, b.info, b.address); err != nil {
-		return err
-	}
-	if input, isAsync := any(b.handle).(AsyncInput); isAsync && options.Poller != nil {
-		if err = input.SetPoller(options.Poller); err != nil {
-			input.Close()
-		}
-	}
+	b.handle, err = b.openWith(driver, now, b.info, b.address)
 	return err
 }
 

@@ -64,8 +64,8 @@ const MaxPeerLatency = endpoint.MaxPeerLatency
 
 // Input is a source of messages.
 type Input interface {
-	// Poll passes the messages that are ready to ingress. The gateway calls it in
-	// every Step. It returns when it needs the next call, or monotime.Never.
+	// Poll passes the messages that are ready to ingress. The gateway calls it after an
+	// update of the stream and after an event of its Poller. It returns when it needs another call, or monotime.Never.
 	Poll(now monotime.Time, ingress Ingress) monotime.Time
 	// FillStatus sets the fields that only the input knows: Error, Warning,
 	// Sender and the socket's and rejected senders' figures.
@@ -73,12 +73,19 @@ type Input interface {
 	Close()
 }
 
-// Poller makes the event loop call Gateway.Step when an input has messages.
+// Poller makes the gateway call the Poll of one input.
 type Poller interface {
-	// AddSocket causes a Step whenever the socket is readable, until it is closed.
+	// AddSocket causes a Poll whenever the socket is readable, until it is closed.
 	AddSocket(descriptor int) error
-	// Wake causes one Step. It does not block, and is safe for concurrent use.
+	// Wake causes one Poll. It does not block, and is safe for concurrent use.
 	Wake()
+}
+
+// EventLoop calls Gateway.Step after each event of its Poller.
+type EventLoop interface {
+	Poller
+	// AppendReadableSockets appends the descriptors of the added sockets that are readable now. It does not block.
+	AppendReadableSockets(descriptors []int) []int
 }
 
 // AsyncInput is an Input whose messages come at times that Poll cannot predict.
@@ -138,7 +145,7 @@ type Output interface {
 	// Outputs behind the playout buffer get none: their protocols cannot express one.
 	Notify(now monotime.Time, event Event)
 	// Flush sends what Write has buffered. The gateway calls it in the Step after a
-	// Write or a Notify, and in every Step for an output behind the playout buffer.
+	// Write or a Notify, and every few milliseconds for an output of a site with two gateways.
 	Flush(now monotime.Time)
 	// FillStatus sets every field but URL.
 	FillStatus(status *api.OutputStatus)

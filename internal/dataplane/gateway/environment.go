@@ -2,13 +2,26 @@ package gateway
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
+
+// pollInterval is the longest time between two visits of a pipeline whose needsPolling holds.
+const pollInterval = 5 * time.Millisecond
+
+// computeDeadline returns when the tasks of queue need the next step. A task that is ready after a step is polling.
+func computeDeadline[T any](now monotime.Time, queue *runqueue.Queue[T]) monotime.Time {
+	if queue.HasReadyTasks() {
+		return min(queue.GetDeadline(), now.Add(pollInterval))
+	}
+	return queue.GetDeadline()
+}
 
 // environment is the part of a Gateway that both pipelines read. It refers to no stream.
 type environment struct {
@@ -22,8 +35,9 @@ type environment struct {
 	hasTable, hasBookings bool
 	// unheldAt is the latest time at which the gateway was not held.
 	unheldAt monotime.Time
-	// playedAt is the time of the latest Step in which the playout buffers ran.
-	playedAt monotime.Time
+	// isPlaying is set if the playout buffers ran in the latest Step, and playedAt is the time of the latest such Step.
+	isPlaying bool
+	playedAt  monotime.Time
 	// savedTerm is the latest argument of Options.SaveTerm.
 	savedTerm uint32
 }
@@ -40,7 +54,7 @@ func (e *environment) saveTerm(term uint32) {
 // gateway that is cut off, because hiding that is their purpose. After a pause that the
 // network has noticed, their messages are overdue, and the outputs may have passed on.
 func (e *environment) canPlay(now monotime.Time) bool {
-	return !e.isHeld || now.Sub(e.playedAt) < plan.DetectionTime
+	return !e.isHeld || (e.isPlaying && e.engine.GetPause(now) < plan.DetectionTime)
 }
 
 // isInFirstTable reports whether entry, which Apply is installing, is older than this process.

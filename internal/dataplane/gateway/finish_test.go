@@ -17,13 +17,14 @@ func TestSenderIsConfirmedOnceTheLeaderHasItsEnd(t *testing.T) {
 	p, pending := newPair(t, 0), finishMap{}
 	p.source.gateway.options.Finishes = pending
 	input := p.source.gateway.sources[0]
+	p.advanceWithPolls(tick)
 	var checksum api.Checksum
 	native.UpdateChecksum(&checksum, []byte("message"))
-	for index, deliverReport := range []func(){func() { clear(pending) }, func() { p.advance(finishReportTimeout) }} {
+	for index, deliverReport := range []func(){func() { clear(pending) }, func() { p.advanceWithPolls(finishReportTimeout) }} {
 		input.StartTransmission()
 		input.Offer(input.now, []byte("message"))
 		input.EndTransmission(true)
-		p.advance(200 * time.Millisecond)
+		p.advanceWithPolls(200 * time.Millisecond)
 		if finish := pending[p.source.entry.Number]; finish.Count != uint64(index+1) || finish.Checksum != checksum || !input.HasBacklog() {
 			t.Errorf("end %d: the pending report is %+v and HasBacklog is %t", index, finish, input.HasBacklog())
 		}

@@ -34,8 +34,7 @@ type Gateway struct {
 	// streams is ordered by number.
 	streams   []*stream
 	sources   []*source
-	selectors []*selector
-	inputs    bindingSet[Input, *source]
+	inputs    inputSet
 	receivers receiverSet
 	// drainingStreams holds the numbers of the ended streams that the managers must not release yet.
 	drainingStreams []uint32
@@ -46,7 +45,9 @@ type Gateway struct {
 func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	created := &Gateway{environment: environment{engine: engine, options: options, partners: lease.NewSet(engine)}}
-	created.inputs.handOver, created.receivers.schedules.handOver = handOverInput, handOverOutput
+	created.inputs.events.loop = options.EventLoop
+	created.inputs.schedules.handOver = handOverInput
+	created.receivers.schedules.handOver = handOverOutput
 	engine.SetRoutedHandler(created.receiveRouted)
 	return created
 }
@@ -70,7 +71,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index], &g.receivers)
 	}
 	g.hasTable, g.hasBookings = true, !g.clock.origin.IsZero()
-	g.inputs.reconcile()
+	g.inputs.schedules.reconcile()
 	g.receivers.schedules.reconcile()
 	g.collectDrainingStreams(now)
 	g.collectSources()
@@ -82,11 +83,9 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 }
 
 func (g *Gateway) collectSources() {
-	g.sources, g.selectors = g.sources[:0], g.selectors[:0]
+	g.sources = g.sources[:0]
 	for _, s := range g.streams {
-		if g.sources = s.inputs.appendInputs(g.sources); s.inputs.selector != nil {
-			g.selectors = append(g.selectors, s.inputs.selector)
-		}
+		g.sources = s.inputs.appendInputs(g.sources)
 	}
 }
 
@@ -125,27 +124,21 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 	index, isFound := g.searchStream(entry.Number)
 	if !isFound {
 		added := &stream{streamState: streamState{env: &g.environment, logger: g.options.Logger.With("stream", entry.ID), forwarder: g.engine.FindStream(entry.Number)}}
-		added.inputs = inputPipeline{streamState: &added.streamState, schedules: &g.inputs}
+		added.inputs.initialize(&added.streamState, &g.inputs)
 		g.streams = slices.Insert(g.streams, index, added)
 	}
 	return g.streams[index]
 }
 
-// Step reads the inputs and writes the outputs that are due, and returns the time
-// of the next Step. Call it after the engine's Receive and before the engine's Step.
+// Step reads the inputs and writes the outputs that are due. It visits only the streams that have an event or
+// a deadline, and returns the next deadline. Call it after the engine's Receive and before the engine's Step.
 func (g *Gateway) Step(now monotime.Time) monotime.Time {
-	deadline := monotime.Never
-	if g.canPlay(now) {
+	g.isPlaying = g.canPlay(now)
+	if g.isPlaying {
 		g.playedAt = now
 	}
 	g.partners.Update(now, g.engine.GetLag())
-	for index, source := range g.sources {
-		prefetchSources(g.sources[index+1:])
-		deadline = min(deadline, source.step(now))
-	}
-	for _, selector := range g.selectors {
-		deadline = min(deadline, selector.step(now))
-	}
+	deadline := g.inputs.step(now)
 	g.handleStartFrames(now)
 	deadline = min(deadline, g.receivers.step(now))
 	g.drainingStreams = slices.DeleteFunc(g.drainingStreams, func(number uint32) bool {
@@ -167,7 +160,7 @@ func (g *Gateway) Close() {
 		s.close()
 	}
 	g.streams, g.drainingStreams = nil, nil
-	g.inputs.reconcile()
+	g.inputs.schedules.reconcile()
 	g.receivers.schedules.reconcile()
 	for _, driver := range g.options.Drivers {
 		// Such a driver has connections that outlast their outputs.

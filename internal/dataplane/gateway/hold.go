@@ -16,10 +16,13 @@ func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 	wasHeld := g.isHeld
 	if g.isHeld = isHeld; !isHeld {
 		g.unheldAt = now
+	} else if !wasHeld && g.unheldAt != 0 { // The table was current while the loop slept.
+		g.unheldAt = max(g.unheldAt, now.Add(-g.engine.GetPause(now)))
 	}
 	if wasHeld && !isHeld {
 		g.partners.Update(now, g.engine.GetLag()) // no Step may have run since the pause
 		for _, s := range g.streams {
+			s.inputs.activate()
 			if s.receiver != nil {
 				s.receiver.releaseHeld(now)
 			}

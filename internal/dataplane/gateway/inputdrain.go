@@ -56,7 +56,7 @@ func (s *source) completeInputDrain(now monotime.Time) monotime.Time {
 		return closeAt
 	}
 	s.input.isOver = true
-	s.pipeline.schedules.reconcile()
+	s.pipeline.set.schedules.reconcile()
 	return now // the next interval may belong to a source that has had its step
 }
 

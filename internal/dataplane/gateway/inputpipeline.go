@@ -2,16 +2,21 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // inputPipeline takes one stream from its inputs to the engine. It has no source at a gateway that only receives.
 type inputPipeline struct {
 	*streamState
-	schedules      *bindingSet[Input, *source]
+	set                  *inputSet
+	stepTask, sampleTask runqueue.Task[*inputPipeline]
+	// deadline is the result of the current step.
+	deadline       monotime.Time
 	source, backup *source
 	selector       *selector
 	marks          markWriter
@@ -24,13 +29,38 @@ type inputPipeline struct {
 	publishedCount uint64
 }
 
-func (p *inputPipeline) appendInputs(inputs []*source) []*source {
+func (p *inputPipeline) initialize(state *streamState, set *inputSet) {
+	p.streamState = state
+	p.set = set
+	p.stepTask.Value = p
+	p.sampleTask.Value = p
+}
+
+func (p *inputPipeline) iterateInputs(yield func(*source) bool) {
 	for _, input := range [...]*source{p.source, p.backup} {
-		if input != nil {
-			inputs = append(inputs, input)
+		if input != nil && !yield(input) {
+			return
 		}
 	}
-	return inputs
+}
+
+func (p *inputPipeline) appendInputs(inputs []*source) []*source {
+	return slices.AppendSeq(inputs, p.iterateInputs)
+}
+
+// activate makes the next step visit the pipeline, if it has an input.
+func (p *inputPipeline) activate() {
+	if p.source != nil || p.backup != nil {
+		p.set.steps.Wake(&p.stepTask)
+	}
+}
+
+func (p *inputPipeline) stepInputs(now monotime.Time) monotime.Time {
+	deadline := monotime.Never
+	for input := range p.iterateInputs {
+		deadline = min(deadline, input.step(now))
+	}
+	return deadline
 }
 
 // readBacklogs follows a change of the period and precedes the other changes, so
@@ -60,6 +90,7 @@ func (p *inputPipeline) configure(now monotime.Time, entry *nodeapi.Stream) {
 	for _, input := range p.appendInputs(nil) {
 		input.recorder.Configure(now, p.env.options.History, entry)
 	}
+	p.activate()
 }
 
 func (p *inputPipeline) configureBackup(now monotime.Time, entry *nodeapi.Stream) {
@@ -95,6 +126,8 @@ func (p *inputPipeline) configureSelector(now monotime.Time, entry *nodeapi.Stre
 }
 
 func (p *inputPipeline) close() {
+	p.set.steps.Remove(&p.stepTask)
+	p.set.samples.Remove(&p.sampleTask)
 	for _, input := range p.appendInputs(nil) {
 		input.close()
 	}

@@ -257,6 +257,7 @@ func (n *network) sendPacket(sender encoder, index int) {
 		messages = sender.replacePacket(index, messages[0])
 	}
 	input.messages = append(input.messages, messages...)
+	input.wakeIfReadable()
 }
 
 // finish stops the encoders, lets the buffers drain, and returns the number of packets sent.

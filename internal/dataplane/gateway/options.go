@@ -14,8 +14,8 @@ import (
 type Options struct {
 	// Drivers maps an endpoint scheme to its driver.
 	Drivers map[string]Driver
-	// Poller is for each AsyncInput. It is nil if the caller steps the gateway periodically.
-	Poller Poller
+	// EventLoop is nil if no input has a socket, and the caller knows when an input has messages.
+	EventLoop EventLoop
 	// DisablePolicer lets every sender exceed its rate. It is off because the excess
 	// then displaces the stream's own packets. Turn it on only to test that relays
 	// isolate streams by themselves (I8). See journal/gateway-framing.md.

@@ -52,7 +52,7 @@ func newStreamOutput(owner *receiver, url string) *streamOutput {
 	created := &streamOutput{receiver: owner, isAddedOnAir: owner.playout.HasReleased()}
 	created.outputBinding = outputBinding{
 		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput,
-		beforeClose: created.prepareClose,
+		beforeClose: created.prepareClose, activateOwner: owner.activate,
 	}
 	if url != "" {
 		created.address, created.openErr = endpoint.ParseOutput(url)

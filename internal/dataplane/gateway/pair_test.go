@@ -40,6 +40,7 @@ type memoryEndpoint struct {
 	bufferedCount uint64
 	// latency is the result of an input's GetLatency.
 	latency time.Duration
+	poller  Poller
 }
 
 type (
@@ -57,6 +58,18 @@ func (e *memoryEndpoint) Poll(now monotime.Time, ingress Ingress) monotime.Time 
 	}
 	e.messages, e.times = nil, nil
 	return monotime.Never
+}
+
+func (i memoryInput) SetPoller(poller Poller) error {
+	i.poller = poller
+	return nil
+}
+
+// wakeIfReadable stands for the readiness of an input's socket.
+func (e *memoryEndpoint) wakeIfReadable() {
+	if e.poller != nil && len(e.messages) > 0 {
+		e.poller.Wake()
+	}
 }
 
 func (e *memoryEndpoint) Write(now monotime.Time, message []byte) {
@@ -107,6 +120,8 @@ type site struct {
 	engine     *forwarding.Engine
 	gateway    *Gateway
 	outgoing   [][]byte
+	// deadline is the result of the gateway's latest Step.
+	deadline monotime.Time
 }
 
 func (s *site) Allocate(_ forwarding.PeerIndex, _ link.Path, size int) []byte {
@@ -212,6 +227,14 @@ func (p *pair) advance(duration time.Duration) {
 	}
 }
 
+// advanceWithPolls polls the input in each tick, for a test that uses its Ingress directly.
+func (p *pair) advanceWithPolls(duration time.Duration) {
+	for range duration / tick {
+		p.endpoints[inputURL].poller.Wake()
+		p.advance(tick)
+	}
+}
+
 func (p *pair) stepSite(s, peer *site) {
 	if !p.isCut {
 		for _, datagram := range peer.outgoing {
@@ -219,7 +242,10 @@ func (p *pair) stepSite(s, peer *site) {
 		}
 	}
 	peer.outgoing = nil
-	s.gateway.Step(p.now)
+	for _, opened := range p.endpoints {
+		opened.wakeIfReadable()
+	}
+	s.deadline = s.gateway.Step(p.now)
 	s.engine.Step(p.now, s)
 }
 

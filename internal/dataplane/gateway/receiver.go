@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
@@ -32,10 +33,9 @@ type receiver struct {
 	position streampos.Position
 	change   sourceChange
 	// site is set if the stream has outputs of a site with two gateways.
-	site *siteOutputs
-	// isActive is set while the receiver is in set.active.
-	isActive    bool
-	isSuspended bool
+	site                 *siteOutputs
+	stepTask, sampleTask runqueue.Task[*receiver]
+	isSuspended          bool
 	// isJoinReported is set while EventJoin is the latest that the direct outputs have got.
 	isJoinReported bool
 	// The outputs get no message that was ingested before start, or that would have arrived before resumedAt.
@@ -80,6 +80,8 @@ type receiver struct {
 
 func newReceiver(owner *streamState, set *receiverSet) *receiver {
 	r := &receiver{stream: owner, info: &owner.info, set: set, env: owner.env, forwarder: owner.forwarder}
+	r.stepTask.Value = r
+	r.sampleTask.Value = r
 	owner.forwarder.SetSink(r)
 	return r
 }
@@ -191,11 +193,8 @@ func (r *receiver) appendOutputs(outputs []*streamOutput) []*streamOutput {
 	return append(append(outputs, r.timedOutputs...), r.directOutputs...)
 }
 
-func (r *receiver) activate() {
-	if !r.isActive {
-		r.isActive, r.set.active = true, append(r.set.active, r)
-	}
-}
+// activate makes the next step visit the receiver.
+func (r *receiver) activate() { r.set.steps.Wake(&r.stepTask) }
 
 // Prefetch implements forwarding.Sink.
 func (r *receiver) Prefetch() {
@@ -380,7 +379,8 @@ func (r *receiver) step(now monotime.Time) (deadline monotime.Time) {
 
 func (r *receiver) close() {
 	r.stream.forwarder.SetSink(nil)
-	r.set.active = slices.DeleteFunc(r.set.active, func(other *receiver) bool { return other == r })
+	r.set.steps.Remove(&r.stepTask)
+	r.set.samples.Remove(&r.sampleTask)
 	for _, output := range r.listOutputs() {
 		output.remove()
 	}

@@ -1,28 +1,68 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // receiverSet is what the receivers of a gateway share.
 type receiverSet struct {
 	schedules bindingSet[Output, *streamOutput]
-	// active holds the receivers that the next step must serve. Most of a
-	// site's receivers have no work in a given step, and visiting one misses the cache.
-	active []*receiver
+	// steps and samples hold the receivers that the next step and the next sample must visit.
+	steps, samples runqueue.Queue[*receiver]
+	sampledAt      monotime.Time
+	visitCount     uint64
 	// sampledOutputStatus is the buffer of receiver.sample, in which a local variable would be allocated for each output.
 	sampledOutputStatus api.OutputStatus
 }
 
 func (s *receiverSet) step(now monotime.Time) monotime.Time {
-	deadline := monotime.Never
-	s.active = slices.DeleteFunc(s.active, func(r *receiver) bool {
-		deadline = min(deadline, r.step(now))
-		r.isActive = !r.onlyFlushes
-		return !r.isActive
-	})
-	return deadline
+	for _, task := range s.steps.TakeDue(now) {
+		r := task.Value
+		s.visitCount++
+		s.steps.SetDeadline(task, r.step(now))
+		s.samples.Wake(&r.sampleTask)
+		if !r.onlyFlushes && r.needsPolling() {
+			r.activate()
+		}
+	}
+	return computeDeadline(now, &s.steps)
+}
+
+func (s *receiverSet) sample(now monotime.Time) {
+	for _, task := range s.samples.TakeDue(now) {
+		s.visitCount++
+		task.Value.sample(now)
+		if task.Value.needsSampling() {
+			s.samples.Wake(task)
+		}
+	}
+	s.sampledAt = now
+}
+
+// needsPolling reports whether the receiver depends on another stream or gateway, whose changes are not events of its own.
+func (r *receiver) needsPolling() bool {
+	if r.site != nil || r.hasTransfers || r.isDraining() || r.hasEndedAtSourceOnly() {
+		return true
+	}
+	for _, output := range r.timedOutputs {
+		if output.isWaiting() || output.isTakePending() {
+			return true
+		}
+	}
+	return false
+}
+
+// needsSampling reports whether a later sample can record anything without a further step.
+func (r *receiver) needsSampling() bool {
+	if r.recorder.IsOnAir() || r.hasMessages() {
+		return true
+	}
+	for _, output := range r.timedOutputs {
+		if _, isQueueing := output.handle.(QueueingOutput); isQueueing { // it can drop a message long after the Write
+			return true
+		}
+	}
+	return false
 }

@@ -106,6 +106,9 @@ func (r *receiver) recordEvent(now monotime.Time, event Event) {
 
 func (r *receiver) sample(now monotime.Time) {
 	recorder := &r.recorder
+	if recorder.sampledAt != 0 { // The samples since then had nothing to record.
+		recorder.sampledAt = r.set.sampledAt
+	}
 	if r.drain.hasEndSignal && r.stream.hasEnded {
 		recorder.DrainAfterSample(now, recorder.sampledAt)
 	}

@@ -43,7 +43,11 @@ func (s *bindingSet[T, Owner]) reconcile() {
 		b.isTailTaken = b.stream.hasEnded && (b.isTailTaken || slices.ContainsFunc(b.rivals, b.isTakenBy))
 	}
 	for _, b := range s.bindings {
+		previous := b.access
 		b.access, b.holder = b.decideAccess()
+		if b.access != previous && !b.isRemoved {
+			b.activateOwner()
+		}
 	}
 	for _, b := range s.bindings {
 		if b.needsEndpoint() {
@@ -56,6 +60,7 @@ func (s *bindingSet[T, Owner]) reconcile() {
 					adopter.Adopt(rival.address)
 				}
 				rival.openEndpoint, b.openEndpoint, rival.openErr = b.openEndpoint, openEndpoint[T]{}, nil
+				rival.activateOwner()
 			}
 		}
 		b.close()

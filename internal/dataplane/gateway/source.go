@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/native"
 	"github.com/palomar-broadcast/treecast/internal/plan"
-	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
@@ -44,6 +43,8 @@ type source struct {
 	isTransmitting bool
 	// isCatchingUp is set from a deferral of the stream until its input has no backlog.
 	isCatchingUp bool
+	// awaitsAdmission is set if the latest Poll has left a message without an admission time.
+	awaitsAdmission bool
 	// isLossReported is set while no message has followed the latest SignalInputLoss.
 	isLossReported bool
 	// isDiscardingBacklog is set if the latest message was too old for the marks.
@@ -92,7 +93,7 @@ func (s *source) configure(now monotime.Time, entry *nodeapi.Input) {
 	s.packer.SetRate(rateBps)
 	if s.input == nil {
 		s.entry, s.input = *entry, newInputBinding(s, entry.URL)
-		s.pipeline.schedules.add(s.input)
+		s.pipeline.set.schedules.add(s.input)
 	}
 	s.input.isOver = s.pipeline.hasEnded && (s.input.isOver || s.drainTime == 0)
 	s.held.keepIf(func(record inputRecord) bool {
@@ -117,20 +118,6 @@ func (s *source) endSender() {
 	s.isTransmitting, s.wireMeter.fullAt = false, min(s.wireMeter.fullAt, s.now.Add(s.wireMeter.burst))
 }
 
-// prefetchSources loads the state of the sources that step next, one level of pointers in each call.
-func prefetchSources(next []*source) {
-	const levelCount = 3
-	if len(next) < levelCount {
-		return
-	}
-	prefetch.Value(next[2])
-	prefetch.Bytes(next[1].input, 1)
-	prefetch.Value(next[1].packer)
-	next[1].forwarder.Prefetch()
-	prefetch.Referent(next[0].input.handle, endpointPrefetchSize)
-	next[0].forwarder.PrefetchPublish()
-}
-
 func (s *source) step(now monotime.Time) monotime.Time {
 	if s.now = now; s.pipeline.hasEnded && !s.pipeline.isBookedEnd && s.drainTime == 0 {
 		s.discardHeld()
@@ -146,6 +133,7 @@ func (s *source) step(now monotime.Time) monotime.Time {
 
 func (s *source) pollInput(now monotime.Time) monotime.Time {
 	s.now = now
+	s.awaitsAdmission = false
 	if s.isBlocked = s.env.isHeld || s.pipeline.awaitsPredecessor(now); !s.isBlocked {
 		s.releaseHeld()
 	}
@@ -225,6 +213,7 @@ func (s *source) offerMessage(receivedAt, arrival monotime.Time, message []byte,
 // the reservation while their payload is within the rate, so it consults both meters.
 func (s *source) ComputeAdmissionTime(size int) monotime.Time {
 	if s.env.isHeld || s.pipeline.isScheduled {
+		s.awaitsAdmission = true
 		return monotime.Never
 	}
 	return max(s.policer.computeAdmissionTime(size), s.wireMeter.computeAdmissionTime(0))
@@ -299,5 +288,30 @@ func (s *source) Publish(now monotime.Time, payload []byte) {
 
 func newInputBinding(owner *source, url string) *binding[Input, *source] {
 	address, err := endpoint.ParseInput(url)
-	return &binding[Input, *source]{stream: owner.pipeline.streamState, owner: owner, url: url, address: address, openWith: Driver.OpenInput, beforeClose: owner.discardBuffered, openErr: err}
+	created := &binding[Input, *source]{
+		stream: owner.pipeline.streamState, owner: owner, url: url, address: address, openErr: err,
+		openWith: owner.openInput, activateOwner: owner.pipeline.activate,
+	}
+	created.beforeClose = func(input Input) {
+		owner.discardBuffered(input)
+		created.poller.close()
+	}
+	return created
+}
+
+func (s *source) openInput(driver Driver, now monotime.Time, info *StreamInfo, address endpoint.Endpoint) (Input, error) {
+	input, err := driver.OpenInput(now, info, address)
+	if err != nil {
+		return nil, err
+	}
+	poller := &inputPoller{events: &s.pipeline.set.events, pipeline: s.pipeline}
+	if async, isAsync := input.(AsyncInput); isAsync {
+		if err := async.SetPoller(poller); err != nil {
+			input.Close()
+			poller.close()
+			return nil, err
+		}
+	}
+	s.input.poller = poller
+	return input, nil
 }

@@ -44,14 +44,8 @@ type StreamTotals struct {
 
 // SampleStreams records the faults that no message reveals. Call it about ten times a second.
 func (g *Gateway) SampleStreams(now monotime.Time) {
-	for _, input := range g.sources {
-		input.sample(now)
-	}
-	for _, s := range g.streams {
-		if s.receiver != nil {
-			s.receiver.sample(now)
-		}
-	}
+	g.inputs.sample(now)
+	g.receivers.sample(now)
 }
 
 // ListInputFaults returns nodeapi.Report.InputFaults.

@@ -20,6 +20,7 @@ func handOverInput(earlier, later *binding[Input, *source]) bool {
 	if earlier.isRemoved || (!isForward && !to.isBookedBefore(&from.period)) { // an extension takes it back
 		return false
 	}
+	earlier.poller.pipeline = to
 	next.health, previous.health, later.sampledDropCount = previous.health, next.health, earlier.sampledDropCount
 	keepsSender := allowsSameSender(earlier, later)
 	next.start.lacksAddress = next.start.lacksAddress && !keepsSender

@@ -110,7 +110,7 @@ func TestSourceHasABacklogUntilItsBurstHasLeft(t *testing.T) {
 	p := newPair(t, 0)
 	p.queueInput(500, 1316)
 	for p.advance(tick); p.source.gateway.sources[0].HasBacklog(); {
-		p.advance(tick)
+		p.advanceWithPolls(tick)
 	}
 	p.advance(2 * tick)
 	p.expectAllDelivered(directURL)

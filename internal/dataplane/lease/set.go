@@ -96,6 +96,10 @@ func deliverClaims(now monotime.Time, claims []Claim, leases []*Lease) {
 
 // Update runs the timers. lag is the age of the oldest work that the gateway has not done.
 func (s *Set) Update(now monotime.Time, lag time.Duration) {
+	if len(s.sessions) == 0 { // Without heartbeats, the time between two steps is no lag.
+		s.lag = lagMonitor{}
+		return
+	}
 	s.lag.update(now, lag)
 	s.sessions = slices.DeleteFunc(s.sessions, func(session *session) bool {
 		session.paths.removeExpired(now)

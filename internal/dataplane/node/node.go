@@ -73,8 +73,8 @@ type Gateway interface {
 	Apply(now monotime.Time, update *nodeapi.Update)
 	// SetHeld stops or resumes the flow of messages between the streams and the inputs and outputs.
 	SetHeld(now monotime.Time, isHeld bool)
-	// Step moves the messages that are ready and returns when it has work again.
-	// The event loop calls it in every iteration regardless.
+	// Step moves the messages that are ready and returns when it has work again without an event.
+	// The event loop calls it in every iteration.
 	Step(now monotime.Time) monotime.Time
 	// ListDrainingStreams returns nodeapi.Report.DrainingStreams, which is valid until the next Apply or Step.
 	ListDrainingStreams() []uint32

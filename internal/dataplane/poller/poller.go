@@ -21,6 +21,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+// maxEventCount bounds the result of one AppendReadableSockets.
+const maxEventCount = 1024
+
 // Poller belongs to one event loop. Only Wake is safe for concurrent use.
 type Poller struct {
 	// file is the epoll instance root, as the runtime watches it.
@@ -38,6 +41,7 @@ type Poller struct {
 	isWoken, isWaiting atomic.Bool
 	// closeMutex keeps Wake from writing to a descriptor that Close has released.
 	closeMutex sync.Mutex
+	events     [maxEventCount]unix.EpollEvent
 }
 
 // New returns a Poller that watches linkSocket, the descriptor of the socket with the most traffic.
@@ -74,6 +78,15 @@ func (p *Poller) AddSocket(descriptor int) error {
 		return fmt.Errorf("add socket to poller: %w", err)
 	}
 	return nil
+}
+
+// AppendReadableSockets appends the descriptors of the added sockets that are readable. It does not block.
+// If there are more than maxEventCount, successive calls rotate through them.
+func (p *Poller) AppendReadableSockets(descriptors []int) []int {
+	for _, event := range readEvents(p.sockets, p.events[:]) {
+		descriptors = append(descriptors, int(event.Fd))
+	}
+	return descriptors
 }
 
 // Wake ends the current or the next Wait. It does not block, and makes a system call only during a Wait.

@@ -91,3 +91,19 @@ func TestNoWakeIsLost(t *testing.T) {
 		t.Error("one Wake ended two calls of Wait")
 	}
 }
+
+func TestAppendReadableSocketsListsOnlyAddedSocketsWithData(t *testing.T) {
+	poller, sendDatagram := newTestPoller(t)
+	sendDatagram(true)
+	if descriptors := poller.AppendReadableSockets(nil); len(descriptors) != 0 {
+		t.Errorf("descriptors are %v while only the link socket is readable, expected none", descriptors)
+	}
+	sendDatagram(false)
+	descriptors := poller.AppendReadableSockets(nil)
+	if len(descriptors) != 1 || descriptors[0] == poller.linkSocket {
+		t.Fatalf("descriptors are %v, expected only the added socket", descriptors)
+	}
+	if _, _, err := unix.Recvfrom(descriptors[0], make([]byte, 1), unix.MSG_DONTWAIT); err != nil {
+		t.Errorf("read descriptor %d: %v", descriptors[0], err)
+	}
+}

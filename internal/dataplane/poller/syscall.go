@@ -11,7 +11,17 @@ import (
 // None of these calls blocks. They are raw, because an ordinary one wakes the runtime's monitor thread.
 
 func controlEpoll(instance, operation, descriptor int, events uint32) error {
-	return unix.EpollCtl(instance, operation, descriptor, &unix.EpollEvent{Events: events})
+	return unix.EpollCtl(instance, operation, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+// readEvents returns the first events of instance that fit buffer.
+func readEvents(instance int, buffer []unix.EpollEvent) []unix.EpollEvent {
+	address := unsafe.Pointer(unsafe.SliceData(buffer))
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(instance), uintptr(address), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:count]
 }
 
 func isReadable(first, second int) bool {

@@ -52,8 +52,14 @@ func (i input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	return i.emitMessages(now, ingress.Offer)
 }
 
+// SetPoller lets SetRates start a sender that is stopped, and so has no deadline.
+func (i input) SetPoller(poller gateway.Poller) error {
+	i.set.pollers.Store(i.sender, poller)
+	return nil
+}
+
 func (input) FillStatus(*api.InputStatus) {}
-func (input) Close()                      {}
+func (i input) Close()                    { i.set.pollers.Delete(i.sender) }
 
 type output struct{ *receiver }
 

@@ -1,9 +1,11 @@
 package probe
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -16,6 +18,7 @@ type Rates map[uint32]Rate
 type Set struct {
 	clock        Clock
 	rates        atomic.Pointer[Rates]
+	pollers      sync.Map // *sender to gateway.Poller
 	senders      map[uint32]*sender
 	receivers    []*receiver
 	buckets      []history.Bucket
@@ -28,7 +31,12 @@ func NewSet(clock Clock) *Set { return &Set{clock: clock, senders: map[uint32]*s
 
 // SetRates replaces the rates of all senders, also of those that open later.
 // The caller must not modify rates afterwards.
-func (s *Set) SetRates(rates Rates) { s.rates.Store(&rates) }
+func (s *Set) SetRates(rates Rates) {
+	s.rates.Store(&rates)
+	for _, poller := range s.pollers.Range {
+		poller.(gateway.Poller).Wake()
+	}
+}
 
 // GetNextPosition returns the position of a stream's next message, or zero if it has no sender.
 func (s *Set) GetNextPosition(stream uint32) history.Position {

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/health"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// inputSet is what the input pipelines of a gateway share.
+type inputSet struct {
+	schedules bindingSet[Input, *source]
+	// steps and samples hold the pipelines that the next step and the next sample must visit.
+	steps, samples runqueue.Queue[*inputPipeline]
+	visitCount     uint64
+	events         inputEvents
+}
+
+func (s *inputSet) step(now monotime.Time) monotime.Time {
+	s.events.activatePipelines()
+	due := s.steps.TakeDue(now)
+	// Older streams publish first, whichever had its event first, because an overloaded node favours them.
+	slices.SortFunc(due, func(a, b *runqueue.Task[*inputPipeline]) int {
+		return cmp.Compare(a.Value.info.Number, b.Value.info.Number)
+	})
+	for _, task := range due {
+		task.Value.deadline = task.Value.stepInputs(now)
+	}
+	// A selector follows all inputs, because it may continue the merge of another stream.
+	for _, task := range due {
+		p := task.Value
+		s.visitCount++
+		if p.selector != nil {
+			p.deadline = min(p.deadline, p.selector.step(now))
+		}
+		s.steps.SetDeadline(task, p.deadline)
+		s.samples.Wake(&p.sampleTask)
+		if p.needsPolling(now) {
+			p.activate()
+		}
+	}
+	return computeDeadline(now, &s.steps)
+}
+
+func (s *inputSet) sample(now monotime.Time) {
+	for _, task := range s.samples.TakeDue(now) {
+		s.visitCount++
+		for input := range task.Value.iterateInputs {
+			input.sample(now)
+			if input.recorder.IsOnAir() {
+				s.samples.Wake(task)
+			}
+		}
+	}
+}
+
+// needsPolling reports whether the pipeline depends on another stream, another gateway or
+// the engine's load, or compares the health of two inputs. Those changes are not events of its own.
+func (p *inputPipeline) needsPolling(now monotime.Time) bool {
+	if p.predecessor != nil || (p.selector != nil && (p.selector.lease != nil || now < p.selector.startDeadline)) {
+		return true
+	}
+	for input := range p.iterateInputs {
+		if p.hasEnded || input.input.isWaiting() || input.isCatchingUp || input.awaitsAdmission || input.backlog != nil {
+			return true
+		}
+		if p.selector != nil && input.health.GetScore(now, true) != health.ScoreFailed {
+			return true
+		}
+	}
+	return false
+}
+
+// inputEvents finds the pipelines whose AsyncInputs have messages.
+type inputEvents struct {
+	// loop is nil if nothing waits for these events.
+	loop EventLoop
+	// sockets is keyed by descriptor.
+	sockets     map[int]*inputPoller
+	descriptors []int
+
+	mutex sync.Mutex
+	woken []*inputPoller
+}
+
+func (e *inputEvents) activatePipelines() {
+	if len(e.sockets) > 0 {
+		e.descriptors = e.loop.AppendReadableSockets(e.descriptors[:0])
+		for _, descriptor := range e.descriptors {
+			e.sockets[descriptor].activatePipeline()
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, poller := range e.woken {
+		poller.isWoken = false
+		poller.activatePipeline()
+	}
+	clear(e.woken)
+	e.woken = e.woken[:0]
+}
+
+// inputPoller is the Poller of one AsyncInput.
+type inputPoller struct {
+	events *inputEvents
+	// pipeline is the input's current owner, or nil after close.
+	pipeline *inputPipeline
+	// The mutex of events guards isWoken.
+	isWoken bool
+}
+
+// activatePipeline accepts a nil poller.
+func (p *inputPoller) activatePipeline() {
+	if p != nil && p.pipeline != nil {
+		p.pipeline.activate()
+	}
+}
+
+func (p *inputPoller) close() {
+	p.pipeline = nil
+	maps.DeleteFunc(p.events.sockets, func(_ int, other *inputPoller) bool { return other == p })
+}
+
+// AddSocket implements Poller.
+func (p *inputPoller) AddSocket(descriptor int) error {
+	events := p.events
+	if events.loop == nil {
+		return errors.New("add input socket: Options.EventLoop is nil")
+	}
+	if events.sockets == nil {
+		events.sockets = map[int]*inputPoller{}
+	}
+	events.sockets[descriptor] = p
+	return events.loop.AddSocket(descriptor)
+}
+
+// Wake implements Poller.
+func (p *inputPoller) Wake() {
+	events := p.events
+	events.mutex.Lock()
+	if !p.isWoken {
+		p.isWoken = true
+		events.woken = append(events.woken, p)
+	}
+	events.mutex.Unlock()
+	if events.loop != nil {
+		events.loop.Wake()
+	}
+}
