@@ -79,9 +79,12 @@ const ethernetFramingSize = 38
 // getAssumedFraming returns the bytes that lending leaves for each packet. A capacity without overhead_bytes may be a port's speed.
 func (p *peer) getAssumedFraming() int { return cmp.Or(p.entry.OverheadBytes, ethernetFramingSize) }
 
+func (p *peer) chargeFraming() {
+	p.scheduler.ChargeFraming(p.entry.OverheadBytes, p.getAssumedFraming())
+}
+
 func (p *peer) allocate(path link.Path, size int) []byte {
 	p.counters.SentBytes += uint64(size + wire.GetUDPOverhead(path.Remote.Addr()))
-	p.scheduler.ChargeFraming(p.entry.OverheadBytes, p.getAssumedFraming())
 	return p.engine.transmitter.Allocate(p.index, path, size)
 }
 
@@ -98,11 +101,11 @@ func (p *peer) transmit(now monotime.Time) {
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
 	deadline := p.scheduler.Run(now)
+	p.scheduler.Charge(p.session.Flush(p.scheduler.GetIdleBytes()))
 	p.test.markPositions(now)
 	p.sendMarkers(now)
-	sentBytes := p.counters.SentBytes
 	p.transmitAt = min(deadline, p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
-	p.scheduler.Charge(int(p.counters.SentBytes - sentBytes))
+	p.scheduler.Charge(p.session.Flush(0))
 }
 
 func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {

@@ -19,7 +19,7 @@ const (
 // receivedPacket is a stream packet whose header the link has authenticated.
 type receivedPacket struct {
 	wire.PacketHeader
-	// sealed is the end of datagram.
+	// sealed is a part of datagram.
 	datagram, sealed []byte
 	stream           *Stream
 }

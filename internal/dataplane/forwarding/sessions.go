@@ -90,7 +90,9 @@ func findPeerByLink(peers []*peer, name link.Name) *peer {
 // openLink gives a link its session.
 func (e *Engine) openLink(name link.Name, entry nodeapi.Link) *peer {
 	peer := e.getOrAddPeer(entry.Key())
-	peer.session = e.sessions.endpoint.OpenSession(name, link.Config{Delay: entry.Delay, Allocate: peer.allocate, OnHealthChange: peer.handleHealthChange})
+	peer.session = e.sessions.endpoint.OpenSession(name, link.Config{
+		Delay: entry.Delay, Allocate: peer.allocate, ChargeFraming: peer.chargeFraming, OnHealthChange: peer.handleHealthChange,
+	})
 	e.sessions.listed[peer.session.Index()] = peer
 	return peer
 }

@@ -16,6 +16,7 @@ func (c *chain) sendFrames(from int, frames []byte) {
 	engine := c.engines[from]
 	c.from, engine.transmitter = from, c
 	engine.peers[0].session.Send(c.now, frames)
+	engine.peers[0].session.Flush(0)
 	c.flush()
 }
 

@@ -33,6 +33,7 @@ func (e *Engine) openUnlisted(name link.Name, mtu int, capacityBps int64) {
 	opened := &peer{engine: e, index: NoPeer, id: name.PeerID}
 	opened.session = e.sessions.endpoint.OpenSession(name, link.Config{
 		Allocate:       opened.allocate,
+		ChargeFraming:  opened.chargeFraming,
 		OnHealthChange: func(now monotime.Time, _ link.Health) { opened.tables.handleHealthChange(now, opened.session.Health()) },
 	})
 	opened.configure(nodeapi.Link{MTU: mtu, CapacityBps: max(capacityBps, minUnlistedCapacityBps)})

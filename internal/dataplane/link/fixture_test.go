@@ -87,7 +87,8 @@ func (l *testLink) startEnd(index int, credential string) {
 
 func (l *testLink) openSession(index int, name Name, endpoint *Endpoint) {
 	l.ends[index] = endpoint.OpenSession(name, Config{
-		Allocate: func(path Path, size int) []byte { return l.allocate(index, path, size) },
+		Allocate:      func(path Path, size int) []byte { return l.allocate(index, path, size) },
+		ChargeFraming: func() {},
 		OnHealthChange: func(monotime.Time, Health) {
 			if l.ends[index].Health() == Down {
 				l.downReasons[index] = append(l.downReasons[index], l.ends[index].Reason())
@@ -147,6 +148,7 @@ func (l *testLink) run(duration time.Duration) {
 			if session.Poll(l.now); session.Health() != Down && !l.isSilent[index] {
 				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
 			}
+			session.Flush(0)
 		}
 	}
 }

@@ -74,7 +74,8 @@ func (s *Session) pollHandshake(now monotime.Time) {
 	if i.keys == nil {
 		path.Local, path.Remote = s.keys.pending.path.Local, s.keys.pending.path.Remote
 	}
-	copy(s.config.Allocate(path, len(i.message)), i.message)
+	s.config.ChargeFraming()
+	copy(s.allocate(path, len(i.message)), i.message)
 }
 
 func (s *Session) startHandshake(now monotime.Time) {

@@ -132,7 +132,7 @@ func (s *Session) padIdleLink(now monotime.Time) {
 	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval {
 		s.probeSentAt = now
 		clear(s.probe)
-		s.Send(now, s.probe)
+		s.recordSend(now, s.sendAlone(s.probe, s.segmentation.hasPassed))
 	}
 }
 
@@ -151,9 +151,11 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 	}.Append(s.probe[:0])
 	if isProbe {
 		clear(s.probe[len(frame):])
-		frame = s.probe
+		s.sendAlone(s.probe, s.segmentation.hasPassed)
+	} else {
+		s.sendAlone(frame, s.segmentation.hasPassed)
 	}
-	s.Send(now, frame)
+	s.sentAt = now
 	s.largestSent = 0
 	// A probe does not replace the next small hello, which is all that an MTU black hole passes.
 	if !isProbe {

@@ -39,7 +39,7 @@ func (s *Session) pollSegmentation(now monotime.Time) {
 	}
 	if test.isAckDue {
 		test.isAckDue = false
-		s.Send(now, wire.AppendSegmentAck(nil))
+		s.recordSend(now, s.sendAlone(wire.AppendSegmentAck(nil), test.hasPassed))
 	}
 	if test.hasPassed || test.sentCount == segmentProbeCount || now.Sub(test.sentAt) < segmentProbeInterval {
 		return
@@ -47,7 +47,7 @@ func (s *Session) pollSegmentation(now monotime.Time) {
 	test.sentCount, test.sentAt = test.sentCount+1, now
 	// They bypass recordSend, so that the peer does not take their loss for an MTU black hole.
 	for range 2 {
-		s.seal(wire.Transport, wire.AppendSegmentProbe(nil), nil, true)
+		s.sendAlone(wire.AppendSegmentProbe(nil), true)
 	}
 }
 

@@ -25,6 +25,8 @@ type Config struct {
 	Delay time.Duration
 	// Allocate returns the buffer for one outgoing datagram of size bytes.
 	Allocate func(path Path, size int) []byte
+	// ChargeFraming is called once for each datagram, and for a packet as soon as it is queued.
+	ChargeFraming func()
 	// OnHealthChange is called from Receive and UpdateHealth after Health has changed.
 	OnHealthChange func(now monotime.Time, previous Health)
 }
@@ -48,11 +50,12 @@ type Session struct {
 	segmentation   segmentationTest
 
 	keys          keyRing
+	outbox        outbox
 	sendCounter   uint64
 	receivedCount int64
 	udpOverhead   int
 	headerBuffer  [wire.MaxPacketHeaderSize]byte
-	sizeBuffer    [2]byte
+	sizeBuffer    [3]byte
 	replay        replayFilter
 
 	liveness
@@ -105,10 +108,12 @@ func (s *Session) Receive(now monotime.Time, datagram, buffer []byte) (plaintext
 	if !header.Type.IsSealed() {
 		return nil, nil, wire.ErrMalformed
 	}
+	sealed, paddingSize := datagram, header.Type.GetPaddingSize(datagram)
 	if header.Type != wire.Transport {
-		payload = datagram[header.Type.GetPayloadOffset():]
+		sealed = datagram[:header.Type.GetPayloadOffset()]
+		payload = datagram[len(sealed) : len(datagram)-paddingSize]
 	}
-	plaintext, key := s.keys.open(now, header.KeyID, datagram[:len(datagram)-len(payload)], s.encodeSize(payload), buffer)
+	plaintext, key := s.keys.open(now, header.KeyID, sealed, s.encodeSizes(payload, paddingSize), buffer)
 	if key == nil {
 		return nil, nil, ErrUnauthenticated
 	}
@@ -172,40 +177,49 @@ func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
 	s.enterDownState(now, ReasonPeerRestart)
 }
 
-// Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
-func (s *Session) Send(now monotime.Time, frames []byte) int {
-	return s.recordSend(now, s.seal(wire.Transport, frames, nil, s.segmentation.hasPassed))
+// sealFrames sends one datagram of frames, and returns its size.
+func (s *Session) sealFrames(frames []byte, maySegment bool) int {
+	s.config.ChargeFraming()
+	return s.seal(wire.Transport, frames, nil, 0, maySegment)
 }
 
-// SendPacket is Send for a stream packet, whose payload the source has sealed.
-func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, payload []byte) int {
-	s.packetSentAt = now
-	plaintext, datagramType := header.Append(s.headerBuffer[:0])
-	return s.recordSend(now, s.seal(datagramType, plaintext, payload, s.segmentation.hasPassed))
+func (s *Session) sealPacket(packet *queuedPacket, paddingSize int) {
+	plaintext, datagramType := packet.header.Append(s.headerBuffer[:0])
+	if paddingSize > 0 {
+		datagramType = datagramType.WithPadding()
+	}
+	s.seal(datagramType, plaintext, packet.payload, paddingSize, s.segmentation.hasPassed)
 }
 
-func (s *Session) recordSend(now monotime.Time, datagramSize int) (wireSize int) {
-	s.sentAt, s.largestSent = now, max(s.largestSent, datagramSize)
-	return datagramSize + s.udpOverhead
-}
-
-func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte, maySegment bool) int {
+func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte, paddingSize int, maySegment bool) int {
 	key := s.keys.current
 	path := key.path
 	path.MaySegment, path.DSCP = maySegment, s.address.DSCP
 	s.sendCounter++
-	datagram := s.config.Allocate(path, wire.HeaderSize+len(plaintext)+wire.TagSize+len(payload))
+	datagram := s.allocate(path, wire.HeaderSize+len(plaintext)+wire.TagSize+len(payload)+paddingSize)
 	header := wire.Header{Type: datagramType, SessionIndex: key.peer.SessionIndex, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])
-	copy(datagram[len(key.send.Seal(header, header, plaintext, s.encodeSize(payload))):], payload)
+	copy(datagram[len(key.send.Seal(header, header, plaintext, s.encodeSizes(payload, paddingSize))):], payload)
+	if paddingSize > 0 {
+		wire.FillPadding(datagram[len(datagram)-paddingSize:])
+	}
 	return len(datagram)
 }
 
-// encodeSize returns a datagram's additional data, so that a truncated one is not authentic.
-func (s *Session) encodeSize(payload []byte) []byte {
-	return binary.BigEndian.AppendUint16(s.sizeBuffer[:0], uint16(len(payload)))
+func (s *Session) allocate(path Path, size int) []byte {
+	s.outbox.unreportedBytes += size + wire.GetUDPOverhead(path.Remote.Addr())
+	return s.config.Allocate(path, size)
 }
 
-// Poll sends the handshake messages and hellos that are due, and returns the next deadline.
+// encodeSizes returns a datagram's additional data, so that a truncated or extended one is not authentic.
+func (s *Session) encodeSizes(payload []byte, paddingSize int) []byte {
+	sizes := binary.BigEndian.AppendUint16(s.sizeBuffer[:0], uint16(len(payload)))
+	if paddingSize > 0 {
+		sizes = append(sizes, byte(paddingSize))
+	}
+	return sizes
+}
+
+// Poll sends the handshake messages and hellos that are due, and returns the next deadline. Flush must follow.
 func (s *Session) Poll(now monotime.Time) monotime.Time {
 	s.pollHandshake(now)
 	s.pollSegmentation(now)

@@ -105,6 +105,9 @@ func (s *Scheduler) ChargeFraming(size, assumedSize int) {
 	s.chargedBytes += uint64(size)
 }
 
+// GetIdleBytes returns the capacity that the latest Run has left unused.
+func (s *Scheduler) GetIdleBytes() int { return max(int(s.idlePacer.Tokens), 0) }
+
 // ChargedBytes returns the size of all that was sent, with its framing.
 func (s *Scheduler) ChargedBytes() uint64 { return s.chargedBytes }
 

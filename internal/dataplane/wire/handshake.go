@@ -12,7 +12,7 @@ type VersionRange struct{ Min, Max uint8 }
 
 // GetSupportedVersions returns the range of this binary. A release that adds a frame
 // type or a field raises Max, and keeps Min at or below the Max of the previous release.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: Format, Max: 4} }
+func GetSupportedVersions() VersionRange { return VersionRange{Min: Format, Max: PaddingVersion} }
 
 // Negotiate returns the highest version that both r and peer contain.
 func (r VersionRange) Negotiate(peer VersionRange) (uint8, error) {

@@ -78,6 +78,16 @@ const (
 	// Packet carries one stream packet, and KeyedPacket also the key of its payload.
 	Packet
 	KeyedPacket
+	// PaddedPacket and PaddedKeyedPacket are those two with padding behind the payload. Its last byte is its size.
+	PaddedPacket
+	PaddedKeyedPacket
+)
+
+const (
+	// PaddingVersion is the lowest protocol version that has padded packets.
+	PaddingVersion = 5
+	// MaxPaddingSize is the most padding that a packet can have.
+	MaxPaddingSize = 255
 )
 
 // IsSealed reports whether a datagram belongs to an established session, and not to a handshake.
@@ -88,7 +98,24 @@ func (t DatagramType) GetPayloadOffset() int {
 	if t < Packet {
 		return 0
 	}
-	return HeaderSize + packetIDSize + int(t-Packet)*keySize + TagSize
+	return HeaderSize + packetIDSize + int(t-Packet)%2*keySize + TagSize
+}
+
+// WithPadding returns the padded form of Packet or KeyedPacket.
+func (t DatagramType) WithPadding() DatagramType { return t + PaddedPacket - Packet }
+
+// GetPaddingSize returns the size of the padding that ends datagram, which has this type and is not empty.
+func (t DatagramType) GetPaddingSize(datagram []byte) int {
+	if t < PaddedPacket {
+		return 0
+	}
+	return int(datagram[len(datagram)-1])
+}
+
+// FillPadding writes the padding that ends a datagram. padding has 1 to MaxPaddingSize bytes.
+func FillPadding(padding []byte) {
+	clear(padding)
+	padding[len(padding)-1] = byte(len(padding))
 }
 
 const (
@@ -137,7 +164,8 @@ func ParseHeader(datagram []byte) (Header, error) {
 		KeyID:        datagram[4],
 		Counter:      binary.BigEndian.Uint64(datagram[4:]) & MaxCounter,
 	}
-	if header.Type < HandshakeRequest || header.Type > KeyedPacket || len(datagram) < header.Type.GetPayloadOffset()+SealOverhead {
+	minSize := header.Type.GetPayloadOffset() + SealOverhead + header.Type.GetPaddingSize(datagram)
+	if header.Type < HandshakeRequest || header.Type > PaddedKeyedPacket || len(datagram) < minSize {
 		return Header{}, ErrMalformed
 	}
 	return header, nil

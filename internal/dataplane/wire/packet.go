@@ -61,6 +61,14 @@ type PacketHeader struct {
 	Key    Key
 }
 
+// GetDatagramType returns the type of the packet's datagram without padding.
+func (h *PacketHeader) GetDatagramType() DatagramType {
+	if h.HasKey {
+		return KeyedPacket
+	}
+	return Packet
+}
+
 // Append appends the encoded header to buffer, and returns the type of its datagram.
 func (h *PacketHeader) Append(buffer []byte) ([]byte, DatagramType) {
 	if buffer = h.appendFields(buffer); !h.HasKey {

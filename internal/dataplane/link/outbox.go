@@ -1,0 +1,104 @@
+package link
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// Padding adds at most one byte for each paddingDivisor bytes of packets.
+const paddingDivisor = 8
+
+// outbox holds the packets that a session sends before its next frames, or at the next Flush. A datagram gets
+// its counter when it leaves the outbox, so the counters stay in order on the wire although packets are grouped by size.
+type outbox struct {
+	packets       []queuedPacket
+	packetBytes   int
+	hasMixedSizes bool
+	// unreportedBytes is the size on the wire of all datagrams, since the latest Flush, minus the results of the Send methods.
+	unreportedBytes int
+}
+
+type queuedPacket struct {
+	header  wire.PacketHeader
+	size    uint16
+	payload []byte
+}
+
+// Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
+func (s *Session) Send(now monotime.Time, frames []byte) int {
+	size := s.sendAlone(frames, s.segmentation.hasPassed)
+	s.recordSend(now, size)
+	return s.reportSize(size)
+}
+
+// SendPacket is Send for a stream packet, whose payload the source has sealed. payload must stay unchanged until Flush.
+func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, payload []byte) int {
+	queue := &s.outbox
+	size := header.GetDatagramType().GetPayloadOffset() + len(payload)
+	queue.packets = append(queue.packets, queuedPacket{header: *header, size: uint16(size), payload: payload})
+	queue.packetBytes += size
+	queue.hasMixedSizes = queue.hasMixedSizes || len(payload) != len(queue.packets[0].payload)
+	s.config.ChargeFraming()
+	s.packetSentAt = now
+	s.recordSend(now, size)
+	return s.reportSize(size)
+}
+
+// Flush sends what is queued, with at most idleBytes of padding. It must follow the Send methods and Poll, before any other
+// call. It returns the bytes on the wire beyond the results of the Send methods: hellos, handshakes, probes and padding.
+func (s *Session) Flush(idleBytes int) int {
+	s.emptyOutbox(idleBytes)
+	unreportedBytes := max(s.outbox.unreportedBytes, 0)
+	s.outbox.unreportedBytes = 0
+	return unreportedBytes
+}
+
+func (s *Session) recordSend(now monotime.Time, datagramSize int) {
+	s.sentAt = now
+	s.largestSent = max(s.largestSent, datagramSize)
+}
+
+func (s *Session) reportSize(datagramSize int) (wireSize int) {
+	wireSize = datagramSize + s.udpOverhead
+	s.outbox.unreportedBytes -= wireSize
+	return wireSize
+}
+
+// sendAlone sends frames in their own datagram, after all that is queued.
+func (s *Session) sendAlone(frames []byte, maySegment bool) (datagramSize int) {
+	s.emptyOutbox(0)
+	return s.sealFrames(frames, maySegment)
+}
+
+func (s *Session) emptyOutbox(idleBytes int) {
+	queue := &s.outbox
+	if queue.hasMixedSizes && s.segmentation.hasPassed {
+		s.sealPacketsInBatches(idleBytes)
+	} else {
+		for index := range queue.packets {
+			s.sealPacket(&queue.packets[index], 0)
+		}
+	}
+	*queue = outbox{packets: queue.packets[:0], unreportedBytes: queue.unreportedBytes}
+}
+
+func (s *Session) sealPacketsInBatches(idleBytes int) {
+	queue := &s.outbox
+	paddingPerPacket := 0
+	// A link that is not healthy may have less capacity than it has declared.
+	if s.health == Up && s.GetVersion() >= wire.PaddingVersion {
+		paddingPerPacket = min(max(idleBytes, 0), queue.packetBytes/paddingDivisor) / len(queue.packets)
+	}
+	for packets := range slices.Chunk(queue.packets, maxPlanLength) {
+		// The mean padding is about half of the largest.
+		plan := batchPlan{maxPaddingSize: min(2*paddingPerPacket, wire.MaxPaddingSize), paddingBudget: paddingPerPacket * len(packets)}
+		for index := range packets {
+			plan.addPacket(packets[index].header.Stream, int(packets[index].size))
+		}
+		for _, planned := range plan.orderPackets() {
+			s.sealPacket(&packets[planned.number-1], int(planned.paddingSize))
+		}
+	}
+}
