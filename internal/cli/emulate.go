@@ -54,6 +54,9 @@ To span several hosts, run the same command on each, with its own --host-index. 
       --hosts 192.0.2.1:7300,192.0.2.2:7300 --host-index 1 --secret-file hosts.secret`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if flags.cluster.IsCompressed && len(flags.hosts.addresses) < 2 {
+				return newUsageError("--compress-hosts needs --hosts with at least two entries")
+			}
 			scenario, err := loadScenario(topologyFile, workloadFile)
 			if err != nil {
 				return wrapUsageError(err)
@@ -65,6 +68,8 @@ To span several hosts, run the same command on each, with its own --host-index. 
 	cmd.Flags().StringVar(&workloadFile, "workload", "", "JSON Lines workload `file`")
 	flags.addTo(cmd)
 	flags.hosts.addTo(cmd)
+	cmd.Flags().BoolVar(&flags.cluster.IsCompressed, "compress-hosts", false,
+		"send the probes' payloads unencrypted, and between the hosts in compressed bundles")
 	requireFlags(cmd, "topology", "workload")
 	return cmd
 }
@@ -138,5 +143,6 @@ func recordHistory(ctx context.Context, flags emulateFlags, scenario player.Scen
 		return nil, err
 	}
 	recorded.RateScale, recorded.IsPolicerDisabled = flags.rateScale, flags.cluster.DisablePolicer
+	recorded.IsCompressed = flags.cluster.IsCompressed
 	return recorded, nil
 }

@@ -39,6 +39,8 @@ type Options struct {
 	DisablePolicer bool
 	// AllowProbes makes the managers admit the probe:// URLs of a workload.
 	AllowProbes bool
+	// IsCompressed makes payloads readable, so that they can travel between the hosts in compressed bundles.
+	IsCompressed bool
 	// LocalIP is the address of the local nodes. The default is host.LoopbackIP.
 	LocalIP netip.Addr
 	// RemoteHosts holds a connection to the launcher of each further host. The cluster closes them.

@@ -47,6 +47,10 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			return fmt.Errorf("host %d: %w", index, err)
 		}
 	}
+	bundleMTU, err := c.selectBundleMTU(ctx, options)
+	if err != nil {
+		return err
+	}
 	c.hostIndices = assignHosts(c.Topology, coreCounts)
 	nodeCounts := make([]int, len(c.hosts))
 	for _, index := range c.hostIndices {
@@ -59,12 +63,29 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
 			DisablePolicer:   options.DisablePolicer,
 			AllowProbes:      options.AllowProbes,
+			BundleMTU:        bundleMTU,
 		})
 		if err != nil {
 			return fmt.Errorf("host %d: %w", index, err)
 		}
 	}
 	return nil
+}
+
+// selectBundleMTU returns instrument.StartOptions.BundleMTU, which is the lowest MTU of any host.
+func (c *Cluster) selectBundleMTU(ctx context.Context, options Options) (int, error) {
+	if !options.IsCompressed {
+		return 0, nil
+	}
+	minMTU := math.MaxInt
+	for index, connection := range c.hosts {
+		mtu, err := host.GetMTU.Call(ctx, connection, procedure.None{})
+		if err != nil {
+			return 0, fmt.Errorf("host %d: %w", index, err)
+		}
+		minMTU = min(minMTU, mtu)
+	}
+	return minMTU, nil
 }
 
 // examineHost returns a host's core count and how far its clock is ahead of the

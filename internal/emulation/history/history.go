@@ -45,6 +45,8 @@ type History struct {
 	Topology          api.Topology
 	RateScale         float64
 	IsPolicerDisabled bool
+	// IsCompressed is set if payloads were readable, and travelled between the hosts in compressed bundles.
+	IsCompressed bool
 	// Run lasts from the workload's time zero until the senders stop.
 	Run Interval
 

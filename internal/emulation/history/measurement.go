@@ -18,6 +18,8 @@ type HostSample struct {
 	BusySeconds, IdleSeconds float64
 	// StealSeconds sums the time that a hypervisor withheld from the cores.
 	StealSeconds float64
+	// SentBytes and SentPacketCount sum the network interfaces other than loopback.
+	SentBytes, SentPacketCount uint64
 	// SocketOverflowCount counts the kernel's drops at the outside receivers.
 	SocketOverflowCount uint64
 }
@@ -99,5 +101,7 @@ const MinStall = 5 * time.Millisecond
 // Stall lasts from the deadline of an iteration of a node's event loop until that iteration started.
 type Stall struct {
 	Node string
+	// FromHost, if set, is the IP address of a host. The interval is then the transit of a bundle from there to Node.
+	FromHost string
 	Interval
 }

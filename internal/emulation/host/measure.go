@@ -20,6 +20,9 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 	if measurement.Host, err = MeasureProcessors(); err != nil {
 		return fmt.Errorf("read CPU statistics: %w", err)
 	}
+	if err := measureInterfaces(&measurement.Host); err != nil {
+		return fmt.Errorf("read interface statistics: %w", err)
+	}
 	measurement.Host.SocketOverflowCount = s.outside.CountOverflows()
 	s.outside.AccessSet(func(set *probe.Set) { measurement.Observations = set.TakeObservations() })
 	for _, result := range mapNodes(s, measureNode) {
@@ -71,4 +74,17 @@ func sumCoreTimes(times map[int64]procfs.CPUStat, cores *unix.CPUSet, uptimeSeco
 	// which has a fixed phase against the nodes' ticks.
 	sample.BusySeconds = float64(sample.CoreCount)*uptimeSeconds - sample.IdleSeconds
 	return sample
+}
+
+func measureInterfaces(sample *history.HostSample) error {
+	process, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	interfaces, err := process.NetDev()
+	delete(interfaces, "lo")
+	total := interfaces.Total()
+	sample.SentBytes = total.TxBytes
+	sample.SentPacketCount = total.TxPackets
+	return err
 }

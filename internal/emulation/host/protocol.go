@@ -22,7 +22,9 @@ const ProtocolVersion = 5
 const (
 	// Describe returns the host's properties and a reading of its clock.
 	Describe procedure.Method[procedure.None, Description] = "Describe"
-	// Initialize must precede every method but Describe.
+	// GetMTU returns the MTU of the interface that has the host's address.
+	GetMTU procedure.Method[procedure.None, int] = "GetMTU"
+	// Initialize must precede every method below.
 	Initialize procedure.Method[instrument.StartOptions, procedure.None] = "Initialize"
 	// ReserveAddress returns an ip:port of the host that is free for TCP and UDP.
 	ReserveAddress procedure.Method[procedure.None, string] = "ReserveAddress"

@@ -1,6 +1,7 @@
 package instrument
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -61,14 +62,32 @@ func (l *eventLog) recordEvent(event forwarding.Event) {
 
 // recordLateness is node.Options.OnLateness.
 func (l *eventLog) recordLateness(deadline, now monotime.Time) {
-	if now.Sub(deadline) < history.MinStall {
-		return
+	if now.Sub(deadline) >= history.MinStall {
+		l.recordStall("", deadline, now)
 	}
+}
+
+// recordTransit is a bundle.TransitFunc.
+func (l *eventLog) recordTransit(host netip.Addr, sentAt, arrivedAt monotime.Time) {
+	if arrivedAt.Sub(sentAt) >= history.MinStall {
+		l.recordStall(host.String(), sentAt, arrivedAt)
+	}
+}
+
+func (l *eventLog) recordStall(fromHost string, start, end monotime.Time) {
+	interval := history.Interval{Start: l.clock.ConvertTime(start), End: l.clock.ConvertTime(end)}
+	stall := history.Stall{Node: l.nodeID, FromHost: fromHost, Interval: interval}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.observations.Stalls) < maxEventCount {
-		interval := history.Interval{Start: l.clock.ConvertTime(deadline), End: l.clock.ConvertTime(now)}
-		l.observations.Stalls = append(l.observations.Stalls, history.Stall{Node: l.nodeID, Interval: interval})
+	stalls := l.observations.Stalls
+	// The bundles that waited for the same reason arrive together. The oldest stands for those that arrive within MinStall of it.
+	for index := len(stalls) - 1; fromHost != "" && index >= 0 && stall.End-stalls[index].End < history.MinStall; index-- {
+		if stalls[index].FromHost == fromHost && stalls[index].Start <= stall.Start {
+			return
+		}
+	}
+	if len(stalls) < maxEventCount {
+		l.observations.Stalls = append(l.observations.Stalls, stall)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/daemon"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
+	"github.com/palomar-broadcast/treecast/internal/emulation/bundle"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
@@ -73,6 +74,10 @@ func Run(ctx context.Context, options daemon.Options) error {
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	options.Period = s.options.LoopPeriod
 	options.Listen = s.network.Listen
+	if mtu := s.options.BundleMTU; mtu > 0 {
+		options.Listen = bundle.Options{Network: s.network, MTU: mtu, OnTransit: s.events.recordTransit}.Listen
+		options.PayloadMode = bundle.ReadableMode{}
+	}
 	options.OnEvent = s.events.recordEvent
 	options.OnLateness = s.events.recordLateness
 	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}

@@ -37,6 +37,8 @@ type StartOptions struct {
 	DisablePolicer bool
 	// AllowProbes makes the launcher start the managers with admission.Options.AllowProbes.
 	AllowProbes bool
+	// BundleMTU, if positive, makes the nodes send readable payloads, and to other hosts in bundles of at most this MTU.
+	BundleMTU int
 }
 
 // Settings is the complete state that a launcher requires of a node.

@@ -59,11 +59,14 @@ type player struct {
 
 // PlayWorkload plays the events, runs for a further 3 s, and drains the streams.
 func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options) (*history.History, error) {
-	releaseMemory, err := prefault.ReserveMemory(estimateMemoryGrowth(target.Topology, options.Events) / len(target.ListHosts()))
-	if err != nil {
-		return nil, err
+	// Touching memory stalls the network device of a virtual machine, which several hosts depend on.
+	if len(target.ListHosts()) == 1 {
+		releaseMemory, err := prefault.ReserveMemory(estimateMemoryGrowth(target.Topology, options.Events))
+		if err != nil {
+			return nil, err
+		}
+		defer releaseMemory()
 	}
-	defer releaseMemory()
 	graph, err := topology.NewGraph(target.Topology)
 	if err != nil {
 		return nil, err

@@ -45,6 +45,9 @@ var getBodyTable = sync.OnceValue(func() []byte {
 	return table
 })
 
+// GetBodyTable returns the table of which the body of each message is a part. The caller must not modify it.
+func GetBodyTable() []byte { return getBodyTable() }
+
 type header struct {
 	stream     uint32
 	position   history.Position

@@ -37,7 +37,7 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 	stalledTime := min(measureCoverage(reach, stalls), interval.Duration())
 	gap.StalledMs = convertToMs(stalledTime)
 	for _, stall := range stalls[:min(len(stalls), maxStallCount)] {
-		gap.Stalls = append(gap.Stalls, Stall{stall.Node, b.ConvertToSeconds(stall.Start), convertToMs(stall.Duration())})
+		gap.Stalls = append(gap.Stalls, Stall{stall.Node, b.ConvertToSeconds(stall.Start), convertToMs(stall.Duration()), stall.FromHost})
 	}
 	switch {
 	case 2*stalledTime >= interval.Duration():

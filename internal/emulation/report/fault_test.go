@@ -67,10 +67,10 @@ func TestGapIsTracedOnlyToStallsOnItsPath(t *testing.T) {
 		expectedStalls    []Stall
 	}{
 		{[]history.Stall{newStall("r2", 0, 200*ms), newStall("r1", time.Second, 200*ms)}, CauseUnknown, 0, nil},
-		{[]history.Stall{newStall("east", 0, 20*ms)}, CauseUnknown, 20, []Stall{{"east", 10, 20}}},
+		{[]history.Stall{newStall("east", 0, 20*ms)}, CauseUnknown, 20, []Stall{{"east", 10, 20, ""}}},
 		{
 			[]history.Stall{newStall("studio", 0, 60*ms), newStall("r1", 50*ms, 100*ms)},
-			CauseStall, 150, []Stall{{"r1", 10.05, 100}, {"studio", 10, 60}},
+			CauseStall, 150, []Stall{{"r1", 10.05, 100, ""}, {"studio", 10, 60, ""}},
 		},
 	} {
 		h := historytest.RecordHistory(t, historytest.HoldMessages(killedAt, 200*ms))
@@ -87,7 +87,7 @@ func TestTimeOfNodesAndHostsIsDividedByTheirCounters(t *testing.T) {
 	const before, after = killedAt - 100*ms, killedAt + 900*ms
 	h.Samples = []history.Sample{
 		{At: before, Hosts: []history.HostSample{{CoreCount: 4}}, Nodes: []history.NodeSample{{ID: "r2", At: before}, {ID: "r3", At: before}, {ID: "east", At: before}}},
-		{At: after, Hosts: []history.HostSample{{CoreCount: 4, BusySeconds: 3, IdleSeconds: 1, StealSeconds: 0.2}}, Nodes: []history.NodeSample{
+		{At: after, Hosts: []history.HostSample{{CoreCount: 4, BusySeconds: 3, IdleSeconds: 1, StealSeconds: 0.2, SentBytes: 1e6, SentPacketCount: 70}}, Nodes: []history.NodeSample{
 			{ID: "r2", At: after, CPUTime: 600 * ms, SendTime: 200 * ms, RunQueueTime: 100 * ms},
 			{ID: "r3", At: after},
 			{ID: "east", At: after, CPUTime: 100 * ms, RunQueueTime: 2 * time.Second},
@@ -98,7 +98,7 @@ func TestTimeOfNodesAndHostsIsDividedByTheirCounters(t *testing.T) {
 	if r.NodeTime != expected || r.Faults[0].NodeTime != expected {
 		t.Errorf("the nodes' time is %+v, and %+v at the fault, expected %+v", r.NodeTime, r.Faults[0].NodeTime, expected)
 	}
-	if expected := []Host{{CoreCount: 4, CPUPercent: 75, StealPercent: 5, MaxStealPercent: 5}}; !slices.Equal(r.Hosts, expected) {
+	if expected := []Host{{CoreCount: 4, CPUPercent: 75, StealPercent: 5, MaxStealPercent: 5, MaxSentMbps: 8, MaxSentPacketRate: 70}}; !slices.Equal(r.Hosts, expected) {
 		t.Errorf("hosts are %+v, expected %+v", r.Hosts, expected)
 	}
 }

@@ -47,11 +47,12 @@ type Gap struct {
 	Stalls    []Stall `json:"stalls,omitempty"`
 }
 
-// Stall is a time by which a node's event loop was late.
+// Stall is a time by which a node's event loop was late, or the transit of a bundle from the host FromHost to the node.
 type Stall struct {
 	Node       string  `json:"node"`
 	AtSeconds  float64 `json:"at_s"`
 	DurationMs float64 `json:"stall_ms"`
+	FromHost   string  `json:"from_host,omitempty"`
 }
 
 // DescribePath returns the paths of the gap as text.
@@ -66,7 +67,11 @@ func (g Gap) DescribePath() string {
 func (g Gap) DescribeCause() string {
 	parts := []string{string(g.Cause)}
 	for _, stall := range g.Stalls {
-		parts = append(parts, fmt.Sprintf("%s stalled for %.0f ms", stall.Node, stall.DurationMs))
+		if stall.FromHost != "" {
+			parts = append(parts, fmt.Sprintf("a bundle from %s to %s took %.0f ms", stall.FromHost, stall.Node, stall.DurationMs))
+		} else {
+			parts = append(parts, fmt.Sprintf("%s stalled for %.0f ms", stall.Node, stall.DurationMs))
+		}
 	}
 	return strings.Join(parts, "; ")
 }

@@ -20,6 +20,7 @@ type Report struct {
 	RateScale       float64 `json:"rate_scale"`
 	DurationSeconds float64 `json:"duration_s"`
 	ProcessCount    int     `json:"process_count"`
+	IsCompressed    bool    `json:"compressed_hosts"`
 
 	AdmittedCount   int     `json:"admitted_count"`
 	RefusedCount    int     `json:"refused_count"`
@@ -66,7 +67,7 @@ func BuildReport(h *history.History) *Report {
 	b.indexReceivers(verdict.FinalSilences)
 	periods := b.listPeriods()
 	r := &Report{
-		RateScale: h.RateScale, DurationSeconds: h.ConvertToSeconds(h.Run.End),
+		RateScale: h.RateScale, IsCompressed: h.IsCompressed, DurationSeconds: h.ConvertToSeconds(h.Run.End),
 		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(),
 		GapSummary: b.summarizeGaps(history.Interval{End: history.Never}), NodeTime: b.measurePeakNodeTime(periods),
@@ -78,6 +79,9 @@ func BuildReport(h *history.History) *Report {
 	r.MaxConnectedGapMs = convertToMs(verdict.MaxConnectedGap)
 	for _, fault := range r.Faults {
 		r.MaxRecoveryMs = max(r.MaxRecoveryMs, fault.RecoveryMs)
+	}
+	if r.IsCompressed {
+		r.Warnings = append(r.Warnings, "--compress-hosts: payloads were authenticated but not encrypted, and crossed the hosts' network without the probes' bodies")
 	}
 	if r.IsHostSaturated {
 		r.Warnings = append(r.Warnings, fmt.Sprintf(

@@ -1,0 +1,108 @@
+package bundle
+
+import (
+	"net/netip"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// maxBundleSize keeps the loss of one bundle small on a network with a very large MTU.
+const maxBundleSize = 24 << 10
+
+// TransitFunc gets the time that a bundle from host took beyond the fastest recent one.
+type TransitFunc func(host netip.Addr, sentAt, arrivedAt monotime.Time)
+
+// Options describes the sockets of one node.
+type Options struct {
+	// Network holds the emulated links that lead to the node.
+	Network *wan.Network
+	// MTU is that of the network between the hosts.
+	MTU int
+	// OnTransit is called in Read for each bundle.
+	OnTransit TransitFunc
+}
+
+// Listen is the udpbatch.ListenFunc of a socket behind emulated links, which bundles what it sends to any other IP address.
+func (o Options) Listen(address string, options udpbatch.Options) (udpbatch.Conn, error) {
+	c := &conn{unpacker: unpacker{dictionary: getDictionary(), onTransit: o.OnTransit, clocks: map[netip.Addr]*remoteClock{}}}
+	var err error
+	c.Conn, err = o.Network.ListenWithUnpacker(address, options, c.unpackMessage)
+	if err != nil {
+		return nil, err
+	}
+	c.localIP = c.LocalAddress().Addr()
+	c.packer.sender = c.Conn.NewSender()
+	c.packer.maxBundleSize = min(maxBundleSize, o.MTU-wire.GetUDPOverhead(c.localIP))
+	return c, nil
+}
+
+type conn struct {
+	udpbatch.Conn
+	localIP  netip.Addr
+	packer   packer
+	unpacker unpacker
+}
+
+func (c *conn) unpackMessage(message *udpbatch.Message) []udpbatch.Message {
+	if message.Source.Addr() == c.localIP {
+		return nil
+	}
+	return c.unpacker.unpackMessage(message)
+}
+
+// Read implements udpbatch.Conn.
+func (c *conn) Read(now monotime.Time) ([]udpbatch.Message, bool) {
+	c.packer.sendDueBundles()
+	c.unpacker.reset()
+	return c.Conn.Read(now)
+}
+
+// GetDeadline implements udpbatch.Conn.
+func (c *conn) GetDeadline() monotime.Time { return min(c.Conn.GetDeadline(), c.packer.getDeadline()) }
+
+// NewSender implements udpbatch.Conn.
+func (c *conn) NewSender() udpbatch.Sender {
+	return &sender{conn: c, local: c.Conn.NewSender(), dictionary: getDictionary()}
+}
+
+// sender passes the datagrams for its own host to local, and all others to the packer.
+type sender struct {
+	conn       *conn
+	local      udpbatch.Sender
+	dictionary *dictionary
+	// pending is the datagram on route that the caller is filling, or empty.
+	route            udpbatch.Route
+	pending, encoded []byte
+	buffer           [udpbatch.MaxDatagramSize]byte
+}
+
+// Allocate implements udpbatch.Sender.
+func (s *sender) Allocate(route udpbatch.Route, size int) []byte {
+	s.packPending()
+	if route.Destination.Addr() == s.conn.localIP {
+		return s.local.Allocate(route, size)
+	}
+	s.route = route
+	s.pending = s.buffer[:size:size]
+	return s.pending
+}
+
+// Flush implements udpbatch.Sender.
+func (s *sender) Flush() {
+	s.packPending()
+	s.local.Flush()
+	s.conn.packer.sendDueBundles()
+}
+
+func (s *sender) packPending() {
+	if len(s.pending) == 0 {
+		return
+	}
+	now := monotime.Now()
+	s.encoded = s.dictionary.appendRecord(s.encoded[:0], now.ConvertToHostClock(), s.pending)
+	s.conn.packer.addRecord(now, s.route, s.pending, s.encoded)
+	s.pending = nil
+}

@@ -1,0 +1,100 @@
+package bundle
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// Bundles are sent at the multiples of sendInterval on the host's clock, which bounds the packet rate between
+// hosts. A busy event loop wakes at those times anyway. See journal/compressed-hosts.md.
+const sendInterval = 2 * time.Millisecond
+
+// packer holds the open bundle of each route of one socket. It is safe for concurrent use.
+type packer struct {
+	maxBundleSize int
+
+	mutex  sync.Mutex
+	sender udpbatch.Sender
+	// bundles holds the open bundles, oldest first, and spareBuffers the buffers of those that have been sent.
+	bundles      []openBundle
+	spareBuffers [][]byte
+}
+
+type openBundle struct {
+	route        udpbatch.Route
+	deadline     monotime.Time
+	data         []byte
+	expandedSize int
+}
+
+// addRecord takes a datagram and its record.
+func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, datagram, encoded []byte) {
+	route.MaySegment = false
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.IndexFunc(p.bundles, func(open openBundle) bool { return open.route == route })
+	if index >= 0 && !p.hasRoom(&p.bundles[index], len(datagram), len(encoded)) {
+		p.sendBundle(index)
+		index = -1
+	}
+	if headerSize+len(encoded) > p.maxBundleSize {
+		copy(p.sender.Allocate(route, len(datagram)), datagram)
+		p.sender.Flush()
+		return
+	}
+	if index < 0 {
+		index = len(p.bundles)
+		deadline := now.Add(sendInterval - now.ConvertToHostClock()%sendInterval)
+		p.bundles = append(p.bundles, openBundle{route: route, deadline: deadline, data: p.takeBuffer()})
+	}
+	open := &p.bundles[index]
+	open.data = append(open.data, encoded...)
+	open.expandedSize += len(datagram)
+}
+
+func (p *packer) hasRoom(open *openBundle, datagramSize, encodedSize int) bool {
+	return len(open.data)+encodedSize <= p.maxBundleSize && open.expandedSize+datagramSize <= maxExpandedSize
+}
+
+// takeBuffer returns a buffer that has room for a header.
+func (p *packer) takeBuffer() []byte {
+	if len(p.spareBuffers) == 0 {
+		return make([]byte, headerSize, p.maxBundleSize)
+	}
+	buffer := p.spareBuffers[len(p.spareBuffers)-1]
+	p.spareBuffers = p.spareBuffers[:len(p.spareBuffers)-1]
+	return buffer[:headerSize]
+}
+
+// sendBundle requires the mutex.
+func (p *packer) sendBundle(index int) {
+	open := p.bundles[index]
+	putHeader(open.data, monotime.Now().ConvertToHostClock())
+	copy(p.sender.Allocate(open.route, len(open.data)), open.data)
+	p.sender.Flush()
+	p.spareBuffers = append(p.spareBuffers, open.data)
+	p.bundles = slices.Delete(p.bundles, index, index+1)
+}
+
+// sendDueBundles sends the bundles whose deadline has passed.
+func (p *packer) sendDueBundles() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.bundles) > 0 && p.bundles[0].deadline <= monotime.Now() {
+		p.sendBundle(0)
+	}
+}
+
+// getDeadline returns when to call sendDueBundles.
+func (p *packer) getDeadline() monotime.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.bundles) == 0 {
+		return monotime.Never
+	}
+	return p.bundles[0].deadline
+}
