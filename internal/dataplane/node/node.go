@@ -123,7 +123,7 @@ func New(options Options) (*Node, error) {
 	}
 	socket, err := options.Listen(options.Address, udpbatch.Options{
 		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
-		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true,
+		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true, IsolateDestinations: true,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open overlay socket: %w", err)

@@ -1,13 +1,14 @@
 package udpbatch
 
 import (
+	"context"
 	"net/netip"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -32,13 +33,20 @@ func TestRouteSelectsTheSourceAndSegmentation(t *testing.T) {
 	}
 }
 
-func TestICMPErrorsForADeadPeerCostOtherPeersNothing(t *testing.T) {
-	tested := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true, ReceiveBufferSize: 8192})
-	live, dead := openSocket(t, "127.0.0.1:0", Options{}), openSocket(t, "127.0.0.1:0", Options{})
-	// A connected socket keeps its port, and refuses the datagrams of other senders.
-	if err := unix.Connect(dead.descriptor, &unix.SockaddrInet4{Addr: live.LocalAddress().Addr().As4(), Port: int(live.LocalAddress().Port())}); err != nil {
+// openRefusingSocket returns a socket that is connected to peer. It keeps its port, and refuses the datagrams of other senders.
+func openRefusingSocket(t *testing.T, peer *Socket) *Socket {
+	t.Helper()
+	socket, address := openSocket(t, "127.0.0.1:0", Options{}), peer.LocalAddress()
+	if err := unix.Connect(socket.descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
 		t.Fatal(err)
 	}
+	return socket
+}
+
+func TestICMPErrorsForADeadPeerCostOtherPeersNothing(t *testing.T) {
+	tested := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true, ReceiveBufferSize: 8192})
+	live := openSocket(t, "127.0.0.1:0", Options{})
+	dead := openRefusingSocket(t, live)
 	writer, datagrams := NewWriter(), generateDatagrams([]int{100})
 	for round := range 50 {
 		if writer.Write(tested, dead.LocalAddress(), datagrams[0]); round%2 == 0 {
@@ -56,14 +64,7 @@ func TestICMPErrorsForADeadPeerCostOtherPeersNothing(t *testing.T) {
 }
 
 func TestDropsInTheHostsQueueAreCounted(t *testing.T) {
-	runtime.LockOSThread() // The thread and its network namespace end with the test.
-	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-		t.Skipf("create a network namespace: %v", err)
-	}
-	const script = "ip link set lo up && tc qdisc add dev lo root tbf rate 80bit burst 2000 limit 4000"
-	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script).CombinedOutput(); err != nil {
-		t.Skipf("limit the loopback queue: %v: %s", err, output)
-	}
+	enterNetworkNamespace(t, "ip link set lo up; tc qdisc add dev lo root tbf rate 80bit burst 2000 limit 4000")
 	const sentCount, maxQueuedCount = 50, 5
 	sender, receiver := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true}), openSocket(t, "127.0.0.1:0", Options{})
 	for range sentCount {
@@ -107,5 +108,32 @@ func TestUnprivilegedReceiveBufferHoldsItsGrantedSize(t *testing.T) {
 		datagrams := generateDatagrams(slices.Repeat([]int{maxSegmentSize}, min(grantedSize, 8<<20)/maxSegmentSize))
 		sendDatagrams(sender, receiver.LocalAddress(), datagrams)
 		expectDatagrams(t, receiver, sender.LocalAddress(), datagrams)
+	}
+}
+
+func TestAnICMPErrorDuringAReadDoesNotDrainTheSocket(t *testing.T) {
+	tested, live := openSocket(t, "127.0.0.1:0", Options{CountQueueDrops: true}), openSocket(t, "127.0.0.1:0", Options{DisableOffload: true})
+	dead := openRefusingSocket(t, live)
+	ctx, cancel := context.WithCancel(t.Context())
+	var errorSource sync.WaitGroup
+	defer errorSource.Wait()
+	defer cancel()
+	errorSource.Go(func() {
+		for writer := NewWriter(); ctx.Err() == nil; writer.Flush() {
+			writer.Write(tested, dead.LocalAddress(), []byte{1})
+		}
+	})
+	reader, datagrams := NewReader(), generateDatagrams(slices.Repeat([]int{1000}, ReadBatchSize-1))
+	for range 2000 {
+		sendDatagrams(live, tested.LocalAddress(), datagrams)
+		receivedCount := 0
+		for isDrained := false; !isDrained; {
+			var messages []Message
+			messages, isDrained = reader.readBatch(tested)
+			receivedCount += len(messages)
+		}
+		if remainingCount := len(reader.Read(tested)); remainingCount > 0 {
+			t.Fatalf("the socket counted as drained after %d messages, and had %d more", receivedCount, remainingCount)
+		}
 	}
 }

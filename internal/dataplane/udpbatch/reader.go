@@ -113,12 +113,9 @@ func (r *Reader) readBatch(socket *Socket) (messages []Message, isDrained bool) 
 	if socket.hasErrorQueue && socket.hasFailedCall.Swap(false) {
 		socket.discardQueuedErrors()
 	}
-	count, errno := socket.transfer(unix.SYS_RECVMMSG, r.headers[:], 0)
+	count, isDrained := r.receive(socket)
 	if count == 0 {
-		if errno != unix.EAGAIN {
-			socket.hasFailedCall.Store(true)
-		}
-		return nil, errno == unix.EAGAIN
+		return nil, isDrained
 	}
 	wallTime, now := readClocks()
 	for index := range count {
@@ -128,7 +125,26 @@ func (r *Reader) readBatch(socket *Socket) (messages []Message, isDrained bool) 
 		socket.applyControlMessages(message, storage.control[:header.Controllen], wallTime)
 		header.resetLengths()
 	}
-	return r.messages[:count], count < ReadBatchSize
+	return r.messages[:count], isDrained
+}
+
+// receive fills the first count headers.
+func (r *Reader) receive(socket *Socket) (count int, isDrained bool) {
+	for count < ReadBatchSize {
+		addedCount, errno := socket.transfer(unix.SYS_RECVMMSG, r.headers[count:], 0)
+		count += addedCount
+		if errno != 0 {
+			if errno != unix.EAGAIN {
+				socket.hasFailedCall.Store(true)
+			}
+			return count, errno == unix.EAGAIN
+		}
+		// recvmmsg also stops early at an ICMP error, which only the next call reports.
+		if !socket.hasErrorQueue {
+			return count, count < ReadBatchSize
+		}
+	}
+	return count, false
 }
 
 func (s *Socket) applyControlMessages(message *Message, control []byte, wallTime int64) {

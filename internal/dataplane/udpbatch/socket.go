@@ -31,6 +31,9 @@ type Options struct {
 	Destinations bool
 	// CountQueueDrops enables Counters.QueueDropCount and TakeUnreachableError. An ICMP error then fails no send.
 	CountQueueDrops bool
+	// IsolateDestinations keeps a destination whose interface has stalled from filling the send buffer for all
+	// others. The socket must be unconnected, and have no settings beyond these Options.
+	IsolateDestinations bool
 	// DisableOffload turns off GSO and GRO. Use it where no peer can confirm that the host's
 	// GSO works, and where Counters must count datagrams instead of batches.
 	DisableOffload bool
@@ -42,6 +45,8 @@ type Socket struct {
 	localAddress      netip.AddrPort
 	receiveBufferSize int
 	usesOffload       bool
+	// overflow is nil without Options.IsolateDestinations.
+	overflow *overflowSender
 	dropLog
 }
 
@@ -107,6 +112,12 @@ func (s *Socket) configure(options Options) error {
 	if s.hasErrorQueue = options.CountQueueDrops; s.hasErrorQueue {
 		setIPOption(unix.IP_RECVERR, unix.IPV6_RECVERR, 1)
 	}
+	if options.IsolateDestinations {
+		s.overflow = &overflowSender{options: Options{
+			ReceiveBufferSize: 1, // It would only hold ICMP errors.
+			SendBufferSize:    options.SendBufferSize, DontFragment: options.DontFragment, CountQueueDrops: options.CountQueueDrops,
+		}}
+	}
 	return errors.Join(err, s.SetReceiveBufferSize(options.ReceiveBufferSize),
 		s.setBufferSize(unix.SO_SNDBUF, unix.SO_SNDBUFFORCE, options.SendBufferSize))
 }
@@ -139,7 +150,7 @@ func (s *Socket) ReceiveBufferSize() int { return s.receiveBufferSize }
 func (s *Socket) Close() error {
 	descriptor := s.descriptor
 	s.descriptor = -1
-	return unix.Close(descriptor)
+	return errors.Join(unix.Close(descriptor), s.overflow.close())
 }
 
 // Unmap turns an IPv4-mapped IPv6 address into the IPv4 form that Message.Source uses.

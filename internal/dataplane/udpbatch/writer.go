@@ -143,6 +143,9 @@ func (s *Socket) send(headers []messageHeader) (count int, errno unix.Errno) {
 			break
 		}
 	}
+	if errno == unix.EAGAIN && s.overflow != nil {
+		count, errno = s.sendOverflow(headers)
+	}
 	s.sendTime.Add(int64(monotime.Now().Sub(startedAt)))
 	return count, errno
 }
