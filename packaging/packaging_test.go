@@ -51,6 +51,18 @@ func TestEachAlertHasRunbookAndTest(t *testing.T) {
 	}
 }
 
+func TestSystemdUnitHasSettingsThatTakeEffect(t *testing.T) {
+	unit := readFile(t, "treecast@.service")
+	for setting, reason := range map[string]string{
+		"Slice=-.slice": "an instance is alone in its default slice, where CPUWeight has no effect",
+		"LimitCORE=1":   "no other limit stops a core dump through a pipe",
+	} {
+		if !bytes.Contains(unit, []byte("\n"+setting+"\n")) {
+			t.Errorf("the unit lacks %s: %s", setting, reason)
+		}
+	}
+}
+
 func TestSystemdUnit(t *testing.T) {
 	// systemd-analyze requires the executable to exist.
 	unit := bytes.ReplaceAll(readFile(t, "treecast@.service"), []byte("/usr/bin/treecast"), []byte("/bin/true"))
