@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -48,7 +50,9 @@ type Options struct {
 // RunChecks runs the checks. It omits those that depend on one that failed.
 func RunChecks(ctx context.Context, options Options) []Finding {
 	sysctls := os.DirFS("/proc/sys/net/core")
-	findings := []Finding{checkOffload(), checkBufferLimit(sysctls, "rmem_max"), checkBufferLimit(sysctls, "wmem_max")}
+	findings := []Finding{
+		checkOffload(), checkPrefaulting(unix.Madvise), checkBufferLimit(sysctls, "rmem_max"), checkBufferLimit(sysctls, "wmem_max"),
+	}
 	if options.NodeFile == "" {
 		return findings
 	}

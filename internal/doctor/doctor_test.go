@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -130,6 +131,14 @@ func TestCertificateValidity(t *testing.T) {
 	checkFindings(t, []Finding{checkValidity(path, time.Now().AddDate(0, 0, 340)), checkValidity(path, time.Now().AddDate(0, 0, -2))},
 		Finding{"certificate", Warning, "treecast renew"},
 		Finding{"certificate", Failed, "clock"},
+	)
+}
+
+func TestPrefaulting(t *testing.T) {
+	returnError := func(err error) func([]byte, int) error { return func([]byte, int) error { return err } }
+	checkFindings(t, []Finding{checkPrefaulting(returnError(syscall.EINVAL)), checkPrefaulting(returnError(nil))},
+		Finding{"memory prefaulting", Warning, "Linux 5.14"},
+		Finding{"memory prefaulting", Passed, "available"},
 	)
 }
 

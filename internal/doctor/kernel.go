@@ -28,6 +28,19 @@ func checkOffload() Finding {
 	return newFinding(check, Passed, "UDP_SEGMENT and UDP_GRO are available")
 }
 
+// checkPrefaulting checks for MADV_POPULATE_WRITE, with which a node prepares the memory of its logs.
+func checkPrefaulting(madvise func(memory []byte, advice int) error) Finding {
+	const check = "memory prefaulting"
+	page, err := unix.Mmap(-1, 0, unix.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil {
+		err = cmp.Or(madvise(page, unix.MADV_POPULATE_WRITE), unix.Munmap(page))
+	}
+	if err != nil {
+		return newFinding(check, Warning, "MADV_POPULATE_WRITE needs Linux 5.14 or later, and without it page faults delay a failover: %v", err)
+	}
+	return newFinding(check, Passed, "MADV_POPULATE_WRITE is available")
+}
+
 // checkBufferLimit checks a file of /proc/sys/net/core, which caps the socket buffers of an unprivileged process.
 func checkBufferLimit(sysctls fs.FS, name string) Finding {
 	check := "net.core." + name
