@@ -41,7 +41,8 @@ func listArcWarnings(test api.ArcTest, declaredMTU int) (warnings []string) {
 	rates := fmt.Sprintf("%.2f of %v Mbit/s", topology.ConvertBpsToMbps(test.CapacityBps), topology.ConvertBpsToMbps(test.DeclaredCapacityBps))
 	switch test.Limit {
 	case api.LimitCircuit:
-		warnings = append(warnings, "the link delivers only "+rates+"; derate it until it is repaired")
+		warnings = append(warnings, "the link delivers only "+rates+"; derate it. "+
+			"Either the circuit is faulty, or it hashes flows over several members (LAG, ECMP), of which a link uses only one")
 	case api.LimitImpaired:
 		warnings = append(warnings, "the link loses or delays its present traffic, and delivers "+rates+"; derate or drain it, and test it again")
 	case api.LimitNode:
