@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
@@ -13,10 +14,12 @@ const (
 	// A match is found by a word of keySize bytes, at every searchStride bytes of a datagram.
 	keySize      = 8
 	searchStride = 32
-	indexBits    = 14
+	// maxPaddingSize is the longest run of zeros with which a link pads a packet.
+	maxPaddingSize = 255
+	indexBits      = 14
 )
 
-// dictionary finds the parts of a datagram that are also in the probes' table. It knows nothing of the
+// dictionary finds the parts of a datagram that are also in the probes' table, or are zeros. It knows nothing of the
 // layout of a datagram or a message, so it serves every message size, and packed or fragmented messages.
 type dictionary struct {
 	table []byte
@@ -28,10 +31,12 @@ type dictionary struct {
 type match struct{ start, tableOffset, size int }
 
 var getDictionary = sync.OnceValue(func() *dictionary {
-	d := &dictionary{table: probe.GetBodyTable()}
-	for offset := range len(d.table) - keySize + 1 {
+	bodies := probe.GetBodyTable()
+	d := &dictionary{table: slices.Concat(bodies, make([]byte, searchStride+maxPaddingSize))}
+	for offset := range len(bodies) - keySize + 1 {
 		d.offsets[hashWord(readWord(d.table, offset))] = uint16(offset)
 	}
+	d.offsets[hashWord(0)] = uint16(len(bodies) + searchStride) // A match extends backwards by less than searchStride.
 	return d
 })
 

@@ -60,6 +60,16 @@ func TestEveryBodySizeIsOmittedAndRestored(t *testing.T) {
 	}
 }
 
+func TestPaddingIsOmittedAndRestored(t *testing.T) {
+	datagram := drawDatagram(rand.New(rand.NewPCG(5, 0)), 1096)
+	limit := requireRoundTrip(t, datagram) + searchStride + sequenceHeaderSize
+	for size := range maxPaddingSize {
+		if recordSize := requireRoundTrip(t, slices.Concat(datagram, make([]byte, size), []byte{byte(size + 1)})); recordSize > limit {
+			t.Errorf("the record with %d bytes of padding has %d bytes, expected at most %d", size+1, recordSize, limit)
+		}
+	}
+}
+
 func TestAlteredBodyArrivesAltered(t *testing.T) {
 	datagram := drawDatagram(rand.New(rand.NewPCG(2, 0)), 1284)
 	for index := range datagram {
