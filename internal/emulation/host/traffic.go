@@ -47,7 +47,7 @@ func (s *service) SetRate(request SenderRate, _ *procedure.None) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		request.applyTo(s.outsideRates)
-		s.outside.AccessSet(func(set *probe.Set) { set.SetRates(maps.Clone(s.outsideRates)) })
+		s.outside.SetRates(maps.Clone(s.outsideRates))
 		return nil
 	}
 	source, err := s.findNode(request.Site)

@@ -29,6 +29,7 @@ import (
 type service struct {
 	id      string
 	network *wan.Network
+	threads threadMeter
 
 	mutex       sync.Mutex
 	version     uint64

@@ -2,9 +2,7 @@ package instrument
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -37,11 +35,10 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 		measurement.Sample.SentFeedBytes += linkStatus.SentFeedBytes
 		measurement.Sample.ResentBytes += linkStatus.ResentBytes
 	}
-	measurement.Sample.RunQueueTime, err = sumRunQueueTimes()
-	return errors.Join(err, measureProcess(&measurement.Sample))
+	return s.measureProcess(&measurement.Sample)
 }
 
-func measureProcess(sample *history.NodeSample) error {
+func (s *service) measureProcess(sample *history.NodeSample) error {
 	var cpuTime unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime); err != nil {
 		return fmt.Errorf("read CPU time: %w", err)
@@ -51,25 +48,10 @@ func measureProcess(sample *history.NodeSample) error {
 		return fmt.Errorf("read memory use: %w", err)
 	}
 	statistics, err := process.Stat()
-	sample.CPUTime, sample.ResidentBytes = time.Duration(cpuTime.Nano()), statistics.ResidentMemory()
-	return err
-}
-
-// sumRunQueueTimes returns for how long the process's threads have waited for a core. It leaves out
-// the Go runtime's monitor, which is the second thread: that wakes most often, and delays no packet when it waits.
-func sumRunQueueTimes() (time.Duration, error) {
-	const monitorThreadIndex = 1 // The kernel lists threads in order of creation.
-	threads, err := procfs.AllThreads(os.Getpid())
 	if err != nil {
-		return 0, fmt.Errorf("list threads: %w", err)
+		return fmt.Errorf("read memory use: %w", err)
 	}
-	var sum time.Duration
-	for index, thread := range threads {
-		if index == monitorThreadIndex {
-			continue
-		}
-		statistics, _ := thread.Schedstat() // A thread may have ended, and a kernel may have no such statistics.
-		sum += time.Duration(statistics.WaitingNanoseconds)
-	}
-	return sum, nil
+	sample.CPUTime, sample.ResidentBytes = time.Duration(cpuTime.Nano()), statistics.ResidentMemory()
+	sample.RunQueueTime, err = s.threads.sumRunQueueTimes(statistics.NumThreads)
+	return err
 }

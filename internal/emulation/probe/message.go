@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -39,14 +38,13 @@ const (
 	windowCount = 8192
 )
 
-var getBodyTable = sync.OnceValue(func() []byte {
-	table := make([]byte, windowCount+MaxMessageSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(table) // It cannot fail.
+var bodyTable = func() (table [windowCount + MaxMessageSize]byte) {
+	_, _ = rand.NewChaCha8([32]byte{}).Read(table[:]) // It cannot fail.
 	return table
-})
+}()
 
 // GetBodyTable returns the table of which the body of each message is a part. The caller must not modify it.
-func GetBodyTable() []byte { return getBodyTable() }
+func GetBodyTable() []byte { return bodyTable[:] }
 
 type header struct {
 	stream     uint32
@@ -70,22 +68,20 @@ func encodeMessage(message []byte, fields header) {
 	copy(message[headerSize:], selectBody(checksum, len(message)))
 }
 
-// decodeMessage reports false unless message is exactly what encodeMessage wrote.
-func decodeMessage(message []byte) (header, bool) {
+// decodeMessage reports false unless message is exactly what encodeMessage wrote. It fills fields in place,
+// because a copy of a struct that was just written field by field stalls the processor.
+func decodeMessage(message []byte, fields *header) bool {
 	if len(message) < headerSize || len(message) > MaxMessageSize {
-		return header{}, false
-	}
-	checksum := computeChecksum(message)
-	if checksum != binary.LittleEndian.Uint64(message[checksumOffset:]) || !bytes.Equal(message[headerSize:], selectBody(checksum, len(message))) {
-		return header{}, false
+		return false
 	}
 	streamAndFlag := binary.LittleEndian.Uint32(message[streamOffset:])
-	return header{
-		stream:     streamAndFlag >> 1,
-		position:   history.Position{Epoch: binary.LittleEndian.Uint32(message), Sequence: binary.LittleEndian.Uint64(message[sequenceOffset:])},
-		sentAt:     time.Duration(binary.LittleEndian.Uint64(message[sentAtOffset:])),
-		isOverload: streamAndFlag&overloadFlag != 0,
-	}, true
+	fields.stream = streamAndFlag >> 1
+	fields.isOverload = streamAndFlag&overloadFlag != 0
+	fields.position.Epoch = binary.LittleEndian.Uint32(message)
+	fields.position.Sequence = binary.LittleEndian.Uint64(message[sequenceOffset:])
+	fields.sentAt = time.Duration(binary.LittleEndian.Uint64(message[sentAtOffset:]))
+	checksum := binary.LittleEndian.Uint64(message[checksumOffset:])
+	return checksum == computeChecksum(message) && bytes.Equal(message[headerSize:], selectBody(checksum, len(message)))
 }
 
 func computeChecksum(message []byte) uint64 {
@@ -99,5 +95,5 @@ func computeChecksum(message []byte) uint64 {
 }
 
 func selectBody(checksum uint64, messageSize int) []byte {
-	return getBodyTable()[checksum%windowCount:][:messageSize-headerSize]
+	return bodyTable[checksum%windowCount:][:messageSize-headerSize]
 }

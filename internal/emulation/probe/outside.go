@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	// outsidePollInterval adds at most its length to a gap, because arrival times come from the kernel.
-	outsidePollInterval      = time.Millisecond
+	// minOutsideInterval is the least time between two wake-ups. It adds at most its length to a gap.
+	minOutsideInterval = time.Millisecond
+	// outsideReadInterval adds nothing to a gap or a latency, because arrival times come from the kernel.
+	// A socket that gets less than outsideReceiveBufferSize is read more often, in proportion.
+	outsideReadInterval      = 10 * time.Millisecond
 	outsideReceiveBufferSize = 8 << 20
 )
 
@@ -26,39 +29,73 @@ type OutsideClient struct {
 	sockets []outsideSocket
 	reader  *udpbatch.Reader
 	writer  *udpbatch.Writer
-	// opened wakes Run for the first socket.
-	opened              chan struct{}
+	// changed wakes Run after a change of the sockets or the rates.
+	changed             chan struct{}
 	closedOverflowCount uint64
 }
 
 type outsideSocket struct {
 	*udpbatch.Socket
 	stream uint32
-	poll   func(*udpbatch.Socket)
+	poll   pollFunc
+	pollAt monotime.Time
 }
+
+// pollFunc sends or receives what is due at now, and returns when to call it again.
+type pollFunc func(now monotime.Time, socket *udpbatch.Socket) monotime.Time
 
 // NewOutsideClient returns a client without sockets.
 func NewOutsideClient(clock Clock) *OutsideClient {
-	return &OutsideClient{set: NewSet(clock), reader: udpbatch.NewReader(), writer: udpbatch.NewWriter(), opened: make(chan struct{}, 1)}
+	return &OutsideClient{set: NewSet(clock), reader: udpbatch.NewReader(), writer: udpbatch.NewWriter(), changed: make(chan struct{}, 1)}
 }
 
 // Run moves messages until ctx ends, and then closes every socket.
 func (c *OutsideClient) Run(ctx context.Context) {
 	defer c.closeSockets(func(outsideSocket) bool { return true })
-	var ticks <-chan time.Time
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.opened:
-			ticks = time.Tick(outsidePollInterval)
-		case <-ticks:
+		case <-c.changed:
+		case <-timer.C:
 		}
-		c.mutex.Lock()
-		for _, socket := range c.sockets {
-			socket.poll(socket.Socket)
+		now := monotime.Now()
+		timer.Reset(max(c.pollSockets(now).Sub(now), minOutsideInterval))
+	}
+}
+
+// pollSockets serves the sockets that are due, and returns when the next one is.
+func (c *OutsideClient) pollSockets(now monotime.Time) monotime.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	deadline := monotime.Never
+	for index := range c.sockets {
+		socket := &c.sockets[index]
+		if socket.pollAt <= now {
+			socket.pollAt = socket.poll(now, socket.Socket)
 		}
-		c.mutex.Unlock()
+		deadline = min(deadline, socket.pollAt)
+	}
+	return deadline
+}
+
+// SetRates is Set.SetRates for the client's senders.
+func (c *OutsideClient) SetRates(rates Rates) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.set.SetRates(rates)
+	for index := range c.sockets {
+		c.sockets[index].pollAt = 0
+	}
+	c.signalChange()
+}
+
+func (c *OutsideClient) signalChange() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
 	}
 }
 
@@ -67,12 +104,12 @@ func (c *OutsideClient) OpenSender(stream uint32, destination netip.AddrPort) er
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	opened := c.set.openSender(monotime.Now(), stream)
-	_, err := c.openSocket(stream, udpbatch.Options{}, func(socket *udpbatch.Socket) {
-		opened.emitMessages(monotime.Now(), func(_ monotime.Time, message []byte) bool {
+	_, err := c.openSocket(stream, udpbatch.Options{}, func(now monotime.Time, socket *udpbatch.Socket) monotime.Time {
+		defer c.writer.Flush()
+		return opened.emitMessages(now, func(_ monotime.Time, message []byte) bool {
 			c.writer.Write(socket, destination, message)
 			return true
 		})
-		c.writer.Flush()
 	})
 	return err
 }
@@ -84,7 +121,11 @@ func (c *OutsideClient) OpenReceiver(stream, subscription uint32) (netip.AddrPor
 	opened := c.set.openReceiver(stream, subscription)
 	opened.record.IsOutside = true
 	options := udpbatch.Options{ReceiveBufferSize: outsideReceiveBufferSize, Timestamps: true}
-	return c.openSocket(stream, options, func(socket *udpbatch.Socket) { c.drainSocket(socket, opened) })
+	return c.openSocket(stream, options, func(now monotime.Time, socket *udpbatch.Socket) monotime.Time {
+		c.drainSocket(socket, opened)
+		interval := max(outsideReadInterval*time.Duration(socket.ReceiveBufferSize())/outsideReceiveBufferSize, minOutsideInterval)
+		return now.Add(interval).Truncate(interval)
+	})
 }
 
 // CloseStream closes the sockets of a stream. Its records remain.
@@ -110,16 +151,13 @@ func (c *OutsideClient) CountOverflows() uint64 {
 	return count
 }
 
-func (c *OutsideClient) openSocket(stream uint32, options udpbatch.Options, poll func(*udpbatch.Socket)) (netip.AddrPort, error) {
+func (c *OutsideClient) openSocket(stream uint32, options udpbatch.Options, poll pollFunc) (netip.AddrPort, error) {
 	socket, err := udpbatch.Listen("127.0.0.1:0", options)
 	if err != nil {
 		return netip.AddrPort{}, fmt.Errorf("open outside socket: %w", err)
 	}
 	c.sockets = append(c.sockets, outsideSocket{Socket: socket, stream: stream, poll: poll})
-	select {
-	case c.opened <- struct{}{}:
-	default:
-	}
+	c.signalChange()
 	return socket.LocalAddress(), nil
 }
 

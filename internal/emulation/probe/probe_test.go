@@ -22,10 +22,10 @@ func buildMessage(epoch uint32, sequence uint64) []byte {
 func TestDecodeMessageDetectsEveryBitFlipTruncationAndOtherStream(t *testing.T) {
 	message := buildMessage(1, 99)
 	for offset := range message {
-		_, isTruncationValid := decodeMessage(message[:offset])
+		isTruncationValid := decodeMessage(message[:offset], &header{})
 		for bit := range 8 {
 			message[offset] ^= 1 << bit
-			if _, isValid := decodeMessage(message); isValid || isTruncationValid {
+			if decodeMessage(message, &header{}) || isTruncationValid {
 				t.Fatalf("a flip of bit %d, or a truncation, at offset %d is not detected", bit, offset)
 			}
 			message[offset] ^= 1 << bit
@@ -40,7 +40,8 @@ func TestDecodeMessageDetectsEveryBitFlipTruncationAndOtherStream(t *testing.T) 
 func FuzzDecodeMessage(f *testing.F) {
 	f.Add(buildMessage(1, 0))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if fields, isValid := decodeMessage(message); isValid {
+		var fields header
+		if decodeMessage(message, &fields) {
 			encoded := make([]byte, len(message))
 			if encodeMessage(encoded, fields); !bytes.Equal(encoded, message) {
 				t.Fatalf("%+v encodes differently", fields)
@@ -79,7 +80,7 @@ func TestSenderKeepsItsRateWithOtherMessageSizes(t *testing.T) {
 		var sentBits float64
 		for now := monotime.Time(0); now <= monotime.Time(time.Second); now = now.Add(time.Millisecond) {
 			opened.emitMessages(now, func(_ monotime.Time, message []byte) bool {
-				_, isValid := decodeMessage(message)
+				isValid := decodeMessage(message, &header{})
 				sizes[len(message)] = true
 				sentBits += float64(8 * len(message))
 				return isValid
@@ -188,4 +189,33 @@ func BenchmarkGenerateAndVerifyMessage(b *testing.B) {
 		encodeMessage(message, header{stream: testStream, position: destination.record.Next})
 		destination.receiveMessage(0, message)
 	}
+}
+
+// BenchmarkVerifyColdMessages is a gateway on a busy host: each of its receivers has left the first two caches between two messages.
+func BenchmarkVerifyColdMessages(b *testing.B) {
+	const receiverCount, otherWorkBytes = 36, 4 << 20
+	set, message, otherWork := NewSet(Clock{}), make([]byte, MessageSize), make([]byte, otherWorkBytes)
+	var messages [receiverCount][]byte
+	for index := range messages {
+		set.openReceiver(testStream, uint32(index))
+		messages[index] = make([]byte, MessageSize)
+	}
+	var elapsed time.Duration
+	for sequence := uint64(0); b.Loop(); sequence++ {
+		for index := range messages {
+			encodeMessage(messages[index], header{testStream, history.Position{Epoch: 1, Sequence: sequence}, time.Duration(index), false})
+		}
+		for offset := 0; offset < len(otherWork); offset += 64 {
+			otherWork[offset]++
+		}
+		for index := range messages {
+			copy(message, messages[index]) // as the cipher has just written it
+		}
+		startedAt := monotime.Now()
+		for index, destination := range set.receivers {
+			destination.receiveMessage(startedAt, messages[index])
+		}
+		elapsed += monotime.Now().Sub(startedAt)
+	}
+	b.ReportMetric(float64(elapsed)/float64(b.N)/receiverCount, "ns/message")
 }

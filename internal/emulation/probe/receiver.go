@@ -24,16 +24,16 @@ type receiver struct {
 }
 
 func (r *receiver) receiveMessage(now monotime.Time, message []byte) {
-	fields, isValid := decodeMessage(message)
+	var fields header
 	switch {
-	case !isValid:
+	case !decodeMessage(message, &fields):
 		r.record.CorruptCount++
 	case fields.stream != r.stream:
 		r.record.ForeignCount++
-	case fields.position.Compare(r.record.Next) < 0:
+	case fields.position != r.record.Next && fields.position.Compare(r.record.Next) < 0:
 		r.recordOldMessage(fields.position)
 	default:
-		r.recordNewMessage(r.set.clock.ConvertTime(now), fields, len(message))
+		r.recordNewMessage(r.set.clock.ConvertTime(now), &fields, len(message))
 	}
 }
 
@@ -52,7 +52,7 @@ func (r *receiver) recordOldMessage(position history.Position) {
 	}
 }
 
-func (r *receiver) recordNewMessage(at time.Duration, fields header, size int) {
+func (r *receiver) recordNewMessage(at time.Duration, fields *header, size int) {
 	record := &r.record
 	if record.MessageCount == 0 {
 		record.First, record.FirstAt, record.LastAt, record.MinLatency = fields.position, at, at, at-fields.sentAt
@@ -71,7 +71,7 @@ func (r *receiver) recordNewMessage(at time.Duration, fields header, size int) {
 	record.LastAt, record.LastSentAt, r.isGapAnnounced = at, fields.sentAt, false
 }
 
-func (r *receiver) recordSkip(fields header) {
+func (r *receiver) recordSkip(fields *header) {
 	record := &r.record
 	if !r.isGapAnnounced && !record.IsOutside {
 		record.SilentGapCount++
@@ -99,7 +99,7 @@ func (r *receiver) recordGap(gap history.Interval, bucket *history.Bucket) {
 	}
 }
 
-func (r *receiver) recordLatency(at time.Duration, fields header, bucket *history.Bucket) {
+func (r *receiver) recordLatency(at time.Duration, fields *header, bucket *history.Bucket) {
 	record, latency := &r.record, at-fields.sentAt
 	record.MinLatency, record.MaxLatency = min(record.MinLatency, latency), max(record.MaxLatency, latency)
 	extraLatency := latency - record.MinLatency
