@@ -17,6 +17,8 @@ const (
 	maxSegmentCount = 64
 	// maxSegmentSize fills an IPv4 packet of 1,500 bytes. GSO cannot fragment, so larger datagrams go singly.
 	maxSegmentSize = 1472
+	// maxRunSize leaves room for all headers within a device's gso_max_size, beyond which the kernel segments in software.
+	maxRunSize = 64<<10 - 128
 	// maxSendAttemptCount outlasts the ICMP errors for other destinations, each of which fails one call.
 	maxSendAttemptCount = 4
 )
@@ -32,7 +34,7 @@ type run struct {
 func (r *run) canAppend(route *Route, size int) bool {
 	byteCount := r.end - r.start
 	return size > 0 && size <= r.segmentSize && r.segmentSize <= maxSegmentSize && r.MaySegment && *route == r.Route &&
-		byteCount == r.segmentSize*r.segmentCount && r.segmentCount < maxSegmentCount && byteCount+size <= MaxDatagramSize
+		byteCount == r.segmentSize*r.segmentCount && r.segmentCount < maxSegmentCount && byteCount+size <= maxRunSize
 }
 
 // Writer collects datagrams and sends them in order with few system calls. It
