@@ -1,0 +1,17 @@
+# Tests on shards
+
+CI took 48 minutes on 32 cores, because it ran one package at a time. Many tests measure gaps on the wall clock, and some use fixed ports.
+
+| Option | Result on 32 cores |
+| --- | --- |
+| One package at a time | 48 minutes |
+| 20 tests at once on shared cores, beside other work | Of 173 jobs, 20 process tests failed and 2 packages exceeded a limit of 200 s |
+| Shards with their own cores and network namespace | 5:53 with the linters: 43 s of building, 126 s of package tests and 183 s of process tests. None failed. |
+
+- **One job for each test.** By package, `test/` alone needs over 10 minutes. With one shard a package stays one job, so its parallel tests still overlap their waits.
+- **Package tests also get their own cores.** Those of the managers, SRT and the node use the wall clock, and one takes its cores away at nice -19. One rule for all needs no list.
+- **Two phases.** The process tests run when no compiler or simulation does, because virtual cores share caches and a disk. The longest test takes about 2 minutes.
+- **The race detector follows imports.** The former list missed packages with goroutines, such as the archive, the spool and `udpbatch`.
+- **Linters at idle priority** need no phase of their own.
+
+A namespace with only a loopback device silently skipped the IPv6 case of one test, which asked for a routed interface. It now probes `::1`.
