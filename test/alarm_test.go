@@ -18,7 +18,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/testwait"
 	"github.com/palomar-broadcast/treecast/test/harness"
@@ -75,13 +74,7 @@ func TestSiteThatIsOffAirIsNeverGreen(t *testing.T) {
 		if stream := must.Get(cluster.Client.GetStream(t.Context(), "listener")); stream.OnAirReceiverCount != 0 {
 			t.Errorf("the receivers are %+v, expected none on air", stream.ReceiverStatus)
 		}
-		if totals := waitForIncident(t, cluster, "listener", api.CauseNoOutput).Receivers["west"]; totals.OnAirSeconds == 1 {
-			knownbug.TolerateFailure(t, "site-without-an-output-has-a-second-on-air", fmt.Errorf("the site without an output has the totals %+v", totals))
-			time.Sleep(3 * time.Second)
-			if later := waitForIncident(t, cluster, "listener", api.CauseNoOutput).Receivers["west"]; later.OnAirSeconds > 1 {
-				t.Errorf("the site without an output has the totals %+v after 3 s, expected no further time on air", later)
-			}
-		} else if totals.OnAirSeconds > 0 {
+		if totals := waitForIncident(t, cluster, "listener", api.CauseNoOutput).Receivers["west"]; totals.OnAirSeconds > 0 {
 			t.Errorf("the site without an output has the totals %+v, expected no time on air", totals)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -123,5 +124,27 @@ func TestPlayoutClockIgnoresABacklogAtTheSource(t *testing.T) {
 		if (lastLatency-latency).Abs() > 5*tick || p.receiverStatus.LateCount > 0 {
 			t.Errorf("size %d: the last latency is %v and LateCount is %d, expected %v and 0", size, lastLatency, p.receiverStatus.LateCount, latency)
 		}
+	}
+}
+
+func TestAbsenceOfOutputsIncludesTheMessagesBeforeTheFirstSample(t *testing.T) {
+	p := newPair(t, time.Second)
+	history := recording.NewLog(p.now, 1)
+	p.applyTable(p.receiver)
+	p.receiver.gateway.options.History = history
+	p.receiver.entry.Output.URLs = nil
+	p.applyTable(p.receiver, p.receiver.entry)
+	p.send(rateBps, 80*time.Millisecond, 1316)
+	p.receiver.gateway.SampleStreams(p.now)
+	var span, absence nodeapi.HistoryRecord
+	for _, record := range history.TakeRecords(p.now, time.Now()) {
+		if record.Kind == nodeapi.RecordReceiverSpan {
+			span = record
+		} else if record.Cause == api.CauseNoOutput {
+			absence = record
+		}
+	}
+	if span.OnAirAt == 0 || absence.StartAt > span.OnAirAt || absence.EndAt != span.EndAt {
+		t.Errorf("the incident %+v does not cover the time on air of the span %+v", absence, span)
 	}
 }

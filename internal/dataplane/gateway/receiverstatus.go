@@ -80,7 +80,7 @@ const usualOutputCount = 8
 // receiverRecorder is the part of a receiver that writes the delivery history.
 type receiverRecorder struct {
 	recording.Receiver
-	sampledAt           monotime.Time
+	createdAt           monotime.Time
 	sampledMessageCount uint64
 	// sampledDropCount is that of the playout buffer.
 	sampledDropCount uint64
@@ -106,15 +106,12 @@ func (r *receiver) recordEvent(now monotime.Time, event Event) {
 
 func (r *receiver) sample(now monotime.Time) {
 	recorder := &r.recorder
-	if recorder.sampledAt != 0 { // The samples since then had nothing to record.
-		recorder.sampledAt = r.set.sampledAt
-	}
 	if r.drain.hasEndSignal && r.stream.hasEnded {
-		recorder.DrainAfterSample(now, recorder.sampledAt)
+		recorder.Drain(now)
 	}
 	recorder.Sample(now)
-	start, messageCount := cmp.Or(recorder.sampledAt, now), takeIncrease(&recorder.sampledMessageCount, recorder.GetTotals().MessageCount)
-	recorder.sampledAt = now
+	start := max(r.set.sampledAt, recorder.createdAt)
+	messageCount := takeIncrease(&recorder.sampledMessageCount, recorder.GetTotals().MessageCount)
 	if dropCount := takeIncrease(&recorder.sampledDropCount, r.playout.Counters().DropCount); dropCount > 0 {
 		recorder.RecordOutputFailure(start, now, dropCount, "the playout buffer was full")
 	}

@@ -33,6 +33,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 	}
 	if s.receiver == nil {
 		s.receiver = newReceiver(&s.streamState, receivers)
+		s.receiver.recorder.createdAt = now
 		s.inputs.loopback = s.receiver.receiveOwnPacket
 		if s.inputs.source != nil && s.inputs.publishedCount > 0 { // the engine reports a join only to the other sites
 			s.receiver.position = streampos.New(uint32(s.forwarder.GetEpoch()), s.inputs.publishedCount)

@@ -109,7 +109,9 @@ func (r *Receiver) startPlaying(now, departure monotime.Time, message Message) {
 
 // Sample records a silence that has not ended yet, and a change of the delay. Call it several times a second.
 func (r *Receiver) Sample(now monotime.Time) {
-	if r.span.Sample(now); !r.isOnAir {
+	r.lacksOutput = false
+	r.span.Sample(now)
+	if !r.isOnAir {
 		return
 	}
 	span, ingest := r.current, r.latest.getIngestTime()
@@ -179,16 +181,10 @@ func (r *Receiver) RecordOutputFailure(start, end monotime.Time, lostCount uint6
 }
 
 // RecordNoOutput notes that the stream had no output between start and end.
+// If the span stops before the next Sample, it had none until its end.
 func (r *Receiver) RecordNoOutput(start, end monotime.Time, detail string) {
 	r.addOccurrence(occurrence{cause: api.CauseNoOutput, start: start, end: end, detail: detail})
-}
-
-// DrainAfterSample is Drain. If the stream had no output in the sample at sampledAt, its buffered messages have none either.
-func (r *Receiver) DrainAfterSample(now, sampledAt monotime.Time) {
-	if series := r.incidents[api.CauseNoOutput]; series != nil && series.latest.EndAt >= int64(sampledAt) {
-		r.RecordNoOutput(sampledAt, max(now, r.lastDeparture), "")
-	}
-	r.Drain(now)
+	r.lacksOutput = true
 }
 
 // IsPlaying reports whether messages are flowing, and the first of them has left the playout buffer.

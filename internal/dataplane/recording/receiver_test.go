@@ -138,10 +138,35 @@ func TestAbsenceOfOutputsLastsThroughTheFinalPlayout(t *testing.T) {
 		s := newTestStream()
 		s.deliver(250)
 		s.RecordNoOutput(s.now.Add(-sampleInterval), s.now, "")
-		s.deliver(25 * (1 + laterSampleCount))
-		s.DrainAfterSample(s.now, s.now.Add(-sampleInterval))
+		s.deliver(25)
+		for range laterSampleCount {
+			s.Sample(s.now)
+			s.deliver(25)
+		}
+		s.Drain(s.now)
 		if actual := strings.Join(s.describeIncidents(), ", "); actual != expected {
 			t.Errorf("after %d samples with an output, the incidents are %q, expected %q", laterSampleCount, actual, expected)
+		}
+	}
+}
+
+func TestAbsenceOfOutputsLastsUntilTheSpanStops(t *testing.T) {
+	for name, stop := range map[string]func(*testStream){
+		"removal": func(s *testStream) { s.Stop(s.now) },
+		"end":     func(s *testStream) { s.Finish(s.now) },
+		"suspension": func(s *testStream) {
+			s.Configure(s.now, s.log, &nodeapi.Stream{Output: &nodeapi.Output{IsSuspended: true}}, false)
+		},
+	} {
+		s := newTestStream()
+		s.isUnbuffered = true
+		start := s.now
+		s.deliver(25)
+		s.RecordNoOutput(start, s.now, "")
+		s.deliver(10)
+		stop(s)
+		if actual, expected := strings.Join(s.describeIncidents(), ", "), "no-output 140ms 0"; actual != expected {
+			t.Errorf("after the %s, the incidents are %q, expected %q", name, actual, expected)
 		}
 	}
 }

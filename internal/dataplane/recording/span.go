@@ -44,6 +44,8 @@ type span struct {
 	finishedAt   monotime.Time
 	incidentKind nodeapi.RecordKind
 	incidents    map[api.Cause]*incidentSeries
+	// lacksOutput tells that the latest sample of a Receiver found no output.
+	lacksOutput bool
 
 	firstArrival monotime.Time
 	firstCount   uint64
@@ -66,6 +68,10 @@ func (s *span) configure(now monotime.Time, log *Log, kind nodeapi.RecordKind, s
 
 // Stop ends the monitoring at the given time.
 func (s *span) Stop(at monotime.Time) {
+	if series := s.incidents[api.CauseNoOutput]; s.lacksOutput && series != nil {
+		s.addOccurrence(occurrence{cause: api.CauseNoOutput, start: monotime.Time(series.latest.EndAt), end: at})
+	}
+	s.lacksOutput = false
 	if s.current != nil {
 		s.current.MessageRate = s.computeMessageRate()
 		s.log.closeEntry(s.current, at)
