@@ -88,11 +88,15 @@ func (c *Client) WaitUntilDrainedAt(ctx context.Context, target string, startAt 
 }
 
 // WaitUntilUp polls until target is up or ctx ends: a link, one link of a node, or every member of a risk group.
+// Only reports that arrive after the call count.
 func (c *Client) WaitUntilUp(ctx context.Context, target string) error {
+	start := time.Now()
 	return pollUntil(ctx, func() error {
+		elapsed := time.Since(start)
+		status, statusErr := c.GetStatus(ctx)
 		links, linksErr := c.ListLinks(ctx)
 		nodes, nodesErr := c.ListNodes(ctx)
-		if err := cmp.Or(linksErr, nodesErr); err != nil {
+		if err := cmp.Or(statusErr, linksErr, nodesErr); err != nil {
 			return err
 		}
 		members := listMembers(nodes, links, target)
@@ -107,8 +111,17 @@ func (c *Client) WaitUntilUp(ctx context.Context, target string) error {
 				return newPendingError("%s is not up", id)
 			}
 		}
-		return nil
+		return checkReportAge(status, elapsed)
 	})
+}
+
+// checkReportAge returns a pendingError if status rests on a report that is older than the wait, which has lasted for elapsed.
+// That node may have stopped just before the wait.
+func checkReportAge(status api.Status, elapsed time.Duration) error {
+	if status.OldestReportAgeMs > elapsed.Milliseconds() {
+		return newPendingError("a node has not reported for %d ms", status.OldestReportAgeMs)
+	}
+	return nil
 }
 
 // listMembers returns the ids of the nodes and links that target names.
@@ -152,10 +165,7 @@ func (c *Client) WaitUntilHealthy(ctx context.Context) (api.Status, error) {
 		if nodeCount+linkCount+status.InstallingStreamCount > 0 {
 			return newPendingError("%d nodes and %d links are not up, and %d streams are installing", nodeCount, linkCount, status.InstallingStreamCount)
 		}
-		if status.OldestReportAgeMs > elapsed.Milliseconds() { // That node may have stopped just before the call.
-			return cmp.Or(checkProtection(status), newPendingError("a node has not reported for %d ms", status.OldestReportAgeMs))
-		}
-		return checkProtection(status)
+		return cmp.Or(checkProtection(status), checkReportAge(status, elapsed))
 	})
 	return status, err
 }

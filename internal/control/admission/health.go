@@ -24,7 +24,9 @@ type Health struct {
 	isOutageStable bool
 	// unstableLinks holds the sorted ids of the links that are degraded, or are degraded or down again and again.
 	unstableLinks []string
-	// failedLinks holds the sorted ids of the links that are recorded as down again and again, or stay degraded.
+	// flappingLinks holds the sorted ids of the links that are recorded as down again and again.
+	flappingLinks []string
+	// failedLinks is flappingLinks with the links that stay degraded.
 	failedLinks []string
 	// bypassedLinks is failedLinks without the degrades of overloaded nodes. A link leaves it once it is stable.
 	bypassedLinks []string

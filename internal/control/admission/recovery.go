@@ -26,6 +26,8 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 	var ids []string
 	pathsWithDrained := newReachability(h.graph, h.outage)
 	bypassed := h.avoidBypassedLinks(current)
+	withAllLinks := current.SelectAvoidedLinks(nil)
+	withoutFlappingLinks := current.SelectAvoidedLinks(h.flappingLinks)
 	for _, stream := range current.ListStreams() {
 		if !stream.IsInTables() {
 			continue
@@ -43,7 +45,10 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		isReverting = isReverting || (hasSurplusBypass(bypassed, stream) && h.canReturnToBase(stream))
 		awaitsAttempt := base.IsExposedByDrain && (stream.ReplanRefusal == "" || awaitsStableLink(stream))
 		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !awaitsAttempt
-		if isReverting || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(listRecoverableExposures(current, stream, paths, pathsWithDrained), func(failure topology.FailureIndex) bool {
+		// A flapping link that is up protects the stream again as soon as it is stable.
+		awaitsStability := len(h.flappingLinks) > 0 &&
+			len(withoutFlappingLinks.ListExposedFailures(stream)) > len(withAllLinks.ListExposedFailures(stream))
+		if isReverting || awaitsStability || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(listRecoverableExposures(current, stream, paths, pathsWithDrained), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.
 			isUnavoidablyLate := stream.ReplanRefusal != "" && slices.Contains(current.CheckTiming(stream, stream.Newest()).LateFailures, failure)
 			return !isUnavoidablyLate && paths.canAvoid(base.Plan, failure)

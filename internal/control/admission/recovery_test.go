@@ -32,6 +32,28 @@ func TestStreamIsRecoveringUntilAnUndrainHasRestoredItsProtection(t *testing.T) 
 	expectIDs(t, "exposed failures", c.getStream("s").ExposedFailures)
 }
 
+// A link goes down with each restart of either of its relays, so a rolling restart can make it count as flapping.
+func TestStreamIsRecoveringWhileOnlyAFlappingLinkExposesIt(t *testing.T) {
+	c := newTransitCluster(t)
+	for range 3 {
+		c.down = []string{"east:" + c.getStream("s").Plan.Backup["east"]}
+		c.runFor(1100 * time.Millisecond)
+		expectIDs(t, "recovering streams while the link is down", c.listRecoveringStreams())
+		c.down = nil
+		c.runFor(time.Second)
+	}
+	listExposedFailures := func() []topology.FailureIndex {
+		return c.monitor.AssessHealth(c.now, c.State).SelectFailedLinks(c.State).ListExposedFailures(c.FindStream("s"))
+	}
+	if len(listExposedFailures()) == 0 {
+		t.Fatal("the flapping link does not expose the stream")
+	}
+	c.runUntil(15*time.Second, "the recovery", func() bool { return len(c.listRecoveringStreams()) == 0 })
+	if failures := listExposedFailures(); len(failures) > 0 {
+		t.Errorf("the stream has recovered, but is exposed to the failures %v", failures)
+	}
+}
+
 func TestStreamIsRecoveringUntilAFailureHasEnded(t *testing.T) {
 	for name, editReport := range map[string]func(*nodeapi.Report){
 		"a node uses its detour":    func(report *nodeapi.Report) { report.DetouredStreams = []uint32{1} },

@@ -96,7 +96,7 @@ func loadLinkFaults(current *state.State) *linkFaults {
 	return faults
 }
 
-// assessStability sets the unstableLinks, bypassedLinks and failedLinks of health.
+// assessStability sets the unstableLinks, flappingLinks, bypassedLinks and failedLinks of health.
 func (m *Monitor) assessStability(now time.Time, health *Health, current *state.State) {
 	degraded, degradedCircuits := health.listDegradedIDs(current.ListDegradedLinks()), health.listDegradedCircuits()
 	impaired := slices.Clone(degraded)
@@ -121,6 +121,7 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	mergeIDs := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
 	health.unstableLinks = mergeIDs(degraded, m.faults.impairments.listIDs(faultRecord.isRecurring))
+	health.flappingLinks = slices.Sorted(slices.Values(flapping))
 	health.bypassedLinks = mergeIDs(flapping, m.faults.circuitDegrades.listIDs(func(r faultRecord) bool { return r.hasLasted }))
 	health.failedLinks = mergeIDs(flapping, m.faults.degrades.listIDs(func(r faultRecord) bool { return r.hasLasted && r.isActive }))
 }
