@@ -31,6 +31,8 @@ type Batch = messagequeue.Queue[Record]
 type Record struct {
 	Event    gateway.Event
 	Position streampos.Position
+	// WrittenAt is the time of the call of Write or Notify.
+	WrittenAt monotime.Time
 }
 
 // Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
@@ -85,25 +87,25 @@ func (o *Outbox) Subscribe() (*Subscriber, error) {
 }
 
 // Write implements gateway.Output.
-func (o *Outbox) Write(_ monotime.Time, message []byte) {
+func (o *Outbox) Write(now monotime.Time, message []byte) {
 	if o.hasSubscribers.Load() {
-		o.publish(0, message)
+		o.publish(now, 0, message)
 	}
 	o.isMidTransmission = true
 }
 
 // Notify implements gateway.Output.
-func (o *Outbox) Notify(_ monotime.Time, event gateway.Event) {
-	o.publish(event, nil)
+func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
+	o.publish(now, event, nil)
 	o.isMidTransmission = event != gateway.EventEnd && event != gateway.EventSenderAbort
 }
 
 // StartTransmission implements gateway.TransmissionOutput.
 func (o *Outbox) StartTransmission() { o.isMidTransmission = false }
 
-func (o *Outbox) publish(event gateway.Event, message []byte) {
+func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
 	o.needsFlush = true
-	record := Record{Event: event}
+	record := Record{Event: event, WrittenAt: now}
 	if o.stream.Position != nil {
 		record.Position = *o.stream.Position
 	}
