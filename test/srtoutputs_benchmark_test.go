@@ -46,7 +46,10 @@ func BenchmarkSRTOutputs(b *testing.B) {
 		for index, flow := range flows {
 			spec := newEastSpec(1.05*flow.rateMbps, "udp://"+flow.inputAddress, flow.formatOutputURL())
 			spec.LatencyMs = new(400.0)
-			cluster.CreateStream(fmt.Sprint("stream-", index), spec)
+			must.Get(cluster.Client.CreateStream(b.Context(), fmt.Sprint("stream-", index), spec))
+		}
+		for index := range flows {
+			cluster.WaitUntilActive(fmt.Sprint("stream-", index))
 		}
 		measureSRTOutputs(b, flows, []int{cluster.ReadPID("east")})
 	})
