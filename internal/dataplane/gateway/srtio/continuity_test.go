@@ -221,8 +221,10 @@ func TestClosedPortOfACalledEncoderIsALoss(t *testing.T) {
 		connected := opened.current.Load()
 		_ = path.Close()
 		exit()
+		writer := connected.socket.NewWriter()
 		gatewaytest.WaitUntil(t, "the input has got an ICMP error", func() bool {
-			_ = connected.socket.WriteMessage([]byte("any datagram"))
+			_ = writer.WriteMessage(time.Now(), []byte("any datagram"))
+			writer.Flush()
 			return connected.socket.HasPeerLeft()
 		})
 	}
@@ -252,4 +254,22 @@ func TestLateReadOfTheFirstPacketKeepsTheSpacing(t *testing.T) {
 	if receiver.ExpectMessages("first", "second"); receiver.Arrivals[1].Sub(receiver.Arrivals[0]) < interval/2 {
 		t.Errorf("the arrivals are %v apart, expected at least %v", receiver.Arrivals[1].Sub(receiver.Arrivals[0]), interval)
 	}
+}
+
+func TestMessagesOfOneBatchKeepTheirSpacing(t *testing.T) {
+	t.Parallel()
+	const spacing = sendInterval / 2
+	f := newFixture(t)
+	sender, receiver := f.openOutput("mode=listener"), f.openInput("mode=caller")
+	f.waitForConnections(sender, 1)
+	// A stall of the host shortens the spacing of one pair.
+	gatewaytest.WaitUntil(t, "a pair of messages has its spacing", func() bool {
+		now := monotime.Now()
+		sender.Write(now.Add(-spacing), []byte("first"))
+		sender.Write(now, []byte("second"))
+		sender.Flush(now)
+		receiver.Arrivals = nil
+		receiver.ExpectMessages("first", "second")
+		return (receiver.Arrivals[1].Sub(receiver.Arrivals[0]) - spacing).Abs() < spacing/10
+	})
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// splitPayloadSize is seven MPEG-TS packets, which every SRT receiver accepts.
 	splitPayloadSize = 7 * 188
+	// sendInterval is the least time between two batches for one peer. SRT acknowledges at the same interval.
+	sendInterval = 10 * time.Millisecond
 	// lingerMargin is how long, beyond the latency, a peer has for reading the last message of a closed output.
 	lingerMargin = 250 * time.Millisecond
 	// failureHoldTime is how long the cause of a connected peer's loss stays in the status.
@@ -100,6 +102,7 @@ func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscri
 	tracker := &sendTracker{socket: connected.socket, subscriber: subscriber}
 	o.trackers.Store(tracker, nil)
 	defer o.trackers.Delete(tracker)
+	writer := connected.socket.NewWriter()
 	for {
 		batch, err := subscriber.TakeBatch(connected.ctx)
 		if err != nil {
@@ -107,28 +110,39 @@ func (o *output) sendMessages(connected *connection, subscriber *handoff.Subscri
 			_ = ctxtime.Sleep(connected.ctx, time.Until(lastSendTime.Add(latency+lingerMargin))) // The connection's end also ends the wait.
 			return err
 		}
-		for batch.Len() > 0 {
-			_, message := batch.Pop()
-			if err := sendMessage(connected.socket, message); err != nil {
-				if o.dropCount.Add(1); errors.Is(err, proxy.ErrMessageTooLarge) {
-					o.failure.Store(&peerFailure{err, monotime.Now()})
-				}
-			}
-			if len(message) > 0 {
-				tracker.recordWrite()
-			}
-		}
+		o.sendBatch(writer, tracker, batch)
 		lastSendTime = time.Now()
+		time.Sleep(sendInterval)
 	}
 }
 
+// sendBatch gives each message the time of its Write, so that the peer restores their spacing.
+func (o *output) sendBatch(writer *proxy.Writer, tracker *sendTracker, batch *handoff.Batch) {
+	for batch.Len() > 0 {
+		record, message := batch.Pop()
+		if len(message) == 0 {
+			continue
+		}
+		// After a stall, a message still gets most of the latency for its repair.
+		age := min(max(monotime.Now().Sub(record.WrittenAt), 0), 2*sendInterval)
+		if err := sendMessage(writer, time.Now().Add(-age), message); err != nil {
+			o.dropCount.Add(1)
+			if errors.Is(err, proxy.ErrMessageTooLarge) {
+				o.failure.Store(&peerFailure{err, monotime.Now()})
+			}
+		}
+		tracker.recordWrite(writer.GetWriteEnd())
+	}
+	writer.Flush()
+}
+
 // sendMessage splits a message above the limit of live SRT, because receivers read no larger one.
-func sendMessage(socket *proxy.Conn, message []byte) error {
+func sendMessage(writer *proxy.Writer, sourceTime time.Time, message []byte) error {
 	if len(message) <= srt.MAX_PAYLOAD_SIZE {
-		return socket.WriteMessage(message)
+		return writer.WriteMessage(sourceTime, message)
 	}
 	for part := range slices.Chunk(message, splitPayloadSize) {
-		if err := socket.WriteMessage(part); err != nil {
+		if err := writer.WriteMessage(sourceTime, part); err != nil {
 			return err
 		}
 	}

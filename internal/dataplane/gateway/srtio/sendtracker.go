@@ -24,10 +24,10 @@ type sendTracker struct {
 }
 
 // recordWrite follows each message of the subscriber, even one that the socket has refused.
-func (t *sendTracker) recordWrite() {
+func (t *sendTracker) recordWrite(writeEnd circular.Number) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.writeEnds = append(t.writeEnds, t.socket.GetWriteEnd())
+	t.writeEnds = append(t.writeEnds, writeEnd)
 	t.discardSent()
 }
 

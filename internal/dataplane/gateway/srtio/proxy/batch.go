@@ -3,14 +3,11 @@ package proxy
 import (
 	"bytes"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
-
-	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 )
 
 const (
@@ -23,7 +20,7 @@ const (
 )
 
 // batchReader reads a socket with recvmmsg. Unlike a udpbatch.Reader it blocks, reports
-// ICMP errors, and is small enough that each unauthenticated caller can have one.
+// ICMP errors, and is small enough that each connection can have one.
 type batchReader struct {
 	connection *ipv4.PacketConn // ReadBatch serves both address families
 	messages   [batchSize]ipv4.Message
@@ -73,31 +70,4 @@ func (send sendFunc) sendControl(controlType packet.CtrlType, destinationID uint
 	if content.Marshal(datagram) == nil {
 		send.sendDatagram(datagram.Bytes())
 	}
-}
-
-// batchWriter joins consecutive datagrams of one size into one send with segmentation offload.
-type batchWriter struct {
-	send        sendFunc
-	buffer      []byte
-	segmentSize int
-}
-
-func (w *batchWriter) queueDatagram(datagram []byte) {
-	if len(datagram) != w.segmentSize {
-		w.flush()
-	}
-	w.buffer, w.segmentSize = append(w.buffer, datagram...), len(datagram)
-}
-
-// flush must follow each batch. It sends singly where offload fails, as on a path that needs fragmentation.
-func (w *batchWriter) flush() {
-	if len(w.buffer) == 0 {
-		return
-	}
-	if len(w.buffer) == w.segmentSize || w.send(w.buffer, udpbatch.NewSegmentControlMessage(w.segmentSize)) != nil {
-		for datagram := range slices.Chunk(w.buffer, w.segmentSize) {
-			w.send.sendDatagram(datagram)
-		}
-	}
-	w.buffer = w.buffer[:0]
 }

@@ -1,8 +1,6 @@
 package proxy
 
 import (
-	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -15,9 +13,6 @@ import (
 
 // MaxBufferedPacketCount is the most packets that a connection may hold in each direction.
 const MaxBufferedPacketCount = 1 << 18
-
-// ErrMessageTooLarge means that a connection cannot carry a message intact.
-var ErrMessageTooLarge = errors.New("a message does not fit one SRT packet")
 
 // Conn is an SRT connection through the proxy.
 type Conn struct {
@@ -34,10 +29,6 @@ type Conn struct {
 	// canMarkFragments is false with AES-GCM, which authenticates a packet's header,
 	// and with forward error correction, which rebuilds each packet as a whole message.
 	canMarkFragments bool
-	// nextSequence is the sequence number that gosrt gives the next packet, modulo MaxBufferedPacketCount.
-	nextSequence uint32
-	// probeStartedAt is when the first packet of the latest probe pair was written.
-	probeStartedAt time.Time
 	// earlyPackets has the packets that gosrt has released before EnlargeReadQueue.
 	earlyPackets chan packet.Packet
 }
@@ -52,13 +43,16 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, dis
 	}
 	if response.HasFilter {
 		trailerSize += fec.ExtraHeaderSize
+		relay.outbound.isOffloadDisabled.Store(true) // With error correction, a peer need not report a loss.
 	}
 	if response.HasKM {
 		if mode, _ := crypto.ModeOfKM(response.SRTKM); mode == crypto.ModeGCM {
 			trailerSize += crypto.TagSize
 		}
 	}
-	relay.keys.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
+	relay.keys.forwardedEnd = response.InitialPacketSequenceNumber.Val()
+	relay.outbound.sentEnd.Store(response.InitialPacketSequenceNumber.Val())
+	relay.attachLibrary(library)
 	return &Conn{
 		library: library, session: relay,
 		Disconnect: func() {
@@ -71,7 +65,7 @@ func newConn(library srt.Conn, relay *session, response packet.CIFHandshake, dis
 		}),
 		payloadSize:      max(segmentSize-headerSize, srt.MIN_PAYLOAD_SIZE) - trailerSize,
 		canMarkFragments: trailerSize == 0,
-		InitialSequence:  response.InitialPacketSequenceNumber, nextSequence: response.InitialPacketSequenceNumber.Val(),
+		InitialSequence:  response.InitialPacketSequenceNumber,
 	}
 }
 
@@ -87,30 +81,8 @@ func (c *Conn) ReadPacket() (packet.Packet, error) {
 	return received, err
 }
 
-// WriteMessage queues a message of at most srt.MAX_PAYLOAD_SIZE bytes. Only one goroutine may call it.
-func (c *Conn) WriteMessage(message []byte) error {
-	if len(message) > c.payloadSize && !c.canMarkFragments {
-		return fmt.Errorf("%w: it has %d bytes and the negotiated mss allows %d; raise mss, or turn off packetfilter and AES-GCM", ErrMessageTooLarge, len(message), c.payloadSize)
-	}
-	lastIndex := uint8((len(message) - 1) / c.payloadSize)
-	for index := uint8(0); len(message) > 0; index++ {
-		size := min(len(message), c.payloadSize)
-		c.session.fragments.recordPacket(c.nextSequence, fragment{index: index, lastIndex: lastIndex})
-		c.separateProbePair()
-		if _, err := c.library.Write(message[:size]); err != nil {
-			return err
-		}
-		message = message[size:]
-		c.nextSequence++
-	}
-	return nil
-}
-
-// GetWriteEnd returns the sequence number that follows the packets of the latest WriteMessage. Only that method's goroutine may call it.
-func (c *Conn) GetWriteEnd() circular.Number { return newSequence(c.nextSequence) }
-
-// GetSentEnd returns the sequence number that follows the packets which have left for the peer. gosrt sends every 10 ms.
-func (c *Conn) GetSentEnd() circular.Number { return newSequence(c.session.keys.sentEnd.Load()) }
+// GetSentEnd returns the sequence number that follows the packets which have left for the peer.
+func (c *Conn) GetSentEnd() circular.Number { return newSequence(c.session.outbound.sentEnd.Load()) }
 
 func newSequence(value uint32) circular.Number {
 	return circular.New(value&packet.MAX_SEQUENCENUMBER, packet.MAX_SEQUENCENUMBER)

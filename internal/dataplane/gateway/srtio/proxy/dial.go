@@ -16,7 +16,9 @@ const handshakeRetryInterval = 250 * time.Millisecond
 
 // Dial connects to the listener that public is connected to, which must have at least minVersion. It takes over public.
 func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersion uint32) (*Conn, error) {
-	relay, err := newSession(getAddrPort(public.RemoteAddr()))
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	relay, err := startCallerSession(public, cancel)
 	if err != nil {
 		return nil, errors.Join(err, public.Close())
 	}
@@ -24,9 +26,6 @@ func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersio
 		relay.close()
 		_ = public.Close()
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	relay.startCaller(public, cancel)
 	go relay.repeatRequests(ctx)
 
 	library, err := srt.DialWithContext(ctx, "srt", relay.loopback.LocalAddr().String(), config)
@@ -35,7 +34,6 @@ func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersio
 		return nil, explainDialError(ctx, err, relay.getHandshake())
 	}
 	state := relay.getHandshake()
-	// The loopback socket stays open, because an ICMP error would make gosrt discard its packets.
 	disconnect := func() {
 		relay.sendShutdown()
 		_ = public.Close()
@@ -48,9 +46,9 @@ func Dial(ctx context.Context, public *net.UDPConn, config srt.Config, minVersio
 	return connection, nil
 }
 
-// startCaller relays in both directions, and passes each error of public to onError.
+// startCallerSession relays in both directions, and passes each error of public to onError.
 // The kernel returns an ICMP error from the next read or write, whichever is first.
-func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
+func startCallerSession(public *net.UDPConn, onError func(error)) (s *session, err error) {
 	_ = public.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
 	handleError := func(err error) {
 		if errno, found := errors.AsType[syscall.Errno](err); found {
@@ -60,13 +58,16 @@ func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
 			onError(errno)
 		}
 	}
-	s.toPeer = func(data, control []byte) error {
+	s, err = newSession(getAddrPort(public.RemoteAddr()), func(data, control []byte) error {
 		_, _, err := public.WriteMsgUDP(data, control, nil)
 		handleError(err)
 		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	dialedAt := time.Now()
-	go s.forwardToPeer(func() {})
+	go s.relayLoopback(func() {})
 	receive := func(datagram []byte, _ *ipv4.Message) {
 		// The connection's clock cannot be older than the dial. A higher timestamp is on the clock of the listening socket.
 		if isConclusion(datagram) && int64(getTimestamp(datagram)) <= time.Since(dialedAt).Microseconds() {
@@ -75,7 +76,7 @@ func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
 		s.forwardToLibrary(datagram)
 	}
 	go func() {
-		for reader := newBatchReader(public); ; s.toLibrary.flush() {
+		for reader := newBatchReader(public); ; {
 			err := reader.readBatch(receive)
 			if errors.Is(err, net.ErrClosed) {
 				return
@@ -83,6 +84,7 @@ func (s *session) startCaller(public *net.UDPConn, onError func(error)) {
 			handleError(err)
 		}
 	}()
+	return s, nil
 }
 
 // repeatRequests sends gosrt's latest handshake request again until ctx ends.

@@ -1,6 +1,7 @@
-// Package proxy connects gosrt to its peers through a UDP proxy on the loopback
-// interface. gosrt implements SRT, but opens its own sockets and has no hook for their
-// datagrams. The proxy is that hook, and the only code that corrects the library:
+// Package proxy stands between gosrt and its peers. gosrt implements SRT, but opens its
+// own sockets and has no hook for their datagrams. So the handshake passes through a socket
+// on the loopback interface, and later packets through the connection's unexported fields;
+// see attachLibrary. The proxy is the only code that corrects the library:
 //
 //   - gosrt refuses a peer that has turned off too-late packet drop, periodic loss
 //     reports or timed delivery. These only change the peer's own side, so the proxy
@@ -20,5 +21,5 @@
 //     its clock; see peerClock.
 //   - gosrt drops acknowledged packets after a stall; see Conn.EnlargeReadQueue.
 //
-// journal/gateway-srt.md has the cost of the additional hop.
+// journal/gateway-srt.md and journal/srt-output-cost.md have the alternatives.
 package proxy

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
@@ -20,8 +19,8 @@ type keyRefresh struct {
 	mutex sync.Mutex
 	// withheld starts with such a packet. All later packets and announcements wait behind it.
 	withheld [][]byte
-	// sentEnd follows the sequence number of the latest data packet that has gone to the peer for the first time.
-	sentEnd atomic.Uint32
+	// forwardedEnd follows the sequence number of the latest data packet that has gone to send for the first time.
+	forwardedEnd uint32
 	// announcements has the latest announcement for each packet.PacketEncryption.
 	announcements [packet.EvenAndOddKey + 1]keyAnnouncement
 }
@@ -56,7 +55,7 @@ func (k *keyRefresh) attemptSend(datagram []byte) bool {
 	if !isData(datagram) {
 		material, isValid := parseKeyMaterial(datagram)
 		if latest := &k.announcements[material.KeyBasedEncryption]; isValid && !bytes.Equal(material.Wrap, latest.wrappedKey) {
-			*latest = keyAnnouncement{wrappedKey: bytes.Clone(material.Wrap), request: bytes.Clone(datagram), sequence: k.sentEnd.Load()}
+			*latest = keyAnnouncement{wrappedKey: bytes.Clone(material.Wrap), request: bytes.Clone(datagram), sequence: k.forwardedEnd}
 		}
 		k.send(datagram)
 		return true
@@ -69,7 +68,7 @@ func (k *keyRefresh) attemptSend(datagram []byte) bool {
 		return false
 	}
 	if k.send(datagram); !isRetransmission(datagram) {
-		k.sentEnd.Store(sequence + 1)
+		k.forwardedEnd = sequence + 1
 	}
 	return true
 }

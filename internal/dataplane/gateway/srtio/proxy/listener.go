@@ -126,19 +126,14 @@ func (l *Listener) closeLibraryIfUnused() {
 }
 
 func (l *Listener) routeDatagrams() error {
-	var sessions []*session
 	route := func(datagram []byte, message *ipv4.Message) {
 		if request := l.findRequest(datagram, getAddrPort(message.Addr), message.OOB[:message.NN]); request != nil {
 			request.receive(datagram)
-			sessions = append(sessions, request.session)
 		}
 	}
-	for reader := newBatchReader(l.public.UDPConn); ; sessions = sessions[:0] {
+	for reader := newBatchReader(l.public.UDPConn); ; {
 		if err := reader.readBatch(route); err != nil {
 			return fmt.Errorf("receive: %w", err)
-		}
-		for _, relay := range sessions {
-			relay.toLibrary.flush()
 		}
 	}
 }
@@ -164,17 +159,16 @@ func (l *Listener) findRequest(datagram []byte, peer netip.AddrPort, control []b
 
 // addRequest, removeRequest, startPending and endPending need l.mutex.
 func (l *Listener) addRequest(key routeKey, control []byte) {
-	relay, err := newSession(key.peer)
+	relay, err := newSession(key.peer, l.public.newReplyFunc(key.peer, control))
 	if err != nil {
 		go l.onRejection(Rejection{Peer: key.peer.Addr().Unmap(), Cause: err})
 		return
 	}
-	relay.toPeer = l.public.newReplyFunc(key.peer, control)
 	relay.library.Store(new(getAddrPort(l.library.Addr())))
 	request := &Request{listener: l, session: relay, source: key.peer, concluded: make(chan struct{})}
 	l.routes[key], l.requests[getAddrPort(relay.loopback.LocalAddr())] = request, request
 	l.startPending(request)
-	go relay.forwardToPeer(request.handleResponse)
+	go relay.relayLoopback(request.handleResponse)
 }
 
 func (l *Listener) removeRequest(removed *Request) {

@@ -12,7 +12,6 @@ import (
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
-	"golang.org/x/net/ipv4"
 )
 
 const (
@@ -32,9 +31,10 @@ var anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 type session struct {
 	peer   netip.AddrPort
 	toPeer sendFunc
-	// toLibrary belongs to the goroutine that reads the public socket.
-	toLibrary batchWriter
-	// loopback is the socket that gosrt takes for the peer.
+	// outbound and inbound carry the packets of the established connection.
+	outbound sendQueue
+	inbound  chan packet.Packet
+	// loopback is the socket that gosrt takes for the peer. It carries the handshake.
 	loopback *net.UDPConn
 	// library is the address of gosrt's socket. A caller's session learns it from the first datagram.
 	library   atomic.Pointer[netip.AddrPort]
@@ -53,26 +53,24 @@ type session struct {
 	handshake handshake
 }
 
-func newSession(peer netip.AddrPort) (*session, error) {
+func newSession(peer netip.AddrPort, toPeer sendFunc) (*session, error) {
 	loopback, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(anyLoopbackPort))
 	if err != nil {
 		return nil, fmt.Errorf("open loopback socket: %w", err)
 	}
-	_ = loopback.SetReadBuffer(SocketBufferSize) // SRT retransmits what a smaller buffer drops.
-	s := &session{peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), loopback: loopback}
-	s.keys.send = func(datagram []byte) { s.toPeer.sendDatagram(datagram) }
-	s.toLibrary.send = func(data, control []byte) (err error) {
-		if library := s.library.Load(); library != nil {
-			_, _, err = loopback.WriteMsgUDPAddrPort(data, control, *library)
-		}
-		return err
+	s := &session{
+		peer: netip.AddrPortFrom(peer.Addr().Unmap(), peer.Port()), toPeer: toPeer,
+		inbound: make(chan packet.Packet, inboundQueueLength), loopback: loopback,
 	}
+	s.outbound.send = toPeer
+	s.keys.send = s.outbound.push
 	return s, nil
 }
 
-// forwardToLibrary queues one datagram of the peer in toLibrary.
+// forwardToLibrary takes one datagram of the peer. Only the goroutine that reads the public socket may call it.
 func (s *session) forwardToLibrary(datagram []byte) {
-	if s.peerKeys.isMissing.Load() {
+	// One goroutine reads for all the connections of a listener, so a full queue loses the datagram before it has any effect.
+	if s.peerKeys.isMissing.Load() || len(s.inbound) == cap(s.inbound) {
 		return
 	}
 	s.receivedCount.Add(1)
@@ -87,6 +85,9 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		s.receivedDataCount.Add(1)
 		if correction := s.clock.buildCorrection(datagram); correction != nil {
 			s.forwardToLibrary(correction)
+			if len(s.inbound) == cap(s.inbound) {
+				return
+			}
 		}
 	case isControl(datagram, packet.CTRLTYPE_KEEPALIVE):
 		s.clock.recordControl(time.Now(), datagram)
@@ -94,6 +95,8 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		if ack := new(packet.CIFACK); ack.Unmarshal(datagram[srt.SRT_HEADER_SIZE:]) == nil && !ack.IsLite {
 			s.windowEnd.Store(ack.LastACKPacketSequenceNumber.Add(ack.AvailableBufferSize).Val())
 		}
+	case isControl(datagram, packet.CTRLTYPE_NAK):
+		s.outbound.isOffloadDisabled.Store(true)
 	case isExtension(datagram, packet.EXTTYPE_KMREQ):
 		if material, isValid := parseKeyMaterial(datagram); isValid {
 			s.peerKeys.recordAnnouncement(&material)
@@ -109,35 +112,46 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		if received := s.getHandshake().received; received.HasKM {
 			s.peerKeys.recordAnnouncement(received.SRTKM)
 		}
+		if library := s.library.Load(); library != nil {
+			_, _ = s.loopback.WriteToUDPAddrPort(datagram, *library) // The caller repeats a lost handshake.
+		}
+		return
 	}
-	s.toLibrary.queueDatagram(datagram)
+	if received, err := packet.NewPacketFromData(nil, datagram); err == nil {
+		s.inbound <- received
+	}
 }
 
-// forwardToPeer relays gosrt's datagrams until the session is closed. It calls onHandshake before it sends a handshake.
-func (s *session) forwardToPeer(onHandshake func()) {
-	reader := newBatchReader(s.loopback)
-	forward := func(datagram []byte, message *ipv4.Message) {
-		if !s.isFromLibrary(getAddrPort(message.Addr)) {
+// forwardToPeer takes one datagram of gosrt's connection. It does not block.
+func (s *session) forwardToPeer(datagram []byte) {
+	switch {
+	case isData(datagram):
+		s.fragments.markPacket(datagram)
+		s.keys.forward(datagram)
+	case isExtension(datagram, packet.EXTTYPE_KMREQ):
+		s.keys.forward(datagram)
+	case !isControl(datagram, packet.CTRLTYPE_DROPREQ) || s.doesPeerDropLatePackets():
+		s.outbound.push(datagram)
+	}
+}
+
+// relayLoopback sends the peer what gosrt writes to its own socket, until
+// the session is closed. It calls onHandshake before it sends a handshake.
+func (s *session) relayLoopback(onHandshake func()) {
+	for buffer := make([]byte, readBufferSize); ; {
+		size, source, err := s.loopback.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		switch {
-		case isData(datagram):
-			s.fragments.markPacket(datagram)
-			s.keys.forward(datagram)
-			return
-		case isExtension(datagram, packet.EXTTYPE_KMREQ):
-			s.keys.forward(datagram)
-			return
-		case isControl(datagram, packet.CTRLTYPE_DROPREQ) && !s.doesPeerDropLatePackets():
-			return
-		case isControl(datagram, packet.CTRLTYPE_HANDSHAKE):
+		if !isValidSize(size) || !s.isFromLibrary(source) {
+			continue
+		}
+		datagram := buffer[:size]
+		if isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
 			s.updateHandshake(func(state *handshake) { state.handleSent(datagram) })
 			onHandshake()
 		}
-		s.toPeer.sendDatagram(datagram) // No peer can confirm that the host's segmentation offload works.
-	}
-	for err := error(nil); !errors.Is(err, net.ErrClosed); {
-		err = reader.readBatch(forward)
+		s.toPeer.sendDatagram(datagram)
 	}
 }
 
@@ -165,8 +179,9 @@ func (s *session) doesPeerDropLatePackets() bool {
 	return received.HasHS && received.SRTHS.SRTFlags.TLPKTDROP
 }
 
-// close sends a connected peer a shutdown, because gosrt's own may still wait in the loopback socket.
+// close sends a connected peer a shutdown at once, and discards what gosrt sends from then on.
 func (s *session) close() {
+	s.outbound.isClosed.Store(true)
 	if state := s.getHandshake(); s.loopback.Close() == nil && state.isConcluded() {
 		s.sendShutdown()
 	}
