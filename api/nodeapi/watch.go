@@ -34,6 +34,8 @@ type WatchRequest struct {
 	Resume bool `json:"resume,omitempty"`
 	// PublicKey is the X25519 key for which the manager seals the node's own table.
 	PublicKey []byte `json:"public_key"`
+	// AcceptsPending allows updates with IsPending.
+	AcceptsPending bool `json:"accepts_pending,omitempty"`
 }
 
 // WatchUpdate brings a node to Position.
@@ -47,6 +49,8 @@ type WatchUpdate struct {
 	// UnixNano is the managers' time when the update was sent. IsTimeAgreed is true if a majority of their clocks supports it.
 	UnixNano     int64 `cbor:"4,keyasint,omitempty"`
 	IsTimeAgreed bool  `cbor:"5,keyasint,omitempty"`
+	// IsPending marks a heartbeat that precedes the first tables of a watch. It has no position.
+	IsPending bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Update is a snapshot of a node's table or a delta to it, as the node installs it.

@@ -30,18 +30,37 @@ func (s *State) BuildTable(nodeID string) nodeapi.Update {
 // CountTableStreams returns the number of streams in each node's table, by node index.
 func (s *State) CountTableStreams() []int {
 	counts := make([]int, s.graph.NodeCount())
-	lastCounted := make([]*Stream, len(counts))
+	s.visitTableEntries(func(node topology.NodeIndex, _ *Stream) { counts[node]++ })
+	return counts
+}
+
+// IndexTableStreams returns the streams in each node's table, by node index and in order of id.
+func (s *State) IndexTableStreams() [][]*Stream {
+	index := make([][]*Stream, s.graph.NodeCount())
+	for node, count := range s.CountTableStreams() {
+		index[node] = make([]*Stream, 0, count)
+	}
+	s.visitTableEntries(func(node topology.NodeIndex, stream *Stream) { index[node] = append(index[node], stream) })
+	return index
+}
+
+// visitTableEntries calls visit once for each node and stream for which isInTable is true.
+func (s *State) visitTableEntries(visit func(topology.NodeIndex, *Stream)) {
+	lastVisited := make([]*Stream, s.graph.NodeCount())
 	for _, stream := range s.streams {
+		if !stream.IsInTables() {
+			continue
+		}
+		isEveryNodeListed := len(stream.Generations) == 1
 		for _, generation := range stream.Generations {
 			for _, node := range generation.Plan.ListAllNodes() {
-				if lastCounted[node.Index] != stream && stream.IsInTables() && (len(stream.Generations) == 1 || s.isInTable(stream, node.Index)) {
-					lastCounted[node.Index] = stream
-					counts[node.Index]++
+				if lastVisited[node.Index] != stream && (isEveryNodeListed || s.isInTable(stream, node.Index)) {
+					lastVisited[node.Index] = stream
+					visit(node.Index, stream)
 				}
 			}
 		}
 	}
-	return counts
 }
 
 // findServedNode returns topology.NoNode for a node that gets no table.

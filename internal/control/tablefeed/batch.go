@@ -13,7 +13,7 @@ import (
 
 // Batch holds the nodes' entries for the streams that have changed on the way to one state. Without it,
 // the feeds of a node and of each neighbour build the same entry, each from a plan that is not in its
-// processor's cache. A Batch never changes what a feed sends. It is immutable.
+// processor's cache. A Batch never changes what a feed sends. It is safe for concurrent use.
 type Batch struct {
 	State   *state.State
 	streams map[*state.Stream]*encodedStream
@@ -22,6 +22,10 @@ type Batch struct {
 	// diffs holds the changes since the position previous.
 	previous nodeapi.Position
 	diffs    []streamDiff
+
+	indexOnce sync.Once
+	// tableStreams is the result of State.IndexTableStreams, which only snapshots and resumptions need.
+	tableStreams [][]*state.Stream
 }
 
 // encodedStream holds the entries of one stream.
@@ -64,6 +68,15 @@ func NewBatch(previous, current *state.State, watcherIDs []string, runTasks stat
 	}
 	batch.diffs = attachEntries(allDiffs, batch.streams)
 	return batch
+}
+
+// listTableStreams returns the streams in the table of node, which may be topology.NoNode.
+func (b *Batch) listTableStreams(node topology.NodeIndex) []*state.Stream {
+	if node == topology.NoNode {
+		return nil
+	}
+	b.indexOnce.Do(func() { b.tableStreams = b.State.IndexTableStreams() })
+	return b.tableStreams[node]
 }
 
 // listDiffs returns the changes since sent for the feed of nodeID, which must not modify them.

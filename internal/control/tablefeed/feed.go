@@ -43,6 +43,12 @@ func (f *Feed) Resume(position nodeapi.Position, checkpoint *state.State) {
 	f.position, f.sent = position, checkpoint
 }
 
+// IsUpToDate reports whether the update to current would be a heartbeat.
+func (f *Feed) IsUpToDate(current *state.State) bool {
+	_, certificate := f.identity.GetLinkIdentity()
+	return f.sent != nil && current.Position() == f.position && bytes.Equal(certificate, f.certificate)
+}
+
 // BuildUpdate returns the update that brings the node to current. After an error the feed is unusable.
 func (f *Feed) BuildUpdate(current *state.State) (*nodeapi.WatchUpdate, error) {
 	return f.BuildBatchUpdate(&Batch{State: current})
@@ -72,7 +78,7 @@ func (f *Feed) BuildBatchUpdate(batch *Batch) (*nodeapi.WatchUpdate, error) {
 		if publicKey == nil {
 			continue
 		}
-		builder := tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, current: current}
+		builder := tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, batch: batch}
 		table, err := builder.build(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
 		if err != nil {
 			return nil, fmt.Errorf("table of %s: %w", cursor.owner, err)

@@ -73,6 +73,7 @@ func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error 
 	if err != nil {
 		return err
 	}
+	request.AcceptsPending = true
 	silence.startWait()
 	body, err := a.post(watchCtx, nodeapi.WatchPath, request)
 	silence.endWait()
@@ -84,6 +85,9 @@ func (a *Agent) followReplica(ctx context.Context, silence *silenceTimer) error 
 		update := &nodeapi.WatchUpdate{}
 		if err := decoder.Decode(&embeddedUpdate{update}); err != nil {
 			return fmt.Errorf("read update: %w", cmp.Or(context.Cause(watchCtx), err))
+		}
+		if update.IsPending {
+			continue
 		}
 		if err := a.updateReplica(ctx, func(now monotime.Time) error { return a.replica.ApplyWatchUpdate(now, update) }); err != nil {
 			return err

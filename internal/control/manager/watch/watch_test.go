@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"reflect"
@@ -174,4 +176,54 @@ func TestBatchDoesNotChangeAnyUpdate(t *testing.T) {
 			}
 		}
 	})
+}
+
+// occupyBuilders takes every builder until the function that it returns is called.
+func (f *watchFixture) occupyBuilders() (release func()) {
+	var count int64
+	for f.hub.builders.TryAcquire(1) {
+		count++
+	}
+	return func() { f.hub.builders.Release(count) }
+}
+
+func TestWatchKeepsItsHeartbeatWhileEveryBuilderIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWatch(t)
+		snapshot, release := <-f.updates, f.occupyBuilders()
+		f.commitRequest(admission.CreateStream{ID: "a", Spec: f.spec})
+		for range 20 {
+			start := time.Now()
+			if heartbeat := <-f.updates; len(heartbeat.Tables) > 0 || heartbeat.Position != snapshot.Position || time.Since(start) > nodeapi.HeartbeatInterval {
+				t.Fatalf("after %v, the update is %+v, expected a heartbeat at %+v", time.Since(start), heartbeat, snapshot.Position)
+			}
+		}
+		release()
+		if delta := <-f.updates; delta.Previous != snapshot.Position || len(delta.Tables[0].Records) != 1 {
+			t.Errorf("the update is %+v, expected a delta with one stream", delta)
+		}
+	})
+}
+
+func TestNewWatchWaitsForABuilderUntilItsNodeLeaves(t *testing.T) {
+	for acceptsPending, expectedCount := range map[bool]int{true: 4, false: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startWatch(t)
+			release, pendingCount := f.occupyBuilders(), 0
+			ctx, cancel := context.WithTimeout(t.Context(), 4*nodeapi.HeartbeatInterval)
+			defer cancel()
+			request := nodeapi.WatchRequest{PublicKey: nodeKey, AcceptsPending: acceptsPending}
+			err := f.hub.ServeWatch(ctx, f.spec.Source, request, func(update *nodeapi.WatchUpdate) error {
+				if !update.IsPending {
+					t.Errorf("the update is %+v although no builder is free", update)
+				}
+				pendingCount++
+				return nil
+			})
+			if !errors.Is(err, context.DeadlineExceeded) || pendingCount != expectedCount {
+				t.Errorf("the watch ended with %v after %d heartbeats, expected the deadline after %d", err, pendingCount, expectedCount)
+			}
+			release()
+		})
+	}
 }
