@@ -81,7 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.database.Close()) }()
-	m.watches = watch.NewHub(m.store, m.Credentials, m.replica.IsCurrent)
+	m.watches = watch.NewHub(m.store, m.Credentials, func() bool { return m.replica.GetRecentRole().IsCurrent })
 	m.consistency = consistency.NewChecker(m.Node.ID, m.store.Load)
 
 	lifetime, stop := context.WithCancelCause(ctx)

@@ -29,6 +29,7 @@ type Replica struct {
 	membershipMutex sync.Mutex
 	// promotionMutex makes a requested change wait for PromoteLearner, which would otherwise cause errChangeInProgress.
 	promotionMutex sync.RWMutex
+	role           roleCache
 }
 
 // Open verifies the stored state, restores the state machine from it and joins

@@ -28,7 +28,7 @@ func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
 			return err
 		}
 		// An old disk may hold revoked tokens and deleted streams (I6).
-		if !s.config.Replica.HasCaughtUp() {
+		if !s.config.Replica.GetRecentRole().HasCaughtUp {
 			return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 		}
 		token, err := s.authorizeToken(request.Context(), secret, role)

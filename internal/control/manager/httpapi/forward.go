@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/replica"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/fence"
 	"github.com/palomar-broadcast/treecast/internal/pki"
@@ -66,11 +67,11 @@ func (s *Server) routeToLeader(next handlerFunc, forwardRequest forwarder) handl
 				session.GetClock().WriteTime(response.Header())
 				return next(response, addContextValue(request, sessionKey{}, session))
 			}
-			if leader, found := s.config.Replica.GetLeader(); found && leader.ID != s.config.Credentials.ID {
+			if role := s.config.Replica.GetRecentRole(); role.Leader.ID != "" && role.Leader.ID != s.config.Credentials.ID {
 				if s.isFromReplica(request) {
 					return api.NewProblem(api.ProblemNoQuorum, "%s is no longer the leader; retry the request", s.config.Credentials.ID)
 				}
-				if canRetry, err := forwardRequest(response, request, leader); !canRetry {
+				if canRetry, err := forwardRequest(response, request, role); !canRetry {
 					return err
 				}
 			}
@@ -82,37 +83,37 @@ func (s *Server) routeToLeader(next handlerFunc, forwardRequest forwarder) handl
 }
 
 // forwarder writes the leader's response. canRetry is true if it has failed without any effect.
-type forwarder func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (canRetry bool, err error)
+type forwarder func(response http.ResponseWriter, request *http.Request, role *replica.Role) (canRetry bool, err error)
 
 func (s *Server) newForwarder(transport http.RoundTripper) forwarder {
-	return func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (bool, error) {
-		return s.forwardRequest(response, request, leader, transport)
+	return func(response http.ResponseWriter, request *http.Request, role *replica.Role) (bool, error) {
+		return s.forwardRequest(response, request, role, transport)
 	}
 }
 
 // newChangeForwarder returns a forwarder that fails only after its attempt has expired, unless the client fences its own attempts.
 func (s *Server) newChangeForwarder(maxBytes int64) forwarder {
-	return func(response http.ResponseWriter, request *http.Request, leader api.TopologyManager) (bool, error) {
+	return func(response http.ResponseWriter, request *http.Request, role *replica.Role) (bool, error) {
 		if fence.HasDeadline(request.Header) {
-			return s.forwardRequest(response, request, leader, s.changeTransport)
+			return s.forwardRequest(response, request, role, s.changeTransport)
 		}
 		if err := s.bufferAuthenticatedBody(request, maxBytes); err != nil { // A second attempt needs a copy.
 			return false, err
 		}
 		sender := &fence.Sender{Transport: s.changeTransport, LeaderClock: &s.leaderClock}
-		canRetry, err := s.forwardRequest(response, request, leader, sender)
+		canRetry, err := s.forwardRequest(response, request, role, sender)
 		_ = sender.WaitForExpiry(context.WithoutCancel(request.Context())) // That context never ends.
 		return canRetry, err
 	}
 }
 
 func (s *Server) forwardRequest(
-	response http.ResponseWriter, request *http.Request, leader api.TopologyManager, transport http.RoundTripper,
+	response http.ResponseWriter, request *http.Request, role *replica.Role, transport http.RoundTripper,
 ) (canRetry bool, err error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	// A paused or partitioned leader closes no connection. Most requests end before this timer fires.
-	defer time.AfterFunc(leaderPollInterval, func() { cancel(s.waitForOtherLeader(ctx, leader.ID)) }).Stop()
+	defer time.AfterFunc(leaderPollInterval, func() { cancel(s.waitForOtherLeader(ctx, role.Leader.ID)) }).Stop()
 
 	var mayBeSent atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { mayBeSent.Store(true) }}
@@ -120,7 +121,7 @@ func (s *Server) forwardRequest(
 		Transport:  transport,
 		BufferPool: &s.copyBuffers,
 		Rewrite: func(proxied *httputil.ProxyRequest) {
-			proxied.SetURL(&url.URL{Scheme: "https", Host: s.config.Replica.GetForwardingAddress(leader)})
+			proxied.SetURL(&url.URL{Scheme: "https", Host: role.ForwardingAddress})
 			sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 			proxied.Out.Header.Set(forwardedNodeHeader, sender.ID)
 		},
@@ -139,7 +140,7 @@ func (s *Server) forwardRequest(
 		return true, err
 	}
 	return false, api.NewProblem(api.ProblemUnknownOutcome,
-		"leader %s did not answer; the request may have taken effect and is safe to retry: %v", leader.ID, err)
+		"leader %s did not answer; the request may have taken effect and is safe to retry: %v", role.Leader.ID, err)
 }
 
 func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error {
@@ -151,7 +152,7 @@ func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error 
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if leader, found := s.config.Replica.GetLeader(); found && leader.ID != leaderID {
+		if latestID := s.config.Replica.GetRecentRole().Leader.ID; latestID != "" && latestID != leaderID {
 			return errLeaderChanged
 		}
 	}
@@ -161,5 +162,5 @@ func (s *Server) waitForOtherLeader(ctx context.Context, leaderID string) error 
 func (s *Server) isFromReplica(request *http.Request) bool {
 	sender, _ := s.config.Credentials.AuthenticatePeer(request.TLS)
 	return sender.Role == pki.RoleManager &&
-		slices.ContainsFunc(s.config.Replica.ListMembers(), func(member api.TopologyManager) bool { return member.ID == sender.ID })
+		slices.ContainsFunc(s.config.Replica.GetRecentRole().Members, func(member api.TopologyManager) bool { return member.ID == sender.ID })
 }
