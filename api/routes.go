@@ -88,7 +88,7 @@ const (
 	QuerySummary = "summary"
 	// QueryAfter selects the events with a higher sequence number. Without it the newest are listed.
 	QueryAfter = "after"
-	// QueryLimit is the maximum number of events to list.
+	// QueryLimit is the maximum number of events or streams to list.
 	QueryLimit = "limit"
 	// QueryWaitSeconds is how long to wait for an event when none is selected.
 	QueryWaitSeconds = "wait_s"

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/url"
+	"strconv"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -17,6 +19,11 @@ type StreamFilter struct {
 	State string
 	// Summary omits plans and the status of each receiver from the result.
 	Summary bool
+	// From and To, unless zero, select the streams that are on air at some time between them.
+	From, To time.Time
+	// After selects the ids that follow it, and Limit, unless zero, the first so many. A full page's last id is the After of the next.
+	After string
+	Limit int
 }
 
 // CreateStream admits a stream. Repeating the call with the same id and spec succeeds.
@@ -54,6 +61,17 @@ func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) ([]api.St
 	}
 	if filter.Summary {
 		query.Set(api.QuerySummary, "true")
+	}
+	for name, bound := range map[string]time.Time{api.QueryFrom: filter.From, api.QueryTo: filter.To} {
+		if !bound.IsZero() {
+			query.Set(name, bound.Format(time.RFC3339Nano))
+		}
+	}
+	if filter.After != "" {
+		query.Set(api.QueryAfter, filter.After)
+	}
+	if filter.Limit != 0 {
+		query.Set(api.QueryLimit, strconv.Itoa(filter.Limit))
 	}
 	list, err := callJSON[api.StreamList](ctx, c, request{route: api.RouteListStreams, query: query})
 	return list.Streams, err

@@ -13,6 +13,8 @@ const LinkTestTimeout = 50 * time.Second
 type ReportResponse struct {
 	// LinkTests lists the tests that the node must run or keep reporting. The node cancels all others.
 	LinkTests []LinkTestRequest `json:"link_tests,omitempty"`
+	// MeasurementID is that of the report, if the leader has stored its measurements.
+	MeasurementID uint64 `json:"measurement_id,omitempty"`
 }
 
 // LinkTestRequest asks a node to measure a link toward its peer.

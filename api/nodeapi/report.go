@@ -38,6 +38,9 @@ type Report struct {
 	// DetouredStreams lists the streams for which this node uses its own detour.
 	DetouredStreams []uint32      `json:"detoured_streams,omitempty"`
 	Measurements    *Measurements `json:"measurements,omitempty"`
+	// MeasurementChanges replaces Measurements once a ReportResponse has confirmed a MeasurementID. The agent sets both.
+	MeasurementChanges *MeasurementChanges `json:"measurement_changes,omitempty"`
+	MeasurementID      uint64              `json:"measurement_id,omitempty"`
 	// Credentials is added by the process that runs the node.
 	Credentials CredentialReport `json:"credentials,omitzero"`
 }
@@ -84,4 +87,20 @@ type Measurements struct {
 	LeasedStreams []uint32 `json:"leased_streams,omitempty"`
 	// BufferingStreams lists the streams whose first message for an output of this gateway still waits for its playout time.
 	BufferingStreams []uint32 `json:"buffering_streams,omitempty"`
+}
+
+// MeasurementChanges is Measurements whose Receivers has only the changes since the report with the MeasurementID BaseID.
+// The status of any other receiver stays as it was, except for AdvanceFaultMs. A leader without that report ignores it.
+type MeasurementChanges struct {
+	BaseID uint64 `json:"base_id"`
+	Measurements
+	RemovedReceivers []uint32 `json:"removed_receivers,omitempty"`
+}
+
+// AdvanceFaultMs returns the api.ReceiverStatus.FaultMs of a receiver that has not changed for elapsed.
+func AdvanceFaultMs(faultMs int64, elapsed time.Duration) int64 {
+	if faultMs == 0 {
+		return 0
+	}
+	return faultMs + elapsed.Milliseconds()
 }

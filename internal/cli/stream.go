@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,16 @@ func newStreamListCommand() *cobra.Command {
 		Example: `  treecast stream list
   treecast stream list --label event=final --site lax-1 --state lost`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if filter.From, err = getTimeFlag(cmd, "from", time.Time{}); err != nil {
+				return err
+			}
+			if filter.To, err = getTimeFlag(cmd, "to", filter.From); err != nil {
+				return err
+			}
+			if cmd.Flag("limit").Changed && filter.Limit < 1 {
+				return newUsageError("--limit is %d, must be at least 1", filter.Limit)
+			}
 			filter.Summary = !flags.isJSON
 			return runAPICall(cmd, &flags, writeStreamList, func(ctx context.Context, apiClient *client.Client) (api.StreamList, error) {
 				streams, err := apiClient.ListStreams(ctx, filter)
@@ -39,6 +49,10 @@ func newStreamListCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&filter.Labels, "label", nil, "select by `KEY[=VALUE]`; repeatable")
 	cmd.Flags().StringVar(&filter.Site, "site", "", "select the streams that a `site` sends or receives")
 	cmd.Flags().StringVar(&filter.State, "state", "", "select by `state`: scheduled, installing, active, preempted, or the input's waiting, on-air, lost or failed")
+	cmd.Flags().String("from", "", "select the streams that end after this `time`: "+timeSyntax)
+	cmd.Flags().String("to", "", "select the streams that start before this `time`")
+	cmd.Flags().StringVar(&filter.After, "after", "", "list the streams whose ids follow this `id`")
+	cmd.Flags().IntVar(&filter.Limit, "limit", 0, "list at most this `number` of streams (default all)")
 	return cmd
 }
 

@@ -3,6 +3,7 @@ package endpoint
 import (
 	"net/url"
 	"regexp"
+	"strings"
 )
 
 // RedactedValue replaces a secret. A request that sends it back is refused.
@@ -21,6 +22,9 @@ var (
 // Redact returns rawURL without its passphrase, and without a stream id that is more
 // than a short name: servers take users, passwords and tokens there. rawURL need not be valid.
 func Redact(rawURL string) string {
+	if !strings.ContainsAny(rawURL, "=%") {
+		return rawURL
+	}
 	rawURL = streamIDPattern.ReplaceAllStringFunc(rawURL, func(option string) string {
 		parts := streamIDPattern.FindStringSubmatch(option)
 		if value, err := url.PathUnescape(parts[2]); err == nil && resourceNamePattern.MatchString(value) {

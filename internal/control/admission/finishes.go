@@ -17,7 +17,7 @@ type reportedFinish struct {
 }
 
 // mergeFinishes returns previous, which it does not modify, with the ends in report and without the streams that its node has left.
-func mergeFinishes(previous map[uint32]reportedFinish, report *EncodedReport) map[uint32]reportedFinish {
+func mergeFinishes(previous map[uint32]reportedFinish, report *nodeapi.Report) map[uint32]reportedFinish {
 	if len(report.Finishes) == 0 && (len(previous) == 0 || report.Measurements == nil) {
 		return previous
 	}

@@ -141,13 +141,14 @@ func (h *Health) assessPartnerOutputs(gateway, partner topology.NodeIndex, strea
 		return false, false
 	}
 	ownURLs, partnerURLs := state.GetOwnOutputs(h.graph, stream, gateway), state.GetOwnOutputs(h.graph, stream, partner)
-	own, isKnown := h.GetReceivers(gateway)[stream.Number]
+	own := h.GetReceiver(gateway, stream.Number)
+	isKnown := own.State != ""
 	_, ownFailedCount := countOutputs(own, ownURLs)
 	if ownFailedCount == len(ownURLs) || (isKnown && !isReceiving(own)) {
 		return false, false
 	}
 	_, reportedAt := h.GetReport(partner)
-	other := h.GetReceivers(partner)[stream.Number]
+	other := h.GetReceiver(partner, stream.Number)
 	reportedCount, failedCount := countOutputs(other, partnerURLs)
 	lacksDecoders = len(partnerURLs)-failedCount < min(len(partnerURLs), len(ownURLs)-ownFailedCount)
 	return lacksDecoders || h.assessedAt.Sub(reportedAt) >= ReportTimeout || !isReceiving(other) || reportedCount < len(partnerURLs) ||
@@ -160,7 +161,7 @@ func (h *Health) sendsMovedOutputs(gateway, partner topology.NodeIndex, stream *
 		return false
 	}
 	var surplus []string
-	for _, output := range h.GetReceivers(gateway)[stream.Number].Outputs {
+	for _, output := range h.GetReceiver(gateway, stream.Number).Outputs {
 		if !output.IsStandby {
 			surplus = append(surplus, output.URL)
 		}

@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -36,6 +37,10 @@ type Health struct {
 	getLiveNodes func() []bool
 	// getComponents returns the result of labelComponents.
 	getComponents func() []topology.NodeIndex
+	// getOldestInstalled returns the result of findOldestInstalled.
+	getOldestInstalled func() nodeapi.Position
+	// receiverRevision is that of the Monitor when it had records.
+	receiverRevision uint64
 	// getNodeKey is State.GetNodeKey.
 	getNodeKey func(nodeID string) []byte
 }
@@ -63,10 +68,15 @@ func newHealth(now time.Time, current *state.State, records []*nodeRecord, unres
 			h.mergeLinkStates(now, node, record)
 		}
 	}
+	h.nodes = make([]api.Health, len(records))
 	for node := range topology.NodeIndex(len(records)) {
-		h.nodes = append(h.nodes, h.assessNode(node))
+		h.nodes[node] = h.assessNode(node)
 	}
-	h.outage = coverage.NewOutage(graph, h.listDownIDs(current.Outage())...)
+	h.outage = current.Outage()
+	if downIDs := h.listDownIDs(current.Outage()); !slices.Equal(slices.Sorted(slices.Values(downIDs)), h.outage.IDs()) {
+		h.outage = coverage.NewOutage(graph, downIDs...)
+	}
+	h.getOldestInstalled = sync.OnceValue(h.findOldestInstalled)
 	h.getNodeKey = current.CloneTables().GetNodeKey
 	h.stalledRelays = listNodeIDs(graph, slices.DeleteFunc(unresponsiveRelays, h.outage.ContainsNode))
 	return h
@@ -92,31 +102,14 @@ func (h *Health) GetReport(node topology.NodeIndex) (report nodeapi.Report, rece
 	return nodeapi.Report{}, time.Time{}
 }
 
-// GetMeasurements returns the node's latest measurements without their Receivers, whatever their age.
-func (h *Health) GetMeasurements(node topology.NodeIndex) nodeapi.Measurements {
-	if record := h.records[node]; record != nil {
-		return record.measurements
-	}
-	return nodeapi.Measurements{}
-}
-
-// GetReceivers returns the Receivers of the node's latest measurements. The first call for a report decodes them.
-func (h *Health) GetReceivers(node topology.NodeIndex) map[uint32]api.ReceiverStatus {
-	if record := h.records[node]; record != nil && record.getReceivers != nil {
-		return record.getReceivers()
-	}
-	return nil
-}
-
 func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record *nodeRecord) {
-	for _, reported := range record.report.Links {
-		arc, found := h.graph.FindKeyArc(node, reported.Key())
-		if !found {
+	for index, arc := range record.resolveArcs(h.graph, node) {
+		if arc == topology.NoArc {
 			continue
 		}
-		since, isStarting := record.startingSince[reported.Key()]
+		reported := &record.report.Links[index]
 		switch link := &h.links[arc.Link()]; {
-		case isStarting && now.Sub(since) < linkStartTimeout:
+		case isLinkStarting(reported) && now.Sub(record.startingSince[reported.Key()]) < linkStartTimeout:
 			link.isStarting = true
 		case reported.Up && link.state != api.HealthDown:
 			link.delay = cmp.Or(min(link.delay, reported.Delay), link.delay, reported.Delay)
@@ -169,7 +162,10 @@ func (h *Health) listDownIDs(committed *coverage.Outage) []string {
 	}
 	for link := range topology.LinkIndex(len(h.links)) {
 		isDown := h.links[link].state == api.HealthDown || (h.links[link].state == api.HealthUnknown && committed.ContainsLink(link))
-		if ends := h.graph.Arc(link.Arcs()[0]); isDown && !isNodeDown(ends.From) && !isNodeDown(ends.To) {
+		if !isDown {
+			continue
+		}
+		if ends := h.graph.Arc(link.Arcs()[0]); !isNodeDown(ends.From) && !isNodeDown(ends.To) {
 			ids = append(ids, h.graph.LinkID(link))
 		}
 	}

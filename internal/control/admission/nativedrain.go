@@ -10,7 +10,7 @@ import (
 // Each connects to both, so one has yet to return to a partner that was away. h may be nil.
 func (h *Health) awaitsNativeReceivers(gateway, partner topology.NodeIndex, stream *state.Stream) bool {
 	countConnections := func(node topology.NodeIndex) int {
-		for _, output := range h.GetReceivers(node)[stream.Number].Outputs {
+		for _, output := range h.GetReceiver(node, stream.Number).Outputs {
 			if output.URL == endpoint.SchemeNative {
 				return output.ConnectionCount
 			}

@@ -61,6 +61,9 @@ func (h *Health) ListPendingNodes(stream *state.Stream) []string {
 
 // listLaggingNodes returns the live nodes of generation, backups included, that have not installed it.
 func (h *Health) listLaggingNodes(generation state.Generation) []topology.NodeIndex {
+	if h.getOldestInstalled().Compare(generation.CommittedAt) >= 0 {
+		return nil
+	}
 	var lagging []topology.NodeIndex
 	for _, node := range generation.Plan.ListAllNodes() {
 		if h.isLagging(node.Index, generation.CommittedAt) {
@@ -71,8 +74,25 @@ func (h *Health) listLaggingNodes(generation state.Generation) []topology.NodeIn
 }
 
 func (h *Health) isLagging(node topology.NodeIndex, position nodeapi.Position) bool {
-	report, _ := h.GetReport(node)
-	return report.Installed.Compare(position) < 0 && !h.outage.ContainsNode(node)
+	return h.getInstalled(node).Compare(position) < 0 && !h.outage.ContainsNode(node)
+}
+
+func (h *Health) getInstalled(node topology.NodeIndex) nodeapi.Position {
+	if record := h.records[node]; record != nil {
+		return record.report.Installed
+	}
+	return nodeapi.Position{}
+}
+
+// findOldestInstalled returns the highest position at which no node is lagging.
+func (h *Health) findOldestInstalled() nodeapi.Position {
+	oldest := state.PendingPosition
+	for node := range topology.NodeIndex(len(h.records)) {
+		if h.isLagging(node, oldest) {
+			oldest = h.getInstalled(node)
+		}
+	}
+	return oldest
 }
 
 func (h *Health) listPendingGateways(stream *state.Stream) []topology.NodeIndex {

@@ -81,6 +81,9 @@ func listRecoverableExposures(current *state.State, stream *state.Stream, paths,
 // awaitsGatewayBuffer reports whether one gateway of a pair plays stream, and the other has a path but could not yet replace it.
 func (h *Health) awaitsGatewayBuffer(current *state.State, stream *state.Stream, paths reachability) bool {
 	base, hasURLs := stream.Base().Plan, func(key string) bool { return len(stream.Spec.Outputs[key]) > 0 }
+	if !slices.ContainsFunc(base.Nodes, func(node plan.Node) bool { return h.graph.HasPartner(node.Index) }) {
+		return false
+	}
 	isBuffering := func(gateway topology.NodeIndex) bool {
 		return slices.Contains(h.GetMeasurements(gateway).BufferingStreams, stream.Number)
 	}
@@ -91,9 +94,9 @@ func (h *Health) awaitsGatewayBuffer(current *state.State, stream *state.Stream,
 				!paths.markReachable(base.Source, topology.NoFailure)[gateway] {
 				continue
 			}
-			ownState := h.GetReceivers(gateway)[stream.Number].State
+			ownState := h.GetReceiver(gateway, stream.Number).State
 			isUnready := ownState == "" || ownState == api.EndpointWaiting || isBuffering(gateway)
-			if isUnready && isReceiving(h.GetReceivers(partner)[stream.Number]) && !isBuffering(partner) &&
+			if isUnready && isReceiving(h.GetReceiver(partner, stream.Number)) && !isBuffering(partner) &&
 				current.ViewTable(h.graph.NodeID(gateway)).BuildEntry(stream).Output != nil { // the partner of a source has none
 				return true
 			}

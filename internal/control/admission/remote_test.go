@@ -2,7 +2,6 @@ package admission_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"reflect"
 	"slices"
 	"testing"
@@ -85,12 +84,7 @@ func TestRemoteBackupSourceSurvivesChanges(t *testing.T) {
 }
 
 func (c *cluster) recordMeasurements(nodeID string, measurements nodeapi.Measurements) {
-	var report admission.EncodedReport
-	if err := json.Unmarshal(must.Get(json.Marshal(map[string]any{"measurements": measurements})), &report); err != nil {
-		panic(err)
-	}
-	report.Installed = c.Position()
-	c.monitor.RecordEncodedReport(c.now, nodeID, report)
+	c.monitor.RecordReport(c.now, nodeID, nodeapi.Report{Installed: c.Position(), Measurements: &measurements})
 }
 
 func TestDeadStandbyBlocksAGatewayDrain(t *testing.T) {

@@ -18,6 +18,8 @@ import (
 // on delay, or with less exposure. It runs the planner, and changes nothing if there is no better one.
 type ReplanStream struct {
 	ID string
+	// IsCutOff tells that a receiver had no path when the request became due. Such a request precedes all others.
+	IsCutOff bool
 	// isRetry is set if the same relays and links were unavailable at the last attempt.
 	isRetry bool
 }

@@ -118,7 +118,16 @@ func (o *Outage) BlocksArc(arc topology.ArcIndex) bool {
 
 // Intersects reports whether either tree of p uses one of the outage's relays or links.
 func (o *Outage) Intersects(p *plan.Plan) bool {
-	return slices.ContainsFunc(o.failures, func(failure topology.FailureIndex) bool { return UsesFailure(o.graph, p, failure) })
+	// One search of p costs about as much as a visit of nodesPerSearch of its nodes.
+	const nodesPerSearch = 16
+	if len(o.failures)*nodesPerSearch <= len(p.Nodes) {
+		return slices.ContainsFunc(o.failures, func(failure topology.FailureIndex) bool { return UsesFailure(o.graph, p, failure) })
+	}
+	isLinkDown := func(arc topology.ArcIndex) bool { return arc != topology.NoArc && o.ContainsLink(arc.Link()) }
+	return len(o.failures) > 0 && slices.ContainsFunc(p.ListAllNodes(), func(node plan.Node) bool {
+		isNodeDown := o.ContainsNode(node.Index) && !o.graph.IsOnlyGateway(o.graph.NodeFailure(node.Index))
+		return isNodeDown || isLinkDown(node.PrimaryArc) || isLinkDown(node.BackupArc)
+	})
 }
 
 // MarkReachable returns, by node index, whether a path from source avoids the

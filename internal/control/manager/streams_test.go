@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
@@ -192,12 +194,38 @@ func TestStreamListShowsAndFiltersOnAirStatus(t *testing.T) {
 		"site=studio&state=active":              {"final", "news"},
 		"state=installing":                      nil,
 		"state=on-air":                          {"final"},
+		"limit=1":                               {"final"},
+		"limit=1&after=final":                   {"news"},
+		"limit=1&site=west":                     {"news"},
+		"after=news":                            nil,
 	}
+	f.expectProblem("GET /v1/streams?label=event!=game-7", "", api.ProblemInvalid, "cannot negate")
+	f.expectProblem("DELETE /v1/streams?label=event!=game-7", "", api.ProblemInvalid, "cannot negate")
 	for query, expected := range expectedIDs {
 		var list api.StreamList
 		err := json.Unmarshal([]byte(f.expectResponse("GET /v1/streams?"+query, "", http.StatusOK).body), &list)
 		if err != nil || !slices.EqualFunc(list.Streams, expected, func(stream api.Stream, id string) bool { return stream.ID == id }) {
 			t.Errorf("query %q lists %+v, expected %v: %v", query, list.Streams, expected, err)
+		}
+	}
+}
+
+func TestStreamListSelectsAPeriod(t *testing.T) {
+	f, booked := startFixture(t, 1), newStreamSpec("east")
+	f.createActiveStream("permanent", booked)
+	booked.StartAt = time.Now().Add(24 * time.Hour)
+	booked.EndAt = booked.StartAt.Add(time.Hour)
+	must.Get(f.Client.CreateStream(t.Context(), "booked", booked))
+	for _, test := range []struct {
+		filter        client.StreamFilter
+		expectedCount int
+	}{
+		{client.StreamFilter{To: booked.StartAt.Add(-time.Second)}, 1},
+		{client.StreamFilter{From: booked.EndAt.Add(time.Second)}, 1},
+		{client.StreamFilter{From: booked.StartAt.Add(time.Minute), To: booked.StartAt.Add(2 * time.Minute)}, 2},
+	} {
+		if streams := must.Get(f.Client.ListStreams(t.Context(), test.filter)); len(streams) != test.expectedCount || streams[len(streams)-1].ID != "permanent" {
+			t.Errorf("filter %+v lists %+v, expected %d streams", test.filter, streams, test.expectedCount)
 		}
 	}
 }

@@ -26,6 +26,22 @@ func (s *State) ListStreamDiffs(previous *State) (diffs []StreamDiff) {
 	return diffs
 }
 
+// ListReplacedStreams returns the streams of s that previous, an earlier state of the same log, lacks or has with another value.
+func (s *State) ListReplacedStreams(previous *State) (replaced []*Stream) {
+	before := previous.streams
+	for _, stream := range s.streams {
+		for len(before) > 0 && before[0] != stream && before[0].compareKey(stream.ID, stream.Number) <= 0 {
+			before = before[1:]
+		}
+		if len(before) > 0 && before[0] == stream {
+			before = before[1:]
+		} else {
+			replaced = append(replaced, stream)
+		}
+	}
+	return replaced
+}
+
 // ListNewStreamNumbers returns the numbers of the streams created since previous, including those already removed.
 func (s *State) ListNewStreamNumbers(previous *State) (numbers []uint32) {
 	for number := s.metadata.LastStreamNumber; number > previous.metadata.LastStreamNumber; number-- {

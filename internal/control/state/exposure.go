@@ -30,8 +30,7 @@ func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 	}
 	added := s.ListLeaseExposures(stream, outage)
 	if len(s.avoidedLinks) > 0 && !stream.IsDormant() {
-		impaired := coverage.NewOutage(s.graph, slices.Concat(outage.IDs(), s.avoidedLinks)...)
-		added = slices.Concat(added, s.listUncoveredFailures(stream, impaired, &stream.exposure.withAvoidedLinks))
+		added = slices.Concat(added, s.listUncoveredFailures(stream, s.impaired, &stream.exposure.withAvoidedLinks))
 	}
 	for window, poweredOff := range s.iterateWindowOutages(stream) {
 		if !window.IsPending || stream.Phase != PhaseStarted {
@@ -42,6 +41,15 @@ func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 		return slices.Compact(slices.Sorted(slices.Values(append(added, failures...))))
 	}
 	return failures
+}
+
+// ListExposedFailureIDs returns the ids of the result of ListExposedFailures. It is never nil.
+func (s *State) ListExposedFailureIDs(stream *Stream) []string {
+	ids := []string{}
+	for _, failure := range s.ListExposedFailures(stream) {
+		ids = append(ids, s.graph.FailureID(failure))
+	}
+	return ids
 }
 
 // ListPlanExposures returns the failures that would now cut off a receiver of stream, or interrupt it for longer than I2 allows.

@@ -47,13 +47,19 @@ func (s *State) selectPeriod(reserved *ledger.Ledger, period ledger.Period) *Sta
 func (s *State) SelectConditions(stream *Stream) *State {
 	ignoresOutage := stream.IsDormant() && (!s.outage.IsEmpty() || len(s.avoidedLinks) > 0)
 	isAffected := func(drain Drain) bool { return drain.IsPending == drain.AppliesTo(stream) }
-	if !ignoresOutage && !slices.ContainsFunc(s.metadata.Drains, isAffected) {
+	hasOtherDrains := slices.ContainsFunc(s.metadata.Drains, isAffected)
+	if !ignoresOutage && !hasOtherDrains {
 		return s
 	}
 	selection := s.Clone()
-	if selection.metadata.Drains = slices.Clone(s.metadata.Drains); ignoresOutage {
+	if ignoresOutage {
 		selection.metadata.Down, selection.avoidedLinks = nil, nil
 	}
+	if !hasOtherDrains {
+		selection.outage, selection.unavailable = s.outage.GetEmpty(), s.excluded
+		return selection
+	}
+	selection.metadata.Drains = slices.Clone(s.metadata.Drains)
 	for offset, drain := range selection.metadata.Drains {
 		selection.metadata.Drains[offset].IsPending = !drain.AppliesTo(stream)
 	}

@@ -39,8 +39,9 @@ type State struct {
 	events  eventLog
 
 	outage, excluded, unavailable *coverage.Outage
-	// avoidedLinks is set only by SelectAvoidedLinks.
+	// avoidedLinks is set only by SelectAvoidedLinks. impaired is then their union with outage.
 	avoidedLinks []string
+	impaired     *coverage.Outage
 }
 
 // metadata is the part of State that a snapshot stores as it is.

@@ -29,14 +29,23 @@ func (s *State) DescribeStream(stream *Stream) api.Stream {
 
 // SummarizeStream is DescribeStream without the plan and its timing.
 func (s *State) SummarizeStream(stream *Stream) api.Stream {
-	exposed, warnings := s.ListExposedFailures(stream), append(s.listWindowWarnings(stream), s.listDrainedGatewayWarnings(stream)...)
+	document := s.SummarizeWithoutURLs(stream)
+	document.Input, document.BackupInput = endpoint.Redact(stream.Spec.Input), endpoint.Redact(stream.Spec.BackupInput)
+	document.Outputs = redactOutputs(stream.Spec.Outputs)
+	return document
+}
+
+// SummarizeWithoutURLs is SummarizeStream without the inputs and outputs, whose redaction takes time for each receiver.
+func (s *State) SummarizeWithoutURLs(stream *Stream) api.Stream {
+	exposed, warnings := s.ListExposedFailureIDs(stream), append(s.listWindowWarnings(stream), s.listDrainedGatewayWarnings(stream)...)
 	s = s.SelectConditions(stream)
 	document := api.Stream{
-		ID: stream.ID, StreamSpec: redactSpec(stream.Spec), State: stream.GetState(), ExposedFailures: []string{}, Warnings: warnings,
+		ID: stream.ID, StreamSpec: stream.Spec, State: stream.GetState(), ExposedFailures: exposed, Warnings: warnings,
 		ReservedBps: stream.Base().ReservedBps(), LatencyParts: stream.LatencyParts,
 		Generation: stream.Newest().Number, BaseGeneration: stream.Base().Number,
 		ETag: stream.FormatETag(), SuspendedReceivers: stream.SuspendedReceivers, PreemptedBy: stream.PreemptedBy, PreemptAt: stream.PreemptAt,
 	}
+	document.Input, document.BackupInput, document.Outputs = "", "", nil
 	document.LatencyMs = new(stream.LatencyMs())
 	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
 		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))
@@ -44,9 +53,6 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	// An update does not replace the plan of a pre-empted stream.
 	if stream.Base().Plan.Hitless && stream.Newest().Plan.Hitless && !stream.IsPreempted() {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
-	}
-	for _, failure := range exposed {
-		document.ExposedFailures = append(document.ExposedFailures, s.graph.FailureID(failure))
 	}
 	if unreached := s.ListUnreachedReceivers(stream, s.outage); len(unreached) > 0 {
 		document.Warnings = append(document.Warnings, "failures have cut off "+strings.Join(unreached, ", "))
@@ -69,17 +75,15 @@ func (s *State) SummarizeStream(stream *Stream) api.Stream {
 	return document
 }
 
-func redactSpec(spec api.StreamSpec) api.StreamSpec {
-	spec.Input, spec.BackupInput = endpoint.Redact(spec.Input), endpoint.Redact(spec.BackupInput)
-	if len(spec.Outputs) == 0 {
-		return spec
+func redactOutputs(outputs map[string]api.URLList) map[string]api.URLList {
+	if len(outputs) == 0 {
+		return outputs
 	}
-	outputs := make(map[string]api.URLList, len(spec.Outputs))
-	for site, urls := range spec.Outputs {
+	redacted := make(map[string]api.URLList, len(outputs))
+	for site, urls := range outputs {
 		for _, url := range urls {
-			outputs[site] = append(outputs[site], endpoint.Redact(url))
+			redacted[site] = append(redacted[site], endpoint.Redact(url))
 		}
 	}
-	spec.Outputs = outputs
-	return spec
+	return redacted
 }

@@ -80,8 +80,9 @@ type Agent struct {
 	managerIndex  atomic.Uint32
 	isConnected   atomic.Bool
 	watchPosition atomic.Pointer[nodeapi.Position]
-	// linkTests is the latest argument of Options.SetLinkTests. Only sendReports uses it.
-	linkTests []nodeapi.LinkTestRequest
+	// linkTests is the latest argument of Options.SetLinkTests. Only sendReports uses it and measurements.
+	linkTests    []nodeapi.LinkTestRequest
+	measurements measurementEncoder
 	// cancelReport ends the latest report, which would otherwise wait for a replica that the watch has left.
 	cancelReport                       atomic.Pointer[context.CancelFunc]
 	saveRequests, registrationRequests chan struct{}

@@ -107,10 +107,27 @@ func TestEachInstalledUpdateIsReportedAtOnce(t *testing.T) {
 	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
 		for index := range uint64(3 * reportBurst) {
 			trySend(f.changes)
-			watch.sendUpdate(newDelta(10+index, 11+index))
+			delta := newDelta(10+index, 11+index)
+			delta.Tables[0].Removed = []uint32{99}
+			watch.sendUpdate(delta)
 			if reports := f.listReports(); reports[len(reports)-1].NeighborCopies != newPosition(11+index) {
 				t.Fatalf("the update at %d has no report", 11+index)
 			}
+		}
+	})
+}
+
+func TestMerePositionWaitsForThePeriodicReport(t *testing.T) {
+	runConnected(t, func(t *testing.T, f *fixture, watch *openWatch) {
+		watch.sendUpdate(newDelta(10, 11))
+		if reports := f.listReports(); len(reports) > 0 {
+			t.Fatalf("the reports are %+v, expected none", reports)
+		}
+		time.Sleep(measurementInterval / 2)
+		watch.sendUpdate(newDelta(11, 11))
+		time.Sleep(measurementInterval / 2)
+		if reports := f.listReports(); len(reports) != 1 || reports[0].NeighborCopies != newPosition(11) {
+			t.Errorf("the reports are %+v, expected one with index 11", reports)
 		}
 	})
 }

@@ -57,7 +57,10 @@ func (a *Agent) passOutput(ctx context.Context, output *tablesync.Output) error 
 			return fmt.Errorf("install update at %+v: %w", update.Position, err)
 		}
 		a.installedPosition = update.Position
-		trySend(a.installations)
+		// No answer waits for a mere position, which the next periodic report carries.
+		if output.NeedsSave || update.Snapshot || len(update.Streams) > 0 || len(update.RemovedStreams) > 0 {
+			trySend(a.installations)
+		}
 	}
 	if output.AnsweredQuery != 0 {
 		a.options.Logger.Info("table is current", "position", a.installedPosition)

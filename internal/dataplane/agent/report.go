@@ -106,17 +106,39 @@ func (a *Agent) sendReport(ctx context.Context, hasMeasurements bool) error {
 	}
 	report.Build, report.Finishes = buildinfo.GetBuild(), finishes
 	report.NeighborCopies = *a.watchPosition.Load()
-	body, err := a.post(ctx, nodeapi.ReportPath, report)
+	response, err := a.postMeasuredReport(ctx, report)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
 	a.options.Finishes.removeReported(finishes)
-	var response nodeapi.ReportResponse
-	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("decode the response to a report: %w", err)
-	}
 	return a.setLinkTests(ctx, response.LinkTests)
+}
+
+// postMeasuredReport sends the changes of the report's measurements, and then all of them if the leader lacks the earlier ones.
+func (a *Agent) postMeasuredReport(ctx context.Context, report *nodeapi.Report) (nodeapi.ReportResponse, error) {
+	measured, measuredAt := report.Measurements, time.Now()
+	if measured == nil {
+		return a.postReport(ctx, report)
+	}
+	for {
+		a.measurements.encodeMeasurements(measuredAt, measured, report)
+		response, err := a.postReport(ctx, report)
+		if err != nil || a.measurements.confirmMeasurements(report, response) {
+			return response, err
+		}
+	}
+}
+
+func (a *Agent) postReport(ctx context.Context, report *nodeapi.Report) (response nodeapi.ReportResponse, err error) {
+	body, err := a.post(ctx, nodeapi.ReportPath, report)
+	if err != nil {
+		return response, err
+	}
+	defer body.Close()
+	if err := json.NewDecoder(body).Decode(&response); err != nil && !errors.Is(err, io.EOF) {
+		return response, fmt.Errorf("decode the response to a report: %w", err)
+	}
+	return response, nil
 }
 
 func (a *Agent) setLinkTests(ctx context.Context, requests []nodeapi.LinkTestRequest) error {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -26,13 +28,28 @@ func (s *Server) listStreams(ctx context.Context, input *listStreamsInput) (*hum
 	if err == nil && input.Site != "" && cluster.State.HasTopology() {
 		err = admission.ValidateSite(cluster.State, "query.site", input.Site)
 	}
-	filter := view.StreamFilter{Labels: input.Labels, Site: input.Site, State: input.State}
+	if !input.To.IsZero() && input.From.After(input.To) {
+		return nil, api.NewProblem(api.ProblemInvalid, "query.from is %s, must not be after %s", input.From.Format(time.RFC3339), input.To.Format(time.RFC3339))
+	}
+	filter := view.StreamFilter{
+		Labels: input.Labels, Site: input.Site, State: input.State, From: input.From, To: input.To, After: input.After, Limit: input.Limit,
+	}
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		response.SetHeader("Content-Type", "application/json")
 		if writeStreamList(ctx, response.BodyWriter(), cluster.IterateStreams(filter, input.Summary)) != nil {
 			panic(http.ErrAbortHandler) // A part of the list must not read as the whole.
 		}
-	}}, err
+	}}, cmp.Or(err, validateSelectors(input.Labels))
+}
+
+// validateSelectors refuses a negation, which would otherwise select by a key that ends in "!" and match nothing.
+func validateSelectors(selectors []string) error {
+	for _, selector := range selectors {
+		if key, _, hasValue := strings.Cut(selector, "="); hasValue && strings.HasSuffix(key, "!") {
+			return api.NewProblem(api.ProblemInvalid, "query.label is %.80q, must be 'key' or 'key=value'; a selector cannot negate", selector)
+		}
+	}
+	return nil
 }
 
 // writeStreamList writes an api.StreamList one stream at a time, until ctx ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -18,6 +19,11 @@ type listStreamsInput struct {
 	Site    string   `query:"site" doc:"Select the streams that this site sends or receives."`
 	State   string   `query:"state" enum:"scheduled,installing,active,preempted,waiting,on-air,lost,failed" doc:"Select by the state of the stream or its input."`
 	Summary bool     `query:"summary" doc:"Omit plan and receiver_status."`
+
+	From  time.Time `query:"from" doc:"Select the streams that end after this time, or never."`
+	To    time.Time `query:"to" doc:"Select the streams that start before this time, or have no start_at."`
+	After string    `query:"after" maxLength:"128" doc:"Select the streams whose ids follow this one."`
+	Limit int       `query:"limit" minimum:"1" doc:"The maximum number of streams. The default is all."`
 }
 
 type createStreamInput struct {
@@ -157,6 +163,9 @@ func deleteStream(ctx context.Context, input *deleteStreamInput) (api.Stream, er
 }
 
 func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamDeletion, error) {
+	if err := validateSelectors(input.Labels); err != nil {
+		return api.StreamDeletion{}, err
+	}
 	request := admission.DeleteStreams{Selectors: input.Labels, Selection: input.Selection}
 	return submitChange(ctx, input.DryRun, request, func(outcome leader.Outcome) api.StreamDeletion {
 		if outcome.Record != nil {

@@ -41,10 +41,8 @@ func TestConcurrentReplansGiveScarceCapacityToTheHighestPriority(t *testing.T) {
 		go func() { _ = log.session.committer.run(t.Context()) }()
 		go func() { _ = log.session.committer.forwardBackgroundWakeups(t.Context()) }()
 
-		planning := planningTasks{session: log.session}
-		for _, request := range requests {
-			planning.startRequest(t.Context(), log.store.Load(), request)
-		}
+		planning := newPlanningTasks(t.Context(), log.session)
+		planning.startRequests(t.Context(), log.store.Load(), requests)
 		planning.tasks.Wait()
 
 		var movedIDs []string

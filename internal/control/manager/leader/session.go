@@ -57,6 +57,7 @@ type Config struct {
 type Session struct {
 	config    Config
 	monitor   admission.Monitor
+	views     view.Cache
 	committer *committer
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
 	// Previews of drains and deratings replan many streams, so they have a third.
@@ -109,9 +110,9 @@ func (s *Session) Run(ctx context.Context) error {
 }
 
 // RecordReport stores a node's report, which the caller must not modify afterwards, and returns the response to it.
-func (s *Session) RecordReport(nodeID string, report admission.EncodedReport) nodeapi.ReportResponse {
-	s.monitor.RecordEncodedReport(s.config.Log.GetTime(), nodeID, report)
-	return nodeapi.ReportResponse{LinkTests: s.linkTests.exchange(nodeID, report.Links)}
+func (s *Session) RecordReport(nodeID string, report nodeapi.Report) nodeapi.ReportResponse {
+	measurementID := s.monitor.RecordReport(s.config.Log.GetTime(), nodeID, report)
+	return nodeapi.ReportResponse{MeasurementID: measurementID, LinkTests: s.linkTests.exchange(nodeID, report.Links)}
 }
 
 // ConfirmLeadership makes a following read of the store linearizable.
@@ -129,7 +130,7 @@ func (s *Session) ConfirmLeadership(ctx context.Context) error {
 
 // BuildView joins current with the nodes' latest reports.
 func (s *Session) BuildView(current *state.State) view.View {
-	return view.New(s.config.Log.GetTime(), current, &s.monitor)
+	return s.views.NewView(s.config.Log.GetTime(), current, &s.monitor)
 }
 
 func (s *Session) buildInput(current *state.State, actor string) admission.Input {

@@ -62,7 +62,7 @@ func (l *manualLog) Propose(ctx context.Context, entry []byte) (any, nodeapi.Pos
 func (l *manualLog) sendReports() {
 	for _, id := range []string{"r1", "r2", "a", "b"} {
 		position := l.store.Load().Position()
-		l.session.RecordReport(id, admission.EncodedReport{Report: nodeapi.Report{Installed: position, NeighborCopies: position}})
+		l.session.RecordReport(id, nodeapi.Report{Installed: position, NeighborCopies: position})
 	}
 }
 

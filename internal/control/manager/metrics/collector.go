@@ -4,7 +4,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
 // sampleCollector converts a Sample to gauges.
@@ -23,7 +22,7 @@ func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 	gauges.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()), nil)
 	if sample.Cluster != nil {
 		gauges.writeStatus(sample.Cluster.BuildStatus())
-		streams := sample.Cluster.ListStreams(view.StreamFilter{}, true)
+		streams := sample.Cluster.SummarizeStreams()
 		gauges.writeAlarms(sample.Cluster.ListAlarms(sample.Managers))
 		gauges.writeInputs(streams)
 		gauges.writeStreams(streams)

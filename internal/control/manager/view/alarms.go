@@ -24,7 +24,7 @@ type Managers struct {
 }
 
 // ListLoggedAlarms returns the alarms whose events come from alarm.DiffEvents. The leader
-// calls it twice a second, so it must not read the receivers' statuses, which are costly to decode.
+// calls it twice a second, so it must not judge the receivers.
 func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 	return slices.Concat(
 		v.listReportedAlarms(),
@@ -36,13 +36,7 @@ func (v View) ListLoggedAlarms(managers Managers) []api.Alarm {
 // ListAlarms returns every fault that lasts now, critical ones first.
 func (v View) ListAlarms(managers Managers) []api.Alarm {
 	alarms := alarm.Set{}
-	listStreamAlarms := func(stream *state.Stream) []api.Alarm {
-		if stream.Phase == state.PhaseDeferred {
-			return nil
-		}
-		return v.listStreamAlarms(v.judgeStream(stream))
-	}
-	alarms.Add(slices.Concat(convertStreams(v, v.State.ListStreams(), listStreamAlarms)...)...)
+	alarms.Add(slices.Concat(convertInParallel(v.State.ListStreams(), v.listStreamAlarms)...)...)
 	for _, collision := range v.State.ListSharedOutputs(v.now) {
 		for _, stream := range []*state.Stream{collision.Stream, collision.Other} {
 			alarms.Add(api.Alarm{Kind: api.AlarmSharedOutput, Stream: stream.ID, Message: "stream " + collision.Stream.ID + ": " + collision.Describe()})

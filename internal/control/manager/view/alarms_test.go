@@ -45,7 +45,7 @@ func TestPreemptionIsCriticalOnlyWhileContentIsDue(t *testing.T) {
 	stream.Spec.StartAt, stream.Phase, stream.PreemptedBy = startAt, state.PhasePreempted, "news"
 	for offset, expected := range map[time.Duration]api.Severity{-24 * time.Hour: api.SeverityWarning, 0: api.SeverityCritical} {
 		v := View{now: startAt.Add(offset)}
-		alarms := v.listStreamAlarms(&streamVerdict{stream: stream, schedule: v.getSchedule(stream)})
+		alarms := v.listStreamAlarms(stream)
 		if len(alarms) != 1 || alarms[0].Kind != api.AlarmPreempted || alarms[0].Severity != expected {
 			t.Errorf("%v after start_at, the alarms are %+v, expected one %s pre-emption", offset, alarms, expected)
 		}

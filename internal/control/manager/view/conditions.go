@@ -7,7 +7,7 @@ import (
 
 // describeInput returns the condition of the input that the stream uses.
 func (s *streamVerdict) describeInput() Condition {
-	result, source := s.findSourceVerdict(), &s.source
+	result, source := s.sourceVerdict, &s.source
 	switch severity := Severity(getSeverity(result)); {
 	case result.State == verdict.Unknown:
 		return badgeUnknown.withReason("the source has no recent report")
@@ -19,7 +19,7 @@ func (s *streamVerdict) describeInput() Condition {
 		return Badge{string(result.Cause), severity}.withReason(source.detail)
 	case result.Cause == "":
 		return badgeWaiting.withReason("")
-	case source.status.State == api.EndpointFailed:
+	case source.status != nil && source.status.State == api.EndpointFailed:
 		return Badge{"input-failed", severity}.withReason(source.detail)
 	default:
 		return Badge{"input-lost", severity}.withReason(source.detail)

@@ -30,10 +30,10 @@ func (v View) listLinkFailures() []string {
 
 // findFailovers maps each site whose primary path crosses a failure to the id of that failure. It follows the
 // base plan, because a receiver does not notice a detour upstream, and the newest plan may be a bypass.
-func (a *assessor) findFailovers(stream *state.Stream) map[string]string {
-	graph, base := a.State.Graph(), stream.Base().Plan
+func (v View) findFailovers(stream *state.Stream) map[string]string {
+	graph, base, linkFailures := v.State.Graph(), stream.Base().Plan, v.getNetwork().linkFailures
 	if !slices.ContainsFunc(base.Nodes, func(node plan.Node) bool {
-		return node.PrimaryArc != topology.NoArc && a.linkFailures[node.PrimaryArc.Link()] != ""
+		return node.PrimaryArc != topology.NoArc && linkFailures[node.PrimaryArc.Link()] != ""
 	}) {
 		return nil
 	}
@@ -41,7 +41,7 @@ func (a *assessor) findFailovers(stream *state.Stream) map[string]string {
 	for _, receiver := range base.ListReceivers(graph) {
 		var failure string
 		for node, _ := base.FindNode(receiver); node.PrimaryArc != topology.NoArc && failure == ""; {
-			failure = a.linkFailures[node.PrimaryArc.Link()]
+			failure = linkFailures[node.PrimaryArc.Link()]
 			node, _ = base.FindNode(graph.Arc(node.PrimaryArc).From)
 		}
 		if failure != "" {

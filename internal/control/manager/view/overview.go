@@ -112,14 +112,13 @@ type StreamAssessment struct {
 // AssessStream returns the conditions of stream and of each of its inputs and receivers.
 func (v View) AssessStream(stream *state.Stream) StreamAssessment {
 	result := StreamAssessment{Stream: v.DescribeStream(stream), Inputs: []Condition{}, Receivers: map[string]Condition{}}
-	result.Row = v.newAssessor().assessStream(stream, &result)
+	result.Row = v.assessStream(stream, &result)
 	return result
 }
 
 // AssessStreams returns a row for every stream, in order of severity and then of id.
 func (v View) AssessStreams() []StreamRow {
-	assessor := v.newAssessor()
-	rows := convertStreams(v, v.State.ListStreams(), func(stream *state.Stream) StreamRow { return assessor.assessStream(stream, nil) })
+	rows := convertInParallel(v.State.ListStreams(), func(stream *state.Stream) StreamRow { return v.assessStream(stream, nil) })
 	slices.SortFunc(rows, func(a, b StreamRow) int {
 		return cmp.Or(compareConditions(a.Conditions[0], b.Conditions[0]), compareNumberedIDs(a.ID, b.ID))
 	})
@@ -132,27 +131,18 @@ func compareNumberedIDs(a, b string) int {
 	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 }
 
-// assessor holds what the assessments of all streams in one view share.
-type assessor struct {
-	View
-	// linkFailures is the result of listLinkFailures.
-	linkFailures []string
-}
-
-func (v View) newAssessor() *assessor { return &assessor{View: v, linkFailures: v.listLinkFailures()} }
-
 // assessStream also fills the Inputs and Receivers of details, unless that is nil.
-func (a *assessor) assessStream(stream *state.Stream, details *StreamAssessment) StreamRow {
-	document := a.State.SummarizeStream(stream)
+func (v View) assessStream(stream *state.Stream, details *StreamAssessment) StreamRow {
+	document := v.State.SummarizeWithoutURLs(stream)
 	row := StreamRow{
 		ID: stream.ID, Source: document.Source, RateMbps: document.RateMbps, Labels: document.Labels,
 		ReceiverCount: len(document.Receivers), receivers: document.Receivers,
 	}
-	switch schedule := a.getSchedule(stream); {
+	switch schedule := v.getSchedule(stream); {
 	case schedule == verdict.Preempted, stream.IsPreempted():
 		row.addCondition(badgePreempted.withReason("displaced by "+document.PreemptedBy), "")
 		return row
-	case a.now.Before(stream.Spec.StartAt):
+	case v.now.Before(stream.Spec.StartAt):
 		row.addCondition(badgeScheduled.withReason("starts at "+stream.Spec.StartAt.UTC().Format(time.RFC3339)), "")
 		for _, site := range stream.SuspendedReceivers {
 			row.addCondition(badgeSuspended.withReason(""), site)
@@ -163,9 +153,11 @@ func (a *assessor) assessStream(stream *state.Stream, details *StreamAssessment)
 		if document.State == api.StreamInstalling {
 			row.addCondition(badgeInstalling.withReason(""), "")
 		}
-		verdicts := a.judgeStream(stream)
+		verdicts, delivered := v.judgeDelivery(stream)
 		verdicts.addInputStatuses(&document)
-		if a.assessDelivery(&row, verdicts); details != nil {
+		row.addDelivery(verdicts, delivered)
+		if details != nil {
+			v.judgeSites(verdicts)
 			details.Inputs, details.Receivers = verdicts.describeInputs(), verdicts.describeReceivers()
 		}
 	}
@@ -184,31 +176,15 @@ func (a *assessor) assessStream(stream *state.Stream, details *StreamAssessment)
 	return row
 }
 
-// assessDelivery adds the conditions of the input and the receivers. The stream is on air only if every receiver that is due is.
-func (a *assessor) assessDelivery(row *StreamRow, s *streamVerdict) {
-	input, failovers, dueCount := s.describeInput(), a.findFailovers(s.stream), len(s.sites)
-	for index := range s.sites {
-		site := &s.sites[index]
-		condition := s.describeReceiver(&site.receiverVerdict)
-		switch {
-		case site.IsDelivering():
-			row.OnAirCount++
-			s.addRedundancyConditions(row, site, failovers[site.id])
-		case site.State == verdict.Unknown:
-			row.UnknownCount++
-		case condition.Badge == badgeSuspended, condition.Badge == badgeTaken:
-			dueCount--
-		}
-		// The input's condition explains a receiver that shares it.
-		if !site.IsSourceFault && condition.Badge != badgeOnAir && (condition.Badge != badgeWaiting || input.Badge == badgeOnAir || input.Badge == badgeUnknown) {
-			row.addCondition(condition, site.id)
-		}
-	}
-	if input.Badge != badgeOnAir || (row.OnAirCount > 0 && row.OnAirCount == dueCount) {
-		row.addCondition(input, "")
+// addDelivery adds the conditions of the receivers and the input. The stream is on air only if every receiver that is due is.
+func (r *StreamRow) addDelivery(s *streamVerdict, delivered *delivery) {
+	r.Conditions = append(r.Conditions, delivered.row.Conditions...)
+	r.OnAirCount, r.UnknownCount = delivered.row.OnAirCount, delivered.row.UnknownCount
+	if input := s.describeInput(); input.Badge != badgeOnAir || (r.OnAirCount > 0 && r.OnAirCount == delivered.dueCount) {
+		r.addCondition(input, "")
 	}
 	for _, condition := range s.describeSelection() {
-		row.addCondition(condition, "")
+		r.addCondition(condition, "")
 	}
 }
 

@@ -6,16 +6,19 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/idlist"
 )
 
 // listStreamAlarms returns the alarms that follow from the verdicts on a stream.
-func (v View) listStreamAlarms(s *streamVerdict) (alarms []api.Alarm) {
-	stream := s.stream
-	if s.schedule == verdict.Preempted || stream.IsPreempted() {
+func (v View) listStreamAlarms(stream *state.Stream) (alarms []api.Alarm) {
+	if stream.Phase == state.PhaseDeferred {
+		return nil
+	}
+	if schedule := v.getSchedule(stream); schedule == verdict.Preempted || stream.IsPreempted() {
 		severity := api.SeverityCritical
-		if s.schedule == verdict.Unscheduled {
+		if schedule == verdict.Unscheduled {
 			severity = api.SeverityWarning
 		}
 		return []api.Alarm{{
@@ -23,11 +26,12 @@ func (v View) listStreamAlarms(s *streamVerdict) (alarms []api.Alarm) {
 			Message: "stream " + stream.PreemptedBy + " has displaced it", Since: stream.PreemptAt,
 		}}
 	}
-	if exposed := v.State.SummarizeStream(stream).ExposedFailures; len(exposed) > 0 {
+	if exposed := v.State.ListExposedFailureIDs(stream); len(exposed) > 0 {
 		alarms = append(alarms, api.Alarm{Kind: api.AlarmExposed, Message: "it has no backup for a failure of " + idlist.Format(exposed)})
 	}
-	if s.schedule != verdict.Unscheduled {
-		alarms = slices.Concat(alarms, s.listInputAlarms(), s.listReceiverAlarms())
+	if v.getSchedule(stream) != verdict.Unscheduled {
+		s, delivered := v.judgeDelivery(stream)
+		alarms = slices.Concat(alarms, s.listInputAlarms(), delivered.alarms)
 	}
 	for index := range alarms {
 		alarms[index].Stream = stream.ID
@@ -44,7 +48,7 @@ func getSeverity(result verdict.Verdict) api.Severity {
 }
 
 func (s *streamVerdict) listInputAlarms() (alarms []api.Alarm) {
-	if result, source := s.findSourceVerdict(), &s.source; result.IsSourceFault {
+	if result, source := s.sourceVerdict, &s.source; result.IsSourceFault {
 		kind := api.AlarmInputLost
 		if result.State == verdict.Impaired {
 			kind = api.AlarmKind(result.Cause)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -26,20 +27,26 @@ type StreamFilter struct {
 	Site string
 	// State is an api.StreamState, or the api.EndpointState of the input.
 	State string
+	// From and To select the streams that are on air at some time between them.
+	From, To time.Time
+	// After and Limit select at most Limit of the other fields' matches whose ids follow After.
+	After string
+	Limit int
 }
 
-// ListStreams returns the streams that match filter, in order of id. A summary
-// omits the plans and the status of each receiver.
-func (v View) ListStreams(filter StreamFilter, isSummary bool) []api.Stream {
-	return v.describeMatches(v.State.ListStreams(), filter, isSummary)
-}
-
-// IterateStreams yields the result of ListStreams, and holds only a few of its documents at a time.
+// IterateStreams yields the streams that match filter, in order of id, and holds only a few of their documents
+// at a time. A summary omits the plans and the status of each receiver.
 func (v View) IterateStreams(filter StreamFilter, isSummary bool) iter.Seq[api.Stream] {
 	const streamsPerChunk = 32
+	describeStream := v.DescribeStream
+	if isSummary {
+		describeStream = func(stream *state.Stream) api.Stream {
+			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
+		}
+	}
 	return func(yield func(api.Stream) bool) {
-		for chunk := range slices.Chunk(v.State.ListStreams(), streamsPerChunk) {
-			for _, stream := range v.describeMatches(chunk, filter, isSummary) {
+		for chunk := range slices.Chunk(v.selectStreams(filter), streamsPerChunk) {
+			for _, stream := range convertInParallel(chunk, describeStream) {
 				if !yield(stream) {
 					return
 				}
@@ -48,13 +55,26 @@ func (v View) IterateStreams(filter StreamFilter, isSummary bool) iter.Seq[api.S
 	}
 }
 
-func (v View) describeMatches(streams []*state.Stream, filter StreamFilter, isSummary bool) []api.Stream {
-	matches := slices.DeleteFunc(slices.Clone(streams), func(stream *state.Stream) bool { return !v.matchesFilter(stream, filter) })
-	return convertStreams(v, matches, func(stream *state.Stream) api.Stream {
-		if isSummary {
-			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
+func (v View) selectStreams(filter StreamFilter) (matches []*state.Stream) {
+	for _, stream := range v.State.ListStreams() {
+		if filter.Limit > 0 && len(matches) == filter.Limit {
+			break
 		}
-		return v.DescribeStream(stream)
+		if stream.ID > filter.After && filter.overlapsPeriod(&stream.Spec) && v.matchesFilter(stream, filter) {
+			matches = append(matches, stream)
+		}
+	}
+	return matches
+}
+
+func (f StreamFilter) overlapsPeriod(spec *api.StreamSpec) bool {
+	return (f.To.IsZero() || spec.StartAt.Before(f.To)) && (spec.EndAt.IsZero() || spec.EndAt.After(f.From))
+}
+
+// SummarizeStreams returns the summary of every stream without its URLs, in order of id.
+func (v View) SummarizeStreams() []api.Stream {
+	return convertInParallel(v.State.ListStreams(), func(stream *state.Stream) api.Stream {
+		return v.addMeasurements(v.State.SummarizeWithoutURLs(stream), stream)
 	})
 }
 
@@ -72,22 +92,15 @@ func (v View) DescribeStream(stream *state.Stream) api.Stream {
 
 // addMeasurements fills document.ReceiverStatus only if that map exists.
 func (v View) addMeasurements(document api.Stream, stream *state.Stream) api.Stream {
-	verdicts := v.judgeStream(stream)
+	verdicts, delivered := v.judgeDelivery(stream)
 	verdicts.addInputStatuses(&document)
+	if document.ReceiverStatus != nil {
+		v.judgeSites(verdicts)
+		delivered = v.summarizeSites(verdicts) // The cache may be newer than the statuses.
+	}
+	document.OnAirReceiverCount, document.ErroredReceiverCounts = delivered.onAirCount, delivered.erroredCounts
 	for _, site := range verdicts.sites {
 		status := verdicts.buildReceiverStatus(site.selectReportedGateway())
-		if status.State == api.EndpointOnAir {
-			document.OnAirReceiverCount++
-		}
-		if site.IsErrored() {
-			if document.ErroredReceiverCounts == nil {
-				document.ErroredReceiverCounts = map[api.Cause]int{}
-			}
-			document.ErroredReceiverCounts[site.Cause]++
-		}
-		if document.ReceiverStatus == nil {
-			continue
-		}
 		for _, gateway := range site.gateways {
 			if gateway.status.State != "" {
 				document.ReceiverStatus[gateway.measured.id] = verdicts.buildReceiverStatus(&gateway)

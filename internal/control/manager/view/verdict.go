@@ -54,6 +54,8 @@ type streamVerdict struct {
 	// input is the verdict on a receiver that has exactly what source has.
 	input verdict.Verdict
 	sites []siteVerdict
+	// sourceVerdict is the result of findSourceVerdict.
+	sourceVerdict verdict.Verdict
 }
 
 var endpointFlows = map[api.EndpointState]verdict.Flow{
@@ -63,13 +65,13 @@ var endpointFlows = map[api.EndpointState]verdict.Flow{
 // sourcePrecedence selects the input that represents a stream: the one whose flow is listed first.
 var sourcePrecedence = []verdict.Flow{verdict.Flowing, verdict.Unmeasured, verdict.Stopped, verdict.Down, verdict.Unreachable, verdict.Finished, verdict.Idle}
 
-func (v View) judgeStream(stream *state.Stream) *streamVerdict {
-	result := v.judgeInputs(stream)
-	result.sites = make([]siteVerdict, len(stream.Spec.Receivers))
-	for index, site := range stream.Spec.Receivers {
-		result.sites[index] = v.judgeSite(result, site)
+// judgeSites completes a result of judgeInputs.
+func (v View) judgeSites(s *streamVerdict) {
+	s.sites = make([]siteVerdict, len(s.stream.Spec.Receivers))
+	for index, site := range s.stream.Spec.Receivers {
+		s.sites[index] = v.judgeSite(s, site)
 	}
-	return result
+	s.sourceVerdict = s.findSourceVerdict()
 }
 
 func (v View) getSchedule(stream *state.Stream) verdict.Schedule {
@@ -200,7 +202,10 @@ func (v View) measureReceiver(s *streamVerdict, gateway topology.NodeIndex) (gat
 	if measured.Flow != verdict.Unmeasured {
 		return measured, api.ReceiverStatus{State: api.EndpointLost, Error: measured.detail, Path: "none"}
 	}
-	status := v.getReceivers(gateway)[s.stream.Number]
+	var status api.ReceiverStatus
+	if v.hasRecentReport(gateway) {
+		status = v.health.GetReceiver(gateway, s.stream.Number)
+	}
 	measured.Flow, measured.since = endpointFlows[status.State], v.subtractAge(gateway, status.FaultMs)
 	outputs := classifyOutputs(status.Outputs)
 	switch measured.IsStandby = outputs.isStandby; {

@@ -3,6 +3,7 @@
 package view
 
 import (
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -14,15 +15,26 @@ import (
 
 // View is the cluster at one instant. It is immutable.
 type View struct {
-	State  *state.State
-	health *admission.Health
-	now    time.Time
+	State   *state.State
+	health  *admission.Health
+	now     time.Time
+	monitor *admission.Monitor
+	cache   *Cache
+	// getNetwork returns the result of assessNetwork.
+	getNetwork func() *networkConditions
 }
 
-// New returns the view of current, which must have a topology.
+// New returns the view of current, which must have a topology, without a Cache of earlier views.
 func New(now time.Time, current *state.State, monitor *admission.Monitor) View {
+	return new(Cache).NewView(now, current, monitor)
+}
+
+// NewView is New with the verdicts of the earlier calls, which must have had the same monitor.
+func (c *Cache) NewView(now time.Time, current *state.State, monitor *admission.Monitor) View {
 	health := monitor.AssessHealth(now, current)
-	return View{State: health.SelectFailedLinks(current), health: health, now: now}
+	v := View{State: health.SelectFailedLinks(current), health: health, now: now, monitor: monitor, cache: c}
+	v.getNetwork = sync.OnceValue(v.assessNetwork)
+	return v
 }
 
 // DescribeDrain returns the progress of the drain of target that starts at startAt, or of the earliest if that is nil.
@@ -79,12 +91,4 @@ func (v View) getMeasurements(node topology.NodeIndex) nodeapi.Measurements {
 		return nodeapi.Measurements{}
 	}
 	return v.health.GetMeasurements(node)
-}
-
-// getReceivers returns nil for a node without a recent report.
-func (v View) getReceivers(node topology.NodeIndex) map[uint32]api.ReceiverStatus {
-	if !v.hasRecentReport(node) {
-		return nil
-	}
-	return v.health.GetReceivers(node)
 }

@@ -1,0 +1,85 @@
+package leader
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+// replanTask is one ReplanStream, with the stream as it was when the request became due.
+type replanTask struct {
+	request admission.ReplanStream
+	stream  *state.Stream
+}
+
+// compareHarm is negative if a must be decided before b, and thus gets scarce capacity first.
+func compareHarm(a, b *replanTask) int {
+	if a.request.IsCutOff != b.request.IsCutOff {
+		if a.request.IsCutOff {
+			return -1
+		}
+		return 1
+	}
+	return admission.CompareUrgency(a.stream, b.stream)
+}
+
+// replanQueue orders the re-protection of streams by harm. Tasks of equal harm are decided in
+// parallel, and in order of arrival. It is safe for concurrent use.
+type replanQueue struct {
+	maxDecidingCount int
+	// startTask must not block. The task must call markDecided once its command is staged, and then finishTask.
+	startTask func(*replanTask)
+
+	mutex sync.Mutex
+	// waiting is in order of harm. tasks holds every task that has not finished, by stream id.
+	waiting, deciding []*replanTask
+	tasks             map[string]*replanTask
+}
+
+// addTasks ignores a stream that has a task, unless that is waiting and the new one has more harm.
+func (q *replanQueue) addTasks(added []*replanTask) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, task := range added {
+		switch existing := q.tasks[task.request.ID]; {
+		case existing == nil:
+			q.tasks[task.request.ID] = task
+			q.waiting = append(q.waiting, task)
+		case compareHarm(task, existing) < 0 && slices.Contains(q.waiting, existing):
+			*existing = *task
+		}
+	}
+	slices.SortStableFunc(q.waiting, compareHarm)
+	q.startTasks()
+}
+
+// markDecided may be called more than once.
+func (q *replanQueue) markDecided(task *replanTask) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.deciding = slices.DeleteFunc(q.deciding, func(other *replanTask) bool { return other == task })
+	q.startTasks()
+}
+
+func (q *replanQueue) finishTask(task *replanTask) {
+	q.markDecided(task)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delete(q.tasks, task.request.ID)
+}
+
+// startTasks requires q.mutex.
+func (q *replanQueue) startTasks() {
+	for len(q.waiting) > 0 && len(q.deciding) < q.maxDecidingCount {
+		next := q.waiting[0]
+		if slices.ContainsFunc(q.deciding, func(other *replanTask) bool { return compareHarm(other, next) < 0 }) {
+			return
+		}
+		q.waiting[0] = nil
+		q.waiting = q.waiting[1:]
+		q.deciding = append(q.deciding, next)
+		q.startTask(next)
+	}
+}

@@ -1,0 +1,33 @@
+package leader
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+)
+
+func TestReplansAreDecidedInOrderOfHarm(t *testing.T) {
+	newTask := func(id string, priority int, isCutOff bool) *replanTask {
+		task := &replanTask{admission.ReplanStream{ID: id, IsCutOff: isCutOff}, &state.Stream{ID: id}}
+		task.stream.Spec.Priority = priority
+		return task
+	}
+	var started []*replanTask
+	queue := &replanQueue{maxDecidingCount: 2, tasks: map[string]*replanTask{}, startTask: func(task *replanTask) { started = append(started, task) }}
+	queue.addTasks([]*replanTask{newTask("a", 0, false), newTask("b", 0, false), newTask("c", 0, false), newTask("d", 0, false), newTask("e", 0, false)})
+	queue.addTasks([]*replanTask{newTask("urgent", 9, false), newTask("e", 0, true), newTask("a", 0, true)})
+	for _, expectedIDs := range [][]string{{"a", "b"}, {"e"}, {"urgent"}, {"c", "d"}, nil} {
+		var ids []string
+		deciding := started
+		started = nil
+		for _, task := range deciding {
+			ids = append(ids, task.request.ID)
+			queue.finishTask(task)
+		}
+		if !slices.Equal(ids, expectedIDs) {
+			t.Fatalf("streams %v are decided together, expected %v", ids, expectedIDs)
+		}
+	}
+}

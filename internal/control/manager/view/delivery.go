@@ -1,0 +1,140 @@
+package view
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/control/verdict"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// delivery is what the lists of streams, the alarms and the metrics show of the verdicts on one stream's receivers. It is immutable.
+type delivery struct {
+	// row has only the receivers' conditions and counts.
+	row      StreamRow
+	dueCount int
+	// onAirCount and erroredCounts are those of an api.Stream.
+	onAirCount    int
+	erroredCounts map[api.Cause]int
+	alarms        []api.Alarm
+	sourceVerdict verdict.Verdict
+
+	basis deliveryBasis
+	// receiverRevision is that of the Health that the verdicts rest on.
+	receiverRevision uint64
+}
+
+// deliveryBasis holds everything but the receivers' statuses on which a delivery depends.
+type deliveryBasis struct {
+	network                *networkConditions
+	version                state.Version
+	schedule               verdict.Schedule
+	source                 gatewayMeasurement
+	isSettling, isOverRate bool
+}
+
+// networkConditions holds the states of the nodes and links on which the verdicts depend. It is immutable.
+type networkConditions struct {
+	graph *topology.Graph
+	// linkFailures is the result of listLinkFailures.
+	linkFailures []string
+	// gateways is indexed by node, less the number of relays.
+	gateways []gatewayCondition
+}
+
+type gatewayCondition struct {
+	flow            verdict.Flow
+	hasRecentReport bool
+}
+
+// Cache holds the verdicts on each stream's receivers until a report, the stream or the network changes them, so that
+// a read only formats them (I18). It serves the views of one Monitor. The zero value is ready to use, and it is safe for concurrent use.
+type Cache struct {
+	mutex   sync.Mutex
+	network *networkConditions
+	// deliveries is indexed by stream number modulo its length.
+	deliveries [1 << 14]atomic.Pointer[delivery]
+}
+
+// assessNetwork returns the same pointer for as long as the conditions stay the same.
+func (v View) assessNetwork() *networkConditions {
+	graph := v.State.Graph()
+	network := &networkConditions{graph: graph, linkFailures: v.listLinkFailures()}
+	for node := topology.NodeIndex(graph.RelayCount()); int(node) < graph.NodeCount(); node++ {
+		network.gateways = append(network.gateways, gatewayCondition{v.measureNode(node).Flow, v.hasRecentReport(node)})
+	}
+	v.cache.mutex.Lock()
+	defer v.cache.mutex.Unlock()
+	latest := v.cache.network
+	if latest == nil || latest.graph != graph || !slices.Equal(latest.linkFailures, network.linkFailures) || !slices.Equal(latest.gateways, network.gateways) {
+		v.cache.network = network
+	}
+	return v.cache.network
+}
+
+// judgeDelivery returns the verdicts on the stream's inputs, without sites, and the summary of those on its receivers.
+func (v View) judgeDelivery(stream *state.Stream) (*streamVerdict, *delivery) {
+	verdicts := v.judgeInputs(stream)
+	basis := deliveryBasis{
+		network: v.getNetwork(), version: stream.Version, schedule: verdicts.schedule, source: verdicts.source.gatewayMeasurement,
+		isSettling: verdicts.isSettling(v.now), isOverRate: verdicts.source.status != nil && verdicts.source.status.ExcessBps > 0,
+	}
+	slot := &v.cache.deliveries[stream.Number%uint32(len(v.cache.deliveries))]
+	if cached := slot.Load(); cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) {
+		verdicts.sourceVerdict = cached.sourceVerdict
+		return verdicts, cached
+	}
+	v.judgeSites(verdicts)
+	summary := v.summarizeSites(verdicts)
+	summary.basis, summary.receiverRevision = basis, v.health.GetReceiverRevision()
+	if !slices.ContainsFunc(verdicts.sites, siteVerdict.dependsOnTime) {
+		slot.Store(summary)
+	}
+	verdicts.sites = nil
+	return verdicts, summary
+}
+
+// dependsOnTime reports whether the verdict may change without a change of a report.
+func (s siteVerdict) dependsOnTime() bool {
+	return slices.ContainsFunc(s.gateways, func(gateway receiverVerdict) bool { return isRecent(gateway.status.FaultMs) })
+}
+
+func (v View) summarizeSites(s *streamVerdict) *delivery {
+	summary := &delivery{dueCount: len(s.sites), alarms: s.listReceiverAlarms(), sourceVerdict: s.sourceVerdict}
+	input, failovers := s.describeInput(), v.findFailovers(s.stream)
+	for index := range s.sites {
+		site := &s.sites[index]
+		summary.addSiteConditions(s, site, input, failovers[site.id])
+		if s.buildReceiverStatus(site.selectReportedGateway()).State == api.EndpointOnAir {
+			summary.onAirCount++
+		}
+		if site.IsErrored() {
+			if summary.erroredCounts == nil {
+				summary.erroredCounts = map[api.Cause]int{}
+			}
+			summary.erroredCounts[site.Cause]++
+		}
+	}
+	return summary
+}
+
+// addSiteConditions takes the failure on the site's primary path, or "".
+func (d *delivery) addSiteConditions(s *streamVerdict, site *siteVerdict, input Condition, failure string) {
+	condition := s.describeReceiver(&site.receiverVerdict)
+	switch {
+	case site.IsDelivering():
+		d.row.OnAirCount++
+		s.addRedundancyConditions(&d.row, site, failure)
+	case site.State == verdict.Unknown:
+		d.row.UnknownCount++
+	case condition.Badge == badgeSuspended, condition.Badge == badgeTaken:
+		d.dueCount--
+	}
+	// The input's condition explains a receiver that shares it.
+	if !site.IsSourceFault && condition.Badge != badgeOnAir && (condition.Badge != badgeWaiting || input.Badge == badgeOnAir || input.Badge == badgeUnknown) {
+		d.row.addCondition(condition, site.id)
+	}
+}
