@@ -24,13 +24,14 @@ import (
 const workerCommandName = "worker"
 
 func main() {
-	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast's data plane", SilenceUsage: true}
+	root := &cobra.Command{Use: "treecast-bench", Short: "Measure Treecast", SilenceUsage: true}
 	root.AddCommand(newFailoverCommand(), newPeersCommand(), newRelayCommand(), newLatencyCommand(), newIdleCommand(), newOverloadCommand(), newSoakCommand(), &cobra.Command{
 		Use: workerCommandName, Hidden: true,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return relayload.RunWorker(cmd.Context(), os.Stdin, os.Stdout)
 		},
 	})
+	root.AddCommand(newControlCommand())
 	root.AddCommand(
 		newPeakCommand("full-rate", "Kill the busiest relay under the first 100 streams of Palomar's peak", peak.Load{StreamCount: 100, RateScale: 1, HasFeeds: true}),
 		newPeakCommand("peak", "Kill the busiest relay under Palomar's peak, at a fifth of its rates", peak.Load{StreamCount: 400, RateScale: 0.2, HasFeeds: true}),

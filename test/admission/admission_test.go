@@ -1,4 +1,4 @@
-// Package admission_test measures admission through the HTTPS API. Three manager
+// Package admission_test measures admission on Palomar through the HTTPS API. Three manager
 // processes write their logs with fsync. Every relay and gateway is a real agent,
 // which holds a watch and sends reports, on a simulated node that carries no stream data.
 //
@@ -25,10 +25,8 @@ import (
 const palomarRequestInterval = time.Second / 50
 
 var (
-	seed              = flag.Uint64("seed", 1, "seed of the growth topology and workload")
-	growthStreamCount = flag.Int("streams", 4000, "number of streams at growth size")
-	bookingDuration   = flag.Duration("booking-duration", 330*time.Minute, "mean duration of a booking")
-	clientCount       = flag.Int("clients", 128, "number of concurrent requests at growth size")
+	seed            = flag.Uint64("seed", 1, "seed of the week's bookings")
+	bookingDuration = flag.Duration("booking-duration", 330*time.Minute, "mean duration of a booking")
 )
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
@@ -64,24 +62,6 @@ func BenchmarkWeekOfBookings(b *testing.B) {
 	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
 	cluster.measureCreates(events, palomarRequestInterval, len(events))
 	cluster.measureMemory()
-}
-
-// BenchmarkGrowth sends creates as fast as the managers answer, and then restarts the managers.
-func BenchmarkGrowth(b *testing.B) {
-	traffic := generate.Traffic{StreamCount: *growthStreamCount, MinReceiverCount: 10, MaxReceiverCount: 999}
-	network, err := generate.BuildTopology(generate.TopologyOptions{
-		Seed: *seed, Shape: generate.ShapeMesh, RelayCount: 300, LinkCount: 900, SiteCount: 1000, HomeCounts: []int{2}, Traffic: traffic,
-	})
-	requireSuccess(b, err)
-	events, err := generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *seed, Traffic: traffic, RequestRate: 500})
-	requireSuccess(b, err)
-	cluster := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
-	before, waitForProfiles := cluster.readUsage(), cluster.startProfiles()
-	cluster.measureCreates(events, 0, *clientCount)
-	cluster.reportUsage("create", before)
-	requireSuccess(b, waitForProfiles())
-	cluster.measureMemory()
-	cluster.measureRestarts()
 }
 
 // measureCreates starts a request every interval, with at most maxConcurrency in flight, on each replica in turn.

@@ -3,7 +3,6 @@ package admission_test
 import (
 	"context"
 	"os/exec"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -72,29 +71,4 @@ func (c *processCluster) measureMemory() {
 		peakBytes = max(peakBytes, status.VmHWM)
 	}
 	c.benchmark.ReportMetric(float64(peakBytes)/(1<<20), "peak-RSS-MiB")
-}
-
-func (c *processCluster) measureRestarts() {
-	leaderID := c.GetStatus().Leader
-	follower := slices.IndexFunc(managerIDs, func(id string) bool { return id != leaderID })
-	c.benchmark.ReportMetric(c.timeRestart(c.replicaClients[follower].WithStaleReads(), managerIDs[follower]).Seconds(), "follower-restart-s")
-	c.benchmark.ReportMetric(c.timeRestart(c.Client, managerIDs...).Seconds(), "cluster-restart-s")
-}
-
-// timeRestart kills and starts managers, and returns the time until observer sees every stream.
-func (c *processCluster) timeRestart(observer *client.Client, ids ...string) time.Duration {
-	streamCount := c.GetStatus().StreamCount
-	for _, id := range ids {
-		c.Stop(id)
-	}
-	start := time.Now()
-	for _, id := range ids {
-		c.StartManager(id)
-	}
-	status, err := observer.GetStatus(c.benchmark.Context())
-	requireSuccess(c.benchmark, err)
-	if status.StreamCount != streamCount {
-		c.benchmark.Errorf("%d streams exist after the restart of %v, expected %d", status.StreamCount, ids, streamCount)
-	}
-	return time.Since(start)
 }

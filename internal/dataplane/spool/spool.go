@@ -20,8 +20,9 @@ const (
 	exitTimeout = time.Second
 )
 
-// Options describes a Spool. Every field is required.
+// Options describes a Spool. Every field but Path is required.
 type Options struct {
+	// Path names the file. If it is empty, no record is saved or loaded.
 	Path string
 	// Upload succeeds once the managers have stored records.
 	Upload func(ctx context.Context, records []nodeapi.HistoryRecord) (nodeapi.HistoryResponse, error)
@@ -54,6 +55,10 @@ func New(options Options) *Spool {
 
 // Run loads the records of earlier processes, and then saves and uploads records until ctx ends.
 func (s *Spool) Run(ctx context.Context) {
+	if s.options.Path == "" {
+		s.uploadRecords(ctx)
+		return
+	}
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
