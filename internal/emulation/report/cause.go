@@ -86,10 +86,10 @@ func measureCoverage(interval history.Interval, stalls []history.Stall) time.Dur
 	return covered
 }
 
-// findMaxStall returns the longest stall of any node that starts in window.
+// findMaxStall returns the longest stall of any node that overlaps window.
 func (b builder) findMaxStall(window history.Interval) (longest time.Duration) {
 	for _, stall := range b.Stalls {
-		if window.Contains(stall.Start) {
+		if window.Overlaps(stall.Interval) {
 			longest = max(longest, stall.Duration())
 		}
 	}

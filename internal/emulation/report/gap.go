@@ -66,11 +66,14 @@ func (g Gap) DescribePath() string {
 // DescribeCause returns the cause of the gap and its stalls as text.
 func (g Gap) DescribeCause() string {
 	parts := []string{string(g.Cause)}
+	if g.StalledMs > 0 {
+		parts = append(parts, fmt.Sprintf("stalls cover %.0f ms", g.StalledMs))
+	}
 	for _, stall := range g.Stalls {
 		if stall.FromHost != "" {
 			parts = append(parts, fmt.Sprintf("a bundle from %s to %s took %.0f ms", stall.FromHost, stall.Node, stall.DurationMs))
 		} else {
-			parts = append(parts, fmt.Sprintf("%s stalled for %.0f ms", stall.Node, stall.DurationMs))
+			parts = append(parts, fmt.Sprintf("%s for %.0f ms", stall.Node, stall.DurationMs))
 		}
 	}
 	return strings.Join(parts, "; ")

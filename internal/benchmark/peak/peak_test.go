@@ -1,11 +1,15 @@
 package peak
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
+	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 )
 
 func TestResultHasOnlyWhatTheProgramMeasured(t *testing.T) {
@@ -24,6 +28,28 @@ func TestResultHasOnlyWhatTheProgramMeasured(t *testing.T) {
 		line, err := json.Marshal(Options{}.summarizeReport(measured))
 		if err != nil || !strings.HasSuffix(string(line), test.expectedSuffix) {
 			t.Errorf("the result is %s with error %v, expected the suffix %s", line, err, test.expectedSuffix)
+		}
+	}
+}
+
+func TestOnlyTheMixedPeakHasTrafficFields(t *testing.T) {
+	for isMixed, expectedCount := range map[bool]int{false: 1, true: 16} {
+		emulation, err := Options{Load: Load{StreamCount: 400, RateScale: 0.2, IsMixed: isMixed}}.buildEmulation()
+		var written bytes.Buffer
+		if err := errors.Join(err, workload.Write(&written, emulation.Events)); err != nil {
+			t.Fatal(err)
+		}
+		events, err := workload.Parse("peak", written.Bytes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		combinations := map[string]bool{}
+		for _, create := range events[:400] {
+			combinations[fmt.Sprint(create.Traffic.GetMessageBytes(), create.Traffic.GetFrameInterval())] = true
+		}
+		// Released programs reject a field that they do not know.
+		if len(combinations) != expectedCount || strings.Contains(written.String(), "message_bytes") != isMixed {
+			t.Errorf("with IsMixed %v, the streams have the sizes and frame intervals %v", isMixed, combinations)
 		}
 	}
 }
