@@ -19,7 +19,7 @@ func (s *service) runCaller() {
 		// The dial precedes runPeer, so that an output queues nothing while it waits.
 		socket, err := s.dialPeer(peer)
 		if err != nil {
-			s.reportProblem("cannot connect to %s: %v", peer, err)
+			s.reportProblem("cannot connect to %s: %v", peer, udpsocket.NameHostLimit(err))
 		} else if s.runPeer(peer, func() (*proxy.Conn, error) { return socket, nil }) != nil {
 			socket.Close()
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/resolver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -78,7 +79,7 @@ func (d *Driver) startService(s *service, stream *gateway.StreamInfo, address en
 	}
 	s.listener = newListener(local, s)
 	if err := s.listener.start(); err != nil {
-		return err
+		return udpsocket.NameHostLimit(err)
 	}
 	d.listeners[local] = s.listener
 	return nil

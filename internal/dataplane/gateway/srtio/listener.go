@@ -137,7 +137,7 @@ func (l *listener) findServices(streamID string) (candidates []*service, isMatch
 func (l *listener) reportRejection(rejection proxy.Rejection) {
 	candidates, _ := l.findServices(rejection.StreamID)
 	for _, candidate := range candidates {
-		candidate.reportRejection(rejection.Peer, rejection.Cause)
+		candidate.reportRejection(rejection.Peer, udpsocket.NameHostLimit(rejection.Cause))
 	}
 }
 

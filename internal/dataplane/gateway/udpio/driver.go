@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/resolver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -26,6 +27,7 @@ type Driver struct {
 	reader   *udpbatch.Reader
 	writer   *udpbatch.Writer
 	resolver resolver.Resolver
+	watcher  interfaceWatcher
 }
 
 // NewDriver returns a Driver.
@@ -39,15 +41,10 @@ func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address 
 	if err != nil {
 		return nil, err
 	}
-	opened := &input{reader: d.reader, stream: stream, address: address, local: local}
-	if dependsOnInterface(local.Addr()) {
-		if opened.watcher, err = newInterfaceWatcher(); err != nil {
-			return nil, err
-		}
-	}
+	opened := &input{reader: d.reader, stream: stream, address: address, local: local, watcher: &d.watcher}
 	if err := opened.openSocket(); err != nil {
 		opened.Close()
-		return nil, err
+		return nil, udpsocket.NameHostLimit(err)
 	}
 	return opened, nil
 }

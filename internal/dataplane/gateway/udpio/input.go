@@ -1,12 +1,11 @@
 package udpio
 
 import (
-	"cmp"
-	"fmt"
 	"net/netip"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -22,22 +21,28 @@ type input struct {
 	stream              *gateway.StreamInfo
 	address             endpoint.Endpoint
 	requestedBufferSize int
+	sizes               datagramSizeMeter
 	selector            senderSelector
 	poller              gateway.Poller // nil until SetPoller
 
 	local netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
 	earlierDropCount uint64
-	// watcher is nil unless the socket depends on an interface.
-	watcher     *interfaceWatcher
+	watcher          *interfaceWatcher
+	// binding is nil unless the socket depends on an interface.
+	binding     *binding
 	nextCheckAt monotime.Time
 	reopenErr   error
 }
 
 // openSocket replaces the input's socket. After an error the socket is closed, and yields no datagram.
 func (i *input) openSocket() error {
-	i.closeSocket()
-	connection, err := openReceivingSocket(i.local, i.address)
+	i.Close()
+	interfaceIndex, err := i.bindInterface()
+	if err != nil {
+		return err
+	}
+	connection, err := openReceivingSocket(i.local, i.address, interfaceIndex)
 	if err != nil {
 		return err
 	}
@@ -55,9 +60,22 @@ func (i *input) openSocket() error {
 	return i.poller.AddSocket(socket.Descriptor())
 }
 
+// bindInterface returns the index of the interface for the next socket, or 0 if it depends on none.
+func (i *input) bindInterface() (index int, err error) {
+	if !dependsOnInterface(i.local.Addr()) {
+		return 0, nil
+	}
+	selector := newInterfaceSelector(i.local.Addr(), i.address.Socket)
+	if index, err = selector.findIndex(); err != nil {
+		return 0, err
+	}
+	i.binding = &binding{selector: selector, index: index}
+	return index, i.watcher.addBinding(i.binding)
+}
+
 func (i *input) SetPoller(poller gateway.Poller) error {
 	i.poller = poller
-	return poller.AddSocket(i.socket.Descriptor())
+	return udpsocket.NameHostLimit(poller.AddSocket(i.socket.Descriptor()))
 }
 
 func (i *input) CanAdopt(address endpoint.Endpoint) bool {
@@ -73,35 +91,25 @@ func (i *input) Adopt(address endpoint.Endpoint) {
 	}
 }
 
-// reopenIfStale joins the group again after a change of the host's interfaces. It leaves a socket
+// reopenIfStale joins the group again when its interface has changed. It leaves a socket
 // that still receives. It returns the time of its next check.
 func (i *input) reopenIfStale(now monotime.Time) monotime.Time {
-	if i.watcher == nil {
+	if i.binding == nil {
 		return monotime.Never
 	}
 	if i.nextCheckAt = max(i.nextCheckAt, i.selector.latest.arrival.Add(reopenInterval)); now < i.nextCheckAt {
 		return i.nextCheckAt
 	}
-	if i.nextCheckAt = now.Add(reopenInterval); i.watcher.takeChanges() || i.reopenErr != nil {
-		i.reopenErr = i.openSocket()
+	i.nextCheckAt = now.Add(reopenInterval)
+	if i.binding.isStale.Load() || i.reopenErr != nil {
+		i.reopenErr = udpsocket.NameHostLimit(i.openSocket())
 	}
 	return i.nextCheckAt
 }
 
-func (i *input) computeBufferSize() int {
-	return cmp.Or(i.address.BufferSize, i.computeDefaultBufferSize())
-}
-
-func (i *input) computeDefaultBufferSize() int {
-	return min(max(i.stream.ComputeBufferSize(gateway.MaxInputStallTime), minBufferSize), maxBufferSize)
-}
-
 func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
-	if size := i.computeBufferSize(); size > i.requestedBufferSize {
-		i.requestedBufferSize = size
-		_ = i.socket.SetReceiveBufferSize(size) // FillStatus reports a buffer that stays too small
-	}
-	i.selector.maxHeldSize = max(i.requestedBufferSize, i.computeDefaultBufferSize())
+	defer i.growBuffer()
+	i.selector.maxHeldSize = max(i.address.BufferSize, i.computePayloadLimit())
 	for datagramCount := 0; datagramCount < maxPollDatagramCount; {
 		batch := i.reader.Read(i.socket)
 		for index := range batch {
@@ -127,6 +135,7 @@ func (i *input) receive(message *udpbatch.Message, ingress gateway.Ingress) (dat
 		datagramCount++
 		// An IPv6 datagram can be 20 bytes above the limit.
 		if isAllowed && len(datagram) <= api.MaxMessageSize {
+			i.sizes.recordDatagram(len(datagram))
 			i.selector.receive(origin{sender: message.Source, arrival: message.ArrivedAt}, datagram, ingress)
 		} else {
 			i.selector.rejectedCount++
@@ -144,21 +153,15 @@ func (i *input) FillStatus(status *api.InputStatus) {
 	}
 	status.RejectedCount = i.selector.rejectedCount
 	status.SocketDropCount = i.earlierDropCount + i.socket.Counters().OverflowCount
+	if warning := i.checkBuffer(); warning != "" {
+		status.Warning = warning
+	}
 	status.SocketBufferBytes = i.socket.ReceiveBufferSize()
-	if neededSize := min(i.requestedBufferSize, i.stream.ComputeBufferSize(0)); status.SocketBufferBytes < neededSize {
-		status.Warning = fmt.Sprintf("the kernel granted a socket buffer of %d bytes, too small for a burst: raise net.core.rmem_max to %d",
-			status.SocketBufferBytes, i.requestedBufferSize)
-	}
 }
 
+// Close may be called repeatedly.
 func (i *input) Close() {
-	i.closeSocket()
-	if i.watcher != nil {
-		i.watcher.close()
-	}
-}
-
-func (i *input) closeSocket() {
+	i.watcher.removeBinding(i.binding)
 	if i.socket != nil {
 		_ = i.socket.Close()
 	}

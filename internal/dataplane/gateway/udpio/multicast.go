@@ -15,29 +15,33 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
-func openGroupSocket(group netip.AddrPort, address endpoint.Endpoint) (*net.UDPConn, error) {
-	multicastInterface, err := findMulticastInterface(group.Addr(), address.Socket)
-	if err == nil && multicastInterface == nil && group.Addr().Is6() {
-		multicastInterface, err = findRouteInterface(group)
-	}
-	if err != nil {
-		return nil, err
-	}
+func openGroupSocket(group netip.AddrPort, sources []netip.Addr, multicastInterface *net.Interface) (*net.UDPConn, error) {
 	connection, err := bindGroup(group, multicastInterface)
 	if err != nil {
 		return nil, fmt.Errorf("bind group %s: %w", group, err)
 	}
 	socket, groupAddress := newOptionSetters(connection, group.Addr()), net.UDPAddrFromAddrPort(group)
-	if len(address.Sources.Allowed) == 0 {
+	if len(sources) == 0 {
 		err = socket.JoinGroup(multicastInterface, groupAddress)
 	}
-	for _, source := range address.Sources.Allowed {
-		err = errors.Join(err, socket.JoinSourceSpecificGroup(multicastInterface, groupAddress, &net.UDPAddr{IP: source.AsSlice()}))
+	for _, source := range sources {
+		err = cmp.Or(err, socket.JoinSourceSpecificGroup(multicastInterface, groupAddress, &net.UDPAddr{IP: source.AsSlice()}))
+	}
+	if errors.Is(err, unix.ENOBUFS) || errors.Is(err, unix.ENOMEM) {
+		err = fmt.Errorf("%w (%s)", err, describeMembershipLimits(group.Addr(), len(sources)))
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("join group %s (option interface or localaddr selects the network): %w", group.Addr(), err), connection.Close())
+		return nil, errors.Join(fmt.Errorf("join group %s: %w", group.Addr(), err), connection.Close())
 	}
 	return connection, nil
+}
+
+// describeMembershipLimits names every limit on a socket's memberships, because the kernel has one error for them.
+func describeMembershipLimits(group netip.Addr, sourceCount int) string {
+	if group.Is6() {
+		return fmt.Sprintf("raise net.ipv6.mld_max_msf to the %d sources, or net.core.optmem_max", sourceCount)
+	}
+	return fmt.Sprintf("raise net.ipv4.igmp_max_msf to the %d sources, net.ipv4.igmp_max_memberships or net.core.optmem_max", sourceCount)
 }
 
 // bindGroup binds the group's own address. Package net would bind the wildcard
@@ -54,7 +58,7 @@ func bindGroup(group netip.AddrPort, multicastInterface *net.Interface) (*net.UD
 	file := os.NewFile(uintptr(descriptor), group.String())
 	defer file.Close()
 	if group.Addr().Is6() { // Linux matches an IPv6 membership by its group alone, whichever interface has the datagram.
-		err = unix.BindToDevice(descriptor, multicastInterface.Name)
+		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, multicastInterface.Index)
 	}
 	if err := errors.Join(
 		err,
@@ -75,18 +79,6 @@ func newGroupAddress(group netip.AddrPort, multicastInterface *net.Interface) un
 		return &unix.SockaddrInet4{Addr: group.Addr().As4(), Port: int(group.Port())}
 	}
 	return &unix.SockaddrInet6{Addr: group.Addr().As16(), Port: int(group.Port()), ZoneId: uint32(multicastInterface.Index)}
-}
-
-// findRouteInterface returns the interface to which the routing table leads an IPv6 group.
-// The source address for a group is always one of that interface (RFC 6724, section 4).
-func findRouteInterface(group netip.AddrPort) (*net.Interface, error) {
-	connection, err := net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(group))
-	if err != nil {
-		return nil, fmt.Errorf("find the route to group %s (option interface or localaddr selects the network): %w", group.Addr(), err)
-	}
-	defer connection.Close()
-	local, _ := connection.LocalAddr().(*net.UDPAddr)
-	return findMulticastInterface(group.Addr(), endpoint.SocketOptions{Interface: local.Zone, LocalAddress: local.AddrPort().Addr()})
 }
 
 // findMulticastInterface returns nil when the URL leaves the choice to the routing table.

@@ -85,10 +85,11 @@ func TestIPv6GroupsOnOnePortStaySeparate(t *testing.T) {
 }
 
 func TestOutputSetsTTL(t *testing.T) {
+	const loopbackIndex = 1
 	for _, urlFormat := range []string{"udp://127.0.0.1:%d?ttl=7", "udp://239.255.77.1:%d?interface=lo&ttl=7"} {
 		url := fmt.Sprintf(urlFormat, gatewaytest.FindFreePort(t))
 		address := gatewaytest.ParseEndpoint(t, url, endpoint.Input)
-		connection, err := openReceivingSocket(netip.AddrPortFrom(address.IP, address.Port), address)
+		connection, err := openReceivingSocket(netip.AddrPortFrom(address.IP, address.Port), address, loopbackIndex)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -19,9 +19,9 @@ import (
 // defaultMulticastTTL is ffmpeg's default. The kernel's, 1, stops at the first router.
 const defaultMulticastTTL = 16
 
-func openReceivingSocket(local netip.AddrPort, address endpoint.Endpoint) (*net.UDPConn, error) {
+func openReceivingSocket(local netip.AddrPort, address endpoint.Endpoint, interfaceIndex int) (*net.UDPConn, error) {
 	if local.Addr().IsMulticast() {
-		return openGroupSocket(local, address)
+		return openGroupSocket(local, address.Sources.Allowed, &net.Interface{Index: interfaceIndex})
 	}
 	return udpsocket.Listen(local, address)
 }
