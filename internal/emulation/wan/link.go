@@ -130,6 +130,26 @@ func (l *Link) Offer(now, sentAt monotime.Time, datagram []byte) (isDue bool) {
 	return isDue
 }
 
+// OfferBatch is Offer for size bytes of datagrams that all have segmentSize bytes but the last. If the link has no fault
+// and no policer, and all of them are due, it returns true and when the first was due. Otherwise it has no effect.
+func (l *Link) OfferBatch(now, sentAt monotime.Time, size, segmentSize int) (firstDueAt monotime.Time, isDue bool) {
+	if *l.conditions.Load() != (Conditions{}) || l.burstBytes > 0 || l.hasFaultBacklog || size == 0 || segmentSize+l.udpOverhead > l.mtu {
+		return 0, false
+	}
+	framingSize, fullCount := l.udpOverhead+l.overheadBytes, (size-1)/segmentSize
+	segmentTime := l.getTransmissionTime(segmentSize + framingSize)
+	startedAt := max(l.idleAt, sentAt)
+	idleAt := startedAt.Add(time.Duration(fullCount)*segmentTime + l.getTransmissionTime(size-fullCount*segmentSize+framingSize))
+	lastDueAt := max(l.lastDueAt, idleAt.Add(l.delay))
+	if idleAt.Sub(sentAt) > l.queueLimit || lastDueAt >= min(now, l.inFlight.getDeadline()) {
+		return 0, false
+	}
+	firstDueAt = max(l.lastDueAt, startedAt.Add(segmentTime+l.delay))
+	l.idleAt = idleAt
+	l.lastDueAt = lastDueAt
+	return firstDueAt, true
+}
+
 // transmit passes a datagram through the queue, and reports whether it survives.
 func (l *Link) transmit(sentAt monotime.Time, wireSize int, conditions *Conditions) bool {
 	if wireSize > l.mtu || (conditions.MTU > 0 && wireSize > conditions.MTU) {

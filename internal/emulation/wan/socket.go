@@ -18,7 +18,9 @@ type socket struct {
 	network *Network
 	unpack  Unpacker
 
-	sources          []*source
+	sources []*source
+	// deadlines holds, for each of sources, when it next has a datagram. Read thus touches no source that has none.
+	deadlines        []monotime.Time
 	sourcesByAddress map[netip.AddrPort][]*source
 	// due is the result of the latest Read, and offered holds the retained messages that it aliases.
 	due, offered  []udpbatch.Message
@@ -27,6 +29,7 @@ type socket struct {
 
 // source is the far end of a link.
 type source struct {
+	index   int
 	key     string
 	link    *Link
 	address netip.AddrPort
@@ -71,8 +74,10 @@ func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 			s.acceptMessage(now, &messages[index], index)
 		}
 	}
-	for _, from := range s.sources {
-		s.offerRetainedMessages(now, from, now)
+	for index, deadline := range s.deadlines {
+		if deadline <= now {
+			s.offerRetainedMessages(now, s.sources[index], now)
+		}
 	}
 	s.dequeueDatagrams(now)
 	return s.due, isDrained
@@ -81,12 +86,17 @@ func (s *socket) Read(now monotime.Time) ([]udpbatch.Message, bool) {
 // GetDeadline implements udpbatch.Conn.
 func (s *socket) GetDeadline() monotime.Time {
 	deadline := monotime.Never
-	for _, from := range s.sources {
-		if deadline = min(deadline, from.link.GetDeadline()); len(from.retained) > 0 {
-			deadline = min(deadline, from.retained[0].offerAt)
-		}
+	for _, next := range s.deadlines {
+		deadline = min(deadline, next)
 	}
 	return deadline
+}
+
+func (s *socket) updateDeadline(from *source) {
+	s.deadlines[from.index] = from.link.GetDeadline()
+	if len(from.retained) > 0 {
+		s.deadlines[from.index] = min(s.deadlines[from.index], from.retained[0].offerAt)
+	}
 }
 
 // configureSources keeps the source of a removed link, which may have datagrams in flight.
@@ -96,7 +106,9 @@ func (s *socket) configureSources(links []nodeapi.Link) {
 		link := s.network.configureLink(properties)
 		index := slices.IndexFunc(s.sources, func(other *source) bool { return other.link == link })
 		if index < 0 {
-			index, s.sources = len(s.sources), append(s.sources, &source{key: properties.Key(), link: link})
+			index = len(s.sources)
+			s.sources = append(s.sources, &source{index: index, key: properties.Key(), link: link})
+			s.deadlines = append(s.deadlines, monotime.Never)
 		}
 		if address, err := netip.ParseAddrPort(properties.Address); err == nil {
 			s.sources[index].address, s.sourcesByAddress[address] = address, append(s.sourcesByAddress[address], s.sources[index])
@@ -116,6 +128,7 @@ func (s *socket) acceptMessage(now monotime.Time, message *udpbatch.Message, ind
 	offerAt := message.ArrivedAt.Add(from.link.GetTransitTime(len(message.Data) + (datagramCount+1)*wire.UDPOverhead))
 	if (len(from.retained) > 0 || (now < offerAt && datagramCount > 1)) && index >= 0 && s.reader.Retain(index) {
 		from.retained = append(from.retained, retainedMessage{Message: *message, offerAt: offerAt})
+		s.deadlines[from.index] = min(s.deadlines[from.index], from.retained[0].offerAt)
 		return
 	}
 	s.offerRetainedMessages(now, from, monotime.Never) // so that the order is kept
@@ -148,23 +161,42 @@ func (s *socket) offerRetainedMessages(now monotime.Time, from *source, maxOffer
 		s.offered = append(s.offered, from.retained[count].Message)
 	}
 	from.retained = slices.Delete(from.retained, 0, count)
+	s.updateDeadline(from)
 }
 
 func (s *socket) offerMessage(now monotime.Time, from *source, message *udpbatch.Message) {
+	if dueAt, isDue := from.link.OfferBatch(now, message.ArrivedAt, len(message.Data), message.SegmentSize); isDue {
+		for datagram := range message.Datagrams() {
+			prefetchHeader(datagram)
+		}
+		s.due = append(s.due, udpbatch.Message{Data: message.Data, SegmentSize: message.SegmentSize, Source: from.address, ArrivedAt: dueAt})
+		return
+	}
 	for datagram := range message.Datagrams() {
 		if from.link.Offer(now, message.ArrivedAt, datagram) {
-			prefetch.Bytes(&datagram[0], uintptr(wire.Packet.GetPayloadOffset())) // A retained message has left the cache.
+			prefetchHeader(datagram)
 			s.deliverDatagram(from.link.lastDueAt, from, datagram)
 		}
 	}
+	s.deadlines[from.index] = min(s.deadlines[from.index], from.link.GetDeadline())
+}
+
+// prefetchHeader is for the datagrams of a retained message, which have left the cache.
+func prefetchHeader(datagram []byte) {
+	prefetch.Bytes(&datagram[0], uintptr(wire.Packet.GetPayloadOffset()))
 }
 
 // dequeueDatagrams reports whether the current Read has a message to return.
 func (s *socket) dequeueDatagrams(now monotime.Time) bool {
-	for _, from := range s.sources {
+	for index, deadline := range s.deadlines {
+		if deadline > now {
+			continue
+		}
+		from := s.sources[index]
 		for dueAt := from.link.GetDeadline(); dueAt <= now; dueAt = from.link.GetDeadline() {
 			s.deliverDatagram(dueAt, from, from.link.inFlight.pop())
 		}
+		s.updateDeadline(from)
 	}
 	return len(s.due) > 0
 }

@@ -3,6 +3,7 @@ package wan
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -161,5 +162,49 @@ func TestPolicerDropsWhatExceedsItsBucket(t *testing.T) {
 		if actual := link.Counters().QueueDropCount; actual != uint64(test.expectedDropCount) {
 			t.Errorf("%+v: %d drops", test, actual)
 		}
+	}
+}
+
+func TestOfferBatchEqualsAnOfferOfEachDatagram(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	properties := nodeapi.Link{CapacityBps: 20e6, Delay: 3 * time.Millisecond, MTU: 1400, OverheadBytes: 18}
+	tested, oracle := NewLink(properties, 1), NewLink(properties, 1)
+	faults := []Conditions{{}, {}, {}, {}, {Cut: true}, {ReorderPercent: 20}, {Jitter: 9 * time.Millisecond}, {CapacityPercent: 50}}
+	offerEach := func(link *Link, now, sentAt monotime.Time, data []byte, segmentSize int) (dueTimes []monotime.Time) {
+		for datagram := range slices.Chunk(data, segmentSize) {
+			if link.Offer(now, sentAt, datagram) {
+				dueTimes = append(dueTimes, link.lastDueAt)
+			}
+		}
+		return dueTimes
+	}
+	var sentAt monotime.Time
+	batchCount := 0
+	for step := range 20_000 {
+		sentAt = sentAt.Add(time.Duration(random.IntN(12_000)) * time.Microsecond)
+		now := sentAt.Add(time.Duration(random.IntN(70)) * time.Millisecond)
+		segmentSize := 100 + random.IntN(1300)
+		data := make([]byte, segmentSize+random.IntN(30*segmentSize))
+		conditions := faults[step/50%len(faults)]
+		for _, link := range []*Link{tested, oracle} {
+			link.SetConditions(conditions)
+			for link.GetDeadline() <= now.Add(-2*time.Millisecond) {
+				link.Dequeue(now)
+			}
+		}
+		dueTimes := offerEach(oracle, now, sentAt, data, segmentSize)
+		if firstDueAt, isDue := tested.OfferBatch(now, sentAt, len(data), segmentSize); !isDue {
+			offerEach(tested, now, sentAt, data, segmentSize)
+		} else if len(dueTimes) != (len(data)+segmentSize-1)/segmentSize || dueTimes[0] != firstDueAt {
+			t.Fatalf("step %d: the batch is due from %v, expected the datagrams at %v", step, firstDueAt, dueTimes)
+		} else {
+			batchCount++
+		}
+		if tested.idleAt != oracle.idleAt || tested.lastDueAt != oracle.lastDueAt || tested.Counters() != oracle.Counters() {
+			t.Fatalf("step %d: the link is idle at %v with %+v, expected %v with %+v", step, tested.idleAt, tested.Counters(), oracle.idleAt, oracle.Counters())
+		}
+	}
+	if batchCount < 1000 || tested.Counters().QueueDropCount == 0 {
+		t.Errorf("%d batches were due with %+v, expected at least 1000 and a full queue", batchCount, tested.Counters())
 	}
 }
