@@ -12,3 +12,4 @@ None has a reproduction on an unloaded machine, or a test.
 | A tester of the upgrade | On starved cores, a URL moved between the site's key and a gateway's, and that gateway stopped after `drain --wait`. 4 of 42 steps lost up to 0.9 s, and none of 14 at `bd7f0b3`. One direction has [a fix](drained-gateway-fails-during-a-move.md) since |
 | The same | Outputs had no fresh content for 7.7 s after a pause, a restore and a kill, with managers of `78c6add`. Four reruns did not show it |
 | The benchmark | Two of three quiet runs of `peak` at `51c7045` had violations, and none of three at `78c6add`. Their kinds were not recorded |
+| Combined schedule 41881 | A pair that got its outputs back while its first gateway had a backlog started them 1 s late. The seed passes since links have [windows](link-window.md), but no fix aimed at it |

@@ -64,6 +64,8 @@ type Stream struct {
 	Priority int `json:"priority,omitempty" cbor:"6,keyasint,omitempty"`
 	// HasMaxLatency is set if the stream has max_latency_ms, whose plan leaves no time for longer batches.
 	HasMaxLatency bool `json:"has_max_latency,omitempty" cbor:"21,keyasint,omitempty"`
+	// BacklogAge is how long, beyond Burst, the logs keep a packet that a receiver still needs. It is zero below cluster version 4.
+	BacklogAge time.Duration `json:"backlog_age_ns,omitempty" cbor:"22,keyasint,omitempty"`
 	// Routes has one element for each generation that includes this node, oldest first.
 	Routes []Route `json:"routes" cbor:"7,keyasint"`
 	// Input is set at the source and Output at each receiver, with or without URLs.

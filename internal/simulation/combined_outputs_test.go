@@ -84,7 +84,6 @@ func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
 		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, "^repeated: g2-a:10005 got p0#569 .* after p0#574 ", 1},
 		{"a URL moves from a gateway that gets the update late", 146, (*process).runKeyTransfer, "^repeated: g2-a:10009 got p1#896 ", 27},
 		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, "^repeated: g1:10005 got p0#430 .* after p0#640 ", 1},
-		{"a pair gets its outputs back while its first gateway has a backlog", 41881, (*process).runChannel, `^late: g3:10016 got p2#750 .* at 8\.6`, 22},
 	} {
 		t.Run(test.defect, func(t *testing.T) {
 			t.Parallel()

@@ -82,6 +82,7 @@ func TestCombinedSeedsThatFoundDefects(t *testing.T) {
 		"a merge's source counts what it sends without contact":   31675,
 		"a victim returns when it loses the contested receiver":   31751,
 		"a booking's victim returns without that receiver":        3352,
+		"a pair with a backlog starts its outputs late":           41881,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()

@@ -62,6 +62,23 @@ func (h *Host) SetCoreCount(coreCount float64) {
 	h.resetTimer()
 }
 
+// StallAtRandom makes the host alternate for ever between running and stopping. A stop takes
+// up to maxStopTime, uniformly distributed, and a run takes meanRunTime, exponentially distributed.
+func (h *Host) StallAtRandom(maxStopTime, meanRunTime time.Duration) {
+	network, coreCount := h.network, h.coreCount
+	var toggle *timer
+	toggle = network.newTimer(func() {
+		if h.coreCount > 0 {
+			h.SetCoreCount(0)
+			network.setTimer(toggle, network.now.Add(time.Duration(network.random.Float64()*float64(maxStopTime))))
+			return
+		}
+		h.SetCoreCount(coreCount)
+		network.setTimer(toggle, network.now.Add(time.Duration(network.random.ExpFloat64()*float64(meanRunTime))))
+	})
+	network.setTimer(toggle, network.now)
+}
+
 // MarkFailed entitles the detours around the host's nodes to their spare capacity, until WaitForRecovery.
 func (h *Host) MarkFailed() {
 	for _, node := range h.network.nodes {

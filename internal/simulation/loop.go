@@ -75,6 +75,7 @@ func (n *node) runLoop() {
 // runStep uses the time of the socket's read, so the engine has seen all that arrived until then when it measures a silence.
 func (n *node) runStep() {
 	loop, now := &n.loop, n.convertToLocalTime(n.loop.readAt)
+	n.engine.SetReceiveBufferSize(n.getBufferSize() / n.network.packetWeight)
 	n.agent.step(now)
 	n.agent.synchronizeIfDue(now)
 	gatewayDeadline := monotime.Never

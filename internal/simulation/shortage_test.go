@@ -11,7 +11,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -50,7 +49,7 @@ func runSeeds(t *testing.T, count uint64, run func(t *testing.T, seed uint64)) {
 	}
 }
 
-// startOverloadSchedule calls editSpec for each stream before its admission.
+// startOverloadSchedule calls editSpec, if set, for each stream before its admission.
 func startOverloadSchedule(t *testing.T, seed uint64, editSpec func(index int, spec *api.StreamSpec)) *overloadSchedule {
 	const streamCount = 24
 	s := &overloadSchedule{wideSchedule: wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 5)), lastPort: 10_000}}
@@ -61,7 +60,9 @@ func startOverloadSchedule(t *testing.T, seed uint64, editSpec func(index int, s
 	s.network = startNetworkWithOptions(t, description, Options{Seed: seed})
 	for index := range streamCount {
 		spec := s.generateStream()
-		editSpec(index, &spec)
+		if editSpec != nil {
+			editSpec(index, &spec)
+		}
 		// A random stream may be refused.
 		_ = s.network.Submit(admission.CreateStream{ID: fmt.Sprint("s", index), Spec: spec})
 	}
@@ -105,7 +106,7 @@ func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 
 // runOverloadSchedule checks I14: hosts that are 50 to 70% busy lose 30 to 100% of their CPU time for up to 1 s.
 func runOverloadSchedule(t *testing.T, seed uint64) *Network {
-	s := startOverloadSchedule(t, seed, func(int, *api.StreamSpec) {})
+	s := startOverloadSchedule(t, seed, nil)
 	if s.random.IntN(2) == 0 {
 		s.fillLinks()
 	}
@@ -184,40 +185,28 @@ func TestPrioritySeedsThatFoundDefects(t *testing.T) {
 	checkPrioritySchedule(t, 16) // the backlog of detours overloads a neighbour of the overloaded relay
 }
 
+func TestPrioritiesUnderASevereOverloadOfOneNode(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{153, 181, 228} {
+		checkPrioritySchedule(t, seed)
+	}
+}
+
 func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 	t.Parallel()
 	checkPrioritySchedule(t, 45)
 }
 
-func TestPrioritiesUnderAnOverloadThatHurtsTooManyStreams(t *testing.T) {
-	t.Parallel()
-	for seed, minKeptCounts := range map[uint64][priorityCount]int{153: {0, 3, 7}, 181: {0, 1, 8}, 228: {0, 6, 7}} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			keptCounts, symptom := runPrioritySchedule(t, seed)
-			for priority, minKeptCount := range minKeptCounts {
-				if keptCounts[priority] < minKeptCount {
-					t.Errorf("%d streams of priority %d kept every promise, expected at least %d", keptCounts[priority], priority, minKeptCount)
-				}
-			}
-			if !slices.IsSorted(keptCounts[:]) {
-				t.Errorf("the kept streams by ascending priority are %v, expected ascending counts", keptCounts)
-			}
-			knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", symptom)
-		})
-	}
-}
-
 func checkPrioritySchedule(t *testing.T, seed uint64) {
-	if _, err := runPrioritySchedule(t, seed); err != nil {
+	if err := runPrioritySchedule(t, seed); err != nil {
 		t.Error(err)
 	}
 }
 
 // runPrioritySchedule gives one host 1.25 times the load that it can carry. That limit is
 // without standby feeds, and with a quarter of the wake-ups and hellos: one iteration in about 8 ms.
-// keptCounts counts the streams that kept every promise, by priority. err describes those that broke one although they fit.
-func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]int, err error) {
+// err describes the streams that broke a promise although they fit.
+func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	const overloadFactor = 1.25
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
 	s.addHosts(1, 0.5)
@@ -228,7 +217,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]i
 	fixedCores := s.usedCores[0] - packetCores - computeCores(s.normalTraffic.FeedBytes)
 	keptIDs := runLastingOverload(t, s.network, s.hosts[0], packetCores/overloadFactor+fixedCores/4)
 
-	var streamCounts [priorityCount]int
+	var keptCounts, streamCounts [priorityCount]int
 	streams := s.network.State().ListStreams()
 	for _, stream := range streams {
 		if streamCounts[stream.Spec.Priority]++; slices.Contains(keptIDs, stream.ID) {
@@ -248,7 +237,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]i
 	if top := priorityCount - 1; keptCounts[top] < streamCounts[top] {
 		err = errors.Join(err, fmt.Errorf("%d streams of the highest priority broke a promise", streamCounts[top]-keptCounts[top]))
 	}
-	return keptCounts, err
+	return err
 }
 
 // runLastingOverload limits host to coreCount for 10 s, and returns the streams that kept every promise.
@@ -275,7 +264,7 @@ func runLastingOverload(t *testing.T, network *Network, host *Host, coreCount fl
 func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 	t.Parallel()
 	const streamCount, fittingCount = 20, 12
-	for gatewayID, minKeptCount := range map[string]int{"in": 8, "out": fittingCount} {
+	for _, gatewayID := range []string{"in", "out"} {
 		t.Run(gatewayID, func(t *testing.T) {
 			description := buildTwoPaths(5)
 			for index := range description.Links {
@@ -292,14 +281,9 @@ func TestAGatewayWithTwoThirdsOfItsCPUTime(t *testing.T) {
 			host := network.AddHost(gatewayID)
 			network.Run(time.Second)
 			keptIDs := runLastingOverload(t, network, host, host.GetCPUTime().Seconds()*2/3)
-			if t.Logf("%d of %d streams kept every promise: %v", len(keptIDs), streamCount, keptIDs); len(keptIDs) < minKeptCount {
-				t.Errorf("expected at least %d", minKeptCount)
-			} else if minKeptCount < fittingCount {
-				var symptom error
-				if len(keptIDs) < fittingCount {
-					symptom = fmt.Errorf("%d streams fit", fittingCount)
-				}
-				knownbug.ExpectFailure(t, "lasting-overload-hurts-too-many-streams", symptom)
+			t.Logf("%d of %d streams kept every promise: %v", len(keptIDs), streamCount, keptIDs)
+			if len(keptIDs) < fittingCount {
+				t.Errorf("expected at least %d", fittingCount)
 			}
 		})
 	}

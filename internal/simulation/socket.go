@@ -39,6 +39,11 @@ func (n *Network) measureDatagram(data []byte) (weightedSize int, cost time.Dura
 	return n.packetWeight * len(data), n.ComputePacketCost(len(data))
 }
 
+// getBufferSize returns the weighted size of the receive buffer, which grows as that of a real node does.
+func (n *node) getBufferSize() int {
+	return max(realnode.SocketBufferSize, n.network.packetWeight*n.engine.ComputeReceiveBufferSize())
+}
+
 // fillSocket moves the datagrams that have arrived into the receive buffer, and drops those that do not fit.
 // Their data is valid until a peer sends.
 func (n *node) fillSocket() {
@@ -56,8 +61,9 @@ func (n *node) fillSocket() {
 		slices.SortStableFunc(arrivals, func(a, b datagram) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
 	}
 	s.queue = s.queue[:oldCount]
+	bufferSize := n.getBufferSize()
 	for _, arrival := range arrivals {
-		if size, _ := n.network.measureDatagram(arrival.data); s.queuedBytes < realnode.SocketBufferSize {
+		if size, _ := n.network.measureDatagram(arrival.data); s.queuedBytes < bufferSize {
 			s.queue, s.queuedBytes = append(s.queue, arrival), s.queuedBytes+size
 		} else {
 			n.network.traffic.SocketDropCount++

@@ -1,33 +1,19 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestRecoveryFromStallsWithoutSpareCPUTime(t *testing.T) {
 	t.Parallel()
-	// The schedule has had 3 gaps of up to 350 ms, and 6 losses.
-	const maxGap = 500 * time.Millisecond
-	maxCounts := map[string]int{"gap": 6, "lost": 12}
 	network, longestGap := runStallSchedule(t, 10)
-	var symptom error
-	for _, violation := range network.Finish() {
-		symptom = errors.Join(symptom, errors.New(violation))
+	if longestGap > 500*time.Millisecond {
+		t.Errorf("the longest gap is %v, expected at most 500ms", longestGap)
 	}
-	for kind, count := range network.violationCounts {
-		if count > maxCounts[kind] {
-			t.Errorf("%d violations of kind %q, expected at most %d", count, kind, maxCounts[kind])
-		}
-	}
-	if longestGap > maxGap {
-		t.Errorf("the longest gap is %v, expected at most %v", longestGap, maxGap)
-	}
-	knownbug.ExpectFailure(t, "cpu-loss-at-the-peak", symptom)
+	checkPromises(t, network)
 }
 
 // runStallSchedule models a nearly full host that loses cores: a third of the nodes stop for 300 to 1,000 ms, and

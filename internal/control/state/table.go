@@ -97,11 +97,17 @@ func (s *State) isInTable(stream *Stream, node topology.NodeIndex) bool {
 	return includesNode(stream.Base())
 }
 
+// minBacklogAge is the nodeapi.Stream.BacklogAge of a stream with a lower playout latency.
+const minBacklogAge = 10 * time.Second
+
 func (s *State) buildTableEntry(stream *Stream, node topology.NodeIndex) nodeapi.Stream {
 	entry := nodeapi.Stream{
 		Number: stream.Number, ID: stream.ID, RateBps: stream.Base().RateBps,
 		Burst: ConvertMsToDuration(*stream.Spec.BurstMs), MTU: stream.MTU, IsDeleted: stream.IsDeleted,
 		HasMaxLatency: stream.Spec.MaxLatencyMs != nil,
+	}
+	if s.HasClusterVersion(nodeapi.ClusterVersion4) {
+		entry.BacklogAge = max(minBacklogAge, ConvertMsToDuration(stream.LatencyMs()))
 	}
 	stream.fillSchedule(&entry)
 	for _, generation := range stream.listTableGenerations(s.graph) {

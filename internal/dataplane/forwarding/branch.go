@@ -25,9 +25,11 @@ type branch struct {
 	// isOptional is set if the branch serves only detours beside a primary path that still works.
 	isOptional bool
 	isClosed   bool
-	sentKeys   sentKeys
-	flow       scheduler.Flow
-	cursor     streamlog.Cursor
+	// rateBps is the rate of flow.
+	rateBps  int64
+	sentKeys sentKeys
+	flow     scheduler.Flow
+	cursor   streamlog.Cursor
 	// childNext is the latest position that the peer has reported.
 	childNext uint64
 	// needsConfirmation is set while that position waits for a confirmation from further up.
@@ -78,6 +80,7 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 		opened.childNext = from.Sequence
 	}
 	s.branches = append(s.branches, opened)
+	peer.branches = append(peer.branches, opened)
 	opened.reconfigure()
 	s.forwardPosition(now)
 	opened.activate(now)
@@ -130,16 +133,23 @@ func (b *branch) getEntitlement() (class scheduler.Class, rateBps int64) {
 // reconfigure follows a change of the peer's subscriptions, and closes the branch after the last.
 func (b *branch) reconfigure() {
 	b.stream.engine.branchRevision++
-	if class, rateBps := b.getEntitlement(); rateBps > 0 {
-		b.peer.scheduler.Configure(&b.flow, class, rateBps)
-		b.flow.Rank, b.flow.ExtraRate, b.isOptional = 0, 0, class == scheduler.Degraded || class == scheduler.Opportunistic
-		for route, arc := range b.listSubscribedArcs() {
-			b.flow.ExtraRate = max(b.flow.ExtraRate, float64(route.entry.ReservedBps-rateBps)/8)
-			b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
-			b.isOptional = b.isOptional && arc.demand.Hops[wire.PriorityRecovery] == 0
-		}
+	b.peer.window.isCounted = false
+	class, rateBps := b.getEntitlement()
+	b.rateBps = rateBps
+	if rateBps == 0 {
+		b.isClosed = true
+		b.peer.branches = slices.DeleteFunc(b.peer.branches, func(other *branch) bool { return other == b })
+		b.stream.branches = slices.DeleteFunc(b.stream.branches, func(other *branch) bool { return other == b })
 		return
 	}
-	b.isClosed = true
-	b.stream.branches = slices.DeleteFunc(b.stream.branches, func(other *branch) bool { return other == b })
+	b.peer.scheduler.Configure(&b.flow, class, rateBps)
+	b.flow.Rank = 0
+	b.isOptional = class == scheduler.Degraded || class == scheduler.Opportunistic
+	for _, arc := range b.listSubscribedArcs() {
+		b.flow.Rank = max(b.flow.Rank, arc.demand.StandbyRank)
+		b.isOptional = b.isOptional && arc.demand.Hops[wire.PriorityRecovery] == 0
+	}
 }
+
+// hasGuarantee reports whether the branch has a rate of its own.
+func (b *branch) hasGuarantee() bool { return b.flow.Class() < scheduler.Opportunistic }

@@ -18,7 +18,7 @@ func (s *Stream) isContribution() bool { return s.number&contributionBit != 0 }
 func (e *Engine) installContribution(now monotime.Time, owner nodeapi.Stream) {
 	entry := nodeapi.Stream{
 		Number: owner.Number | contributionBit, ID: owner.ID, Routes: owner.ContributionRoutes,
-		RateBps: owner.RateBps, Burst: owner.Burst, MTU: owner.MTU, Priority: owner.Priority,
+		RateBps: owner.RateBps, Burst: owner.Burst, MTU: owner.MTU, Priority: owner.Priority, BacklogAge: owner.BacklogAge,
 	}
 	switch {
 	case len(entry.Routes) == 0:

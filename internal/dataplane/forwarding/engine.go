@@ -67,6 +67,11 @@ type Engine struct {
 	load       loadMonitor
 	// isBlackhole is the argument of SetBlackhole.
 	isBlackhole bool
+	deferral    deferral
+	// inflowBps is the sum of Stream.computeInflowBps.
+	inflowBps             int64
+	receiveBufferSize     int
+	maxLatencyStreamCount int
 
 	sessions     sessionTable
 	tableHandler TableHandler
@@ -96,7 +101,7 @@ func New(config Config) *Engine {
 		config:     config,
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
-		load:       newLoadMonitor(),
+		load:       loadMonitor{oldestArrival: monotime.Never},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
@@ -134,7 +139,6 @@ func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
 		e.installStream(now, entry)
 		e.installContribution(now, entry)
 	}
-	e.load.hasMaxLatencyStream = slices.ContainsFunc(e.timers, func(s *Stream) bool { return s.entry.HasMaxLatency })
 }
 
 func (e *Engine) installStream(now monotime.Time, entry nodeapi.Stream) {
@@ -177,7 +181,7 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
 	pause, deadline := e.GetPause(now), now.Add(link.HelloInterval).Truncate(link.HelloInterval)
-	e.updateLoad(now)
+	e.updateLoad(now, pause)
 	e.updateNode(now, pause)
 	for _, peer := range e.peers {
 		if peer.session == nil {
@@ -197,7 +201,6 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
 	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && slices.ContainsFunc(e.timers, (*Stream).isRelayed)
-	e.node.isNearOverload = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isRecovering && p.session != nil })
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	e.pacingDeadline = monotime.Never

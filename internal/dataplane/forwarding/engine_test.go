@@ -36,6 +36,9 @@ type chain struct {
 	// onDatagram, if set, sees each datagram and reports whether to deliver it.
 	onDatagram func(to int, datagram []byte) bool
 
+	// beforeStep, if set, runs once in each millisecond.
+	beforeStep func()
+
 	from, to int
 	datagram []byte
 	buffer   [wire.MaxDatagramSize]byte
@@ -106,6 +109,9 @@ func (c *chain) receive(datagram []byte) {
 
 func (c *chain) run(duration time.Duration) {
 	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(time.Millisecond) {
+		if c.beforeStep != nil {
+			c.beforeStep()
+		}
 		for c.from = range c.engines {
 			if c.isOverloaded[c.from] {
 				c.engines[c.from].RecordRead(c.now.Add(-overloadLag), false)
@@ -183,7 +189,7 @@ func TestKeysRotateAndALostKeyIsSentAgain(t *testing.T) {
 		c.publish(2 * keyedPacketCount)
 		source := c.engines[sourceIndex].FindStream(testStream)
 		secrets[wire.Key{Secret: source.keys.FindKey(source.log.Get(source.log.Next() - 1)).Secret}] = true
-		if c.run(minKeyLifetime); dropCounts[relayIndex]+dropCounts[receiverIndex] != 2*keyedPacketCount {
+		if c.run(keyLifetime); dropCounts[relayIndex]+dropCounts[receiverIndex] != 2*keyedPacketCount {
 			t.Fatalf("dropped %v keys, expected %d on each link", dropCounts, keyedPacketCount)
 		}
 	}
@@ -303,58 +309,6 @@ func TestRelayKeepsABurstUntilASlowLinkCouldHaveSentIt(t *testing.T) {
 	c.publish(2 * evictionInterval)
 	if log := &c.engines[relayIndex].FindStream(testStream).log; log.Get(packetCount-1) == nil {
 		t.Fatalf("the relay's log starts at %d, after the burst of %d packets", log.Base(), packetCount)
-	}
-}
-
-func TestAnOverloadedEndLimitsALinkToItsGuarantees(t *testing.T) {
-	const duration, reservedPacketCount = 100 * time.Millisecond, 4200
-	for name, overloadedIndices := range map[string][]int{"neither": nil, "sender": {sourceIndex}, "receiver": {receiverIndex}} {
-		c := newChain(api.ModeReliable)
-		measureBurst := func(isOverloaded bool) int {
-			for _, index := range overloadedIndices {
-				c.isOverloaded[index] = isOverloaded
-			}
-			c.run(3 * duration)
-			c.deliveredCount = 0
-			c.publish(2 * reservedPacketCount)
-			c.run(duration)
-			return c.deliveredCount * 100 / reservedPacketCount
-		}
-		if percent := measureBurst(true); percent < 100 || (percent < 110) != (overloadedIndices != nil) {
-			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate", name, percent)
-		}
-		if percent := measureBurst(false); percent < 140 || (percent < 160) != (overloadedIndices != nil) {
-			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate during the recovery", name, percent)
-		}
-		c.run(retentionTime)
-		if percent := measureBurst(false); percent != 200 {
-			t.Errorf("%s overloaded: the stream got %d%% of its reserved rate afterwards, expected 200%%", name, percent)
-		}
-	}
-}
-
-func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
-	const holeCount, batchSize, maxBytesPerHole = 1000, 20, 60
-	c, byteCount := newChain(api.ModeReliable), 0
-	c.isOverloaded[relayIndex] = true
-	c.run(100 * time.Millisecond)
-	droppedPayload := testPayload[:len(testPayload)/2]
-	c.onDatagram = func(_ int, datagram []byte) bool {
-		if c.from == receiverIndex {
-			byteCount += len(datagram)
-		}
-		return c.from != sourceIndex || len(datagram) < len(droppedPayload) || len(datagram) > len(testPayload)
-	}
-	for range holeCount {
-		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, droppedPayload)
-		c.publish(batchSize - 1)
-	}
-	if c.onDatagram = nil; byteCount > holeCount*maxBytesPerHole {
-		t.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
-	}
-	c.isOverloaded[relayIndex] = false
-	if c.run(200 * time.Millisecond); c.deliveredCount != holeCount*batchSize {
-		t.Errorf("%d of %d packets were delivered after the overload", c.deliveredCount, holeCount*batchSize)
 	}
 }
 

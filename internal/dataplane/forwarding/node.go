@@ -24,8 +24,6 @@ type nodeMonitor struct {
 	rejoinEnd monotime.Time
 	// isDegraded is the result of isNodeDegraded in the current Step.
 	isDegraded bool
-	// isNearOverload is set if any link is recovering. The backlogs of its streams then also cross the node's other links.
-	isNearOverload bool
 }
 
 // GetPause is the node's one detector of its own pauses. It returns for how long the node has not
@@ -50,7 +48,7 @@ func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {
 // isNodeDegraded reports whether all the node's children should use their detours:
 // it lags, it defers streams, or its own stall has cost it some of its links.
 func (e *Engine) isNodeDegraded() bool {
-	return e.load.lag >= plan.MaxLateness || e.load.advertised.MinPrecedence > 0 ||
+	return e.load.lag >= plan.MaxLateness || e.deferral.minPrecedence > 0 ||
 		(e.node.state == protection.Stalled && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() }))
 }
 

@@ -17,11 +17,13 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 		burstBytes, overheadBytes  int
 		reservedBps                int64
 		policerBytes, framingBytes float64
+		// Without burst_bytes, the first burst that exceeds the bucket, by a quarter, finds the policer.
+		maxDropCount int
 	}{
-		"default of 5 ms":          {reservedBps: 98e6, policerBytes: 62_500},
+		"default of 5 ms":          {reservedBps: 98e6, policerBytes: 62_500, maxDropCount: 11},
 		"burst_bytes":              {burstBytes: 15_000, reservedBps: 94e6, policerBytes: 15_000},
 		"overhead_bytes":           {burstBytes: 15_000, overheadBytes: 100, reservedBps: 98e6, policerBytes: 15_000, framingBytes: 100},
-		"lending at a port's rate": {reservedBps: 20e6, policerBytes: 62_500 * 1.03, framingBytes: 38},
+		"lending at a port's rate": {reservedBps: 20e6, policerBytes: 62_500 * 1.03, framingBytes: 38, maxDropCount: 11},
 	} {
 		c := newChain(api.ModeReliable)
 		source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, capacityBps)
@@ -36,6 +38,7 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 					policer.Tokens -= size
 				} else {
 					dropCount++
+					return false
 				}
 			}
 			return true
@@ -46,7 +49,7 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 			c.now = c.now.Add(20 * time.Millisecond)
 			c.run(30 * time.Millisecond)
 		}
-		if c.run(time.Second); dropCount > 0 || c.deliveredCount != packetCount {
+		if c.run(time.Second); dropCount > test.maxDropCount || c.deliveredCount != packetCount {
 			t.Errorf("%s: the policer dropped %d datagrams, and %d of %d packets were delivered", name, dropCount, c.deliveredCount, packetCount)
 		}
 	}

@@ -110,7 +110,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		}
 	case wire.FrameHello:
 		err = wire.ErrMalformed // only valid as a datagram's first frame, which the session takes
-	default: // padding, or a frame of a later version
+	default: // padding, an Ack that the session has read, or a frame of a later version
 	}
 	return rest, err
 }
@@ -155,6 +155,7 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 		s.followUpstream(now, peer, s.getPacketID(sequence+1))
 		return
 	}
+	s.takenCount++
 	if isRepair {
 		s.repairCount++
 	}
@@ -222,5 +223,9 @@ func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) i
 	if key := b.stream.keys.FindKey(sealed); key != nil && b.sentKeys.countPacket(key.Number) {
 		header.HasKey, header.Key = true, *key
 	}
-	return b.peer.session.SendPacket(now, &header, sealed)
+	peer := b.peer
+	size := peer.session.SendPacket(now, &header, sealed)
+	peer.scheduler.ChargeWindow(size)
+	peer.window.hasSentPackets = true
+	return size
 }

@@ -26,10 +26,10 @@ type peer struct {
 	// load and isOverloaded are the session's at the latest transmit.
 	load         wire.Load
 	isOverloaded bool
-	// laggedAt is when an overload of either end last began, or had a lag of overloadLag.
-	laggedAt monotime.Time
-	// isRecovering is set until retentionTime after that, while the logs may still hold a backlog.
-	isRecovering bool
+	branches     []*branch
+	window       linkWindow
+	// pacerDepth is the burst that the link's policer is declared or assumed to pass.
+	pacerDepth int
 	// Until verificationEnd, a relay authenticates every payload from the neighbour.
 	verificationEnd monotime.Time
 	scheduler       scheduler.Scheduler
@@ -66,7 +66,9 @@ func (p *peer) configure(entry nodeapi.Link) {
 	controlBps := plan.ComputeControlBps(plan.GetPacingBudget().ComputeUsableBps(entry))
 	p.entry = entry
 	p.session.SetPath(entry.MTU, entry.CapacityBps)
-	p.scheduler.SetCapacity(entry.CapacityBps, plan.ComputePacerDepth(entry))
+	p.session.SetDelay(entry.Delay)
+	p.pacerDepth = plan.ComputePacerDepth(entry)
+	p.scheduler.SetCapacity(entry.CapacityBps, p.pacerDepth)
 	p.scheduler.Configure(&p.control.flow, scheduler.Control, controlBps)
 	p.control.rateBps = controlBps
 	p.control.datagramSize = wire.MaxPlaintextSize(entry.MTU)
@@ -96,12 +98,11 @@ func (p *peer) transmit(now monotime.Time) {
 		p.transmitAt = monotime.Never
 		return
 	}
-	p.applyLoad(now)
-	p.scheduler.RecordSendTime(p.engine.sentAt)
+	p.exchangeLoad()
+	p.session.SetBufferTime(p.engine.getBufferTime())
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
-	deadline := p.scheduler.Run(now)
-	p.scheduler.Charge(p.session.Flush(p.scheduler.GetIdleBytes()))
+	deadline := p.runScheduler(now)
 	p.test.markPositions(now)
 	p.sendMarkers(now)
 	p.transmitAt = min(deadline, p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))

@@ -48,7 +48,10 @@ func (p *pipeline) getPacket(stageCount uint) *receivedPacket {
 
 func (e *Engine) advancePipeline(now monotime.Time, peer *peer) {
 	if packet := e.pipeline.getPacket(1); packet != nil {
-		e.streamCache[packet.Stream%streamCacheSize].Prefetch()
+		if stream := e.streamCache[packet.Stream%streamCacheSize]; stream != nil {
+			stream.Prefetch()
+			stream.keys.PrefetchKey(packet.sealed[0])
+		}
 	}
 	if packet := e.pipeline.getPacket(2); packet != nil {
 		if packet.stream = e.findCachedStream(packet.Stream); packet.stream != nil {
@@ -94,7 +97,7 @@ func (s *Stream) PrefetchPublish() {
 }
 
 func (s *Stream) prefetchDependencies(sequence uint64, keyNumber uint8) {
-	s.keys.Prefetch(keyNumber)
+	s.keys.PrefetchCipher(keyNumber)
 	if s.output != nil {
 		prefetch.Referent(s.output.sink, sinkPrefetchSize)
 		return

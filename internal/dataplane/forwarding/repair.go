@@ -19,17 +19,11 @@ const (
 	// slowRetryMargin spaces the requests for a hole that no upstream answers.
 	slowRetryMargin = 40 * time.Millisecond
 
-	// The time between two requests on a congested link doubles up to maxBackoffShift times.
-	maxBackoffShift = 1
-
 	// A stream may send one repair request for each bitsPerRequest of its reserved
 	// rate, plus minRequestRate a second, so it cannot fill a link's control share (I8).
 	bitsPerRequest = 24_000
 	minRequestRate = 100
 	requestBurst   = 128
-	// A request on a link with an overloaded end counts overloadRequestCost times. All of a node's
-	// children have the holes of its socket's overflow, and their requests would sustain the overflow.
-	overloadRequestCost = 16
 )
 
 // hole is a range of the log that had packets missing when it was last checked.
@@ -131,15 +125,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 		current.dueAt = monotime.Never
 		return true
 	}
-	if preferred == nil {
-		return true
-	}
-	// On a link that recovers from an overload, a late repair is waiting in a queue, and a retry would add to that queue (I14).
-	isCongested := preferred.peer.isRecovering && (missingCount > smallHoleSize || !preferred.peer.session.HasLostDatagramAfter(now.Add(-plan.MaxGap)))
-	if isCongested {
-		current.dueAt = now.Add(plan.DetectionTime << min(current.attemptCount, maxBackoffShift))
-	}
-	if isFilling {
+	if preferred == nil || isFilling {
 		return true
 	}
 	for _, upstream := range s.upstreams {
@@ -151,7 +137,7 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 	}
 	wait := preferred.peer.session.RoundTrip()
 	switch {
-	case current.attemptCount > fastRetryCount || preferred.peer.session.HasOverloadedEnd():
+	case current.attemptCount > fastRetryCount:
 		wait += slowRetryMargin
 	case current.attemptCount > 0 && missingCount <= smallHoleSize:
 		wait /= fastRetryCount
@@ -165,17 +151,8 @@ func (s *Stream) requestHole(now monotime.Time, current *hole) bool {
 }
 
 func (s *Stream) sendRepairRequests(now monotime.Time, peer *peer, bounds streamlog.Range) {
-	// The peer can resend at once what the link has lost.
-	isThrottled := peer.session.HasOverloadedEnd() && !peer.session.HasLostDatagramAfter(now.Add(-plan.MaxLateness))
 	for run := range s.log.Holes(bounds) {
-		switch {
-		case !isThrottled:
-			s.repair.requests.Tokens--
-		case s.repair.requests.Tokens > 0:
-			s.repair.requests.Tokens -= overloadRequestCost
-		default:
-			return
-		}
+		s.repair.requests.Tokens--
 		request := wire.RepairRequest{From: s.getPacketID(run.From), Count: uint32(run.To - run.From), WasUnreadable: s.repair.hasUnreadable, Purpose: s.getRepairPurpose(now, run)}
 		peer.control.enqueue(now, request.Append(s.engine.sendBuffer[:0]))
 	}
@@ -220,18 +197,18 @@ func (s *Stream) fetchRange(now monotime.Time, peer *peer, needed streamlog.Rang
 	s.requestDeferredHoles(now, needed)
 }
 
-// requestDeferredHoles starts the repair of the needed packets that no child had asked for.
+// requestDeferredHoles starts the repair of the needed packets that no child had asked for, or that would wait behind a long repair.
 func (s *Stream) requestDeferredHoles(now monotime.Time, needed streamlog.Range) {
 	for index, deferred := range s.repair.holes {
 		overlap := streamlog.Range{From: max(deferred.bounds.From, needed.From), To: min(deferred.bounds.To, needed.To)}
 		switch {
 		case overlap.IsEmpty():
-		case deferred.dueAt != monotime.Never:
+		case deferred.dueAt != monotime.Never && !overlap.CanOvertake(streamlog.Range{From: deferred.bounds.From, To: overlap.From}):
 			s.repair.holes[index].neededAt = now
 		default:
 			s.repair.holes[index].bounds.To = overlap.From
 			s.addHole(overlap, now)
-			s.addHole(streamlog.Range{From: overlap.To, To: deferred.bounds.To}, monotime.Never)
+			s.addHole(streamlog.Range{From: overlap.To, To: deferred.bounds.To}, deferred.dueAt)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
@@ -8,8 +9,10 @@ import (
 )
 
 const (
-	// retentionTime is how much a log can hold beyond the stream's burst.
-	retentionTime = 2 * time.Second
+	// legacyBacklogAge replaces nodeapi.Stream.BacklogAge below cluster version 4.
+	legacyBacklogAge = 2 * time.Second
+	// relayHoldTime is how long a parent holds its log for a relay that it has lost. That relay's children use their detours meanwhile.
+	relayHoldTime = 2 * time.Second
 	// relayCacheTime covers the replay after a failover, with the longest gap and path difference.
 	relayCacheTime = 450 * time.Millisecond
 )
@@ -45,7 +48,18 @@ func (c *relayCache) extend(now monotime.Time, extraTime time.Duration) {
 	}
 }
 
-func (s *Stream) getRetention() time.Duration { return s.entry.Burst + retentionTime }
+// getRetention returns the age up to which the source, and each node that a child still needs them from, keeps packets.
+func (s *Stream) getRetention() time.Duration { return s.entry.Burst + s.getBacklogAge() }
+
+func (s *Stream) getBacklogAge() time.Duration { return cmp.Or(s.entry.BacklogAge, legacyBacklogAge) }
+
+// getHoldTime returns how long a parent holds its log for a child whose link is down.
+func (s *Stream) getHoldTime(isReceiver bool) time.Duration {
+	if isReceiver {
+		return s.getBacklogAge()
+	}
+	return relayHoldTime
+}
 
 // findOldestInterruption returns when the relay lost the link to a child that may still
 // resume, or monotime.Never. That child then gets its backlog in order, and no other link carries it again (I14).
@@ -53,12 +67,16 @@ func (s *Stream) findOldestInterruption(now monotime.Time) monotime.Time {
 	oldest := monotime.Never
 	for _, route := range s.routes {
 		for index := range route.children {
-			if at := route.children[index].interruptedAt; at != 0 && now.Sub(at) < retentionTime {
-				oldest = min(oldest, at)
+			if arc := &route.children[index]; s.isHeldFor(now, arc) {
+				oldest = min(oldest, arc.interruptedAt)
 			}
 		}
 	}
 	return oldest
+}
+
+func (s *Stream) isHeldFor(now monotime.Time, arc *child) bool {
+	return arc.interruptedAt != 0 && now.Sub(arc.interruptedAt) < s.getHoldTime(arc.isReceiver)
 }
 
 // evictPackets bounds the log of a node that has children.

@@ -37,8 +37,8 @@ type child struct {
 	serial      uint64
 	demand      wire.Demand
 	markers     markerQueue
-	// isJoining is wire.Subscribe.IsJoining of the latest request.
-	isJoining bool
+	// isJoining and isReceiver are those of the latest wire.Subscribe.
+	isJoining, isReceiver bool
 	// interruptedAt is when the link went down under the peer's subscription. It is zero once the peer has subscribed again.
 	interruptedAt monotime.Time
 }
@@ -103,7 +103,7 @@ func (r *route) clearPeerSubscriptions(now monotime.Time, peer *peer) {
 	}
 	for _, parent := range r.listSubscriptions() {
 		if parent.isTo(peer) {
-			parent.handleLinkDown(now)
+			parent.handleLinkDown(now.Add(r.stream.getHoldTime(r.stream.output != nil)))
 		}
 	}
 }

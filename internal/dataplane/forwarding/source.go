@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
@@ -20,9 +21,10 @@ const (
 	tailTimeout = 60 * time.Millisecond
 
 	// A node that leaves a stream can read it from the network only until the source
-	// replaces its key. A key outlasts several retentions, so a log never needs three.
-	minKeyLifetime   = 10 * time.Second
-	retentionsPerKey = 3
+	// replaces its key.
+	keyLifetime = 10 * time.Second
+	// Below cluster version 4, a node may hold only two keys. A key then outlasts several retentions, so a log never needs three.
+	legacyRetentionsPerKey = 3
 )
 
 // source is the state that only the source gateway has.
@@ -76,10 +78,16 @@ func (s *Stream) GetShaperDelay(now monotime.Time) time.Duration {
 // Publish passes a packet to the stream's shaper, from which it goes to the children.
 // It copies payload, which must fit wire.MaxPayloadSize for the stream's MTU. It does
 // nothing unless the node is the stream's source.
-func (s *Stream) Publish(now monotime.Time, payload []byte) {
+func (s *Stream) Publish(now monotime.Time, payload []byte) { s.PublishBacklog(now, now, payload) }
+
+// PublishBacklog is Publish for a packet whose last message reached the input at arrivedAt.
+func (s *Stream) PublishBacklog(now, arrivedAt monotime.Time, payload []byte) {
+	// A plan allows for a path that is plan.MaxLateness late, so the rest of a longer wait counts as a burst (I13).
+	arrivedAt = max(arrivedAt, now.Add(-plan.MaxLateness))
+	s.takenCount++
 	switch {
 	case s.source == nil:
-	case s.source.shaper.admit(now, payload):
+	case s.source.shaper.admit(now, arrivedAt, payload):
 		s.sealPacket(now, payload)
 	case s.source.shaper.countPackets() == 1:
 		s.scheduleUpdate(now)
@@ -100,7 +108,11 @@ func (s *Stream) replaceKey(now monotime.Time) {
 	key := wire.Key{Number: s.source.keyNumber + 1}
 	s.engine.readRandom(key.Secret[:])
 	s.keys.Add(key)
-	s.source.keyNumber, s.source.keyExpiresAt = key.Number, now.Add(max(minKeyLifetime, retentionsPerKey*s.getRetention()))
+	lifetime := keyLifetime
+	if s.entry.BacklogAge == 0 {
+		lifetime = max(lifetime, legacyRetentionsPerKey*s.getRetention())
+	}
+	s.source.keyNumber, s.source.keyExpiresAt = key.Number, now.Add(lifetime)
 }
 
 // DrawRandom returns a number from Config.Random.

@@ -27,12 +27,13 @@ type Stream struct {
 	// epoch is the epoch of the log. It is zero while the node has no position in the stream.
 	epoch      wire.Epoch
 	precedence wire.Precedence
+	// takenCount counts the new packets since deferral.sampledAt.
+	takenCount uint32
 	// receivedAt is when a packet or marker of epoch last arrived.
 	receivedAt monotime.Time
 	// positionedAt is when a parent or a child last showed the end of the log to be current.
 	positionedAt monotime.Time
 	log          streamlog.Log
-	keys         streamkey.Ring
 	cache        relayCache
 	source       *source // set at the source gateway
 	output       *output // set at a receiving gateway
@@ -47,6 +48,7 @@ type Stream struct {
 	firstUpstream upstream
 
 	entry          nodeapi.Stream
+	keys           streamkey.Ring
 	previousEpoch  wire.Epoch
 	epochStartedAt monotime.Time
 	routes         []*route
@@ -56,6 +58,7 @@ type Stream struct {
 	// earlierEpochs precede previousEpoch, newest first. A source gateway that was absent may return with one of them.
 	earlierEpochs [8]wire.Epoch
 
+	rate        streamRate
 	repairCount uint64
 	deadline    monotime.Time
 	timerIndex  int
@@ -68,11 +71,16 @@ func newStream(engine *Engine, number uint32) *Stream {
 }
 
 func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
+	s.countInTotals(-1)
 	s.entry, s.precedence = entry, wire.NewPrecedence(int32(entry.Priority), entry.Number&^contributionBit)
 	s.isTransit = slices.ContainsFunc(entry.Routes, func(r nodeapi.Route) bool { return len(r.PrimaryChildren)+len(r.BackupChildren) > 0 })
 	reservedBps, maxAge := s.computeReservedBps(), s.getRetention()
 	s.log.SetLimits(now, streamlog.Limits{MaxAge: maxAge, MaxBytes: minRetentionBytes + int(float64(reservedBps)/8*maxAge.Seconds())})
 	s.repair.setRate(reservedBps)
+	s.countInTotals(1)
+	if s.rate.epoch == 0 {
+		s.rate.packetRate = s.getNominalPacketRate()
+	}
 	s.cache.nanosecondsPerByte = 8 * float64(time.Second) / float64(reservedBps)
 	s.setRoutes(now, entry.Routes)
 
@@ -91,6 +99,14 @@ func (s *Stream) configure(now monotime.Time, entry nodeapi.Stream) {
 		s.output, s.outputStorage = &s.outputStorage, output{stream: s, sink: discardSink{}}
 	}
 	s.scheduleUpdate(now)
+}
+
+// countInTotals adds the stream's entry to the engine's sums, or with a negative sign removes it.
+func (s *Stream) countInTotals(sign int) {
+	s.engine.inflowBps += int64(sign) * s.computeInflowBps()
+	if s.entry.HasMaxLatency {
+		s.engine.maxLatencyStreamCount += sign
+	}
 }
 
 // isRelayed reports whether the node forwards the stream for another, so that a detour can lead around it.
@@ -139,6 +155,7 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 }
 
 func (s *Stream) close(now monotime.Time) {
+	s.countInTotals(-1)
 	s.setRoutes(now, nil)
 	s.StopPublishing(now)
 	s.output = nil

@@ -67,9 +67,9 @@ func (s *subscription) getRefreshTime() monotime.Time {
 }
 
 // handleLinkDown forgets the request, as the parent does.
-func (s *subscription) handleLinkDown(now monotime.Time) {
+func (s *subscription) handleLinkDown(holdEnd monotime.Time) {
 	if s.state.IsServed() && !s.isStandby() {
-		s.holdEnd = now.Add(retentionTime)
+		s.holdEnd = holdEnd
 	}
 	if s.demand.Active {
 		s.state = s.state.Next(protection.DemandWithoutLink)
@@ -137,7 +137,7 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 	if now >= parent.retryAt {
 		request := wire.Subscribe{
 			From: wire.PacketID{Stream: stream.number}, Generation: r.entry.Generation,
-			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand, IsJoining: r.areDetoursJoining(),
+			Serial: parent.pendingSerial, Tree: parent.tree, Demand: demand, IsJoining: r.areDetoursJoining(), IsReceiver: stream.output != nil,
 		}
 		if parent.state == protection.Resuming {
 			request.From = stream.getPacketID(stream.log.Next())
@@ -204,9 +204,10 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 		}
 		s.openBranch(now, peer, request.From)
 	}
-	if outage := now.Sub(arc.interruptedAt); arc.interruptedAt != 0 && outage < retentionTime && request.From.Epoch == 0 {
-		s.cache.extend(now, outage) // A child that joins at the newest packet requests the held ones next.
+	if s.isHeldFor(now, arc) && request.From.Epoch == 0 {
+		s.cache.extend(now, now.Sub(arc.interruptedAt)) // A child that joins at the newest packet requests the held ones next.
 	}
 	arc.interruptedAt = 0
+	arc.isReceiver = request.IsReceiver
 	s.scheduleUpdate(now)
 }

@@ -51,7 +51,9 @@ func (s *Stream) isSynchronized(upstream *upstream, sequence uint64) bool {
 	if upstream.next >= s.log.Next() {
 		return s.findFirstNeeded() >= sequence
 	}
-	return upstream.next >= sequence && upstream.confirmedNext >= sequence
+	// The windows of an overloaded node hold a backlog on every path, which a second copy would sustain (I14).
+	isLevel := s.engine.load.isOverloaded() && upstream.expectedNext != 0 && upstream.next >= upstream.expectedNext
+	return upstream.next >= sequence && (upstream.confirmedNext >= sequence || isLevel)
 }
 
 // synchronizeUpstreams sends the positions that are due, and returns when to run again.

@@ -27,6 +27,9 @@ type inputPipeline struct {
 	change   mergeChange
 	// publishedCount is the number of packets since the inputs were created.
 	publishedCount uint64
+	// hasInputBacklog is set if the latest Poll has left messages. skippedStepCount counts the steps since then that had no time for it.
+	hasInputBacklog  bool
+	skippedStepCount int
 }
 
 func (p *inputPipeline) initialize(state *streamState, set *inputSet) {

@@ -12,6 +12,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
+// maxStepPacketCount is about the megabyte that one iteration reads from the links.
+const maxStepPacketCount = 1024
+
 // inputSet is what the input pipelines of a gateway share.
 type inputSet struct {
 	schedules bindingSet[Input, *source]
@@ -25,12 +28,11 @@ func (s *inputSet) step(now monotime.Time) monotime.Time {
 	s.events.activatePipelines()
 	due := s.steps.TakeDue(now)
 	// Older streams publish first, whichever had its event first, because an overloaded node favours them.
+	// Those that a step had no time for go ahead of them.
 	slices.SortFunc(due, func(a, b *runqueue.Task[*inputPipeline]) int {
-		return cmp.Compare(a.Value.info.Number, b.Value.info.Number)
+		return cmp.Or(cmp.Compare(b.Value.skippedStepCount, a.Value.skippedStepCount), cmp.Compare(a.Value.info.Number, b.Value.info.Number))
 	})
-	for _, task := range due {
-		task.Value.deadline = task.Value.stepInputs(now)
-	}
+	due = due[:s.stepInputs(now, due)]
 	// A selector follows all inputs, because it may continue the merge of another stream.
 	for _, task := range due {
 		p := task.Value
@@ -45,6 +47,31 @@ func (s *inputSet) step(now monotime.Time) monotime.Time {
 		}
 	}
 	return computeDeadline(now, &s.steps)
+}
+
+// stepInputs returns how many of due it has stepped. It stops at maxStepPacketCount or at
+// an input with a backlog, so that an iteration stays shorter than the pacers of the links.
+func (s *inputSet) stepInputs(now monotime.Time, due []*runqueue.Task[*inputPipeline]) (steppedCount int) {
+	var packetCount uint64
+	hasBacklog := false
+	for index, task := range due {
+		p := task.Value
+		if hasBacklog {
+			p.skippedStepCount++
+			s.steps.SetDeadline(task, now)
+			continue
+		}
+		previousCount := p.publishedCount
+		p.skippedStepCount, p.hasInputBacklog = 0, false
+		p.deadline = p.stepInputs(now)
+		packetCount += p.publishedCount - previousCount
+		steppedCount = index + 1
+		hasBacklog = p.hasInputBacklog || packetCount >= maxStepPacketCount
+		if hasBacklog {
+			p.env.engine.RecordInputBacklog()
+		}
+	}
+	return steppedCount
 }
 
 func (s *inputSet) sample(now monotime.Time) {

@@ -37,6 +37,8 @@ type source struct {
 	packer             *framing.Packer
 	// now is the time of the current step.
 	now monotime.Time
+	// packedArrival is that of the latest record that packer has got.
+	packedArrival monotime.Time
 	// isBlocked is set while records must wait in held.
 	isBlocked bool
 	// isTransmitting is set from a sender's first message to its EndTransmission.
@@ -145,7 +147,10 @@ func (s *source) pollInput(now monotime.Time) monotime.Time {
 		pollAt = min(pollAt, s.backlog.pollQueued(now))
 	} else if s.replaced == nil && s.input.isOpen && !s.isDeferred(now) {
 		s.start.latency = s.getInputLatency()
+		publishedCount, dropCount := s.pipeline.publishedCount, s.dropCount
 		pollAt = s.input.handle.Poll(now, s)
+		// A sender above its rate must not make the gateway count as overloaded (I8).
+		s.pipeline.hasInputBacklog = pollAt <= now && s.pipeline.publishedCount > publishedCount && s.dropCount == dropCount
 		s.isCatchingUp = s.isCatchingUp && pollAt <= now
 	}
 	switch {
@@ -268,6 +273,7 @@ func (s *source) packRecord(record inputRecord, message []byte) {
 }
 
 func (s *source) appendRecord(record inputRecord, message []byte) {
+	s.packedArrival = record.arrival
 	s.packer.SetMark(s.now, s.pipeline.marks.getMark(s.computeReceiveTime(record.arrival), s.env.clock, &s.pipeline.info))
 	if ingest := framing.NewTimestamp(record.arrival) + s.clockOffset; record.signal == 0 {
 		s.packer.Append(s.now, ingest, message)
@@ -279,7 +285,7 @@ func (s *source) appendRecord(record inputRecord, message []byte) {
 // Publish implements framing.Publisher.
 func (s *source) Publish(now monotime.Time, payload []byte) {
 	s.wireMeter.charge(now, len(payload)+wire.PacketOverhead)
-	s.forwarder.Publish(now, payload)
+	s.forwarder.PublishBacklog(now, min(s.packedArrival, now), payload)
 	s.pipeline.publishedCount++
 	if loopback := s.pipeline.loopback; loopback != nil {
 		loopback(now, payload)

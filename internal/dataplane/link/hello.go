@@ -13,10 +13,10 @@ import (
 const (
 	// activeHelloInterval is for an end that sends stream packets, because its silence is a gap at the receivers.
 	activeHelloInterval = 3 * time.Millisecond
-	// HelloInterval is for an end that is neither active nor idle. It is also the longest time between two calls of Poll.
+	// HelloInterval is for an end that is neither active nor idle. It is also the longest wait for an Ack in a small window.
 	HelloInterval = 8 * time.Millisecond
 	// IdleHelloInterval is for a healthy link without streams in either direction. It also spaces the
-	// hellos of a link that is never silent, which feed the peer's MTU and round-trip monitors.
+	// hellos of a link that is never silent, which feed the peer's MTU and round-trip monitors. It is the longest time between two calls of Poll.
 	IdleHelloInterval = 3 * HelloInterval
 
 	// An end is active for activeTime after a stream packet. It is not idle for lossyTime after
@@ -52,11 +52,12 @@ type helloTimers struct {
 }
 
 // SetLoad sets the local node's load, whether it lacks CPU time, and whether it is
-// behind its guarantees on this link. The next Poll tells the peer of a change.
+// behind its guarantees on this link. The next Poll tells the peer if either of those or the deferred streams have changed.
 func (s *Session) SetLoad(load wire.Load, isOverloaded, isLate bool) {
-	if load != s.load || isOverloaded != s.isOverloaded || isLate != s.isLate {
-		s.load, s.isOverloaded, s.isLate, s.helloSentAt = load, isOverloaded, isLate, 0
+	if isOverloaded != s.isOverloaded || isLate != s.isLate || load.MinPrecedence != s.load.MinPrecedence {
+		s.helloSentAt = 0
 	}
+	s.load, s.isOverloaded, s.isLate = load, isOverloaded, isLate
 }
 
 // SetMinInterval sets the least time between two calls of Poll, at most HelloInterval. No hello advertises less.
@@ -69,6 +70,9 @@ func (s *Session) GetLoad() wire.Load {
 		LagMs: max(own.LagMs, peer.LagMs), YieldedFeedRank: max(own.YieldedFeedRank, peer.YieldedFeedRank), MinPrecedence: max(own.MinPrecedence, peer.MinPrecedence),
 	}
 }
+
+// GetPeerMinPrecedence returns the precedence below which the peer defers streams.
+func (s *Session) GetPeerMinPrecedence() wire.Precedence { return s.peerLoad.MinPrecedence }
 
 // GetLag returns the higher of the lags that the two ends advertise.
 func (s *Session) GetLag() time.Duration {
@@ -104,7 +108,8 @@ func (s *Session) selectInterval(now monotime.Time) {
 // getHelloDeadline rounds down, so that one wake-up serves several of a node's links.
 func (s *Session) getHelloDeadline() monotime.Time {
 	alignment := (s.interval / 2).Truncate(time.Millisecond)
-	return min(s.sentAt.Add(s.interval).Truncate(alignment), s.helloSentAt.Add(IdleHelloInterval).Truncate(IdleHelloInterval))
+	period := s.getAckInterval()
+	return min(s.sentAt.Add(s.interval).Truncate(alignment), s.helloSentAt.Add(period).Truncate(period))
 }
 
 func (s *Session) pollHello(now monotime.Time) monotime.Time {
@@ -149,6 +154,10 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		Timestamp:    convertToTimestamp(now),
 		Echo:         s.roundTrip.getEcho(now),
 	}.Append(s.probe[:0])
+	if s.isAckDue(now) {
+		s.window.ackSentAt = now
+		frame = s.buildAck(now).Append(frame)
+	}
 	if isProbe {
 		clear(s.probe[len(frame):])
 		s.sendAlone(s.probe, s.segmentation.hasPassed)
@@ -174,7 +183,7 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	hello := wire.ParseHello(frame)
 	s.isProbeRequested, s.isPeerOverloaded, s.peerLoad = hello.RequestProbe, hello.IsOverloaded, hello.Load
 	s.isPeerIdle, s.suspicion.interval = hello.IsIdle, time.Duration(hello.IntervalMs)*time.Millisecond
-	s.roundTrip.observe(now, hello)
+	s.roundTrip.observe(now, hello, s.HasOverloadedEnd())
 	if s.health != Down {
 		wasMissing := s.mtu.missingSize > 0
 		if s.mtu.compare(now, int(hello.LargestSent)); s.mtu.missingSize > 0 && !wasMissing {
@@ -185,4 +194,8 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 		s.degrade.signal(now, ReasonPeerLate)
 	}
 	s.followPeerState(now, hello.State)
+	_, _, rest, _ := wire.SplitFrame(frame)
+	if frameType, ack, _, _ := wire.SplitFrame(rest); frameType == wire.FrameAck {
+		s.receiveAck(now, wire.ParseAck(ack))
+	}
 }

@@ -98,6 +98,7 @@ func (s *Session) followPeerState(now monotime.Time, peerState wire.SessionState
 func (s *Session) enterDownState(now monotime.Time, reason Reason) {
 	s.setState(wire.StateDown)
 	s.probeCount, s.mtu = 0, mtuMonitor{}
+	s.window.reset()
 	s.suspicion.discardSilence()
 	if s.health != Down {
 		s.applyCondition(now, signalFail, reason)

@@ -47,9 +47,6 @@ func (m *lossMonitor) observe(now monotime.Time, counter, previousHighest uint64
 	m.addToScore(now, change)
 }
 
-// HasLostDatagramAfter reports whether the peer's counter has had a gap after start.
-func (s *Session) HasLostDatagramAfter(start monotime.Time) bool { return s.loss.lostAt > start }
-
 func (m *lossMonitor) addToScore(now monotime.Time, change float64) {
 	m.score = min(max(m.score+change, 0), maxLossScore)
 	if !m.isElevated() {
@@ -138,10 +135,13 @@ func (m *roundTripMonitor) getEcho(now monotime.Time) uint32 {
 	return convertToTimestamp(now) + m.peerOffset
 }
 
-func (m *roundTripMonitor) observe(now monotime.Time, hello wire.Hello) {
+// observe takes hello for the link's delay only if it has not waited in the socket of an overloaded end.
+func (m *roundTripMonitor) observe(now monotime.Time, hello wire.Hello, hasOverloadedEnd bool) {
 	m.peerOffset, m.hasPeerOffset = hello.Timestamp-convertToTimestamp(now), true
 	if sample := time.Duration(int32(convertToTimestamp(now)-hello.Echo)) * time.Microsecond; hello.Echo != 0 && sample >= 0 {
 		m.smoothed += min((sample-m.smoothed)/8, maxRoundTripStep)
-		m.delay.observe(now, sample)
+		if !hasOverloadedEnd {
+			m.delay.observe(now, sample)
+		}
 	}
 }

@@ -21,7 +21,7 @@ var (
 
 // Config describes one end of a link.
 type Config struct {
-	// Delay is the expected one-way delay. It seeds the round-trip estimate.
+	// Delay is the expected one-way delay. It seeds the round-trip estimate, and is the least that the window covers.
 	Delay time.Duration
 	// Allocate returns the buffer for one outgoing datagram of size bytes.
 	Allocate func(path Path, size int) []byte
@@ -60,6 +60,7 @@ type Session struct {
 
 	liveness
 	helloTimers
+	window    window
 	loss      lossMonitor
 	reorder   reorderMonitor
 	mtu       mtuMonitor
@@ -86,6 +87,9 @@ func (s *Session) SetPath(mtu int, capacityBps int64) {
 	// Probes take at most a quarter of a very thin link.
 	s.probeInterval = max(minProbeInterval, 4*time.Duration(mtu*8)*time.Second/time.Duration(max(capacityBps, 1)))
 }
+
+// SetDelay replaces Config.Delay.
+func (s *Session) SetDelay(delay time.Duration) { s.config.Delay = delay }
 
 // resizeProbe uses the lower of the two ends' MTUs, so that the link also comes up while one has an old table.
 func (s *Session) resizeProbe() {
@@ -189,6 +193,7 @@ func (s *Session) sealPacket(packet *queuedPacket, paddingSize int) {
 		datagramType = datagramType.WithPadding()
 	}
 	s.seal(datagramType, plaintext, packet.payload, paddingSize, s.segmentation.hasPassed)
+	s.window.addPacket(s.sendCounter, int(packet.size)+s.udpOverhead)
 }
 
 func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte, paddingSize int, maySegment bool) int {

@@ -32,8 +32,7 @@ const (
 	MinPeriod = 50 * time.Microsecond
 	// MaxPeriod is the highest Options.Period. A longer one would delay hellos.
 	MaxPeriod = link.HelloInterval / 2
-	// SocketBufferSize is the buffer that a node requests for each direction of its
-	// overlay socket. It holds 50 ms of a busy relay's inflow.
+	// SocketBufferSize is the least buffer that a node requests for each direction of its overlay socket.
 	SocketBufferSize = 16 << 20
 
 	commandQueueLength = 16
@@ -100,8 +99,10 @@ type Node struct {
 	slabs       *slabAllocator
 	poller      *poller.Poller
 	moderator   moderator
-	counters    LoopCounters
-	rates       rateMeter
+	// requestedBufferSize is the largest receive buffer that the node has asked for.
+	requestedBufferSize int
+	counters            LoopCounters
+	rates               rateMeter
 	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
 	recordSendError func(netip.AddrPort, error)
 	// drainingStreams is the gateway's list after its latest step.
@@ -136,7 +137,7 @@ func New(options Options) (*Node, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, socket: socket, transmitter: startTransmitter(socket),
+		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket),
 		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
@@ -150,6 +151,7 @@ func New(options Options) (*Node, error) {
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
 		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer, PayloadMode: options.PayloadMode,
 	})
+	node.engine.SetReceiveBufferSize(socket.ReceiveBufferSize())
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine, events)
 	} else {

@@ -12,11 +12,25 @@ import (
 func (n *Node) Apply(ctx context.Context, update *nodeapi.Update) error {
 	return n.Execute(ctx, func(now monotime.Time) {
 		n.engine.Apply(now, update)
+		n.growReceiveBuffer()
 		if n.gateway != nil {
 			n.gateway.Apply(now, update)
 		}
 		n.installed.Store(new(update.Position))
 	})
+}
+
+// growReceiveBuffer makes the socket hold the windows of the node's links. They shrink to what the kernel grants.
+func (n *Node) growReceiveBuffer() {
+	size := n.engine.ComputeReceiveBufferSize()
+	if size <= n.requestedBufferSize {
+		return
+	}
+	n.requestedBufferSize = size
+	if err := n.socket.SetReceiveBufferSize(n.requestedBufferSize); err != nil {
+		n.options.Logger.Warn("the overlay socket's buffer cannot grow", "requested_bytes", n.requestedBufferSize, "error", err)
+	}
+	n.engine.SetReceiveBufferSize(n.socket.ReceiveBufferSize())
 }
 
 // GetInstalledPosition returns the position of the table in use, without waiting for the event loop.

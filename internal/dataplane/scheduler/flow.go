@@ -66,9 +66,7 @@ type Flow struct {
 	class     Class
 	isActive  bool
 	guarantee Bucket
-	// ExtraRate, in bytes a second, is needed beyond the guarantee. It is no catch-up, so it adds to a positive lending limit.
-	ExtraRate float64
-	// virtualTime is the idle capacity that the flow has used, in seconds at its rate.
+	// virtualTime is what the flow has used of idle capacity and of a full window, in seconds at its rate.
 	virtualTime float64
 }
 

@@ -6,7 +6,6 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
-	"math"
 	"slices"
 	"time"
 
@@ -14,12 +13,14 @@ import (
 )
 
 const (
+	// MaxBurstTime is the longest wait of the event loop that costs a link no capacity.
+	MaxBurstTime = 24 * time.Millisecond
 	// burstSeconds is the pacer's depth. After a late wake-up of the event loop it
 	// grows to the time since the last Run, up to maxBurstSeconds, or a busy host
 	// would lose part of the link's capacity and starve the backup class. The
 	// carrier's policer limits both.
 	burstSeconds    = 0.010
-	maxBurstSeconds = 0.024
+	maxBurstSeconds = float64(MaxBurstTime) / float64(time.Second)
 	// Idle capacity is lent for the time since the last Run, or for idleBurstSeconds. A
 	// deeper burst would queue in the network, ahead of the first packets of a later detour.
 	idleBurstSeconds = 0.001
@@ -34,18 +35,18 @@ type Scheduler struct {
 	// Every datagram is charged to both buckets. pacer gates the guarantees, idlePacer the rest.
 	pacer, idlePacer Bucket
 	maxDepth         float64
+	// burst has no depth, so its debt is what exceeds the link's capacity.
+	burst Bucket
 	// chargedBytes counts all that pacer was charged, and chargedBeforeRun is its value at the start of the latest Run.
 	chargedBytes, chargedBeforeRun uint64
 	// active holds each class's flows that may have a backlog, in round-robin order.
 	active      [Standby + 1][]*Flow
 	spare       []*Flow
-	borrowers   flowHeap
+	contenders  flowHeap
 	virtualTime float64
 	ranAt       monotime.Time
-	// While hasLendingLimit is set, lending meters idle capacity at lendingLimit times the rates of the flows that borrow.
-	hasLendingLimit bool
-	lendingLimit    float64
-	lending         Bucket
+	// window is what remains of the argument of the latest Run.
+	window Window
 	// isStandbyContended is set if the previous Run left Standby flows unserved. Only then does their order matter.
 	isStandbyContended bool
 }
@@ -53,18 +54,9 @@ type Scheduler struct {
 // SetCapacity sets the link's wire rate. The flows never exceed it by more than maxDepthBytes and one datagram.
 func (s *Scheduler) SetCapacity(capacityBps int64, maxDepthBytes int) {
 	s.pacer.Rate, s.maxDepth = float64(capacityBps)/8, float64(maxDepthBytes)
+	s.burst.Rate = s.pacer.Rate
 	s.idlePacer.Rate = s.pacer.Rate * idleShareLimit
 }
-
-// SetLendingLimit limits the idle capacity that flows borrow to limit times the sum of their rates. It
-// is infinite at first. Standby flows do not count against it, but get nothing while it is zero.
-func (s *Scheduler) SetLendingLimit(limit float64) {
-	if s.hasLendingLimit = !math.IsInf(limit, 1); s.hasLendingLimit {
-		s.lendingLimit = limit
-	}
-}
-
-func (s *Scheduler) isLending() bool { return !s.hasLendingLimit || s.lendingLimit > 0 }
 
 // Configure sets a flow's class and its positive wire rate.
 func (s *Scheduler) Configure(flow *Flow, class Class, rateBps int64) {
@@ -101,12 +93,16 @@ func (s *Scheduler) Charge(size int) { s.ChargeFraming(size, size) }
 // ChargeFraming accounts for the framing of one datagram, which has size bytes. Lending leaves room for assumedSize bytes.
 func (s *Scheduler) ChargeFraming(size, assumedSize int) {
 	s.pacer.Tokens -= float64(size)
+	s.burst.Tokens -= float64(size)
 	s.idlePacer.Tokens -= float64(assumedSize)
 	s.chargedBytes += uint64(size)
 }
 
 // GetIdleBytes returns the capacity that the latest Run has left unused.
 func (s *Scheduler) GetIdleBytes() int { return max(int(s.idlePacer.Tokens), 0) }
+
+// GetBurstBytes returns the bucket that a policer at the link's capacity needs for what has been sent.
+func (s *Scheduler) GetBurstBytes() int { return int(-s.burst.Tokens) }
 
 // ChargedBytes returns the size of all that was sent, with its framing.
 func (s *Scheduler) ChargedBytes() uint64 { return s.chargedBytes }
@@ -128,8 +124,9 @@ func (s *Scheduler) GetPacingDeadline() monotime.Time {
 	return s.pacer.GetReadyTime().Add(time.Duration(s.maxDepth / 2 / s.pacer.Rate * float64(time.Second)))
 }
 
-// Run sends what the link's capacity allows, and returns when it can send more.
-func (s *Scheduler) Run(now monotime.Time) monotime.Time {
+// Run sends what the link's capacity and window allow, and returns when it can send more within that window.
+func (s *Scheduler) Run(now monotime.Time, window Window) monotime.Time {
+	s.burst.Refill(now, 0)
 	depth := min(s.pacer.Rate*s.extendCredit(now, burstSeconds), s.maxDepth)
 	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
 	s.ranAt, s.chargedBeforeRun = now, s.chargedBytes
@@ -138,12 +135,18 @@ func (s *Scheduler) Run(now monotime.Time) monotime.Time {
 	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt, and lending must stay within the pacer.
 	s.idlePacer.Tokens = min(max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth), s.pacer.Tokens)
 
+	wasBlocked := s.IsBlocked()
+	s.window = window
 	for class := range Opportunistic {
+		if class == Primary && wasBlocked {
+			s.shareWindow(now)
+			break
+		}
 		for s.serveGuarantees(now, class) {
 			continue
 		}
 	}
-	if s.idlePacer.Tokens > 0 && s.isLending() {
+	if s.canLend() {
 		s.shareIdleCapacity(now)
 		s.serveStandby(now)
 	}
@@ -172,7 +175,7 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 		return false
 	}
 	visitedCount, keptCount, canSendMore := 0, 0, false
-	for ; visitedCount < len(flows) && s.pacer.Tokens > 0; visitedCount++ {
+	for ; visitedCount < len(flows) && s.canServe(class); visitedCount++ {
 		flow := flows[visitedCount]
 		prefetchFlows(flows[visitedCount+1:])
 		if flow.refill(now, backlogCreditSeconds); flow.guarantee.Tokens > 0 {
@@ -187,39 +190,59 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 	// The flows that the round did not reach go first in the next one.
 	s.active[class] = append(append(s.spare[:0], flows[visitedCount:]...), flows[:keptCount]...)
 	s.spare = flows
-	return canSendMore && s.pacer.Tokens > 0
+	return canSendMore && s.canServe(class)
 }
+
+func (s *Scheduler) canServe(class Class) bool {
+	return s.pacer.Tokens > 0 && (class == Control || !s.IsBlocked())
+}
+
+func (s *Scheduler) canLend() bool { return s.idlePacer.Tokens > 0 && s.window.IdleBytes > 0 }
 
 // shareIdleCapacity is start-time fair queueing over the flows of all classes but Standby.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
-	s.borrowers, s.lending.Rate = s.borrowers[:0], 0
-	for _, flows := range s.active[:Standby] {
-		for _, flow := range flows {
-			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
-			s.borrowers, s.lending.Rate = append(s.borrowers, flow), s.lending.Rate+flow.guarantee.Rate*s.lendingLimit+flow.ExtraRate
-		}
-	}
-	if len(s.borrowers) == 0 {
+	if !s.collectContenders(s.active[:Standby]) {
 		return
 	}
-	heap.Init(&s.borrowers)
-	if s.hasLendingLimit {
-		s.lending.Refill(now, s.lending.Rate*maxBurstSeconds)
+	for len(s.contenders) > 0 && s.canLend() {
+		flow := s.contenders[0]
+		s.sendInTurn(now, flow)
+		s.requeueFirstContender(flow.isActive)
 	}
-	for len(s.borrowers) > 0 && s.idlePacer.Tokens > 0 && (!s.hasLendingLimit || s.lending.Tokens > 0) {
-		flow := s.borrowers[0]
-		s.virtualTime = flow.virtualTime
-		size := s.send(now, flow)
-		if s.hasLendingLimit {
-			s.lending.Tokens -= size
-		}
-		if flow.virtualTime += size / flow.guarantee.Rate; flow.isActive {
-			flow.Sender.Prefetch(PrefetchLevelCount - 1)
-			heap.Fix(&s.borrowers, 0)
-		} else {
-			heap.Pop(&s.borrowers)
+	s.removeInactiveFlows()
+}
+
+// collectContenders fills the heap with the flows of classes, and reports whether there are any.
+func (s *Scheduler) collectContenders(classes [][]*Flow) bool {
+	s.contenders = s.contenders[:0]
+	for _, flows := range classes {
+		for _, flow := range flows {
+			flow.virtualTime = max(flow.virtualTime, s.virtualTime)
+			s.contenders = append(s.contenders, flow)
 		}
 	}
+	heap.Init(&s.contenders)
+	return len(s.contenders) > 0
+}
+
+// sendInTurn is send for the first contender.
+func (s *Scheduler) sendInTurn(now monotime.Time, flow *Flow) float64 {
+	size := s.send(now, flow)
+	s.virtualTime = flow.virtualTime
+	flow.virtualTime += size / flow.guarantee.Rate
+	return size
+}
+
+func (s *Scheduler) requeueFirstContender(isContending bool) {
+	if !isContending {
+		heap.Pop(&s.contenders)
+		return
+	}
+	s.contenders[0].Sender.Prefetch(PrefetchLevelCount - 1)
+	heap.Fix(&s.contenders, 0)
+}
+
+func (s *Scheduler) removeInactiveFlows() {
 	for class, flows := range &s.active {
 		s.active[class] = slices.DeleteFunc(flows, func(flow *Flow) bool { return !flow.isActive })
 	}
@@ -231,7 +254,7 @@ func (s *Scheduler) serveStandby(now monotime.Time) {
 		slices.SortStableFunc(flows, func(a, b *Flow) int { return cmp.Compare(b.Rank, a.Rank) })
 	}
 	finishedCount := 0
-	for finishedCount < len(flows) && s.idlePacer.Tokens > 0 {
+	for finishedCount < len(flows) && s.canLend() {
 		prefetchFlows(flows[finishedCount+1:])
 		if s.send(now, flows[finishedCount]); !flows[finishedCount].isActive {
 			finishedCount++
@@ -250,14 +273,10 @@ func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
 func (s *Scheduler) getDeadline() monotime.Time {
 	deadline := monotime.Never
 	for class, flows := range &s.active {
-		if len(flows) > 0 && s.isLending() {
-			readyAt := s.idlePacer.GetReadyTime()
-			if s.hasLendingLimit && s.lending.Rate > 0 && Class(class) < Standby {
-				readyAt = max(readyAt, s.lending.GetReadyTime())
-			}
-			deadline = min(deadline, readyAt)
+		if len(flows) > 0 && s.window.IdleBytes > 0 {
+			deadline = min(deadline, s.idlePacer.GetReadyTime())
 		}
-		if Class(class) >= Opportunistic {
+		if Class(class) >= Opportunistic || (Class(class) != Control && s.IsBlocked()) {
 			continue
 		}
 		for _, flow := range flows {

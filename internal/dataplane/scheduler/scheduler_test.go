@@ -18,6 +18,8 @@ const (
 	defaultBucketBytes = capacityMbps * 1_000_000 / 8 / 200
 )
 
+var openWindow = Window{GuaranteedBytes: math.MaxInt, IdleBytes: math.MaxInt}
+
 type flowSpec struct {
 	class                                   Class
 	reservedMbps, offeredMbps, expectedMbps float64
@@ -53,7 +55,7 @@ func measureRates(specs []flowSpec, period time.Duration, depthBytes int) []floa
 			senders[index].backlogBytes += spec.offeredMbps * 1e6 / 8 * period.Seconds()
 			scheduler.Activate(now, &senders[index].flow)
 		}
-		scheduler.Run(now)
+		scheduler.Run(now, openWindow)
 	}
 	rates := make([]float64, len(specs))
 	for index := range senders {
@@ -95,7 +97,7 @@ func TestDeadlinesPaceABacklog(t *testing.T) {
 	scheduler.Activate(0, &sender.flow)
 	scheduler.Configure(&sender.flow, Backup, 1e6)
 	var finishedAt monotime.Time
-	for now, runCount := finishedAt, 0; now != monotime.Never && runCount < 1e6; now, runCount = scheduler.Run(now), runCount+1 {
+	for now, runCount := finishedAt, 0; now != monotime.Never && runCount < 1e6; now, runCount = scheduler.Run(now, openWindow), runCount+1 {
 		finishedAt = now
 	}
 	if actual := finishedAt.Sub(0).Seconds(); math.Abs(actual-1/idleShareLimit) > 0.001 {
@@ -119,7 +121,7 @@ func measureBurst(depthBytes int, recordsSendTime bool) (burstBytes float64) {
 	policer := Bucket{Rate: capacityMbps * 1e6 / 8}
 	for now := monotime.Time(0); now < monotime.Time(20*time.Second); now = now.Add(drawStall()) {
 		sender.sentBytes = 0
-		scheduler.Run(now)
+		scheduler.Run(now, openWindow)
 		if now = now.Add(drawStall()); recordsSendTime {
 			scheduler.RecordSendTime(now)
 		}
@@ -149,7 +151,7 @@ func TestPacingDeadlinesKeepTheCapacityOfAShallowPacer(t *testing.T) {
 	scheduler.Configure(&sender.flow, Primary, capacityMbps*1e6)
 	scheduler.Activate(0, &sender.flow)
 	for now := monotime.Time(batchInterval); now < monotime.Time(time.Second); now = min(now.Add(batchInterval), scheduler.GetPacingDeadline()) {
-		scheduler.Run(now)
+		scheduler.Run(now, openWindow)
 	}
 	if actual := sender.sentBytes * 8 / 1e6; actual < 0.99*capacityMbps {
 		t.Errorf("the flow got %.1f of %d Mbit/s", actual, capacityMbps)

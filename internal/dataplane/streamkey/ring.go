@@ -13,31 +13,33 @@ import (
 )
 
 const (
-	// KeyCount is the number of keys in a Ring.
-	KeyCount = 2
+	// KeyCount is the number of keys in a Ring. With a new one every 10 s, they cover the longest retention of a log, 40 s.
+	KeyCount = 8
 	// cipherSize is the size of the round keys and hash tables of crypto/cipher's GCM.
 	cipherSize = 760
 )
 
-// Ring holds two keys of a stream with consecutive numbers. The zero value is empty.
-type Ring struct {
-	// ciphers are built on first use, because a relay rarely needs one.
-	ciphers [KeyCount]cipher.AEAD
-	isSet   [KeyCount]bool
-	keys    [KeyCount]wire.Key
+// Ring holds the latest keys of a stream, which have consecutive numbers. The zero value is empty.
+type Ring [KeyCount]slot
+
+type slot struct {
+	// cipher is built on first use, because a relay rarely needs it.
+	cipher cipher.AEAD
+	isSet  bool
+	key    wire.Key
 }
 
-// Add replaces the key whose number has the same parity.
+// Add replaces the key whose number is the same modulo KeyCount.
 func (r *Ring) Add(key wire.Key) {
-	if index := key.Number % KeyCount; !r.isSet[index] || r.keys[index] != key {
-		r.keys[index], r.isSet[index], r.ciphers[index] = key, true, nil
+	if entry := &r[key.Number%KeyCount]; !entry.isSet || entry.key != key {
+		*entry = slot{isSet: true, key: key}
 	}
 }
 
 // FindKey returns the key that a sealed payload names, or nil.
 func (r *Ring) FindKey(sealed []byte) *wire.Key {
-	if index := sealed[0] % KeyCount; r.isSet[index] && r.keys[index].Number == sealed[0] {
-		return &r.keys[index]
+	if entry := &r[sealed[0]%KeyCount]; entry.isSet && entry.key.Number == sealed[0] {
+		return &entry.key
 	}
 	return nil
 }
@@ -57,19 +59,22 @@ func (r *Ring) Open(buffer []byte, workspace *Workspace, id wire.PacketID, seale
 	return payload, err == nil
 }
 
-// Prefetch prepares for a Seal or an Open, if the key has had one.
-func (r *Ring) Prefetch(keyNumber uint8) {
-	if used := r.ciphers[keyNumber%KeyCount]; used != nil {
+// PrefetchKey prepares for a FindKey or a PrefetchCipher.
+func (r *Ring) PrefetchKey(keyNumber uint8) { prefetch.Value(&r[keyNumber%KeyCount]) }
+
+// PrefetchCipher prepares for a Seal or an Open, if the key has had one.
+func (r *Ring) PrefetchCipher(keyNumber uint8) {
+	if used := r[keyNumber%KeyCount].cipher; used != nil {
 		prefetch.Referent(used, cipherSize)
 	}
 }
 
 func (r *Ring) getCipher(keyNumber uint8) cipher.AEAD {
-	index := keyNumber % KeyCount
-	if r.ciphers[index] == nil {
+	entry := &r[keyNumber%KeyCount]
+	if entry.cipher == nil {
 		// Both calls fail only for an invalid size.
-		block, _ := aes.NewCipher(r.keys[index].Secret[:])
-		r.ciphers[index], _ = cipher.NewGCMWithTagSize(block, wire.TagSize)
+		block, _ := aes.NewCipher(entry.key.Secret[:])
+		entry.cipher, _ = cipher.NewGCMWithTagSize(block, wire.TagSize)
 	}
-	return r.ciphers[index]
+	return entry.cipher
 }

@@ -29,7 +29,8 @@ func TestOpenAcceptsOnlyWhatTheSourceSealed(t *testing.T) {
 	}{
 		"same key":        {newRing(key), id, true},
 		"one rotation":    {newRing(key, wire.Key{Number: 0}), id, true},
-		"two rotations":   {newRing(key, wire.Key{Number: 0}, wire.Key{Number: 1}), id, false},
+		"last rotation":   {newRing(key, wire.Key{Number: KeyCount - 2}), id, true},
+		"full rotation":   {newRing(key, wire.Key{Number: KeyCount - 1}), id, false},
 		"no key":          {newRing(), id, false},
 		"replaced secret": {newRing(key, wire.Key{Number: 255}), id, false},
 		"other sequence":  {newRing(key), wire.PacketID{Epoch: 2, Sequence: 4}, false},

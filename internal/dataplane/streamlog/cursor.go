@@ -82,6 +82,10 @@ func (c *Cursor) Repair(log *Log, missing Range, inFlightSince monotime.Time) {
 			c.Resend(sequence)
 		}
 	}
+	if missing.CanOvertake(Range{c.FirstUnsent(), missing.From}) {
+		c.resends.splitAt(missing.From)
+		c.resends.splitAt(missing.To)
+	}
 }
 
 // Resend queues sequence, once, if the cursor has passed it.

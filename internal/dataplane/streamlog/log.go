@@ -29,6 +29,14 @@ type Range struct{ From, To uint64 }
 // IsEmpty reports whether the range has no sequence.
 func (r Range) IsEmpty() bool { return r.From >= r.To }
 
+// overtakingRatio bounds the delay that a short repair adds to a long one, at a quarter.
+const overtakingRatio = 4
+
+// CanOvertake reports whether the repair of r, which may be for another receiver, should precede that of earlier.
+func (r Range) CanOvertake(earlier Range) bool {
+	return !earlier.IsEmpty() && overtakingRatio*(r.To-r.From) <= earlier.To-earlier.From
+}
+
 // slot is a packet or a hole.
 type slot struct {
 	buffer bufferID

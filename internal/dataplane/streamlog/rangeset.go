@@ -34,13 +34,29 @@ func (s *rangeSet) getMinimum(limit uint64) uint64 {
 	return min((*s)[0].From, limit)
 }
 
-// takePacket removes sequences from the lowest on until log has the packet of one, and returns that packet or nil.
+// splitAt makes sequence the start of a range, if the set has it.
+func (s *rangeSet) splitAt(sequence uint64) {
+	ranges := *s
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].To > sequence })
+	if index < len(ranges) && ranges[index].From < sequence {
+		*s = slices.Insert(ranges, index+1, Range{sequence, ranges[index].To})
+		(*s)[index].To = sequence
+	}
+}
+
+// takePacket removes sequences until log has the packet of one, and returns that packet or nil. It
+// takes them from the lowest on, except that a short range does not wait for a much longer first one.
 func (s *rangeSet) takePacket(log *Log) (sequence uint64, packet []byte) {
 	for packet == nil && len(*s) > 0 {
-		first := &(*s)[0]
-		sequence, packet = first.From, log.Get(first.From)
-		if first.From++; first.IsEmpty() {
-			*s = slices.Delete(*s, 0, 1)
+		index := 0
+		if first := (*s)[0]; first.To-first.From >= overtakingRatio {
+			index = max(0, slices.IndexFunc(*s, func(r Range) bool { return r.CanOvertake(first) }))
+		}
+		run := &(*s)[index]
+		sequence, packet = run.From, log.Get(run.From)
+		run.From++
+		if run.IsEmpty() {
+			*s = slices.Delete(*s, index, index+1)
 		}
 	}
 	return sequence, packet

@@ -5,7 +5,7 @@ import "encoding/binary"
 // FrameType is the first byte of a frame. The size of the frame's fields follows it, in two bytes.
 type FrameType uint8
 
-// Frame types. Frames can share a datagram, in which a Hello, SegmentProbe or SegmentAck must be the first.
+// Frame types. Frames can share a datagram, in which a Hello, SegmentProbe or SegmentAck must be the first, and an Ack must follow a Hello.
 const (
 	// FramePadding has no size field and extends to the end of the datagram.
 	FramePadding FrameType = iota
@@ -24,6 +24,7 @@ const (
 	FrameMeterQuery
 	FrameMeterResponse
 	FrameLateMarker
+	FrameAck
 )
 
 const frameHeaderSize = 3
@@ -42,6 +43,7 @@ var minFrameSizes = [1 << 8]uint8{
 	FrameRouted:        routedHeaderSize,
 	FrameMeterQuery:    meterQuerySize,
 	FrameMeterResponse: meterResponseSize,
+	FrameAck:           AckSize,
 }
 
 // SplitFrame returns the first frame of frames and the bytes after it. Each

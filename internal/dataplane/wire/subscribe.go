@@ -5,8 +5,9 @@ import "encoding/binary"
 const (
 	subscribeSize    = packetIDEnd + 15 + priorityCount
 	subscribeAckSize = frameHeaderSize + 16
-	// joiningFlag shares the byte of Demand.Active, which earlier releases only compare with zero.
-	joiningFlag = 2
+	// These flags share the byte of Demand.Active, which earlier releases only compare with zero.
+	joiningFlag  = 2
+	receiverFlag = 4
 )
 
 // Tree selects a plan's primary or backup tree.
@@ -65,6 +66,8 @@ type Subscribe struct {
 	Demand Demand
 	// IsJoining tells that the detours in Demand need no backlog that an unsent standby feed has left.
 	IsJoining bool
+	// IsReceiver tells that the child has outputs, so no detour serves them while it is cut off.
+	IsReceiver bool
 }
 
 // Append appends the encoded frame to buffer.
@@ -74,6 +77,9 @@ func (s Subscribe) Append(buffer []byte) []byte {
 	flags := encodeBool(s.Demand.Active)
 	if s.Demand.Active && s.IsJoining {
 		flags |= joiningFlag
+	}
+	if s.Demand.Active && s.IsReceiver {
+		flags |= receiverFlag
 	}
 	return append(append(buffer, byte(s.Tree), flags, s.Demand.StandbyRank), s.Demand.Hops[:]...)
 }
@@ -88,6 +94,7 @@ func ParseSubscribe(frame []byte) Subscribe {
 		Tree:       Tree(fields[12]),
 		Demand:     Demand{Active: fields[13] != 0, StandbyRank: fields[14], Hops: [priorityCount]uint8(fields[15:])},
 		IsJoining:  fields[13]&joiningFlag != 0,
+		IsReceiver: fields[13]&receiverFlag != 0,
 	}
 }
 

@@ -1,0 +1,240 @@
+package forwarding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// A node is saturated while work waits for it. The packets that it then handles in a second are its capacity. If that is
+// less than its streams need, their backlog grows, and the node defers the lowest of them until the others fit: they wait in
+// their parents' logs or their inputs' buffers. Every node uses the same order, so several overloaded nodes hurt the same streams.
+// The backlog of a stall does not grow, so it defers nothing (I14).
+
+const (
+	capacityInterval = plan.MaxLateness
+	rateInterval     = time.Second
+	// The lowest of several priorities is deferred as soon as it falls behind. The streams of any other priority
+	// share the delay up to maxSharedDeficit, which is about what a playout latency covers.
+	maxSharedDeficit = plan.MaxGap
+	// servedShare of the capacity goes to the rates of the streams that are not deferred. The rest drains their backlog.
+	servedShare = 0.95
+	// A node that is not saturated serves more streams, slowly at first, and all of them within streamRestoreTime.
+	streamRestoreTime = 2 * plan.MaxGap
+)
+
+// deferral selects the streams that a node has no CPU time for. Loads are in packets a second.
+type deferral struct {
+	// minPrecedence is the lowest precedence that is served, or zero if no stream is deferred.
+	minPrecedence wire.Precedence
+	// maxLoad limits the load of the streams that are served.
+	maxLoad float64
+	// deficits holds, for each priority, a CUSUM test on the time by which its streams would fall behind if all lower ones were deferred.
+	deficits map[int]time.Duration
+	// restoreTime is how long the node has kept up since it last fell behind.
+	restoreTime time.Duration
+
+	// isSaturated is set if the node has been saturated since sampledAt.
+	sampledAt   monotime.Time
+	isSaturated bool
+
+	ratesSampledAt, reportedAt monotime.Time
+	// The streams below shedPrecedence count as shed in reports. It is the highest minPrecedence
+	// of the period that ended at reportedAt, and peakPrecedence that of the current one.
+	shedPrecedence, peakPrecedence wire.Precedence
+}
+
+// streamRate is the rate of a stream's sender, from the latest second in which the node kept up.
+type streamRate struct {
+	packetRate float64
+	// epoch and next are the stream's at deferral.ratesSampledAt.
+	epoch wire.Epoch
+	next  uint64
+}
+
+// IsDeferred reports whether the node lacks the CPU time for the stream.
+func (s *Stream) IsDeferred() bool { return s.precedence < s.engine.deferral.minPrecedence }
+
+// isSaturated reports whether work has waited for the node, in its socket, behind a parent's window or at its inputs.
+func (e *Engine) isSaturated() bool {
+	return e.load.lag >= overloadLag || e.load.hasInputBacklog ||
+		(e.load.meanLag >= overloadLag && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.session != nil && p.session.IsPeerBlocked() }))
+}
+
+func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
+	d := &e.deferral
+	// A long pause is a failure, and says nothing about the capacity.
+	isSaturated := pause < plan.DetectionTime && e.isSaturated()
+	d.isSaturated = d.isSaturated && isSaturated
+	elapsed := now.Sub(d.sampledAt)
+	switch {
+	case !d.isSaturated && d.minPrecedence == 0:
+		clear(d.deficits)
+		if isSaturated {
+			e.startCapacitySample(now)
+		}
+	case elapsed >= capacityInterval:
+		e.selectDeferredStreams(elapsed)
+		e.startCapacitySample(now)
+	}
+	e.sampleRates(now, pause)
+	e.reportShedStreams(now)
+}
+
+func (e *Engine) startCapacitySample(now monotime.Time) {
+	e.deferral.sampledAt, e.deferral.isSaturated = now, true
+	for _, stream := range e.timers {
+		stream.takenCount = 0
+	}
+}
+
+// selectDeferredStreams ends a sample that has lasted for elapsed.
+func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
+	d := &e.deferral
+	streams := slices.DeleteFunc(slices.Clone(e.timers), func(s *Stream) bool { return s.estimateLoad() == 0 })
+	if len(streams) == 0 {
+		d.minPrecedence = 0
+		return
+	}
+	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.precedence, a.precedence) })
+	if d.isSaturated {
+		var throughput float64
+		for _, stream := range streams {
+			throughput += float64(stream.takenCount) * stream.countCopies() / elapsed.Seconds()
+		}
+		d.addShortfalls(streams, throughput, elapsed)
+		d.restoreTime = 0
+		if d.minPrecedence == 0 {
+			d.maxLoad = servedShare * throughput
+		}
+		d.maxLoad = (d.maxLoad + servedShare*throughput) / 2
+	} else {
+		d.restoreTime += elapsed
+		step := 2 * d.restoreTime.Seconds() * elapsed.Seconds() / (streamRestoreTime.Seconds() * streamRestoreTime.Seconds())
+		d.maxLoad += step * sumLoads(streams)
+	}
+	d.minPrecedence = d.findMinPrecedence(streams)
+}
+
+// findMinPrecedence takes streams in descending order, and spares the first.
+func (d *deferral) findMinPrecedence(streams []*Stream) wire.Precedence {
+	highestPriority, lowestPriority := streams[0].entry.Priority, streams[len(streams)-1].entry.Priority
+	load := streams[0].estimateLoad()
+	for _, stream := range streams[1:] {
+		load += stream.estimateLoad()
+		priority := stream.entry.Priority
+		isDue := d.deficits[priority] >= maxSharedDeficit || (d.deficits[priority] > 0 && priority == lowestPriority && priority < highestPriority)
+		if load > d.maxLoad && isDue {
+			return stream.precedence + 1
+		}
+	}
+	return 0
+}
+
+// addShortfalls takes streams in descending order. The limit of a deficit lets a recovery show soon.
+func (d *deferral) addShortfalls(streams []*Stream, throughput float64, elapsed time.Duration) {
+	if d.deficits == nil {
+		d.deficits = map[int]time.Duration{}
+	}
+	var load float64
+	for index, stream := range streams {
+		load += stream.estimateLoad()
+		if priority := stream.entry.Priority; index+1 == len(streams) || streams[index+1].entry.Priority != priority {
+			shortfall := time.Duration((1 - throughput/load) * float64(elapsed))
+			d.deficits[priority] = min(max(d.deficits[priority]+shortfall, 0), maxSharedDeficit+capacityInterval)
+		}
+	}
+}
+
+func sumLoads(streams []*Stream) (load float64) {
+	for _, stream := range streams {
+		load += stream.estimateLoad()
+	}
+	return load
+}
+
+// estimateLoad returns the rate at which the stream's packets enter and leave the node.
+func (s *Stream) estimateLoad() float64 { return s.rate.packetRate * s.countCopies() }
+
+// countCopies omits the copies that yield in an overload.
+func (s *Stream) countCopies() float64 {
+	copyCount := 0
+	if s.source != nil || slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isReliedOn }) {
+		copyCount++
+	}
+	if s.source == nil && slices.ContainsFunc(s.routes, func(r *route) bool { return r.entry.Hitless && r.backup.upstream != nil && r.primary.upstream != nil }) {
+		copyCount++
+	}
+	for _, branch := range s.branches {
+		if branch.hasGuarantee() && !branch.isOptional && s.precedence >= branch.peer.session.GetPeerMinPrecedence() {
+			copyCount++
+		}
+	}
+	if s.output != nil {
+		copyCount += max(1, len(s.entry.Output.URLs)+len(s.entry.Output.SiteURLs))
+	}
+	return float64(copyCount)
+}
+
+// sampleRates leaves out each second in which the node was behind.
+func (e *Engine) sampleRates(now monotime.Time, pause time.Duration) {
+	d := &e.deferral
+	if pause >= overloadLag || len(d.deficits) > 0 || e.load.isOverloaded() {
+		d.ratesSampledAt = 0
+		return
+	}
+	elapsed := now.Sub(d.ratesSampledAt)
+	if elapsed < rateInterval {
+		return
+	}
+	for _, stream := range e.timers {
+		rate, next := &stream.rate, stream.log.Next()
+		if d.ratesSampledAt != 0 && rate.epoch != 0 && rate.epoch == stream.epoch && next >= rate.next {
+			sample := min(float64(next-rate.next)/elapsed.Seconds(), plan.OverheadFactor*stream.getNominalPacketRate())
+			rate.packetRate = max(sample, (sample+rate.packetRate)/2) // A late parent lowers one sample.
+		}
+		rate.epoch, rate.next = stream.epoch, next
+	}
+	d.ratesSampledAt = now
+}
+
+func (s *Stream) getNominalPacketRate() float64 {
+	const packetBits = 8 * 1316 // seven packets of a transport stream
+	return float64(s.entry.RateBps) / packetBits
+}
+
+// reportShedStreams emits events at most once in plan.MaxGap, because the streams at the limit wait and return often.
+func (e *Engine) reportShedStreams(now monotime.Time) {
+	d := &e.deferral
+	d.peakPrecedence = max(d.peakPrecedence, d.minPrecedence)
+	if now.Sub(d.reportedAt) < plan.MaxGap {
+		return
+	}
+	previous := d.shedPrecedence
+	d.shedPrecedence = d.peakPrecedence
+	d.peakPrecedence, d.reportedAt = 0, now
+	if d.shedPrecedence == previous {
+		return
+	}
+	for _, stream := range e.timers {
+		if wasShed, isShed := stream.precedence < previous, stream.precedence < d.shedPrecedence; isShed && !wasShed {
+			e.emitEvent(Event{Time: now, Kind: StreamShed, Stream: stream.number, Detail: stream.entry.ID})
+		} else if wasShed && !isShed {
+			e.emitEvent(Event{Time: now, Kind: StreamRestored, Stream: stream.number, Detail: stream.entry.ID})
+		}
+	}
+}
+
+func (e *Engine) listShedStreams() (numbers []uint32) {
+	for _, stream := range e.timers {
+		if stream.precedence < e.deferral.shedPrecedence && !stream.isContribution() && stream.estimateLoad() > 0 {
+			numbers = append(numbers, stream.number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}

@@ -1,0 +1,144 @@
+package forwarding
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// A node measures its load as its lag: the age of the oldest datagram that it has not handled. The windows of
+// its links bound that lag. A node that lags also takes and sends nothing that has a second path (I14):
+//
+//	above feedLag           batches grow, and standby feeds stop
+//	above overloadLag       so do the detours beside a path that still works
+//	above plan.MaxLateness  a relay's children move to their detours, unless those lag too
+//
+// deferral.go has what follows if the node still does not keep up.
+const (
+	feedLag     = 2 * time.Millisecond
+	overloadLag = 2 * link.HelloInterval
+	// A node with less than advertisedLag counts as having none.
+	advertisedLag = 2 * feedLag
+	// lagAveragingTime is long enough that one stall does not raise the mean to feedLag.
+	lagAveragingTime = plan.MaxGap
+	// A node counts as overloaded until overloadHoldTime after its last sign. It may keep up only because of what yields.
+	overloadHoldTime = 2 * time.Second
+	// Standby feeds return over feedRestoreTime, from the highest rank.
+	feedRestoreTime = 10 * time.Second
+)
+
+// loadMonitor measures the node's lag.
+type loadMonitor struct {
+	// oldestArrival and isDrained are the arguments of RecordRead, and workAge was the age of the first in the latest Step.
+	oldestArrival monotime.Time
+	workAge, lag  time.Duration
+	isDrained     bool
+	// normalInterval and batchInterval are the latest argument and result of SelectBatchInterval.
+	normalInterval, batchInterval time.Duration
+	// meanLag is the mean wait beyond batchInterval. It also shows a host on which the node often waits for a core.
+	meanLag           time.Duration
+	hasOverloadedLink bool
+	overloadTimeLeft  time.Duration
+	// hasInputBacklog is set by RecordInputBacklog until the next Step.
+	hasInputBacklog bool
+	feedsRestoredAt monotime.Time
+	advertised      wire.Load
+}
+
+func (m *loadMonitor) isOverloaded() bool { return m.overloadTimeLeft > 0 }
+
+// RecordRead tells the next Step when the oldest of the datagrams since the previous Step reached the node's socket,
+// and whether the caller has read all that waited.
+func (e *Engine) RecordRead(oldestArrival monotime.Time, isDrained bool) {
+	e.load.oldestArrival, e.load.isDrained = oldestArrival, isDrained
+}
+
+// RecordInputBacklog tells the next Step that a gateway has left messages in its inputs for lack of time.
+func (e *Engine) RecordInputBacklog() { e.load.hasInputBacklog = true }
+
+// SelectBatchInterval returns the least time between two Steps, given the one that the caller would use. It doubles
+// with each feedLag of the mean lag, because fewer wake-ups and larger batches save CPU time and drop nothing.
+func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
+	e.load.normalInterval = normal
+	e.load.batchInterval = min(normal<<(e.load.meanLag/feedLag), link.HelloInterval)
+	// Short batches also cost an overloaded neighbour, which may share the host. A stream with max_latency_ms has no time to give.
+	if e.load.hasOverloadedLink && e.maxLatencyStreamCount == 0 {
+		e.load.batchInterval = link.HelloInterval
+	}
+	return e.load.batchInterval
+}
+
+// YieldFeeds stops all standby feeds on the node's links. They return within feedRestoreTime of the latest call.
+// Feeds that yield only to lag would fill a shared host, and leave no CPU time for a failover.
+func (e *Engine) YieldFeeds() { e.load.feedsRestoredAt = e.steppedAt.Add(feedRestoreTime) }
+
+// GetLag returns the age of the oldest work that the node had not done at the latest Step.
+func (e *Engine) GetLag() time.Duration { return e.load.lag }
+
+func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
+	m, elapsed := &e.load, now.Sub(e.steppedAt)
+	age := now.Sub(min(m.oldestArrival, now))
+	m.oldestArrival = monotime.Never
+
+	// What one iteration finds after a stall is no lag, because that iteration does it at once.
+	workAge := max(0, age-m.normalInterval)
+	m.lag = min(workAge, m.workAge)
+	m.workAge = workAge
+	if m.isDrained { // Waiting for a core is no lag as long as the node keeps up.
+		m.lag = 0
+	}
+	// The mean selects the batch interval, so it must not include that wait.
+	waitTime := min(max(0, age-m.batchInterval), 2*overloadLag)
+	weight := float64(min(elapsed, overloadLag)) / float64(lagAveragingTime)
+	m.meanLag += time.Duration(weight * float64(waitTime-m.meanLag))
+
+	m.overloadTimeLeft = max(0, m.overloadTimeLeft-elapsed)
+	if max(m.lag, m.meanLag) >= overloadLag || e.deferral.minPrecedence > 0 {
+		m.overloadTimeLeft = overloadHoldTime
+		e.counters.OverloadTime += elapsed
+	}
+	m.hasOverloadedLink = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
+	if m.meanLag >= feedLag {
+		e.YieldFeeds()
+	}
+	e.updateDeferral(now, pause)
+	m.hasInputBacklog = false
+	yieldTime := max(0, m.feedsRestoredAt.Sub(now))
+	m.advertised = wire.Load{
+		YieldedFeedRank: uint8((math.MaxUint8*yieldTime + feedRestoreTime - 1) / feedRestoreTime),
+		MinPrecedence:   e.deferral.minPrecedence,
+	}
+	if m.meanLag >= advertisedLag {
+		m.advertised.LagMs = uint16(m.meanLag.Milliseconds())
+	}
+}
+
+// exchangeLoad tells the peer of the node's load, and takes what the two ends together have no CPU time for.
+func (p *peer) exchangeLoad() {
+	engine := p.engine
+	p.session.SetMinInterval(engine.load.batchInterval)
+	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), engine.node.isDegraded || p.isLate())
+	load, isOverloaded := p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
+	if load.YieldedFeedRank != p.load.YieldedFeedRank || load.MinPrecedence != p.load.MinPrecedence || isOverloaded != p.isOverloaded {
+		p.window.isCounted = false
+	}
+	p.load, p.isOverloaded = load, isOverloaded
+}
+
+// mustYield reports whether an end of the branch's link lacks the CPU time for it.
+func (b *branch) mustYield() bool {
+	switch peer := b.peer; {
+	case b.stream.precedence < peer.load.MinPrecedence:
+		return true
+	case b.flow.Class() == scheduler.Standby:
+		return peer.isOverloaded || b.flow.Rank <= peer.load.YieldedFeedRank
+	default:
+		return peer.isOverloaded && b.isOptional
+	}
+}
