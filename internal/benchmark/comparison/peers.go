@@ -73,7 +73,7 @@ func measurePeer(ctx context.Context, buildChain func(chainAddresses, string) ch
 		return Efficiency{}, err
 	}
 	time.Sleep(connectTime)
-	client.AccessSet(func(set *probe.Set) { set.SetRates(probe.Rates{probeStream: {StreamBps: rateBps, Factor: 1}}) })
+	client.SetRates(probe.Rates{probeStream: {StreamBps: rateBps, Factor: 1}})
 	time.Sleep(2 * connectTime)
 	return measureRelay(client, relay, duration)
 }
