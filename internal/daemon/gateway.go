@@ -5,11 +5,13 @@ import (
 	"maps"
 	"net/http"
 	"path/filepath"
+	"runtime"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/drivers"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/native"
@@ -25,6 +27,7 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options,
 	go closeRevokedConnections(ctx, nativeDriver, options.Credentials)
 	gatewayOptions := options.Gateway
 	gatewayOptions.Drivers, gatewayOptions.Logger = allDrivers, options.Logger
+	gatewayOptions.Workers = sendpool.Options{MaxWorkerCount: max(runtime.NumCPU()-1, 1), ReserveProcessors: node.ReserveProcessors}
 	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
 	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
 	selections := sourceStateFile[[]gateway.SpentSelection]{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}

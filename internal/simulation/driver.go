@@ -51,13 +51,17 @@ func (d driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address e
 
 // OpenOutput implements gateway.Driver.
 func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+	isUDP := address.Scheme == endpoint.SchemeUDP
+	var opened gateway.Output
 	if equipment := d.node.network.options.Equipment; equipment != nil {
-		return recordingOutput{d.node, equipment.Decoders[address.Port]}, nil
+		opened = recordingOutput{d.node, equipment.Decoders[address.Port]}
+	} else {
+		opened = &output{node: d.node, id: formatOutputID(d.node.id, address), info: stream, stream: d.node.network.streams[stream.Number], isUDP: isUDP}
 	}
-	return &output{
-		node: d.node, id: formatOutputID(d.node.id, address), info: stream, stream: d.node.network.streams[stream.Number],
-		isUDP: address.Scheme == endpoint.SchemeUDP,
-	}, nil
+	if isUDP {
+		return udpOutput{opened}, nil
+	}
+	return opened, nil
 }
 
 // input is an open socket. Like a real one, it takes the messages of whichever sender sends to it.
@@ -123,6 +127,11 @@ func (*input) FillStatus(*api.InputStatus) {}
 
 // Close implements gateway.Input.
 func (i *input) Close() { delete(i.node.inputs, i.key) }
+
+// udpOutput implements gateway.PooledOutput, like a real one. The gateway has no workers, so its steps pace and send.
+type udpOutput struct{ gateway.Output }
+
+func (udpOutput) UsesSendPool() {}
 
 // output passes the messages that the gateway writes for stream to the receiver that checks them.
 type output struct {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// One goroutine of encoders or decoders moves maxClientGbps at most, unless one stream has more.
-	maxClientGbps = 1
+	maxClientGbps = 0.75
 	// firstInputPort is above the ports of "treecast up", and below the kernel's ephemeral range.
 	firstInputPort = 25000
 )
@@ -64,7 +64,7 @@ func (e *equipment) openStream(stream uint32, outputCount int) (inputURL string,
 
 func (e *equipment) setRates(rates probe.Rates) {
 	for _, encoder := range e.encoders {
-		encoder.AccessSet(func(set *probe.Set) { set.SetRates(rates) })
+		encoder.SetRates(rates)
 	}
 }
 

@@ -16,16 +16,22 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/emulation/host"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 )
 
 const (
-	// warmUpTime lets the logs and the playout buffers fill, and drainTime lets the last message play out.
-	warmUpTime = 8 * time.Second
+	// The rates rise in rampStepCount steps within rampTime, because a first touch of memory is slow on a virtual machine.
+	rampTime      = 6 * time.Second
+	rampStepCount = 30
+	// warmUpTime then lets the logs and the playout buffers fill, and drainTime lets the last message play out.
+	warmUpTime = 4 * time.Second
 	drainTime  = 3 * time.Second
 	// One source gateway takes maxSourceGbps at most, unless one stream has more.
-	maxSourceGbps = 1.5
+	maxSourceGbps = 0.75
+	// A source, a relay and the receiver each buffer a stream.
+	bufferingNodeCount = 3
 	// An encoder sends loadFactor times its stream's rate_mbps.
 	loadFactor = 0.98
 	// maxStreamCount keeps the input ports below the kernel's ephemeral range.
@@ -94,6 +100,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	defer peers.running.Wait()
 	defer cancel()
 
+	releaseMemory, err := prefault.ReserveMemory(bufferingNodeCount * prefault.EstimateLogBytes(options.getInputGbps()*1e9))
+	if err != nil {
+		return Result{}, err
+	}
+	defer releaseMemory()
 	rates := options.drawRates()
 	for stream := range uint32(options.StreamCount) {
 		inputURL, outputURLs, err := peers.openStream(stream, options.FanOut)
@@ -116,9 +127,23 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	return measurePlayout(ctx, running, peers, rates, options.Duration)
 }
 
+func warmUp(ctx context.Context, peers *equipment, rates probe.Rates) error {
+	for step := 1; step <= rampStepCount; step++ {
+		scaled := probe.Rates{}
+		for stream, rate := range rates {
+			rate.Factor *= float64(step) / rampStepCount
+			scaled[stream] = rate
+		}
+		peers.setRates(scaled)
+		if err := ctxtime.Sleep(ctx, rampTime/rampStepCount); err != nil {
+			return err
+		}
+	}
+	return ctxtime.Sleep(ctx, warmUpTime)
+}
+
 func measurePlayout(ctx context.Context, running *cluster, peers *equipment, rates probe.Rates, duration time.Duration) (Result, error) {
-	peers.setRates(rates)
-	warmUpErr := ctxtime.Sleep(ctx, warmUpTime)
+	warmUpErr := warmUp(ctx, peers, rates)
 	hostBefore, hostBeforeErr := host.MeasureProcessors()
 	cpuBefore, cpuBeforeErr := running.readGatewayCPUSeconds()
 	startedAt := time.Now()

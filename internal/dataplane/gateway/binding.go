@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -22,8 +23,9 @@ type openEndpoint[T closer] struct {
 	isOpen bool
 	// info is the handle's copy of its current stream's.
 	info *StreamInfo
-	// poller is set for an input.
+	// poller is set for an input, and queue for a PooledOutput.
 	poller *inputPoller
+	queue  *sendpool.Queue
 }
 
 // binding is one stream's interval in the schedule of an address. It has the endpoint while its access is granted.

@@ -62,12 +62,13 @@ func (r *receiver) completeDrain(now monotime.Time) monotime.Time {
 		r.yieldOutputs(now)
 		return timeoutAt
 	}
+	hasChanged := false
 	r.drain.isComplete = !r.hasOutputBacklog()
-	hasChanged := r.drain.isComplete
 	for _, output := range r.listOutputs() {
 		hasChanged = output.endInterval() || hasChanged
+		r.drain.isComplete = r.drain.isComplete && output.isOver
 	}
-	if !hasChanged {
+	if !hasChanged && !r.drain.isComplete {
 		return monotime.Never
 	}
 	r.set.schedules.reconcile()
@@ -81,7 +82,7 @@ func (o *streamOutput) endInterval() bool {
 		o.peerDeadline = min(o.peerDeadline, o.awaitedAt.Add(maxHoldTime))
 	}
 	wasOver := o.isOver
-	o.isOver = wasOver || o.backlog.Len() == 0
+	o.isOver = wasOver || (o.backlog.Len() == 0 && (o.queue == nil || o.queue.Drain()))
 	return o.isOver != wasOver
 }
 

@@ -14,8 +14,8 @@ import (
 // background, for example during a DNS lookup. The gateway retries after pendingRetryInterval.
 var ErrPending = errors.New("endpoint is not ready yet")
 
-// Driver opens the inputs and outputs of one URL scheme. The event loop calls
-// every method of a Driver, an Input and an Output, so none may block. After an
+// Driver opens the inputs and outputs of one URL scheme. No method of a
+// Driver, an Input or an Output may block, because the event loop calls them. After an
 // error the gateway reports it on the stream and retries periodically.
 type Driver interface {
 	OpenInput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Input, error)
@@ -157,6 +157,14 @@ type QueueingOutput interface {
 	Output
 	// CountUnsent returns how many of the latest messages the end of the process would keep from a connected peer.
 	CountUnsent() int
+}
+
+// PooledOutput is an Output behind the playout buffer that gets its messages through a sendpool.Queue. Any
+// goroutine may call its Write and Flush, one at a time. Only Close is never concurrent with them.
+type PooledOutput interface {
+	Output
+	// UsesSendPool only marks the type.
+	UsesSendPool()
 }
 
 // TransmissionOutput is an Output that tells each of its peers whether it has joined in mid-transmission.

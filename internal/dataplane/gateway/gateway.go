@@ -1,7 +1,7 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
 //
 //	source:   Input -> health -> policer -> hold queue -> selector (with two inputs) -> framing.Packer -> engine
-//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> schedule -> Output
+//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> schedule -> sendpool.Queue (UDP) -> Output
 //
 // The two pipelines are inputPipeline and receiver. Neither refers to the other, to stream or to Gateway,
 // which join them. Below both are environment, streamState and the schedules, which refer to no pipeline.
@@ -14,7 +14,7 @@
 // the stream has accepted, and neither does its deletion (I4).
 //
 // The node's event loop drives a Gateway, and no method is safe for concurrent
-// use. This package does no I/O and reads no clock: sockets belong to the Drivers.
+// use. This package does no I/O and reads no clock: sockets belong to the Drivers, and goroutines to sendpool.
 package gateway
 
 import (
@@ -24,6 +24,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -46,6 +47,7 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	created := &Gateway{environment: environment{engine: engine, options: options, partners: lease.NewSet(engine)}}
 	created.inputs.events.loop = options.EventLoop
+	created.receivers.pool = sendpool.New(options.Workers)
 	created.inputs.schedules.handOver = handOverInput
 	created.receivers.schedules.handOver = handOverOutput
 	engine.SetRoutedHandler(created.receiveRouted)
@@ -55,6 +57,7 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 // Apply installs an update that the engine has just applied. Inputs and outputs
 // whose URLs stay the same are not disturbed.
 func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
+	g.receivers.pool.Update(now, g.canPlay(now))
 	if update.Snapshot {
 		g.isDrained = update.IsDrained
 	}
@@ -137,6 +140,7 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	if g.isPlaying {
 		g.playedAt = now
 	}
+	g.receivers.pool.Update(now, g.isPlaying)
 	g.partners.Update(now, g.engine.GetLag())
 	deadline := g.inputs.step(now)
 	g.handleStartFrames(now)

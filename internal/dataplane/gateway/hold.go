@@ -20,6 +20,7 @@ func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 		g.unheldAt = max(g.unheldAt, now.Add(-g.engine.GetPause(now)))
 	}
 	if wasHeld && !isHeld {
+		g.receivers.pool.Update(now, true)
 		g.partners.Update(now, g.engine.GetLag()) // no Step may have run since the pause
 		for _, s := range g.streams {
 			s.inputs.activate()

@@ -337,7 +337,7 @@ func (n *networkNode) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoin
 	if name == siteURL && n.network.hasQueueingOutput {
 		return &queueingOutput{networkOutput: output}, nil
 	}
-	return output, nil
+	return markIfUDP(output, address), nil
 }
 
 // networkOutput records the network's time, because two gateways may write to one decoder.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
@@ -16,6 +17,8 @@ type Options struct {
 	Drivers map[string]Driver
 	// EventLoop is nil if no input has a socket, and the caller knows when an input has messages.
 	EventLoop EventLoop
+	// Workers configures the sending to each PooledOutput. With the zero value, Step does that.
+	Workers sendpool.Options
 	// DisablePolicer lets every sender exceed its rate. It is off because the excess
 	// then displaces the stream's own packets. Turn it on only to test that relays
 	// isolate streams by themselves (I8). See journal/gateway-framing.md.

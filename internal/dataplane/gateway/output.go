@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
@@ -31,6 +32,7 @@ type streamOutput struct {
 	sentThrough streampos.Position
 	outputBoundary
 	takeTimer
+	isSiteOutput bool
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
 	mayPartnerSend bool
 	// backlog holds the messages that wait for an earlier interval, or until peerDeadline for the endpoint and its SRT peer.
@@ -51,13 +53,28 @@ type streamOutput struct {
 func newStreamOutput(owner *receiver, url string) *streamOutput {
 	created := &streamOutput{receiver: owner, isAddedOnAir: owner.playout.HasReleased()}
 	created.outputBinding = outputBinding{
-		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: Driver.OpenOutput,
+		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: created.openOutput,
 		beforeClose: created.prepareClose, activateOwner: owner.activate,
 	}
 	if url != "" {
 		created.address, created.openErr = endpoint.ParseOutput(url)
 	}
 	return created
+}
+
+func (o *streamOutput) openOutput(driver Driver, now monotime.Time, info *StreamInfo, address endpoint.Endpoint) (Output, error) {
+	handle, err := driver.OpenOutput(now, info, address)
+	if _, isPooled := handle.(PooledOutput); isPooled && err == nil {
+		o.queue = o.receiver.set.pool.NewQueue(handle)
+	}
+	return handle, err
+}
+
+// clearQueue sends what waits for its pacing at once. A gateway that may not send drops it.
+func (o *streamOutput) clearQueue() {
+	if o.queue != nil {
+		o.dropCount += o.queue.Clear()
+	}
 }
 
 // LingeringOutput is an Output that keeps its peers after Close, until they have played its last message.
@@ -69,6 +86,10 @@ type LingeringOutput interface {
 
 // prepareClose keeps the drops of handle, and makes the output that follows it at its address wait for its peers.
 func (o *streamOutput) prepareClose(handle Output) {
+	if o.queue != nil {
+		o.dropCount += o.queue.Clear()
+		o.queue.Close()
+	}
 	o.dropCount += countDrops(handle)
 	lingering, isLingering := handle.(LingeringOutput)
 	for _, rival := range o.rivals {
@@ -87,6 +108,9 @@ func countDrops(handle Output) uint64 {
 // handOverOutput leaves the drops of an endpoint with the stream that had them.
 func handOverOutput(earlier, later *outputBinding) bool {
 	from, to := earlier.owner, later.owner
+	if from.stream != to.stream {
+		from.clearQueue()
+	}
 	count := countDrops(from.handle)
 	from.dropCount, to.dropCount = from.dropCount+count, to.dropCount-count
 	to.overlap = newOverlapFilter(from.receiver, to.receiver)
@@ -172,18 +196,32 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 			deadline = min(deadline, releaseAt)
 		}
 	}
-	for _, message := range output.overlap.filterMessages(now, r, messages) {
-		switch {
-		case message.Mark < output.start:
-		case message.Position.Epoch == output.sentThrough.Epoch && message.Position.Offset <= output.sentThrough.Offset:
-		case output.isOpen:
-			output.handle.Write(now, message.Data)
-		default:
-			output.dropCount++
-		}
-	}
-	if output.isOpen {
-		output.handle.Flush(now)
-	}
+	output.sendMessages(now, output.overlap.filterMessages(now, r, messages))
 	return deadline
+}
+
+// isExcluded reports whether message precedes the output's start, or has been sent under the URL's previous key.
+func (o *streamOutput) isExcluded(message playout.Message) bool {
+	position := message.Position
+	return message.Mark < o.start || (position.Epoch == o.sentThrough.Epoch && position.Offset <= o.sentThrough.Offset)
+}
+
+func (o *streamOutput) sendMessages(now monotime.Time, messages []playout.Message) {
+	if slices.ContainsFunc(messages, o.isExcluded) {
+		messages = slices.DeleteFunc(slices.Clone(messages), o.isExcluded)
+	}
+	switch set := o.receiver.set; {
+	case !o.isOpen:
+		o.dropCount += uint64(len(messages))
+	case o.queue == nil:
+		for index := range messages {
+			o.handle.Write(now, messages[index].Data)
+		}
+		o.handle.Flush(now)
+	case o.isSiteOutput:
+		o.queue.Push(messages, sendpool.Unpaced)
+		set.claimedQueues = append(set.claimedQueues, o.queue)
+	default:
+		o.queue.Push(messages, o.receiver.info.RateBps)
+	}
 }

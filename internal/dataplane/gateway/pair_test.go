@@ -110,7 +110,19 @@ func (d memoryDriver) OpenInput(_ monotime.Time, _ *StreamInfo, address endpoint
 
 func (d memoryDriver) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Output, error) {
 	opened, err := d.openEndpoint(address)
-	return memoryOutput{opened}, err
+	return markIfUDP(memoryOutput{opened}, address), err
+}
+
+// pooledOutput implements PooledOutput.
+type pooledOutput struct{ Output }
+
+func (pooledOutput) UsesSendPool() {}
+
+func markIfUDP(output Output, address endpoint.Endpoint) Output {
+	if address.Scheme == endpoint.SchemeUDP {
+		return pooledOutput{output}
+	}
+	return output
 }
 
 // site is a gateway with its engine.

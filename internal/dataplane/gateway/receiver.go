@@ -152,6 +152,7 @@ func (r *receiver) discardMessages() {
 	}
 	for _, output := range r.listOutputs() {
 		output.backlog.Clear()
+		output.clearQueue()
 	}
 }
 
@@ -200,6 +201,9 @@ func (r *receiver) activate() { r.set.steps.Wake(&r.stepTask) }
 func (r *receiver) Prefetch() {
 	for _, output := range r.openOutputs {
 		prefetch.Referent(output, endpointPrefetchSize)
+	}
+	if r.hasPlayout() {
+		r.playout.PrefetchPush()
 	}
 }
 

@@ -1,14 +1,20 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // receiverSet is what the receivers of a gateway share.
 type receiverSet struct {
 	schedules bindingSet[Output, *streamOutput]
+	pool      *sendpool.Pool
+	// claimedQueues holds the queues of the site outputs that the current step has visited.
+	claimedQueues []*sendpool.Queue
 	// steps and samples hold the receivers that the next step and the next sample must visit.
 	steps, samples runqueue.Queue[*receiver]
 	sampledAt      monotime.Time
@@ -27,7 +33,14 @@ func (s *receiverSet) step(now monotime.Time) monotime.Time {
 			r.activate()
 		}
 	}
-	return computeDeadline(now, &s.steps)
+	deadline := min(computeDeadline(now, &s.steps), s.pool.Dispatch())
+	// A claim must name no message that has yet to leave. The workers start at the other end.
+	for _, queue := range slices.Backward(s.claimedQueues) {
+		queue.Drain()
+	}
+	clear(s.claimedQueues)
+	s.claimedQueues = s.claimedQueues[:0]
+	return deadline
 }
 
 func (s *receiverSet) sample(now monotime.Time) {

@@ -67,6 +67,9 @@ func (r *receiver) configureSite(now monotime.Time, output *nodeapi.Output, entr
 	}
 	r.site.lease.entry = entry
 	r.site.outputs = r.bindOutputs(now, r.site.outputs, urls)
+	for _, output := range r.site.outputs {
+		output.isSiteOutput = true
+	}
 	r.site.setSending(r.site.isSending)
 }
 

@@ -19,3 +19,8 @@ func TuneRuntime() {
 	runtime.GOMAXPROCS(processorCount)
 	debug.SetGCPercent(gcPercent)
 }
+
+// ReserveProcessors lets workerCount busy goroutines run beside the event loop and one other goroutine.
+func ReserveProcessors(workerCount int) {
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), workerCount+2))
+}

@@ -2,7 +2,13 @@
 // without an allocation for each message.
 package messagequeue
 
-import "iter"
+import (
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
+)
 
 const (
 	// chunkSize exceeds the largest message.
@@ -16,7 +22,18 @@ type entry[T any] struct {
 	start, end int32
 }
 
+// Pin keeps the memory of some popped messages from being reused. Only Release is safe for concurrent use.
+type Pin struct{ count atomic.Int32 }
+
+// Acquire keeps the messages valid until Release. It must precede the queue's next Push.
+func (p *Pin) Acquire() { p.count.Add(1) }
+
+// Release undoes one Acquire.
+func (p *Pin) Release() { p.count.Add(-1) }
+
 type chunk[T any] struct {
+	// pin has its own allocation, because other goroutines write to it.
+	pin       *Pin
 	data      []byte
 	entries   []entry[T]
 	headIndex int
@@ -61,6 +78,17 @@ func (q *Queue[T]) Peek() (T, []byte) {
 	return oldest.metadata, q.head.data[oldest.start:oldest.end:oldest.end]
 }
 
+// GetPin returns the Pin of the oldest message of a queue that is not empty.
+func (q *Queue[T]) GetPin() *Pin { return q.head.pin }
+
+// PrefetchPush prepares for the Push of a message of size bytes.
+func (q *Queue[T]) PrefetchPush(size int) {
+	if tail := q.tail; tail != nil && len(tail.data)+size <= chunkSize && len(tail.entries) < cap(tail.entries) {
+		prefetch.Bytes(&tail.data[:chunkSize][len(tail.data)], uintptr(size))
+		prefetch.Value(&tail.entries[:cap(tail.entries)][len(tail.entries)])
+	}
+}
+
 // Pop removes and returns the oldest message of a queue that is not empty. The
 // message stays valid until the next Push.
 func (q *Queue[T]) Pop() (T, []byte) {
@@ -87,11 +115,9 @@ func (q *Queue[T]) All() iter.Seq2[T, []byte] {
 }
 
 func (q *Queue[T]) appendChunk() {
-	var added *chunk[T]
-	if last := len(q.spareChunks) - 1; last >= 0 {
-		added, q.spareChunks = q.spareChunks[last], q.spareChunks[:last]
-	} else {
-		added = &chunk[T]{data: make([]byte, 0, chunkSize)}
+	added := q.takeSpareChunk()
+	if added == nil {
+		added = &chunk[T]{pin: new(Pin), data: make([]byte, 0, chunkSize)}
 	}
 	if q.tail == nil {
 		q.head = added
@@ -101,13 +127,24 @@ func (q *Queue[T]) appendChunk() {
 	q.tail = added
 }
 
+// takeSpareChunk returns the latest spare chunk that is not pinned, or nil.
+func (q *Queue[T]) takeSpareChunk() *chunk[T] {
+	for index, spare := range slices.Backward(q.spareChunks) {
+		if spare.pin.count.Load() == 0 {
+			q.spareChunks = slices.Delete(q.spareChunks, index, index+1)
+			return spare
+		}
+	}
+	return nil
+}
+
 func (q *Queue[T]) removeChunk() {
 	removed := q.head
 	if q.head = removed.next; q.head == nil {
 		q.tail = nil
 	}
 	if len(q.spareChunks) < maxSpareChunkCount {
-		*removed = chunk[T]{data: removed.data[:0], entries: removed.entries[:0]}
+		*removed = chunk[T]{pin: removed.pin, data: removed.data[:0], entries: removed.entries[:0]}
 		q.spareChunks = append(q.spareChunks, removed)
 	}
 }

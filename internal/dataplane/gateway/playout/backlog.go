@@ -71,7 +71,7 @@ func (b *Backlog) ReleaseWhile(now monotime.Time, isAllowed func(Header) bool) (
 			break
 		}
 		b.pacer.recordRelease(now, releaseAt, entry.dueAt)
-		b.releasedDueAt, b.batch = entry.dueAt, append(b.batch, Message{entry.Header, data})
+		b.releasedDueAt, b.batch = entry.dueAt, append(b.batch, Message{entry.Header, data, b.queue.GetPin()})
 	}
 	return b.batch, monotime.Never
 }

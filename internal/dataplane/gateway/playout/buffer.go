@@ -61,6 +61,8 @@ type Header struct {
 type Message struct {
 	Header
 	Data []byte
+	// Pin can extend the validity of Data.
+	Pin *messagequeue.Pin
 }
 
 type timing struct {
@@ -141,6 +143,9 @@ func (b *Buffer) HasReleased() bool { return b.released.clock != nil }
 // Len returns the number of stored messages.
 func (b *Buffer) Len() int { return b.queue.Len() }
 
+// PrefetchPush prepares for the Push of a message of the usual size.
+func (b *Buffer) PrefetchPush() { b.queue.PrefetchPush(nominalMessageSize) }
+
 // Push stores a copy of a message that arrives now. It returns false if the buffer is full.
 func (b *Buffer) Push(now monotime.Time, ingest framing.Timestamp, header Header, message []byte) bool {
 	if b.queue.Size() >= b.capacity {
@@ -186,10 +191,10 @@ func (b *Buffer) Release(now monotime.Time, batch []Message) ([]Message, monotim
 		if dueAt := max(readyAt, pacedAt); dueAt > now || len(batch) >= b.maxBatchSize {
 			return batch, max(dueAt, now)
 		}
+		batch = append(batch, Message{entry.header, message, b.queue.GetPin()})
 		b.queue.Pop()
 		b.pacer.recordRelease(now, pacedAt, readyAt)
 		b.released, entry.clock.isLocked = entry, true
-		batch = append(batch, Message{entry.header, message})
 	}
 	return batch, monotime.Never
 }

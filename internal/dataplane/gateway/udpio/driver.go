@@ -22,17 +22,16 @@ const (
 	reopenInterval = 500 * time.Millisecond
 )
 
-// Driver implements gateway.Driver. All its sockets share one read and one write buffer.
+// Driver implements gateway.Driver. All its inputs share one read buffer.
 type Driver struct {
 	reader   *udpbatch.Reader
-	writer   *udpbatch.Writer
 	resolver resolver.Resolver
 	watcher  interfaceWatcher
 }
 
 // NewDriver returns a Driver.
 func NewDriver() *Driver {
-	return &Driver{reader: udpbatch.NewReader(), writer: udpbatch.NewWriter()}
+	return &Driver{reader: udpbatch.NewReader()}
 }
 
 // OpenInput implements gateway.Driver.
@@ -55,7 +54,7 @@ func (d *Driver) OpenOutput(_ monotime.Time, _ *gateway.StreamInfo, address endp
 	if err != nil {
 		return nil, err
 	}
-	opened := &output{writer: d.writer, address: address, remote: destination}
+	opened := &output{address: address, remote: destination}
 	if err := opened.openSocket(); err != nil {
 		return nil, err
 	}

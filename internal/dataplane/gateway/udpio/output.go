@@ -2,42 +2,40 @@ package udpio
 
 import (
 	"cmp"
-	"fmt"
 	"net/netip"
-	"time"
+	"sync"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// unreachableHoldTime is how long an ICMP error stays in an output's status. A host limits
-// those errors to one a second, and a router repeats a failed address resolution every 3 s.
-const unreachableHoldTime = 4 * time.Second
+// writers holds the *udpbatch.Writer values that no output is using. A goroutine reuses the one that is in its cache.
+var writers = sync.Pool{New: func() any { return udpbatch.NewWriter() }}
 
-// output implements gateway.Output. An ICMP error appears in its status but
+// output implements gateway.PooledOutput. An ICMP error appears in its status but
 // fails no send, so a decoder that is back gets the next message.
 type output struct {
-	writer *udpbatch.Writer
-	socket *udpbatch.Socket
-	// destination is remote with the interface's index as its zone.
-	destination netip.AddrPort
+	outputStatus
+
+	// Only Write, Flush and Close use the remaining fields. writer is set from a Write to the next Flush.
+	writer     *udpbatch.Writer
+	batchCount uint64
+	socket     *udpbatch.Socket
+	// socketDestination is remote with the interface's index as its zone.
+	socketDestination netip.AddrPort
 
 	address endpoint.Endpoint
 	remote  netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
 	earlierDropCount uint64
-	// isBatchOpen is set from a Write to the next Flush.
-	isBatchOpen    bool
-	nextReopenAt   monotime.Time
-	reopenErr      error
-	unreachableErr error
-	unreachableAt  monotime.Time
-	refusals       refusalCounter
-	route          routeMonitor
+	nextReopenAt     monotime.Time
+	socketErr        error
+	route            routeMonitor
 }
+
+func (*output) UsesSendPool() {}
 
 // openSocket replaces the output's socket. After an error the socket is closed, and counts each message as dropped.
 func (o *output) openSocket() error {
@@ -59,76 +57,56 @@ func (o *output) openSocket() error {
 	if o.socket != nil {
 		o.earlierDropCount = o.countDrops()
 	}
-	o.socket, o.destination = socket, destination
+	o.socket, o.socketDestination = socket, destination
 	return nil
 }
 
 func (o *output) Write(now monotime.Time, message []byte) {
-	if !o.isBatchOpen && dependsOnInterface(o.remote.Addr()) && now >= o.nextReopenAt {
-		o.sendOrReopen(now, message)
-	} else {
-		o.writer.Write(o.socket, o.destination, message)
+	o.batchCount++
+	if o.writer == nil {
+		o.writer = writers.Get().(*udpbatch.Writer)
+		if dependsOnInterface(o.remote.Addr()) && now >= o.nextReopenAt {
+			o.sendOrReopen(now, message)
+			return
+		}
 	}
-	o.isBatchOpen = true
-	o.refusals.batchCount++
+	o.writer.Write(o.socket, o.socketDestination, message)
 }
 
 // sendOrReopen sends message at once, and if that fails, again on a new socket.
 // Only a send reveals that the socket's interface has been deleted.
 func (o *output) sendOrReopen(now monotime.Time, message []byte) {
 	previousDropCount := o.socket.Counters().SendDropCount
-	o.writer.Write(o.socket, o.destination, message)
+	o.writer.Write(o.socket, o.socketDestination, message)
 	if o.writer.Flush(); o.socket.Counters().SendDropCount == previousDropCount {
 		return
 	}
-	if o.nextReopenAt, o.reopenErr = now.Add(reopenInterval), o.openSocket(); o.reopenErr == nil {
+	if o.nextReopenAt, o.socketErr = now.Add(reopenInterval), o.openSocket(); o.socketErr == nil {
 		o.earlierDropCount--
-		o.writer.Write(o.socket, o.destination, message)
+		o.writer.Write(o.socket, o.socketDestination, message)
 	}
 }
 
 func (o *output) Notify(monotime.Time, gateway.Event) {}
 
 func (o *output) Flush(now monotime.Time) {
-	o.isBatchOpen = false
-	o.writer.Flush()
+	if o.writer != nil {
+		o.writer.Flush()
+		writers.Put(o.writer)
+		o.writer = nil
+	}
 	o.checkRoute(now)
-	if o.unreachableErr == nil {
-		o.refusals.endSeries()
-	}
-	errorCount, err := o.socket.TakeUnreachableError()
-	if o.refusals.endBatch(errorCount); err != nil {
-		o.unreachableErr, o.unreachableAt = err, monotime.Now()
-	}
+	errorCount, unreachableErr := o.socket.TakeUnreachableError()
+	o.recordFlush(flushResult{
+		destination: o.socketDestination, dropCount: o.countDrops(), isRouteLost: o.route.isLost,
+		reopenErr: o.socketErr, sendErr: o.socket.TakeSendError(), unreachableErr: unreachableErr,
+	}, o.batchCount, errorCount)
+	o.batchCount = 0
 }
 
 func (o *output) countDrops() uint64 {
 	counters := o.socket.Counters()
 	return o.earlierDropCount + counters.SendDropCount + counters.QueueDropCount
-}
-
-func (o *output) FillStatus(status *api.OutputStatus) {
-	status.DropCount = o.countDrops()
-	if o.unreachableErr != nil && monotime.Now().Sub(o.unreachableAt) > unreachableHoldTime {
-		o.unreachableErr = nil
-	}
-	if err := cmp.Or(o.reopenErr, o.socket.TakeSendError(), o.unreachableErr); err != nil {
-		status.Error = fmt.Sprintf("send to %s: %v", o.destination, err)
-	}
-}
-
-// GetRefusalTime implements gateway.RefusableOutput.
-func (o *output) GetRefusalTime() monotime.Time {
-	if o.unreachableErr == nil {
-		return 0
-	}
-	return o.unreachableAt
-}
-
-// TakeRefusedCount implements gateway.RefusableOutput.
-func (o *output) TakeRefusedCount() (count uint64) {
-	count, o.refusals.unreportedCount = o.refusals.unreportedCount, 0
-	return count
 }
 
 func (o *output) Close() {

@@ -84,9 +84,11 @@ func TestEachDatagramOfADroppedBatchIsCounted(t *testing.T) {
 	opened, _ := sender.Output.(*output)
 	segmentingSocket := must.Get(udpbatch.Listen("127.0.0.1:0", udpbatch.Options{}))
 	defer segmentingSocket.Close()
+	writer := udpbatch.NewWriter()
 	for _, message := range messages {
-		driver.writer.Write(segmentingSocket, opened.destination, []byte(message))
+		writer.Write(segmentingSocket, opened.remote, []byte(message))
 	}
+	writer.Flush()
 	expectExactCounts("the input's socket")
 	runNetworkTool(t, "tc qdisc add dev lo root tbf rate 10mbit burst 3000 limit 10000")
 	sender.WriteMessages(messages...)

@@ -18,14 +18,11 @@ type routeMonitor struct {
 	nextProbeAt monotime.Time
 }
 
-// HasRoute implements gateway.RoutedOutput.
-func (o *output) HasRoute() bool { return !o.route.isLost }
-
 func (o *output) checkRoute(now monotime.Time) {
 	if dropCount := o.countDrops(); (o.route.isLost || dropCount != o.route.dropCount) && now >= o.route.nextProbeAt {
 		o.route = routeMonitor{isLost: o.probeRoute() != nil, dropCount: dropCount, nextProbeAt: now.Add(reopenInterval)}
-		if !o.route.isLost && o.reopenErr != nil { // A standby has no message that would reopen its socket.
-			o.reopenErr = o.openSocket()
+		if !o.route.isLost && o.socketErr != nil { // A standby has no message that would reopen its socket.
+			o.socketErr = o.openSocket()
 		}
 	}
 }
