@@ -2,7 +2,6 @@ package admission
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -159,16 +158,12 @@ func (s loopSearch) findLoop(spec api.StreamSpec) []string {
 	if output, found := findFeedingOutput(outputs, s.inputs); found {
 		return []string{output.describe() + " feeds the stream's own input"}
 	}
-	var ports []string
+	var ports []uint16
 	for _, output := range outputs {
-		ports = append(ports, strconv.Itoa(int(output.Port)))
+		ports = append(ports, output.Port)
 	}
-	ports = subtractIDs(ports, nil)
-	for _, other := range s.current.ListStreams() {
-		// The test of the text saves parsing the input of nearly every stream.
-		if !slices.ContainsFunc(ports, func(port string) bool {
-			return strings.Contains(other.Spec.Input, port) || strings.Contains(other.Spec.BackupInput, port)
-		}) || s.isVisited[other.ID] || !state.AreConcurrent(&spec, &other.Spec) {
+	for _, other := range s.current.ListStreamsWithInputPort(ports) {
+		if s.isVisited[other.ID] || !state.AreConcurrent(&spec, &other.Spec) {
 			continue
 		}
 		if output, found := findFeedingOutput(outputs, listInputs(s.current.Graph(), other.Spec)); found {

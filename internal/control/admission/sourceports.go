@@ -2,8 +2,6 @@ package admission
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -25,15 +23,10 @@ func checkSourcePorts(current *state.State, id string, previous, spec api.Stream
 		if port == 0 {
 			continue
 		}
-		portText, graph := strconv.Itoa(port), current.Graph()
+		graph := current.Graph()
 		gateway, _ := graph.FindNode(placed.site)
 		siteID := graph.Site(graph.NodeSite(gateway)).ID
-		hasPort := func(url string) bool { return strings.Contains(url, portText) }
 		hasConflict := func(other *api.StreamSpec) bool {
-			// The test of the text saves parsing the URLs of nearly every stream.
-			if !hasPort(other.Input) && !hasPort(other.BackupInput) && !slices.ContainsFunc(other.Outputs[siteID], hasPort) && !slices.ContainsFunc(other.Outputs[placed.site], hasPort) {
-				return false
-			}
 			urls := slices.DeleteFunc(state.ListURLs(graph, *other), func(url state.PlacedURL) bool { return url.Gateway != gateway })
 			return slices.ContainsFunc(placeEndpoints(graph, urls), func(e siteEndpoint) bool {
 				return !e.Equal(placed.Endpoint) && e.ConflictsBySourcePort(placed.Endpoint)
@@ -43,7 +36,7 @@ func checkSourcePorts(current *state.State, id string, previous, spec api.Stream
 		if isAdded && hasConflict(&spec) {
 			return api.NewProblem(api.ProblemAddressInUse, format, placed.describe(), port, id)
 		}
-		for _, other := range current.ListStreams() {
+		for _, other := range current.ListStreamsWithPort(siteID, uint16(port)) {
 			if other.ID != id && state.AreConcurrent(&spec, &other.Spec) && (isAdded || !state.AreConcurrent(&previous, &other.Spec)) && hasConflict(&other.Spec) {
 				return api.NewProblem(api.ProblemAddressInUse, format, placed.describe(), port, other.ID)
 			}

@@ -36,6 +36,30 @@ func (a Address) collidesWith(other Address) bool {
 type addressSet struct {
 	hashes    []uint64
 	addresses []Address
+	// indexed adds the hashes of the source ports and of the inputs' ports to hashes.
+	indexed []uint64
+}
+
+// inputPortBit marks the hash of an input's port at any site.
+const inputPortBit = 1 << 63
+
+// ListStreamsWithPort returns the streams that may have port in a URL at a gateway of siteID, also as a source port, in order of id.
+func (s *State) ListStreamsWithPort(siteID string, port uint16) []*Stream {
+	return s.listLiveUsers([]uint64{getAddressHash(siteID, port)})
+}
+
+// ListStreamsWithInputPort returns the streams with an input that has one of ports, in order of id.
+func (s *State) ListStreamsWithInputPort(ports []uint16) []*Stream {
+	hashes := make([]uint64, len(ports))
+	for index, port := range ports {
+		hashes[index] = inputPortBit | uint64(port)
+	}
+	slices.Sort(hashes)
+	return s.listLiveUsers(slices.Compact(hashes))
+}
+
+func (s *State) listLiveUsers(hashes []uint64) []*Stream {
+	return slices.DeleteFunc(s.findStreams(s.addresses.listUsers(hashes)), func(stream *Stream) bool { return stream.IsDeleted })
 }
 
 func collectAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSet) {
@@ -51,7 +75,16 @@ func collectAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSe
 		hash := getAddressHash(address.Site, parsed.Port)
 		index, _ := slices.BinarySearch(set.hashes, hash+1)
 		set.hashes, set.addresses = slices.Insert(set.hashes, index, hash), slices.Insert(set.addresses, index, address)
+		set.indexed = append(set.indexed, hash)
+		if parsed.Socket.LocalPort != 0 {
+			set.indexed = append(set.indexed, getAddressHash(address.Site, uint16(parsed.Socket.LocalPort)))
+		}
+		if placed.Direction == endpoint.Input {
+			set.indexed = append(set.indexed, inputPortBit|uint64(parsed.Port))
+		}
 	}
+	slices.Sort(set.indexed)
+	set.indexed = slices.Compact(set.indexed)
 	return set
 }
 
@@ -87,7 +120,7 @@ func (s *State) ListCollisions(stream *Stream) []Collision {
 		stream.addresses = collectAddresses(s.graph, stream.Spec)
 	}
 	collisions := appendCollisions(nil, stream, stream)
-	for _, other := range s.streams {
+	for _, other := range s.findStreams(s.addresses.listUsers(stream.addresses.hashes)) {
 		if other.Number != stream.Number {
 			collisions = appendCollisions(collisions, stream, other)
 		}
@@ -185,7 +218,7 @@ func (s *State) checkAddresses(next *State, command *Command) error {
 // another one. Only earlier releases admitted that.
 func (s *State) ListSharedOutputs(now time.Time) (shared []Collision) {
 	streamsByHash, isListed := map[uint64][]*Stream{}, map[*Stream]bool{}
-	for _, stream := range s.streams {
+	for _, stream := range s.findStreams(s.addresses.listSharingUsers()) {
 		if stream.Phase != PhaseStarted {
 			continue
 		}

@@ -175,6 +175,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	}
 	if change.Delete {
 		s.streams = slices.Delete(s.streams, offset, offset+1)
+		s.addresses = s.addresses.replaceHashes(previous, previous.addresses.indexed, nil)
 		return nil
 	}
 	stream, err := s.buildChangedStream(previous, change)
@@ -182,6 +183,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 		return err
 	}
 	s.streams[offset] = stream
+	s.addresses = s.addresses.replaceHashes(stream, previous.addresses.indexed, stream.addresses.indexed)
 	if !editsLedger {
 		return nil
 	}

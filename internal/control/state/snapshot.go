@@ -143,6 +143,7 @@ func (s *State) readStreams(reader *bufio.Reader, streamCount int, runTasks Task
 		}
 		editor.AddInParallel(reservations, runTasks)
 	}
+	s.addresses = buildAddressIndex(s.streams)
 	return nil
 }
 

@@ -36,7 +36,9 @@ type State struct {
 	ledgerEditor *ledger.Editor
 	// streams includes the deleted streams that still drain. It is sorted by id and then by number.
 	streams []*Stream
-	events  eventLog
+	// addresses indexes the addresses of streams. In a selection it also has the streams that are omitted.
+	addresses *addressIndex
+	events    eventLog
 
 	outage, excluded, unavailable *coverage.Outage
 	// avoidedLinks is set only by SelectAvoidedLinks. impaired is then their union with outage.

@@ -36,7 +36,7 @@ func (s *State) applyTopology(command *Command) error {
 	if err := s.moveLedger(graph); err != nil {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %w", err)}
 	}
-	s.graph = graph
+	s.graph, s.addresses = graph, buildAddressIndex(s.streams)
 	s.metadata.TopologyVersion++
 	s.reindexDrains()
 	s.updateDeratings()
