@@ -15,11 +15,12 @@ import (
 type recordOutage struct {
 	health *Health
 	down   []string
+	cache  *coverage.ReservationCache
 }
 
 func (r recordOutage) decide(in Input) (Decision, error) {
 	outage := coverage.NewOutage(in.State.Graph(), r.down...)
-	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State.SelectInstant(in.Now), outage)}
+	change := &state.OutageChange{Down: outage.IDs(), UncoveredArcs: assignUncoveredArcs(in.State.SelectInstant(in.Now), outage, r.cache)}
 	committed := in.State.Outage().IDs()
 	if slices.Equal(change.Down, committed) && !slices.ContainsFunc(in.State.ListReservedStreams(), func(stream *state.Stream) bool {
 		return !slices.Equal(stream.UncoveredArcs, change.UncoveredArcs[stream.Number])
@@ -51,14 +52,14 @@ func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events
 }
 
 // assignUncoveredArcs favours the streams with the highest priority, and then those that were admitted first.
-func assignUncoveredArcs(current *state.State, outage *coverage.Outage) map[uint32][]topology.ArcIndex {
+func assignUncoveredArcs(current *state.State, outage *coverage.Outage, cache *coverage.ReservationCache) map[uint32][]topology.ArcIndex {
 	streams := slices.SortedFunc(slices.Values(current.ListReservedStreams()), comparePrecedence)
 	generations, previous := make([][]plan.Generation, len(streams)), make([][]topology.ArcIndex, len(streams))
 	for offset, stream := range streams {
 		generations[offset], previous[offset] = state.ListReservedPlans(stream.Generations), stream.UncoveredArcs
 	}
 	uncovered := map[uint32][]topology.ArcIndex{}
-	for offset, arcs := range outage.AssignUncoveredArcs(current.Ledger(), generations, previous) {
+	for offset, arcs := range outage.AssignUncoveredArcs(current.Ledger(), generations, previous, cache) {
 		if len(arcs) > 0 {
 			uncovered[streams[offset].Number] = arcs
 		}

@@ -23,7 +23,10 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 		if !isRefusal || refusal.Reason != planner.ReasonCapacity {
 			return found, planCount > 0, err
 		}
-		others := replaceReservations(reserved, request.Held, nil)
+		others := reserved
+		if !request.IsHeldReleased {
+			others = replaceReservations(reserved, request.Held, nil)
+		}
 		if partial, fits := removeOverbookedDetours(others, refusal.Plan, request); fits {
 			return partial, true, nil
 		}

@@ -25,7 +25,7 @@ func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
 	}
 	reserved := current.Outage().DegradeLedger(current.Ledger())
 	for index := range topology.ArcIndex(graph.ArcCount()) {
-		if arc, detourBps := graph.Arc(index), reserved.SpareBps(index, failure); detourBps > 0 {
+		if arc, detourBps := graph.Arc(index), reserved.SpareBps(index, failure); detourBps > 0 && !current.Outage().ContainsFailure(failure) {
 			prediction.Arcs = append(prediction.Arcs, api.WhatIfArc{
 				Link: graph.LinkID(index.Link()), From: graph.NodeID(arc.From), To: graph.NodeID(arc.To),
 				CapacityBps: arc.CapacityBps, PrimaryBps: reserved.PrimaryBps(index), DetourBps: detourBps,

@@ -106,10 +106,10 @@ func TestCoveredDetoursFitUnderEverySecondFailure(t *testing.T) {
 	for _, generations := range streams {
 		reservations = append(reservations, plan.ComputeReservations(graph, generations...))
 	}
-	needsUncovering := false
+	needsUncovering, cache := false, new(coverage.ReservationCache)
 	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
 		outage := coverage.NewOutage(graph, graph.FailureID(first))
-		uncovered := outage.AssignUncoveredArcs(reserved, streams, make([][]topology.ArcIndex, len(streams)))
+		uncovered := outage.AssignUncoveredArcs(reserved, streams, make([][]topology.ArcIndex, len(streams)), cache)
 		for second := range topology.FailureIndex(graph.TransitFailureCount()) {
 			if hasOverbookedArc(reserved, reservations, uncovered, first, second) {
 				t.Fatalf("covered detours overbook an arc when %s and %s fail", graph.FailureID(first), graph.FailureID(second))

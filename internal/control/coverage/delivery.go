@@ -68,14 +68,20 @@ func (o *Outage) listExposedFromSource(plans []*plan.Plan, receivers []topology.
 	isExposed := make([]bool, o.graph.FailureCount())
 	current := tracer{outage: o, nextFailure: topology.NoFailure}
 	next := tracer{outage: o, uncoveredArcs: uncoveredArcs}
+	finders := o.listSuspectFinders(plans, uncoveredArcs)
 	for _, receiver := range receivers {
-		if !current.traceAnyFeed(plans, receiver) {
+		found := findSuspects(finders, receiver)
+		isSuspect := func(failure topology.FailureIndex) bool {
+			return !found.isReached || slices.Contains(found.failures, failure)
+		}
+		isNew := func(failure topology.FailureIndex) bool { return !isExposed[failure] }
+		if (found.isReached && !slices.ContainsFunc(found.failures, isNew)) || !current.traceAnyFeed(plans, receiver) {
 			continue
 		}
 		// Only a failure on the path in use can cut the receiver off.
 		for _, failure := range current.listPathFailures(plans[0].GetRoot(o.graph)) {
 			next.nextFailure = failure
-			if !isExposed[failure] && !o.graph.ContainsNode(failure, receiver) && !next.traceAnyFeed(plans, receiver) {
+			if isNew(failure) && isSuspect(failure) && !o.graph.ContainsNode(failure, receiver) && !next.traceAnyFeed(plans, receiver) {
 				isExposed[failure] = true
 				exposed = append(exposed, failure)
 			}

@@ -20,6 +20,9 @@ type Outage struct {
 	causes []topology.FailureIndex
 	// isDown is indexed by element.
 	isDown []bool
+	// contained holds the failures for which ContainsFailure is true, and isContained is indexed by failure.
+	contained   []topology.FailureIndex
+	isContained []bool
 
 	// These fields are computed on first use.
 	emptyOnce, pairsOnce sync.Once
@@ -43,19 +46,27 @@ func NewOutage(graph *topology.Graph, ids ...string) *Outage {
 		o.isDown[element] = true
 	}
 	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsOnlyGateway)
-	o.causes = o.mergeRiskGroups(elements)
+	groups := o.listContainedGroups()
+	o.contained, o.isContained = slices.Concat(elements, groups), slices.Clone(o.isDown)
+	for _, group := range groups {
+		o.isContained[group] = true
+	}
+	o.causes = o.mergeRiskGroups(groups, elements)
 	return o
+}
+
+func (o *Outage) listContainedGroups() (groups []topology.FailureIndex) {
+	for group := range o.graph.RiskGroupCount() {
+		if failure := o.graph.RiskGroupFailure(group); o.areElementsDown(failure) {
+			groups = append(groups, failure)
+		}
+	}
+	return groups
 }
 
 // mergeRiskGroups replaces the elements of each risk group that is down by that group, largest group first.
 // Nodes report a cut duct link by link, but the ledger holds the exact load of its detours under the group.
-func (o *Outage) mergeRiskGroups(elements []topology.FailureIndex) []topology.FailureIndex {
-	var candidates, causes []topology.FailureIndex
-	for group := range o.graph.RiskGroupCount() {
-		if failure := o.graph.RiskGroupFailure(group); o.containsFailure(failure) {
-			candidates = append(candidates, failure)
-		}
-	}
+func (o *Outage) mergeRiskGroups(candidates, elements []topology.FailureIndex) (causes []topology.FailureIndex) {
 	slices.SortStableFunc(candidates, func(a, b topology.FailureIndex) int { return len(o.graph.Elements(b)) - len(o.graph.Elements(a)) })
 	isMerged := map[topology.FailureIndex]bool{}
 	for _, failure := range append(candidates, elements...) {
@@ -69,8 +80,8 @@ func (o *Outage) mergeRiskGroups(elements []topology.FailureIndex) []topology.Fa
 	return causes
 }
 
-// containsFailure reports whether every element of failure is down. A link counts as down with an end that failure contains.
-func (o *Outage) containsFailure(failure topology.FailureIndex) bool {
+// areElementsDown reports whether every element of failure is down. A link counts as down with an end that failure contains.
+func (o *Outage) areElementsDown(failure topology.FailureIndex) bool {
 	return !slices.ContainsFunc(o.graph.Elements(failure), func(element topology.FailureIndex) bool {
 		if link, isLink := o.graph.FailedLink(element); isLink && !o.isDown[element] {
 			ends := o.graph.Arc(link.Arcs()[0])
@@ -99,6 +110,9 @@ func (o *Outage) Failures() []topology.FailureIndex { return o.failures }
 
 // IsEmpty reports whether everything is in service.
 func (o *Outage) IsEmpty() bool { return len(o.ids) == 0 }
+
+// ContainsFailure reports whether every element of failure is out of service.
+func (o *Outage) ContainsFailure(failure topology.FailureIndex) bool { return o.isContained[failure] }
 
 // ContainsNode reports whether node is out of service.
 func (o *Outage) ContainsNode(node topology.NodeIndex) bool {

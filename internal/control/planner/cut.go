@@ -35,6 +35,9 @@ func NewResidual(l *ledger.Ledger, failure topology.FailureIndex, avoided []topo
 // HasSaturatedCut reports whether every remaining path to some receiver lacks capacity for request.
 func (r Residual) HasSaturatedCut(request Request) bool {
 	return r.HasSaturatedCutFunc(request, func(arc topology.ArcIndex) int64 {
+		if request.IsHeldReleased {
+			return 0
+		}
 		held, _ := request.Held.FindArc(arc)
 		return held.PrimaryBps + held.SpareBps(r.failure)
 	})

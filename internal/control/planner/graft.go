@@ -10,8 +10,21 @@ import (
 // with the new receivers grafted on. It leaves s invalid if what remains of previous
 // uses an absent edge, or if a receiver cannot be grafted. scratch is overwritten.
 func (ed *editor) editPlan(s, scratch *solution, previous *plan.Plan) {
-	s.reset(ed.network)
+	ed.loadPlan(s, previous)
 	scratch.reset(ed.network)
+	ed.evaluateSolution(s, nil, infinity)
+	ed.startEditing(s)
+	for receiver := ed.source + 1; receiver < ed.vertexCount() && s.isValid(); receiver++ {
+		if s.primary.parents[receiver] == noEdge {
+			ed.graftReceiver(receiver, scratch)
+			*s, *scratch = *scratch, *s
+		}
+	}
+}
+
+// loadPlan overwrites s with the parents of previous that the network has. A receiver gets both or neither.
+func (ed *editor) loadPlan(s *solution, previous *plan.Plan) {
+	s.reset(ed.network)
 	for v := range ed.vertexCount() {
 		node, _ := previous.FindNode(ed.nodes[v])
 		primary, backup := ed.findArcEdge(node.PrimaryArc, v), ed.findArcEdge(node.BackupArc, v)
@@ -20,14 +33,6 @@ func (ed *editor) editPlan(s, scratch *solution, previous *plan.Plan) {
 		}
 		if ed.isRelay(v) || (primary != noEdge && backup != noEdge) {
 			s.primary.parents[v], s.backup.parents[v] = primary, backup
-		}
-	}
-	ed.evaluateSolution(s, nil, infinity)
-	ed.startEditing(s)
-	for receiver := ed.source + 1; receiver < ed.vertexCount() && s.isValid(); receiver++ {
-		if s.primary.parents[receiver] == noEdge {
-			ed.graftReceiver(receiver, scratch)
-			*s, *scratch = *scratch, *s
 		}
 	}
 }

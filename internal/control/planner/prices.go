@@ -72,7 +72,7 @@ type cachedPrice struct {
 
 func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	// A stream is sent once on an arc, so a plan that fits beside the other streams also fits beside its own old plan.
-	if len(request.Held) > 0 {
+	if len(request.Held) > 0 && !request.IsHeldReleased {
 		l = l.Clone()
 		l.Remove(request.Held)
 	}

@@ -1,6 +1,10 @@
 package planner
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
 
 // See journal/region-search.md for the measurements behind these constants.
 const (
@@ -13,6 +17,8 @@ const (
 	// perturbedShare is the share of the rebuilds that perturb the weights. Independently,
 	// the same share gives the first receiver's primary path to a random home.
 	perturbedShare = 0.7
+	// maxRepairAttemptCount attempts take less time than one search for new trees.
+	maxRepairAttemptCount = 6
 )
 
 // regionSearch is a large neighborhood search. Each step removes all the receivers that depend on
@@ -48,6 +54,33 @@ func (r *regionSearch) rebuildRegions(best *solution, workLimit int) {
 		best.keepCheaper(&r.rebuilt)
 	}
 	r.delayWeight = delayWeights[0]
+}
+
+// repairSubtrees overwrites best with previous, in which the receivers behind an absent edge are connected again.
+// It leaves best invalid or infeasible if maxRepairAttemptCount attempts fail. broken is overwritten.
+func (r *regionSearch) repairSubtrees(best, broken *solution, previous *plan.Plan) {
+	r.loadPlan(broken, previous)
+	broken.primary.clearMembers(r.network)
+	broken.backup.clearMembers(r.network)
+	r.receivers = r.receivers[:0]
+	for receiver := r.source + 1; receiver < r.vertexCount(); receiver++ {
+		isConnected := func(t *tree) bool {
+			return t.parents[receiver] != noEdge && t.tracePath(r.network, r.edges[t.parents[receiver]].from)
+		}
+		if !isConnected(&broken.primary) || !isConnected(&broken.backup) {
+			r.receivers = append(r.receivers, receiver)
+		}
+	}
+	best.reset(r.network)
+	r.rebuilt.reset(r.network)
+	r.startEditing(&r.rebuilt)
+	for attempt := 0; attempt < maxRepairAttemptCount && !best.isFeasible(); attempt++ {
+		r.copyWithoutRegion(broken)
+		if r.connectRegion() {
+			r.evaluateSolution(&r.rebuilt, nil, best.cost)
+			best.keepCheaper(&r.rebuilt)
+		}
+	}
 }
 
 // selectRegion draws a relay, and lists the receivers below it on one tree or on both.

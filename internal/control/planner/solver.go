@@ -16,7 +16,7 @@ type solver struct {
 	regions regionSearch
 	seed    *rand.PCG
 
-	// fullLedger includes request.Held.
+	// fullLedger is the argument of FindPlan.
 	fullLedger      *ledger.Ledger
 	request         Request
 	method          Method

@@ -15,9 +15,17 @@ type exposureCache struct {
 }
 
 type exposure struct {
+	graph    *topology.Graph
 	stream   *Stream
 	down     []string
 	failures []topology.FailureIndex
+}
+
+// isValid ignores the changes of stream that leave its plans and its uncovered arcs as they are.
+func (e *exposure) isValid(stream *Stream, outage *coverage.Outage) bool {
+	hasSamePlan := func(a, b Generation) bool { return a.Plan == b.Plan && a.Kind == b.Kind }
+	return slices.EqualFunc(e.stream.Generations, stream.Generations, hasSamePlan) &&
+		slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs) && slices.Equal(e.down, outage.IDs())
 }
 
 // ListExposedFailures returns the results of ListPlanExposures and ListLeaseExposures, in order of index.
@@ -66,11 +74,11 @@ func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, c
 	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !outage.Intersects(base.Plan) {
 		return nil
 	}
-	if cached := cache.Load(); cached != nil && cached.stream == stream && slices.Equal(cached.down, outage.IDs()) {
+	if cached := cache.Load(); cached != nil && cached.graph == s.graph && cached.isValid(stream, outage) {
 		return cached.failures
 	}
 	failures := s.listOutageExposures(stream, outage)
-	cache.Store(&exposure{stream: stream, down: outage.IDs(), failures: failures})
+	cache.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), failures: failures})
 	return failures
 }
 

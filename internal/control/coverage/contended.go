@@ -1,0 +1,64 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
+)
+
+// ReservationCache keeps the streams' reservations on the contended links from one call of AssignUncoveredArcs to the
+// next, so that a call computes those of the changed streams only. The zero value is ready to use. It is not safe for concurrent use.
+type ReservationCache struct {
+	// entries is keyed by the plan of the newest generation.
+	entries map[*plan.Plan]*cachedReservations
+}
+
+type cachedReservations struct {
+	generations []plan.Generation
+	// reservations has the arcs of links, which is sorted.
+	links        []topology.LinkIndex
+	reservations plan.Reservations
+}
+
+// listContended returns the reservations of each of streams on the arcs for which isContended is true.
+func (c *ReservationCache) listContended(graph *topology.Graph, streams [][]plan.Generation, isContended []bool) []plan.Reservations {
+	previous, results := c.entries, make([]plan.Reservations, len(streams))
+	c.entries = make(map[*plan.Plan]*cachedReservations, len(previous))
+	for offset, generations := range streams {
+		links := listContendedLinks(generations, isContended)
+		if len(links) == 0 {
+			continue
+		}
+		key := generations[len(generations)-1].Plan
+		entry := previous[key]
+		isMissing := func(link topology.LinkIndex) bool { return !slices.Contains(entry.links, link) }
+		if entry == nil || !slices.Equal(entry.generations, generations) || slices.ContainsFunc(links, isMissing) {
+			entry = &cachedReservations{generations: generations, links: links}
+			for _, reservation := range plan.ComputeReservations(graph, generations...) {
+				if _, isListed := slices.BinarySearch(links, reservation.Arc.Link()); isListed {
+					reservation.Spare = slices.Clone(reservation.Spare) // All arcs share one array.
+					entry.reservations = append(entry.reservations, reservation)
+				}
+			}
+		}
+		c.entries[key] = entry
+		results[offset] = slices.DeleteFunc(slices.Clone(entry.reservations), func(r plan.ArcReservation) bool { return !isContended[r.Arc] })
+	}
+	return results
+}
+
+// listContendedLinks returns the sorted links of generations that have a contended arc. A sending pair also reserves the reverse of a plan's arcs.
+func listContendedLinks(generations []plan.Generation, isContended []bool) (links []topology.LinkIndex) {
+	for _, generation := range generations {
+		for _, node := range generation.Plan.ListAllNodes() {
+			for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
+				if arc != topology.NoArc && (isContended[arc] || isContended[arc.Reverse()]) {
+					links = append(links, arc.Link())
+				}
+			}
+		}
+	}
+	slices.Sort(links)
+	return slices.Compact(links)
+}
