@@ -67,6 +67,8 @@ const (
 	AlarmNodeUnreachable AlarmKind = "node-unreachable"
 	// AlarmHistoryFailed means that a manager cannot write its history, for example because the disk is full.
 	AlarmHistoryFailed AlarmKind = "history-failed"
+	// AlarmHistoryTruncated means that a manager's history_max_mb holds less than HistoryRetention.
+	AlarmHistoryTruncated AlarmKind = "history-truncated"
 	// AlarmNoReport means that the replica has no recent report of a node, whose streams may therefore have further faults.
 	AlarmNoReport AlarmKind = "no-report"
 )

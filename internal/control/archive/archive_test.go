@@ -131,7 +131,13 @@ func TestLimitsDeleteTheOldestEntries(t *testing.T) {
 	if count := len(must.Get(database.Scan([]Range{{}}))[0]); count != 3000 {
 		t.Errorf("%d entries remain after the expiry, expected 3000", count)
 	}
+	if oldestAt := database.GetTruncation(); !oldestAt.IsZero() {
+		t.Errorf("the history is truncated at %v before any eviction", oldestAt)
+	}
 	requireSuccess(t, database.evictOldest(t.Context()))
+	if oldestAt := database.GetTruncation(); oldestAt.UnixNano() != database.GetHorizon() {
+		t.Errorf("the history is truncated at %v, expected its horizon", oldestAt)
+	}
 	requireSuccess(t, database.Put(t.Context(), entries)) // A peer must not bring them back.
 	kept := must.Get(database.Scan([]Range{{}}))[0]
 	if size := must.Get(database.MeasureSize()); size > testLimits.MaxSize || len(kept) < 500 || kept[len(kept)-1].Key != entries[len(kept)-1].Key {

@@ -29,6 +29,16 @@ func (d *Database) GetHorizon() int64 {
 	return max(now.Add(-d.limits.Retention).UnixNano(), min(d.sizeHorizon.Load(), now.UnixNano()))
 }
 
+// GetTruncation returns the time before which Limits.MaxSize has deleted entries that Limits.Retention would keep.
+// It is the zero Time if there are none, or if the database has since got room to grow, as after a higher limit.
+func (d *Database) GetTruncation() time.Time {
+	horizon := time.Unix(0, d.sizeHorizon.Load())
+	if d.measuredSize.Load() < d.limits.MaxSize/2 || horizon.Before(d.limits.GetTime().Add(-d.limits.Retention)) {
+		return time.Time{}
+	}
+	return horizon
+}
+
 // getEvictionHorizon returns the time before which a size limit has deleted entries, here or where they were copied from.
 func (d *Database) getEvictionHorizon() int64 {
 	return max(d.sizeHorizon.Load(), d.inheritedHorizon.Load())
@@ -72,7 +82,9 @@ func (d *Database) MeasureSize() (size int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	return size - int64(file.Stats().FreeAlloc), nil
+	size -= int64(file.Stats().FreeAlloc)
+	d.measuredSize.Store(size)
+	return size, nil
 }
 
 // EnforceLimits deletes old entries periodically, until ctx ends.

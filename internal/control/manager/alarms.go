@@ -22,6 +22,10 @@ func (m *manager) listOwnAlarms() (alarms []api.Alarm) {
 	if err := m.database.GetWriteError(); err != nil {
 		alarms = append(alarms, api.Alarm{Kind: api.AlarmHistoryFailed, Target: m.Node.ID, Message: "it cannot store the history: " + err.Error()})
 	}
+	if oldestAt := m.database.GetTruncation(); !oldestAt.IsZero() {
+		message := "its history has reached history_max_mb, and starts at " + oldestAt.UTC().Format(time.RFC3339)
+		alarms = append(alarms, api.Alarm{Kind: api.AlarmHistoryTruncated, Target: m.Node.ID, Message: message})
+	}
 	if clock := m.replica.ReadClock(); clock.HostClockError.Abs() > clocksync.Tolerance {
 		message := fmt.Sprintf("its clock has an offset of %v from the managers' time", clock.HostClockError.Round(time.Second))
 		if !clock.IsAgreed {
