@@ -115,7 +115,11 @@ func (w *watch) waitForChange(ctx context.Context, wakeups <-chan struct{}) erro
 // sendNextUpdate sends heartbeats until a builder has built the update.
 func (w *watch) sendNextUpdate(ctx context.Context) error {
 	results := make(chan builtUpdate, 1)
-	go func() { results <- w.buildUpdate(ctx) }()
+	go func() {
+		if err := w.queueBuild(ctx, results); err != nil {
+			results <- builtUpdate{err: err}
+		}
+	}()
 	for {
 		select {
 		case built := <-results:
@@ -128,19 +132,25 @@ func (w *watch) sendNextUpdate(ctx context.Context) error {
 	}
 }
 
-// buildUpdate builds the update to the batch that is the latest once a builder is free.
-func (w *watch) buildUpdate(ctx context.Context) builtUpdate {
+// queueBuild returns nil once a builder has started, which sends its result.
+func (w *watch) queueBuild(ctx context.Context, results chan<- builtUpdate) error {
 	for latest := w.hub.latest.Load(); !hasTablesAt(latest.batch.State, w.request.Position); latest = w.hub.latest.Load() {
 		select {
 		case <-latest.replaced:
 		case <-ctx.Done():
-			return builtUpdate{err: context.Cause(ctx)}
+			return context.Cause(ctx)
 		}
 	}
-	if err := w.hub.builders.Acquire(ctx, 1); err != nil {
-		return builtUpdate{err: err}
+	select {
+	case w.hub.builds <- func() { results <- w.buildUpdate() }:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	defer w.hub.builders.Release(1)
+}
+
+// buildUpdate builds the update to the latest batch.
+func (w *watch) buildUpdate() builtUpdate {
 	batch := w.hub.latest.Load().batch
 	if w.request.Resume && !w.hasSentUpdate {
 		w.feed.Resume(w.request.Position, w.hub.findCheckpoint(batch.State, w.request.Position))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -180,11 +181,11 @@ func TestBatchDoesNotChangeAnyUpdate(t *testing.T) {
 
 // occupyBuilders takes every builder until the function that it returns is called.
 func (f *watchFixture) occupyBuilders() (release func()) {
-	var count int64
-	for f.hub.builders.TryAcquire(1) {
-		count++
+	released := make(chan struct{})
+	for range runtime.GOMAXPROCS(0) {
+		f.hub.builds <- func() { <-released }
 	}
-	return func() { f.hub.builders.Release(count) }
+	return func() { close(released) }
 }
 
 func TestWatchKeepsItsHeartbeatWhileEveryBuilderIsBusy(t *testing.T) {
