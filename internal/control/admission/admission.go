@@ -55,7 +55,7 @@ type Input struct {
 	mayPreempt bool
 
 	retryCount int
-	// clearedPlan is the plan for which an earlier decision on the request made room.
+	// clearedPlan is the plan for which an earlier decision on the request made room, or that of a PlanSuggestion.
 	clearedPlan *plan.Plan
 	// awaitedDeletions holds the numbers of the deleted streams that the request has already waited for.
 	awaitedDeletions []uint32

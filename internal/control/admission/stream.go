@@ -19,6 +19,8 @@ type CreateStream struct {
 	Preempt bool
 	// TakeOutputs lets the stream take its output addresses from the streams that have them.
 	TakeOutputs bool
+	// Suggestion may be nil.
+	Suggestion *PlanSuggestion
 }
 
 func (r CreateStream) decide(in Input) (Decision, error) {
@@ -53,6 +55,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	}
 	in.mayPreempt = r.Preempt
 	in = in.selectStream(stream)
+	in.clearedPlan = cmp.Or(in.clearedPlan, r.Suggestion.getPlan(in.State))
 	generations, refused := in.planRequested(stream)
 	if refused != nil {
 		if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {

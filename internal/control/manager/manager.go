@@ -2,6 +2,7 @@
 //
 //	store        the applied state, which the Raft replica drives
 //	leader       the admission pipeline and the reconciler, while this replica leads
+//	remoteplan   the plans that followers make for a busy leader
 //	watch        each node's table, as a snapshot and deltas
 //	consistency  the comparison of the replicas' states and builds
 //	view         the API's documents
@@ -16,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/remoteplan"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
@@ -144,7 +147,12 @@ func (m *manager) runSession(ctx, leadership context.Context) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(leadership, func() { cancel(context.Cause(leadership)) })()
-	session := leader.NewSession(leader.Config{ID: m.Node.ID, Log: m.replica, Store: m.store, Options: m.Admission, Logger: m.Logger})
+	planTransport := httpapi.NewReplicaTransport(m.Credentials)
+	defer planTransport.CloseIdleConnections()
+	followers := remoteplan.NewClient(&http.Client{Transport: planTransport}, func() []api.TopologyManager { return m.replica.GetRecentRole().UpPeers })
+	session := leader.NewSession(leader.Config{
+		ID: m.Node.ID, Log: m.replica, Store: m.store, Options: m.Admission, Logger: m.Logger, SuggestPlan: followers.SuggestPlan,
+	})
 	m.session.Store(session)
 	// Requests are forwarded again as soon as the leadership ends, while Run may still wait for a planner.
 	context.AfterFunc(ctx, func() { m.session.CompareAndSwap(session, nil) })
@@ -184,6 +192,9 @@ func (m *manager) serveAPI(ctx context.Context) error {
 	handler := httpapi.NewServer(httpapi.Config{
 		Credentials: m.Credentials, Replica: m.replica, Store: m.store, Watches: m.watches, Consistency: m.consistency,
 		Archive: m.archive, Metrics: metrics.NewRegistry(m.sampleMetrics), GetSession: m.session.Load, Logger: m.Logger,
+		Planner: remoteplan.NewHandler(func() admission.Input {
+			return admission.Input{State: m.store.Load(), Now: m.replica.GetTime(), Options: m.Admission}
+		}),
 	})
 	defer handler.Close()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", m.Node.ListenAddress)

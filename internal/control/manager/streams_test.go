@@ -127,8 +127,13 @@ func TestViewerSeesNoStreamID(t *testing.T) {
 	}
 }
 
-func TestConcurrentCreatesNeverOverbook(t *testing.T) {
-	f := startFixture(t, 1)
+func TestConcurrentCreatesNeverOverbook(t *testing.T) { checkConcurrentCreates(t, startFixture(t, 1)) }
+
+func TestConcurrentCreatesNeverOverbookWithThePlansOfFollowers(t *testing.T) {
+	checkConcurrentCreates(t, startFixture(t, 3))
+}
+
+func checkConcurrentCreates(t *testing.T, f fixture) {
 	const streamCount, attemptsPerStream, fittingCount = 20, 2, 8
 	statuses := make([]int, streamCount*attemptsPerStream)
 	var requests sync.WaitGroup

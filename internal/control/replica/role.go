@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ type Role struct {
 	// Leader is the result of GetLeader, or zero. ForwardingAddress is the result of GetForwardingAddress for it.
 	Leader            api.TopologyManager
 	ForwardingAddress string
+	// UpPeers holds the other members that are up.
+	UpPeers []api.TopologyManager
 
 	readAt time.Time
 }
@@ -44,6 +47,13 @@ func (r *Replica) GetRecentRole() *Role {
 	role := &Role{readAt: time.Now(), IsCurrent: r.IsCurrent(), HasCaughtUp: r.HasCaughtUp(), Members: r.ListMembers()}
 	if leader, found := r.GetLeader(); found {
 		role.Leader, role.ForwardingAddress = leader, r.GetForwardingAddress(leader)
+	}
+	statuses := r.GetStatus().Members
+	for _, member := range role.Members {
+		isUp := func(status api.ManagerStatus) bool { return status.ID == member.ID && status.State == api.ManagerUp }
+		if member.ID != r.node.config.ID && slices.ContainsFunc(statuses, isUp) {
+			role.UpPeers = append(role.UpPeers, member)
+		}
 	}
 	r.role.latest.Store(role)
 	return role

@@ -46,7 +46,8 @@ func (p *bufferPool) Get() []byte {
 
 func (p *bufferPool) Put(buffer []byte) { p.pool.Put((*copyBuffer)(buffer)) }
 
-func newReplicaTransport(credentials *pki.Credentials) *http.Transport {
+// NewReplicaTransport returns a transport with one connection to each other replica.
+func NewReplicaTransport(credentials *pki.Credentials) *http.Transport {
 	transport := credentials.NewTransport(pki.AnyManager, replicaTimeout, replicaTimeout)
 	transport.IdleConnTimeout = time.Minute
 	transport.ForceAttemptHTTP2 = true

@@ -17,6 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/manager/consistency"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/leader"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/metrics"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/remoteplan"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/store"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/watch"
 	"github.com/palomar-broadcast/treecast/internal/control/replica"
@@ -34,6 +35,8 @@ type Config struct {
 	Consistency *consistency.Checker
 	Archive     *archive.Archive
 	Metrics     *metrics.Registry
+	// Planner is the handler of remoteplan.Path.
+	Planner http.Handler
 	// GetSession returns nil unless this replica is the leader.
 	GetSession func() *leader.Session
 	Logger     *slog.Logger
@@ -57,8 +60,8 @@ type Server struct {
 func NewServer(config Config) *Server {
 	s := &Server{
 		config: config, mux: http.NewServeMux(), operations: newOperationRegistry(),
-		allowedMethods: map[string][]string{}, readTransport: newReplicaTransport(config.Credentials),
-		changeTransport: newReplicaTransport(config.Credentials), nodeTransport: newReplicaTransport(config.Credentials),
+		allowedMethods: map[string][]string{}, readTransport: NewReplicaTransport(config.Credentials),
+		changeTransport: NewReplicaTransport(config.Credentials), nodeTransport: NewReplicaTransport(config.Credentials),
 	}
 	s.registerStreamRoutes()
 	s.registerNetworkRoutes()
@@ -73,6 +76,7 @@ func NewServer(config Config) *Server {
 	s.registerMonitoringRoutes()
 	s.registerOpenAPIDocument()
 	s.registerDashboard()
+	s.addRoute(http.MethodPost, remoteplan.Path, config.Credentials.RequireManager(config.Planner))
 	s.mux.Handle("/", handlerFunc(func(_ http.ResponseWriter, request *http.Request) error {
 		return api.NewProblem(api.ProblemNotFound, "path %.200q does not exist; %s lists the paths", request.URL.Path, api.OpenAPIPath)
 	}))

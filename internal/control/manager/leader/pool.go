@@ -90,6 +90,12 @@ func (p *plannerPool) run(ctx context.Context, task func(yieldFunc)) error {
 	return nil
 }
 
+func (p *plannerPool) countCallers() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.callerCount
+}
+
 func (p *plannerPool) addCallers(count int) (queueLength int, queueDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

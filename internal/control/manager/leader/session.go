@@ -51,6 +51,8 @@ type Config struct {
 	Store   *store.Store
 	Options admission.Options
 	Logger  *slog.Logger
+	// SuggestPlan, unless nil, has another replica plan a new stream.
+	SuggestPlan func(ctx context.Context, id string, spec api.StreamSpec) (*admission.PlanSuggestion, error)
 }
 
 // Session is the soft state of one leadership. It is safe for concurrent use.
@@ -86,7 +88,7 @@ func NewSession(config Config) *Session {
 		clock:       fence.NewLeaderClock(),
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay).addSlowWorkers(),
-		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),
+		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)*3/4), maxReplanQueueDelay),
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),
 	}

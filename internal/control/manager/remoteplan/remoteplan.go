@@ -1,0 +1,131 @@
+// Package remoteplan lets a busy leader have its followers plan new streams. A follower plans on its own state,
+// which may be some requests old. Its plan is only the starting point of the leader's planner, which keeps it if it meets
+// every limit and fits the leader's ledger. So no guarantee depends on a follower. See journal/managers-at-growth.md.
+package remoteplan
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/admission"
+)
+
+const (
+	// Path is where a replica must serve its Handler to the other managers, and to no one else.
+	Path = "/replica/v1/plan"
+
+	// callTimeout bounds what a follower that has stopped costs a request.
+	callTimeout = time.Second
+	// maxCallsPerCore keeps a follower's queue well below callTimeout.
+	maxCallsPerCore = 12
+)
+
+var errNoFollower = errors.New("every follower is busy or down")
+
+// call is the body of a request. That of the response is an admission.PlanSuggestion.
+type call struct {
+	ID   string         `json:"id"`
+	Spec api.StreamSpec `json:"spec"`
+}
+
+// NewHandler returns the handler of Path. It leaves a quarter of the cores to the follower's other work.
+func NewHandler(buildInput func() admission.Input) http.Handler {
+	workers := semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4)))
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var received call
+		if err := json.NewDecoder(request.Body).Decode(&received); err != nil {
+			http.Error(response, err.Error(), http.StatusBadRequest)
+			return
+		}
+		if workers.Acquire(request.Context(), 1) != nil {
+			return // The leader has left.
+		}
+		defer workers.Release(1)
+		suggestion, err := admission.SuggestPlan(buildInput(), received.ID, received.Spec)
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		_ = json.NewEncoder(response).Encode(suggestion) // A write fails only if the leader has left.
+	})
+}
+
+// Client calls the follower with the fewest calls in progress. It is safe for concurrent use.
+type Client struct {
+	httpClient *http.Client
+	// listFollowers returns the other members that are up.
+	listFollowers func() []api.TopologyManager
+
+	mutex sync.Mutex
+	// callCounts is keyed by address.
+	callCounts map[string]int
+}
+
+// NewClient returns a Client that calls the results of listFollowers.
+func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManager) *Client {
+	return &Client{httpClient: httpClient, listFollowers: listFollowers, callCounts: map[string]int{}}
+}
+
+// SuggestPlan returns a follower's plan for the stream id.
+func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec) (*admission.PlanSuggestion, error) {
+	address, err := c.beginCall()
+	if err != nil {
+		return nil, err
+	}
+	defer c.endCall(address)
+	body, err := json.Marshal(call{id, spec})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("POST %s: %s", request.URL, response.Status)
+	}
+	suggestion := new(admission.PlanSuggestion)
+	if err := json.NewDecoder(response.Body).Decode(suggestion); err != nil {
+		return nil, fmt.Errorf("decode the plan from %s: %w", address, err)
+	}
+	return suggestion, nil
+}
+
+func (c *Client) beginCall() (address string, err error) {
+	followers, lowestCount := c.listFollowers(), maxCallsPerCore*runtime.GOMAXPROCS(0)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, follower := range followers {
+		if count := c.callCounts[follower.Address]; count < lowestCount {
+			address, lowestCount = follower.Address, count
+		}
+	}
+	if address == "" {
+		return "", errNoFollower
+	}
+	c.callCounts[address]++
+	return address, nil
+}
+
+func (c *Client) endCall(address string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.callCounts[address]--
+}
