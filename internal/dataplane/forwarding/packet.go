@@ -79,6 +79,9 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 		}
 	case wire.FrameRepairRequest:
 		request := wire.ParseRepairRequest(frame)
+		if request.Purpose == wire.RepairLoss {
+			peer.session.RecordPeerLoss(now)
+		}
 		if stream := e.streams[request.From.Stream]; stream != nil {
 			stream.receiveRepairRequest(now, peer, request)
 		}

@@ -148,7 +148,7 @@ func (l *testLink) run(duration time.Duration) {
 			if session.Poll(l.now); session.Health() != Down && !l.isSilent[index] {
 				session.SendPacket(l.now, &wire.PacketHeader{}, testPayload)
 			}
-			session.Flush(0)
+			session.Flush(ampleIdleBytes)
 		}
 	}
 }

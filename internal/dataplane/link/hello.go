@@ -137,7 +137,7 @@ func (s *Session) padIdleLink(now monotime.Time) {
 	if idleTime >= paddingPeriodFactor*s.probeInterval && s.health != Down && s.minInterval < HelloInterval {
 		s.probeSentAt = now
 		clear(s.probe)
-		s.recordSend(now, s.sendAlone(s.probe, s.segmentation.hasPassed))
+		s.recordSend(now, s.sendAlone(s.probe, false))
 	}
 }
 
@@ -160,9 +160,9 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 	}
 	if isProbe {
 		clear(s.probe[len(frame):])
-		s.sendAlone(s.probe, s.segmentation.hasPassed)
+		s.sendAlone(s.probe, false)
 	} else {
-		s.sendAlone(frame, s.segmentation.hasPassed)
+		s.sendAlone(frame, s.segmentation.maySegmentFrames())
 	}
 	s.sentAt = now
 	s.largestSent = 0
@@ -183,6 +183,9 @@ func (s *Session) receiveHello(now monotime.Time, counter uint64, frame []byte) 
 	hello := wire.ParseHello(frame)
 	s.isProbeRequested, s.isPeerOverloaded, s.peerLoad = hello.RequestProbe, hello.IsOverloaded, hello.Load
 	s.isPeerIdle, s.suspicion.interval = hello.IsIdle, time.Duration(hello.IntervalMs)*time.Millisecond
+	if hello.RequestProbe {
+		s.RecordPeerLoss(now)
+	}
 	s.roundTrip.observe(now, hello, s.HasOverloadedEnd())
 	if s.health != Down {
 		wasMissing := s.mtu.missingSize > 0

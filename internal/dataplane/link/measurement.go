@@ -37,6 +37,7 @@ func (s *Session) GetMeasuredDelay() time.Duration { return s.roundTrip.delay.pr
 // SendTest is Send for a datagram of a link test, whose loss the peer must not take for an MTU black hole.
 func (s *Session) SendTest(now monotime.Time, frames []byte) int {
 	s.sentAt = now
+	s.segmentation.ignoreLoss(now)
 	return s.reportSize(s.sendAlone(frames, s.segmentation.hasPassed))
 }
 

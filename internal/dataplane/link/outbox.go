@@ -16,6 +16,8 @@ type outbox struct {
 	packets       []queuedPacket
 	packetBytes   int
 	hasMixedSizes bool
+	// idleBytes is what the latest Flush has left of its argument.
+	idleBytes int
 	// unreportedBytes is the size on the wire of all datagrams, since the latest Flush, minus the results of the Send methods.
 	unreportedBytes int
 }
@@ -28,7 +30,7 @@ type queuedPacket struct {
 
 // Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
 func (s *Session) Send(now monotime.Time, frames []byte) int {
-	size := s.sendAlone(frames, s.segmentation.hasPassed)
+	size := s.sendAlone(frames, s.segmentation.maySegmentFrames())
 	s.recordSend(now, size)
 	return s.reportSize(size)
 }
@@ -46,12 +48,13 @@ func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, paylo
 	return s.reportSize(size)
 }
 
-// Flush sends what is queued, with at most idleBytes of padding. It must follow the Send methods and Poll, before any other
+// Flush sends what is queued, and lets padding and probes use idleBytes. It must follow the Send methods and Poll, before any other
 // call. It returns the bytes on the wire beyond the results of the Send methods: hellos, handshakes, probes and padding.
 func (s *Session) Flush(idleBytes int) int {
 	s.emptyOutbox(idleBytes)
 	unreportedBytes := max(s.outbox.unreportedBytes, 0)
 	s.outbox.unreportedBytes = 0
+	s.outbox.idleBytes = idleBytes - unreportedBytes
 	return unreportedBytes
 }
 
@@ -74,6 +77,12 @@ func (s *Session) sendAlone(frames []byte, maySegment bool) (datagramSize int) {
 
 func (s *Session) emptyOutbox(idleBytes int) {
 	queue := &s.outbox
+	if len(queue.packets) == 0 {
+		return
+	}
+	if len(queue.packets) > 1 {
+		s.segmentation.largestBatchBytes = max(s.segmentation.largestBatchBytes, queue.packetBytes)
+	}
 	if queue.hasMixedSizes && s.segmentation.hasPassed {
 		s.sealPacketsInBatches(idleBytes)
 	} else {
@@ -81,7 +90,9 @@ func (s *Session) emptyOutbox(idleBytes int) {
 			s.sealPacket(&queue.packets[index], 0)
 		}
 	}
-	*queue = outbox{packets: queue.packets[:0], unreportedBytes: queue.unreportedBytes}
+	queue.packets = queue.packets[:0]
+	queue.packetBytes = 0
+	queue.hasMixedSizes = false
 }
 
 func (s *Session) sealPacketsInBatches(idleBytes int) {

@@ -158,7 +158,7 @@ func (s *Session) receiveSessionFrame(now monotime.Time, counter uint64, frames 
 	case wire.FrameSegmentProbe:
 		s.segmentation.receiveProbe(counter)
 	case wire.FrameSegmentAck:
-		s.segmentation.hasPassed = true
+		s.segmentation.receiveAck()
 	default:
 		return frames
 	}

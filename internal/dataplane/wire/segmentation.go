@@ -1,12 +1,12 @@
 package wire
 
-// segmentProbeSize is the size of a SegmentProbe frame, whose fields are zeros.
-const segmentProbeSize = 256
+// SegmentProbeSize is the size of a SegmentProbe frame, whose fields are zeros.
+const SegmentProbeSize = 256
 
 // AppendSegmentProbe appends a SegmentProbe frame to buffer. Two of them, in
 // consecutive datagrams, test the sender's segmentation offload.
 func AppendSegmentProbe(buffer []byte) []byte {
-	return append(appendFrameHeader(buffer, FrameSegmentProbe, segmentProbeSize), make([]byte, segmentProbeSize-frameHeaderSize)...)
+	return append(appendFrameHeader(buffer, FrameSegmentProbe, SegmentProbeSize), make([]byte, SegmentProbeSize-frameHeaderSize)...)
 }
 
 // AppendSegmentAck appends a SegmentAck frame to buffer. It confirms that both probes of a pair have arrived.
