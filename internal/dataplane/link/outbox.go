@@ -2,17 +2,23 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// Padding adds at most one byte for each paddingDivisor bytes of packets.
-const paddingDivisor = 8
+const (
+	// Padding adds at most one byte for each paddingDivisor bytes of packets.
+	paddingDivisor = 8
+	// Frames go behind later packets, where they end a batch, if those take at most maxFrameDelay on the link.
+	maxFrameDelay = 500 * time.Microsecond
+)
 
-// outbox holds the packets that a session sends before its next frames, or at the next Flush. A datagram gets
+// outbox holds a datagram of frames and the packets that follow it, until the next frames or Flush. A datagram gets
 // its counter when it leaves the outbox, so the counters stay in order on the wire although packets are grouped by size.
 type outbox struct {
+	frames        []byte
 	packets       []queuedPacket
 	packetBytes   int
 	hasMixedSizes bool
@@ -28,9 +34,12 @@ type queuedPacket struct {
 	payload []byte
 }
 
-// Send seals frames into one datagram and returns its size on the wire. The link must not be Down.
+// Send queues frames as one datagram and returns its size on the wire. The link must not be Down.
 func (s *Session) Send(now monotime.Time, frames []byte) int {
-	size := s.sendAlone(frames, s.segmentation.maySegmentFrames())
+	s.emptyOutbox(0)
+	s.outbox.frames = append(s.outbox.frames, frames...)
+	size := wire.HeaderSize + len(frames) + wire.TagSize
+	s.config.ChargeFraming()
 	s.recordSend(now, size)
 	return s.reportSize(size)
 }
@@ -41,7 +50,7 @@ func (s *Session) SendPacket(now monotime.Time, header *wire.PacketHeader, paylo
 	size := header.GetDatagramType().GetPayloadOffset() + len(payload)
 	queue.packets = append(queue.packets, queuedPacket{header: *header, size: uint16(size), payload: payload})
 	queue.packetBytes += size
-	queue.hasMixedSizes = queue.hasMixedSizes || len(payload) != len(queue.packets[0].payload)
+	queue.hasMixedSizes = queue.hasMixedSizes || size != int(queue.packets[0].size)
 	s.config.ChargeFraming()
 	s.packetSentAt = now
 	s.recordSend(now, size)
@@ -72,10 +81,32 @@ func (s *Session) reportSize(datagramSize int) (wireSize int) {
 // sendAlone sends frames in their own datagram, after all that is queued.
 func (s *Session) sendAlone(frames []byte, maySegment bool) (datagramSize int) {
 	s.emptyOutbox(0)
-	return s.sealFrames(frames, maySegment)
+	s.config.ChargeFraming()
+	return s.seal(wire.Transport, frames, nil, 0, maySegment)
 }
 
 func (s *Session) emptyOutbox(idleBytes int) {
+	// A policer or a queue that is not as declared drops the end of a burst.
+	if s.health != Up || !s.segmentation.maySegmentFrames() || s.outbox.packetBytes > s.computeLinkBytes(maxFrameDelay) {
+		s.sealQueuedFrames()
+	}
+	s.sealQueuedPackets(idleBytes)
+	s.sealQueuedFrames()
+}
+
+// computeLinkBytes returns what the link carries in duration.
+func (s *Session) computeLinkBytes(duration time.Duration) int {
+	return int(float64(s.capacityBps) / 8 * duration.Seconds())
+}
+
+func (s *Session) sealQueuedFrames() {
+	if len(s.outbox.frames) > 0 {
+		s.seal(wire.Transport, s.outbox.frames, nil, 0, s.segmentation.maySegmentFrames())
+		s.outbox.frames = s.outbox.frames[:0]
+	}
+}
+
+func (s *Session) sealQueuedPackets(idleBytes int) {
 	queue := &s.outbox
 	if len(queue.packets) == 0 {
 		return

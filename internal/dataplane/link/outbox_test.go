@@ -148,3 +148,35 @@ func TestAlteredPaddingSizeIsNotAuthentic(t *testing.T) {
 		t.Errorf("unaltered: Receive = %v", err)
 	}
 }
+
+func TestFramesEndAShortBatchAndOvertakeNoPacket(t *testing.T) {
+	const f, p = wire.Transport, wire.Packet
+	for _, test := range []struct {
+		capacityBps  int64
+		sent, onWire []wire.DatagramType
+	}{
+		{1e9, []wire.DatagramType{f, p, p}, []wire.DatagramType{p, p, f}},
+		{1e9, []wire.DatagramType{f, f, p, f, p}, []wire.DatagramType{f, p, f, p, f}},
+		{1e9, []wire.DatagramType{p, p, f}, []wire.DatagramType{p, p, f}},
+		{20e6, []wire.DatagramType{f, p, p}, []wire.DatagramType{f, p, p}},
+		{20e6, []wire.DatagramType{p, p, f}, []wire.DatagramType{p, p, f}},
+	} {
+		l := newSegmentingLink(t, wire.PaddingVersion-1)
+		l.ends[0].SetPath(1500, test.capacityBps)
+		for _, datagramType := range test.sent {
+			if datagramType == wire.Transport {
+				l.ends[0].Send(l.now, wire.Marker{}.Append(nil))
+			} else {
+				l.ends[0].SendPacket(l.now, &wire.PacketHeader{}, testPayload)
+			}
+		}
+		datagrams, _ := l.flush(0)
+		var onWire []wire.DatagramType
+		for _, datagram := range datagrams {
+			onWire = append(onWire, wire.DatagramType(datagram[1]))
+		}
+		if !slices.Equal(onWire, test.onWire) {
+			t.Errorf("%+v: the types on the wire are %v", test, onWire)
+		}
+	}
+}

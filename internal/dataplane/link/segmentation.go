@@ -71,7 +71,7 @@ func (s *Session) pollSegmentation(now monotime.Time) {
 		test.ignoreLoss(now) // Probes would add to the load (I14).
 	case !test.isRepeating:
 	case test.sentCount < segmentProbeCount:
-		if s.outbox.idleBytes >= min(test.largestBatchBytes, int(float64(s.capacityBps)/8*minIdleTime.Seconds())) {
+		if s.outbox.idleBytes >= min(test.largestBatchBytes, s.computeLinkBytes(minIdleTime)) {
 			s.sendDueProbe(now, HelloInterval)
 		}
 	case s.receivedAt.Sub(test.sentAt) > s.RoundTrip()+2*HelloInterval:

@@ -25,7 +25,7 @@ type Config struct {
 	Delay time.Duration
 	// Allocate returns the buffer for one outgoing datagram of size bytes.
 	Allocate func(path Path, size int) []byte
-	// ChargeFraming is called once for each datagram, and for a packet as soon as it is queued.
+	// ChargeFraming is called once for each datagram, as soon as it is queued.
 	ChargeFraming func()
 	// OnHealthChange is called from Receive and UpdateHealth after Health has changed.
 	OnHealthChange func(now monotime.Time, previous Health)
@@ -179,12 +179,6 @@ func (s *Session) resetPeer(now monotime.Time, firstCounter uint64) {
 	s.loss, s.reorder = lossMonitor{}, reorderMonitor{}
 	s.helloCounter = 0
 	s.enterDownState(now, ReasonPeerRestart)
-}
-
-// sealFrames sends one datagram of frames, and returns its size.
-func (s *Session) sealFrames(frames []byte, maySegment bool) int {
-	s.config.ChargeFraming()
-	return s.seal(wire.Transport, frames, nil, 0, maySegment)
 }
 
 func (s *Session) sealPacket(packet *queuedPacket, paddingSize int) {
