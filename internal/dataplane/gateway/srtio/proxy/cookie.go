@@ -13,6 +13,8 @@ const (
 	cookieOffset = srt.SRT_HEADER_SIZE + 28
 	// inductionMagic tells a caller that the listener knows version 5 of the handshake.
 	inductionMagic = 0x4A17
+	// maxResponderCount bounds the responses to inductions that wait for the socket. A caller repeats an unanswered one.
+	maxResponderCount = 1024
 )
 
 // admitHandshake reports whether request is a conclusion with the SYN cookie of peer. It answers an induction
@@ -27,7 +29,11 @@ func (l *Listener) admitHandshake(request packet.CIFHandshake, peer netip.AddrPo
 	response.ExtensionField = inductionMagic
 	response.SynCookie = l.cookies.Get(peer.String())
 	response.PeerIP.FromNetAddr(net.UDPAddrFromAddrPort(peer))
-	l.public.newReplyFunc(peer, receivedControl).sendControl(packet.CTRLTYPE_HANDSHAKE, request.SRTSocketId, &response)
+	reply := l.public.newReplyFunc(peer, receivedControl)
+	l.responders.TryGo(func() error { // A full send buffer must not stop the reception.
+		reply.sendControl(packet.CTRLTYPE_HANDSHAKE, request.SRTSocketId, &response)
+		return nil
+	})
 	return false
 }
 

@@ -15,6 +15,7 @@ import (
 	srtnet "github.com/datarhei/gosrt/net"
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/net/ipv4"
+	"golang.org/x/sync/errgroup"
 )
 
 // A pending caller loses its session after pendingTimeout, or when maxPendingCount later ones are pending.
@@ -35,6 +36,7 @@ type Listener struct {
 	public      *listeningSocket
 	library     srt.Listener
 	cookies     *srtnet.SYNCookie
+	responders  errgroup.Group
 	onRejection func(Rejection)
 
 	mutex  sync.Mutex
@@ -72,6 +74,7 @@ func Listen(public *net.UDPConn, config srt.Config, onRejection func(Rejection))
 		cookies: *getLibraryField[*srtnet.SYNCookie](library, "syncookie"),
 		routes:  map[routeKey]*Request{}, requests: map[netip.AddrPort]*Request{},
 	}
+	l.responders.SetLimit(maxResponderCount)
 	go func() {
 		if err := l.routeDatagrams(); !errors.Is(err, net.ErrClosed) {
 			l.CloseWithCause(err)

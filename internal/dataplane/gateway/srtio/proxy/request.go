@@ -74,7 +74,7 @@ func (r *Request) closeConnection() {
 func (r *Request) receive(datagram []byte) {
 	if isControl(datagram, packet.CTRLTYPE_HANDSHAKE) {
 		if state := r.session.getHandshake(); state.sent.HandshakeType.IsRejection() && state.sentDatagram != nil {
-			r.session.toPeer.sendDatagram(state.sentDatagram)
+			r.session.outbound.push(state.sentDatagram)
 			return
 		}
 		// Among a caller's handshakes, only the conclusion is known to be on the clock of its data.

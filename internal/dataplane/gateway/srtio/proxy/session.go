@@ -70,7 +70,8 @@ func newSession(peer netip.AddrPort, toPeer sendFunc) (*session, error) {
 // forwardToLibrary takes one datagram of the peer. Only the goroutine that reads the public socket may call it.
 func (s *session) forwardToLibrary(datagram []byte) {
 	// One goroutine reads for all the connections of a listener, so a full queue loses the datagram before it has any effect.
-	if s.peerKeys.isMissing.Load() || len(s.inbound) == cap(s.inbound) {
+	// The last element is for the clock's correction.
+	if s.peerKeys.isMissing.Load() || len(s.inbound) >= cap(s.inbound)-1 {
 		return
 	}
 	s.receivedCount.Add(1)
@@ -85,9 +86,6 @@ func (s *session) forwardToLibrary(datagram []byte) {
 		s.receivedDataCount.Add(1)
 		if correction := s.clock.buildCorrection(datagram); correction != nil {
 			s.forwardToLibrary(correction)
-			if len(s.inbound) == cap(s.inbound) {
-				return
-			}
 		}
 	case isControl(datagram, packet.CTRLTYPE_KEEPALIVE):
 		s.clock.recordControl(time.Now(), datagram)
