@@ -95,7 +95,7 @@ configure the encoder, see only short names.
 
 ## What is left
 
-- SRT costs about four times as much CPU time as UDP: one system call for each packet on each hop.
+- SRT costs several times as much CPU time as UDP, although [only the handshake](srt-output-cost.md) still crosses the loopback interface.
 - gosrt drops what exceeds its [enlarged read queue](srt-stall-overflows-read-queue.md), which a stall of 1.7 s fills at 200 Mbit/s.
   The loss is counted in `socket_drop_count`.
 - gosrt has no rendezvous mode and refuses peers of SRT 1.3.0 to 1.4.0. Both refusals name the cause.
