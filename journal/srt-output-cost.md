@@ -47,9 +47,26 @@ Cores of the whole gateway. The steps were measured on two cores that the whole 
   With error correction it is off, because the peer may send no loss reports.
 - **A longer interval** would divide the cost of acknowledgements and wake-ups. Not built: at the default latency of 120 ms it takes time from repairs, and it enlarges the bursts.
 
-With 150 outputs of only 0.5 Mbit/s on those two cores, one pair of runs showed no gain (0.55 against 0.56). Such streams have at most two packets in a batch.
+## Results
 
-## What stands in the way of half
+Cores for 150 outputs with a mean of 4 Mbit/s. The runs had only the idle time of a busy machine, so none was quiet.
+
+| Order | `dbaeebd` | Now | Ratio | `srt-live-transmit` |
+| --- | --- | --- | --- | --- |
+| Alternating | 2.89 | 1.77 | 0.61 | |
+| Alternating | 3.47 | 2.19 | 0.63 | 4.15, 3.95 |
+| Alternating | Lost messages | 2.30 | | 4.18 |
+| Alternating | 3.64 | 2.35 | 0.65 | 3.88 |
+| Alternating | 2.28 | 2.30 | 1.01 | 3.42 |
+| At the same time | 2.41 | 1.10 | 0.46 | |
+| At the same time | 2.79 | 1.40 | 0.50 | |
+| At the same time, with a mean of 1 Mbit/s | 1.57 | 0.81 | 0.52 | |
+
+The other load changes a result by a factor of two, which is why the last runs were simultaneous. Five more of those failed for every build, at load averages of 45 to 108.
+From the third row on, the build also has this release's other changes to the gateway and its links.
+With a mean of 0.5 Mbit/s and the whole cluster on two cores, one pair of runs showed no gain (0.55 against 0.56).
+
+## What stands in the way of more
 
 Each connection has 100 ticks, 100 batches and 100 acknowledgements a second, whatever its rate. An acknowledgement crosses three goroutines, and is confirmed by a send of its own.
 With the scheduler's share that is a third of the total, and removing it means handling acknowledgements outside the library.
