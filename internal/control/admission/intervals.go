@@ -74,13 +74,16 @@ func continueIntervals(url string, removedURLs []string, intervals map[string]no
 
 // claimAddresses refuses stream if it would share an address with another stream (I15), unless mayTake lets it take that
 // output. It returns the ids of the streams that lose an address by this request, and the deleted streams that must drain first.
-func (in Input) claimAddresses(stream *state.Stream, mayTake bool) (displacedIDs []string, draining []*state.Stream, err error) {
+// patch is the request's change, which is empty for a create.
+func (in Input) claimAddresses(
+	stream *state.Stream, mayTake bool, patch api.StreamPatch,
+) (displacedIDs []string, draining []*state.Stream, err error) {
 	in.keepTakeRanks(stream)
 	if mayTake {
 		if err := in.RequireClusterVersion(nodeapi.ClusterVersion2, api.QueryTakeOutputs); err != nil {
 			return nil, nil, err
 		}
-		displacedIDs = in.takeOutputs(stream)
+		displacedIDs = in.takeOutputs(stream, patch)
 	}
 	in.followEndedTakers(stream)
 	for _, c := range in.State.ListNewCollisions(in.Now, stream) {
@@ -124,9 +127,25 @@ func (in Input) keepTakeRanks(stream *state.Stream) {
 	}
 }
 
-// takeOutputs ranks stream above each stream that has one of its output addresses while it is on air.
-func (in Input) takeOutputs(stream *state.Stream) (displacedIDs []string) {
-	for _, c := range in.State.ListCollisions(stream) {
+// listRequestedCollisions returns the collisions that a take with patch resolves. A patch
+// that names outputs or receivers leaves the stream's other outputs with the streams that have taken them.
+func (in Input) listRequestedCollisions(stream *state.Stream, patch api.StreamPatch) []state.Collision {
+	collisions := in.State.ListCollisions(stream)
+	if len(patch.Outputs)+len(patch.AddReceivers) == 0 {
+		return collisions
+	}
+	added := in.State.ListNewCollisions(in.Now, stream)
+	return slices.DeleteFunc(collisions, func(c state.Collision) bool {
+		key, url := c.Address.OutputKey, c.Address.URL
+		return len(patch.Outputs[key]) == 0 && !slices.ContainsFunc(added, func(other state.Collision) bool {
+			return other.Other == c.Other && other.Address.OutputKey == key && other.Address.URL == url
+		})
+	})
+}
+
+// takeOutputs ranks stream above each stream that has one of the requested output addresses while it is on air.
+func (in Input) takeOutputs(stream *state.Stream, patch api.StreamPatch) (displacedIDs []string) {
+	for _, c := range in.listRequestedCollisions(stream, patch) {
 		own, other := c.GetTakeRanks()
 		isDraining := (c.Other.IsDeleted || in.isOutrankedByEndedTaker(c)) && state.AreConcurrent(&stream.Spec, &c.Other.Spec)
 		if own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {

@@ -82,6 +82,31 @@ func TestLatestTakeHasTheOutput(t *testing.T) {
 	}
 }
 
+func TestTakeLeavesTheOutputsThatTheUpdateDoesNotName(t *testing.T) {
+	network := newTransitTopology(1000)
+	network.Sites = append(network.Sites, api.TopologyNode{ID: "north"})
+	for _, home := range []string{"e1", "e2"} {
+		network.Links = append(network.Links, api.TopologyLink{A: "north", B: home, CapacityMbps: 1000, DelayMs: 1})
+	}
+	c := newCluster(t, network)
+	programme := newOutputRequest("programme", decoderURL, false)
+	programme.Spec.Receivers = []string{"east", "north"}
+	programme.Spec.Outputs["north"] = api.URLList{decoderURL}
+	c.mustSubmit(programme)
+	c.mustSubmit(newOutputRequest("east-news", decoderURL, true))
+	northNews := newURLRequest("north-news", "west", "", "north", decoderURL)
+	northNews.TakeOutputs = true
+	c.mustSubmit(northNews)
+
+	patch := api.StreamPatch{Outputs: map[string]api.URLList{"east": {decoderURL}}}
+	c.mustSubmit(admission.UpdateStream{ID: "programme", Patch: patch, TakeOutputs: true})
+	expectIDs(t, "taken_from", admission.ListDisplacedIDs(c.State, "programme"), "east-news")
+	expectIDs(t, "taken_from of north-news", admission.ListDisplacedIDs(c.State, "north-news"), "programme")
+
+	c.mustSubmit(admission.UpdateStream{ID: "programme", TakeOutputs: true})
+	expectIDs(t, "taken_from", admission.ListDisplacedIDs(c.State, "programme"), "east-news", "north-news")
+}
+
 // newEndedTakerCluster has a booking that has taken decoderURL and just ended. It still plays out, and displaces any lower rank.
 func newEndedTakerCluster(t *testing.T) *cluster {
 	c := newCluster(t, newTransitTopology(1000))

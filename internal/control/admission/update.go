@@ -58,7 +58,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		changes = append(changes, "changed the output template")
 	}
 	in.startIntervals(previous, stream)
-	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs)
+	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs, r.Patch)
 	if err != nil {
 		return Decision{}, err
 	}
