@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const (
@@ -25,26 +26,34 @@ type equipment struct {
 	encoders, decoders []*probe.OutsideClient
 	// outputStreams holds the stream of each decoder. The index is its subscription.
 	outputStreams []uint32
-	running       sync.WaitGroup
+	// ports has an element for each subscription from the start. The AccessSet of its decoder guards it.
+	ports   []*port
+	running sync.WaitGroup
 }
 
 // startEquipment runs the clients until ctx ends.
-func startEquipment(ctx context.Context, inputGbps, outputGbps float64) *equipment {
+func startEquipment(ctx context.Context, options Options, rates probe.Rates) *equipment {
 	started := &equipment{}
+	for subscription := range options.StreamCount * options.FanOut {
+		started.ports = append(started.ports, newPort(rates[uint32(subscription/options.FanOut)].StreamBps*loadFactor))
+	}
 	startClients := func(gbps float64) []*probe.OutsideClient {
 		clients := make([]*probe.OutsideClient, int(math.Ceil(gbps/maxClientGbps)))
 		for index := range clients {
 			clients[index] = probe.NewOutsideClient(probe.NewClock(0))
+			clients[index].OnDatagram = func(subscription uint32, arrivedAt monotime.Time, size int) {
+				started.ports[subscription].addDatagram(arrivedAt, size)
+			}
 			started.running.Go(func() { clients[index].Run(ctx) })
 		}
 		return clients
 	}
-	started.encoders = startClients(inputGbps)
-	started.decoders = startClients(outputGbps)
+	started.encoders = startClients(options.getInputGbps())
+	started.decoders = startClients(options.OutputGbps)
 	return started
 }
 
-// openStream adds a stopped encoder and outputCount decoders, and returns their URLs.
+// openStream adds a stopped encoder and outputCount decoders, and returns their URLs. Call it for the streams in ascending order.
 func (e *equipment) openStream(stream uint32, outputCount int) (inputURL string, outputURLs api.URLList, err error) {
 	input := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(firstInputPort+stream))
 	socket, err := udpbatch.Listen(input.String(), udpbatch.Options{}) // Another program must not get the encoder's datagrams.
@@ -73,6 +82,14 @@ func (e *equipment) takeBuckets() (buckets []history.Bucket) {
 		decoder.AccessSet(func(set *probe.Set) { buckets = append(buckets, set.TakeObservations().Buckets...) })
 	}
 	return buckets
+}
+
+// takePortMaxima returns the longest queue of each port in each second since the previous call.
+func (e *equipment) takePortMaxima() (maxima []float64) {
+	for subscription, modelled := range e.ports {
+		e.decoders[subscription%len(e.decoders)].AccessSet(func(*probe.Set) { maxima = append(maxima, modelled.takeMaxima()...) })
+	}
+	return maxima
 }
 
 func (e *equipment) copyRecords() (records history.ProbeRecords) {

@@ -2,6 +2,7 @@ package gatewayload
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ type Result struct {
 	LatenessP50Ms float64 `json:"lateness_p50_ms"`
 	LatenessP99Ms float64 `json:"lateness_p99_ms"`
 	LatenessMaxMs float64 `json:"lateness_max_ms"`
+	// The port queue is what waits at a port with portFactor times an output's rate. The quantiles are over each output's seconds.
+	PortQueueP50KiB float64 `json:"port_queue_p50_kib"`
+	PortQueueMaxKiB float64 `json:"port_queue_max_kib"`
 	// StealPercent is the share of the cores' time that a hypervisor withheld.
 	StealPercent float64 `json:"steal_percent"`
 }
@@ -44,6 +48,15 @@ func (r *Result) addBuckets(buckets []history.Bucket, duration time.Duration) {
 		r.LatenessP50Ms = latenessMs[count/2]
 		r.LatenessP99Ms = latenessMs[count*99/100]
 		r.LatenessMaxMs = latenessMs[count-1]
+	}
+}
+
+func (r *Result) addPortMaxima(maxima []float64) {
+	const kibibyte = 1 << 10
+	if count := len(maxima); count > 0 {
+		slices.Sort(maxima)
+		r.PortQueueP50KiB = math.Ceil(maxima[count/2] / kibibyte)
+		r.PortQueueMaxKiB = math.Ceil(maxima[count-1] / kibibyte)
 	}
 }
 

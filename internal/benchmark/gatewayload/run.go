@@ -96,7 +96,8 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return Result{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	peers := startEquipment(ctx, options.getInputGbps(), options.OutputGbps)
+	rates := options.drawRates()
+	peers := startEquipment(ctx, options, rates)
 	defer peers.running.Wait()
 	defer cancel()
 
@@ -105,7 +106,6 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return Result{}, err
 	}
 	defer releaseMemory()
-	rates := options.drawRates()
 	for stream := range uint32(options.StreamCount) {
 		inputURL, outputURLs, err := peers.openStream(stream, options.FanOut)
 		if err != nil {
@@ -146,12 +146,14 @@ func measurePlayout(ctx context.Context, running *cluster, peers *equipment, rat
 	warmUpErr := warmUp(ctx, peers, rates)
 	hostBefore, hostBeforeErr := host.MeasureProcessors()
 	cpuBefore, cpuBeforeErr := running.readGatewayCPUSeconds()
+	peers.takePortMaxima()
 	startedAt := time.Now()
 	peers.takeBuckets()
 
 	sleepErr := ctxtime.Sleep(ctx, duration)
 	buckets := peers.takeBuckets()
 	elapsed := time.Since(startedAt)
+	portMaxima := peers.takePortMaxima()
 	cpuAfter, cpuAfterErr := running.readGatewayCPUSeconds()
 	hostAfter, hostAfterErr := host.MeasureProcessors()
 	peers.setRates(nil)
@@ -165,6 +167,7 @@ func measurePlayout(ctx context.Context, running *cluster, peers *equipment, rat
 	}
 	_, result.StealPercent = report.MeasureHost(hostBefore, hostAfter)
 	result.addBuckets(buckets, elapsed)
+	result.addPortMaxima(portMaxima)
 	result.addRecords(peers.copyRecords(), peers.outputStreams)
 	return result, result.checkDelivery()
 }

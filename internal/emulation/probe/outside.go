@@ -24,6 +24,9 @@ const (
 // OutsideClient sends and receives probe messages on loopback UDP sockets, as an
 // encoder and a decoder do. It is safe for concurrent use.
 type OutsideClient struct {
+	// OnDatagram, if set before Run, gets each received datagram. AccessSet excludes its calls.
+	OnDatagram func(subscription uint32, arrivedAt monotime.Time, size int)
+
 	mutex   sync.Mutex
 	set     *Set
 	sockets []outsideSocket
@@ -167,6 +170,9 @@ func (c *OutsideClient) drainSocket(socket *udpbatch.Socket, destination *receiv
 		for index := range messages {
 			for datagram := range messages[index].Datagrams() {
 				destination.receiveMessage(messages[index].ArrivedAt, datagram)
+				if c.OnDatagram != nil {
+					c.OnDatagram(destination.record.Subscription, messages[index].ArrivedAt, len(datagram))
+				}
 			}
 		}
 		isDrained = len(messages) < udpbatch.ReadBatchSize
