@@ -26,12 +26,12 @@ const (
 	rampTime      = 6 * time.Second
 	rampStepCount = 30
 	// warmUpTime then lets the logs and the playout buffers fill, and drainTime lets the last message play out.
-	warmUpTime = 4 * time.Second
+	warmUpTime = 12 * time.Second
 	drainTime  = 3 * time.Second
 	// One source gateway takes maxSourceGbps at most, unless one stream has more.
 	maxSourceGbps = 0.75
-	// A source, a relay and the receiver each buffer a stream.
-	bufferingNodeCount = 3
+	// The source's log, the relay's log and the playout buffer together hold about bufferedSeconds of a stream.
+	bufferedSeconds = 16
 	// An encoder sends loadFactor times its stream's rate_mbps.
 	loadFactor = 0.98
 	// maxStreamCount keeps the input ports below the kernel's ephemeral range.
@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	defer peers.running.Wait()
 	defer cancel()
 
-	releaseMemory, err := prefault.ReserveMemory(bufferingNodeCount * prefault.EstimateLogBytes(options.getInputGbps()*1e9))
+	releaseMemory, err := prefault.ReserveMemory(int(options.getInputGbps() * 1e9 / 8 * bufferedSeconds))
 	if err != nil {
 		return Result{}, err
 	}

@@ -199,6 +199,7 @@ func (r *receiver) activate() { r.set.steps.Wake(&r.stepTask) }
 
 // Prefetch implements forwarding.Sink.
 func (r *receiver) Prefetch() {
+	r.recorder.PrefetchMessage()
 	for _, output := range r.openOutputs {
 		prefetch.Referent(output, endpointPrefetchSize)
 	}

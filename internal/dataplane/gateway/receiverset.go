@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 // receiverSet is what the receivers of a gateway share.
@@ -24,7 +26,9 @@ type receiverSet struct {
 }
 
 func (s *receiverSet) step(now monotime.Time) monotime.Time {
-	for _, task := range s.steps.TakeDue(now) {
+	due := s.steps.TakeDue(now)
+	for index, task := range due {
+		prefetchReceivers(due[index+1:])
 		r := task.Value
 		s.visitCount++
 		s.steps.SetDeadline(task, r.step(now))
@@ -41,6 +45,34 @@ func (s *receiverSet) step(now monotime.Time) monotime.Time {
 	clear(s.claimedQueues)
 	s.claimedQueues = s.claimedQueues[:0]
 	return deadline
+}
+
+// prefetchReceivers loads what the receivers that step next need for their playout, one level of pointers in each call.
+func prefetchReceivers(next []*runqueue.Task[*receiver]) {
+	const levelCount = 3
+	if len(next) < levelCount {
+		return
+	}
+	if r := next[2].Value; !r.onlyFlushes {
+		prefetch.Value(r)
+		prefetch.Value(unsafe.SliceData(r.timedOutputs))
+	}
+	if r := next[1].Value; !r.onlyFlushes {
+		r.playout.PrefetchRelease(0)
+		prefetch.Value(unsafe.SliceData(r.batch))
+		for _, output := range r.timedOutputs {
+			prefetch.Value(output)
+		}
+		for _, output := range r.directOutputs {
+			prefetch.Value(output)
+		}
+	}
+	if r := next[0].Value; !r.onlyFlushes {
+		r.playout.PrefetchRelease(1)
+		for _, output := range r.timedOutputs {
+			prefetch.Value(output.queue)
+		}
+	}
 }
 
 func (s *receiverSet) sample(now monotime.Time) {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 	"time"
+	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
@@ -70,6 +72,11 @@ func (r *Receiver) RecordDiscontinuity(cause api.Cause) {
 
 // RecordRelease notes when the latest message really left. In a paced backlog that is after its playout time.
 func (r *Receiver) RecordRelease(at monotime.Time) { r.lastDeparture = max(r.lastDeparture, at) }
+
+// PrefetchMessage prepares for RecordMessage.
+func (r *Receiver) PrefetchMessage() {
+	prefetch.Bytes(r, unsafe.Offsetof(r.span)+unsafe.Offsetof(r.span.log))
+}
 
 // RecordMessage notes a message that arrives now.
 func (r *Receiver) RecordMessage(now monotime.Time, message Message) {

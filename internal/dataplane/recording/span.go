@@ -34,8 +34,11 @@ type span struct {
 	lastArrival monotime.Time
 	// lastDeparture is when the latest message leaves the gateway.
 	lastDeparture monotime.Time
-	totals        Totals
-	isOnAir       bool
+	// excludedTime is the time since firstArrival minus the time in which the source ingested the messages.
+	// It grows in an outage, and is negative after a backlog.
+	excludedTime time.Duration
+	totals       Totals
+	isOnAir      bool
 
 	log      *Log
 	template nodeapi.HistoryRecord
@@ -47,11 +50,8 @@ type span struct {
 	// lacksOutput tells that the latest sample of a Receiver found no output.
 	lacksOutput bool
 
-	firstArrival monotime.Time
-	firstCount   uint64
-	// excludedTime is the time since firstArrival minus the time in which the source ingested the messages.
-	// It grows in an outage, and is negative after a backlog.
-	excludedTime   time.Duration
+	firstArrival   monotime.Time
+	firstCount     uint64
 	nextRateTime   time.Duration
 	longestPause   time.Duration
 	longestPauseAt monotime.Time

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
@@ -86,6 +87,18 @@ func (q *Queue[T]) PrefetchPush(size int) {
 	if tail := q.tail; tail != nil && len(tail.data)+size <= chunkSize && len(tail.entries) < cap(tail.entries) {
 		prefetch.Bytes(&tail.data[:chunkSize][len(tail.data)], uintptr(size))
 		prefetch.Value(&tail.entries[:cap(tail.entries)][len(tail.entries)])
+	}
+}
+
+// PrefetchHead loads what the next calls of Peek and Pop read. Level 1 follows level 0.
+func (q *Queue[T]) PrefetchHead(level int) {
+	const entryCount = 4
+	switch head := q.head; {
+	case level == 0:
+		prefetch.Value(head)
+	case head != nil:
+		prefetch.Bytes(&head.entries[head.headIndex], entryCount*unsafe.Sizeof(entry[T]{}))
+		prefetch.Value(head.pin)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
@@ -175,6 +176,14 @@ func (b *Buffer) slewLatency(now monotime.Time) {
 		b.latency = b.config.Latency // the decoder has stalled anyway
 	}
 	b.latency = min(max(b.config.Latency, b.latency-elapsed/fastSlewDivisor), b.latency+elapsed/fastSlewDivisor)
+}
+
+// PrefetchRelease prepares for Release. Level 1 follows level 0.
+func (b *Buffer) PrefetchRelease(level int) {
+	b.queue.PrefetchHead(level)
+	if level == 0 {
+		prefetch.Value(b.clock)
+	}
 }
 
 // Release appends the messages that are due to batch. They are valid until the
