@@ -186,7 +186,8 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 	if isOpening := deadline != monotime.Never && output.openErr == nil; isOpening && output.peerDeadline == 0 {
 		output.awaitPeer(now)
 	}
-	if mustWait := isAwaitingPeer(now, output); mustWait || output.backlog.Len() > 0 {
+	mustWait := isAwaitingPeer(now, output) || (len(messages)+output.backlog.Len() > 0 && output.queue != nil && output.queue.IsFull())
+	if mustWait || output.backlog.Len() > 0 {
 		output.dropCount += output.backlog.Push(now, messages, r.computeBacklogLimit())
 		releaseAt := now.Add(pendingRetryInterval)
 		if messages = nil; !mustWait && r.env.canPlay(now) {

@@ -14,8 +14,9 @@ import (
 const (
 	// chunkSize exceeds the largest message.
 	chunkSize = 64 << 10
-	// maxSpareChunkCount lets a queue return the memory of a burst.
-	maxSpareChunkCount = 20
+	// A queue keeps minSpareLimit unpinned spare chunks, and one more for each chunksPerSpare in use. It thus returns the memory of a burst.
+	minSpareLimit  = 20
+	chunksPerSpare = 8
 )
 
 type entry[T any] struct {
@@ -31,6 +32,8 @@ func (p *Pin) Acquire() { p.count.Add(1) }
 
 // Release undoes one Acquire.
 func (p *Pin) Release() { p.count.Add(-1) }
+
+func (p *Pin) isHeld() bool { return p.count.Load() > 0 }
 
 type chunk[T any] struct {
 	// pin has its own allocation, because other goroutines write to it.
@@ -140,15 +143,18 @@ func (q *Queue[T]) appendChunk() {
 	q.tail = added
 }
 
-// takeSpareChunk returns the latest spare chunk that is not pinned, or nil.
-func (q *Queue[T]) takeSpareChunk() *chunk[T] {
-	for index, spare := range slices.Backward(q.spareChunks) {
-		if spare.pin.count.Load() == 0 {
-			q.spareChunks = slices.Delete(q.spareChunks, index, index+1)
-			return spare
-		}
+// takeSpareChunk returns a chunk that is not pinned, or nil. The latest is in the cache, and the oldest is unpinned first.
+func (q *Queue[T]) takeSpareChunk() (spare *chunk[T]) {
+	switch last := len(q.spareChunks) - 1; {
+	case last < 0:
+	case !q.spareChunks[last].pin.isHeld():
+		spare = q.spareChunks[last]
+		q.spareChunks = slices.Delete(q.spareChunks, last, last+1)
+	case !q.spareChunks[0].pin.isHeld():
+		spare = q.spareChunks[0]
+		q.spareChunks = slices.Delete(q.spareChunks, 0, 1)
 	}
-	return nil
+	return spare
 }
 
 func (q *Queue[T]) removeChunk() {
@@ -156,8 +162,10 @@ func (q *Queue[T]) removeChunk() {
 	if q.head = removed.next; q.head == nil {
 		q.tail = nil
 	}
-	if len(q.spareChunks) < maxSpareChunkCount {
-		*removed = chunk[T]{pin: removed.pin, data: removed.data[:0], entries: removed.entries[:0]}
-		q.spareChunks = append(q.spareChunks, removed)
+	limit := minSpareLimit + q.byteCount/chunkSize/chunksPerSpare
+	if len(q.spareChunks) > limit && !q.spareChunks[limit].pin.isHeld() {
+		q.spareChunks = slices.Delete(q.spareChunks, 0, 2) // more than this call adds, so the list shrinks
 	}
+	*removed = chunk[T]{pin: removed.pin, data: removed.data[:0], entries: removed.entries[:0]}
+	q.spareChunks = append(q.spareChunks, removed)
 }

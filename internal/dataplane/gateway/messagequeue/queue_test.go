@@ -26,3 +26,33 @@ func TestQueueMatchesSlice(t *testing.T) {
 		}
 	}
 }
+
+func TestPinnedMessagesStayValidAndTheirMemoryIsReused(t *testing.T) {
+	// Each batch fills a chunk, and stays pinned for more batches than minSpareLimit.
+	const pinnedCount = 3 * minSpareLimit
+	var queue Queue[struct{}]
+	var pins [pinnedCount]*Pin
+	var messages [pinnedCount][]byte
+	message := make([]byte, chunkSize)
+	batchIndex := 0
+	passBatches := func() {
+		for range 2 * pinnedCount {
+			slot := batchIndex % pinnedCount
+			if pins[slot] != nil {
+				if actual, expected := messages[slot][0], byte(batchIndex-pinnedCount); actual != expected {
+					t.Fatalf("a pinned message starts with %d, expected %d", actual, expected)
+				}
+				pins[slot].Release()
+			}
+			message[0] = byte(batchIndex)
+			queue.Push(struct{}{}, message)
+			pins[slot] = queue.GetPin()
+			_, messages[slot] = queue.Pop()
+			pins[slot].Acquire()
+			batchIndex++
+		}
+	}
+	if allocationCount := testing.AllocsPerRun(3, passBatches); allocationCount > 0 {
+		t.Errorf("%d batches took %v allocations, expected 0", 2*pinnedCount, allocationCount)
+	}
+}

@@ -1,6 +1,7 @@
 package sendpool
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	minBurstTime = 1500 * time.Microsecond
 	// MaxPacingDelay is the longest that pacing keeps a message in its Queue.
 	MaxPacingDelay = 20 * time.Millisecond
+	// maxWaitTime bounds a queue, and so the time that Drain takes.
+	maxWaitTime = 2 * plan.MaxLateness
+	// maxServeCount ends the turn of a queue with a backlog, after about a millisecond.
+	maxServeCount = 256
 )
 
 // Sink is the destination of a Queue. Its calls come from any goroutine, one at a time, and must not block.
@@ -68,8 +73,8 @@ type Queue struct {
 	sentIngest framing.Timestamp
 }
 
-// Push pins and stores the messages of a stream of rateBps for the next Pool.Dispatch. If the workers have fallen
-// behind by plan.MaxLateness, the caller sends. That bounds the queue, and makes an overload visible as the loop's lag.
+// Push pins and stores the messages of a stream of rateBps for the next Pool.Dispatch. If no worker has served the
+// queue for plan.MaxLateness, the caller sends twice as many, so that a lack of CPU time shows as the loop's lag.
 func (q *Queue) Push(messages []playout.Message, rateBps int64) {
 	if len(messages) == 0 {
 		return
@@ -98,19 +103,27 @@ func (q *Queue) Push(messages []playout.Message, rateBps int64) {
 	if !wasScheduled {
 		pool.pushed = append(pool.pushed, q)
 	}
-	if waitTime > plan.MaxLateness && pool.canSend(pool.now) {
-		q.send(pool.now, pool.now)
+	if waitTime > plan.MaxLateness && pool.canSend(pool.now) && q.sendMutex.TryLock() {
+		defer q.sendMutex.Unlock()
+		q.send(pool.now, pool.now, 2*len(messages))
 	}
+}
+
+// IsFull reports whether the sink is so far behind that the caller must keep further messages.
+func (q *Queue) IsFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.pending) > 0 && q.pool.now.Sub(q.pending[0].pushedAt) > maxWaitTime
 }
 
 // Drain sends every message now, unless the pool may not send, and reports whether the queue is empty.
 // No call of the sink is in progress when it returns.
 func (q *Queue) Drain() (isEmpty bool) {
-	if q.pool.canSend(q.pool.now) {
-		return q.send(q.pool.now, monotime.Never) == monotime.Never
-	}
 	q.sendMutex.Lock()
 	defer q.sendMutex.Unlock()
+	if q.pool.canSend(q.pool.now) {
+		q.send(q.pool.now, monotime.Never, math.MaxInt)
+	}
 	return !q.refill()
 }
 
@@ -155,7 +168,10 @@ func (q *Queue) popEntry() {
 
 // serve sends the messages that are due, and returns when to call it again. After monotime.Never the pool must forget the queue.
 func (q *Queue) serve(now monotime.Time) monotime.Time {
-	if nextAt := q.send(now, now); nextAt != monotime.Never {
+	q.sendMutex.Lock()
+	nextAt := q.send(now, now, maxServeCount)
+	q.sendMutex.Unlock()
+	if nextAt != monotime.Never {
 		return nextAt
 	}
 	q.mutex.Lock()
@@ -167,16 +183,14 @@ func (q *Queue) serve(now monotime.Time) monotime.Time {
 	return monotime.Never
 }
 
-// send sends the messages that are due by limit, and returns when the next one is.
-func (q *Queue) send(now, limit monotime.Time) (nextAt monotime.Time) {
-	q.sendMutex.Lock()
-	defer q.sendMutex.Unlock()
+// send sends up to maxCount messages that are due by limit, and returns when the next one is. It needs q.sendMutex.
+func (q *Queue) send(now, limit monotime.Time, maxCount int) (nextAt monotime.Time) {
 	nextAt = monotime.Never
 	needsFlush := limit == monotime.Never && !q.isClosed
-	for q.refill() {
+	for sentCount := 0; q.refill(); sentCount++ {
 		next := &q.taken[q.takenIndex]
 		sendAt := q.computeSendTime(next)
-		if sendAt > limit {
+		if sendAt > limit || sentCount == maxCount {
 			nextAt = sendAt
 			break
 		}

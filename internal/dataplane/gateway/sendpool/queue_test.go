@@ -165,3 +165,21 @@ func TestPushSendsWhatNoWorkerHasTaken(t *testing.T) {
 		t.Errorf("the sink got %d messages, expected the 100 that are overdue", len(sink.times))
 	}
 }
+
+func TestQueueIsFullOnlyWhileItsSinkIsBehind(t *testing.T) {
+	pool := New(Options{})
+	queue := pool.NewQueue(&recordingSink{t: t})
+	pool.Update(startAt, true)
+	queue.Push(new(numberedStream).release(1), rateBps)
+	for waitTime, expected := range map[time.Duration]bool{maxWaitTime: false, maxWaitTime + 1: true} {
+		pool.Update(startAt.Add(waitTime), true)
+		if queue.IsFull() != expected {
+			t.Errorf("IsFull is %t after %v, expected %t", !expected, waitTime, expected)
+		}
+	}
+	pool.Update(startAt.Add(time.Second), true)
+	pool.Dispatch()
+	if queue.IsFull() {
+		t.Error("IsFull is true after Dispatch, expected false")
+	}
+}

@@ -15,10 +15,12 @@ type countingSink struct {
 	recordingSink
 	count     atomic.Int64
 	unblocked chan struct{}
+	isWaiting atomic.Bool
 }
 
 func (s *countingSink) Write(now monotime.Time, message []byte) {
 	if s.unblocked != nil {
+		s.isWaiting.Store(true)
 		<-s.unblocked
 	}
 	s.recordingSink.Write(now, message)
@@ -66,12 +68,19 @@ func TestBlockedSinkDelaysNoOther(t *testing.T) {
 	blocked := &countingSink{recordingSink: recordingSink{t: t}, unblocked: make(chan struct{})}
 	other := &countingSink{recordingSink: recordingSink{t: t}}
 	pool.Update(monotime.Now(), true)
-	messages := new(numberedStream).release(messageCount)
-	pool.NewQueue(blocked).Push(messages, rateBps)
+	var stream numberedStream
+	messages := stream.release(messageCount)
+	blockedQueue := pool.NewQueue(blocked)
+	blockedQueue.Push(messages, rateBps)
 	pool.NewQueue(other).Push(messages, rateBps)
+	dispatchUntil(t, pool, "a worker waits in the blocked sink", blocked.isWaiting.Load)
 	dispatchUntil(t, pool, "the other sink has every message", func() bool { return other.count.Load() == messageCount })
+	pool.Update(monotime.Now(), true)
+	blockedQueue.Push(stream.release(1), rateBps)
+	pool.Update(monotime.Now().Add(time.Second), true)
+	blockedQueue.Push(stream.release(1), rateBps) // It must not wait for the worker.
 	close(blocked.unblocked)
-	dispatchUntil(t, pool, "the blocked sink has every message", func() bool { return blocked.count.Load() == messageCount })
+	dispatchUntil(t, pool, "the blocked sink has every message", func() bool { return blocked.count.Load() == messageCount+2 })
 }
 
 func TestWorkerWaitsForTheLoopAfterAPause(t *testing.T) {
