@@ -21,5 +21,6 @@ func newGatewayCommand() *cobra.Command {
 	cmd.Flags().IntVar(&options.StreamCount, "streams", 400, "number of streams")
 	cmd.Flags().IntVar(&options.FanOut, "fan-out", 1, "number of outputs of each stream")
 	cmd.Flags().Float64Var(&options.OutputGbps, "output-gbps", 3, "payload rate of all outputs together")
+	cmd.Flags().BoolVar(&options.UsesOffload, "offload", false, "give each input and output the option offload=1")
 	return cmd
 }

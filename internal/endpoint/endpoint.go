@@ -53,7 +53,10 @@ type Endpoint struct {
 	Socket  SocketOptions
 	// BufferSize is the socket buffer of a udp:// URL in bytes. Zero selects the default.
 	BufferSize int
-	SRT        SRTOptions
+	// UsesOffload turns on GSO or GRO for a udp:// URL, which a stream of several Gbit/s needs. It is off because no peer
+	// confirms that the host's offload works, and because drop counts become lower bounds. See journal/output-workers.md.
+	UsesOffload bool
+	SRT         SRTOptions
 	// ProbeOptions holds the query of a probe:// URL, which this package does not interpret.
 	ProbeOptions url.Values
 

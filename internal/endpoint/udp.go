@@ -22,6 +22,7 @@ var udpOptions = optionTable{
 	{[]string{"rcvbuf"}, parseBufferSize},
 	{[]string{"sndbuf"}, parseBufferSize},
 	{[]string{"dscp"}, parseDSCP},
+	{[]string{"offload"}, parseOffload},
 	{[]string{"fec"}, func(*Endpoint, string) error { return errors.New("is not supported: a stream carries one port") }},
 	{names: strings.Fields(`bitrate broadcast burst_bits connect fifo_size local_rtcpport localrtcpport mcloop multicast
 		overrun_nonfatal pkt_size reuse reuse_socket rtcp_port rtcpport timeout udplite_coverage write_to_source`)},
@@ -34,6 +35,14 @@ func parseBufferSize(e *Endpoint, value string) error {
 		e.BufferSize = min(max(size, e.BufferSize, minBufferSize), maxBufferSize)
 	}
 	return err
+}
+
+func parseOffload(e *Endpoint, value string) error {
+	if value != "1" {
+		return fmt.Errorf("is %q, must be 1 or left out", value)
+	}
+	e.UsesOffload = true
+	return nil
 }
 
 func parseDSCP(e *Endpoint, value string) error {

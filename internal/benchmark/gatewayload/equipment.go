@@ -16,7 +16,9 @@ import (
 
 const (
 	// One goroutine of encoders or decoders moves maxClientGbps at most, unless one stream has more.
-	maxClientGbps = 0.75
+	maxClientGbps = 0.375
+	// decoderBufferSize holds a third of a second at 3 Gbit/s, so that a stall of the benchmark is no loss.
+	decoderBufferSize = 128 << 20
 	// firstInputPort is above the ports of "treecast up", and below the kernel's ephemeral range.
 	firstInputPort = 25000
 )
@@ -27,13 +29,18 @@ type equipment struct {
 	// outputStreams holds the stream of each decoder. The index is its subscription.
 	outputStreams []uint32
 	// ports has an element for each subscription from the start. The AccessSet of its decoder guards it.
-	ports   []*port
-	running sync.WaitGroup
+	ports []*port
+	// urlQuery ends each URL.
+	urlQuery string
+	running  sync.WaitGroup
 }
 
 // startEquipment runs the clients until ctx ends.
 func startEquipment(ctx context.Context, options Options, rates probe.Rates) *equipment {
 	started := &equipment{}
+	if options.UsesOffload {
+		started.urlQuery = "?offload=1"
+	}
 	for subscription := range options.StreamCount * options.FanOut {
 		started.ports = append(started.ports, newPort(rates[uint32(subscription/options.FanOut)].StreamBps*loadFactor))
 	}
@@ -41,6 +48,7 @@ func startEquipment(ctx context.Context, options Options, rates probe.Rates) *eq
 		clients := make([]*probe.OutsideClient, int(math.Ceil(gbps/maxClientGbps)))
 		for index := range clients {
 			clients[index] = probe.NewOutsideClient(probe.NewClock(0))
+			clients[index].MinBufferSize = decoderBufferSize
 			clients[index].OnDatagram = func(subscription uint32, arrivedAt monotime.Time, size int) {
 				started.ports[subscription].addDatagram(arrivedAt, size)
 			}
@@ -65,10 +73,10 @@ func (e *equipment) openStream(stream uint32, outputCount int) (inputURL string,
 		subscription := len(e.outputStreams)
 		address, openErr := e.decoders[subscription%len(e.decoders)].OpenReceiver(stream, uint32(subscription))
 		err = errors.Join(err, openErr)
-		outputURLs = append(outputURLs, "udp://"+address.String())
+		outputURLs = append(outputURLs, "udp://"+address.String()+e.urlQuery)
 		e.outputStreams = append(e.outputStreams, stream)
 	}
-	return "udp://" + input.String(), outputURLs, err
+	return "udp://" + input.String() + e.urlQuery, outputURLs, err
 }
 
 func (e *equipment) setRates(rates probe.Rates) {

@@ -47,6 +47,8 @@ type Options struct {
 	StreamCount, FanOut int
 	OutputGbps          float64
 	Duration            time.Duration
+	// UsesOffload gives each input and output the option offload=1.
+	UsesOffload bool
 }
 
 func (o *Options) validate() error {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -66,6 +67,11 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 		}
 		if err := placed.CheckUnambiguous(); err != nil {
 			return newInvalidProblem("%s: %v", placed.describe(), err)
+		}
+		if placed.UsesOffload {
+			if err := in.RequireClusterVersion(nodeapi.ClusterVersion4, "option offload"); err != nil {
+				return err
+			}
 		}
 		if nodeID := nodes.findOccupied(placed); nodeID != "" {
 			return api.NewProblem(api.ProblemAddressInUse, "%s uses the address of node %s; choose another port", placed.describe(), nodeID)

@@ -121,3 +121,11 @@ func TestEndpointsThatCannotWorkTogetherAreRefused(t *testing.T) {
 	}
 	c.mustSubmit(newURLRequest("second", "west", "udp://:5004", "east", "udp://192.0.2.50:6002?localport=5002"))
 }
+
+func TestOffloadOptionNeedsClusterVersion4(t *testing.T) {
+	request := newURLRequest("news", "west", "", "east", "udp://192.0.2.50:6000?offload=1")
+	newVersion2Cluster(t, newTransitTopology(100)).expectProblemDetail(request, api.ProblemRefused, "option offload needs cluster version 4")
+	c := newCluster(t, newTransitTopology(100))
+	c.expectProblemDetail(newURLRequest("news", "west", "udp://:5000?offload=yes", "east", ""), api.ProblemInvalid, "must be 1 or left out")
+	c.mustSubmit(request)
+}

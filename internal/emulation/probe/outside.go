@@ -26,6 +26,8 @@ const (
 type OutsideClient struct {
 	// OnDatagram, if set before Run, gets each received datagram. AccessSet excludes its calls.
 	OnDatagram func(subscription uint32, arrivedAt monotime.Time, size int)
+	// MinBufferSize, if set before OpenReceiver, raises the socket buffer of a receiver.
+	MinBufferSize int
 
 	mutex   sync.Mutex
 	set     *Set
@@ -123,10 +125,11 @@ func (c *OutsideClient) OpenReceiver(stream, subscription uint32) (netip.AddrPor
 	defer c.mutex.Unlock()
 	opened := c.set.openReceiver(stream, subscription)
 	opened.record.IsOutside = true
-	options := udpbatch.Options{ReceiveBufferSize: outsideReceiveBufferSize, Timestamps: true}
+	options := udpbatch.Options{ReceiveBufferSize: max(outsideReceiveBufferSize, c.MinBufferSize), Timestamps: true}
 	return c.openSocket(stream, options, func(now monotime.Time, socket *udpbatch.Socket) monotime.Time {
 		c.drainSocket(socket, opened)
-		interval := max(outsideReadInterval*time.Duration(socket.ReceiveBufferSize())/outsideReceiveBufferSize, minOutsideInterval)
+		bufferSize := min(socket.ReceiveBufferSize(), outsideReceiveBufferSize)
+		interval := max(outsideReadInterval*time.Duration(bufferSize)/outsideReceiveBufferSize, minOutsideInterval)
 		return now.Add(interval).Truncate(interval)
 	})
 }

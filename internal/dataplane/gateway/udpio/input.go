@@ -47,7 +47,9 @@ func (i *input) openSocket() error {
 		return err
 	}
 	i.requestedBufferSize = i.computeBufferSize()
-	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{ReceiveBufferSize: i.requestedBufferSize, Timestamps: true, DisableOffload: true})
+	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{
+		ReceiveBufferSize: i.requestedBufferSize, Timestamps: true, DisableOffload: !i.address.UsesOffload,
+	})
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (o *output) openSocket() error {
 		return err
 	}
 	socket, err := udpbatch.NewSocket(connection, udpbatch.Options{
-		SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize), CountQueueDrops: true, DisableOffload: true,
+		SendBufferSize: cmp.Or(o.address.BufferSize, minBufferSize), CountQueueDrops: true, DisableOffload: !o.address.UsesOffload,
 	})
 	if err != nil {
 		return err

@@ -94,3 +94,29 @@ func TestEachDatagramOfADroppedBatchIsCounted(t *testing.T) {
 	sender.WriteMessages(messages...)
 	expectExactCounts("the interface's queue")
 }
+
+func TestOnlyTheOffloadOptionSendsABatchAsOneMessage(t *testing.T) {
+	messages := gatewaytest.BuildMessages("batch", 20, 1316)
+	for options, expectedCount := range map[string]int{"": len(messages), "?offload=1": 1} {
+		decoder := must.Get(udpbatch.Listen("127.0.0.1:0", udpbatch.Options{}))
+		defer decoder.Close()
+		gatewaytest.OpenOutput(t, NewDriver(), "udp://"+decoder.LocalAddress().String()+options).WriteMessages(messages...)
+		reader := udpbatch.NewReader()
+		batchCount, byteCount := 0, 0
+		gatewaytest.WaitUntil(t, "the decoder has every message", func() bool {
+			for _, batch := range reader.Read(decoder) {
+				batchCount++
+				byteCount += len(batch.Data)
+			}
+			return byteCount == len(messages)*len(messages[0])
+		})
+		if batchCount != expectedCount {
+			t.Errorf("options %q: the decoder read %d batches, expected %d", options, batchCount, expectedCount)
+		}
+
+		url := newFreeURL(t, "127.0.0.1") + options
+		input := gatewaytest.OpenInput(t, NewDriver(), url)
+		gatewaytest.OpenOutput(t, NewDriver(), url).WriteMessages(messages...)
+		input.ExpectMessages(messages...)
+	}
+}
