@@ -75,7 +75,7 @@ func (r *Receiver) RecordRelease(at monotime.Time) { r.lastDeparture = max(r.las
 
 // PrefetchMessage prepares for RecordMessage.
 func (r *Receiver) PrefetchMessage() {
-	prefetch.Bytes(r, unsafe.Offsetof(r.span)+unsafe.Offsetof(r.span.log))
+	prefetch.Bytes(r, unsafe.Offsetof(r.log))
 }
 
 // RecordMessage notes a message that arrives now.
