@@ -187,8 +187,16 @@ func TestPrioritySeedsThatFoundDefects(t *testing.T) {
 
 func TestPrioritiesUnderASevereOverloadOfOneNode(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{153, 181, 228} {
-		checkPrioritySchedule(t, seed)
+	const middlePriority = 1
+	for seed, minKeptCount := range map[uint64]int{153: 3, 181: 1, 228: 6} {
+		keptCounts, err := runPrioritySchedule(t, seed)
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		if keptCounts[middlePriority] < minKeptCount {
+			t.Errorf("seed %d: %d streams of priority %d kept every promise, expected at least %d",
+				seed, keptCounts[middlePriority], middlePriority, minKeptCount)
+		}
 	}
 }
 
@@ -198,15 +206,15 @@ func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 }
 
 func checkPrioritySchedule(t *testing.T, seed uint64) {
-	if err := runPrioritySchedule(t, seed); err != nil {
+	if _, err := runPrioritySchedule(t, seed); err != nil {
 		t.Error(err)
 	}
 }
 
 // runPrioritySchedule gives one host 1.25 times the load that it can carry. That limit is
 // without standby feeds, and with a quarter of the wake-ups and hellos: one iteration in about 8 ms.
-// err describes the streams that broke a promise although they fit.
-func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
+// keptCounts counts the streams that kept every promise, by priority. err describes those that broke one although they fit.
+func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]int, err error) {
 	const overloadFactor = 1.25
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
 	s.addHosts(1, 0.5)
@@ -217,7 +225,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	fixedCores := s.usedCores[0] - packetCores - computeCores(s.normalTraffic.FeedBytes)
 	keptIDs := runLastingOverload(t, s.network, s.hosts[0], packetCores/overloadFactor+fixedCores/4)
 
-	var keptCounts, streamCounts [priorityCount]int
+	var streamCounts [priorityCount]int
 	streams := s.network.State().ListStreams()
 	for _, stream := range streams {
 		if streamCounts[stream.Spec.Priority]++; slices.Contains(keptIDs, stream.ID) {
@@ -237,7 +245,7 @@ func runPrioritySchedule(t *testing.T, seed uint64) (err error) {
 	if top := priorityCount - 1; keptCounts[top] < streamCounts[top] {
 		err = errors.Join(err, fmt.Errorf("%d streams of the highest priority broke a promise", streamCounts[top]-keptCounts[top]))
 	}
-	return err
+	return keptCounts, err
 }
 
 // runLastingOverload limits host to coreCount for 10 s, and returns the streams that kept every promise.

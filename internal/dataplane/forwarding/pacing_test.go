@@ -19,13 +19,20 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 		policerBytes, framingBytes float64
 		// Without burst_bytes, the first burst that exceeds the bucket, by a quarter, finds the policer.
 		maxDropCount int
+		// A peer without a window reports no loss, so no burst may exceed the assumed bucket.
+		lacksWindow bool
 	}{
 		"default of 5 ms":          {reservedBps: 98e6, policerBytes: 62_500, maxDropCount: 11},
 		"burst_bytes":              {burstBytes: 15_000, reservedBps: 94e6, policerBytes: 15_000},
 		"overhead_bytes":           {burstBytes: 15_000, overheadBytes: 100, reservedBps: 98e6, policerBytes: 15_000, framingBytes: 100},
 		"lending at a port's rate": {reservedBps: 20e6, policerBytes: 62_500 * 1.03, framingBytes: 38, maxDropCount: 11},
+		"default without a window": {reservedBps: 98e6, policerBytes: 62_500, lacksWindow: true},
+		"lending without a window": {reservedBps: 20e6, policerBytes: 62_500 * 1.03, framingBytes: 38, lacksWindow: true},
 	} {
 		c := newChain(api.ModeReliable)
+		if test.lacksWindow {
+			c.removeWindow(relayIndex)
+		}
 		source, circuit := c.engines[sourceIndex], newChainLink(relayIndex, capacityBps)
 		circuit.BurstBytes, circuit.OverheadBytes = test.burstBytes, test.overheadBytes
 		stream := source.FindStream(testStream).entry

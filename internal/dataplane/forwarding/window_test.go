@@ -108,19 +108,29 @@ func TestLostPacketsReturnTheirCredit(t *testing.T) {
 	}
 }
 
+// removeWindow restarts the engine at index with the wire version of an earlier release, which has no Ack.
+func (c *chain) removeWindow(index int) {
+	entry := c.engines[index].FindStream(testStream).entry
+	var links []nodeapi.Link
+	for _, peer := range c.engines[index].peers {
+		links = append(links, peer.entry)
+	}
+	c.restartWithoutTable(index)
+	older := c.engines[index]
+	older.sessions.endpoint = link.NewEndpoint(link.EndpointConfig{
+		LocalID: chainIDs[index], Identity: older.config.Identity, Random: older.config.Random,
+		Versions: wire.VersionRange{Min: wire.Format, Max: wire.AckVersion - 1},
+	})
+	older.Apply(c.now, &nodeapi.Update{Snapshot: true, Links: links, Streams: []nodeapi.Stream{entry}})
+	c.engines[receiverIndex].FindStream(testStream).SetSink(c)
+	c.run(time.Second)
+}
+
 // A neighbour of an earlier release acknowledges nothing, so only its load can protect it.
 func TestAnOverloadedPeerWithoutAWindowGetsOnlyItsGuarantees(t *testing.T) {
 	const duration, reservedPacketCount = 100 * time.Millisecond, 100 * reservedPacketRate
 	c := newChain(api.ModeReliable)
-	entry := c.engines[receiverIndex].FindStream(testStream).entry
-	c.restartWithoutTable(receiverIndex)
-	older := c.engines[receiverIndex]
-	older.sessions.endpoint = link.NewEndpoint(link.EndpointConfig{
-		LocalID: "receiver", Identity: older.config.Identity, Random: older.config.Random, Versions: wire.VersionRange{Min: wire.Format, Max: wire.AckVersion - 1},
-	})
-	older.Apply(c.now, &nodeapi.Update{Snapshot: true, Links: []nodeapi.Link{newChainLink(relayIndex, 1e9)}, Streams: []nodeapi.Stream{entry}})
-	older.FindStream(testStream).SetSink(c)
-	c.run(time.Second)
+	c.removeWindow(receiverIndex)
 	measureBurst := func(isOverloaded bool) int {
 		c.isOverloaded[receiverIndex] = isOverloaded
 		c.run(overloadHoldTime + 3*duration)
@@ -134,5 +144,26 @@ func TestAnOverloadedPeerWithoutAWindowGetsOnlyItsGuarantees(t *testing.T) {
 	}
 	if percent := measureBurst(false); percent != 200 {
 		t.Errorf("the stream got %d%% of its reserved rate afterwards, expected 200%%", percent)
+	}
+}
+
+func TestTheHolesOfAnOverloadedParentAreRepaired(t *testing.T) {
+	const holeCount, batchSize = 1000, 20
+	c := newChain(api.ModeReliable)
+	c.isOverloaded[relayIndex] = true
+	c.run(100 * time.Millisecond)
+	droppedPayload := testPayload[:len(testPayload)/2]
+	c.onDatagram = func(_ int, datagram []byte) bool {
+		return c.from != sourceIndex || len(datagram) < len(droppedPayload) || len(datagram) > len(testPayload)
+	}
+	for range holeCount {
+		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, droppedPayload)
+		c.publish(batchSize - 1)
+	}
+	c.onDatagram = nil
+	c.isOverloaded[relayIndex] = false
+	c.run(200 * time.Millisecond)
+	if c.deliveredCount != holeCount*batchSize {
+		t.Errorf("%d of %d packets were delivered after the overload", c.deliveredCount, holeCount*batchSize)
 	}
 }
