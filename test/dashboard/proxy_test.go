@@ -12,7 +12,7 @@ import (
 )
 
 // lossyProxy is a TCP proxy in front of one manager. It can drop the browser's packets with a socket
-// filter, so that the browser gets no acknowledgement, no reset and no ICMP error.
+// option, so that the browser gets no acknowledgement, no reset and no ICMP error.
 type lossyProxy struct {
 	url string
 
@@ -28,7 +28,7 @@ func startLossyProxy(t *testing.T, managerURL string) *lossyProxy {
 	requireSuccess(t, err)
 	// The manager's certificate is valid for any port of its address.
 	var config net.ListenConfig
-	config.SetMultipathTCP(false) // Such a socket accepts no filter.
+	config.SetMultipathTCP(false) // Such a socket lacks IP_MINTTL.
 	socket, err := config.Listen(t.Context(), "tcp", net.JoinHostPort(manager.IP.String(), "0"))
 	requireSuccess(t, err)
 	listener, _ := socket.(*net.TCPListener)
@@ -64,7 +64,7 @@ func (p *lossyProxy) addSocket(socket syscall.Conn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.sockets = append(p.sockets, socket)
-	p.attachFilter(socket)
+	p.setMinTTL(socket)
 }
 
 func (p *lossyProxy) setDropping(isDropping bool) {
@@ -72,20 +72,20 @@ func (p *lossyProxy) setDropping(isDropping bool) {
 	defer p.mutex.Unlock()
 	p.isDropping = isDropping
 	for _, socket := range p.sockets {
-		p.attachFilter(socket)
+		p.setMinTTL(socket)
 	}
 }
 
-// attachFilter ignores errors, because a socket may be closed. Without a filter, the tests that need one fail.
-func (p *lossyProxy) attachFilter(socket syscall.Conn) {
-	// The filter's one instruction returns the number of bytes to keep.
-	instruction := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 30}
+// setMinTTL makes socket drop each segment while isDropping. A packet filter on a TCP socket would need CAP_NET_ADMIN.
+// It ignores errors, because a socket may be closed. Without the option, the tests that need it fail.
+func (p *lossyProxy) setMinTTL(socket syscall.Conn) {
+	minTTL := 0
 	if p.isDropping {
-		instruction.K = 0
+		minTTL = 255 // Segments have a TTL of 64.
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &instruction})
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, minTTL)
 		})
 	}
 }

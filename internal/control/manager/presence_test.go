@@ -41,9 +41,9 @@ func TestChangeOfPlainClientNeedsItsPresence(t *testing.T) {
 		plain, socket := f.openIdleConnection(f.LoadNode(managerID).ListenAddress, index%2 == 0)
 		plain.completeRequest(plainRequest{"PUT " + path, streamJSON})
 		time.Sleep(idleTimeout)
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		_ = socket.Control(func(descriptor uintptr) { // Without the filter, the test fails.
-			_ = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		// The socket now drops each segment, whose TTL is 64. A packet filter on a TCP socket would need CAP_NET_ADMIN.
+		_ = socket.Control(func(descriptor uintptr) { // Without the option, the test fails.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MINTTL, 255)
 		})
 		plain.httpClient.Timeout = 1500 * time.Millisecond
 		f.expectNoChange(func() { plain.sendRequest("DELETE "+path, "") })
