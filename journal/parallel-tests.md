@@ -15,3 +15,10 @@ CI took 48 minutes on 32 cores, because it ran one package at a time. Many tests
 - **Linters at idle priority** need no phase of their own.
 
 A namespace with only a loopback device silently skipped the IPv6 case of one test, which asked for a routed interface. It now probes `::1`.
+
+## Two cores, without root
+
+Run in parts of at most four minutes, the tests took 45 minutes in total, and the test binaries 7 minutes with an empty build cache. That found two faults:
+
+- Two tests dropped TCP segments with a packet filter, which needs `CAP_NET_ADMIN` on current kernels, so they passed only as root. They now use `IP_MINTTL`.
+- The dashboard once gave "unknown or revoked" for an expired token. A read that starts between the sign-out and the reload lacks the token, and its 401 replaced the first reason.

@@ -43,6 +43,7 @@ func TestOperatorActions(t *testing.T) {
 	f.runSubtest(t, "CloseDuringSlowCreate", checkCloseDuringSlowCreate)
 	f.runSubtest(t, "Viewer", checkViewer)
 	f.runSubtest(t, "ExpiredToken", checkExpiredToken)
+	f.runSubtest(t, "RepeatedSignOut", checkRepeatedSignOut)
 }
 
 func checkKeyboard(f fixture) {
@@ -298,4 +299,14 @@ func checkExpiredToken(f fixture) {
 	evaluateScript[chromedp.Void](f.browser, "sessionStorage.setItem('treecast-token', %q)", token.Secret)
 	f.runActions(chromedp.Reload(), chromedp.WaitVisible(chromedp.CSS("#sign-in")))
 	f.waitForText("#sign-in-error", "token shift expired at", expiresAt.In(browserZone).Format(time.TimeOnly))
+}
+
+// Until the page has reloaded, each of its other reads lacks the token and gets its own 401.
+func checkRepeatedSignOut(f fixture) {
+	evaluateScript[chromedp.Void](f.browser, `import("/static/js/token.js").then((token) => void setTimeout(() => {
+		token.saveToken("secret");
+		token.signOut("the first reason");
+		token.signOut("the second reason");
+	}))`)
+	f.waitForText("#sign-in-error", "the first reason")
 }

@@ -20,6 +20,9 @@ export function removeToken() {
 
 /** @param {string} reason text for the sign-in form, which may be empty */
 export function signOut(reason) {
+  if (getToken() === null) {
+    return; // The page is reloading, and a request without the token must not replace the first reason.
+  }
   removeToken();
   sessionStorage.setItem(signOutReasonKey, reason);
   location.reload();
