@@ -153,15 +153,15 @@ func (w *watch) queueBuild(ctx context.Context, results chan<- builtUpdate) erro
 func (w *watch) buildUpdate() builtUpdate {
 	batch := w.hub.latest.Load().batch
 	if w.request.Resume && !w.hasSentUpdate {
-		w.feed.Resume(w.request.Position, w.hub.findCheckpoint(batch.State, w.request.Position))
+		w.feed.Resume(w.request.Position, w.hub.findCheckpoint(w.request.Position))
 	}
 	update, err := w.feed.BuildBatchUpdate(batch)
 	return builtUpdate{update, batch.State.IsRevoked(w.nodeID), err}
 }
 
-func (h *Hub) findCheckpoint(current *state.State, position nodeapi.Position) *state.State {
-	if current.Position() == position {
-		return current.CloneTables()
+func (h *Hub) findCheckpoint(position nodeapi.Position) *state.State {
+	if exact := h.store.FindRecentTables(position); exact != nil {
+		return exact
 	}
 	return h.history.findCheckpoint(position)
 }

@@ -111,11 +111,13 @@ func TestResumedWatchStartsWithADelta(t *testing.T) {
 		name                    string
 		resume, expectsSnapshot bool
 		absence                 time.Duration
-		expectedStreamCount     int
+		// laterEntryCount entries push the position out of the store's recent states.
+		expectedStreamCount, laterEntryCount int
 	}{
-		{"recent position", true, false, 3 * checkpointInterval, 1},
-		{"without resume", false, true, 3 * checkpointInterval, 2},
-		{"position before the history", true, true, (maxCheckpointCount + 1) * checkpointInterval, 2},
+		{"recent position", true, false, 3 * checkpointInterval, 1, 300},
+		{"position among the last entries", true, false, (maxCheckpointCount + 1) * checkpointInterval, 1, 0},
+		{"without resume", false, true, 3 * checkpointInterval, 2, 0},
+		{"position before the history", true, true, (maxCheckpointCount + 1) * checkpointInterval, 2, 300},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := startWatch(t)
@@ -123,6 +125,9 @@ func TestResumedWatchStartsWithADelta(t *testing.T) {
 			request := nodeapi.WatchRequest{Position: f.store.Load().Position(), Resume: test.resume, PublicKey: nodeKey}
 			time.Sleep(checkpointInterval * 3 / 2)
 			f.commitRequest(admission.CreateStream{ID: "missed", Spec: f.spec})
+			for range test.laterEntryCount {
+				f.commitRequest(admission.RecordEvent{})
+			}
 			time.Sleep(test.absence)
 			var first *nodeapi.WatchUpdate
 			_ = f.hub.ServeWatch(t.Context(), f.spec.Source, request, func(update *nodeapi.WatchUpdate) error {
