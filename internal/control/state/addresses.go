@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -35,7 +36,7 @@ func (a Address) collidesWith(other Address) bool {
 // addressSet holds the addresses of one stream, in order of their hashes.
 type addressSet struct {
 	hashes    []uint64
-	addresses []Address
+	addresses *lazyAddresses
 	// indexed adds the hashes of the source ports and of the inputs' ports to hashes.
 	indexed []uint64
 }
@@ -62,7 +63,29 @@ func (s *State) listLiveUsers(hashes []uint64) []*Stream {
 	return slices.DeleteFunc(s.findStreams(s.addresses.listUsers(hashes)), func(stream *Stream) bool { return stream.IsDeleted })
 }
 
-func collectAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSet) {
+func collectAddresses(graph *topology.Graph, spec api.StreamSpec) addressSet {
+	set, _ := parseAddresses(graph, spec)
+	set.addresses = &lazyAddresses{graph: graph, spec: spec}
+	return set
+}
+
+// lazyAddresses parses a stream's URLs again when they are first needed. Few streams
+// have a hash in common with another, and the results would be most of the state's memory.
+type lazyAddresses struct {
+	graph  *topology.Graph
+	spec   api.StreamSpec
+	once   sync.Once
+	values []Address
+}
+
+// getAddress takes an index of addressSet.hashes.
+func (l *lazyAddresses) getAddress(index int) Address {
+	l.once.Do(func() { _, l.values = parseAddresses(l.graph, l.spec) })
+	return l.values[index]
+}
+
+// parseAddresses returns a set without addresses, and those that are parallel to its hashes.
+func parseAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSet, addresses []Address) {
 	for _, placed := range ListURLs(graph, spec) {
 		parsed, err := endpoint.Parse(placed.URL, placed.Direction)
 		if err != nil || parsed.Port == 0 {
@@ -74,7 +97,7 @@ func collectAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSe
 		}
 		hash := getAddressHash(address.Site, parsed.Port)
 		index, _ := slices.BinarySearch(set.hashes, hash+1)
-		set.hashes, set.addresses = slices.Insert(set.hashes, index, hash), slices.Insert(set.addresses, index, address)
+		set.hashes, addresses = slices.Insert(set.hashes, index, hash), slices.Insert(addresses, index, address)
 		set.indexed = append(set.indexed, hash)
 		if parsed.Socket.LocalPort != 0 {
 			set.indexed = append(set.indexed, getAddressHash(address.Site, uint16(parsed.Socket.LocalPort)))
@@ -85,7 +108,7 @@ func collectAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSe
 	}
 	slices.Sort(set.indexed)
 	set.indexed = slices.Compact(set.indexed)
-	return set
+	return set, addresses
 }
 
 // Collision is an address of Stream that Other has too.
@@ -102,10 +125,13 @@ func appendCollisions(collisions []Collision, stream, other *Stream) []Collision
 			first++
 		}
 		for match := first; match < len(others.hashes) && others.hashes[match] == hash; match++ {
+			if stream == other && match >= index {
+				break
+			}
+			address, otherAddress := own.addresses.getAddress(index), others.addresses.getAddress(match)
 			// Both gateways of a pair may send one stream to one address.
-			isEligible := stream != other || (match < index && own.addresses[index].Gateway == own.addresses[match].Gateway)
-			if isEligible && own.addresses[index].collidesWith(others.addresses[match]) {
-				collisions = append(collisions, Collision{stream, other, own.addresses[index], others.addresses[match]})
+			if (stream != other || address.Gateway == otherAddress.Gateway) && address.collidesWith(otherAddress) {
+				collisions = append(collisions, Collision{stream, other, address, otherAddress})
 			}
 		}
 	}
