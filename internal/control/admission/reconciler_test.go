@@ -131,6 +131,28 @@ func TestAcknowledgedChangeIsReplannedAroundALateRelay(t *testing.T) {
 	}
 }
 
+func TestBypassIsKeptWhileEveryTableIsLate(t *testing.T) {
+	c := newSmallCluster(t)
+	var siteIDs []string
+	for _, site := range c.ExportTopology().Sites {
+		siteIDs = append(siteIDs, site.ID)
+	}
+	c.createActiveStream("s", newSpec(1, siteIDs[0], siteIDs[1:]...))
+	installed := c.Position()
+	c.editReport = func(_ string, report *nodeapi.Report) bool {
+		report.Installed, report.NeighborCopies = installed, installed
+		return true
+	}
+	c.down = []string{c.Graph().NodeID(c.FindStream("s").Base().Plan.Nodes[0].Index)}
+
+	c.runFor(20 * time.Second)
+	c.editReport = nil
+	c.runFor(time.Second)
+
+	c.expectGenerations("s", api.StreamActive, 1, 2)
+	expectIDs(t, "abandoned changes", c.listEventSubjects(api.EventChangeAbandoned))
+}
+
 func TestOwnChangeIsWithdrawnAndRetried(t *testing.T) {
 	c := newTransitCluster(t)
 	drained := c.getPrimaryTransit("s")

@@ -88,7 +88,7 @@ func NewSession(config Config) *Session {
 		clock:       fence.NewLeaderClock(),
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay).addSlowWorkers(),
-		replanPool:  newPlannerPool(max(1, runtime.GOMAXPROCS(0)*3/4), maxReplanQueueDelay),
+		replanPool:  newPlannerPool(runtime.GOMAXPROCS(0), maxReplanQueueDelay),
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),
 	}

@@ -47,8 +47,12 @@ func NewHandler(buildInput func() admission.Input) http.Handler {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 			return
 		}
-		if workers.Acquire(request.Context(), 1) != nil {
-			return // The leader has left.
+		// A plan that starts later might be finished after the leader has left.
+		ctx, cancel := context.WithTimeout(request.Context(), callTimeout/2)
+		defer cancel()
+		if err := workers.Acquire(ctx, 1); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
 		}
 		defer workers.Release(1)
 		suggestion, err := admission.SuggestPlan(buildInput(), received.ID, received.Spec)

@@ -5,9 +5,9 @@ import (
 	"sync"
 )
 
-// convertInParallel returns the result of convert for each item. It leaves half of the cores to admission.
+// convertInParallel returns the result of convert for each item. It leaves three quarters of the cores to admission.
 func convertInParallel[Item, Result any](items []Item, convert func(Item) Result) []Result {
-	results, workerCount := make([]Result, len(items)), max(1, runtime.GOMAXPROCS(0)/2)
+	results, workerCount := make([]Result, len(items)), max(1, runtime.GOMAXPROCS(0)/4)
 	var workers sync.WaitGroup
 	for worker := range workerCount {
 		workers.Go(func() {
