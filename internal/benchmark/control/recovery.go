@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/benchmark/simulated"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
@@ -16,6 +17,7 @@ const (
 	recoveryPollInterval = 500 * time.Millisecond
 	// refusalWarning starts the warning of a stream for which no bypass fits.
 	refusalWarning = "no plan avoids what is down or drained"
+	cutOffWarning  = "failures have cut off"
 	// maxRefusalReadCount bounds the streams that one poll reads from the managers.
 	maxRefusalReadCount = 32
 )
@@ -23,7 +25,7 @@ const (
 // Recovery describes how long the streams or receivers that a failure has affected took to recover.
 type Recovery struct {
 	AffectedCount int `json:"affected_count"`
-	// RefusedCount counts the streams that were reported as lacking capacity.
+	// RefusedCount counts those whose stream was reported as lacking capacity or a path.
 	RefusedCount int `json:"refused_count,omitempty"`
 	// UnfinishedCount counts those that had not recovered at the timeout. The quantiles have that time for them.
 	UnfinishedCount int     `json:"unfinished_count"`
@@ -58,7 +60,7 @@ func (b *benchmark) followRecovery(ctx context.Context, failedAt time.Time, affe
 		}
 		for _, id := range slices.Collect(maps.Keys(pending))[:min(len(pending), maxRefusalReadCount)] {
 			if b.isRefused(ctx, id) {
-				recovery.RefusedCount++
+				recovery.RefusedCount += pending[id]
 				finishStream(id, time.Now())
 			}
 		}
@@ -73,9 +75,13 @@ func (b *benchmark) followRecovery(ctx context.Context, failedAt time.Time, affe
 	return recovery
 }
 
+// isRefused reports whether the managers have found no bypass for the stream id, or only one that omits receivers that are cut off.
 func (b *benchmark) isRefused(ctx context.Context, id string) bool {
 	stream, err := b.admin.GetStream(ctx, id)
-	return err == nil && slices.ContainsFunc(stream.Warnings, func(warning string) bool { return strings.HasPrefix(warning, refusalWarning) })
+	hasBypass := stream.State == api.StreamActive && stream.Generation > stream.BaseGeneration
+	return err == nil && slices.ContainsFunc(stream.Warnings, func(warning string) bool {
+		return strings.HasPrefix(warning, refusalWarning) || (hasBypass && strings.HasPrefix(warning, cutOffWarning))
+	})
 }
 
 // findBypassTime returns when the last node installed a generation that the source got after failedAt.

@@ -1,0 +1,97 @@
+# The managers at the growth target
+
+## Problem
+
+With 300 relays, 1,000 sites and 4,000 streams, the managers of `dbaeebd` deposed their own leader without any failure.
+The growth benchmark had hidden that, because its nodes had no URLs, receivers' statuses or history, and nobody read the dashboard.
+`treecast-bench control` has all of those.
+
+Every figure here is from a 32-core virtual machine that other builds and tests kept busy, with a load average of 30 to 100.
+A system call or a cache miss cost two to three times its usual time there, so compare only the figures of one table. Each is one run.
+
+## Where the time went at `dbaeebd`
+
+`treecast-bench control --seed 7 --timeout 75s`, on the idle time of all cores. It admitted 2,845 streams in 108 s, 26 a second, with
+seven elections. The median create took 14 s, and the slowest 1% 52 s. The limit is the planner: at 22 ms a request, eight cores plan 360 a second.
+
+| The leader's cores | First 8 s of the creates | Idle, with 2,845 streams |
+| --- | --- | --- |
+| In all | 6.1 | 5.5 |
+| Planner | 2.3 | |
+| Dashboard, alarms and metrics | 0.8 | 3.3 |
+| Receiving reports | 0.2 | 0.7 |
+| Garbage collector | 0.5 | 0.6 |
+| Reconciler | 0.1 | 0.3 |
+| Scans for addresses, which grow with the streams | 0.2 | |
+
+The slow requests were those that an election had interrupted.
+
+## Elections
+
+Three things made Raft wait.
+
+- A watch sent no heartbeat while it built an update, so its node resumed on another replica. A resumption searched all streams
+  for the node's table and for each neighbour's. Now a watch sends heartbeats while its update waits in a queue, a node that
+  leaves takes its update out of the queue, and all resumptions at one state share one index of the streams by node.
+- Each heartbeat and each forwarded request took Raft's mutex, and a waiting request did so every 20 ms. They now share one reading, at most 5 ms old.
+- After a restart no replica had a checkpoint, so every node got a snapshot. The store now keeps the tables of its last 256 entries, also of those that it replays.
+
+The builders are long-lived workers, because with a semaphore each build waits for the scheduler behind the planners. I did not measure that change by itself.
+The first change did not prevent elections with 1,300 nodes and three managers on six cores, where their idle load alone takes four: there were 6 in 106 s.
+
+A heartbeat still brings a node to the newest position, because neighbours compare positions and would otherwise fetch from each other.
+But the node no longer answers a mere position with a report.
+
+## What each change gained
+
+Milliseconds of one core for each stream, in one process that holds the 4,000 streams. The busiest relay has 3,468 of them.
+
+| Step | Before | After | Change |
+| --- | --- | --- | --- |
+| Stage a create, under the leader's mutex | 8.8 | 4.2 | An index of the streams by address |
+| | 4.2 | 2.0 | That index also has source ports and the ports of inputs, for the search for loops |
+| Decide a create | 59 | 38 | The same index; 31 is the planner |
+| Decide a create with 30 links down | 166 | 59 | That, and the next row |
+| Decide a bypass | 59 | 12 | The degraded ledger copies only the arcs whose highest spare changes (23 to 2), and the planner reconnects only the receivers behind the failure (30 to 6) |
+| | 12 | 9 | The stream's own reservations leave the ledger once, not twice |
+| List a stream's exposures | 2.0 | 0.5 | Each node's failures are traced once, not for each receiver below it |
+| Live heap of the state, MB | 256 | 74 | A stream keeps the hashes of its addresses, and parses its URLs again only if one matches. A collection takes 19 ms in place of 81 |
+
+The design was to keep the degraded ledger beside the real one. A plan touches about a seventh of the backbone's arcs, so
+the commands would have had to copy them twice. I did not build that, because deriving it now takes 2 ms.
+
+The assignment of uncovered arcs took 0.8 s in the reconciler's loop, up to four times a second. It now does so once for each outage, and then computes only the changed streams.
+
+### Repair or search
+
+Palomar's peak, 10 s after its busiest relay died (`TestPalomarReprotectionAndDrain` with `-palomar-capacity-scale 1`):
+
+| Bypass | Bypasses | Exposures | Load, Gbit/s |
+| --- | --- | --- | --- |
+| A search for new trees | 392 | 3,341 | 328 |
+| Repair, then a quarter of a search's work | 390 | 3,706 | 332 |
+| Repair alone | 389 | 3,944 | 339 |
+
+So a network of up to 150 relays keeps the search, for which it has the time. A larger one gets the repair, and the search only if that does not fit.
+
+## Reports and reads
+
+A report had every receiver's status each second, and each read decoded and judged all of them. A node now sends the receivers that differ from
+what the leader has confirmed, apart from a rate within 1% and a fault that only ages. A leader without the earlier report, or of an earlier
+release, does not confirm, and the node sends everything at once. The leader notes which streams changed in more than their counters, and reads judge only those.
+A change of any link's state still judges all streams again, and a stream of variable rate is still reported each second.
+
+History already sent only changed records and one run a second. On 32 real nodes with 100 silent streams, the agents took 0.15 cores of 2.6:
+0.045 to compare positions with the neighbours, 0.043 to sample and save the history, 0.023 for heartbeats, and 0.03 for reports and uploads. I left those as they are.
+
+## Followers plan
+
+While decisions take half of the leader's cores, it asks a follower for a new stream's plan, and gives that to its own planner as the previous plan.
+So every check is still the leader's. The first version kept any plan that fitted. Forty requests that were all planned on an empty network then
+filled the same arcs, and 22 were admitted in place of 24. A plan is now dropped once others have taken an eighth of what was free on one of its arcs.
+
+| 4,000 creates at growth size, eight at a time | Plans kept | Refused | Load of the backbone, Gbit/s | Fullest arc |
+| --- | --- | --- | --- | --- |
+| The leader plans all | | 0 | 5,581 | 98.2% |
+| Followers plan, 96 requests behind | 85% | 0 | 5,588 | 99.9% |
+
