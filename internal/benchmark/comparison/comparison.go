@@ -5,12 +5,18 @@ package comparison
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
+	"github.com/palomar-broadcast/treecast/internal/emulation/report"
 )
 
-const peerRateBps = 200e6
+const (
+	peerRateBps = 200e6
+	// warmUpTime lets all streams start and the source's logs fill, as the peers get time to fill their buffers.
+	warmUpTime = 15 * time.Second
+)
 
 // Options describes one comparison.
 type Options struct {
@@ -42,13 +48,26 @@ type Result struct {
 	RatioToRIST float64    `json:"ratio_to_rist"`
 }
 
+// averagePeriods returns the mean of the periods that start from start until before end.
+func averagePeriods(timeline []report.Period, start, end time.Duration) Efficiency {
+	var gbps, cpuCores, count float64
+	for _, period := range timeline {
+		if at := math.Round(period.AtSeconds); at >= start.Seconds() && at < end.Seconds() {
+			gbps += period.LinkGbps
+			cpuCores += period.CPUCores
+			count++
+		}
+	}
+	return newEfficiency(gbps/count, cpuCores/count)
+}
+
 // Run measures the three transports in turn.
 func Run(ctx context.Context, options Options) (Result, error) {
-	report, err := emulate.Run(ctx, emulate.NewTwoSiteOptions(options.Binary, options.Seed, options.MeanRateMbps, options.Duration))
+	measured, err := emulate.Run(ctx, emulate.NewTwoSiteOptions(options.Binary, options.Seed, options.MeanRateMbps, warmUpTime+options.Duration))
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Treecast: newEfficiency(report.LinkGbps, report.CPUCores)}
+	result := Result{Treecast: averagePeriods(measured.Timeline, warmUpTime, warmUpTime+options.Duration)}
 	if result.SRT, err = measurePeer(ctx, buildSRTChain, peerRateBps, options.Duration); err != nil {
 		return Result{}, fmt.Errorf("measure srt-live-transmit: %w", err)
 	}
