@@ -18,8 +18,9 @@ const (
 	// Late messages leave with catchUpPercent of their ingest spacing, which fits a port with a sixth of its capacity free.
 	catchUpPercent = 90
 	// They may leave at once up to maxBurstSize, or up to minBurstTime of a fast stream, which covers the resolution of the runtime's timers.
-	maxBurstSize = 14 << 10
-	minBurstTime = 1500 * time.Microsecond
+	// A stall within a send can join two such bursts.
+	maxBurstSize = 11 << 10
+	minBurstTime = 1200 * time.Microsecond
 	// MaxPacingDelay is the longest that pacing keeps a message in its Queue.
 	MaxPacingDelay = 20 * time.Millisecond
 	// maxWaitTime bounds a queue, and so the time that Drain takes.
