@@ -44,6 +44,9 @@ So those outputs share the workers but are not paced: the loop helps, and waits 
 
 A worker stops 100 ms after the loop's latest step. After a pause of the process it therefore sends nothing to an address that may have passed on.
 
+The handoff and the timers cost a lightly loaded gateway more. For one stream of 200 Mbit/s, `BenchmarkEndpoints` gave 0.58 and 0.59 Gbit/s for each core of the output's
+gateway, against 0.79 and 0.78 at `dbaeebd`. The input's gateway, which has no workers, fell from 0.92 to 0.81 between the same builds.
+
 ## Evenness
 
 A sender on its own core sent 80 Mbit/s for 15 s, and needed 4 KiB at a port of 100 Mbit/s itself. The longest queue of the output, from the kernel's timestamps:
