@@ -13,6 +13,9 @@
   before it changed the key. Its partner took over meanwhile, and both sent the URL for up to 2 s.
 - **Wrong guess.** That neither gateway had had a claim.
 - **Fix.** A holder without contact changes the key at once, and its query tells the partner how far the URL has got. A gateway that has already lost the lease stops when its partner answers that it sends the URL.
+- **A second cause** in the same seed, with other timing. The slow gateway got the lease back without contact, so it never began to send the site's outputs, and kept its own key.
+  Its partner had changed the key on the handover, took the lease again, and both sent the URL for 100 ms. A holder without contact now changes the key in that state too.
+  Doing so for every holder that is not yet exclusive lost a message in an ordinary handover.
 - **Test.** The seed, in `TestOutputSeedsThatFoundDefects`.
 - **Still open.** Until the URL's gateway has the update, it cannot know that a partner which has taken over sends the URL too. A partner that waited for it would leave the URL of a dead gateway silent.
   Test: `TestOutputMovesToTheSiteKeyDuringATakeover`, which repeats the table's delay of 200 ms, and repeated 2 s more before the fix.

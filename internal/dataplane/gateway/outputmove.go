@@ -149,6 +149,9 @@ func (r *receiver) completeMoves(now monotime.Time) {
 		isDue = isDue || site.isHeldByPartner() || (len(ceded) > 0 && !slices.ContainsFunc(ceded, func(output *streamOutput) bool { return !output.hasEndedAtPartnerStart() }))
 	case site.isSending && !site.isExclusive && len(leaving) == 0: // The partner may take over, and would send the URL too.
 		isDue = true
+	case !site.isSending && site.lease.IsHolder() && !site.lease.HasContact(now) && len(leaving) == 0: // The partner has changed the key, and takes the lease back.
+		isDue = true
+		r.eventCount++
 	case site.isSending: // The partner would take over if the lease ended before its own table had changed.
 		// The previous holder's progress may be ahead of this playout, and does not apply to an entering URL.
 		hasCaughtUp := len(entering) == 0 || site.timeline.Covers(site.monitor.playedThrough, site.sentThrough)
