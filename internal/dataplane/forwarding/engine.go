@@ -77,9 +77,11 @@ type Engine struct {
 	tableHandler TableHandler
 	handleRouted func(now monotime.Time, path, body []byte)
 
-	transmitter     Transmitter     // set during Step
-	transmit        func(PeerIndex) // allocated once
-	steppedAt       monotime.Time
+	transmitter Transmitter     // set during Step
+	transmit    func(PeerIndex) // allocated once
+	steppedAt   monotime.Time
+	// dueAt is the deadline of the next Step, or the end of the longest batch if that is later.
+	dueAt           monotime.Time
 	sentAt          monotime.Time
 	pacingDeadline  monotime.Time
 	poolTrimmedAt   monotime.Time
@@ -101,7 +103,7 @@ func New(config Config) *Engine {
 		config:     config,
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
-		load:       loadMonitor{oldestArrival: monotime.Never},
+		load:       loadMonitor{oldestArrival: monotime.Never, overloadedAt: monotime.Never},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
@@ -180,7 +182,7 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
 	e.transmitter = transmitter
-	pause, deadline := e.GetPause(now), now.Add(link.HelloInterval).Truncate(link.HelloInterval)
+	pause, deadline := e.GetPause(now), getNextIdleTick(now)
 	e.updateLoad(now, pause)
 	e.updateNode(now, pause)
 	for _, peer := range e.peers {
@@ -194,6 +196,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 			peer.session.DiscountStall(now, pause)
 		}
 		deadline = min(deadline, peer.session.UpdateHealth(now))
+		peer.followDrops()
 	}
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
 		stream := e.timers[0]
@@ -217,6 +220,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		deadline = min(deadline, e.timers[0].deadline)
 	}
 	e.transmitter = nil
+	e.dueAt = max(deadline, now.Add(link.HelloInterval))
 	return deadline
 }
 

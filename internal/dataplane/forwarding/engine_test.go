@@ -39,6 +39,10 @@ type chain struct {
 	// beforeStep, if set, runs once in each millisecond.
 	beforeStep func()
 
+	// wakeUpCounts counts the Steps at or after the deadline that the previous one returned.
+	wakeUpCounts [3]int
+	deadlines    [3]monotime.Time
+
 	from, to int
 	datagram []byte
 	buffer   [wire.MaxDatagramSize]byte
@@ -116,7 +120,10 @@ func (c *chain) run(duration time.Duration) {
 			if c.isOverloaded[c.from] {
 				c.engines[c.from].RecordRead(c.now.Add(-overloadLag), false)
 			}
-			c.engines[c.from].Step(c.now, c)
+			if c.now >= c.deadlines[c.from] {
+				c.wakeUpCounts[c.from]++
+			}
+			c.deadlines[c.from] = c.engines[c.from].Step(c.now, c)
 			c.flush()
 		}
 	}

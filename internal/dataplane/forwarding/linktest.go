@@ -101,7 +101,7 @@ func (t *linkTest) markPositions(now monotime.Time) {
 	for _, b := range t.watched {
 		if next := min(b.cursor.Next(), b.stream.log.Next()); next != b.markedSequence && !b.isClosed {
 			for route := range b.listSubscribedArcs() { // A marker without a Serial confirms nothing, and is not forwarded.
-				t.peer.scheduler.Charge(t.peer.queueMarker(now, wire.Marker{Next: b.stream.getPacketID(next), Generation: route.entry.Generation}))
+				t.peer.scheduler.Charge(t.peer.queueMarker(now, wire.Marker{Next: b.stream.getPacketID(next), Generation: route.entry.Generation}, now))
 				break
 			}
 			b.markedSequence = next

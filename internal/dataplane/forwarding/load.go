@@ -45,6 +45,8 @@ type loadMonitor struct {
 	meanLag           time.Duration
 	hasOverloadedLink bool
 	overloadTimeLeft  time.Duration
+	// overloadedAt is the start of the overloads and stalls around the node, or monotime.Never from cacheEnd on.
+	overloadedAt, cacheEnd monotime.Time
 	// hasInputBacklog is set by RecordInputBacklog until the next Step.
 	hasInputBacklog bool
 	feedsRestoredAt monotime.Time
@@ -104,6 +106,12 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 		e.counters.OverloadTime += elapsed
 	}
 	m.hasOverloadedLink = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
+	if m.hasOverloadedLink || pause >= plan.MaxLateness {
+		m.overloadedAt = min(m.overloadedAt, now.Add(-pause))
+		m.cacheEnd = now.Add(overloadHoldTime)
+	} else if now >= m.cacheEnd {
+		m.overloadedAt = monotime.Never
+	}
 	if m.meanLag >= feedLag {
 		e.YieldFeeds()
 	}

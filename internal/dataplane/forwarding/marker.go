@@ -17,6 +17,8 @@ type markerQueue struct {
 	hasMarker, hasSequence bool
 	// sequence is the packet that followed the arc's first marker.
 	sequence uint64
+	// sentNext is the Next of the latest marker that has left.
+	sentNext wire.PacketID
 }
 
 func (s *Stream) receiveMarker(now monotime.Time, peer *peer, marker wire.Marker) {
@@ -96,22 +98,39 @@ func (b *branch) queueMarkers(now monotime.Time) (size int) {
 			b.hasMarker, b.markerSequence = true, min(b.markerSequence, arc.markers.sequence)
 			continue
 		}
-		size += peer.queueMarker(now, wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate})
+		marker := wire.Marker{Next: next, Generation: route.entry.Generation, Serial: route.markerSerial, IsLate: isLate || route.isMarkerLate}
+		dueAt := now
+		if arc.markers.sentNext == next && now.Sub(route.installedAt) >= confirmationTime {
+			dueAt = getNextIdleTick(now - 1) // The marker of a silent stream only repeats what the child knows.
+		}
+		size += peer.queueMarker(now, marker, dueAt)
+		arc.markers.sentNext = next
 		arc.markers.hasMarker, b.hasSentMarker = false, true
 	}
 	return size
 }
 
 // queueMarker returns the size that marker adds on the wire.
-func (p *peer) queueMarker(now monotime.Time, marker wire.Marker) (size int) {
+func (p *peer) queueMarker(now monotime.Time, marker wire.Marker, dueAt monotime.Time) (size int) {
 	if len(p.markers)+wire.MarkerSize > p.control.datagramSize {
 		p.sendMarkers(now)
 	}
 	if len(p.markers) == 0 {
 		size = p.getTransportOverhead()
+		p.markersDueAt = dueAt
 	}
+	p.markersDueAt = min(p.markersDueAt, dueAt)
 	p.markers = marker.Append(p.markers)
 	return size + wire.MarkerSize
+}
+
+// sendDueMarkers returns when it must run again.
+func (p *peer) sendDueMarkers(now monotime.Time) monotime.Time {
+	if len(p.markers) > 0 && now < p.markersDueAt {
+		return p.markersDueAt
+	}
+	p.sendMarkers(now)
+	return monotime.Never
 }
 
 func (p *peer) sendMarkers(now monotime.Time) {

@@ -27,12 +27,12 @@ type nodeMonitor struct {
 }
 
 // GetPause is the node's one detector of its own pauses. It returns for how long the node has not
-// run when it should have: by how much the time since the latest Step exceeds the longest sleep.
+// run when it should have: the time since the next Step was due.
 func (e *Engine) GetPause(now monotime.Time) time.Duration {
 	if e.steppedAt == 0 {
 		return 0
 	}
-	return max(0, now.Sub(e.steppedAt)-link.HelloInterval)
+	return max(0, now.Sub(e.dueAt))
 }
 
 func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {

@@ -139,11 +139,15 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 	if upstream == nil {
 		return
 	}
+	if upstream.awaitsPacket {
+		s.scheduleUpdate(now)
+	}
 	if packet.HasKey {
 		s.keys.Add(packet.Key)
 	}
 	isRepair := sequence < upstream.next
 	upstream.next = max(upstream.next, sequence+1)
+	upstream.advancedAt = now
 	if sequence < s.log.Base() || s.log.Get(sequence) != nil {
 		s.engine.counters.DuplicateCount++
 		if !s.hasFeedPassed(sequence) {

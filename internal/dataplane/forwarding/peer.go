@@ -28,6 +28,8 @@ type peer struct {
 	isOverloaded bool
 	branches     []*branch
 	window       linkWindow
+	// droppedAt is the latest link.Session.GetPeerDropTime that followDrops has seen.
+	droppedAt monotime.Time
 	// pacerDepth is the burst that the link's policer is declared or assumed to pass.
 	pacerDepth int
 	// Until verificationEnd, a relay authenticates every payload from the neighbour.
@@ -41,8 +43,9 @@ type peer struct {
 	entry        nodeapi.Link
 	addressError error
 	counters     LinkCounters
-	// markers holds the frames that transmit sends after the packets.
-	markers []byte
+	// markers holds the frames that transmit sends after the packets, by markersDueAt.
+	markers      []byte
+	markersDueAt monotime.Time
 	// transmitAt is when transmit must run again, and sendBuffer is where it encodes frames.
 	transmitAt monotime.Time
 	sendBuffer [wire.MaxFramesSize]byte
@@ -104,8 +107,7 @@ func (p *peer) transmit(now monotime.Time) {
 	p.test.activateFlows(now)
 	deadline := p.runScheduler(now)
 	p.test.markPositions(now)
-	p.sendMarkers(now)
-	p.transmitAt = min(deadline, p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
+	p.transmitAt = min(deadline, p.sendDueMarkers(now), p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
 	p.scheduler.Charge(p.session.Flush(0))
 }
 
@@ -147,6 +149,7 @@ func (p *peer) setHealth(now monotime.Time, health link.Health) {
 	p.tables.handleHealthChange(now, health)
 	if health == link.Down {
 		p.control.clear()
+		p.markers = p.markers[:0]
 	}
 	// Scheduling an update reorders the heap.
 	for _, stream := range slices.Clone(p.engine.timers) {

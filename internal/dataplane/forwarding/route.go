@@ -59,7 +59,19 @@ func (r *route) configure(entry nodeapi.Route) {
 			children = append(children, arc)
 		}
 	}
+	for _, previous := range r.children {
+		if !slices.ContainsFunc(children, func(arc child) bool { return arc.peer == previous.peer && arc.tree == previous.tree }) {
+			previous.announceDrop()
+		}
+	}
 	r.children = children
+}
+
+// announceDrop follows the removal of the arc from the table.
+func (c *child) announceDrop() {
+	if c.demand.Active && c.peer.session != nil {
+		c.peer.session.AnnounceDrop()
+	}
 }
 
 func (r *route) findChild(peer *peer, tree wire.Tree) *child {

@@ -6,17 +6,20 @@ import (
 	"io"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const (
-	// Markers start minMarkerInterval apart after a generation is installed, so that
-	// it is confirmed quickly, and slow down to one of the other two intervals.
+	// Markers start minMarkerInterval apart after a generation is installed, so that it is
+	// confirmed quickly, and slow down to idleMarkerInterval within confirmationTime.
 	minMarkerInterval  = 40 * time.Millisecond
-	idleMarkerInterval = 200 * time.Millisecond
+	idleMarkerInterval = 8 * link.IdleHelloInterval
 	busyMarkerInterval = time.Second
+	markerAgeDivisor   = 4
+	confirmationTime   = markerAgeDivisor * idleMarkerInterval
 	// tailTimeout is the pause in the input after which a marker follows the last packet.
 	tailTimeout = 60 * time.Millisecond
 
@@ -96,6 +99,9 @@ func (s *Stream) PublishBacklog(now, arrivedAt monotime.Time, payload []byte) {
 
 // sealPacket numbers and encrypts a packet, and offers it to the children.
 func (s *Stream) sealPacket(now monotime.Time, payload []byte) {
+	if !s.source.isTailUnmarked {
+		s.scheduleUpdate(now.Add(tailTimeout))
+	}
 	s.source.publishedAt, s.source.isTailUnmarked = now, true
 	if now >= s.source.keyExpiresAt {
 		s.replaceKey(now)
@@ -139,9 +145,9 @@ func (s *Stream) sendMarkers(now monotime.Time) monotime.Time {
 		}
 	}
 	for _, route := range s.routes {
-		interval = min(interval, now.Sub(route.installedAt)/4)
+		interval = min(interval, now.Sub(route.installedAt)/markerAgeDivisor)
 	}
-	if now.Sub(source.markerSentAt) >= interval {
+	if now.Sub(source.markerSentAt) >= interval-link.IdleHelloInterval/2 {
 		source.markerSentAt, source.isTailUnmarked = now, false
 		source.markerSerial++
 		for _, route := range s.routes {
@@ -149,5 +155,8 @@ func (s *Stream) sendMarkers(now monotime.Time) monotime.Time {
 		}
 	}
 	// Aligned deadlines let all streams of a gateway share one wake-up.
-	return now.Add(minMarkerInterval) - now%monotime.Time(minMarkerInterval)
+	if interval == idleMarkerInterval {
+		return getNextIdleTick(source.markerSentAt.Add(idleMarkerInterval - link.IdleHelloInterval/2))
+	}
+	return now.Add(minMarkerInterval).Truncate(minMarkerInterval)
 }

@@ -133,6 +133,9 @@ func (s *Stream) setRoutes(now monotime.Time, entries []nodeapi.Route) {
 	for _, old := range s.routes {
 		if !slices.Contains(routes, old) {
 			old.cancelSubscriptions(now)
+			for _, arc := range old.children {
+				arc.announceDrop()
+			}
 			hasRetiredRoute = true
 		}
 	}
@@ -179,7 +182,7 @@ func (s *Stream) getPacketID(sequence uint64) wire.PacketID {
 // clears the subscriptions in both directions.
 func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 	branch := s.findBranch(peer)
-	if branch != nil || s.findUpstream(peer) != nil {
+	if s.findUpstream(peer) != nil || (branch != nil && peer.health == link.Down) {
 		s.scheduleUpdate(now)
 	}
 	if peer.health != link.Down {
@@ -196,9 +199,10 @@ func (s *Stream) handleLinkChange(now monotime.Time, peer *peer) {
 // update brings the subscriptions in line with the demand, runs the stream's
 // timers, and returns the time of the next update.
 func (s *Stream) update(now monotime.Time) monotime.Time {
-	deadline := now.Add(maxUpdateInterval)
+	deadline := getNextIdleTick(now.Add(maxUpdateInterval))
 	for _, upstream := range s.upstreams {
 		upstream.isSubscribed, upstream.isReliedOn, upstream.needsSynchronization = false, false, false
+		upstream.awaitsDelivery, upstream.awaitsPacket = false, false
 	}
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))

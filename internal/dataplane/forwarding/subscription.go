@@ -57,13 +57,32 @@ func (s *subscription) observeParent(now monotime.Time) {
 	}
 }
 
-// getRefreshTime returns when to repeat an acknowledged request. Even an idle stream has markers, so
-// a silent parent may have lost the subscription, as it does if its table lacks the stream for a while.
+// getRefreshTime returns when to repeat an acknowledged request. A parent loses a subscription if its table lacks the
+// stream for a while. Even an idle stream has markers, so that may be the cause of a silence after the parent has
+// announced a drop. A parent of an earlier release announces none.
 func (s *subscription) getRefreshTime() monotime.Time {
 	if !s.demand.Active {
 		return monotime.Never
 	}
+	if session := s.upstream.peer.session; session.HasWindow() && session.GetPeerDropTime() < max(s.upstream.receivedAt, s.changedAt) {
+		return monotime.Never
+	}
 	return max(s.upstream.receivedAt, s.retryAt).Add(epochTimeout)
+}
+
+// followDrops schedules the refresh of the subscriptions that the peer may have dropped.
+func (p *peer) followDrops() {
+	droppedAt := p.session.GetPeerDropTime()
+	if droppedAt == p.droppedAt {
+		return
+	}
+	p.droppedAt = droppedAt
+	// Scheduling an update reorders the heap.
+	for _, stream := range slices.Clone(p.engine.timers) {
+		if upstream := stream.findUpstream(p); upstream != nil && upstream.isSubscribed {
+			stream.scheduleUpdate(droppedAt.Add(epochTimeout))
+		}
+	}
 }
 
 // handleLinkDown forgets the request, as the parent does.
@@ -114,6 +133,9 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 	}
 	parent.upstream.isSubscribed = parent.upstream.isSubscribed || parent.state.IsRequested()
 	parent.upstream.isReliedOn = parent.upstream.isReliedOn || (parent.state.IsRequested() && !isStandbyDemand(demand))
+	if parent.state.IsRequested() && parent.state != protection.Delivering {
+		parent.upstream.awaitsDelivery = true
+	}
 	if demand != parent.demand {
 		if !parent.demand.Active {
 			parent.activatedAt = now

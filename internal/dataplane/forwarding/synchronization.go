@@ -58,15 +58,21 @@ func (s *Stream) isSynchronized(upstream *upstream, sequence uint64) bool {
 
 // synchronizeUpstreams sends the positions that are due, and returns when to run again.
 func (s *Stream) synchronizeUpstreams(now monotime.Time) monotime.Time {
-	subscribedCount := 0
+	// A standby feed that has stopped needs no position, because its detour starts with one. Nor does a silent stream.
+	isActive := func(u *upstream) bool {
+		return u.isSubscribed && (now.Sub(u.advancedAt) < plan.MaxGap || (u.isReliedOn && u.next < s.log.Next()))
+	}
+	activeCount := 0
 	for _, upstream := range s.upstreams {
-		if upstream.isSubscribed {
-			subscribedCount++
+		if isActive(upstream) {
+			activeCount++
+		} else {
+			upstream.awaitsPacket = len(s.upstreams) > 1
 		}
 	}
 	deadline := monotime.Never
 	for _, upstream := range s.upstreams {
-		if !upstream.isSubscribed || (subscribedCount < 2 && !upstream.needsSynchronization) {
+		if !upstream.isSubscribed || ((activeCount < 2 || !isActive(upstream)) && !upstream.needsSynchronization) {
 			upstream.expectedNext, upstream.isBehind = 0, false
 			continue
 		}

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"container/heap"
 
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -38,4 +39,9 @@ func (s *Stream) scheduleUpdate(deadline monotime.Time) {
 		s.deadline = deadline
 		heap.Fix(&s.engine.timers, s.timerIndex)
 	}
+}
+
+// getNextIdleTick returns the first time after now at which idle links send their hellos. Work that can wait shares that wake-up.
+func getNextIdleTick(now monotime.Time) monotime.Time {
+	return now.Add(link.IdleHelloInterval).Truncate(link.IdleHelloInterval)
 }

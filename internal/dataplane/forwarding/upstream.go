@@ -25,10 +25,14 @@ type upstream struct {
 	isSubscribed bool
 	// isReliedOn is isSubscribed for more than a standby feed. Only such an upstream is asked for repairs.
 	isReliedOn bool
+	// The stream needs an update at the peer's next packet if awaitsPacket is set, and also at a marker if awaitsDelivery is.
+	awaitsPacket, awaitsDelivery bool
 	// epoch, next and receivedAt describe what the peer has delivered.
 	epoch      wire.Epoch
 	next       uint64
 	receivedAt monotime.Time
+	// advancedAt is receivedAt without the markers.
+	advancedAt monotime.Time
 	// start is where the latest replay from the peer began.
 	start uint64
 	// floor is the sequence below which the peer has reported the packets expired.
@@ -71,8 +75,9 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 	if upstream == nil || id.Epoch == 0 || id.Sequence > maxSequence || s.source != nil {
 		return nil
 	}
-	if now.Sub(s.positionedAt) > plan.MaxGap {
-		s.scheduleUpdate(now) // Children may revert to a relay that has a feed again, so it may now need its own detour.
+	// Children may revert to a relay that has a feed again, so it may now need its own detour.
+	if upstream.awaitsDelivery || now.Sub(s.positionedAt) > plan.MaxGap {
+		s.scheduleUpdate(now)
 	}
 	if id.Epoch != s.epoch && !s.followEpoch(now, upstream, id) {
 		return nil

@@ -155,8 +155,7 @@ func (s *Session) sendHello(now monotime.Time, isProbe bool) {
 		Echo:         s.roundTrip.getEcho(now),
 	}.Append(s.probe[:0])
 	if s.isAckDue(now) {
-		s.window.ackSentAt = now
-		frame = s.buildAck(now).Append(frame)
+		frame = s.takeAck(now).Append(frame)
 	}
 	if isProbe {
 		clear(s.probe[len(frame):])

@@ -26,8 +26,9 @@ type window struct {
 	packets   []sentPacket
 	byteCount int
 	// peerAck is the latest Ack from the peer. hasPeerAck is false from the start of the link until the first.
-	peerAck    wire.Ack
-	hasPeerAck bool
+	peerAck       wire.Ack
+	hasPeerAck    bool
+	peerDroppedAt monotime.Time
 	// burstBytes is the size of the deep burst that is unacknowledged, or zero. It ends at burstEndCounter.
 	burstBytes      int
 	burstEndCounter uint32
@@ -35,10 +36,12 @@ type window struct {
 	passedBytes int
 	burstLostAt monotime.Time
 
-	// bufferMs and blockedAt are for the next Ack to the peer.
-	bufferMs  uint8
-	blockedAt monotime.Time
-	ackSentAt monotime.Time
+	// bufferMs, dropSerial and blockedAt are for the next Ack to the peer.
+	bufferMs, dropSerial uint8
+	blockedAt            monotime.Time
+	// ackSentAt and sentDropSerial describe the latest Ack to the peer.
+	ackSentAt      monotime.Time
+	sentDropSerial uint8
 }
 
 // sentPacket has the low bits of a counter, as an Ack has.
@@ -95,6 +98,16 @@ func (s *Session) MarkBlocked(now monotime.Time) { s.window.blockedAt = now }
 // IsPeerBlocked reports whether the peer's window has recently been full.
 func (s *Session) IsPeerBlocked() bool { return s.window.peerAck.IsBlocked }
 
+// AnnounceDrop tells the peer that a change of the local table has ended one of its subscriptions.
+func (s *Session) AnnounceDrop() {
+	if s.window.dropSerial == s.window.sentDropSerial { // so that no number of calls can wrap it around
+		s.window.dropSerial++
+	}
+}
+
+// GetPeerDropTime returns when the peer's AnnounceDrop last showed, or zero.
+func (s *Session) GetPeerDropTime() monotime.Time { return s.window.peerDroppedAt }
+
 // MarkDeepBurst records that the latest datagrams needed a bucket of burstBytes, which is more than a policer is assumed to have.
 func (s *Session) MarkDeepBurst(burstBytes int) {
 	s.window.burstBytes = max(s.window.burstBytes, burstBytes)
@@ -126,10 +139,11 @@ func (s *Session) isAckDue(now monotime.Time) bool {
 	return s.GetVersion() >= wire.AckVersion && (s.packetReceivedAt >= sentAt || s.health == Down || now.Sub(sentAt) >= IdleHelloInterval/2)
 }
 
-func (s *Session) buildAck(now monotime.Time) wire.Ack {
+func (s *Session) takeAck(now monotime.Time) wire.Ack {
+	s.window.ackSentAt, s.window.sentDropSerial = now, s.window.dropSerial
 	return wire.Ack{
 		Counter: uint32(s.replay.highest), ReceivedCount: uint16(s.receivedCount), BufferMs: s.window.bufferMs,
-		IsBlocked: now.Sub(s.window.blockedAt) < IdleHelloInterval,
+		DropSerial: s.window.dropSerial, IsBlocked: now.Sub(s.window.blockedAt) < IdleHelloInterval,
 	}
 }
 
@@ -144,6 +158,9 @@ func (s *Session) receiveAck(now monotime.Time, ack wire.Ack) {
 	case !precedes(ack.Counter, w.burstEndCounter):
 		w.passedBytes = max(w.passedBytes, w.burstBytes)
 		w.burstBytes = 0
+	}
+	if ack.DropSerial != w.peerAck.DropSerial {
+		w.peerDroppedAt = now
 	}
 	w.peerAck, w.hasPeerAck = ack, true
 

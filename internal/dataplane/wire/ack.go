@@ -6,7 +6,7 @@ const (
 	// AckVersion is the first protocol version in which an Ack may follow a Hello.
 	AckVersion = 5
 	// AckSize is the size of an encoded Ack.
-	AckSize = frameHeaderSize + 7
+	AckSize = frameHeaderSize + 8
 	// MaxBufferMs is the highest Ack.BufferMs. It stands for any longer time.
 	MaxBufferMs = 254
 )
@@ -21,12 +21,14 @@ type Ack struct {
 	BufferMs uint8
 	// IsBlocked tells that the sender's own window is full.
 	IsBlocked bool
+	// DropSerial changes whenever a change of the sender's table has ended a subscription of the peer.
+	DropSerial uint8
 }
 
 // Append appends the encoded frame to buffer.
 func (a Ack) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(appendFrameHeader(buffer, FrameAck, AckSize), a.Counter)
-	return append(binary.BigEndian.AppendUint16(buffer, a.ReceivedCount), a.BufferMs&^1|encodeBool(a.IsBlocked))
+	return append(binary.BigEndian.AppendUint16(buffer, a.ReceivedCount), a.BufferMs&^1|encodeBool(a.IsBlocked), a.DropSerial)
 }
 
 // ParseAck decodes an Ack frame.
@@ -34,6 +36,6 @@ func ParseAck(frame []byte) Ack {
 	fields := frame[frameHeaderSize:]
 	return Ack{
 		Counter: binary.BigEndian.Uint32(fields), ReceivedCount: binary.BigEndian.Uint16(fields[4:]),
-		BufferMs: fields[6] &^ 1, IsBlocked: fields[6]&1 != 0,
+		BufferMs: fields[6] &^ 1, IsBlocked: fields[6]&1 != 0, DropSerial: fields[7],
 	}
 }

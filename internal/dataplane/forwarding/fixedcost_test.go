@@ -1,0 +1,105 @@
+package forwarding
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// copyStream returns the table entry of testStream at an engine, with another number.
+func (c *chain) copyStream(index int, number uint32) nodeapi.Stream {
+	stream := c.engines[index].FindStream(testStream)
+	entry := stream.entry
+	entry.Number, entry.Routes = number, []nodeapi.Route{stream.routes[0].entry}
+	return entry
+}
+
+// The limits are counts for each second, so they hold on any host.
+func TestSilentStreamsCostFewWakeUpsUpdatesAndDatagrams(t *testing.T) {
+	const (
+		streamCount      = 50
+		secondCount      = 5
+		maxWakeUpCount   = int(time.Second/link.IdleHelloInterval) + 1
+		maxDatagramCount = 5 * maxWakeUpCount // hellos on four arcs, and the markers
+		maxUpdateCount   = 6                  // for each stream at an engine
+	)
+	c := newChain(api.ModeReliable)
+	for index, engine := range c.engines {
+		var update nodeapi.Update
+		for number := range uint32(streamCount - 1) {
+			entry := c.copyStream(index, testStream+1+number)
+			entry.RateBps, entry.Routes[0].ReservedBps = 1e6, 1.2e6
+			update.Streams = append(update.Streams, entry)
+		}
+		engine.Apply(c.now, &update)
+	}
+	c.publish(10)
+	c.run(3 * time.Second)
+
+	datagramCount, updateCounts, deadlines := 0, [len(chainIDs)]int{}, map[*Stream]monotime.Time{}
+	c.onDatagram = func(int, []byte) bool {
+		datagramCount++
+		return true
+	}
+	c.beforeStep = func() {
+		for index, engine := range c.engines {
+			for _, stream := range engine.timers {
+				if previous, isKnown := deadlines[stream]; isKnown && previous != stream.deadline {
+					updateCounts[index]++
+				}
+				deadlines[stream] = stream.deadline
+			}
+		}
+	}
+	c.wakeUpCounts = [len(chainIDs)]int{}
+	c.run(secondCount * time.Second)
+	for index, id := range chainIDs {
+		wakeUpCount, updateCount := c.wakeUpCounts[index]/secondCount, updateCounts[index]/secondCount
+		if wakeUpCount > maxWakeUpCount || updateCount > streamCount*maxUpdateCount {
+			t.Errorf("%s: %d wake-ups and %d updates a second, expected at most %d and %d", id, wakeUpCount, updateCount, maxWakeUpCount, streamCount*maxUpdateCount)
+		}
+	}
+	if datagramCount/secondCount > maxDatagramCount {
+		t.Errorf("%d datagrams a second, expected at most %d", datagramCount/secondCount, maxDatagramCount)
+	}
+}
+
+func TestChildSubscribesAgainAfterItsParentsTableLackedTheStream(t *testing.T) {
+	for _, absence := range []time.Duration{time.Millisecond, 100 * time.Millisecond, 3 * time.Second} {
+		c := newChain(api.ModeReliable)
+		c.publish(10)
+		relay, entry := c.engines[relayIndex], c.copyStream(relayIndex, testStream)
+		relay.Apply(c.now, &nodeapi.Update{RemovedStreams: []uint32{testStream}})
+		c.run(absence)
+		relay.Apply(c.now, &nodeapi.Update{Streams: []nodeapi.Stream{entry}})
+		c.publish(10)
+		if c.run(2 * epochTimeout); c.deliveredCount != 20 || len(c.discontinuities) > 0 {
+			t.Errorf("absence %v: %d of 20 packets were delivered, with discontinuities %v", absence, c.deliveredCount, c.discontinuities)
+		}
+	}
+}
+
+func TestRelayKeepsALongerLogOnlyNearAnOverload(t *testing.T) {
+	c := newChain(api.ModeReliable)
+	entry := c.copyStream(relayIndex, testStream)
+	entry.BacklogAge = 3 * overloadCacheTime
+	c.engines[relayIndex].Apply(c.now, &nodeapi.Update{Streams: []nodeapi.Stream{entry}})
+	measureStoredTime := func(duration time.Duration) time.Duration {
+		for range duration / time.Millisecond {
+			c.publish(1)
+		}
+		return time.Duration(c.engines[relayIndex].FindStream(testStream).Status().StoredBytes/len(testPayload)) * time.Millisecond
+	}
+	c.isOverloaded[sourceIndex] = true
+	if stored := measureStoredTime(2 * overloadCacheTime); stored < overloadCacheTime || stored > overloadCacheTime+2*relayCacheTime {
+		t.Errorf("the relay keeps %v near an overload, expected a little more than %v", stored, overloadCacheTime)
+	}
+	c.isOverloaded[sourceIndex] = false
+	if stored := measureStoredTime(3 * overloadHoldTime); stored > 2*relayCacheTime {
+		t.Errorf("the relay keeps %v after the overload, expected at most %v", stored, 2*relayCacheTime)
+	}
+}

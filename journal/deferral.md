@@ -1,0 +1,24 @@
+# Which streams wait when a node stays short of CPU time
+
+## Problem
+
+With [windows](link-window.md), an overloaded node loses nothing, but all its streams fall behind together. The highest priority should be the last to suffer,
+and most streams should be back on time while the shortage lasts.
+
+## Options
+
+All figures are from `TestPrioritiesUnderLastingOverload` and the gateway shortage tests, in virtual time.
+
+| Option | Result |
+| --- | --- |
+| Each sender fills its window in the order of priority, and a bang-bang controller balances the links | The highest priority broke its promises: one link's low priority competed with another link's high one |
+| A window from the service rate | Links collapsed |
+| A PI controller on the lag, for the lower priorities only | The highest priority held. The middle one suffered, because the controller overshot into it |
+| Feed-forward: measure the node's capacity while it is saturated, and defer the lowest streams that exceed it | Ordinary seeds held. In the hard seeds no middle stream did |
+| The same, and the node counts as overloaded for 2 s after its last lag (chosen) | The hard seeds keep 6 to 8 of 8 middle streams and all 8 of the highest. The ordinary seeds keep both classes whole. A short gateway keeps 12 streams in each direction, where it kept 9 inputs |
+
+I had expected the controller's form to matter most. It was the hold: without it the node left its long batches and restored optional work as soon as it
+had caught up, and so was short again at once.
+
+A priority is deferred only when its own deficit, a CUSUM of offered less served bytes, has reached 300 ms, so a single stall defers nothing but the lowest one.
+An estimate of a stream's rate from what the node received was polluted by the deferral itself.
