@@ -45,7 +45,7 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 	switch parent := r.primary.upstream.peer; {
 	case parent.health == link.Down:
 		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now) || r.stream.hasWaitingChild())
-	case parent.health <= link.Suspected && r.state == protection.Normal && r.backup.upstream.peer.isOverloaded:
+	case parent.health <= link.Suspected && r.state == protection.Normal && r.backup.upstream.peer.lacksTimeForDetour(parent.health == link.Degraded):
 		return protection.NoRequest // A detour starts only on a path with less lag (I14).
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade

@@ -133,10 +133,11 @@ func (p *peer) exchangeLoad() {
 	p.session.SetMinInterval(engine.load.batchInterval)
 	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), engine.node.isDegraded || p.isLate())
 	load, isOverloaded := p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
-	if load.YieldedFeedRank != p.load.YieldedFeedRank || load.MinPrecedence != p.load.MinPrecedence || isOverloaded != p.isOverloaded {
+	isLagging := isOverloaded && p.session.GetLag() >= overloadLag
+	if load.YieldedFeedRank != p.load.YieldedFeedRank || load.MinPrecedence != p.load.MinPrecedence || isOverloaded != p.isOverloaded || isLagging != p.isLagging {
 		p.window.isCounted = false
 	}
-	p.load, p.isOverloaded = load, isOverloaded
+	p.load, p.isOverloaded, p.isLagging = load, isOverloaded, isLagging
 }
 
 // mustYield reports whether an end of the branch's link lacks the CPU time for it.
@@ -147,6 +148,12 @@ func (b *branch) mustYield() bool {
 	case b.flow.Class() == scheduler.Standby:
 		return peer.isOverloaded || b.flow.Rank <= peer.load.YieldedFeedRank
 	default:
-		return peer.isOverloaded && b.isOptional
+		return b.isOptional && peer.lacksTimeForDetour(b.flow.Class() == scheduler.Degraded)
 	}
+}
+
+// lacksTimeForDetour is for a detour beside a link that is not down. A suspicion ends within plan.DetectionTime,
+// and may be the start of a failover, so its detour yields only to a present lag.
+func (p *peer) lacksTimeForDetour(isDegraded bool) bool {
+	return p.isLagging || (p.isOverloaded && isDegraded)
 }

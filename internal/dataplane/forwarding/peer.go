@@ -23,9 +23,10 @@ type peer struct {
 	diagnosis             link.Diagnosis
 	hasFailedSegmentation bool
 	health                link.Health
-	// load and isOverloaded are the session's at the latest transmit.
+	// load and isOverloaded are the session's at the latest transmit. isLagging is set while an end still has the lag of an overload.
 	load         wire.Load
 	isOverloaded bool
+	isLagging    bool
 	branches     []*branch
 	window       linkWindow
 	// droppedAt is the latest link.Session.GetPeerDropTime that followDrops has seen.
