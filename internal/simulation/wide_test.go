@@ -60,7 +60,7 @@ func TestWideSchedules(t *testing.T) {
 func TestWideSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	for features, seeds := range map[string][]uint64{
-		"":                        {225, 507, 688, 854, 1110, 1186, 1621, 2383, 4067, 4220, 4888, 7237, 7286, 8191, 9305, 9988},
+		"":                        {225, 507, 688, 854, 996, 1110, 1186, 1621, 2383, 4067, 4220, 4888, 7237, 7286, 8191, 9305, 9988},
 		"quorum-loss,stale-table": {1341, 1999, 2858},
 		"quorum-loss,stale-table,bursts,full-links,rate-changes": {8, 261},
 	} {

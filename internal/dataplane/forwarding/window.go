@@ -134,7 +134,9 @@ func (p *peer) computePacerDepth(now monotime.Time) int {
 	return max(p.pacerDepth, int(min(burstGrowthFactor*float64(max(p.pacerDepth, passedBytes)), maxDepth)))
 }
 
-// isLate reports whether the node is behind its guarantees on the link. Waiting for the peer does not count.
+// isLate reports whether the node is behind its guarantees on the link. Waiting for the peer does not count,
+// but a full window is the node's own fault if only that end lags: it then gets one window for each time that it runs.
 func (p *peer) isLate() bool {
-	return !p.window.wasBlocked && p.scheduler.GetLateness() > plan.MaxLateness
+	hasWaitedForPeer := p.window.wasBlocked && (p.engine.load.meanLag < overloadLag || p.session.IsPeerOverloaded())
+	return !hasWaitedForPeer && p.scheduler.GetLateness() > plan.MaxLateness
 }

@@ -79,6 +79,9 @@ func (s *Session) GetLag() time.Duration {
 	return time.Duration(max(s.load.LagMs, s.peerLoad.LagMs)) * time.Millisecond
 }
 
+// IsPeerOverloaded reports whether the peer lacks CPU time.
+func (s *Session) IsPeerOverloaded() bool { return s.isPeerOverloaded }
+
 // HasOverloadedEnd reports whether either node lacks CPU time.
 func (s *Session) HasOverloadedEnd() bool { return s.isOverloaded || s.isPeerOverloaded }
 
