@@ -95,3 +95,38 @@ filled the same arcs, and 22 were admitted in place of 24. A plan is now dropped
 | The leader plans all | | 0 | 5,581 | 98.2% |
 | Followers plan, 96 requests behind | 85% | 0 | 5,588 | 99.9% |
 
+## Late tables
+
+With tables more than 5 s behind, the leader withdrew 709 bypasses in one run, planned them again, and planned new streams twice to avoid the late relays.
+It now waits if at least 8 nodes that report, and an eighth of the plan's, lack the change. Nothing yet slows the planners down while the tables are late.
+
+## Results
+
+The machine had no 32 quiet cores, so these are at a third of the size, with everything on six busy cores:
+
+    treecast-bench control --seed 7 --relays 160 --sites 300 --streams 1200 --manager-cores 3 --clients 100 --request-rate 5 --timeout 40s --duration 9s
+
+| | `dbaeebd` | Now |
+| --- | --- | --- |
+| Creates a second | 28 | 62 |
+| Their median and slowest 1%, s | 3.4; 8.1 | 1.5; 2.9 |
+| Idle leader, cores | 1.64 | 0.70 |
+| Idle, slowest read of the overview, the alarms and the metrics, ms | 2,210; 1,368; 2,209 | 143; 17; 93 |
+| Streams of the busiest relay with a bypass | 283 of 1,074 after 40 s | Half after 10 s, 90% after 20 s, all 1,079 after 31 s |
+| Elections without a manager's failure | 0 | 0 |
+| First acknowledgement after the leader's death; after a restart of all, s | Not run | 1.6; 6.2, with a second election |
+
+The six cores were saturated in each phase but the idle one. While the relay was down, planning bypasses had a seventh of the leader's time, and reads a quarter.
+
+One run at full size, with the parsed URLs still in memory and late changes still withdrawn, had only the idle time of the busy machine. It admitted 49 streams a second, with one election, and
+did not sustain 100 a second afterwards: 847 of 1,501 creates failed, with four elections. Its idle leader took 1.6 cores.
+I could not tell the managers' faults from the lack of CPU time there. So the targets at full size are not shown to be met.
+
+## What stands in the way
+
+- **Creates.** The planner is most of the time, and 44% of that is cache misses in the ledger's spare rates.
+- **Flapping links.** At 100 relays and 1,500 streams, creates fell from 63 to 16 a second. A link that is down for 2 s makes its streams replan until its third
+  failure, and each change of the outage makes the reads compute every exposure again. New plans do not yet avoid such links.
+- **Bookings.** 36 a second in that run. With 1,500 bookings at growth size, the peak ledger takes the leader 35 ms for each, and 8 ms under its mutex.
+- **Cut-off receivers** come first, but still wait the 1.5 s of re-protection. With three relays down, 90% had a path or a refusal after 32 s on the six cores.
+- **The nodes' fixed cost.** Each report is a request of its own, which a follower forwards by itself. At full size that was a sixth of the idle leader.
