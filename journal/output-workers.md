@@ -70,5 +70,6 @@ gateway needed a whole core. A self-test cannot replace the option: a decoder an
 
 ## What stands in the way
 
-400 separate streams of 3 Gbit/s need about 12 cores with their sources, and 10 Gbit/s more, so neither has been measured. The loop needs about 2 µs for each
+400 separate streams of 3 Gbit/s need about 12 cores with their sources, and 10 Gbit/s more, so neither has been measured on cores of their own. On the machine's idle time, where any other process pre-empts the nodes, both lost messages. 10 Gbit/s then delivered 6.4 in 4.7 cores, and the
+backlogs grew to 3 GB, so an overloaded output now keeps only its burst plus 2 s. The loop needs about 2 µs for each
 message that it receives, which limits one gateway's inflow to between 4 and 5 Gbit/s until receiving has shards. Fan-out adds almost nothing to the loop.

@@ -38,6 +38,8 @@ type streamOutput struct {
 	// backlog holds the messages that wait for an earlier interval, or until peerDeadline for the endpoint and its SRT peer.
 	backlog      playout.Backlog
 	peerDeadline monotime.Time
+	// backlogTime sizes backlog. It is short for one that only a full queue has caused, because a lack of CPU time may last.
+	backlogTime time.Duration
 	// awaitedAt is when that wait began.
 	awaitedAt monotime.Time
 	overlap   overlapFilter
@@ -51,7 +53,7 @@ type streamOutput struct {
 
 // newStreamOutput takes the empty URL for the native protocol.
 func newStreamOutput(owner *receiver, url string) *streamOutput {
-	created := &streamOutput{receiver: owner, isAddedOnAir: owner.playout.HasReleased()}
+	created := &streamOutput{receiver: owner, backlogTime: maxBacklogTime, isAddedOnAir: owner.playout.HasReleased()}
 	created.outputBinding = outputBinding{
 		stream: owner.stream, owner: created, url: url, address: endpoint.NewNative(endpoint.Output), openWith: created.openOutput,
 		beforeClose: created.prepareClose, activateOwner: owner.activate,
@@ -186,9 +188,15 @@ func (r *receiver) writeBatch(now monotime.Time, output *streamOutput, messages 
 	if isOpening := deadline != monotime.Never && output.openErr == nil; isOpening && output.peerDeadline == 0 {
 		output.awaitPeer(now)
 	}
-	mustWait := isAwaitingPeer(now, output) || (len(messages)+output.backlog.Len() > 0 && output.queue != nil && output.queue.IsFull())
+	awaitsPeer := isAwaitingPeer(now, output)
+	if awaitsPeer {
+		output.backlogTime = maxBacklogTime
+	} else if output.backlog.Len() == 0 {
+		output.backlogTime = maxHoldTime
+	}
+	mustWait := awaitsPeer || (len(messages)+output.backlog.Len() > 0 && output.queue != nil && output.queue.IsFull())
 	if mustWait || output.backlog.Len() > 0 {
-		output.dropCount += output.backlog.Push(now, messages, r.computeBacklogLimit())
+		output.dropCount += output.backlog.Push(now, messages, minHoldSize+r.info.ComputeQueueLimit(output.backlogTime))
 		releaseAt := now.Add(pendingRetryInterval)
 		if messages = nil; !mustWait && r.env.canPlay(now) {
 			messages, releaseAt = output.backlog.Release(now)

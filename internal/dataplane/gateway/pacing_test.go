@@ -1,8 +1,15 @@
 package gateway
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 const fastRateBps = 80_000_000
@@ -73,4 +80,47 @@ func TestPacedMessagesWaitThroughAHold(t *testing.T) {
 	p.receiver.gateway.SetHeld(p.now, false)
 	p.advance(time.Second)
 	p.expectAllDelivered(timedURL)
+}
+
+// blockedOutput is a PooledOutput whose Write waits until unblocked is closed. It closes entered before the first wait.
+type blockedOutput struct {
+	pooledOutput
+	entered, unblocked chan struct{}
+	enterOnce          sync.Once
+}
+
+func (o *blockedOutput) Write(monotime.Time, []byte) {
+	o.enterOnce.Do(func() { close(o.entered) })
+	<-o.unblocked
+}
+
+func TestBlockedOutputHasABoundedBacklogAndDelaysNoOther(t *testing.T) {
+	const blockedURL = "udp://127.0.0.1:6001"
+	p := newPair(t, 0)
+	p.receiver.entry.Output.URLs = []string{timedURL, blockedURL}
+	p.applyTable(p.receiver, p.receiver.entry)
+	blocked := &blockedOutput{pooledOutput: pooledOutput{memoryOutput{&memoryEndpoint{}}}, entered: make(chan struct{}), unblocked: make(chan struct{})}
+	defer close(blocked.unblocked)
+
+	// A worker of another pool takes the output's queue, and stays in its Write.
+	r := p.receiver.gateway.streams[0].receiver
+	output := r.timedOutputs[1]
+	pool := sendpool.New(sendpool.Options{MaxWorkerCount: 1})
+	output.queue = pool.NewQueue(blocked)
+	pool.Update(monotime.Now(), true)
+	output.queue.Push(slices.Repeat([]playout.Message{{Pin: new(messagequeue.Pin)}}, 1000), sendpool.Unpaced)
+	pool.Update(monotime.Now().Add(time.Hour), true) // so that a stall of the test does not stop the worker
+	pool.Dispatch()
+	<-blocked.entered
+
+	for range 100 {
+		pool.Update(p.now, true)
+		p.send(rateBps*0.9, 100*time.Millisecond, 1316)
+	}
+	p.advance(time.Second)
+	p.expectAllDelivered(timedURL)
+	maxCount := (minHoldSize+r.info.ComputeQueueLimit(maxHoldTime))/1316 + 1
+	if count := output.backlog.Len(); count > maxCount || output.dropCount == 0 {
+		t.Errorf("the backlog has %d messages after %d drops, expected at most %d and some drops", count, output.dropCount, maxCount)
+	}
 }
