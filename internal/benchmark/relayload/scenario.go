@@ -96,7 +96,7 @@ func drawRate(random *rand.Rand) int64 { return streamRatesBps[random.IntN(len(s
 func (s Scenario) estimateMemoryBytes() int {
 	size := (busySourceCount + 1 + busySinkCount) * prefault.NodeBytes
 	for _, current := range s.streams {
-		size += 2 * prefault.EstimateLogBytes(float64(current.rateBps)) // at the source and at the relay
+		size += prefault.EstimateLogBytes(1.1 * float64(current.rateBps)) // at the source, and a tenth of that at the relay
 	}
 	return size
 }

@@ -11,7 +11,7 @@ const (
 	// heapGrowthBytes is what a node's tables and counters add to its memory.
 	heapGrowthBytes = 8 << 20
 	// relayLogShare is the size of a relay's log over that of the source's.
-	relayLogShare = 0.2
+	relayLogShare = 0.06
 )
 
 // estimateMemoryGrowth returns how many bytes the nodes allocate while events play, if no stream is deleted.

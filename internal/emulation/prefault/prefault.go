@@ -23,8 +23,8 @@ import (
 const (
 	// NodeBytes is the memory of a node's process without its stream logs.
 	NodeBytes = 24 << 20
-	// logSeconds is the memory of a stream log in seconds of payload.
-	logSeconds = 4
+	// logSeconds is the memory of a source's stream log in seconds of payload.
+	logSeconds = 13
 	// maxBytesPerCore is more than the logs of the traffic that one core can forward.
 	maxBytesPerCore = 256 << 20
 	chunkSize       = 16 << 20
