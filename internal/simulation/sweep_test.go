@@ -3,12 +3,14 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -59,17 +61,43 @@ func TestMainJob(t *testing.T) {
 	network.WaitForRecovery()
 	t.Logf("on reversion: %+v", network.TakeExtremes())
 
+	// The latest commits are still on their way, so the neighbours' parts may not form a complete table (docs/tables.md).
 	network.KillManager()
 	busiest := network.getNode(busiestID)
-	streamCount := busiest.agent.replica.CountStreams()
-	network.Restart(busiestID, false)
+	restartWithoutDisk(t, network, busiest, false)
+	network.WaitForRecovery()
+	neighbors := network.graph.Neighbors(busiest.index)
+	relayIndex := slices.IndexFunc(neighbors, func(neighbor topology.Neighbor) bool { return network.graph.IsRelay(neighbor.Node) })
+	neighborID := network.nodes[neighbors[relayIndex].Node].id
+	network.Kill(neighborID)
+	network.Run(plan.MaxGap + plan.DetectionTime)
+	network.Restart(neighborID, true)
+	network.WaitForRecovery()
+
+	network.StartManager()
+	if !network.RunUntil(catchUpTime, func() bool { return network.CountInstalledNodes(network.state.Position()) == len(network.nodes) }) {
+		t.Fatalf("the nodes have not installed the latest commit %v after the manager's return", catchUpTime)
+	}
+	network.KillManager()
+	restartWithoutDisk(t, network, busiest, true)
+	checkPromises(t, network)
+}
+
+// restartWithoutDisk expects that relay gets all its streams back from its neighbours.
+func restartWithoutDisk(t *testing.T, network *Network, relay *node, needsCompleteTable bool) {
+	t.Helper()
+	streamCount := relay.agent.replica.CountStreams()
+	network.Restart(relay.id, false)
 	network.RunUntil(recoveryTimeout, network.AreLinksUp)
 	linksUpAt := network.Elapsed()
-	if !network.RunUntil(catchUpTime, func() bool { return busiest.agent.replica.IsCurrent() && busiest.agent.installed != nodeapi.Position{} }) {
-		t.Errorf("without a manager, %s has %d of %d streams %v after its links came up", busiestID, busiest.agent.replica.CountStreams(), streamCount, catchUpTime)
+	if !network.RunUntil(catchUpTime, func() bool {
+		isComplete := relay.agent.installed != nodeapi.Position{}
+		return relay.agent.replica.IsCurrent() && relay.agent.replica.CountStreams() >= streamCount && (isComplete || !needsCompleteTable)
+	}) {
+		t.Errorf("without a manager, %s has %d of %d streams and position %v, %v after its links came up",
+			relay.id, relay.agent.replica.CountStreams(), streamCount, relay.agent.installed, catchUpTime)
 	}
-	t.Logf("%s got %d streams from its neighbours in %v", busiestID, streamCount, network.Elapsed()-linksUpAt)
-	checkPromises(t, network)
+	t.Logf("%s got %d streams and position %v from its neighbours in %v", relay.id, streamCount, relay.agent.installed, network.Elapsed()-linksUpAt)
 }
 
 func TestEveryFailureOfThePalomarNetwork(t *testing.T) {
