@@ -1,0 +1,60 @@
+# The fixed cost of a node, and where the main job's time goes
+
+## Where the time goes
+
+`treecast-bench peak` with [link windows](link-window.md) and before the changes below, from `perf` on a 32-core Zen 5 virtual machine. The host was 88% busy,
+with 7% steal time and 106,000 context switches a second. Relays waited for a core for 30% to 47% of the time.
+
+| Work | Percent of the 32 cores |
+| --- | --- |
+| The engine's receive path | 25.8: payload 5.8, store 4.2, delivery 3.3, header 2.4, control frames 1.8 |
+| Kernel send | 11 |
+| Kernel receive | 8.4 |
+| The link scheduler | 8.4 |
+| Stalls in prefetches, which the rows above partly include | 7.3 |
+| Go's scheduler and sysmon | 7.5 |
+| Sealing | 3.4 |
+| The agent | 2.7 |
+| The emulated WAN | 2.5 |
+| The gateway's step | 2.4 |
+| Stream updates | 2 |
+| The managers | 1.6 |
+
+No row dominates. `silent` took 13.5 cores on the same machine, where `c0872c7` took 8.4: nearly all of it wake-ups with cold caches.
+
+## What no longer wakes a node
+
+| Before | Now |
+| --- | --- |
+| An 8 ms tick, to detect pauses | A pause is the time since a Step was due. The longest sleep is the 24 ms of idle hellos |
+| Each subscription was repeated after 400 ms of silence | A serial in the Ack tells that the parent's table has ended one |
+| Markers of a silent stream left at once, at each hop | They leave with the next hello |
+| A stream with two upstreams compared them every 100 ms, also if both were silent | Only while both deliver |
+| A suspicion updated every stream with a branch on the link | Only those that it feeds |
+
+Together with the gateway's event-driven step and the agent's delta reports, `silent` fell from 11.0 to 8.3 cores in one quiet pair of runs. The parts were not measured alone.
+`TestSilentStreamsCostFewWakeUpsUpdatesAndDatagrams` guards the counts. What remains periodic: hellos, 42 a second for each link; markers, 5 a second for each stream; history samples,
+10 a second; table status, 4 a second for each neighbour; and the watch's heartbeat.
+
+## The recovery from a shortage of CPU time
+
+A simulation of Palomar with 40 streams, in which the host loses half its cores for 1 s and a third of the nodes stop for up to that long. Gaps above 300 ms from 1 s after the shortage:
+
+| Variant | Gaps |
+| --- | --- |
+| Windows and [deferral](deferral.md) | 188 |
+| No deferral | 203 |
+| A relay near an overload keeps 1.5 s more | 50 to 106 |
+| It keeps 3 s more (chosen) | 17 |
+| That, and no detour for a late parent | 18 |
+| That, and no idle capacity for backlogs near an overload | 1 |
+| No idle capacity, without the longer log | 100 to 340 |
+
+Real processes disagreed. With the longer log, `cpu-loss` had gaps of 1.5 to 2.0 s after the shortage, against 2.2 to 3.8 s on another machine without it.
+Withholding idle capacity gave 0.3, 3.7 and 6.3 s, so it was dropped. Without deferral the gaps were 2.6 and 3.4 s, against 2.4 and 2.9 s with it in the same runs.
+Each run still has 120 to 200 false failovers. Keeping the cursors of a link that goes down, which would spare their rejoins, is untried.
+
+## Detours on suspicion
+
+The 2 s for which a node counts as overloaded also vetoed the detours on suspicion. The 99th percentile of the detection in `peak` was 42 to 55 ms with that veto,
+and 23 ms in the quiet runs of `peak-without-feeds` without it. Such a detour now yields only to a present lag.
