@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +110,11 @@ func (o Options) validate() error {
 func Run(ctx context.Context, options Options) (summary Summary, err error) {
 	if err := options.validate(); err != nil {
 		return summary, err
+	}
+	if options.OutputDirectory != "" {
+		if err := os.MkdirAll(options.OutputDirectory, 0o700); err != nil {
+			return summary, err
+		}
 	}
 	b, err := newBenchmark(options)
 	if err != nil {
