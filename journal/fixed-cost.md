@@ -58,3 +58,17 @@ Each run still has 120 to 200 false failovers. Keeping the cursors of a link tha
 
 The 2 s for which a node counts as overloaded also vetoed the detours on suspicion. The 99th percentile of the detection in `peak` was 42 to 55 ms with that veto,
 and 23 ms in the quiet runs of `peak-without-feeds` without it. Such a detour now yields only to a present lag.
+
+## Batches on a contended host
+
+A node that waited for a core batched for up to 2 ms, or 4 ms at a gateway. Three quiet runs of each, alternating with twice those limits:
+
+| | 2 and 4 ms | 4 and 8 ms (chosen) |
+| --- | --- | --- |
+| `peak`: longest gap, ms; cores | 166, 258, 99; 25.1 to 25.7 | 175, 177, 147; 22.4 to 22.7 |
+| `full-rate` | 206, 154, 114; 25.3 to 25.7 | 163, 159, 121; 22.9 to 23.4 |
+| 99th percentile of the detection in both, ms | 22 to 50 | 30 to 46 |
+
+The best gaps are with short batches, but those leave no margin: two runs of `peak` with 1.1% and 2.4% steal time collapsed, with gaps of 8.9 and 4.0 s and reliable loss.
+With long batches, one run at 7% steal time kept every promise and another did not, with a gap of 5.6 s. From 10% on, every variant collapsed, as did `dbaeebd`.
+Doubling only the gateways' limit ran only at such steal times. A node with a latency limit or a lease keeps the short batches.

@@ -70,11 +70,14 @@ func (e *Engine) SelectBatchInterval(normal time.Duration) time.Duration {
 	e.load.normalInterval = normal
 	e.load.batchInterval = min(normal<<(e.load.meanLag/feedLag), link.HelloInterval)
 	// Short batches also cost an overloaded neighbour, which may share the host. A stream with max_latency_ms has no time to give.
-	if e.load.hasOverloadedLink && e.maxLatencyStreamCount == 0 {
+	if e.load.hasOverloadedLink && !e.HasLatencyLimit() {
 		e.load.batchInterval = link.HelloInterval
 	}
 	return e.load.batchInterval
 }
+
+// HasLatencyLimit reports whether the node has a stream with max_latency_ms.
+func (e *Engine) HasLatencyLimit() bool { return e.maxLatencyStreamCount > 0 }
 
 // YieldFeeds stops all standby feeds on the node's links. They return within feedRestoreTime of the latest call.
 // Feeds that yield only to lag would fill a shared host, and leave no CPU time for a failover.

@@ -119,6 +119,9 @@ func (g *Gateway) collectDrainingStreams(now monotime.Time) {
 // to their outputs. The result is valid until the next Apply or Step.
 func (g *Gateway) ListDrainingStreams() []uint32 { return g.drainingStreams }
 
+// HasPartner implements node.Gateway.
+func (g *Gateway) HasPartner() bool { return g.partners.HasPartner() }
+
 func (g *Gateway) searchStream(number uint32) (index int, isFound bool) {
 	return slices.BinarySearchFunc(g.streams, number, func(s *stream, number uint32) int { return cmp.Compare(s.info.Number, number) })
 }

@@ -35,6 +35,9 @@ type Set struct {
 	sendTimes map[string]time.Duration
 }
 
+// HasPartner reports whether the set exchanges heartbeats with any gateway.
+func (s *Set) HasPartner() bool { return len(s.sessions) > 0 }
+
 // NewSet returns a Set without leases.
 func NewSet(transport Transport) *Set {
 	return &Set{transport: transport, sendTimes: map[string]time.Duration{}}

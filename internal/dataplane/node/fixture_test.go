@@ -124,6 +124,8 @@ func (g *countingGateway) Apply(monotime.Time, *nodeapi.Update) {
 
 func (*countingGateway) ListDrainingStreams() []uint32 { return nil }
 
+func (*countingGateway) HasPartner() bool { return false }
+
 func (g *countingGateway) Step(now monotime.Time) monotime.Time {
 	const batchSize = 5
 	for range min(batchSize, g.publishLimit.Load()-g.publishedCount) {

@@ -34,6 +34,9 @@ type moderator struct {
 	// period is Options.Period, and maxInterval the limit for the node's role.
 	period, maxInterval time.Duration
 
+	// isDelayTolerant doubles maxInterval. A contended host then keeps the CPU time that a failover needs.
+	isDelayTolerant bool
+
 	iterationTime, wakeLatency time.Duration
 	// nextAt is the earliest start of the next iteration.
 	nextAt monotime.Time
@@ -69,7 +72,11 @@ func (m *moderator) isHostContended() bool {
 
 // computeInterval returns the batch interval, rounded down to period times a power of two.
 func (m *moderator) computeInterval() time.Duration {
-	target := max(min(loadFactor*m.iterationTime, m.period), min(contentionFactor*m.wakeLatency, m.maxInterval), minInterval)
+	maxInterval := m.maxInterval
+	if m.isDelayTolerant {
+		maxInterval *= 2
+	}
+	target := max(min(loadFactor*m.iterationTime, m.period), min(contentionFactor*m.wakeLatency, maxInterval), minInterval)
 	interval := m.period
 	for 2*interval <= target {
 		interval *= 2

@@ -35,6 +35,16 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 	}
 }
 
+func TestDelayTolerantNodeBatchesLongerOnlyOnAContendedHost(t *testing.T) {
+	for wakeLatency, expected := range map[time.Duration]time.Duration{30 * time.Microsecond: DefaultRelayPeriod, time.Millisecond: 2 * maxRelayInterval} {
+		limiter := newModerator(DefaultRelayPeriod, false)
+		limiter.isDelayTolerant, limiter.iterationTime, limiter.wakeLatency = true, 200*time.Microsecond, wakeLatency
+		if interval := limiter.computeInterval(); interval != expected {
+			t.Errorf("wake latency %v: the interval is %v, expected %v", wakeLatency, interval, expected)
+		}
+	}
+}
+
 func TestHostIsContendedOnlyIfABusyLoopWaitsForACore(t *testing.T) {
 	const short, long = 50 * time.Microsecond, 600 * time.Microsecond
 	for name, test := range map[string]struct {

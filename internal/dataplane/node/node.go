@@ -77,6 +77,8 @@ type Gateway interface {
 	Step(now monotime.Time) monotime.Time
 	// ListDrainingStreams returns nodeapi.Report.DrainingStreams, which is valid until the next Apply or Step.
 	ListDrainingStreams() []uint32
+	// HasPartner reports whether the gateway shares a lease, whose heartbeats need frequent Steps.
+	HasPartner() bool
 	Measure(now monotime.Time, measurements *nodeapi.Measurements)
 	Close()
 }

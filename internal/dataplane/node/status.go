@@ -23,6 +23,7 @@ type LoopCounters struct {
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
+	n.moderator.isDelayTolerant = !n.engine.HasLatencyLimit() && (n.gateway == nil || !n.gateway.HasPartner())
 	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
 	if n.moderator.isHostContended() {
 		n.engine.YieldFeeds()
