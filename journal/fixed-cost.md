@@ -70,5 +70,5 @@ A node that waited for a core batched for up to 2 ms, or 4 ms at a gateway. Thre
 | 99th percentile of the detection in both, ms | 22 to 50 | 30 to 46 |
 
 The best gaps are with short batches, but those leave no margin: two runs of `peak` with 1.1% and 2.4% steal time collapsed, with gaps of 8.9 and 4.0 s and reliable loss.
-With long batches, one run at 7% steal time kept every promise and another did not, with a gap of 5.6 s. From 10% on, every variant collapsed, as did `dbaeebd`.
+With long batches, one run at 7% steal time kept every promise and another did not, with a gap of 5.6 s. On a third machine, three runs at 2% to 8% had gaps of about 5 s without loss, so the margin is still too small. From 10% on, every variant collapsed, as did `dbaeebd`.
 Doubling only the gateways' limit ran only at such steal times. A node with a latency limit or a lease keeps the short batches.

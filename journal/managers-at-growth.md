@@ -120,7 +120,7 @@ The six cores were saturated in each phase but the idle one. While the relay was
 
 One run at full size, with the parsed URLs still in memory and late changes still withdrawn, had only the idle time of the busy machine. It admitted 49 streams a second, with one election, and
 did not sustain 100 a second afterwards: 847 of 1,501 creates failed, with four elections. Its idle leader took 1.6 cores.
-I could not tell the managers' faults from the lack of CPU time there. So the targets at full size are not shown to be met.
+I could not tell the managers' faults from the lack of CPU time there. A later run with the whole machine, which [docs/api.md](../docs/api.md#performance) has, missed the targets. Its first election came a minute after the relay's death, and the term then rose from 2 to 18 with the managers overloaded: nodes confirmed no generation within 5 s, and witnesses timed out.
 
 ## What stands in the way
 
