@@ -72,3 +72,17 @@ A node that waited for a core batched for up to 2 ms, or 4 ms at a gateway. Thre
 The best gaps are with short batches, but those leave no margin: two runs of `peak` with 1.1% and 2.4% steal time collapsed, with gaps of 8.9 and 4.0 s and reliable loss.
 With long batches, one run at 7% steal time kept every promise and another did not, with a gap of 5.6 s. On a third machine, three runs at 2% to 8% had gaps of about 5 s without loss, so the margin is still too small. From 10% on, every variant collapsed, as did `dbaeebd`.
 Doubling only the gateways' limit ran only at such steal times. A node with a latency limit or a lease keeps the short batches.
+
+## The worse runs
+
+[docs/performance.md](../docs/performance.md#failover-gap) has the runs that alternated with `dbaeebd`. These are the others, on a host that withheld much of its CPU time.
+
+| Case | Steal time, percent | Longest gap, s | Reliable messages lost |
+| --- | --- | --- | --- |
+| `peak`, short batches | 1.1; 10.3; 18.3 | 8.9; 11.1; 1.6 | 32,455; 85,048; 0 |
+| `peak`, long batches | 15.8; 7.3; 7.4 | 11.0; 5.6; 0.27 | 21,857; 0; 0 |
+| `full-rate`, short batches | 17; 2.1; 6.7 | 19.7; 0.16; 0.47 | 20 million; 0; 0 |
+| `full-rate`, long batches | 21.9; 0.7; 6.1 | 26.9; 0.17; 0.24 | 40 million; 0; 0 |
+| `full-rate`, `dbaeebd` | 0.2; 4.3; 16.9 | 0.10; 4.1; 37.3 | 0; 36,401; 15 million |
+| `cpu-loss`, long batches | 15.3; 0.1; 1.1 | 34.1; 2.9; 2.4 | 6.6 million; 0; 0 |
+| `peak-without-feeds`, long batches, on another machine | 1.2 | 0.45 | 0 |

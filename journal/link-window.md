@@ -44,3 +44,9 @@ These were measured in the simulation.
 
 - That the window alone would bring `cpu-loss` below 300 ms. Most of the remaining gap is detours that start late and need packets that their relays have released. See [fixed-cost.md](fixed-cost.md).
 - That repairs could stay in one queue. A repair of seconds delayed the repair of a single lost packet, so a short one now overtakes.
+
+## Open faults
+
+- The pacer finds an undeclared policer by exceeding it. `TestALinkPassesItsCarriersPolicer` expects no drop, and sees 8 to 10.
+- Without the repair throttle, `TestAnOverloadedParentGetsFewRepairRequests` sees 423 bytes of requests for each hole, against its limit of 60.
+- The simulation's socket buffer grows with the windows, as that of a privileged node does. At a fixed 16 MiB, priority seed 45 keeps 6 of 24 streams instead of 16.

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // TestALinkPassesItsCarriersPolicer sends bursts over IPv6, from a source whose loop is often 20 ms late.
@@ -58,6 +60,13 @@ func TestALinkPassesItsCarriersPolicer(t *testing.T) {
 		}
 		if c.run(time.Second); dropCount > test.maxDropCount || c.deliveredCount != packetCount {
 			t.Errorf("%s: the policer dropped %d datagrams, and %d of %d packets were delivered", name, dropCount, c.deliveredCount, packetCount)
+		}
+		if test.maxDropCount > 0 {
+			var symptom error
+			if dropCount > 0 {
+				symptom = fmt.Errorf("%s: the policer dropped %d datagrams, expected 0", name, dropCount)
+			}
+			knownbug.ExpectFailure(t, "link-window", symptom)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // reservedPacketRate is the reserved rate of the chain's stream, in packets a millisecond.
@@ -147,19 +149,27 @@ func TestAnOverloadedPeerWithoutAWindowGetsOnlyItsGuarantees(t *testing.T) {
 	}
 }
 
-func TestTheHolesOfAnOverloadedParentAreRepaired(t *testing.T) {
-	const holeCount, batchSize = 1000, 20
-	c := newChain(api.ModeReliable)
+func TestAnOverloadedParentGetsFewRepairRequests(t *testing.T) {
+	const holeCount, batchSize, maxBytesPerHole = 1000, 20, 60
+	c, byteCount := newChain(api.ModeReliable), 0
 	c.isOverloaded[relayIndex] = true
 	c.run(100 * time.Millisecond)
 	droppedPayload := testPayload[:len(testPayload)/2]
 	c.onDatagram = func(_ int, datagram []byte) bool {
+		if c.from == receiverIndex {
+			byteCount += len(datagram)
+		}
 		return c.from != sourceIndex || len(datagram) < len(droppedPayload) || len(datagram) > len(testPayload)
 	}
 	for range holeCount {
 		c.engines[sourceIndex].FindStream(testStream).Publish(c.now, droppedPayload)
 		c.publish(batchSize - 1)
 	}
+	var symptom error
+	if byteCount > holeCount*maxBytesPerHole {
+		symptom = fmt.Errorf("the receiver sent %d bytes for each hole, expected at most %d", byteCount/holeCount, maxBytesPerHole)
+	}
+	knownbug.ExpectFailure(t, "link-window", symptom)
 	c.onDatagram = nil
 	c.isOverloaded[relayIndex] = false
 	c.run(200 * time.Millisecond)
