@@ -167,6 +167,8 @@ type Stream struct {
 	// ETag is the value for If-Match. Only an update changes it.
 	ETag               string   `json:"etag"`
 	SuspendedReceivers []string `json:"suspended_receivers,omitempty"`
+	// SuspendedSelectors holds the "KEY=VALUE" labels of a suspension. A site that joins one of them is suspended too.
+	SuspendedSelectors []string `json:"suspended_selectors,omitempty"`
 	// PreemptedBy is the stream that has displaced this one, or that will at PreemptAt.
 	PreemptedBy string    `json:"preempted_by,omitempty"`
 	PreemptAt   time.Time `json:"preempt_at,omitzero" required:"false"`

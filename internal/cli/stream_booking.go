@@ -69,6 +69,7 @@ func addBookingFields(table textTable, stream api.Stream) {
 	addField("Pre-empts:", strings.Join(stream.PreemptedStreams, ", "))
 	addField("Takes outputs from:", strings.Join(stream.TakenFrom, ", "))
 	addField("Suspended:", formatIDList(stream.SuspendedReceivers))
+	addField("Suspended labels:", formatIDList(stream.SuspendedSelectors))
 }
 
 // formatStreamState appends the next of a booking's times to its state.

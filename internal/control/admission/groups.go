@@ -14,10 +14,11 @@ import (
 
 var placeholderPattern = regexp.MustCompile(`\{[^{}]*\}`)
 
+func isSelector(id string) bool { return strings.Contains(id, "=") }
+
 // expandSelectors replaces each element "KEY=VALUE" of ids, the value of field, by the sites
 // with that label. A selector omits sourceID's site, revoked sites, and sites that ids has already.
 func expandSelectors(current *state.State, field string, ids []string, sourceID string) ([]string, error) {
-	isSelector := func(id string) bool { return strings.Contains(id, "=") }
 	if len(ids) > MaxReceiverCount {
 		return nil, newInvalidProblem("%s has %d sites, must have at most %d", field, len(ids), MaxReceiverCount)
 	}
@@ -113,6 +114,7 @@ func expandPatch(current *state.State, stream *state.Definition, patch api.Strea
 			return patch, newInvalidProblem("suspend_receivers or resume_receivers names %.80q, which is not a receiver", id)
 		}
 	}
+	patch.ResumeReceivers = omitUnusedSelectors(current, stream, patch.ResumeReceivers)
 	fields := [...]string{"add_receivers", "remove_receivers", "suspend_receivers", "resume_receivers"}
 	for index, ids := range [...]*[]string{&patch.AddReceivers, &patch.RemoveReceivers, &patch.SuspendReceivers, &patch.ResumeReceivers} {
 		if *ids, err = expandSelectors(current, fields[index], *ids, spec.Source); err != nil {
@@ -146,16 +148,3 @@ func (in Input) storeTemplate(stream *state.Stream, template string) {
 }
 
 func intersectIDs(a, b []string) []string { return subtractIDs(a, subtractIDs(a, b)) }
-
-// updateSuspensions applies patch to the suspended receivers of stream, which has its new specification. It describes the changes.
-func updateSuspensions(stream *state.Stream, patch api.StreamPatch) (changes []string) {
-	before := stream.SuspendedReceivers
-	stream.SuspendedReceivers = intersectIDs(subtractIDs(slices.Concat(before, patch.SuspendReceivers), patch.ResumeReceivers), stream.Spec.Receivers)
-	if suspended := subtractIDs(stream.SuspendedReceivers, before); len(suspended) > 0 {
-		changes = append(changes, "suspended "+formatIDs(suspended))
-	}
-	if resumed := intersectIDs(before, patch.ResumeReceivers); len(resumed) > 0 {
-		changes = append(changes, "resumed "+formatIDs(resumed))
-	}
-	return changes
-}

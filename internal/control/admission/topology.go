@@ -73,6 +73,7 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 		return Decision{}, api.NewProblem(api.ProblemRefused, "%v", err)
 	}
 	command.Precondition = newTopologyPrecondition(in.State, after)
+	command.Events = in.describeNewSuspensions(after)
 	for _, drain := range in.State.ListDrains() {
 		if _, isKept := graph.FindFailure(drain.Target); !isKept && !drain.IsPending {
 			command.Events = append(command.Events, in.newEvent(api.EventUndrained, drain.Target, "drain ended, because its target has left the topology"))

@@ -34,6 +34,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if err != nil {
 		return Decision{}, err
 	}
+	requested := r.Patch
 	if r.Patch, err = expandPatch(in.State, &previous.Definition, r.Patch); err != nil {
 		return Decision{}, err
 	}
@@ -53,7 +54,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	}
 	planChanges := describePlanChanges(previous.Spec, stream.Spec)
 	changes := slices.Concat(planChanges, describeLatencyChanges(previous.Spec, stream.Spec), describeOtherChanges(previous.Spec, stream.Spec), selection)
-	changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), updateSuspensions(stream, r.Patch))
+	changes = slices.Concat(changes, describeScheduleChanges(previous.Spec, stream.Spec), in.updateSuspensions(previous, stream, requested, r.Patch))
 	if stream.OutputTemplate != previous.OutputTemplate {
 		changes = append(changes, "changed the output template")
 	}
@@ -69,6 +70,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	stream.UpdateCount++
+	r.Patch = requested // A retry expands the patch again.
 	if len(draining) > 0 {
 		return in.awaitDeletions(r, draining)
 	}

@@ -99,6 +99,7 @@ interface Stream {
   source: string;
   receivers: string[];
   suspended_receivers?: string[];
+  suspended_selectors?: string[];
   gateways?: Record<string, string[]>;
   rate_mbps: number;
   mode: string;

@@ -89,6 +89,9 @@ type Definition struct {
 	// UpdateCount counts the operators' updates.
 	UpdateCount        uint64   `json:"update_count,omitempty"`
 	SuspendedReceivers []string `json:"suspended_receivers,omitempty"`
+	// SuspendedSelectors holds the "KEY=VALUE" labels whose sites are suspended when they become receivers,
+	// or when they get the label. It is empty below cluster version 4.
+	SuspendedSelectors []string `json:"suspended_selectors,omitempty"`
 	// ReceiverStarts holds nodeapi.Output.Start by site id, and LatestStart is nodeapi.Stream.LatestStart.
 	// These three fields are empty below cluster version 2.
 	ReceiverStarts  map[string]nodeapi.Mark `json:"receiver_starts,omitempty"`

@@ -31,6 +31,8 @@ func (s *State) applyTopology(command *Command) error {
 		if s.streams[offset], err = stream.reindex(s.graph, graph); err != nil {
 			return topologyConflict{fmt.Errorf("stream %s: %w", stream.ID, err)}
 		}
+		s.streams[offset].suspendRelabeledReceivers(s.graph, graph)
+		s.streams[offset].updateScheduleProgress(stream, s.metadata.Applied)
 	}
 	s.metadata.ControlShare = command.ControlShare
 	if err := s.moveLedger(graph); err != nil {

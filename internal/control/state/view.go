@@ -46,6 +46,7 @@ func (s *State) SummarizeWithoutURLs(stream *Stream) api.Stream {
 		ETag: stream.FormatETag(), SuspendedReceivers: stream.SuspendedReceivers, PreemptedBy: stream.PreemptedBy, PreemptAt: stream.PreemptAt,
 	}
 	document.Input, document.BackupInput, document.Outputs = "", "", nil
+	document.SuspendedSelectors = stream.SuspendedSelectors
 	document.LatencyMs = new(stream.LatencyMs())
 	if document.SourceMode == api.SourceModeMerge && document.MaxSkewMs == nil {
 		document.MaxSkewMs = new(float64(api.DefaultMaxSkewMs))

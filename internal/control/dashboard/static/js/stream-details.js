@@ -17,13 +17,14 @@ const severityOrder = ["critical", "warning", "unknown", "neutral", "healthy"];
 export function describeStream(assessment) {
   const { stream, row, inputs } = assessment;
   const otherWarnings = (stream.warnings ?? []).filter((warning) => !row.conditions.some(({ reason }) => reason === warning));
+  const suspended = [...stream.suspended_selectors ?? [], ...stream.suspended_receivers ?? []];
   return [
     createElement("p", [
       createActionButton("edit-stream", "Edit"),
       stream.end_at ? createActionButton("extend-stream", "Extend") : "",
       stream.backup_source && stream.source_mode !== "merge" ? createActionButton("switch-input", "Switch input") : "",
       createActionButton("suspend", "Suspend"),
-      stream.suspended_receivers ? createActionButton("resume", "Resume", stream.suspended_receivers.join(" ")) : "",
+      suspended.length > 0 ? createActionButton("resume", "Resume", suspended.join(" ")) : "",
       createActionButton("delete-stream", "Delete"),
       createReference("stream", stream.id, "Timeline", "timeline"),
     ]),
@@ -39,6 +40,7 @@ export function describeStream(assessment) {
         stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && `merged inputs with a skew of at most ${stream.max_skew_ms} ms`,
       ]),
       Priority: joinParts([stream.priority, stream.preemptible && "preemptible"]),
+      "Suspended labels": stream.suspended_selectors?.join(", "),
       "Exposed to": listReferences("failure", stream.exposed_failures),
       Labels: formatPairs(stream.labels),
     }),
