@@ -85,6 +85,14 @@ linters:
             - "!$test"
           deny:
             - {pkg: github.com/palomar-broadcast/treecast/internal/control, desc: the planes meet only in shared packages}
+        gateway-inputs:
+          files: ["${base-path}/internal/dataplane/gateway/input/**"]
+          deny:
+            - {pkg: github.com/palomar-broadcast/treecast/internal/dataplane/gateway/output, desc: the two pipelines meet only in the package gateway}
+        gateway-outputs:
+          files: ["${base-path}/internal/dataplane/gateway/output/**"]
+          deny:
+            - {pkg: github.com/palomar-broadcast/treecast/internal/dataplane/gateway/input, desc: the two pipelines meet only in the package gateway}
         deterministic:
           files:
             - "${base-path}/internal/plan/**"

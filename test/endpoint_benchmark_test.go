@@ -12,7 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
@@ -26,7 +26,7 @@ var benchmarkRateMbps = flag.Float64("endpoint-rate-mbps", 200, "rate of the str
 
 var benchmarkMessage = []byte(gatewaytest.BuildMessages("benchmark", 1, 1316)[0])
 
-// benchmarkPeers is the encoder and the decoder of a benchmark. It implements gateway.Ingress.
+// benchmarkPeers is the encoder and the decoder of a benchmark. It implements driver.Ingress.
 type benchmarkPeers struct {
 	gatewaytest.Recorder
 	// exchange sends messages and takes those that have arrived.
@@ -85,7 +85,7 @@ func (p *benchmarkPeers) sendAtRate(b *testing.B, cluster *harness.Cluster) floa
 
 type peerConnector func(*testing.B, *harness.Cluster, *benchmarkPeers)
 
-func newSocketConnector(driver gateway.Driver, schemeAndHost, gatewayOptions, peerOptions string) peerConnector {
+func newSocketConnector(driver driver.Driver, schemeAndHost, gatewayOptions, peerOptions string) peerConnector {
 	return func(b *testing.B, cluster *harness.Cluster, peers *benchmarkPeers) {
 		newURL := func() string { return strings.Replace(harness.FindFreeUDPAddress(b), "127.0.0.1", schemeAndHost, 1) }
 		input, output := newURL(), newURL()

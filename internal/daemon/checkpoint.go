@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -30,8 +30,8 @@ type checkpointFile struct {
 // storedCheckpoint dates a checkpoint by the wall clock, which two processes share.
 type storedCheckpoint struct {
 	TakenAt time.Time
-	Streams []gateway.StreamCheckpoint
-	Takes   gateway.TakeCheckpoint
+	Streams []pipeline.StreamCheckpoint
+	Takes   pipeline.TakeCheckpoint
 }
 
 func (c *storedCheckpoint) decode(data []byte) error {
@@ -45,7 +45,7 @@ func (c *storedCheckpoint) decode(data []byte) error {
 }
 
 // save does not sync the file, because a checkpoint is obsolete before a host can reboot.
-func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
+func (f checkpointFile) save(checkpoint pipeline.Checkpoint) {
 	if len(checkpoint.Streams) == 0 {
 		return
 	}
@@ -60,7 +60,7 @@ func (f checkpointFile) save(checkpoint gateway.Checkpoint) {
 }
 
 // load also deletes the file, so that no message is played out twice.
-func (f checkpointFile) load() gateway.Checkpoint {
+func (f checkpointFile) load() pipeline.Checkpoint {
 	var stored storedCheckpoint
 	isLoaded := f.runWithTimeout("cannot load the playout buffers", func() error {
 		data, err := os.ReadFile(f.path)
@@ -70,9 +70,9 @@ func (f checkpointFile) load() gateway.Checkpoint {
 		return errors.Join(os.Remove(f.path), stored.decode(data))
 	})
 	if !isLoaded {
-		return gateway.Checkpoint{}
+		return pipeline.Checkpoint{}
 	}
-	return gateway.Checkpoint{TakenAt: monotime.Now().Add(time.Until(stored.TakenAt)), Streams: stored.Streams, Takes: stored.Takes}
+	return pipeline.Checkpoint{TakenAt: monotime.Now().Add(time.Until(stored.TakenAt)), Streams: stored.Streams, Takes: stored.Takes}
 }
 
 // runWithTimeout reports whether access has succeeded. It logs any failure but a missing file.

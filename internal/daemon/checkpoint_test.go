@@ -8,17 +8,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/durable"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
 func TestCorruptCheckpointIsDiscarded(t *testing.T) {
 	file := checkpointFile{path: filepath.Join(t.TempDir(), checkpointFileName), logger: slog.New(slog.DiscardHandler)}
-	streams := []gateway.StreamCheckpoint{{Number: 7}, {Number: 9000}}
-	file.save(gateway.Checkpoint{Streams: streams})
+	streams := []pipeline.StreamCheckpoint{{Number: 7}, {Number: 9000}}
+	file.save(pipeline.Checkpoint{Streams: streams})
 	data := must.Get(os.ReadFile(file.path))
-	loadStreams := func(content []byte) []gateway.StreamCheckpoint {
+	loadStreams := func(content []byte) []pipeline.StreamCheckpoint {
 		if err := os.WriteFile(file.path, content, 0o600); err != nil {
 			t.Fatal(err)
 		}
@@ -40,8 +40,8 @@ func TestCorruptCheckpointIsDiscarded(t *testing.T) {
 
 func TestCheckpointKeepsItsTakes(t *testing.T) {
 	file := checkpointFile{path: filepath.Join(t.TempDir(), checkpointFileName), logger: slog.New(slog.DiscardHandler)}
-	expected := gateway.TakeCheckpoint{IsComplete: true, Entries: []gateway.SavedTake{{Number: 7, URL: "udp://192.0.2.1:6000", DueIn: 1e9}}}
-	file.save(gateway.Checkpoint{Streams: []gateway.StreamCheckpoint{{Number: 7}}, Takes: expected})
+	expected := pipeline.TakeCheckpoint{IsComplete: true, Entries: []pipeline.SavedTake{{Number: 7, URL: "udp://192.0.2.1:6000", DueIn: 1e9}}}
+	file.save(pipeline.Checkpoint{Streams: []pipeline.StreamCheckpoint{{Number: 7}}, Takes: expected})
 	if loaded := file.load().Takes; !reflect.DeepEqual(loaded, expected) {
 		t.Errorf("the takes are %+v, expected %+v", loaded, expected)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/config"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/spool"
@@ -44,7 +44,7 @@ type Options struct {
 	OnLateness  func(deadline, now monotime.Time)
 	PayloadMode streamkey.Mode
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
-	Gateway gateway.Options
+	Gateway pipeline.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
 	OnStart func(*node.Node)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/drivers"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
@@ -30,7 +31,7 @@ func prepareGateway(ctx context.Context, routes *http.ServeMux, options Options,
 	gatewayOptions.Workers = sendpool.Options{MaxWorkerCount: max(runtime.NumCPU()-1, 1), ReserveProcessors: node.ReserveProcessors}
 	checkpoints := checkpointFile{path: filepath.Join(options.Config.DataDirectory, checkpointFileName), logger: options.Logger}
 	gatewayOptions.Checkpoint, gatewayOptions.SaveCheckpoint = checkpoints.load(), checkpoints.save
-	selections := sourceStateFile[[]gateway.SpentSelection]{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}
+	selections := sourceStateFile[[]pipeline.SpentSelection]{path: filepath.Join(options.Config.DataDirectory, selectionFileName), logger: options.Logger}
 	gatewayOptions.SpentSelections, gatewayOptions.SaveSpentSelections = selections.loadValue(), selections.startWriter(ctx)
 	terms := sourceStateFile[uint32]{path: filepath.Join(options.Config.DataDirectory, termFileName), logger: options.Logger}
 	gatewayOptions.PreviousTerm, gatewayOptions.SaveTerm = terms.loadValue(), terms.startWriter(ctx)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -15,8 +15,8 @@ import (
 // maxPollMessageCount is where one Poll of a real UDP input stops.
 const maxPollMessageCount = 1024
 
-// driver is a gateway's UDP and native endpoints, in memory. It implements gateway.Driver.
-type driver struct{ node *node }
+// equipmentDriver is a gateway's UDP and native endpoints, in memory. It implements driver.Driver.
+type equipmentDriver struct{ node *node }
 
 // inputKey identifies an input at one site: a UDP input by its port, and a native one by its stream.
 type inputKey struct {
@@ -39,8 +39,8 @@ func formatOutputID(siteID string, address endpoint.Endpoint) string {
 	return fmt.Sprintf("%s:%d", siteID, address.Port)
 }
 
-// OpenInput implements gateway.Driver.
-func (d driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+// OpenInput implements driver.Driver.
+func (d equipmentDriver) OpenInput(_ monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	key := newInputKey(stream.Number, address)
 	if d.node.inputs[key] != nil {
 		return nil, fmt.Errorf("input %s is already open", address)
@@ -49,10 +49,10 @@ func (d driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address e
 	return d.node.inputs[key], nil
 }
 
-// OpenOutput implements gateway.Driver.
-func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+// OpenOutput implements driver.Driver.
+func (d equipmentDriver) OpenOutput(_ monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	isUDP := address.Scheme == endpoint.SchemeUDP
-	var opened gateway.Output
+	var opened driver.Output
 	if equipment := d.node.network.options.Equipment; equipment != nil {
 		opened = recordingOutput{d.node, equipment.Decoders[address.Port]}
 	} else {
@@ -68,8 +68,8 @@ func (d driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address 
 type input struct {
 	node   *node
 	key    inputKey
-	stream *gateway.StreamInfo
-	poller gateway.Poller
+	stream *driver.StreamInfo
+	poller driver.Poller
 	queue  []queuedMessage
 	// hasDropped is set if the latest message did not fit queue.
 	hasDropped bool
@@ -85,7 +85,7 @@ type queuedMessage struct {
 // receiveMessage queues payload, unless the socket buffer of a UDP input is full. sender is nil for Equipment.
 func (i *input) receiveMessage(sender *stream, payload *[messageSize]byte) {
 	network := i.node.network
-	if i.key.port != 0 && len(i.queue)*messageSize >= i.stream.ComputeBufferSize(gateway.MaxInputStallTime) {
+	if i.key.port != 0 && len(i.queue)*messageSize >= i.stream.ComputeBufferSize(driver.MaxInputStallTime) {
 		i.hasDropped = true
 		network.traffic.InputDropCount++
 		return
@@ -96,14 +96,14 @@ func (i *input) receiveMessage(sender *stream, payload *[messageSize]byte) {
 	i.node.wakeLoop(network.now)
 }
 
-// SetPoller implements gateway.AsyncInput.
-func (i *input) SetPoller(poller gateway.Poller) error {
+// SetPoller implements driver.AsyncInput.
+func (i *input) SetPoller(poller driver.Poller) error {
 	i.poller = poller
 	return nil
 }
 
-// Poll implements gateway.Input.
-func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+// Poll implements driver.Input.
+func (i *input) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	for index := range i.queue {
 		message := &i.queue[index]
 		if message.arrivedAt > now || index*i.node.network.packetWeight >= maxPollMessageCount {
@@ -122,14 +122,14 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	return monotime.Never
 }
 
-// FillStatus implements gateway.Input.
+// FillStatus implements driver.Input.
 func (*input) FillStatus(*api.InputStatus) {}
 
-// Close implements gateway.Input.
+// Close implements driver.Input.
 func (i *input) Close() { delete(i.node.inputs, i.key) }
 
-// udpOutput implements gateway.PooledOutput, like a real one. The gateway has no workers, so its steps pace and send.
-type udpOutput struct{ gateway.Output }
+// udpOutput implements driver.PooledOutput, like a real one. The gateway has no workers, so its steps pace and send.
+type udpOutput struct{ driver.Output }
 
 func (udpOutput) UsesSendPool() {}
 
@@ -137,7 +137,7 @@ func (udpOutput) UsesSendPool() {}
 type output struct {
 	node       *node
 	id         string
-	info       *gateway.StreamInfo
+	info       *driver.StreamInfo
 	stream     *stream
 	isUDP      bool
 	hasWritten bool
@@ -153,7 +153,7 @@ func (o *output) getReceiver() *receiver {
 	return o.stream.receivers[o.id]
 }
 
-// Write implements gateway.Output.
+// Write implements driver.Output.
 func (o *output) Write(_ monotime.Time, message []byte) {
 	receiver := o.getReceiver()
 	if number := binary.BigEndian.Uint32(message[numberOffset:]); number != o.stream.number {
@@ -182,20 +182,20 @@ func (o *output) checkAddressOwner(receiver *receiver) {
 	o.node.outputOwners[o.id] = o.stream.number
 }
 
-// Notify implements gateway.Output.
-func (o *output) Notify(_ monotime.Time, event gateway.Event) {
-	if event != gateway.EventEnd {
+// Notify implements driver.Output.
+func (o *output) Notify(_ monotime.Time, event driver.Event) {
+	if event != driver.EventEnd {
 		o.getReceiver().isSkipAnnounced = true
 	}
 }
 
-// Flush implements gateway.Output.
+// Flush implements driver.Output.
 func (*output) Flush(monotime.Time) {}
 
-// FillStatus implements gateway.Output.
+// FillStatus implements driver.Output.
 func (*output) FillStatus(*api.OutputStatus) {}
 
-// Close implements gateway.Output.
+// Close implements driver.Output.
 func (*output) Close() {}
 
 // checkDiscontinuityCounts checks that the gateway has counted each gap at its UDP outputs (I9).

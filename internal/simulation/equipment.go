@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/simulation/oracle"
 )
@@ -58,7 +58,7 @@ func (n *Network) sendToPort(port uint16, payload *[messageSize]byte) {
 	}
 }
 
-// recordingOutput passes a gateway's messages to a decoder of the Equipment. It implements gateway.Output.
+// recordingOutput passes a gateway's messages to a decoder of the Equipment. It implements driver.Output.
 type recordingOutput struct {
 	node    *node
 	decoder *oracle.Output // nil for a native output
@@ -73,7 +73,7 @@ func (o recordingOutput) Write(_ monotime.Time, message []byte) {
 	}
 }
 
-func (recordingOutput) Notify(monotime.Time, gateway.Event) {}
-func (recordingOutput) Flush(monotime.Time)                 {}
-func (recordingOutput) FillStatus(*api.OutputStatus)        {}
-func (recordingOutput) Close()                              {}
+func (recordingOutput) Notify(monotime.Time, driver.Event) {}
+func (recordingOutput) Flush(monotime.Time)                {}
+func (recordingOutput) FillStatus(*api.OutputStatus)       {}
+func (recordingOutput) Close()                             {}

@@ -10,6 +10,8 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -100,8 +102,8 @@ func (n *node) start() {
 
 func (n *node) startGateway() {
 	n.inputs, n.outputOwners = map[inputKey]*input{}, map[string]uint32{}
-	n.gateway = gateway.New(n.engine, gateway.Options{
-		Drivers:        map[string]gateway.Driver{endpoint.SchemeUDP: driver{n}, endpoint.SchemeNative: driver{n}},
+	n.gateway = gateway.New(n.engine, pipeline.Options{
+		Drivers:        map[string]driver.Driver{endpoint.SchemeUDP: equipmentDriver{n}, endpoint.SchemeNative: equipmentDriver{n}},
 		DisablePolicer: n.network.options.DisablePolicer,
 	})
 	for _, sender := range n.senders {

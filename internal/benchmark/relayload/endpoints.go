@@ -9,6 +9,8 @@ import (
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
@@ -23,7 +25,7 @@ const timestampSize = 8
 // endpoints is the probes of one gateway, extended to measure the latency between
 // the gateways without the time that a message waits for either one's event loop.
 //
-// As a gateway.Driver it prefixes each message with the time of the iteration that
+// As a driver.Driver it prefixes each message with the time of the iteration that
 // sends it. Its socket records when each datagram reached the kernel.
 type endpoints struct {
 	clock     probe.Clock
@@ -44,8 +46,8 @@ func newEndpoints() *endpoints {
 }
 
 func (e *endpoints) newGateway(engine *forwarding.Engine, events *poller.Poller) node.Gateway {
-	return gateway.New(engine, gateway.Options{
-		Drivers: map[string]gateway.Driver{endpoint.SchemeProbe: e}, EventLoop: events, DisablePolicer: true,
+	return gateway.New(engine, pipeline.Options{
+		Drivers: map[string]driver.Driver{endpoint.SchemeProbe: e}, EventLoop: events, DisablePolicer: true,
 	})
 }
 
@@ -84,31 +86,31 @@ func (c *timingConn) Read(now monotime.Time) (messages []udpbatch.Message, isDra
 	return messages, c.isDrained && len(c.unread) == 0
 }
 
-func (e *endpoints) OpenInput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+func (e *endpoints) OpenInput(now monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	input, err := e.probes.OpenInput(now, stream, address)
 	return &stampingInput{Input: input, clock: e.clock}, err
 }
 
-func (e *endpoints) OpenOutput(now monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+func (e *endpoints) OpenOutput(now monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	output, err := e.probes.OpenOutput(now, stream, address)
 	return &timingOutput{Output: output, endpoints: e}, err
 }
 
 type stampingInput struct {
-	gateway.Input
-	gateway.Ingress
+	driver.Input
+	driver.Ingress
 	clock  probe.Clock
 	buffer [timestampSize + probe.MaxMessageSize]byte
 }
 
-func (i *stampingInput) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *stampingInput) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	i.Ingress = ingress
 	binary.LittleEndian.PutUint64(i.buffer[:], uint64(i.clock.ConvertTime(now)))
 	return i.Input.Poll(now, i)
 }
 
-func (i *stampingInput) SetPoller(poller gateway.Poller) error {
-	return i.Input.(gateway.AsyncInput).SetPoller(poller)
+func (i *stampingInput) SetPoller(poller driver.Poller) error {
+	return i.Input.(driver.AsyncInput).SetPoller(poller)
 }
 
 func (i *stampingInput) Offer(arrival monotime.Time, message []byte) bool {
@@ -116,7 +118,7 @@ func (i *stampingInput) Offer(arrival monotime.Time, message []byte) bool {
 }
 
 type timingOutput struct {
-	gateway.Output
+	driver.Output
 	endpoints *endpoints
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -63,9 +63,9 @@ func TestSaturatedScenarioLeavesNoRoomForAStream(t *testing.T) {
 
 // directIngress hands messages to an output after a fixed latency, and drops the one at dropIndex.
 type directIngress struct {
-	gateway.Ingress
+	driver.Ingress
 	endpoints        *endpoints
-	output           gateway.Output
+	output           driver.Output
 	index, dropIndex int
 }
 

@@ -8,21 +8,22 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // restartReceiverOnAir keeps the receiver down for downTime while the source sends, and gives its next process the checkpoint and streams.
 func (p *pair) restartReceiverOnAir(downTime time.Duration, streams ...nodeapi.Stream) {
-	var checkpoint Checkpoint
-	p.receiver.gateway.options.SaveCheckpoint = func(saved Checkpoint) { checkpoint = saved }
+	var checkpoint pipeline.Checkpoint
+	p.receiver.gateway.env.Options.SaveCheckpoint = func(saved pipeline.Checkpoint) { checkpoint = saved }
 	p.receiver.gateway.Close()
 	previous := p.endpoints[timedURL]
 	p.isCut = true
 	p.send(rateBps/4, downTime, 1316)
 	p.startSite(p.receiver)
 	p.applyTable(p.receiver)
-	p.isCut, p.receiver.gateway.options.Checkpoint = false, checkpoint
+	p.isCut, p.receiver.gateway.env.Options.Checkpoint = false, checkpoint
 	p.applyTable(p.receiver, streams...)
 	if next := p.endpoints[timedURL]; next != previous {
 		next.messages = slices.Concat(previous.messages, next.messages)
@@ -86,7 +87,7 @@ func TestBookingThatStartsDuringAnOrderlyRestartIsRecordedAsResumed(t *testing.T
 	}
 	p.restartReceiverOnAir(700 * time.Millisecond)
 	history := recording.NewLog(p.now, 1)
-	p.receiver.gateway.options.History = history
+	p.receiver.gateway.env.Options.History = history
 	p.applyTable(p.receiver, p.receiver.entry)
 	p.send(rateBps/4, 2*time.Second, 1316)
 	p.advance(4 * time.Second)

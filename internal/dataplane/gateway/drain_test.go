@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -81,7 +82,7 @@ func TestInputThatAnotherStreamNeedsCountsWhatItBuffers(t *testing.T) {
 	ended.IsDeleted, next.Number, next.ID = true, 2, "next"
 	p.applyTable(p.source, ended, next)
 	p.advance(100 * time.Millisecond)
-	if events := p.endpoints[directURL].events; !input.isClosed || p.endpoints[inputURL].isClosed || !slices.Equal(events, []Event{EventInputLoss}) {
+	if events := p.endpoints[directURL].events; !input.isClosed || p.endpoints[inputURL].isClosed || !slices.Equal(events, []driver.Event{driver.EventInputLoss}) {
 		t.Errorf("the receiver has the events %v, expected one input loss and the address at the next stream", events)
 	}
 }
@@ -92,7 +93,7 @@ type sharedInputDriver struct {
 	inputs map[uint32]*memoryEndpoint
 }
 
-func (d sharedInputDriver) OpenInput(_ monotime.Time, stream *StreamInfo, _ endpoint.Endpoint) (Input, error) {
+func (d sharedInputDriver) OpenInput(_ monotime.Time, stream *driver.StreamInfo, _ endpoint.Endpoint) (driver.Input, error) {
 	d.inputs[stream.Number] = &memoryEndpoint{latency: time.Second}
 	return memoryInput{d.inputs[stream.Number]}, nil
 }
@@ -101,7 +102,7 @@ func TestEndOfAStreamKeepsAnotherInputWithTheSameURL(t *testing.T) {
 	for name, endAt := range map[string]time.Time{"deletion": {}, "booked end": handoverTime} {
 		t.Run(name, func(t *testing.T) {
 			p, driver := newPair(t, 0), sharedInputDriver{inputs: map[uint32]*memoryEndpoint{}}
-			p.source.gateway.options.Drivers[endpoint.SchemeSRT] = driver
+			p.source.gateway.env.Options.Drivers[endpoint.SchemeSRT] = driver
 			ended, kept := p.source.entry, p.source.entry
 			ended.Input = &nodeapi.Input{URL: "srt://192.0.2.9:9000"}
 			ended.EndAt, kept.Number, kept.ID, kept.Input = endAt, 2, "kept", ended.Input

@@ -15,14 +15,14 @@ func (m finishMap) IsPending(streamNumber uint32) bool               { return m[
 
 func TestSenderIsConfirmedOnceTheLeaderHasItsEnd(t *testing.T) {
 	p, pending := newPair(t, 0), finishMap{}
-	p.source.gateway.options.Finishes = pending
+	p.source.gateway.env.Options.Finishes = pending
 	input := p.source.gateway.sources[0]
 	p.advanceWithPolls(tick)
 	var checksum api.Checksum
 	native.UpdateChecksum(&checksum, []byte("message"))
-	for index, deliverReport := range []func(){func() { clear(pending) }, func() { p.advanceWithPolls(finishReportTimeout) }} {
+	for index, deliverReport := range []func(){func() { clear(pending) }, func() { p.advanceWithPolls(time.Second) }} {
 		input.StartTransmission()
-		input.Offer(input.now, []byte("message"))
+		input.Offer(p.now, []byte("message"))
 		input.EndTransmission(true)
 		p.advanceWithPolls(200 * time.Millisecond)
 		if finish := pending[p.source.entry.Number]; finish.Count != uint64(index+1) || finish.Checksum != checksum || !input.HasBacklog() {

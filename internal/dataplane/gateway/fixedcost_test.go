@@ -34,7 +34,7 @@ func (p *pair) addSilentStreams() {
 // countVisits returns how often the steps and samples of both gateways visit a stream while run runs.
 func (p *pair) countVisits(run func()) uint64 {
 	getTotal := func() uint64 {
-		return p.source.gateway.inputs.visitCount + p.receiver.gateway.receivers.visitCount
+		return p.source.gateway.inputs.VisitCount + p.receiver.gateway.receivers.VisitCount
 	}
 	previous := getTotal()
 	run()

@@ -1,13 +1,6 @@
 // Package gateway connects the inputs and outputs of a site to its forwarding engine.
 //
-//	source:   Input -> health -> policer -> hold queue -> selector (with two inputs) -> framing.Packer -> engine
-//	receiver: engine -> hold queue -> framing.Unpacker -> playout.Buffer -> siteOutputs (in a pair) -> schedule -> sendpool.Queue (UDP) -> Output
-//
-// The two pipelines are inputPipeline and receiver. Neither refers to the other, to stream or to Gateway,
-// which join them. Below both are environment, streamState and the schedules, which refer to no pipeline.
-//
-// An address belongs to one stream at a time (I15). A start, an end, an extension, a handover, a pre-emption
-// and a take only edit its schedule (schedule.go), and one reconciler moves or closes the endpoints to match.
+// It joins the packages input and output, which the linter keeps apart. Both build on schedule, pipeline and driver.
 //
 // Each queue is bounded, and each drop is counted and is a discontinuity at the
 // receivers that miss the message (I9). A change of settings drops nothing that
@@ -24,32 +17,32 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/input"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/output"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // Gateway holds the streams that start or end at one site.
 type Gateway struct {
-	environment
+	env pipeline.Environment
 	// streams is ordered by number.
 	streams   []*stream
-	sources   []*source
-	inputs    inputSet
-	receivers receiverSet
+	sources   []*input.Source
+	inputs    *input.Set
+	receivers *output.Set
 	// drainingStreams holds the numbers of the ended streams that the managers must not release yet.
 	drainingStreams []uint32
-	startFrames     []startFrame
 }
 
 // New returns a gateway without streams.
-func New(engine *forwarding.Engine, options Options) *Gateway {
+func New(engine *forwarding.Engine, options pipeline.Options) *Gateway {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	created := &Gateway{environment: environment{engine: engine, options: options, partners: lease.NewSet(engine)}}
-	created.inputs.events.loop = options.EventLoop
-	created.receivers.pool = sendpool.New(options.Workers)
-	created.inputs.schedules.handOver = handOverInput
-	created.receivers.schedules.handOver = handOverOutput
+	created := &Gateway{env: pipeline.Environment{Engine: engine, Options: options, Partners: lease.NewSet(engine)}}
+	created.inputs = input.NewSet(options.EventLoop)
+	created.receivers = output.NewSet(options.Workers)
 	engine.SetRoutedHandler(created.receiveRouted)
 	return created
 }
@@ -57,25 +50,25 @@ func New(engine *forwarding.Engine, options Options) *Gateway {
 // Apply installs an update that the engine has just applied. Inputs and outputs
 // whose URLs stay the same are not disturbed.
 func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
-	g.receivers.pool.Update(now, g.canPlay(now))
+	g.receivers.Pool.Update(now, g.env.CanPlay(now))
 	if update.Snapshot {
-		g.isDrained = update.IsDrained
+		g.env.IsDrained = update.IsDrained
 	}
-	g.clock.origin = cmp.Or(update.ManagerClockOrigin, g.clock.origin)
+	g.env.Clock.Origin = cmp.Or(update.ManagerClockOrigin, g.env.Clock.Origin)
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
-		forwarder := g.engine.FindStream(s.info.Number)
-		isRemoved := forwarder != s.forwarder && (forwarder != nil || g.isHeld || s.receiver == nil || !s.receiver.outlastsEntry(now))
+		forwarder := g.env.Engine.FindStream(s.Info.Number)
+		isRemoved := forwarder != s.Forwarder && (forwarder != nil || g.env.IsHeld || s.receiver == nil || !s.receiver.OutlastsEntry(now))
 		if isRemoved {
 			s.remove(now)
 		}
 		return isRemoved
 	})
 	for index := range update.Streams {
-		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index], &g.receivers)
+		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index], g.receivers)
 	}
-	g.hasTable, g.hasBookings = true, !g.clock.origin.IsZero()
-	g.inputs.schedules.reconcile()
-	g.receivers.schedules.reconcile()
+	g.env.HasTable, g.env.HasBookings = true, !g.env.Clock.Origin.IsZero()
+	g.inputs.Reconcile()
+	g.receivers.Reconcile()
 	g.collectDrainingStreams(now)
 	g.collectSources()
 	g.collectPartners(now, update)
@@ -88,18 +81,18 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 func (g *Gateway) collectSources() {
 	g.sources = g.sources[:0]
 	for _, s := range g.streams {
-		g.sources = s.inputs.appendInputs(g.sources)
+		g.sources = s.inputs.AppendInputs(g.sources)
 	}
 }
 
 // collectPartners follows the configuration of the streams in update.
 func (g *Gateway) collectPartners(now monotime.Time, update *nodeapi.Update) {
 	if update.Snapshot {
-		g.partners.SetBypasses(update.HeartbeatBypasses)
+		g.env.Partners.SetBypasses(update.HeartbeatBypasses)
 	}
-	g.partners.SetLeases(now, func(yield func(*lease.Lease, *nodeapi.Partner) bool) {
+	g.env.Partners.SetLeases(now, func(yield func(*lease.Lease, *nodeapi.Partner) bool) {
 		for _, s := range g.streams {
-			if found := s.findLease(); found != nil && !yield(found.Lease, found.entry) {
+			if found := s.findLease(); found != nil && !yield(found.Lease, found.Entry) {
 				return
 			}
 		}
@@ -110,7 +103,7 @@ func (g *Gateway) collectDrainingStreams(now monotime.Time) {
 	g.drainingStreams = nil
 	for _, s := range g.streams {
 		if s.isDraining(now) {
-			g.drainingStreams = append(g.drainingStreams, s.info.Number)
+			g.drainingStreams = append(g.drainingStreams, s.Info.Number)
 		}
 	}
 }
@@ -120,17 +113,17 @@ func (g *Gateway) collectDrainingStreams(now monotime.Time) {
 func (g *Gateway) ListDrainingStreams() []uint32 { return g.drainingStreams }
 
 // HasPartner implements node.Gateway.
-func (g *Gateway) HasPartner() bool { return g.partners.HasPartner() }
+func (g *Gateway) HasPartner() bool { return g.env.Partners.HasPartner() }
 
 func (g *Gateway) searchStream(number uint32) (index int, isFound bool) {
-	return slices.BinarySearchFunc(g.streams, number, func(s *stream, number uint32) int { return cmp.Compare(s.info.Number, number) })
+	return slices.BinarySearchFunc(g.streams, number, func(s *stream, number uint32) int { return cmp.Compare(s.Info.Number, number) })
 }
 
 func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 	index, isFound := g.searchStream(entry.Number)
 	if !isFound {
-		added := &stream{streamState: streamState{env: &g.environment, logger: g.options.Logger.With("stream", entry.ID), forwarder: g.engine.FindStream(entry.Number)}}
-		added.inputs.initialize(&added.streamState, &g.inputs)
+		added := &stream{Stream: pipeline.Stream{Env: &g.env, Logger: g.env.Options.Logger.With("stream", entry.ID), Forwarder: g.env.Engine.FindStream(entry.Number)}}
+		added.inputs.Initialize(&added.Stream, g.inputs)
 		g.streams = slices.Insert(g.streams, index, added)
 	}
 	return g.streams[index]
@@ -139,37 +132,37 @@ func (g *Gateway) findOrAddStream(entry *nodeapi.Stream) *stream {
 // Step reads the inputs and writes the outputs that are due. It visits only the streams that have an event or
 // a deadline, and returns the next deadline. Call it after the engine's Receive and before the engine's Step.
 func (g *Gateway) Step(now monotime.Time) monotime.Time {
-	g.isPlaying = g.canPlay(now)
-	if g.isPlaying {
-		g.playedAt = now
+	g.env.IsPlaying = g.env.CanPlay(now)
+	if g.env.IsPlaying {
+		g.env.PlayedAt = now
 	}
-	g.receivers.pool.Update(now, g.isPlaying)
-	g.partners.Update(now, g.engine.GetLag())
-	deadline := g.inputs.step(now)
-	g.handleStartFrames(now)
-	deadline = min(deadline, g.receivers.step(now))
+	g.receivers.Pool.Update(now, g.env.IsPlaying)
+	g.env.Partners.Update(now, g.env.Engine.GetLag())
+	deadline := g.inputs.Step(now)
+	g.receivers.HandleStartFrames(now, g.findReceiver)
+	deadline = min(deadline, g.receivers.Step(now))
 	g.drainingStreams = slices.DeleteFunc(g.drainingStreams, func(number uint32) bool {
 		index, _ := g.searchStream(number)
 		return !g.streams[index].isDraining(now)
 	})
-	return min(deadline, g.partners.SendHeartbeats(now))
+	return min(deadline, g.env.Partners.SendHeartbeats(now))
 }
 
 // Close closes every input and output. The drivers stay open.
 func (g *Gateway) Close() {
 	for _, s := range g.streams {
-		s.stopRecorders(g.playedAt)
+		s.stopRecorders(g.env.PlayedAt)
 	}
-	if save := g.options.SaveCheckpoint; save != nil {
+	if save := g.env.Options.SaveCheckpoint; save != nil {
 		save(g.takeCheckpoint())
 	}
 	for _, s := range g.streams {
 		s.close()
 	}
 	g.streams, g.drainingStreams = nil, nil
-	g.inputs.schedules.reconcile()
-	g.receivers.schedules.reconcile()
-	for _, driver := range g.options.Drivers {
+	g.inputs.Reconcile()
+	g.receivers.Reconcile()
+	for _, driver := range g.env.Options.Drivers {
 		// Such a driver has connections that outlast their outputs.
 		if closer, canClose := driver.(interface{ Close() }); canClose {
 			closer.Close()
@@ -177,13 +170,26 @@ func (g *Gateway) Close() {
 	}
 }
 
-func (g *Gateway) takeCheckpoint() Checkpoint {
-	checkpoint := Checkpoint{TakenAt: g.playedAt, Takes: TakeCheckpoint{IsComplete: g.hasTable && !g.isHeld}}
+func (g *Gateway) takeCheckpoint() pipeline.Checkpoint {
+	checkpoint := pipeline.Checkpoint{TakenAt: g.env.PlayedAt, Takes: pipeline.TakeCheckpoint{IsComplete: g.env.HasTable && !g.env.IsHeld}}
 	for _, s := range g.streams {
 		if s.receiver != nil {
-			s.receiver.appendCheckpoint(&checkpoint)
-			s.receiver.appendTakes(&checkpoint)
+			s.receiver.AppendCheckpoint(&checkpoint)
 		}
 	}
 	return checkpoint
+}
+
+// receiveRouted leaves a startMessage to the next Step, because it must not call the engine.
+func (g *Gateway) receiveRouted(now monotime.Time, path, body []byte) {
+	if wire.IsEchoPath(path, g.env.Engine.GetNodeID()) || !g.receivers.ReceiveRouted(path, body) {
+		g.env.Partners.Receive(now, path, body)
+	}
+}
+
+func (g *Gateway) findReceiver(number uint32) *output.Receiver {
+	if index, isFound := g.searchStream(number); isFound {
+		return g.streams[index].receiver
+	}
+	return nil
 }

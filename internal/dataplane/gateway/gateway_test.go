@@ -11,7 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 )
 
 func TestEveryMessageSizeGetsItsFullRate(t *testing.T) {
@@ -52,7 +52,7 @@ func TestSenderAboveItsRateIsReportedAndPoliced(t *testing.T) {
 	if status := p.receiverStatus; math.Abs(float64(status.RateBps)-rateBps) > 1e4 || status.DiscontinuityCount == 0 {
 		t.Errorf("got %+v, expected the stream's rate and discontinuities", status)
 	}
-	if events := slices.Compact(p.endpoints[directURL].events); !slices.Equal(events, []Event{EventInputLoss}) {
+	if events := slices.Compact(p.endpoints[directURL].events); !slices.Equal(events, []driver.Event{driver.EventInputLoss}) {
 		t.Errorf("got events %v, expected no loss behind the policer", events)
 	}
 	if log := p.log.String(); strings.Count(log, "sender exceeds its rate") != 2 || !strings.Contains(log, "excess_bps=") {
@@ -60,22 +60,9 @@ func TestSenderAboveItsRateIsReportedAndPoliced(t *testing.T) {
 	}
 }
 
-func TestPolicerAdmitsMessageLargerThanItsBucket(t *testing.T) {
-	var limit policer
-	limit.configure(80_000, time.Second)
-	for _, test := range []struct {
-		arrival    time.Duration
-		isAdmitted bool
-	}{{0, true}, {6 * time.Second, false}, {7 * time.Second, true}} {
-		if limit.admit(monotime.Time(time.Hour+test.arrival), api.MaxMessageSize) != test.isAdmitted {
-			t.Errorf("at %v: expected admission %t", test.arrival, test.isAdmitted)
-		}
-	}
-}
-
 func TestDisabledPolicerDropsNothing(t *testing.T) {
 	p := newPair(t, 0)
-	p.source.gateway.options.DisablePolicer = true
+	p.source.gateway.env.Options.DisablePolicer = true
 	p.send(20*rateBps, 100*time.Millisecond, 1316)
 	p.advance(2 * time.Second)
 	p.expectAllDelivered(directURL)
@@ -166,7 +153,7 @@ func TestSourceRestartIsAnExplicitDiscontinuity(t *testing.T) {
 	p.advance(100 * time.Millisecond) // the link comes up, and the receiver joins at the live edge
 	p.send(rateBps, 2*time.Second, 1316)
 	p.advance(2 * time.Second)
-	if events := p.endpoints[directURL].events; !slices.Equal(events, []Event{EventSourceRestart}) || p.receiverStatus.DiscontinuityCount != 1 {
+	if events := p.endpoints[directURL].events; !slices.Equal(events, []driver.Event{driver.EventSourceRestart}) || p.receiverStatus.DiscontinuityCount != 1 {
 		t.Errorf("got events %v and status %+v, expected one source restart", events, p.receiverStatus)
 	}
 	if messages := p.endpoints[timedURL].messages; !slices.EqualFunc(messages, p.sent, bytes.Equal) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 )
 
 // applyBookings installs the pair's stream as a booking, and another with the same endpoints that starts gap after its end.
@@ -72,7 +73,7 @@ func TestSuspendedReceiverKeepsItsOutputsOpen(t *testing.T) {
 	setSuspended(false)
 	p.send(rateBps, 100*time.Millisecond, 1316)
 	p.advance(time.Second)
-	if p.expectAllDelivered(timedURL); !slices.Equal(p.endpoints[directURL].events, []Event{EventJoin}) {
+	if p.expectAllDelivered(timedURL); !slices.Equal(p.endpoints[directURL].events, []driver.Event{driver.EventJoin}) {
 		t.Errorf("the direct output has the events %v, expected one join", p.endpoints[directURL].events)
 	}
 }

@@ -13,19 +13,19 @@ import "github.com/palomar-broadcast/treecast/internal/monotime"
 // Call SetHeld before each Apply and Step with the same now, and end the hold only
 // after the Apply that makes the table current.
 func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
-	wasHeld := g.isHeld
-	if g.isHeld = isHeld; !isHeld {
-		g.unheldAt = now
-	} else if !wasHeld && g.unheldAt != 0 { // The table was current while the loop slept.
-		g.unheldAt = max(g.unheldAt, now.Add(-g.engine.GetPause(now)))
+	wasHeld := g.env.IsHeld
+	if g.env.IsHeld = isHeld; !isHeld {
+		g.env.UnheldAt = now
+	} else if !wasHeld && g.env.UnheldAt != 0 { // The table was current while the loop slept.
+		g.env.UnheldAt = max(g.env.UnheldAt, now.Add(-g.env.Engine.GetPause(now)))
 	}
 	if wasHeld && !isHeld {
-		g.receivers.pool.Update(now, true)
-		g.partners.Update(now, g.engine.GetLag()) // no Step may have run since the pause
+		g.receivers.Pool.Update(now, true)
+		g.env.Partners.Update(now, g.env.Engine.GetLag()) // no Step may have run since the pause
 		for _, s := range g.streams {
-			s.inputs.activate()
+			s.inputs.Activate()
 			if s.receiver != nil {
-				s.receiver.releaseHeld(now)
+				s.receiver.ReleaseHeld(now)
 			}
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 )
 
 func TestHeldGatewayOpensNothing(t *testing.T) {
@@ -74,7 +76,7 @@ func TestHeldInputEntersOnlyAnUnchangedStream(t *testing.T) {
 				if test.isDelivered {
 					p.expectAllDelivered(timedURL, directURL)
 				} else if output := p.endpoints[directURL]; len(output.messages) > 0 || p.inputStatus.DiscardCount != heldCount ||
-					!slices.Equal(output.events, []Event{EventInputLoss}) {
+					!slices.Equal(output.events, []driver.Event{driver.EventInputLoss}) {
 					t.Errorf("got %d messages, events %v and %+v, expected a counted discard", len(output.messages), output.events, p.inputStatus)
 				}
 			})
@@ -103,7 +105,7 @@ func TestHoldOfTheBurstPlusMaxHoldTimeLosesNoSmallMessage(t *testing.T) {
 		p := newPair(t, 0)
 		held := []*site{p.source, p.receiver}[siteIndex]
 		held.gateway.SetHeld(p.now, true)
-		p.send(rateBps, p.source.entry.Burst+maxHoldTime, 50)
+		p.send(rateBps, p.source.entry.Burst+pipeline.MaxHoldTime, 50)
 		held.gateway.SetHeld(p.now, false)
 		p.advance(5 * time.Second)
 		p.expectAllDelivered(directURL)
@@ -111,16 +113,16 @@ func TestHoldOfTheBurstPlusMaxHoldTimeLosesNoSmallMessage(t *testing.T) {
 }
 
 func TestLongHoldKeepsTheNewestMessages(t *testing.T) {
-	for _, expectedEvent := range []Event{EventInputLoss, EventLoss} {
+	for _, expectedEvent := range []driver.Event{driver.EventInputLoss, driver.EventLoss} {
 		p := newPair(t, 0)
-		held := map[Event]*site{EventInputLoss: p.source, EventLoss: p.receiver}[expectedEvent]
+		held := map[driver.Event]*site{driver.EventInputLoss: p.source, driver.EventLoss: p.receiver}[expectedEvent]
 		held.gateway.SetHeld(p.now, true)
 		p.send(rateBps, 5*time.Second, 1316)
 		held.gateway.SetHeld(p.now, false)
 		p.advance(5 * time.Second)
 		output := p.endpoints[directURL]
 		missingCount := len(p.sent) - len(output.messages)
-		if missingCount > len(p.sent)/2 || !slices.Equal(output.events, []Event{expectedEvent}) ||
+		if missingCount > len(p.sent)/2 || !slices.Equal(output.events, []driver.Event{expectedEvent}) ||
 			held == p.source && p.inputStatus.DiscardCount != uint64(missingCount) {
 			t.Errorf("site %s: %d of %d messages are missing, with events %v and %+v", held.id, missingCount, len(p.sent), output.events, p.inputStatus)
 		}

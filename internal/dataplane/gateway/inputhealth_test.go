@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 )
 
 const (
@@ -76,7 +77,7 @@ func TestSwitchLeavesAnUnhealthyInputOnce(t *testing.T) {
 				if !primary.IsStandby || primary.Health != test.health || primary.HealthCause != test.cause || backup.Health != api.InputHealthGood {
 					t.Errorf("the inputs report %+v and %+v, expected a standby primary that is %s by %s", primary, backup, test.health, test.cause)
 				}
-				n.expectEvents("a", EventSourceSwitch)
+				n.expectEvents("a", driver.EventSourceSwitch)
 			})
 		}
 	}
@@ -109,7 +110,7 @@ func TestOperatorCanSelectADegradedInput(t *testing.T) {
 			n.getNode(sender.gatewayID).applyTable()
 		}
 		n.advance(3 * time.Second)
-		n.expectEvents("a", EventSourceSwitch)
+		n.expectEvents("a", driver.EventSourceSwitch)
 	}
 }
 
@@ -164,7 +165,7 @@ func TestMergeCarriesFECAcrossARestartAndATakeover(t *testing.T) {
 	if received := n.decoders["a "+directURL].messages; !slices.EqualFunc(received, sent, slices.Equal) {
 		t.Errorf("the decoder got %d messages, expected the %d sent, in order", len(received), len(sent))
 	}
-	n.expectEvents("a", EventInputLoss, EventInputLoss)
+	n.expectEvents("a", driver.EventInputLoss, driver.EventInputLoss)
 }
 
 func TestMessagesThatAClosedInputHeldAreACountedLoss(t *testing.T) {
@@ -174,7 +175,7 @@ func TestMessagesThatAClosedInputHeldAreACountedLoss(t *testing.T) {
 	p.source.entry.Input = &nodeapi.Input{URL: backupURL}
 	p.applyTable(p.source, p.source.entry)
 	p.advance(2 * time.Second)
-	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount != 90 || !slices.Equal(events, []Event{EventInputLoss}) {
+	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount != 90 || !slices.Equal(events, []driver.Event{driver.EventInputLoss}) {
 		t.Errorf("got the events %v and %+v, expected an input loss of 90 messages", events, p.inputStatus)
 	}
 }

@@ -8,21 +8,22 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
-type adoptingInput struct{ Input }
+type adoptingInput struct{ driver.Input }
 
 func (adoptingInput) CanAdopt(endpoint.Endpoint) bool { return true }
 func (adoptingInput) Adopt(endpoint.Endpoint)         {}
 
 func TestAnotherOptionKeepsTheInputsSocketOrIsALoss(t *testing.T) {
-	for canAdopt, expected := range map[bool][]Event{true: nil, false: {EventInputLoss}} {
+	for canAdopt, expected := range map[bool][]driver.Event{true: nil, false: {driver.EventInputLoss}} {
 		p := newPair(t, 0)
 		input := p.endpoints[inputURL]
-		if opened := p.source.gateway.sources[0].input; canAdopt {
-			opened.handle = adoptingInput{opened.handle}
+		if opened := p.source.gateway.sources[0].Input; canAdopt {
+			opened.Handle = adoptingInput{opened.Handle}
 		}
 		p.send(rateBps, 100*time.Millisecond, 1316)
 		input.Write(p.now.Add(tick), []byte("arrives during the update"))
@@ -46,12 +47,12 @@ func TestLateHandoverPassesOnOnlyWhatTheNextURLAllows(t *testing.T) {
 		canAdopt       bool
 		pause          time.Duration
 		hasMessage     bool
-		expectedEvents []Event
+		expectedEvents []driver.Event
 	}{
 		"the same sender":          {inputURL + "?sources=127.0.0.1", true, time.Second, true, nil},
-		"another sender":           {inputURL + "?sources=127.0.0.2", true, time.Second, false, []Event{EventInputLoss}},
+		"another sender":           {inputURL + "?sources=127.0.0.2", true, time.Second, false, []driver.Event{driver.EventInputLoss}},
 		"another sender, no pause": {inputURL + "?sources=127.0.0.2", true, tick, false, nil},
-		"another socket":           {"udp://:5000", false, time.Second, false, []Event{EventInputLoss}},
+		"another socket":           {"udp://:5000", false, time.Second, false, []driver.Event{driver.EventInputLoss}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const laterOutputURL = "probe://later"
@@ -67,8 +68,8 @@ func TestLateHandoverPassesOnOnlyWhatTheNextURLAllows(t *testing.T) {
 					p.applyTable(s, earlier, later)
 				}
 			}
-			if opened := p.source.gateway.sources[0].input; test.canAdopt {
-				opened.handle = singleSenderInput{adoptingInput{opened.handle}}
+			if opened := p.source.gateway.sources[0].Input; test.canAdopt {
+				opened.Handle = singleSenderInput{adoptingInput{opened.Handle}}
 			}
 			applyBookings(false)
 			p.advance(time.Second)

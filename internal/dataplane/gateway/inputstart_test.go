@@ -6,9 +6,8 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
-	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const bufferingLatency = time.Second
@@ -54,7 +53,7 @@ func TestResumedReceiverOmitsWhatTheInputReceivedDuringItsSuspension(t *testing.
 }
 
 func TestResumedReceiverOmitsTheSuspensionBehindAVeryLongLatency(t *testing.T) {
-	const latency, maxLeakTime = MaxPeerLatency, 2100 * time.Millisecond
+	const latency, maxLeakTime = driver.MaxPeerLatency, 2100 * time.Millisecond
 	p := resumeReceiver(t, latency)
 	p.send(rateBps/8, latency, 1316)
 	var symptom error
@@ -86,30 +85,6 @@ func TestBookedTakeWaitsForTheLatencyOfItsInput(t *testing.T) {
 	n, runStart := bookBufferedTake(t)
 	runStart()
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, 20*time.Millisecond)
-}
-
-// signalIgnoringSink omits the packets without a message, as the build 78c6add ignores framing.SignalInputBuffering.
-type signalIgnoringSink struct{ *receiver }
-
-func (s signalIgnoringSink) Deliver(now monotime.Time, payload []byte) {
-	if len(payload) >= packetSize {
-		s.receiver.Deliver(now, payload)
-	}
-}
-
-func TestBookedTakeWaitsForItsInputAtAGatewayOfAnEarlierRelease(t *testing.T) {
-	n, runStart := bookBufferedTake(t)
-	for _, id := range []string{"a", "b"} {
-		taker := n.getNode(id).gateway.streams[1]
-		taker.forwarder.SetSink(signalIgnoringSink{taker.receiver})
-	}
-	runStart()
-	n.expectReception(siteURL, n.finish(), reception{ssrcs: "12"}, bufferingLatency-plan.MaxGap+20*time.Millisecond)
-	var symptom error
-	if gap := n.decoders[siteURL].computeMaxGap(); gap > plan.MaxGap {
-		symptom = fmt.Errorf("the output paused for %v", gap)
-	}
-	knownbug.ExpectFailure(t, "srt-input-airs-content-before-start", symptom)
 }
 
 func TestHandoverToALowerRateKeepsWhatTheInputBuffers(t *testing.T) {

@@ -70,7 +70,7 @@ func TestDropsOfAFullPlayoutBufferAreLossInTheHistory(t *testing.T) {
 	p := newPair(t, 6*time.Second)
 	history := recording.NewLog(p.now, 1)
 	p.applyTable(p.receiver)
-	p.receiver.gateway.options.History = history
+	p.receiver.gateway.env.Options.History = history
 	p.receiver.entry.RateBps = 1000 // the receiver has missed a higher rate
 	p.applyTable(p.receiver, p.receiver.entry)
 	p.advance(time.Second)
@@ -131,7 +131,7 @@ func TestAbsenceOfOutputsIncludesTheMessagesBeforeTheFirstSample(t *testing.T) {
 	p := newPair(t, time.Second)
 	history := recording.NewLog(p.now, 1)
 	p.applyTable(p.receiver)
-	p.receiver.gateway.options.History = history
+	p.receiver.gateway.env.Options.History = history
 	p.receiver.entry.Output.URLs = nil
 	p.applyTable(p.receiver, p.receiver.entry)
 	p.send(rateBps, 80*time.Millisecond, 1316)

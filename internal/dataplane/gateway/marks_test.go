@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -50,10 +53,13 @@ func TestResumedReceiverGetsExactlyTheLaterMessages(t *testing.T) {
 				p.isCut, p.receiver.entry.Output.IsSuspended, p.receiver.entry.Output.Start = false, false, start
 				p.applyTable(p.receiver, p.receiver.entry)
 				p.receiver.gateway.SetHeld(p.now, false)
+				observed := p.receiver.gateway.streams[0]
+				sink := &markSink{Sink: observed.receiver}
+				observed.Forwarder.SetSink(sink)
 				p.send(rateBps/20, 12*time.Second, 1316) // The source stops marking meanwhile.
 				p.advance(2 * time.Second)
 				p.expectAllDelivered(timedURL)
-				if mark := p.receiver.gateway.streams[0].receiver.unpacker.GetMark(); mark != 0 {
+				if mark := sink.unpacker.GetMark(); mark != 0 {
 					t.Errorf("the last packet has the mark %d, expected none", mark)
 				}
 			})
@@ -63,12 +69,12 @@ func TestResumedReceiverGetsExactlyTheLaterMessages(t *testing.T) {
 
 // restartReceiver leaves the new process held and cut off, with the checkpoint of the old one.
 func (p *pair) restartReceiver() {
-	var checkpoint Checkpoint
-	p.receiver.gateway.options.SaveCheckpoint = func(saved Checkpoint) { checkpoint = saved }
+	var checkpoint pipeline.Checkpoint
+	p.receiver.gateway.env.Options.SaveCheckpoint = func(saved pipeline.Checkpoint) { checkpoint = saved }
 	p.receiver.gateway.Close()
 	p.startSite(p.receiver)
 	p.applyTable(p.receiver)
-	p.isCut, p.receiver.gateway.options.Checkpoint = true, checkpoint
+	p.isCut, p.receiver.gateway.env.Options.Checkpoint = true, checkpoint
 	p.now = p.now.Add(200 * time.Millisecond)
 	p.receiver.gateway.SetHeld(p.now, true)
 	p.applyTable(p.receiver, p.receiver.entry)
@@ -142,20 +148,6 @@ func TestReceiverRemovedAfterTheBookedEndStopsAtOnce(t *testing.T) {
 	p.expectAllDelivered(timedURL)
 }
 
-func TestStartDuringAPauseOfWholeTimestampPeriodsWithholdsNothing(t *testing.T) {
-	clock, info := managerClock{origin: handoverTime}, &StreamInfo{Burst: time.Second}
-	for pause := 10 * time.Minute; pause < 48*time.Hour; pause += 50 * time.Second {
-		var reader markReader
-		reader.observe(monotime.Time(time.Hour), 1, 0, 0, clock, info)
-		reader.latestStart = nodeapi.Mark(handoverTime.Add(time.Hour + pause - 5*time.Minute).UnixNano())
-		// The source's clock is 500 ppm slow.
-		reader.observe(monotime.Time(time.Hour+pause), 1, framing.NewTimestamp(monotime.Time(pause-pause/2000)), 0, clock, info)
-		if reader.mark < reader.latestStart {
-			t.Fatalf("after a pause of %v, the mark is %v before the start", pause, time.Duration(reader.latestStart-reader.mark))
-		}
-	}
-}
-
 func TestAddedReceiverOmitsABacklogThatIsOlderThanAnyMark(t *testing.T) {
 	p, start := newPair(t, 0), nodeapi.Mark(handoverTime.UnixNano())
 	p.source.gateway.SetHeld(p.now, true)
@@ -170,7 +162,21 @@ func TestAddedReceiverOmitsABacklogThatIsOlderThanAnyMark(t *testing.T) {
 	p.source.gateway.SetHeld(p.now, false)
 	p.send(rateBps/20, 2*time.Second, 1316)
 	p.advance(time.Second)
-	if p.expectAllDelivered(timedURL); !slices.Contains(p.endpoints[directURL].events, EventInputLoss) {
+	if p.expectAllDelivered(timedURL); !slices.Contains(p.endpoints[directURL].events, driver.EventInputLoss) {
 		t.Errorf("the events are %v, expected an input loss", p.endpoints[directURL].events)
 	}
 }
+
+// markSink unpacks a copy of each packet for its mark.
+type markSink struct {
+	forwarding.Sink
+	unpacker framing.Unpacker
+}
+
+func (s *markSink) Deliver(now monotime.Time, payload []byte) {
+	_ = s.unpacker.Unpack(now, payload, s) // the receiver reports an error as a loss
+	s.Sink.Deliver(now, payload)
+}
+
+func (*markSink) HandleMessage(monotime.Time, framing.Timestamp, []byte) {}
+func (*markSink) HandleSignal(monotime.Time, framing.Signal)             {}

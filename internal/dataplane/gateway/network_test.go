@@ -14,6 +14,8 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -81,8 +83,8 @@ type networkNode struct {
 	engine     *forwarding.Engine
 	gateway    *Gateway
 	inputs     memoryDriver
-	checkpoint Checkpoint
-	selections []SpentSelection
+	checkpoint pipeline.Checkpoint
+	selections []pipeline.SpentSelection
 	term       uint32
 	isStopped  bool
 	// datagram is what the engine is writing for arc.
@@ -277,10 +279,10 @@ func (n *networkNode) start() {
 	key := sha256.Sum256([]byte(n.id))
 	identity := link.Identity{GetKey: func() ([]byte, []byte) { return key[:], nil }, VerifyPeer: func(string, []byte, []byte) error { return nil }}
 	n.engine = forwarding.New(forwarding.Config{NodeID: n.id, Identity: identity, Random: n.network.random})
-	n.gateway = New(n.engine, Options{
-		Drivers:    map[string]Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
-		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved Checkpoint) { n.checkpoint = saved },
-		SpentSelections: n.selections, SaveSpentSelections: func(saved []SpentSelection) { n.selections = saved },
+	n.gateway = New(n.engine, pipeline.Options{
+		Drivers:    map[string]driver.Driver{endpoint.SchemeUDP: n, endpoint.SchemeProbe: n},
+		Checkpoint: n.checkpoint, SaveCheckpoint: func(saved pipeline.Checkpoint) { n.checkpoint = saved },
+		SpentSelections: n.selections, SaveSpentSelections: func(saved []pipeline.SpentSelection) { n.selections = saved },
 		PreviousTerm: n.term, SaveTerm: func(saved uint32) { n.term = saved },
 	})
 	n.inputs, n.isStopped = memoryDriver{}, false
@@ -321,11 +323,11 @@ func (n *networkNode) flushDatagram() {
 	}
 }
 
-func (n *networkNode) OpenInput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Input, error) {
+func (n *networkNode) OpenInput(now monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	return n.inputs.OpenInput(now, stream, address)
 }
 
-func (n *networkNode) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Output, error) {
+func (n *networkNode) OpenOutput(_ monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	name := address.String()
 	if name != siteURL {
 		name = n.id + " " + name
@@ -390,9 +392,30 @@ func (n *network) expectReception(decoder string, packetCount int, expected rece
 	}
 }
 
-func (n *network) expectEvents(gatewayID string, expected ...Event) {
+func (n *network) expectEvents(gatewayID string, expected ...driver.Event) {
 	n.t.Helper()
 	if events := n.decoders[gatewayID+" "+directURL].events; !slices.Equal(events, expected) {
 		n.t.Errorf("%s has events %v, expected %v", gatewayID, events, expected)
 	}
 }
+
+// listSenderIDs joins the ids of the gateways that report url as an output which is not on standby.
+func (n *network) listSenderIDs(url string) (ids string) {
+	for _, id := range []string{"a", "b"} {
+		for _, status := range n.getNode(id).measure().Receivers[1].Outputs {
+			if status.URL == url && !status.IsStandby {
+				ids += id
+			}
+		}
+	}
+	return ids
+}
+
+// These are the limits of the packages input and output that the tests expect.
+const (
+	drainTimeout    = 2 * time.Second
+	highestMaxSkew  = api.HighestMaxSkewMs * time.Millisecond
+	maxProgressSkew = plan.MaxGap / 2
+	maxRepeatTime   = 20 * time.Millisecond
+	moveTimeout     = 2 * time.Second
+)

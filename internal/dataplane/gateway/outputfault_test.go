@@ -7,13 +7,15 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-type unroutableOutput struct{ Output }
+type unroutableOutput struct{ driver.Output }
 
 func (unroutableOutput) Write(monotime.Time, []byte) {}
 func (unroutableOutput) HasRoute() bool              { return false }
@@ -21,8 +23,8 @@ func (unroutableOutput) HasRoute() bool              { return false }
 func TestHolderWithoutARouteHandsItsLeaseOver(t *testing.T) {
 	n := newNetwork(t, api.SourceModeSwitch, atSameGateway)
 	n.advance(2 * time.Second)
-	output := n.getNode("a").gateway.streams[0].receiver.site.outputs[0]
-	output.handle = unroutableOutput{output.handle}
+	output := n.getNode("a").gateway.streams[0].receiver.ListOutputs()[0]
+	output.Handle = unroutableOutput{output.Handle}
 	messageCount := len(n.decoders[siteURL].messages)
 	if n.advance(plan.MaxGap); len(n.decoders[siteURL].messages) == messageCount {
 		t.Errorf("the decoder got no message in %v", plan.MaxGap)
@@ -31,13 +33,13 @@ func TestHolderWithoutARouteHandsItsLeaseOver(t *testing.T) {
 
 // exclusiveDecoder is a Driver for an SRT decoder that takes one connection at a time. A closed one stays for lingerTime.
 type exclusiveDecoder struct {
-	Driver
+	driver.Driver
 	networkOutput
 	lingerTime time.Duration
 	freeAt     monotime.Time
 }
 
-func (d *exclusiveDecoder) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+func (d *exclusiveDecoder) OpenOutput(monotime.Time, *driver.StreamInfo, endpoint.Endpoint) (driver.Output, error) {
 	return d, nil
 }
 
@@ -64,7 +66,7 @@ func newNetworkWithExclusiveDecoder(t *testing.T) (*network, *exclusiveDecoder) 
 	n.decoders[url] = &memoryEndpoint{}
 	decoder := &exclusiveDecoder{networkOutput: networkOutput{memoryOutput{n.decoders[url]}, n}, lingerTime: 3 * time.Second}
 	for _, id := range []string{"a", "b"} {
-		n.getNode(id).gateway.options.Drivers[endpoint.SchemeSRT] = decoder
+		n.getNode(id).gateway.env.Options.Drivers[endpoint.SchemeSRT] = decoder
 		n.getEntry(id).Output.SiteURLs = []string{url}
 		n.getNode(id).applyTable()
 	}
@@ -140,8 +142,8 @@ func TestAbsentSRTDecoderDelaysNoOtherOutputOfAnEndedStream(t *testing.T) {
 		node.applyTable()
 	}
 	n.advance(networkLatency + plan.MaxGap)
-	receiver := n.getNode("b").gateway.streams[0].receiver
-	if isOver, backlogCount := receiver.timedOutputs[0].isOver, receiver.site.outputs[0].backlog.Len(); !isOver || backlogCount == 0 {
+	listed := n.getNode("b").gateway.streams[0].receiver.ListOutputs()
+	if isOver, backlogCount := listed[1].IsOver, listed[0].Backlog.Len(); !isOver || backlogCount == 0 {
 		t.Errorf("the UDP output's isOver is %t and the SRT backlog has %d messages, expected true and a backlog", isOver, backlogCount)
 	}
 }
@@ -175,15 +177,15 @@ func TestDrainedGatewayReportsItsLeaseUntilTheSRTDecoderHasPlayed(t *testing.T) 
 func TestOrderlyRestartWithAnSRTOutputIsADiscontinuity(t *testing.T) {
 	for url, expectedCount := range map[string]uint64{timedURL: 0, exclusiveDecoderURL: 1} {
 		n := newTakeNetwork(t)
-		n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT] = n.getNode("b")
+		n.getNode("b").gateway.env.Options.Drivers[endpoint.SchemeSRT] = n.getNode("b")
 		n.getEntry("b").Output.URLs = []string{url}
 		n.getNode("b").applyTable()
-		n.advance(maxHoldTime + 3*time.Second)
+		n.advance(pipeline.MaxHoldTime + 3*time.Second)
 		n.getNode("b").gateway.Close()
 		gatewayFaults["kill"](n, "b", 200*time.Millisecond)
 		n.advance(time.Second)
-		if receiver := n.getNode("b").gateway.streams[0].receiver; receiver.eventCount != expectedCount {
-			t.Errorf("%s: eventCount is %d, expected %d", url, receiver.eventCount, expectedCount)
+		if count := n.getNode("b").measure().Receivers[1].DiscontinuityCount; count != expectedCount {
+			t.Errorf("%s: discontinuity_count is %d, expected %d", url, count, expectedCount)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -107,8 +108,9 @@ func TestOutputOfADrainedStandbyChangesItsKeyWithoutLossOrRepeats(t *testing.T) 
 					n.advance(200 * time.Millisecond)
 					n.setOutputKey(id, originals[id], keys[1], otherSiteURLs)
 				}
-				if n.advance(moveTimeout + time.Second); n.getNode("a").gateway.streams[0].receiver.move.entry != nil || n.getNode("b").gateway.streams[0].receiver.move.entry != nil {
-					t.Error("the move is not complete")
+				n.advance(moveTimeout + time.Second)
+				if senderIDs, expected := n.listSenderIDs(siteURL), map[string]string{"site": "a", "b": "b"}[keys[1]]; senderIDs != expected {
+					t.Errorf("the senders are %q after the move, expected %q", senderIDs, expected)
 				}
 				n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
 			})
@@ -329,7 +331,7 @@ func TestOutputMovesToTheSiteKeyDuringATakeover(t *testing.T) {
 // secondConnection is a connection to an exclusiveDecoder that succeeds only after the first has closed.
 type secondConnection struct{ *exclusiveDecoder }
 
-func (c secondConnection) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+func (c secondConnection) OpenOutput(monotime.Time, *driver.StreamInfo, endpoint.Endpoint) (driver.Output, error) {
 	return c, nil
 }
 
@@ -362,7 +364,7 @@ func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
 	for _, firstKey := range []string{"site", "a"} {
 		t.Run("from the key "+firstKey, func(t *testing.T) {
 			n, decoder := newNetworkWithExclusiveDecoder(t)
-			n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT] = secondConnection{decoder}
+			n.getNode("b").gateway.env.Options.Drivers[endpoint.SchemeSRT] = secondConnection{decoder}
 			start := nodeapi.Mark(handoverTime.UnixNano())
 			if n.advance(time.Second); firstKey == "a" {
 				n.moveDecoderURL("a", 0)
@@ -380,7 +382,7 @@ func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
 // refusedConnection is one that an exclusiveDecoder never takes, because the other gateway has connected again by the time it is free.
 type refusedConnection struct{ *exclusiveDecoder }
 
-func (c refusedConnection) OpenOutput(monotime.Time, *StreamInfo, endpoint.Endpoint) (Output, error) {
+func (c refusedConnection) OpenOutput(monotime.Time, *driver.StreamInfo, endpoint.Endpoint) (driver.Output, error) {
 	return c, nil
 }
 
@@ -391,7 +393,7 @@ func (refusedConnection) Close()                       {}
 func TestSRTOutputMovesBackBeforeItsDecoderHasFollowed(t *testing.T) {
 	const returnDelay = networkLatency + moveInterval
 	n, decoder := newNetworkWithExclusiveDecoder(t)
-	n.getNode("b").gateway.options.Drivers[endpoint.SchemeSRT], decoder.lingerTime = refusedConnection{decoder}, 2*moveInterval
+	n.getNode("b").gateway.env.Options.Drivers[endpoint.SchemeSRT], decoder.lingerTime = refusedConnection{decoder}, 2*moveInterval
 	start := nodeapi.Mark(handoverTime.UnixNano())
 	n.moveDecoderURL("a", 0)
 	n.advance(moveTimeout + time.Second)
@@ -479,13 +481,13 @@ func TestOutputChangesItsKeyAgainDuringAMove(t *testing.T) {
 
 // resolvingDriver opens no output before resolvedAt, like a driver that looks up a host name.
 type resolvingDriver struct {
-	Driver
+	driver.Driver
 	resolvedAt monotime.Time
 }
 
-func (d resolvingDriver) OpenOutput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Output, error) {
+func (d resolvingDriver) OpenOutput(now monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	if now < d.resolvedAt {
-		return nil, ErrPending
+		return nil, driver.ErrPending
 	}
 	return d.Driver.OpenOutput(now, stream, address)
 }
@@ -493,7 +495,7 @@ func (d resolvingDriver) OpenOutput(now monotime.Time, stream *StreamInfo, addre
 func TestReplacingOutputKeepsItsMessagesUntilItOpens(t *testing.T) {
 	p := newPair(t, 150*time.Millisecond)
 	p.send(rateBps/2, 300*time.Millisecond, 1316)
-	p.receiver.gateway.options.Drivers[endpoint.SchemeUDP] = resolvingDriver{p.endpoints, p.now.Add(100 * time.Millisecond)}
+	p.receiver.gateway.env.Options.Drivers[endpoint.SchemeUDP] = resolvingDriver{p.endpoints, p.now.Add(100 * time.Millisecond)}
 	p.changeStream(func(entry *nodeapi.Stream) {
 		editOutput(entry, func(output *nodeapi.Output) { output.URLs = []string{siteURL} })
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -31,7 +32,7 @@ func newPacingPair(t *testing.T) *pair {
 
 // countQueued returns the number of messages that have left the playout buffer, and have not reached the timed output.
 func (p *pair) countQueued() int {
-	return len(p.sent) - p.receiver.gateway.streams[0].receiver.playout.Len() - len(p.endpoints[timedURL].messages)
+	return len(p.sent) - p.receiver.gateway.streams[0].receiver.CountBuffered() - len(p.endpoints[timedURL].messages)
 }
 
 func TestNoPacedMessageFollowsASuspensionOrARemoval(t *testing.T) {
@@ -104,11 +105,11 @@ func TestBlockedOutputHasABoundedBacklogAndDelaysNoOther(t *testing.T) {
 
 	// A worker of another pool takes the output's queue, and stays in its Write.
 	r := p.receiver.gateway.streams[0].receiver
-	output := r.timedOutputs[1]
+	output := r.ListOutputs()[1]
 	pool := sendpool.New(sendpool.Options{MaxWorkerCount: 1})
-	output.queue = pool.NewQueue(blocked)
+	output.Adapter = pool.NewQueue(blocked)
 	pool.Update(monotime.Now(), true)
-	output.queue.Push(slices.Repeat([]playout.Message{{Pin: new(messagequeue.Pin)}}, 1000), sendpool.Unpaced)
+	output.Adapter.Push(slices.Repeat([]playout.Message{{Pin: new(messagequeue.Pin)}}, 1000), sendpool.Unpaced)
 	pool.Update(monotime.Now().Add(time.Hour), true) // so that a stall of the test does not stop the worker
 	pool.Dispatch()
 	<-blocked.entered
@@ -119,8 +120,9 @@ func TestBlockedOutputHasABoundedBacklogAndDelaysNoOther(t *testing.T) {
 	}
 	p.advance(time.Second)
 	p.expectAllDelivered(timedURL)
-	maxCount := (minHoldSize+r.info.ComputeQueueLimit(maxHoldTime))/1316 + 1
-	if count := output.backlog.Len(); count > maxCount || output.dropCount == 0 {
-		t.Errorf("the backlog has %d messages after %d drops, expected at most %d and some drops", count, output.dropCount, maxCount)
+	maxCount := (pipeline.MinHoldSize+output.Stream.Info.ComputeQueueLimit(pipeline.MaxHoldTime))/1316 + 1
+	dropCount := p.receiverStatus.Outputs[1].DropCount
+	if count := output.Backlog.Len(); count > maxCount || dropCount == 0 {
+		t.Errorf("the backlog has %d messages after %d drops, expected at most %d and some drops", count, dropCount, maxCount)
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -31,7 +33,7 @@ const (
 type memoryEndpoint struct {
 	messages [][]byte
 	times    []monotime.Time
-	events   []Event
+	events   []driver.Event
 	// clockError is added to the arrival times of an input.
 	clockError time.Duration
 	// isStopped is set by StopReceiving.
@@ -40,7 +42,7 @@ type memoryEndpoint struct {
 	bufferedCount uint64
 	// latency is the result of an input's GetLatency.
 	latency time.Duration
-	poller  Poller
+	poller  driver.Poller
 }
 
 type (
@@ -48,7 +50,7 @@ type (
 	memoryOutput struct{ *memoryEndpoint }
 )
 
-func (e *memoryEndpoint) Poll(now monotime.Time, ingress Ingress) monotime.Time {
+func (e *memoryEndpoint) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	for index, message := range e.messages {
 		arrival := now
 		if index < len(e.times) {
@@ -60,7 +62,7 @@ func (e *memoryEndpoint) Poll(now monotime.Time, ingress Ingress) monotime.Time 
 	return monotime.Never
 }
 
-func (i memoryInput) SetPoller(poller Poller) error {
+func (i memoryInput) SetPoller(poller driver.Poller) error {
 	i.poller = poller
 	return nil
 }
@@ -76,14 +78,16 @@ func (e *memoryEndpoint) Write(now monotime.Time, message []byte) {
 	e.messages, e.times = append(e.messages, bytes.Clone(message)), append(e.times, now)
 }
 
-func (e *memoryEndpoint) Notify(_ monotime.Time, event Event) { e.events = append(e.events, event) }
-func (e *memoryEndpoint) Flush(monotime.Time)                 {}
-func (e *memoryEndpoint) Close()                              { e.isClosed = true }
-func (i memoryInput) CountBuffered() uint64                   { return i.bufferedCount }
-func (i memoryInput) GetLatency() time.Duration               { return i.latency }
-func (i memoryInput) StopReceiving()                          { i.isStopped = true }
-func (memoryInput) FillStatus(*api.InputStatus)               {}
-func (memoryOutput) FillStatus(*api.OutputStatus)             {}
+func (e *memoryEndpoint) Notify(_ monotime.Time, event driver.Event) {
+	e.events = append(e.events, event)
+}
+func (e *memoryEndpoint) Flush(monotime.Time)     {}
+func (e *memoryEndpoint) Close()                  { e.isClosed = true }
+func (i memoryInput) CountBuffered() uint64       { return i.bufferedCount }
+func (i memoryInput) GetLatency() time.Duration   { return i.latency }
+func (i memoryInput) StopReceiving()              { i.isStopped = true }
+func (memoryInput) FillStatus(*api.InputStatus)   {}
+func (memoryOutput) FillStatus(*api.OutputStatus) {}
 
 func (e *memoryEndpoint) computeMaxGap() (maxGap time.Duration) {
 	for index := 1; index < len(e.times); index++ {
@@ -103,22 +107,22 @@ func (d memoryDriver) openEndpoint(address endpoint.Endpoint) (*memoryEndpoint, 
 	return d[address.String()], nil
 }
 
-func (d memoryDriver) OpenInput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Input, error) {
+func (d memoryDriver) OpenInput(_ monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	opened, err := d.openEndpoint(address)
 	return memoryInput{opened}, err
 }
 
-func (d memoryDriver) OpenOutput(_ monotime.Time, _ *StreamInfo, address endpoint.Endpoint) (Output, error) {
+func (d memoryDriver) OpenOutput(_ monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	opened, err := d.openEndpoint(address)
 	return markIfUDP(memoryOutput{opened}, address), err
 }
 
 // pooledOutput implements PooledOutput.
-type pooledOutput struct{ Output }
+type pooledOutput struct{ driver.Output }
 
 func (pooledOutput) UsesSendPool() {}
 
-func markIfUDP(output Output, address endpoint.Endpoint) Output {
+func markIfUDP(output driver.Output, address endpoint.Endpoint) driver.Output {
 	if address.Scheme == endpoint.SchemeUDP {
 		return pooledOutput{output}
 	}
@@ -181,8 +185,8 @@ func (p *pair) startSite(s *site) {
 	identity := link.Identity{VerifyPeer: func(string, []byte, []byte) error { return nil }}
 	identity.GetKey = func() ([]byte, []byte) { return bytes.Repeat([]byte(s.id), 32), nil }
 	s.engine = forwarding.New(forwarding.Config{NodeID: s.id, Identity: identity, Random: p.random})
-	s.gateway = New(s.engine, Options{
-		Drivers: map[string]Driver{endpoint.SchemeUDP: p.endpoints, endpoint.SchemeProbe: p.endpoints},
+	s.gateway = New(s.engine, pipeline.Options{
+		Drivers: map[string]driver.Driver{endpoint.SchemeUDP: p.endpoints, endpoint.SchemeProbe: p.endpoints},
 		Logger:  slog.New(slog.NewTextHandler(&p.log, nil)),
 	})
 	p.applyTable(s, s.entry)

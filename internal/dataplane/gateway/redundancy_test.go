@@ -7,6 +7,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
@@ -102,7 +103,7 @@ func TestStreamSurvivesEachSourceGateway(t *testing.T) {
 					packetCount := n.finish()
 					if mode == api.SourceModeSwitch {
 						n.expectReception("b "+directURL, packetCount, reception{ssrcs: "121"}, 150*time.Millisecond)
-						n.expectEvents("b", EventSourceSwitch, EventSourceSwitch)
+						n.expectEvents("b", driver.EventSourceSwitch, driver.EventSourceSwitch)
 						return
 					}
 					n.expectReception("b "+directURL, packetCount, reception{ssrcs: "1"}, 150*time.Millisecond)
@@ -172,7 +173,7 @@ func TestMergeDeliversWhatEitherInputReceived(t *testing.T) {
 			n.encoders[1].lagCount = int(100 * time.Millisecond / packetInterval)
 			n.advance(4 * time.Second)
 			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1", lostCount: 1}, 6*packetInterval)
-			n.expectEvents("a", EventInputLoss)
+			n.expectEvents("a", driver.EventInputLoss)
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
@@ -223,7 +224,7 @@ func TestStalledSourceKeepsItsBacklogFromAStandbyThatGetsItsSignal(t *testing.T)
 	}
 	var symptom error
 	if got.lostCount > 0 {
-		n.expectEvents("a", EventLoss)
+		n.expectEvents("a", driver.EventLoss)
 		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
 	}
 	knownbug.ExpectFailure(t, "backup-signal-during-a-stall", symptom)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -18,7 +19,7 @@ import (
 // sourcePortDriver has one source port, so it refuses an output while another one is open.
 type sourcePortDriver struct{ memoryDriver }
 
-func (d sourcePortDriver) OpenOutput(now monotime.Time, stream *StreamInfo, address endpoint.Endpoint) (Output, error) {
+func (d sourcePortDriver) OpenOutput(now monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	for _, opened := range d.memoryDriver {
 		if !opened.isClosed {
 			return nil, errors.New("address already in use")
@@ -41,7 +42,7 @@ func TestOutputWaitsForTheSourcePortOfAnEndedStream(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, outputs, isBooked := newPair(t, time.Second), memoryDriver{}, test.isBooked
 			intervals := map[string]nodeapi.OutputInterval{earlierURL: {TakeRank: test.earlierRank}, laterURL: {TakeRank: test.laterRank}}
-			p.receiver.gateway.options.Drivers[endpoint.SchemeUDP] = sourcePortDriver{outputs}
+			p.receiver.gateway.env.Options.Drivers[endpoint.SchemeUDP] = sourcePortDriver{outputs}
 			for _, hasChanged := range []bool{false, true} {
 				for _, s := range []*site{p.source, p.receiver} {
 					earlier, later := s.entry, s.entry

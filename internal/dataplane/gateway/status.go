@@ -14,20 +14,15 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 	measurements.BackupInputs, measurements.LeasedStreams = map[uint32]api.InputStatus{}, nil
 	measurements.Receivers, measurements.BufferingStreams = map[uint32]api.ReceiverStatus{}, nil
 	for _, s := range g.streams {
-		if s.inputs.source != nil {
-			measurements.Inputs[s.info.Number] = s.inputs.source.measure(now)
-		}
-		if s.inputs.backup != nil {
-			measurements.BackupInputs[s.info.Number] = s.inputs.backup.measure(now)
-		}
-		isLingering := g.isDrained && s.receiver != nil && s.receiver.site != nil && now < s.receiver.site.lingerEndAt
+		s.inputs.Measure(now, measurements)
+		isLingering := g.env.IsDrained && s.receiver != nil && s.receiver.IsLingering(now)
 		if shared := s.findLease(); shared != nil && (shared.IsHolder() || !shared.IsAcknowledged() || isLingering) {
-			measurements.LeasedStreams = append(measurements.LeasedStreams, s.info.Number)
+			measurements.LeasedStreams = append(measurements.LeasedStreams, s.Info.Number)
 		}
 		if s.receiver != nil {
-			measurements.Receivers[s.info.Number] = s.receiver.measure(now)
-			if s.receiver.isBuffering() {
-				measurements.BufferingStreams = append(measurements.BufferingStreams, s.info.Number)
+			measurements.Receivers[s.Info.Number] = s.receiver.Measure(now)
+			if s.receiver.IsBuffering() {
+				measurements.BufferingStreams = append(measurements.BufferingStreams, s.Info.Number)
 			}
 		}
 	}
@@ -44,14 +39,14 @@ type StreamTotals struct {
 
 // SampleStreams records the faults that no message reveals. Call it about ten times a second.
 func (g *Gateway) SampleStreams(now monotime.Time) {
-	g.inputs.sample(now)
-	g.receivers.sample(now)
+	g.inputs.Sample(now)
+	g.receivers.Sample(now)
 }
 
 // ListInputFaults returns nodeapi.Report.InputFaults.
 func (g *Gateway) ListInputFaults(now monotime.Time) (faults []nodeapi.InputFault) {
-	for _, input := range g.sources {
-		faults = input.recorder.AppendFaults(faults, now, input.getRole())
+	for _, source := range g.sources {
+		faults = source.Recorder.AppendFaults(faults, now, source.GetRole())
 	}
 	return faults
 }
@@ -59,14 +54,14 @@ func (g *Gateway) ListInputFaults(now monotime.Time) (faults []nodeapi.InputFaul
 // ListStreamTotals returns the counters of the streams that are not deleted, oldest stream first.
 func (g *Gateway) ListStreamTotals() (totals []StreamTotals) {
 	for _, s := range g.streams {
-		if s.hasEnded {
+		if s.HasEnded {
 			continue
 		}
-		for _, input := range s.inputs.appendInputs(nil) {
-			totals = append(totals, StreamTotals{s.info.ID, input.getRole(), input.recorder.IsOnAir(), input.recorder.GetTotals()})
+		for _, source := range s.inputs.AppendInputs(nil) {
+			totals = append(totals, StreamTotals{s.Info.ID, source.GetRole(), source.Recorder.IsOnAir(), source.Recorder.GetTotals()})
 		}
 		if r := s.receiver; r != nil {
-			totals = append(totals, StreamTotals{s.info.ID, "receiver", r.recorder.IsOnAir(), r.recorder.GetTotals()})
+			totals = append(totals, StreamTotals{s.Info.ID, "receiver", r.Recorder.IsOnAir(), r.Recorder.GetTotals()})
 		}
 	}
 	return totals

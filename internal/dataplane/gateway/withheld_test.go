@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
@@ -21,7 +22,7 @@ func TestWithheldMessagesAreADiscontinuityAtOnce(t *testing.T) {
 		t.Fatalf("the events are %v before any message was withheld, expected none", events)
 	}
 	p.send(rateBps, 100*time.Millisecond, 1316)
-	if events := p.endpoints[directURL].events; !slices.Equal(events, []Event{EventJoin}) {
+	if events := p.endpoints[directURL].events; !slices.Equal(events, []driver.Event{driver.EventJoin}) {
 		t.Errorf("the events are %v during the suspension, expected one join", events)
 	}
 }
@@ -71,7 +72,7 @@ func TestSenderThatMustReconnectToItsReplacedInputIsALoss(t *testing.T) {
 	p.applyTable(p.source, p.source.entry)
 	input.bufferedCount = 0
 	p.advance(time.Second)
-	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount > 0 || !slices.Equal(events, []Event{EventInputLoss}) {
+	if events := p.endpoints[directURL].events; p.inputStatus.DiscardCount > 0 || !slices.Equal(events, []driver.Event{driver.EventInputLoss}) {
 		t.Errorf("got the events %v and discard_count %d, expected one input loss and no discard", events, p.inputStatus.DiscardCount)
 	}
 }
@@ -90,7 +91,7 @@ func TestReplacedInputThatMustCloseCountsWhatItBuffers(t *testing.T) {
 		change(&p.source.entry)
 		p.applyTable(p.source, p.source.entry)
 		p.advance(100 * time.Millisecond)
-		if output := p.endpoints[directURL]; !input.isClosed || len(output.messages) != 1 || !slices.Equal(output.events, []Event{EventInputLoss}) {
+		if output := p.endpoints[directURL]; !input.isClosed || len(output.messages) != 1 || !slices.Equal(output.events, []driver.Event{driver.EventInputLoss}) {
 			t.Errorf("%s: got %d messages and the events %v, expected one input loss and the waiting message", name, len(output.messages), output.events)
 		}
 	}
@@ -101,7 +102,7 @@ func TestSourceSiteThatBecomesAReceiverStartsInMidStream(t *testing.T) {
 	p.send(rateBps, 100*time.Millisecond, 1316)
 	p.source.entry.Output = &nodeapi.Output{Mode: p.receiver.entry.Output.Mode}
 	p.applyTable(p.source, p.source.entry)
-	if p.source.gateway.streams[0].info.Position.GetSequence() == 0 {
+	if p.source.gateway.streams[0].Info.Position.GetSequence() == 0 {
 		t.Error("the native output opens at the stream's first packet, so it reports no join")
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/daemon"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/node"
 	"github.com/palomar-broadcast/treecast/internal/emulation/bundle"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -81,7 +81,7 @@ func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	}
 	options.OnEvent = s.events.recordEvent
 	options.OnLateness = s.events.recordLateness
-	options.Gateway.Drivers = map[string]gateway.Driver{endpoint.SchemeProbe: s.probes}
+	options.Gateway.Drivers = map[string]driver.Driver{endpoint.SchemeProbe: s.probes}
 	options.Gateway.DisablePolicer = s.options.DisablePolicer
 	options.OnStart = func(started *node.Node) {
 		s.node = started

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -19,8 +19,8 @@ func FormatOutputURL(stream, subscription uint32) string {
 	return fmt.Sprintf("%s&subscription=%d", FormatInputURL(stream), subscription)
 }
 
-// OpenInput implements gateway.Driver.
-func (s *Set) OpenInput(now monotime.Time, _ *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+// OpenInput implements driver.Driver.
+func (s *Set) OpenInput(now monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	stream, err := parseKey(address, "stream")
 	if err != nil {
 		return nil, err
@@ -28,8 +28,8 @@ func (s *Set) OpenInput(now monotime.Time, _ *gateway.StreamInfo, address endpoi
 	return input{s.openSender(now, stream)}, nil
 }
 
-// OpenOutput implements gateway.Driver.
-func (s *Set) OpenOutput(_ monotime.Time, _ *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+// OpenOutput implements driver.Driver.
+func (s *Set) OpenOutput(_ monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	stream, streamErr := parseKey(address, "stream")
 	subscription, subscriptionErr := parseKey(address, "subscription")
 	if err := errors.Join(streamErr, subscriptionErr); err != nil {
@@ -48,12 +48,12 @@ func parseKey(address endpoint.Endpoint, option string) (uint32, error) {
 
 type input struct{ *sender }
 
-func (i input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i input) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	return i.emitMessages(now, ingress.Offer)
 }
 
 // SetPoller lets SetRates start a sender that is stopped, and so has no deadline.
-func (i input) SetPoller(poller gateway.Poller) error {
+func (i input) SetPoller(poller driver.Poller) error {
 	i.set.pollers.Store(i.sender, poller)
 	return nil
 }
@@ -65,8 +65,8 @@ type output struct{ *receiver }
 
 func (o output) Write(now monotime.Time, message []byte) { o.receiveMessage(now, message) }
 
-func (o output) Notify(_ monotime.Time, event gateway.Event) {
-	o.isGapAnnounced = o.isGapAnnounced || event != gateway.EventEnd
+func (o output) Notify(_ monotime.Time, event driver.Event) {
+	o.isGapAnnounced = o.isGapAnnounced || event != driver.EventEnd
 }
 
 func (output) Flush(monotime.Time)          {}

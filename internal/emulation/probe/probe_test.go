@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -173,7 +173,7 @@ func TestReceiverRequiresADiscontinuityBeforeEachSkip(t *testing.T) {
 		expectedCount uint64
 	}{{false, 1, 5, 0}, {true, 1, 9, 0}, {true, 2, 0, 0}, {false, 2, 2, 1}, {false, 3, 0, 2}} {
 		if step.isAnnounced {
-			destination.Notify(0, gateway.EventLoss)
+			destination.Notify(0, driver.EventLoss)
 		}
 		if destination.Write(0, buildMessage(step.epoch, step.sequence)); destination.record.SilentGapCount != step.expectedCount {
 			t.Fatalf("after %+v: %d silent gaps", step, destination.record.SilentGapCount)

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -18,7 +18,7 @@ type Rates map[uint32]Rate
 type Set struct {
 	clock        Clock
 	rates        atomic.Pointer[Rates]
-	pollers      sync.Map // *sender to gateway.Poller
+	pollers      sync.Map // *sender to driver.Poller
 	senders      map[uint32]*sender
 	receivers    []*receiver
 	buckets      []history.Bucket
@@ -34,7 +34,7 @@ func NewSet(clock Clock) *Set { return &Set{clock: clock, senders: map[uint32]*s
 func (s *Set) SetRates(rates Rates) {
 	s.rates.Store(&rates)
 	for _, poller := range s.pollers.Range {
-		poller.(gateway.Poller).Wake()
+		poller.(driver.Poller).Wake()
 	}
 }
 

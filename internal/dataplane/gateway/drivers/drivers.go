@@ -4,7 +4,7 @@ package drivers
 import (
 	"log/slog"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/nativeio"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpio"
@@ -12,12 +12,12 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
-// New returns the drivers for gateway.Options, and the native one, which the gateway's
+// New returns the drivers for pipeline.Options, and the native one, which the gateway's
 // control endpoint must serve at native.Path to clients without a certificate.
 // The drivers hold nothing open once the gateway is closed.
-func New(credentials *pki.Credentials, logger *slog.Logger) (map[string]gateway.Driver, *nativeio.Driver) {
+func New(credentials *pki.Credentials, logger *slog.Logger) (map[string]driver.Driver, *nativeio.Driver) {
 	nativeDriver := nativeio.NewDriver(credentials, logger)
-	return map[string]gateway.Driver{
+	return map[string]driver.Driver{
 		endpoint.SchemeUDP:    udpio.NewDriver(),
 		endpoint.SchemeSRT:    srtio.NewDriver(logger),
 		endpoint.SchemeNative: nativeDriver,

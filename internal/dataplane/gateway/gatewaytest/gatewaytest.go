@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/poller"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -21,8 +21,8 @@ import (
 const Timeout = 20 * time.Second
 
 // NewStreamInfo describes a stream of 8 Mbit/s with the default burst.
-func NewStreamInfo() *gateway.StreamInfo {
-	return &gateway.StreamInfo{Number: 1, ID: "match", RateBps: 8e6, Burst: time.Second}
+func NewStreamInfo() *driver.StreamInfo {
+	return &driver.StreamInfo{Number: 1, ID: "match", RateBps: 8e6, Burst: time.Second}
 }
 
 // WaitUntil polls isMet, and fails the test after Timeout.
@@ -65,7 +65,7 @@ func ParseEndpoint(t testing.TB, url string, direction endpoint.Direction) endpo
 	return address
 }
 
-// Recorder is a gateway.Ingress that keeps what it is offered.
+// Recorder is a driver.Ingress that keeps what it is offered.
 type Recorder struct {
 	Messages []string
 	// Arrivals holds the arrival of every message so far.
@@ -82,36 +82,36 @@ type Recorder struct {
 	IsBacklogged bool
 }
 
-// Offer implements gateway.Ingress.
+// Offer implements driver.Ingress.
 func (r *Recorder) Offer(arrival monotime.Time, message []byte) bool {
 	r.Messages, r.Arrivals = append(r.Messages, string(message)), append(r.Arrivals, arrival)
 	return true
 }
 
-// ComputeAdmissionTime implements gateway.Ingress.
+// ComputeAdmissionTime implements driver.Ingress.
 func (r *Recorder) ComputeAdmissionTime(int) monotime.Time { return r.AdmissionTime }
 
-// ReportLoss implements gateway.Ingress.
+// ReportLoss implements driver.Ingress.
 func (r *Recorder) ReportLoss() { r.LossIndices = append(r.LossIndices, len(r.Messages)) }
 
-// StartTransmission implements gateway.Ingress.
+// StartTransmission implements driver.Ingress.
 func (r *Recorder) StartTransmission() { r.StartIndices = append(r.StartIndices, len(r.Messages)) }
 
-// EndTransmission implements gateway.Ingress.
+// EndTransmission implements driver.Ingress.
 func (r *Recorder) EndTransmission(isComplete bool) { r.Ends = append(r.Ends, isComplete) }
 
-// HasBacklog implements gateway.Ingress.
+// HasBacklog implements driver.Ingress.
 func (r *Recorder) HasBacklog() bool { return r.IsBacklogged }
 
-// Input is an open gateway.Input with the Recorder that it is polled into.
+// Input is an open driver.Input with the Recorder that it is polled into.
 type Input struct {
-	gateway.Input
+	driver.Input
 	Recorder
 	t testing.TB
 }
 
 // OpenInput opens url until the test ends.
-func OpenInput(t testing.TB, driver gateway.Driver, url string) *Input {
+func OpenInput(t testing.TB, driver driver.Driver, url string) *Input {
 	t.Helper()
 	input, err := driver.OpenInput(monotime.Now(), NewStreamInfo(), ParseEndpoint(t, url, endpoint.Input))
 	if err != nil {
@@ -154,7 +154,7 @@ func (i *Input) ExpectWakeUp(send func()) {
 		i.t.Fatal(err)
 	}
 	defer events.Close()
-	if input, isAsync := i.Input.(gateway.AsyncInput); !isAsync || input.SetPoller(events) != nil {
+	if input, isAsync := i.Input.(driver.AsyncInput); !isAsync || input.SetPoller(events) != nil {
 		i.t.Fatalf("%T accepts no poller", i.Input)
 	}
 	send()
@@ -163,11 +163,11 @@ func (i *Input) ExpectWakeUp(send func()) {
 	}
 }
 
-// Output is an open gateway.Output.
-type Output struct{ gateway.Output }
+// Output is an open driver.Output.
+type Output struct{ driver.Output }
 
 // OpenOutput opens url until the test ends.
-func OpenOutput(t testing.TB, driver gateway.Driver, url string) Output {
+func OpenOutput(t testing.TB, driver driver.Driver, url string) Output {
 	t.Helper()
 	output, err := driver.OpenOutput(monotime.Now(), NewStreamInfo(), ParseEndpoint(t, url, endpoint.Output))
 	if err != nil {

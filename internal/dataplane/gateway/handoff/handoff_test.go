@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/must"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
-func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []gateway.Event) {
+func takeRecords(t *testing.T, subscriber *Subscriber) (messages []string, events []driver.Event) {
 	t.Helper()
 	for batch := must.Get(subscriber.TakeBatch(t.Context())); batch.Len() > 0; {
 		if record, message := batch.Pop(); len(message) > 0 {
@@ -120,10 +120,10 @@ func TestSlowSubscriberAffectsNoOtherAndRecovers(t *testing.T) {
 			t.Fatalf("the fast subscriber got %d messages and events %v", len(messages), events)
 		}
 	}
-	outbox.Notify(monotime.Now(), gateway.EventEnd)
+	outbox.Notify(monotime.Now(), driver.EventEnd)
 	messages, events := takeRecords(t, slow)
 	keptCount := len(sent) - int(output.GetStatus().DropCount)
-	if !slices.Equal(messages, sent[:keptCount]) || !slices.Equal(events, []gateway.Event{gateway.EventOverflow, gateway.EventEnd}) {
+	if !slices.Equal(messages, sent[:keptCount]) || !slices.Equal(events, []driver.Event{driver.EventOverflow, driver.EventEnd}) {
 		t.Errorf("the slow subscriber got %d messages and events %v, expected %d, an overflow and the end", len(messages), events, keptCount)
 	}
 	output.WriteMessages("next")
@@ -137,7 +137,7 @@ func TestSubscriberInMidStreamGetsDiscontinuity(t *testing.T) {
 	outbox.Write(now, []byte("missed"))
 	subscriber := must.Get(outbox.Subscribe())
 	outbox.Write(now, []byte("seen"))
-	if messages, events := takeRecords(t, subscriber); len(messages) != 1 || !slices.Equal(events, []gateway.Event{gateway.EventJoin}) {
+	if messages, events := takeRecords(t, subscriber); len(messages) != 1 || !slices.Equal(events, []driver.Event{driver.EventJoin}) {
 		t.Errorf("got %q and events %v, expected one message and a join", messages, events)
 	}
 }
@@ -157,13 +157,13 @@ func TestJoinDependsOnTheTransmissionAndNotOnTime(t *testing.T) {
 	now := monotime.Now()
 	for name, test := range map[string]struct {
 		prepare  func(*Outbox)
-		expected []gateway.Event
+		expected []driver.Event
 	}{
 		"new stream":               {func(*Outbox) {}, nil},
-		"paused sender":            {func(o *Outbox) { o.Write(now, []byte("missed")) }, []gateway.Event{gateway.EventJoin}},
-		"gateway joined":           {func(o *Outbox) { o.Notify(now, gateway.EventJoin) }, []gateway.Event{gateway.EventJoin}},
-		"gateway joined when idle": {func(o *Outbox) { o.Notify(now, gateway.EventJoin); o.StartTransmission() }, nil},
-		"sender finished":          {func(o *Outbox) { o.Write(now, []byte("old")); o.Notify(now, gateway.EventEnd) }, nil},
+		"paused sender":            {func(o *Outbox) { o.Write(now, []byte("missed")) }, []driver.Event{driver.EventJoin}},
+		"gateway joined":           {func(o *Outbox) { o.Notify(now, driver.EventJoin) }, []driver.Event{driver.EventJoin}},
+		"gateway joined when idle": {func(o *Outbox) { o.Notify(now, driver.EventJoin); o.StartTransmission() }, nil},
+		"sender finished":          {func(o *Outbox) { o.Write(now, []byte("old")); o.Notify(now, driver.EventEnd) }, nil},
 	} {
 		outbox := new(NewOutbox(gatewaytest.NewStreamInfo()))
 		test.prepare(outbox)
@@ -194,7 +194,7 @@ func TestOutboxThatOpensInMidStreamReportsAJoin(t *testing.T) {
 	outbox := new(NewOutbox(stream))
 	subscriber := must.Get(outbox.Subscribe())
 	outbox.Write(monotime.Now(), []byte("seen"))
-	if _, events := takeRecords(t, subscriber); !slices.Equal(events, []gateway.Event{gateway.EventJoin}) {
+	if _, events := takeRecords(t, subscriber); !slices.Equal(events, []driver.Event{driver.EventJoin}) {
 		t.Errorf("the events are %v, expected one join", events)
 	}
 }

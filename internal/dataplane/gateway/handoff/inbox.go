@@ -13,7 +13,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/native"
@@ -60,7 +60,7 @@ type inboxRecord struct {
 	sender  *Sender
 }
 
-// Inbox is a gateway.Input that takes the messages of one Sender at a time.
+// Inbox is a driver.Input that takes the messages of one Sender at a time.
 type Inbox struct {
 	policy Policy
 	// taken belongs to the event loop.
@@ -75,7 +75,7 @@ type Inbox struct {
 	sender        *Sender
 	isClosed      bool
 	rejectedCount uint64
-	poller        gateway.Poller // nil until SetPoller
+	poller        driver.Poller // nil until SetPoller
 }
 
 // NewInbox returns an Inbox without a sender.
@@ -88,8 +88,8 @@ func NewInbox(policy Policy) *Inbox {
 // SetWindow sets how many bytes a sender may queue before Push blocks.
 func (i *Inbox) SetWindow(size int) { i.window.Store(uint64(size)) }
 
-// SetPoller implements gateway.AsyncInput.
-func (i *Inbox) SetPoller(poller gateway.Poller) error {
+// SetPoller implements driver.AsyncInput.
+func (i *Inbox) SetPoller(poller driver.Poller) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.poller = poller
@@ -138,8 +138,8 @@ func (i *Inbox) attemptClaim(address string, deadline monotime.Time) (sender *Se
 	return sender, err
 }
 
-// Poll implements gateway.Input.
-func (i *Inbox) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+// Poll implements driver.Input.
+func (i *Inbox) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	if retryAt := i.offerTaken(now, ingress); i.taken.Len() > 0 {
 		return retryAt
 	}
@@ -163,7 +163,7 @@ func (i *Inbox) takePending(now monotime.Time) {
 	i.sender.grantCredit()
 }
 
-func (i *Inbox) offerTaken(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *Inbox) offerTaken(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	for cost := uint64(0); i.taken.Len() > 0; i.taken.Pop() {
 		if cost >= maxPollCost {
 			return now
@@ -210,7 +210,7 @@ func (i *Inbox) CountQueued() (messageCount uint64) {
 	return messageCount
 }
 
-// FillStatus implements gateway.Input.
+// FillStatus implements driver.Input.
 func (i *Inbox) FillStatus(status *api.InputStatus) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -220,7 +220,7 @@ func (i *Inbox) FillStatus(status *api.InputStatus) {
 	}
 }
 
-// Close implements gateway.Input.
+// Close implements driver.Input.
 func (i *Inbox) Close() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

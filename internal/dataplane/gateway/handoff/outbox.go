@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/streampos"
@@ -27,19 +27,19 @@ const (
 // Batch holds what a Subscriber has not yet handled. An empty message stands for its event.
 type Batch = messagequeue.Queue[Record]
 
-// Record describes one element of a Batch. Position is that of gateway.StreamInfo.
+// Record describes one element of a Batch. Position is that of driver.StreamInfo.
 type Record struct {
-	Event    gateway.Event
+	Event    driver.Event
 	Position streampos.Position
 	// WrittenAt is the time of the call of Write or Notify.
 	WrittenAt monotime.Time
 }
 
-// Outbox is a gateway.Output that copies messages to its Subscribers. Each has its
+// Outbox is a driver.Output that copies messages to its Subscribers. Each has its
 // own bounded queue, so a slow one affects no other.
 type Outbox struct {
 	// stream, needsFlush and isMidTransmission belong to the event loop.
-	stream     *gateway.StreamInfo
+	stream     *driver.StreamInfo
 	needsFlush bool
 	// isMidTransmission is set unless the next message is known to be the first of its sender.
 	isMidTransmission bool
@@ -66,7 +66,7 @@ type Subscriber struct {
 }
 
 // NewOutbox returns an Outbox without subscribers, to be embedded in an output.
-func NewOutbox(stream *gateway.StreamInfo) Outbox {
+func NewOutbox(stream *driver.StreamInfo) Outbox {
 	return Outbox{stream: stream, isMidTransmission: stream.Position != nil && stream.Position.GetSequence() > 0}
 }
 
@@ -86,7 +86,7 @@ func (o *Outbox) Subscribe() (*Subscriber, error) {
 	return subscriber, nil
 }
 
-// Write implements gateway.Output.
+// Write implements driver.Output.
 func (o *Outbox) Write(now monotime.Time, message []byte) {
 	if o.hasSubscribers.Load() {
 		o.publish(now, 0, message)
@@ -94,16 +94,16 @@ func (o *Outbox) Write(now monotime.Time, message []byte) {
 	o.isMidTransmission = true
 }
 
-// Notify implements gateway.Output.
-func (o *Outbox) Notify(now monotime.Time, event gateway.Event) {
+// Notify implements driver.Output.
+func (o *Outbox) Notify(now monotime.Time, event driver.Event) {
 	o.publish(now, event, nil)
-	o.isMidTransmission = event != gateway.EventEnd && event != gateway.EventSenderAbort
+	o.isMidTransmission = event != driver.EventEnd && event != driver.EventSenderAbort
 }
 
-// StartTransmission implements gateway.TransmissionOutput.
+// StartTransmission implements driver.TransmissionOutput.
 func (o *Outbox) StartTransmission() { o.isMidTransmission = false }
 
-func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte) {
+func (o *Outbox) publish(now monotime.Time, event driver.Event, message []byte) {
 	o.needsFlush = true
 	record := Record{Event: event, WrittenAt: now}
 	if o.stream.Position != nil {
@@ -116,8 +116,8 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, subscriber := range o.subscribers {
-		if !subscriber.hasStarted && o.isMidTransmission && event != gateway.EventJoin {
-			subscriber.pending.Push(Record{Event: gateway.EventJoin}, nil)
+		if !subscriber.hasStarted && o.isMidTransmission && event != driver.EventJoin {
+			subscriber.pending.Push(Record{Event: driver.EventJoin}, nil)
 		}
 		subscriber.hasStarted = true
 		if subscriber.pending.Size() < maxSize {
@@ -129,12 +129,12 @@ func (o *Outbox) publish(now monotime.Time, event gateway.Event, message []byte)
 		o.dropCount++
 		if !subscriber.hasOverflowed {
 			subscriber.hasOverflowed = true
-			subscriber.pending.Push(Record{Event: gateway.EventOverflow}, nil)
+			subscriber.pending.Push(Record{Event: driver.EventOverflow}, nil)
 		}
 	}
 }
 
-// Flush implements gateway.Output.
+// Flush implements driver.Output.
 func (o *Outbox) Flush(monotime.Time) {
 	if o.needsFlush {
 		o.needsFlush = false
@@ -150,14 +150,14 @@ func (o *Outbox) wakeSubscribers() {
 	}
 }
 
-// FillStatus implements gateway.Output.
+// FillStatus implements driver.Output.
 func (o *Outbox) FillStatus(status *api.OutputStatus) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	status.ConnectionCount, status.DropCount = len(o.subscribers), o.dropCount
 }
 
-// Close implements gateway.Output. Subscribers still get what is queued.
+// Close implements driver.Output. Subscribers still get what is queued.
 func (o *Outbox) Close() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

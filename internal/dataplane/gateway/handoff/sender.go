@@ -3,7 +3,7 @@ package handoff
 import (
 	"context"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/native"
 )
@@ -24,7 +24,7 @@ type Sender struct {
 	hasStarted, hasEnded bool
 
 	// The inbox's mutex guards the remaining fields.
-	activity gateway.SenderActivity
+	activity driver.SenderActivity
 	// The sender may push while the total cost of its messages is below creditLimit.
 	totalCost, creditLimit uint64
 	// hasLoss is set from ReportLoss to the next Push.
@@ -115,14 +115,14 @@ func (s *Sender) Release() {
 	}
 }
 
-func (s *Sender) startTransmission(ingress gateway.Ingress) {
+func (s *Sender) startTransmission(ingress driver.Ingress) {
 	if !s.hasStarted {
 		s.hasStarted = true
 		ingress.StartTransmission()
 	}
 }
 
-func (s *Sender) endTransmission(ingress gateway.Ingress) {
+func (s *Sender) endTransmission(ingress driver.Ingress) {
 	if s.startTransmission(ingress); !s.hasEnded {
 		s.hasEnded = true
 		ingress.EndTransmission(true)

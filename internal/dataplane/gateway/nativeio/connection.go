@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/native"
@@ -28,14 +28,14 @@ const (
 
 var errClientClosed = errors.New("the client closed the connection")
 
-var discontinuityReasons = map[gateway.Event]api.DiscontinuityReason{
-	gateway.EventLoss:          api.DiscontinuityLoss,
-	gateway.EventSourceRestart: api.DiscontinuitySourceRestart,
-	gateway.EventSourceSwitch:  api.DiscontinuitySourceSwitch,
-	gateway.EventSenderAbort:   api.DiscontinuitySenderAbort,
-	gateway.EventInputLoss:     api.DiscontinuityInputLoss,
-	gateway.EventJoin:          api.DiscontinuityJoin,
-	gateway.EventOverflow:      api.DiscontinuitySlowReceiver,
+var discontinuityReasons = map[driver.Event]api.DiscontinuityReason{
+	driver.EventLoss:          api.DiscontinuityLoss,
+	driver.EventSourceRestart: api.DiscontinuitySourceRestart,
+	driver.EventSourceSwitch:  api.DiscontinuitySourceSwitch,
+	driver.EventSenderAbort:   api.DiscontinuitySenderAbort,
+	driver.EventInputLoss:     api.DiscontinuityInputLoss,
+	driver.EventJoin:          api.DiscontinuityJoin,
+	driver.EventOverflow:      api.DiscontinuitySlowReceiver,
 }
 
 // connection is an HTTP connection after its upgrade. It ends with ctx.
@@ -158,7 +158,7 @@ func (c *connection) writeRecord(record handoff.Record, message []byte) error {
 	switch {
 	case len(message) > 0:
 		return c.writer.WriteFrame(native.FrameMessage, message)
-	case record.Event == gateway.EventEnd:
+	case record.Event == driver.EventEnd:
 		return c.writer.WriteFrame(native.FrameEnd, nil)
 	default:
 		return c.writer.WriteFrame(native.FrameDiscontinuity, []byte(discontinuityReasons[record.Event]))

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -28,7 +28,7 @@ type endpointKey struct {
 	direction api.Direction
 }
 
-// Driver implements gateway.Driver, and the http.Handler for native.Path.
+// Driver implements driver.Driver, and the http.Handler for native.Path.
 type Driver struct {
 	credentials *pki.Credentials
 	logger      *slog.Logger
@@ -41,16 +41,16 @@ func NewDriver(credentials *pki.Credentials, logger *slog.Logger) *Driver {
 	return &Driver{credentials: credentials, logger: logger}
 }
 
-// OpenInput implements gateway.Driver.
-func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, _ endpoint.Endpoint) (gateway.Input, error) {
+// OpenInput implements driver.Driver.
+func (d *Driver) OpenInput(_ monotime.Time, stream *driver.StreamInfo, _ endpoint.Endpoint) (driver.Input, error) {
 	opened := &input{Inbox: handoff.NewInbox(handoff.Backpressure), stream: stream, driver: d, key: endpointKey{stream.ID, api.DirectionSend}}
 	opened.updateWindow()
 	d.endpoints.Store(opened.key, opened)
 	return opened, nil
 }
 
-// OpenOutput implements gateway.Driver.
-func (d *Driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, _ endpoint.Endpoint) (gateway.Output, error) {
+// OpenOutput implements driver.Driver.
+func (d *Driver) OpenOutput(_ monotime.Time, stream *driver.StreamInfo, _ endpoint.Endpoint) (driver.Output, error) {
 	opened := &output{Outbox: handoff.NewOutbox(stream), driver: d, key: endpointKey{stream.ID, api.DirectionReceive}}
 	d.endpoints.Store(opened.key, opened)
 	return opened, nil
@@ -58,12 +58,12 @@ func (d *Driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, _ endpo
 
 type input struct {
 	*handoff.Inbox
-	stream *gateway.StreamInfo
+	stream *driver.StreamInfo
 	driver *Driver
 	key    endpointKey
 }
 
-func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *input) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	i.updateWindow()
 	return i.Inbox.Poll(now, ingress)
 }

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
@@ -32,13 +32,13 @@ type Resolver struct {
 	results sync.Map // host to result
 }
 
-// Resolve returns the socket address of an endpoint, or gateway.ErrPending while
+// Resolve returns the socket address of an endpoint, or driver.ErrPending while
 // a lookup runs. The IP address is invalid for the empty host.
 func (r *Resolver) Resolve(address endpoint.Endpoint) (netip.AddrPort, error) {
 	if address.IP.IsValid() || address.Host == "" {
 		return netip.AddrPortFrom(address.IP, address.Port), nil
 	}
-	stored, isStarted := r.results.LoadOrStore(address.Host, result{err: gateway.ErrPending})
+	stored, isStarted := r.results.LoadOrStore(address.Host, result{err: driver.ErrPending})
 	if !isStarted {
 		go r.lookUpHost(address.Host)
 	}

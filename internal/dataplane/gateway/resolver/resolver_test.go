@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
 
@@ -20,7 +20,7 @@ func TestResolveRunsInBackgroundAndForgetsResults(t *testing.T) {
 			resolver.LookupNetIP = func(context.Context, string, string) ([]netip.Addr, error) {
 				return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("::ffff:192.0.2.1")}, lookupErr
 			}
-			if _, err := resolver.Resolve(address); !errors.Is(err, gateway.ErrPending) {
+			if _, err := resolver.Resolve(address); !errors.Is(err, driver.ErrPending) {
 				t.Fatalf("got error %v, expected ErrPending", err)
 			}
 			synctest.Wait()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/datarhei/gosrt/packet"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 )
 
@@ -77,7 +77,7 @@ func (c *connection) monitor(check func(*proxy.Statistics) error) {
 		case err != nil:
 			c.close(err)
 		case !c.isDrained(&statistics) && silence < getReceiveLatency(&statistics)+drainTimeout:
-		case statistics.Instantaneous.PktRecvBuf > 0 && silence < getReceiveLatency(&statistics)+gateway.MaxPeerLatency:
+		case statistics.Instantaneous.PktRecvBuf > 0 && silence < getReceiveLatency(&statistics)+driver.MaxPeerLatency:
 			// gosrt adds a delay of the first packet to the latency, unless the proxy could measure it.
 		case c.socket.IsPeerKeyMissing():
 			c.close(errors.New("the announcement of the peer's new key did not arrive: raise its kmpreannounce"))

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -55,12 +55,12 @@ func TestClosedOutputDeliversItsLastMessageWhenItsPortIsReused(t *testing.T) {
 			first, decoder := f.openOutput("mode=listener&latency=1000"), f.openInput("mode=caller")
 			f.waitForConnections(first, 1).WriteMessages("last")
 			first.Close()
-			var next gateway.Output
+			var next driver.Output
 			var err error
 			address := gatewaytest.ParseEndpoint(t, "srt://"+f.address+"?mode=listener&latency="+nextLatency, endpoint.Output)
 			gatewaytest.WaitUntil(t, "the next output is not pending", func() bool {
 				next, err = f.driver.OpenOutput(monotime.Now(), gatewaytest.NewStreamInfo(), address)
-				return !errors.Is(err, gateway.ErrPending)
+				return !errors.Is(err, driver.ErrPending)
 			})
 			if err != nil {
 				t.Fatal(err)

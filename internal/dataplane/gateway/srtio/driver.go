@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/resolver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
@@ -18,7 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// Driver implements gateway.Driver.
+// Driver implements driver.Driver.
 type Driver struct {
 	logger    *slog.Logger
 	resolver  resolver.Resolver
@@ -32,8 +32,8 @@ func NewDriver(logger *slog.Logger) *Driver {
 	return &Driver{logger: logger, listeners: map[netip.AddrPort]*listener{}}
 }
 
-// OpenInput implements gateway.Driver.
-func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+// OpenInput implements driver.Driver.
+func (d *Driver) OpenInput(_ monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	opened := &input{inbox: handoff.NewInbox(handoff.DropExcess), stream: stream}
 	opened.shareStreamInfo()
 	if err := d.startService(&opened.service, stream, address, opened.servePeer); err != nil {
@@ -42,8 +42,8 @@ func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address 
 	return opened, nil
 }
 
-// OpenOutput implements gateway.Driver.
-func (d *Driver) OpenOutput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+// OpenOutput implements driver.Driver.
+func (d *Driver) OpenOutput(_ monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	opened := &output{Outbox: handoff.NewOutbox(stream), isCaller: !address.IsListener()}
 	if err := d.startService(&opened.service, stream, address, opened.servePeer); err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (d *Driver) Close() {
 	}
 }
 
-func (d *Driver) startService(s *service, stream *gateway.StreamInfo, address endpoint.Endpoint, servePeer peerHandler) (err error) {
+func (d *Driver) startService(s *service, stream *driver.StreamInfo, address endpoint.Endpoint, servePeer peerHandler) (err error) {
 	s.address, s.servePeer, s.sockets = address, servePeer, &d.sockets
 	s.logger = d.logger.With("stream", stream.ID, "url", address.String())
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -8,26 +8,26 @@ import (
 	"github.com/datarhei/gosrt/packet"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/handoff"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 // A sender may fill the receive buffer to minBufferLimit plus bufferLimitFactor
-// times what the policer admits within the latency. A peer cannot raise that latency above gateway.MaxPeerLatency.
+// times what the policer admits within the latency. A peer cannot raise that latency above driver.MaxPeerLatency.
 const (
 	minBufferLimit    = 4 << 20
 	bufferLimitFactor = 4
 )
 
-// input implements gateway.AsyncInput and gateway.BufferingInput.
+// input implements driver.AsyncInput and driver.BufferingInput.
 type input struct {
 	service service
 	inbox   *handoff.Inbox
-	stream  *gateway.StreamInfo
+	stream  *driver.StreamInfo
 	// sharedStream is a copy of stream for other goroutines.
-	sharedStream atomic.Pointer[gateway.StreamInfo]
+	sharedStream atomic.Pointer[driver.StreamInfo]
 	lostCount    atomic.Uint64
 	// current is nil without a sender.
 	current atomic.Pointer[connection]
@@ -40,12 +40,12 @@ type input struct {
 func (i *input) shareStreamInfo() {
 	if shared := i.sharedStream.Load(); shared == nil || *shared != *i.stream {
 		i.sharedStream.Store(new(*i.stream))
-		i.inbox.SetWindow(minBufferLimit + i.stream.ComputeQueueLimit(gateway.MaxInputStallTime))
+		i.inbox.SetWindow(minBufferLimit + i.stream.ComputeQueueLimit(driver.MaxInputStallTime))
 	}
 }
 
 func (i *input) computeBufferLimit(latency time.Duration) int {
-	latency = min(latency, max(gateway.MaxPeerLatency, i.service.address.SRT.ReceiveLatency))
+	latency = min(latency, max(driver.MaxPeerLatency, i.service.address.SRT.ReceiveLatency))
 	return minBufferLimit + bufferLimitFactor*i.sharedStream.Load().ComputeQueueLimit(latency)
 }
 
@@ -102,9 +102,9 @@ func (i *input) receiveMessages(connected *connection, sender *handoff.Sender) e
 	return cause
 }
 
-func (i *input) SetPoller(poller gateway.Poller) error { return i.inbox.SetPoller(poller) }
+func (i *input) SetPoller(poller driver.Poller) error { return i.inbox.SetPoller(poller) }
 
-func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *input) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	i.shareStreamInfo()
 	return i.inbox.Poll(now, ingress)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/datarhei/gosrt/packet"
 
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/srtio/proxy"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -141,12 +141,12 @@ func (l *listener) reportRejection(rejection proxy.Rejection) {
 	}
 }
 
-// addService returns gateway.ErrPending if added needs another socket, and this one only delivers the last messages of closed outputs.
+// addService returns driver.ErrPending if added needs another socket, and this one only delivers the last messages of closed outputs.
 func (l *listener) addService(added *service) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.services) == 0 && (l.ctx.Err() != nil || !added.address.CanShareSocket(l.address)) {
-		return gateway.ErrPending
+		return driver.ErrPending
 	}
 	for _, other := range l.services {
 		if !added.address.CanShareListener(other.address) {

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/resolver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
@@ -22,7 +22,7 @@ const (
 	reopenInterval = 500 * time.Millisecond
 )
 
-// Driver implements gateway.Driver. All its inputs share one read buffer.
+// Driver implements driver.Driver. All its inputs share one read buffer.
 type Driver struct {
 	reader   *udpbatch.Reader
 	resolver resolver.Resolver
@@ -34,8 +34,8 @@ func NewDriver() *Driver {
 	return &Driver{reader: udpbatch.NewReader()}
 }
 
-// OpenInput implements gateway.Driver.
-func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Input, error) {
+// OpenInput implements driver.Driver.
+func (d *Driver) OpenInput(_ monotime.Time, stream *driver.StreamInfo, address endpoint.Endpoint) (driver.Input, error) {
 	local, err := d.resolver.Resolve(address)
 	if err != nil {
 		return nil, err
@@ -48,8 +48,8 @@ func (d *Driver) OpenInput(_ monotime.Time, stream *gateway.StreamInfo, address 
 	return opened, nil
 }
 
-// OpenOutput implements gateway.Driver.
-func (d *Driver) OpenOutput(_ monotime.Time, _ *gateway.StreamInfo, address endpoint.Endpoint) (gateway.Output, error) {
+// OpenOutput implements driver.Driver.
+func (d *Driver) OpenOutput(_ monotime.Time, _ *driver.StreamInfo, address endpoint.Endpoint) (driver.Output, error) {
 	destination, err := d.resolver.Resolve(address)
 	if err != nil {
 		return nil, err

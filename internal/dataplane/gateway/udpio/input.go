@@ -4,7 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/udpsocket"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
@@ -14,16 +14,16 @@ import (
 // maxPollDatagramCount bounds the time that a flood on one input takes from the event loop.
 const maxPollDatagramCount = 1024
 
-// input implements gateway.AsyncInput and gateway.AdoptingInput.
+// input implements driver.AsyncInput and driver.AdoptingInput.
 type input struct {
 	reader              *udpbatch.Reader
 	socket              *udpbatch.Socket
-	stream              *gateway.StreamInfo
+	stream              *driver.StreamInfo
 	address             endpoint.Endpoint
 	requestedBufferSize int
 	sizes               datagramSizeMeter
 	selector            senderSelector
-	poller              gateway.Poller // nil until SetPoller
+	poller              driver.Poller // nil until SetPoller
 
 	local netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
@@ -75,7 +75,7 @@ func (i *input) bindInterface() (index int, err error) {
 	return index, i.watcher.addBinding(i.binding)
 }
 
-func (i *input) SetPoller(poller gateway.Poller) error {
+func (i *input) SetPoller(poller driver.Poller) error {
 	i.poller = poller
 	return udpsocket.NameHostLimit(poller.AddSocket(i.socket.Descriptor()))
 }
@@ -109,7 +109,7 @@ func (i *input) reopenIfStale(now monotime.Time) monotime.Time {
 	return i.nextCheckAt
 }
 
-func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (i *input) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	defer i.growBuffer()
 	i.selector.maxHeldSize = max(i.address.BufferSize, i.computePayloadLimit())
 	for datagramCount := 0; datagramCount < maxPollDatagramCount; {
@@ -125,7 +125,7 @@ func (i *input) Poll(now monotime.Time, ingress gateway.Ingress) monotime.Time {
 	return now
 }
 
-func (i *input) receive(message *udpbatch.Message, ingress gateway.Ingress) (datagramCount int) {
+func (i *input) receive(message *udpbatch.Message, ingress driver.Ingress) (datagramCount int) {
 	if message.FollowsDrop {
 		ingress.ReportLoss()
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 )
 
 const (
@@ -35,12 +35,12 @@ func (m *datagramSizeMeter) recordDatagram(size int) {
 
 // computePayloadLimit returns the payload bytes that the input must hold during a stall.
 func (i *input) computePayloadLimit() int {
-	return min(max(i.stream.ComputeBufferSize(gateway.MaxInputStallTime), minBufferSize), maxBufferSize)
+	return min(max(i.stream.ComputeBufferSize(driver.MaxInputStallTime), minBufferSize), maxBufferSize)
 }
 
-// computeBufferSize returns the SO_RCVBUF that holds the stream's burst and gateway.MaxInputStallTime.
+// computeBufferSize returns the SO_RCVBUF that holds the stream's burst and driver.MaxInputStallTime.
 func (i *input) computeBufferSize() int {
-	datagramCount := i.stream.ComputeBufferSize(gateway.MaxInputStallTime) / cmp.Or(i.sizes.meanSize, bufferBytesPerDatagram)
+	datagramCount := i.stream.ComputeBufferSize(driver.MaxInputStallTime) / cmp.Or(i.sizes.meanSize, bufferBytesPerDatagram)
 	return cmp.Or(i.address.BufferSize, min(max(datagramCount*bufferBytesPerDatagram, i.computePayloadLimit()), maxBufferSize))
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -20,11 +20,11 @@ import (
 func TestSocketBufferHoldsAStallOfDatagramsOfAnySize(t *testing.T) {
 	for size, rateBps := range map[int]int64{64: 1.5e6, 188: 4e6, 564: 8e6, 1316: 8e6} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
-			receiver, sender := gatewaytest.OpenInput(t, driver, url), gatewaytest.OpenOutput(t, driver, url)
+			opener, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+			receiver, sender := gatewaytest.OpenInput(t, opener, url), gatewaytest.OpenOutput(t, opener, url)
 			opened, _ := receiver.Input.(*input)
 			opened.stream.RateBps = rateBps
-			messages := gatewaytest.BuildMessages("m", opened.stream.ComputeBufferSize(gateway.MaxInputStallTime)/size, size)
+			messages := gatewaytest.BuildMessages("m", opened.stream.ComputeBufferSize(driver.MaxInputStallTime)/size, size)
 			sender.WriteMessages(messages[:sizeSampleCount]...)
 			receiver.ExpectMessages(messages[:sizeSampleCount]...)
 			if grantedSize := opened.socket.ReceiveBufferSize(); grantedSize < min(opened.requestedBufferSize, 4<<20) {
@@ -44,8 +44,8 @@ func TestOverflowOfAClippedBufferNamesTheLimit(t *testing.T) {
 		return
 	}
 	gatewaytest.RunIPCommands(t, "link set lo up")
-	driver, url := NewDriver(), "udp://127.0.0.1:5000"
-	receiver := gatewaytest.OpenInput(t, driver, fmt.Sprint(url, "?buffer_size=", maxBufferSize))
+	opener, url := NewDriver(), "udp://127.0.0.1:5000"
+	receiver := gatewaytest.OpenInput(t, opener, fmt.Sprint(url, "?buffer_size=", maxBufferSize))
 	opened, _ := receiver.Input.(*input)
 	opened.stream.Burst = time.Millisecond
 	status := receiver.PollStatus()
@@ -55,7 +55,7 @@ func TestOverflowOfAClippedBufferNamesTheLimit(t *testing.T) {
 	if status.Warning != "" {
 		t.Errorf("the warning is %q before any overflow", status.Warning)
 	}
-	sender := gatewaytest.OpenOutput(t, driver, url)
+	sender := gatewaytest.OpenOutput(t, opener, url)
 	for range status.SocketBufferBytes / 10000 {
 		sender.WriteMessages(strings.Repeat("x", 30000))
 	}

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/udpbatch"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
@@ -14,7 +14,7 @@ import (
 // writers holds the *udpbatch.Writer values that no output is using. A goroutine reuses the one that is in its cache.
 var writers = sync.Pool{New: func() any { return udpbatch.NewWriter() }}
 
-// output implements gateway.PooledOutput. An ICMP error appears in its status but
+// output implements driver.PooledOutput. An ICMP error appears in its status but
 // fails no send, so a decoder that is back gets the next message.
 type output struct {
 	outputStatus
@@ -87,7 +87,7 @@ func (o *output) sendOrReopen(now monotime.Time, message []byte) {
 	}
 }
 
-func (o *output) Notify(monotime.Time, gateway.Event) {}
+func (o *output) Notify(monotime.Time, driver.Event) {}
 
 func (o *output) Flush(now monotime.Time) {
 	if o.writer != nil {

@@ -3,7 +3,7 @@ package udpio
 import (
 	"net/netip"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
@@ -21,7 +21,7 @@ type origin struct {
 type senderSelector struct {
 	// latest is the origin of the latest datagram that entered the stream.
 	latest   origin
-	activity gateway.SenderActivity
+	activity driver.SenderActivity
 
 	held          messagequeue.Queue[origin]
 	heldCounts    map[netip.AddrPort]int
@@ -29,7 +29,7 @@ type senderSelector struct {
 	rejectedCount uint64
 }
 
-func (s *senderSelector) receive(from origin, datagram []byte, ingress gateway.Ingress) {
+func (s *senderSelector) receive(from origin, datagram []byte, ingress driver.Ingress) {
 	if from.sender != s.latest.sender {
 		s.hold(from, datagram)
 		s.switchIfSilent(from.arrival, ingress)
@@ -44,13 +44,13 @@ func (s *senderSelector) receive(from origin, datagram []byte, ingress gateway.I
 
 // switchIfSilent gives the stream to the first waiting sender if the current one
 // has timed out by now. It returns when to check again.
-func (s *senderSelector) switchIfSilent(now monotime.Time, ingress gateway.Ingress) monotime.Time {
+func (s *senderSelector) switchIfSilent(now monotime.Time, ingress driver.Ingress) monotime.Time {
 	for s.held.Len() > 0 {
 		if timeoutAt := s.activity.GetDeadline(); timeoutAt > now {
 			return timeoutAt
 		}
 		successor, _ := s.held.Peek()
-		s.activity = gateway.SenderActivity{}
+		s.activity = driver.SenderActivity{}
 		for s.heldCounts[successor.sender] > 0 {
 			if from, datagram := s.popHeld(); from.sender == successor.sender {
 				s.accept(from, datagram, ingress)
@@ -62,7 +62,7 @@ func (s *senderSelector) switchIfSilent(now monotime.Time, ingress gateway.Ingre
 	return monotime.Never
 }
 
-func (s *senderSelector) accept(from origin, datagram []byte, ingress gateway.Ingress) {
+func (s *senderSelector) accept(from origin, datagram []byte, ingress driver.Ingress) {
 	s.latest = from
 	s.activity.Record(from.arrival)
 	ingress.Offer(from.arrival, datagram)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
@@ -80,7 +80,7 @@ type delivery struct {
 
 // pathIngress collects what a Path delivers. The probe's sender calls only Offer.
 type pathIngress struct {
-	gateway.Ingress
+	driver.Ingress
 	path       Path
 	origin     monotime.Time
 	deliveries []delivery

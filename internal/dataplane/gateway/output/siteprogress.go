@@ -1,0 +1,177 @@
+package output
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/streampos"
+)
+
+// maxProgressSkew is how far one gateway's playout may be behind its partner's. A handover then pauses the outputs well within P3.
+const maxProgressSkew = plan.MaxGap / 2
+
+// progressMonitor compares a standby's playout with the holder's progress. It finds a gateway
+// that is alive but late, whatever the cause: its loop, its path or the backlog of an outage.
+type progressMonitor struct {
+	// playedThrough is how far the playout buffer has released the stream.
+	playedThrough streampos.Position
+	// sample was the progress at sampledAt. matchedAt is the sampledAt of the latest sample that playedThrough has reached.
+	sample               streampos.Position
+	sampledAt, matchedAt monotime.Time
+	// progress has not changed since advancedAt, and this gateway has not been the sender since then.
+	progress   streampos.Position
+	advancedAt monotime.Time
+}
+
+// compareProgress takes the messages that the playout buffer has just released.
+func (s *siteOutputs) compareProgress(now monotime.Time, released []playout.Message) {
+	m := &s.monitor
+	if s.receiver.playout.Len() == 0 {
+		m.playedThrough = s.receiver.position
+	} else if len(released) > 0 {
+		m.playedThrough = released[len(released)-1].Position
+	}
+	isMatched := s.timeline.Covers(m.playedThrough, m.sample)
+	if isMatched {
+		m.matchedAt = m.sampledAt
+	}
+	hasClaim := s.lease.HasCurrentClaim()
+	if hasClaim && (isMatched || now.Sub(m.sampledAt) > maxProgressSkew) {
+		m.sample, m.sampledAt = s.sentThrough, now
+	}
+	if s.sentThrough != m.progress || s.isSending || !hasClaim {
+		m.progress, m.advancedAt = s.sentThrough, now
+	}
+}
+
+// synchronizeLatency gives the standby the holder's latency. That follows a change gradually, whereas a new buffer starts at its end.
+func (s *siteOutputs) synchronizeLatency() {
+	buffer, claimed := &s.receiver.playout, time.Duration(s.lease.GetPartnerClaim().LatencyMs)*time.Millisecond
+	hasOwnDecoder := len(s.receiver.timedOutputs) > 0 && buffer.HasReleased()
+	isHoldersClaim := s.isHeldByPartner() && s.lease.HasCurrentClaim() && s.lease.IsAcknowledged() // a holder that has restarted claims no term
+	if claimed != 0 && (claimed-buffer.GetLatency()).Abs() > plan.HeartbeatInterval && isHoldersClaim && !hasOwnDecoder {
+		buffer.SetLatency(claimed)
+	}
+	s.lease.LatencyMs = uint16(buffer.GetLatency().Milliseconds())
+}
+
+// isBehindHolder reports whether a handover to this gateway could pause the outputs for more than maxProgressSkew.
+func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
+	return s.sentThrough.Offset != 0 && now.Sub(s.monitor.matchedAt) > maxProgressSkew
+}
+
+// isHolderStalled reports whether the partner has sent nothing for maxProgressSkew, although this gateway could have.
+// The first holder got the lease without a comparison, and may be advancing through a backlog that precedes the outputs' start.
+func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
+	isAdvancing := now.Sub(s.monitor.advancedAt) <= maxProgressSkew && s.lease.GetTerm() != 1
+	return !isAdvancing && s.queue.GetDelay(now)-s.handoverDelay > maxProgressSkew
+}
+
+// maxRepeatTime is how much of the stream a takeover may repeat.
+const maxRepeatTime = 20 * time.Millisecond
+
+// writtenBatch describes the messages that the holder has written in one step.
+type writtenBatch struct {
+	firstIngest framing.Timestamp
+	writtenAt   monotime.Time
+}
+
+// releaseMessages keeps the holder within maxRepeatTime of its last confirmed claim, even while a backlog leaves
+// faster than it came. A slow heartbeat path gets the window that a backlog needs.
+func (s *siteOutputs) releaseMessages(now monotime.Time) ([]playout.Message, monotime.Time) {
+	confirmedAt, delay := s.lease.GetConfirmation()
+	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(batch writtenBatch) bool { return batch.writtenAt <= confirmedAt })
+	return s.queue.ReleaseWhile(now, func(header playout.Header) bool {
+		if s.startsTake(now, header.Mark) {
+			return false
+		}
+		if !s.lease.HasCurrentClaim() { // no partner could take over
+			return true
+		}
+		count := len(s.unconfirmed)
+		if count > 0 && (time.Duration(int32(header.Ingest-s.unconfirmed[0].firstIngest))*time.Microsecond).Abs() >= max(maxRepeatTime, 2*delay) {
+			return false
+		}
+		if count == 0 || s.unconfirmed[count-1].writtenAt != now {
+			s.unconfirmed = append(s.unconfirmed, writtenBatch{header.Ingest, now})
+		}
+		return true
+	})
+}
+
+// unsentMessage is a message that the holder has written to its outputs, and that a QueueingOutput may still hold.
+type unsentMessage struct {
+	// previous is the progress ahead of the message.
+	previous  streampos.Position
+	writtenAt monotime.Time
+}
+
+// computeClaimedProgress leaves out the messages that would end with this process. The
+// partner then sends them again. An output that is stuck delays the claim by plan.MaxLateness at most.
+func (s *siteOutputs) computeClaimedProgress(now monotime.Time) streampos.Position {
+	unsentCount := 0
+	for _, output := range s.outputs {
+		if queueing, isQueueing := output.Handle.(driver.QueueingOutput); isQueueing && len(s.unsent) > 0 {
+			unsentCount = max(unsentCount, queueing.CountUnsent())
+		}
+	}
+	for len(s.unsent) > unsentCount || (len(s.unsent) > 0 && now.Sub(s.unsent[0].writtenAt) > plan.MaxLateness) {
+		s.unsent = s.unsent[1:]
+	}
+	if len(s.unsent) > 0 && s.isSending {
+		return s.unsent[0].previous
+	}
+	return s.sentThrough
+}
+
+// hasQueueingOutput reports whether the claimed progress trails the writes. A takeover repeats that much
+// more, so the holder makes up for it: it pauses at the first late echo, and not when the contact ends.
+func (s *siteOutputs) hasQueueingOutput() bool {
+	for _, output := range s.outputs {
+		if _, isQueueing := output.Handle.(driver.QueueingOutput); isQueueing {
+			return true
+		}
+	}
+	return false
+}
+
+// recordProgress takes the messages that the holder is about to write.
+func (s *siteOutputs) recordProgress(now monotime.Time, messages []playout.Message) {
+	isQueueing := s.hasQueueingOutput()
+	for _, message := range messages {
+		if isQueueing {
+			s.unsent = append(s.unsent, unsentMessage{previous: s.sentThrough, writtenAt: now})
+		}
+		s.sentThrough = message.Position
+	}
+	// This lets a partner that joined an idle stream see that it lacks nothing, and one that joined earlier discard its lead.
+	if s.recordIdlePosition(s.receiver.position); s.timeline.Covers(s.idleThrough, s.sentThrough) {
+		s.sentThrough = s.idleThrough
+	}
+}
+
+// inheritProgress starts the progress of a gateway that was sending without a lease just ahead of its playout buffer.
+// A partner would otherwise assume that the stream has yet to start, and that it lacks nothing.
+func (s *siteOutputs) inheritProgress() {
+	if first, _ := s.receiver.playout.FindFirstMessage(0); first.Epoch != 0 {
+		s.timeline.Add(first)
+		s.sentThrough = streampos.Position{Epoch: first.Epoch, Offset: first.Offset - 1}
+	}
+}
+
+// isPartnerUnawareOfProgress reports whether the partner has claimed its rank before it got any claim of the holder.
+func (s *siteOutputs) isPartnerUnawareOfProgress() bool {
+	return s.sentThrough.Epoch != 0 && s.lease.HasCurrentClaim() && s.lease.GetPartnerClaim().Term == 0
+}
+
+// recordIdlePosition takes a position that precedes every message which is yet to enter the playout buffer.
+func (s *siteOutputs) recordIdlePosition(position streampos.Position) {
+	if s.receiver.playout.Len()+s.queue.Len() == 0 {
+		s.idleThrough = position
+	}
+}
