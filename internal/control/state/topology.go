@@ -32,7 +32,9 @@ func (s *State) applyTopology(command *Command) error {
 			return topologyConflict{fmt.Errorf("stream %s: %w", stream.ID, err)}
 		}
 		s.streams[offset].suspendRelabeledReceivers(s.graph, graph)
-		s.streams[offset].updateScheduleProgress(stream, s.metadata.Applied)
+		if !slices.Equal(s.streams[offset].SuspendedReceivers, stream.SuspendedReceivers) {
+			s.streams[offset].updateScheduleProgress(stream, s.metadata.Applied)
+		}
 	}
 	s.metadata.ControlShare = command.ControlShare
 	if err := s.moveLedger(graph); err != nil {
