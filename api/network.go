@@ -144,25 +144,3 @@ type TopologyDiff struct {
 	RemovedLinks []string `json:"removed_links,omitempty"`
 	ChangedLinks []string `json:"changed_links,omitempty"`
 }
-
-// WhatIf predicts the effect of one failure on the admitted streams.
-type WhatIf struct {
-	// Failure is the id of a node, a link or a risk group.
-	Failure string `json:"failure"`
-	// DetouredStreams would switch to reserved detours and keep every receiver.
-	DetouredStreams []string `json:"detoured_streams"`
-	// InterruptedStreams list the failure in exposed_failures.
-	InterruptedStreams []string `json:"interrupted_streams"`
-	// Arcs would carry detours.
-	Arcs []WhatIfArc `json:"arcs"`
-}
-
-// WhatIfArc is the reserved load of one direction of a link under a failure.
-type WhatIfArc struct {
-	Link        string `json:"link"`
-	From        string `json:"from"`
-	To          string `json:"to"`
-	CapacityBps int64  `json:"capacity_bps"`
-	PrimaryBps  int64  `json:"primary_bps"`
-	DetourBps   int64  `json:"detour_bps"`
-}

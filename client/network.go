@@ -92,7 +92,7 @@ func (c *Client) ApplyTopology(ctx context.Context, topology api.Topology) (api.
 	return callJSON[api.TopologyDiff](ctx, c, request{route: api.RouteApplyTopology, body: topology})
 }
 
-// GetWhatIf predicts the effect of the failure of a node, a link or a risk group.
+// GetWhatIf predicts the effect of the failure of a node, a link or a risk group, or of several whose ids commas separate.
 func (c *Client) GetWhatIf(ctx context.Context, failure string) (api.WhatIf, error) {
 	return callJSON[api.WhatIf](ctx, c, request{route: api.RouteGetWhatIf, id: failure})
 }

@@ -228,6 +228,11 @@ func checkWhatIf(f fixture) {
 		}
 	}
 	f.saveScreenshot("what-if")
+	f.setFragment("failure=r1,east")
+	f.waitForText("#details", "Receivers that would stay dark", "via-duct east", "Receivers that the managers would restore")
+	if actual := evaluateScript[[]string](f.browser, listMapElements, "node.simulated"); !slices.Equal(actual, []string{"east", "r1"}) {
+		f.test.Errorf("the map's failed nodes are %v, expected east and r1", actual)
+	}
 }
 
 func checkLongIDAndMarkup(f fixture) {

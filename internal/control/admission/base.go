@@ -78,6 +78,9 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 			generations = append(generations, bypass)
 		}
 	}
+	if generations, refused = in.reconnectRequested(generations); refused != nil {
+		return nil, refused
+	}
 	return generations, in.checkHigherRate(stream, generations)
 }
 

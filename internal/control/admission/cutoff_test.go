@@ -53,7 +53,7 @@ func TestGroupDrainKeepsAReceivingGateway(t *testing.T) {
 			c.createActiveStream("news", spec)
 			c.down = test.down
 			c.runFor(5 * time.Second)
-			expectIDs(t, "interrupted streams", must.Get(admission.PredictFailure(c.State, "A")).InterruptedStreams, test.blockedIDs...)
+			expectIDs(t, "interrupted streams", must.Get(admission.PredictFailures(c.newInput(), "A")).InterruptedStreams, test.blockedIDs...)
 			c.expectDrainResult(admission.Drain{Target: "room"}, test.blockedIDs...)
 			if len(c.BuildTable("A").Streams) != 1 || c.usesTarget(c.FindStream("news").Newest(), "b") {
 				t.Errorf("the plan is %+v, expected one with gateway A and without relay b", c.getStream("news").Plan)

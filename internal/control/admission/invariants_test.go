@@ -172,5 +172,5 @@ func (c *cluster) readEveryView() {
 	for node := range topology.NodeIndex(graph.NodeCount()) {
 		c.BuildTable(graph.NodeID(node))
 	}
-	must.Get(json.Marshal(append(documents, must.Get(admission.PredictFailure(c.SelectInstant(c.now), "a")))))
+	must.Get(json.Marshal(append(documents, must.Get(admission.PredictFailures(c.newInput(), "a")))))
 }

@@ -214,7 +214,7 @@ func TestTokenLifecycle(t *testing.T) {
 
 func TestPredictFailure(t *testing.T) {
 	c := newTransitCluster(t)
-	prediction, err := admission.PredictFailure(c.State, c.getPrimaryTransit("s"))
+	prediction, err := admission.PredictFailures(c.newInput(), c.getPrimaryTransit("s"))
 	if err != nil || len(prediction.Arcs) == 0 || prediction.Arcs[0].DetourBps != 9_400_000 {
 		t.Fatalf("prediction is %+v with error %v", prediction, err)
 	}
@@ -223,7 +223,7 @@ func TestPredictFailure(t *testing.T) {
 
 	c.down = []string{"e1"}
 	c.runFor(time.Second)
-	prediction, _ = admission.PredictFailure(c.State, "e2")
+	prediction, _ = admission.PredictFailures(c.newInput(), "e2")
 	expectIDs(t, "interrupted streams", prediction.InterruptedStreams, "s")
 }
 

@@ -23,11 +23,7 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 		if !isRefusal || refusal.Reason != planner.ReasonCapacity {
 			return found, planCount > 0, err
 		}
-		others := reserved
-		if !request.IsHeldReleased {
-			others = replaceReservations(reserved, request.Held, nil)
-		}
-		if partial, fits := removeOverbookedDetours(others, refusal.Plan, request); fits {
+		if partial, fits := removeOverbookedDetours(releaseHeld(reserved, request), refusal.Plan, request); fits {
 			return partial, true, nil
 		}
 		firstErr, request.Receivers = cmp.Or(firstErr, err), subtractIDs(request.Receivers, refusal.Receivers)

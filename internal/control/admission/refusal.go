@@ -34,6 +34,9 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	if releasing := listReleasingStreams(in.State, refusal.Shortfalls); len(releasing) > 0 && in.retryCount == 0 {
 		return Decision{Retry: in.newRetry(request, nil), Await: releasing}, nil
 	}
+	if decision, isCutOff, err := in.preemptOrRefuseCutOff(request, refused); isCutOff {
+		return decision, err
+	}
 	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
 		if cleared, moves := in.findMoves(refused, refusal, !IsPlanningRequest(request)); cleared != nil {
 			decision, err := moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)

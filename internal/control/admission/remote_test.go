@@ -73,7 +73,7 @@ func TestRemoteBackupSourceSurvivesChanges(t *testing.T) {
 		if actual := restored.BuildTable(id).Streams[0]; !reflect.DeepEqual(actual, entry) {
 			t.Errorf("the restored entry of %s is %+v, expected %+v", id, actual, entry)
 		}
-		expectIDs(t, "the streams that survive "+id, must.Get(admission.PredictFailure(c.State, id)).DetouredStreams, "news")
+		expectIDs(t, "the streams that survive "+id, must.Get(admission.PredictFailures(c.newInput(), id)).DetouredStreams, "news")
 	}
 
 	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{BackupSource: new("")}})

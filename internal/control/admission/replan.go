@@ -18,7 +18,7 @@ import (
 // on delay, or with less exposure. It runs the planner, and changes nothing if there is no better one.
 type ReplanStream struct {
 	ID string
-	// IsCutOff tells that a receiver had no path when the request became due. Such a request precedes all others.
+	// IsCutOff tells that a receiver had no path when the request became due. Such a request precedes all others, and plans a reconnection.
 	IsCutOff bool
 	// isRetry is set if the same relays and links were unavailable at the last attempt.
 	isRetry bool
@@ -32,6 +32,12 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	in = in.selectAllTime()
 	in.State = in.Health.avoidBypassedLinks(in.State)
 	in = in.selectStream(stream)
+	if r.IsCutOff {
+		// Protection waits for a later attempt, so that the other streams' reconnections get capacity first.
+		if decision := in.reconnectReceivers(r); decision.Command != nil || !r.isRetry || in.retryCount > 0 {
+			return decision, nil
+		}
+	}
 	moved, refused := in.planMove(stream)
 	if refused != nil && (stream.ReplanRefusal == "" || awaitsStableLink(stream)) {
 		in.Options.DisableRateSearch = true
@@ -114,7 +120,7 @@ func (r ReplanStream) addAvailableBypass(in Input, stream *state.Stream, generat
 	base, replaced := stream.Base(), stream.Base()
 	if len(generations) > 0 {
 		base, replaced = generations[0], generations[0]
-	} else if r.isRetry {
+	} else if r.isRetry && !isReconnection(stream.Newest()) {
 		replaced = stream.Newest()
 	}
 	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {

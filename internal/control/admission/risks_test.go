@@ -30,7 +30,7 @@ func TestCutDuctIsPredictedAndReprotected(t *testing.T) {
 	c, spec := newCluster(t, topologytest.BuildTopology(t, ductLinks)), newSpec(10, "S", "R")
 	spec.MaxDelayMs = new(5.0)
 	c.createActiveStream("match", spec)
-	prediction := must.Get(admission.PredictFailure(c.State, "duct"))
+	prediction := must.Get(admission.PredictFailures(c.newInput(), "duct"))
 	carriesDetour := func(arc api.WhatIfArc) bool {
 		return (arc.Link == "north" || arc.Link == "south") && arc.DetourBps == c.getStream("match").ReservedBps
 	}
@@ -82,7 +82,7 @@ func TestRiskGroupThatIsDeclaredOnAirMovesTheStreams(t *testing.T) {
 		t.Fatal(err)
 	}
 	restored := must.Get(state.ReadSnapshot(&snapshot))
-	if actual, expected := must.Get(admission.PredictFailure(c.State, "duct")), must.Get(admission.PredictFailure(restored, "duct")); !reflect.DeepEqual(actual, expected) {
+	if actual, expected := must.Get(admission.PredictFailures(c.newInput(), "duct")), must.Get(admission.PredictFailures(admission.Input{State: restored, Now: c.now}, "duct")); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("prediction is %+v, but %+v after a restart", actual, expected)
 	}
 	c.runUntil(10*time.Second, "a diverse plan", func() bool { return !c.FindStream("match").Base().IsExposed })

@@ -2,37 +2,99 @@ package admission
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/coverage"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// PredictFailure returns what would happen if the node, link or risk group with the given id failed now.
-func PredictFailure(current *state.State, id string) (api.WhatIf, error) {
-	failure, err := findFailure(current, id)
+// maxPredictedFailureCount bounds the ids of one prediction.
+const maxPredictedFailureCount = 64
+
+// PredictFailures returns what would happen if the nodes, links and risk groups in ids, which commas separate, failed now.
+func PredictFailures(in Input, ids string) (api.WhatIf, error) {
+	failures, err := parseFailures(in.State, ids)
 	if err != nil {
 		return api.WhatIf{}, err
 	}
-	graph := current.Graph()
-	prediction := api.WhatIf{Failure: graph.FailureID(failure), DetouredStreams: []string{}, InterruptedStreams: []string{}, Arcs: []api.WhatIfArc{}}
+	current, graph := in.State.SelectInstant(in.Now), in.State.Graph()
+	var failureIDs []string
+	for _, failure := range failures {
+		failureIDs = append(failureIDs, graph.FailureID(failure))
+	}
+	prediction := api.WhatIf{Failure: strings.Join(failureIDs, ","), DetouredStreams: []string{}, InterruptedStreams: []string{}}
+	outage := current.Outage().Union(coverage.NewOutage(graph, failureIDs...))
+	cutOff := listCutOffSites(current, outage)
+	var overloaded []topology.ArcIndex
+	prediction.Arcs, overloaded = predictArcs(current, failures)
 	for _, stream := range current.ListStreams() {
-		if slices.Contains(current.ListExposedFailures(stream), failure) || containsEndpoint(current, failure, stream) {
+		exposed := current.ListExposedFailures(stream)
+		interrupts := func(failure topology.FailureIndex) bool {
+			return slices.Contains(exposed, failure) || containsEndpoint(current, failure, stream) || detoursOver(graph, stream, failure, overloaded)
+		}
+		if len(cutOff[stream.ID]) > 0 || slices.ContainsFunc(failures, interrupts) {
 			prediction.InterruptedStreams = append(prediction.InterruptedStreams, stream.ID)
-		} else if isOnPrimaryTree(graph, stream, failure) {
+		} else if slices.ContainsFunc(failures, func(failure topology.FailureIndex) bool { return isOnPrimaryTree(graph, stream, failure) }) {
 			prediction.DetouredStreams = append(prediction.DetouredStreams, stream.ID)
 		}
 	}
-	reserved := current.Outage().DegradeLedger(current.Ledger())
-	for index := range topology.ArcIndex(graph.ArcCount()) {
-		if arc, detourBps := graph.Arc(index), reserved.SpareBps(index, failure); detourBps > 0 && !current.Outage().ContainsFailure(failure) {
-			prediction.Arcs = append(prediction.Arcs, api.WhatIfArc{
-				Link: graph.LinkID(index.Link()), From: graph.NodeID(arc.From), To: graph.NodeID(arc.To),
-				CapacityBps: arc.CapacityBps, PrimaryBps: reserved.PrimaryBps(index), DetourBps: detourBps,
-			})
+	return prediction, predictReconnections(in, outage, cutOff, &prediction)
+}
+
+func parseFailures(current *state.State, ids string) (failures []topology.FailureIndex, err error) {
+	if count := 1 + strings.Count(ids, ","); count > maxPredictedFailureCount {
+		return nil, newInvalidProblem("the prediction has %d failures, must have at most %d", count, maxPredictedFailureCount)
+	}
+	for id := range strings.SplitSeq(ids, ",") {
+		failure, err := findFailure(current, strings.TrimSpace(id))
+		if err != nil {
+			return nil, err
+		}
+		failures = append(failures, failure)
+	}
+	return subtractIDs(failures, nil), nil
+}
+
+// predictArcs returns the load of the detours that failures would start, and the arcs on which those of several failures would not fit.
+func predictArcs(current *state.State, failures []topology.FailureIndex) (arcs []api.WhatIfArc, overloaded []topology.ArcIndex) {
+	graph := current.Graph()
+	var addedIDs []string
+	for _, failure := range failures {
+		if !current.Outage().ContainsFailure(failure) {
+			addedIDs = append(addedIDs, graph.FailureID(failure))
 		}
 	}
-	return prediction, nil
+	added, reserved := coverage.NewOutage(graph, addedIDs...), current.Outage().DegradeLedger(current.Ledger())
+	load := added.ListDetourLoad(reserved)
+	added.RecountDetourLoad(load, reserved, iterateReservedPlans(current, nil), func(plan.ArcReservation) bool { return true })
+	arcs = []api.WhatIfArc{}
+	for _, detours := range load {
+		if added.BlocksArc(detours.Arc) {
+			continue
+		}
+		arc, primaryBps := graph.Arc(detours.Arc), reserved.PrimaryBps(detours.Arc)
+		arcs = append(arcs, api.WhatIfArc{
+			Link: graph.LinkID(detours.Arc.Link()), From: graph.NodeID(arc.From), To: graph.NodeID(arc.To),
+			CapacityBps: arc.CapacityBps, PrimaryBps: primaryBps, DetourBps: detours.PrimaryBps,
+		})
+		// Under one further failure, the streams' exposures already tell whose detours lose.
+		if len(addedIDs) > 1 && primaryBps+detours.PrimaryBps > reserved.ReservableBps(detours.Arc) {
+			overloaded = append(overloaded, detours.Arc)
+		}
+	}
+	return arcs, overloaded
+}
+
+// detoursOver reports whether failure starts a detour of stream over one of arcs.
+func detoursOver(graph *topology.Graph, stream *state.Stream, failure topology.FailureIndex, arcs []topology.ArcIndex) bool {
+	return slices.ContainsFunc(arcs, func(arc topology.ArcIndex) bool {
+		return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
+			return generation.Plan.ReservesArc(graph, arc, failure) && !generation.Plan.ReservesArc(graph, arc, topology.NoFailure)
+		})
+	})
 }
 
 // containsEndpoint reports whether failure contains a gateway of stream whose partner cannot do its work: every live

@@ -143,10 +143,10 @@ func checkUncoveredArcs(t *testing.T, graph *topology.Graph, first topology.Fail
 }
 
 func TestPlanningLedgerNeverAdmitsMoreThanTheRealOne(t *testing.T) {
-	reserved, _ := fillSmallNetwork(t)
+	reserved, streams := fillSmallNetwork(t)
 	graph := reserved.Graph()
 	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
-		planning := coverage.NewOutage(graph, graph.FailureID(first)).BuildPlanningLedger(reserved, 30e6)
+		planning := coverage.NewOutage(graph, graph.FailureID(first)).BuildPlanningLedger(reserved, 30e6, slices.Values(streams))
 		for arc := range topology.ArcIndex(graph.ArcCount()) {
 			for failure := range topology.FailureIndex(graph.TransitFailureCount()) {
 				if planning.PrimaryBps(arc)+planning.SpareBps(arc, failure) < reserved.PrimaryBps(arc)+reserved.SpareBps(arc, failure) {

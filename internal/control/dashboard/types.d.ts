@@ -165,6 +165,9 @@ interface WhatIf {
   failure: string;
   detoured_streams: string[];
   interrupted_streams: string[];
+  restored: { stream: string; receivers: string[] }[];
+  dark: { stream: string; receivers: string[] }[];
+  preempted_streams: string[];
   arcs: { link: string; from: string; to: string; capacity_bps: number; primary_bps: number; detour_bps: number }[];
 }
 

@@ -57,6 +57,9 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 	if refusal := s.prepareRequest(l, request, options.Method); refusal != nil {
 		return nil, refusal
 	}
+	if request.IsUnprotected {
+		return s.findUnprotectedPlan()
+	}
 	s.isHitless, s.isRelaxed = request.Hitless || options.Method == MethodGreedy, false
 	if s.findBestSolution(); s.best.exceedsDelay && request.MaxDelay == 0 {
 		// On a long ring, the primary tree must go most of the way round to leave a backup tree.

@@ -28,8 +28,22 @@ func (e *exposure) isValid(stream *Stream, outage *coverage.Outage) bool {
 		slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs) && slices.Equal(e.down, outage.IDs())
 }
 
+// SelectInstalled returns the stream without the generations that the leader has added by itself and the nodes have not confirmed.
+// A Requested generation remains, because its answer waits for the nodes (I10). So does the bypass that came with a create.
+func (s *Stream) SelectInstalled() *Stream {
+	isPending := func(generation Generation) bool {
+		return generation.Kind != Requested && generation.Number > s.ConfirmedGeneration && generation.CommittedAt != s.Generations[0].CommittedAt
+	}
+	if s.IsActive || !slices.ContainsFunc(s.Generations, isPending) {
+		return s
+	}
+	installed := new(*s)
+	installed.Generations = slices.DeleteFunc(slices.Clone(s.Generations), isPending)
+	return installed
+}
+
 // ListExposedFailures returns the results of ListPlanExposures and ListLeaseExposures, in order of index.
-// It includes the exposure in a maintenance window, unless the stream is on air and the window is still ahead,
+// Only the generations of SelectInstalled count. It includes the exposure in a maintenance window, unless the stream is on air and the window is still ahead,
 // and the exposure without the links of SelectAvoidedLinks.
 func (s *State) ListExposedFailures(stream *Stream) []topology.FailureIndex {
 	failures, outage := s.ListPlanExposures(stream), s.outage
@@ -70,6 +84,7 @@ func (s *State) ListPlanExposures(stream *Stream) []topology.FailureIndex {
 }
 
 func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, cache *atomic.Pointer[exposure]) []topology.FailureIndex {
+	stream = stream.SelectInstalled()
 	base := stream.Base()
 	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !outage.Intersects(base.Plan) {
 		return nil

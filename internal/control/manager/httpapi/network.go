@@ -148,5 +148,5 @@ func applyTopology(ctx context.Context, input *applyTopologyInput) (api.Topology
 }
 
 func (s *Server) predictFailure(cluster view.View, input *objectRead) (api.WhatIf, error) {
-	return admission.PredictFailure(cluster.State.SelectInstant(s.config.Replica.GetTime()), input.ID)
+	return admission.PredictFailures(admission.Input{State: cluster.State, Now: s.config.Replica.GetTime()}, input.ID)
 }

@@ -12,6 +12,7 @@ import { getTarget } from "./selection.js";
 import { describeStream } from "./stream-details.js";
 
 const listedArcCount = 8;
+const listedStreamCount = 20;
 
 /**
  * @param {AbortSignal} signal
@@ -56,7 +57,8 @@ function describeTarget({ kind, id, assessment, whatIf, derating }, network, dra
     return describeStream(assessment);
   }
   if (whatIf) {
-    return [...describeWhatIf(whatIf), createElementTable("Would fail together", members ?? [], drains)];
+    const failedMembers = new Set(whatIf.failure.split(",").flatMap((failure) => network.riskGroups.get(failure) ?? []));
+    return [...describeWhatIf(whatIf), createElementTable("Would fail together", [...failedMembers], drains)];
   }
   if (kind === "node" && node) {
     return describeNode(node, network, drains);
@@ -178,8 +180,29 @@ function describeWhatIf(whatIf) {
     createElement("p", ["This is a simulation. It changes nothing."], "muted"),
     createElement("h3", [`Streams that would lose a receiver: ${whatIf.interrupted_streams.length}`]),
     createElement("p", listReferences("stream", whatIf.interrupted_streams)),
+    ...describeCutOffReceivers("Receivers that would stay dark", whatIf.dark),
+    ...describeCutOffReceivers("Receivers that the managers would restore", whatIf.restored),
+    createPropertyList({ "Displaced for those": listReferences("stream", whatIf.preempted_streams) }),
     createTable(["Fullest links with detours", "Primary", "Detours", "Load"], arcRows),
     createElement("h3", [`Streams that would switch to a reserved detour: ${whatIf.detoured_streams.length}`]),
     createElement("p", listReferences("stream", whatIf.detoured_streams)),
+  ];
+}
+
+/**
+ * @param {string} title
+ * @param {WhatIf["dark"]} streams
+ * @returns {HTMLElement[]} the number of receivers, and a table of the streams that have the most
+ */
+function describeCutOffReceivers(title, streams) {
+  const rows = streams
+    .toSorted((first, second) => second.receivers.length - first.receivers.length)
+    .slice(0, listedStreamCount)
+    .map(({ stream, receivers }) => createRow([createReference("stream", stream), receivers.join(", ")], stream));
+  const omittedCount = streams.length - rows.length;
+  return [
+    createElement("h3", [`${title}: ${streams.reduce((count, { receivers }) => count + receivers.length, 0)}`]),
+    createTable(["Stream", "Sites"], rows),
+    ...(omittedCount > 0 ? [createElement("p", [`and ${omittedCount} more streams`], "muted")] : []),
   ];
 }

@@ -95,7 +95,7 @@ function findDetourLinks(network, plan) {
  * @returns {Overlay}
  */
 function buildFailureOverlay(network, whatIf) {
-  const failedIds = new Set(network.riskGroups.get(whatIf.failure)?.map(({ id }) => id) ?? [whatIf.failure]);
+  const failedIds = new Set(whatIf.failure.split(",").flatMap((failure) => network.riskGroups.get(failure)?.map(({ id }) => id) ?? [failure]));
   /** @type {Map<string, number>} */
   const loads = new Map();
   for (const arc of whatIf.arcs) {

@@ -1,0 +1,38 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/internal/plan"
+)
+
+// findUnprotectedPlan returns the tree of the cheapest paths as both trees of a plan without detours. An edge that
+// does not fit costs more than any path that does, so a refusal names exactly the receivers that no path has capacity for.
+func (s *solver) findUnprotectedPlan() (*plan.Plan, error) {
+	s.search.searchFromSource(func(e edgeIndex) float64 { return s.primaryPrice[e] })
+	s.best.reset(s.network)
+	primary := &s.best.primary
+	for v := range s.vertexCount() {
+		if s.search.distance[v] < infinity {
+			primary.parents[v] = s.search.via[v]
+		}
+	}
+	primary.clearMembers(s.network)
+	primary.traceReceivers(s.network)
+	primary.pruneNonMembers()
+	copy(s.best.backup.parents, primary.parents)
+	s.isHitless = false
+	s.isRelaxed = false
+	found := s.exportPlan()
+	shortfalls := s.listShortfalls(found)
+	if len(shortfalls) == 0 {
+		return found, nil
+	}
+	refusal := newCapacityRefusal(s.graph, found, shortfalls)
+	for _, shortfall := range shortfalls[1:] {
+		refusal.Receivers = append(refusal.Receivers, found.ListDependentReceivers(s.graph, shortfall.Arc)...)
+	}
+	slices.Sort(refusal.Receivers)
+	refusal.Receivers = slices.Compact(refusal.Receivers)
+	return nil, refusal
+}
