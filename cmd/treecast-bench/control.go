@@ -47,7 +47,8 @@ func newControlCommand() *cobra.Command {
 	flags.Float64Var(&options.RequestRate, "request-rate", 100, "creates a second in the phases that measure latency")
 	flags.DurationVar(&options.Duration, "duration", 15*time.Second, "least length of the idle phase and of those that measure latency")
 	flags.DurationVar(&options.Timeout, "timeout", 2*time.Minute, "time after which a phase starts no request and stops waiting")
-	flags.StringSliceVar(&options.Phases, "phases", control.ListPhases(), "phases to run; create always runs")
-	flags.StringVar(&options.OutputDirectory, "output-dir", "", "existing `directory` for the managers' logs and CPU profiles")
+	flags.StringSliceVar(&options.Phases, "phases", control.ListPhases(), "phases to run; create runs unless --state-dir has its result")
+	flags.StringVar(&options.StateDirectory, "state-dir", "", "`directory` that keeps the cluster after the creates, from which later runs start")
+	flags.StringVar(&options.OutputDirectory, "output-dir", "", "`directory` for the managers' logs and CPU profiles")
 	return cmd
 }

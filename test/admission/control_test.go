@@ -1,12 +1,33 @@
 package admission_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/control"
 	"github.com/palomar-broadcast/treecast/test/harness"
 )
+
+func TestControlBenchmarkContinuesFromStateDirectory(t *testing.T) {
+	var phases []string
+	options := control.Options{
+		Binary: harness.GetBinary(t), Seed: 1, RelayCount: 12, SiteCount: 20, StreamCount: 20, ManagerCoreCount: 2,
+		ClientCount: 4, RequestRate: 2, Duration: time.Second, Timeout: time.Minute, StateDirectory: t.TempDir(),
+		OnPhase: func(result control.PhaseResult) error {
+			phases = append(phases, result.Phase)
+			return nil
+		},
+	}
+	for _, options.Phases = range [][]string{nil, {"restart"}} { // The restart checks that the 20 streams exist.
+		if _, err := control.Run(t.Context(), options); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected := []string{"create", "restart"}; !slices.Equal(phases, expected) {
+		t.Errorf("the phases are %v, expected %v", phases, expected)
+	}
+}
 
 func TestControlBenchmarkSeesEachStreamGetItsBypass(t *testing.T) {
 	results := map[string]control.PhaseResult{}

@@ -45,6 +45,8 @@ type benchmark struct {
 	// drawnCount counts the results of drawCreates. streamIDs has those that the first phase has admitted.
 	drawnCount int
 	streamIDs  []string
+	// uncertainIDs has the id of each stream whose create or deletion failed. Any goroutine may add to it.
+	uncertainIDs sync.Map
 }
 
 func newBenchmark(options Options) (b *benchmark, err error) {
@@ -58,8 +60,7 @@ func newBenchmark(options Options) (b *benchmark, err error) {
 	return b, err
 }
 
-// startCluster returns once every node has reported.
-func (b *benchmark) startCluster(ctx context.Context) (err error) {
+func (b *benchmark) bootstrapCluster(ctx context.Context) (err error) {
 	if b.topology, err = simulated.AssignAddresses(ctx, b.topology, managerCount); err != nil {
 		return err
 	}
@@ -71,9 +72,14 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 		if output, err := bootstrap.CombinedOutput(); err != nil {
 			return fmt.Errorf("bootstrap %s: %w: %s", member.ID, err, output)
 		}
-		if err := b.startManager(member.ID); err != nil {
-			return err
-		}
+	}
+	return nil
+}
+
+// startCluster returns once every node has reported.
+func (b *benchmark) startCluster(ctx context.Context) error {
+	if err := b.startManagers(); err != nil {
+		return err
 	}
 	if err := b.createClients(); err != nil {
 		return err
@@ -86,6 +92,20 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	return b.waitUntilSettled(ctx)
+}
+
+func (b *benchmark) startManagers() (err error) {
+	for _, member := range b.topology.Managers {
+		err = errors.Join(err, b.startManager(member.ID))
+	}
+	return err
+}
+
+func (b *benchmark) killManagers() (err error) {
+	for id := range b.managers {
+		err = errors.Join(err, b.killManager(id))
+	}
+	return err
 }
 
 func (b *benchmark) startManager(id string) error {
@@ -153,11 +173,8 @@ func (b *benchmark) stopNodes(ids []string) error {
 	return errors.Join(errs...)
 }
 
-func (b *benchmark) stopCluster() (err error) {
-	for id := range b.managers {
-		err = errors.Join(err, b.killManager(id))
-	}
-	return errors.Join(err, b.stopNodes(slices.Collect(maps.Keys(b.stopFuncs))), os.RemoveAll(b.directory))
+func (b *benchmark) stopCluster() error {
+	return errors.Join(b.killManagers(), b.stopNodes(slices.Collect(maps.Keys(b.stopFuncs))), os.RemoveAll(b.directory))
 }
 
 // waitUntilSettled returns once every manager and link is up and no stream is changing.

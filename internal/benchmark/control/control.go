@@ -27,9 +27,11 @@ type Options struct {
 	RequestRate float64
 	// Duration is the least length of those phases. Timeout is the time after which a phase starts no request and stops waiting.
 	Duration, Timeout time.Duration
-	// Phases selects from ListPhases. The streams are always created.
+	// Phases selects from ListPhases. The streams are created unless StateDirectory has them.
 	Phases []string
-	// OutputDirectory, unless empty, gets the managers' logs, and their CPU profiles of the first 8 s of each phase.
+	// StateDirectory, unless empty, keeps the cluster as it is after the creates. A later run starts from that.
+	StateDirectory string
+	// OutputDirectory, unless empty, gets the managers' logs, and their CPU profiles for each 4 s of each phase.
 	OutputDirectory string
 	// OnPhase gets the result of each phase.
 	OnPhase func(PhaseResult) error
@@ -121,11 +123,22 @@ func Run(ctx context.Context, options Options) (summary Summary, err error) {
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, b.stopCluster()) }()
-	if err := b.startCluster(ctx); err != nil {
+	isLoaded, err := b.loadCluster()
+	if err == nil && !isLoaded {
+		err = b.bootstrapCluster(ctx)
+	}
+	if err == nil {
+		err = b.startCluster(ctx)
+	}
+	if err != nil {
 		return summary, fmt.Errorf("start the cluster: %w", err)
 	}
 	for _, next := range phases {
-		if next.name != createPhase && !slices.Contains(options.Phases, next.name) {
+		isSelected := slices.Contains(options.Phases, next.name)
+		if next.name == createPhase {
+			isSelected = !isLoaded
+		}
+		if !isSelected {
 			continue
 		}
 		result, err := b.measurePhase(ctx, next)
@@ -133,6 +146,11 @@ func Run(ctx context.Context, options Options) (summary Summary, err error) {
 			return summary, fmt.Errorf("phase %s: %w", next.name, err)
 		}
 		summary.addPhase(next, result)
+		if next.name == createPhase && options.StateDirectory != "" {
+			if err := b.saveCluster(ctx); err != nil {
+				return summary, fmt.Errorf("save the cluster: %w", err)
+			}
+		}
 	}
 	return summary, nil
 }

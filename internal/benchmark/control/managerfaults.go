@@ -3,7 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
+
+	"github.com/palomar-broadcast/treecast/client"
 )
 
 // killLeader measures the first acknowledgement after the leader's death, under a steady load, and then starts that manager again.
@@ -19,16 +23,30 @@ func (b *benchmark) killLeader(ctx context.Context, result *PhaseResult) error {
 }
 
 // restartManagers kills all managers, and measures the first acknowledgement after their start.
-func (b *benchmark) restartManagers(ctx context.Context, result *PhaseResult) (err error) {
-	for _, member := range b.topology.Managers {
-		err = cmp.Or(err, b.killManager(member.ID))
-	}
-	return b.measureFirstAcknowledgement(ctx, result, func() error {
-		for _, member := range b.topology.Managers {
-			err = cmp.Or(err, b.startManager(member.ID))
-		}
+func (b *benchmark) restartManagers(ctx context.Context, result *PhaseResult) error {
+	if err := b.killManagers(); err != nil {
 		return err
-	})
+	}
+	return b.measureFirstAcknowledgement(ctx, result, b.startManagers)
+}
+
+// checkStreams returns an error unless the managers list exactly the lasting streams that they have acknowledged.
+// A stream whose create or deletion got no answer may exist or not.
+func (b *benchmark) checkStreams(ctx context.Context) error {
+	streams, err := b.admin.ListStreams(ctx, client.StreamFilter{Summary: true})
+	if err != nil {
+		return err
+	}
+	var listedIDs []string
+	for _, stream := range streams {
+		if _, isUncertain := b.uncertainIDs.Load(stream.ID); !isUncertain {
+			listedIDs = append(listedIDs, stream.ID)
+		}
+	}
+	if !slices.Equal(listedIDs, slices.Sorted(slices.Values(b.streamIDs))) {
+		return fmt.Errorf("the managers list %d streams, which are not the %d acknowledged ones", len(listedIDs), len(b.streamIDs))
+	}
+	return nil
 }
 
 // measureFirstAcknowledgement measures from the call of begin until a create that follows it succeeds.

@@ -29,11 +29,12 @@ func (b *benchmark) measurePhase(ctx context.Context, next phase) (PhaseResult, 
 	}
 	readID := before.Leader // Only the leader's metrics have the streams.
 	var profiles errgroup.Group
+	profileEnd := make(chan struct{})
 	if next.stopsManagers {
 		readID = b.topology.Managers[slices.IndexFunc(b.topology.Managers, func(m api.TopologyManager) bool { return m.ID != readID })].ID
 	} else if b.options.OutputDirectory != "" {
 		for id := range b.managers {
-			profiles.Go(func() error { return b.saveProfile(ctx, next.name, id, id == before.Leader) })
+			profiles.Go(func() error { return b.saveProfiles(ctx, next.name, id, id == before.Leader, profileEnd) })
 		}
 	}
 	cpuBefore, cpuErr := b.readCPUSeconds()
@@ -41,12 +42,16 @@ func (b *benchmark) measurePhase(ctx context.Context, next phase) (PhaseResult, 
 	err = errors.Join(cpuErr, next.run(b, ctx, &result))
 	result.Seconds = roundResult(time.Since(startedAt).Seconds())
 	cpuAfter, cpuErr := b.readCPUSeconds()
+	close(profileEnd)
 	result.Reads = stopReaders()
 	result.Cores = computeCores(cpuBefore, cpuAfter, before.Leader, result.Seconds)
 	if err = errors.Join(err, cpuErr, profiles.Wait()); err != nil {
 		return result, err
 	}
 	settleErr := b.waitUntilSettled(ctx)
+	if settleErr == nil && next.stopsManagers {
+		settleErr = b.checkStreams(ctx)
+	}
 	after, err := b.admin.GetStatus(ctx)
 	if err == nil {
 		result.ElectionCount = after.Term - before.Term
@@ -89,14 +94,21 @@ func computeCores(before, after map[string]float64, leaderID string, elapsedSeco
 	return cores
 }
 
-func (b *benchmark) saveProfile(ctx context.Context, phaseName, managerID string, isLeader bool) error {
-	var profile bytes.Buffer
-	if err := b.copyDocument(ctx, &profile, managerID, "/debug/pprof/profile?seconds=8"); err != nil {
-		return fmt.Errorf("profile of %s: %w", managerID, err)
-	}
+// saveProfiles saves one CPU profile after another until end is closed. pprof adds them up.
+func (b *benchmark) saveProfiles(ctx context.Context, phaseName, managerID string, isLeader bool, end <-chan struct{}) error {
 	name := managerID
 	if isLeader {
 		name = "leader"
 	}
-	return os.WriteFile(filepath.Join(b.options.OutputDirectory, phaseName+"."+name+".pprof"), profile.Bytes(), 0o600)
+	for number := 0; !isClosed(end); number++ {
+		var profile bytes.Buffer
+		if err := b.copyDocument(ctx, &profile, managerID, "/debug/pprof/profile?seconds=4"); err != nil {
+			return fmt.Errorf("profile of %s: %w", managerID, err)
+		}
+		path := filepath.Join(b.options.OutputDirectory, fmt.Sprintf("%s.%s.%02d.pprof", phaseName, name, number))
+		if err := os.WriteFile(path, profile.Bytes(), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -104,6 +104,9 @@ func (b *benchmark) sendCreates(ctx context.Context, creates []workload.Event, o
 				return nil
 			}
 			recorder.recordRequest(sentAt, err)
+			if err != nil {
+				b.uncertainIDs.Store(create.ID, true)
+			}
 			if offered.rate > 0 {
 				deletions.Go(func() error { return b.deleteLater(ctx, create.ID) })
 			}
@@ -128,6 +131,9 @@ func (b *benchmark) sendCreates(ctx context.Context, creates []workload.Event, o
 func (b *benchmark) deleteLater(ctx context.Context, id string) error {
 	_ = ctxtime.Sleep(ctx, temporaryStreamTime) // DeleteStream checks ctx.
 	_, err := b.admin.DeleteStream(ctx, id)
+	if err != nil {
+		b.uncertainIDs.Store(id, true)
+	}
 	return err
 }
 

@@ -21,7 +21,11 @@ func loadExample(t testing.TB, topologyFile, workloadFile []byte) (*topology.Gra
 		t.Fatal(err)
 	}
 	graph := topologytest.NewGraph(t, network)
-	var requests []Request
+	return graph, listRequests(t, graph, events)
+}
+
+func listRequests(t testing.TB, graph *topology.Graph, events []workload.Event) (requests []Request) {
+	t.Helper()
 	for _, event := range events {
 		if event.Op == workload.OpCreate {
 			request := newRequest(t, graph, event.Spec.Source, event.Spec.Receivers...)
@@ -29,7 +33,7 @@ func loadExample(t testing.TB, topologyFile, workloadFile []byte) (*topology.Gra
 			requests = append(requests, request)
 		}
 	}
-	return graph, requests
+	return requests
 }
 
 // admitAll plans requests in order on an empty ledger, and returns the longest detour and expected gap.
