@@ -7,11 +7,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,11 +24,9 @@ const (
 
 	// callTimeout bounds what a follower that has stopped costs a request.
 	callTimeout = time.Second
-	// maxCallsPerCore keeps a follower's queue well below callTimeout.
-	maxCallsPerCore = 12
+	// queueTimeout is how long a request waits for a follower before the leader plans it.
+	queueTimeout = 2 * time.Second
 )
-
-var errNoFollower = errors.New("every follower is busy or down")
 
 // call is the body of a request. That of the response is an admission.PlanSuggestion.
 type call struct {
@@ -64,29 +60,27 @@ func NewHandler(buildInput func() admission.Input) http.Handler {
 	})
 }
 
-// Client calls the follower with the fewest calls in progress. It is safe for concurrent use.
+// Client asks the followers for plans. It is safe for concurrent use.
 type Client struct {
 	httpClient *http.Client
-	// listFollowers returns the other members that are up.
-	listFollowers func() []api.TopologyManager
-
-	mutex sync.Mutex
-	// callCounts is keyed by address.
-	callCounts map[string]int
+	queue      callQueue
 }
 
-// NewClient returns a Client that calls the results of listFollowers.
+// NewClient returns a Client that calls the results of listFollowers, which are the other members that are up.
+// It assumes that they have as many cores as this replica, and so gives each a few more calls than it has workers.
 func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManager) *Client {
-	return &Client{httpClient: httpClient, listFollowers: listFollowers, callCounts: map[string]int{}}
+	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
 }
 
 // SuggestPlan returns a follower's plan for the stream id.
 func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec) (*admission.PlanSuggestion, error) {
-	address, err := c.beginCall()
+	waiting, stopWaiting := context.WithTimeout(ctx, queueTimeout)
+	defer stopWaiting()
+	address, err := c.queue.beginCall(waiting)
 	if err != nil {
 		return nil, err
 	}
-	defer c.endCall(address)
+	defer c.queue.endCall(address)
 	body, err := json.Marshal(call{id, spec})
 	if err != nil {
 		return nil, err
@@ -110,26 +104,4 @@ func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec
 		return nil, fmt.Errorf("decode the plan from %s: %w", address, err)
 	}
 	return suggestion, nil
-}
-
-func (c *Client) beginCall() (address string, err error) {
-	followers, lowestCount := c.listFollowers(), maxCallsPerCore*runtime.GOMAXPROCS(0)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, follower := range followers {
-		if count := c.callCounts[follower.Address]; count < lowestCount {
-			address, lowestCount = follower.Address, count
-		}
-	}
-	if address == "" {
-		return "", errNoFollower
-	}
-	c.callCounts[address]++
-	return address, nil
-}
-
-func (c *Client) endCall(address string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.callCounts[address]--
 }

@@ -1,9 +1,12 @@
 package remoteplan
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
@@ -33,14 +36,49 @@ func TestFollowerReturnsThePlanOfItsState(t *testing.T) {
 	}
 }
 
+func newQueue(maxCallCount int, followers *[]api.TopologyManager) *callQueue {
+	return &callQueue{listFollowers: func() []api.TopologyManager { return *followers }, maxCallCount: maxCallCount, callCounts: map[string]int{}}
+}
+
 func TestCallsAvoidAFollowerThatDoesNotAnswer(t *testing.T) {
-	c := NewClient(nil, func() []api.TopologyManager { return []api.TopologyManager{{Address: "paused"}, {Address: "running"}} })
-	must.Get(c.beginCall())
+	q := newQueue(8, &[]api.TopologyManager{{Address: "paused"}, {Address: "running"}})
+	must.Get(q.beginCall(t.Context()))
 	for range 3 {
-		address := must.Get(c.beginCall())
+		address := must.Get(q.beginCall(t.Context()))
 		if address != "running" {
 			t.Fatalf("the call goes to the follower %q, expected the running one", address)
 		}
-		c.endCall(address)
+		q.endCall(address)
 	}
+}
+
+func TestCallsWaitForABusyFollowerInOrderOfArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		followers := []api.TopologyManager{{Address: "only"}}
+		q := newQueue(1, &followers)
+		must.Get(q.beginCall(t.Context()))
+		cancelled, cancel := context.WithCancel(t.Context())
+		results := make(chan string, 3)
+		for number, ctx := range []context.Context{cancelled, t.Context(), t.Context()} {
+			go func() {
+				address, err := q.beginCall(ctx)
+				results <- fmt.Sprintf("%d %s %v", number, address, err)
+			}()
+			synctest.Wait()
+		}
+		for _, step := range []struct {
+			change   func()
+			expected string
+		}{
+			{cancel, "0  context canceled"},
+			{func() { q.endCall("only") }, "1 only <nil>"},
+			{func() { followers = nil; q.endCall("only") }, "2  no follower is up"},
+		} {
+			step.change()
+			synctest.Wait()
+			if actual := <-results; actual != step.expected || len(results) > 0 {
+				t.Fatalf("the result is %q with %d more, expected only %q", actual, len(results), step.expected)
+			}
+		}
+	})
 }
