@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -53,6 +54,7 @@ type Server struct {
 	readTransport, changeTransport, nodeTransport *http.Transport
 	leaderClock                                   fence.ClockEstimate
 	copyBuffers                                   bufferPool
+	reports                                       reportBatcher
 	rateLimits                                    rateLimits
 }
 
@@ -63,6 +65,8 @@ func NewServer(config Config) *Server {
 		allowedMethods: map[string][]string{}, readTransport: NewReplicaTransport(config.Credentials),
 		changeTransport: NewReplicaTransport(config.Credentials), nodeTransport: NewReplicaTransport(config.Credentials),
 	}
+	s.reports.getPeriod = func() time.Duration { return time.Duration(config.Watches.CountWatches()) * delayPerWatch }
+	s.reports.send = s.postReportBatch
 	s.registerStreamRoutes()
 	s.registerNetworkRoutes()
 	s.registerCircuitRoutes()
