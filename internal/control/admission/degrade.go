@@ -21,11 +21,8 @@ func (h *Health) GetDegradeReason(link topology.LinkIndex) string {
 
 // listDegradedIDs returns the links that are degraded. Where reports are missing, it follows the committed state.
 func (h *Health) listDegradedIDs(committed []string) (ids []string) {
-	for index, link := range h.links {
-		if link.degrade.reason == "" && link.state != api.HealthUnknown {
-			continue
-		}
-		if id := h.graph.LinkID(topology.LinkIndex(index)); link.degrade.reason != "" || slices.Contains(committed, id) {
+	for _, link := range slices.Sorted(slices.Values(slices.Concat(h.degradedLinks, h.unknownLinks))) {
+		if id := h.graph.LinkID(link); h.links[link].degrade.reason != "" || slices.Contains(committed, id) {
 			ids = append(ids, id)
 		}
 	}

@@ -3,13 +3,11 @@ package admission
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
-	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -17,11 +15,8 @@ import (
 type Health struct {
 	graph      *topology.Graph
 	records    []*nodeRecord
-	links      []linkHealth
-	nodes      []api.Health
 	assessedAt time.Time
-	// outage holds what is down. Where reports are missing, it follows the committed state.
-	outage         *coverage.Outage
+	*linkAssessment
 	isOutageStable bool
 	// unstableLinks holds the sorted ids of the links that are degraded, or are degraded or down again and again.
 	unstableLinks []string
@@ -56,32 +51,6 @@ type linkHealth struct {
 	isStarting bool
 }
 
-func newHealth(now time.Time, current *state.State, records []*nodeRecord, unresponsiveRelays []topology.NodeIndex) *Health {
-	graph := current.Graph()
-	h := &Health{graph: graph, assessedAt: now, records: records, links: slices.Repeat([]linkHealth{{state: api.HealthUnknown}}, graph.LinkCount())}
-	for node := range topology.NodeIndex(len(records)) {
-		if current.IsRevoked(graph.NodeID(node)) {
-			for _, neighbor := range graph.Neighbors(node) {
-				h.links[neighbor.Arc.Link()] = linkHealth{state: api.HealthDown, downReason: "revoked"}
-			}
-		} else if record := records[node]; record != nil && now.Sub(record.receivedAt) < ReportTimeout {
-			h.mergeLinkStates(now, node, record)
-		}
-	}
-	h.nodes = make([]api.Health, len(records))
-	for node := range topology.NodeIndex(len(records)) {
-		h.nodes[node] = h.assessNode(node)
-	}
-	h.outage = current.Outage()
-	if downIDs := h.listDownIDs(current.Outage()); !slices.Equal(slices.Sorted(slices.Values(downIDs)), h.outage.IDs()) {
-		h.outage = coverage.NewOutage(graph, downIDs...)
-	}
-	h.getOldestInstalled = sync.OnceValue(h.findOldestInstalled)
-	h.getNodeKey = current.CloneTables().GetNodeKey
-	h.stalledRelays = listNodeIDs(graph, slices.DeleteFunc(unresponsiveRelays, h.outage.ContainsNode))
-	return h
-}
-
 // GetNodeHealth returns down only if all the node's live neighbours report their
 // links to it down. A node that has merely lost the managers is up.
 func (h *Health) GetNodeHealth(node topology.NodeIndex) api.Health { return h.nodes[node] }
@@ -111,6 +80,7 @@ func (h *Health) mergeLinkStates(now time.Time, node topology.NodeIndex, record 
 		switch link := &h.links[arc.Link()]; {
 		case isLinkStarting(reported) && now.Sub(record.startingSince[reported.Key()]) < linkStartTimeout:
 			link.isStarting = true
+			h.limitExpiry(record.startingSince[reported.Key()].Add(linkStartTimeout))
 		case reported.Up && link.state != api.HealthDown:
 			link.delay = cmp.Or(min(link.delay, reported.Delay), link.delay, reported.Delay)
 			if link.state = api.HealthUp; reported.DegradeReason != "" {

@@ -101,11 +101,13 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	degraded, degradedCircuits := health.listDegradedIDs(current.ListDegradedLinks()), health.listDegradedCircuits()
 	impaired := slices.Clone(degraded)
 	var down []string
-	for link := range topology.LinkIndex(len(health.links)) {
-		if current.Outage().ContainsLink(link) {
-			down = append(down, health.graph.LinkID(link))
+	for _, id := range current.Outage().IDs() {
+		if _, isLink := health.graph.FindLink(id); isLink {
+			down = append(down, id)
 		}
-		if health.links[link].state == api.HealthDown && health.outage.ContainsLink(link) && !hasDrainedEndpoint(current, link) {
+	}
+	for _, link := range health.downLinks {
+		if health.outage.ContainsLink(link) && !hasDrainedEndpoint(current, link) {
 			impaired = append(impaired, health.graph.LinkID(link))
 		}
 	}
@@ -128,15 +130,18 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 
 // listDegradedCircuits returns the ids of the degraded links whose ends both keep up. A bypass of any other could sustain an overload (I14).
 func (h *Health) listDegradedCircuits() (ids []string) {
+	if len(h.degradedLinks) == 0 {
+		return nil
+	}
 	overloadedIDs := h.listSheddingIDs()
-	for _, link := range h.links {
-		if link.degrade.reason == degradePeerLate {
-			overloadedIDs = append(overloadedIDs, h.graph.NodeID(h.graph.Arc(link.degrade.arc).From))
+	for _, link := range h.degradedLinks {
+		if degrade := h.links[link].degrade; degrade.reason == degradePeerLate {
+			overloadedIDs = append(overloadedIDs, h.graph.NodeID(h.graph.Arc(degrade.arc).From))
 		}
 	}
 	isOverloaded := func(node topology.NodeIndex) bool { return slices.Contains(overloadedIDs, h.graph.NodeID(node)) }
-	for _, link := range h.links {
-		if arc := link.degrade.arc; link.degrade.reason != "" && !isOverloaded(h.graph.Arc(arc).From) && !isOverloaded(h.graph.Arc(arc).To) {
+	for _, link := range h.degradedLinks {
+		if arc := h.links[link].degrade.arc; !isOverloaded(h.graph.Arc(arc).From) && !isOverloaded(h.graph.Arc(arc).To) {
 			ids = append(ids, h.graph.LinkID(arc.Link()))
 		}
 	}
