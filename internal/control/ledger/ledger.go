@@ -74,6 +74,11 @@ func (l *Ledger) ListSpare(arc topology.ArcIndex) []plan.SpareReservation {
 	return spare
 }
 
+// GetSpareRates returns the result of ListSpare as two parallel slices, which the caller must not modify.
+func (l *Ledger) GetSpareRates(arc topology.ArcIndex) (failures []topology.FailureIndex, ratesBps []int64) {
+	return l.rows[arc].spare.failures, l.rows[arc].spare.ratesBps
+}
+
 // MaxSpareBps returns the highest spare rate on arc over all failures.
 func (l *Ledger) MaxSpareBps(arc topology.ArcIndex) int64 { return l.rows[arc].maxSpareBps }
 

@@ -56,6 +56,8 @@ type pricer struct {
 	// tailPrices is the cache of computeLookahead.
 	tailPrices []float32
 
+	slackTable slackTable
+
 	utilizations []float64 // a buffer of priceLoads
 	// sparePriceCache is direct-mapped by a hash of the backup edge and the protected edge.
 	sparePriceCache []cachedPrice
@@ -83,6 +85,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	p.primaryRiskWeights = resetSlice(p.primaryRiskWeights, len(p.edges), 0)
 	p.sparePriceCache = resetSlice(p.sparePriceCache, sparePriceCacheEntriesPerEdge*len(p.edges), cachedPrice{})
 	p.recentPrices = resetSlice(p.recentPrices, len(p.nodes), [recentPriceCount]cachedPrice{})
+	p.slackTable.rows = p.slackTable.rows[:0]
 	p.priceLoads()
 	for e, edge := range p.edges {
 		price := 1.0 // MethodGreedy counts hops
@@ -118,6 +121,9 @@ func (p *pricer) computeTreeWeight(e edgeIndex) float64 {
 func (p *pricer) getSparePrice(backup, protected edgeIndex) float64 {
 	if p.isHitless {
 		return p.primaryPrice[backup]
+	}
+	if price, found := p.slackTable.findPrice(backup, protected); found {
+		return float64(price)
 	}
 	hash := (uint32(protected)*uint32(len(p.edges)) + uint32(backup)) * fibonacciMultiplier
 	cached := &p.sparePriceCache[uint64(hash)*uint64(len(p.sparePriceCache))>>32]
