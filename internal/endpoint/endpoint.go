@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -26,9 +25,6 @@ const (
 	// SchemeNative is the native protocol. It has no URL: an empty input URL selects it.
 	SchemeNative = "native"
 )
-
-// hostNamePattern requires a letter in the last label, which rules out mistyped IPv4 addresses.
-var hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
 
 // Direction tells whether messages enter or leave the overlay at an endpoint.
 type Direction uint8
@@ -155,10 +151,23 @@ func (e *Endpoint) parseAuthority(authority string) error {
 	if ip, err := netip.ParseAddr(e.Host); err == nil {
 		e.IP = ip.Unmap()
 		e.Host = e.IP.String()
-	} else if host != "" && !hostNamePattern.MatchString(host) {
+	} else if host != "" && !isHostName(host) {
 		return fmt.Errorf("host %q is neither an IP address nor a DNS name", host)
 	}
 	return nil
+}
+
+// isHostName requires a letter in the last label, which rules out mistyped IPv4 addresses.
+func isHostName(host string) bool {
+	isLetter := func(r rune) bool { return r < unicode.MaxASCII && unicode.IsLetter(r) }
+	isInvalid := func(r rune) bool { return !isLetter(r) && (r < '0' || r > '9') && r != '_' && r != '-' }
+	var label string
+	for label = range strings.SplitSeq(strings.TrimSuffix(host, "."), ".") {
+		if label == "" || strings.ContainsFunc(label, isInvalid) {
+			return false
+		}
+	}
+	return strings.ContainsFunc(label, isLetter)
 }
 
 // String returns the URL as Redact leaves it.

@@ -5,7 +5,9 @@ package topology
 import (
 	"cmp"
 	"math"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -63,7 +65,8 @@ type Graph struct {
 	linkIDs     []string
 	linkIndices map[string]LinkIndex
 	// linkKeys is indexed by arc.
-	linkKeys []string
+	linkKeys    []string
+	nodesByPort map[uint16][]NodeIndex
 	siteTable
 	failureTable
 }
@@ -73,10 +76,14 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 	if err := Validate(topology); err != nil {
 		return nil, err
 	}
-	g := &Graph{topology: cloneTopology(topology), nodes: ListNodes(topology)}
+	g := &Graph{topology: cloneTopology(topology), nodes: ListNodes(topology), nodesByPort: map[uint16][]NodeIndex{}}
 	g.nodeIndices = make(map[string]NodeIndex, len(g.nodes))
 	for index, node := range g.nodes {
 		g.nodeIndices[node.ID] = NodeIndex(index)
+		_, portText, _ := net.SplitHostPort(node.Address)
+		if port, err := strconv.ParseUint(portText, 10, 16); err == nil {
+			g.nodesByPort[uint16(port)] = append(g.nodesByPort[uint16(port)], NodeIndex(index))
+		}
 	}
 	g.neighbors = make([][]Neighbor, len(g.nodes))
 	g.linkIndices = make(map[string]LinkIndex, len(topology.Links))
@@ -113,6 +120,9 @@ func (g *Graph) addArc(from, to NodeIndex, capacityMbps float64, link api.Topolo
 
 // Topology returns a copy of the topology that the graph was built from.
 func (g *Graph) Topology() api.Topology { return cloneTopology(g.topology) }
+
+// ListNodesWithPort returns the nodes whose address has port. The caller must not modify the result.
+func (g *Graph) ListNodesWithPort(port uint16) []NodeIndex { return g.nodesByPort[port] }
 
 // NodeCount returns the number of relays and gateways.
 func (g *Graph) NodeCount() int { return len(g.nodes) }

@@ -110,5 +110,9 @@ func (b *benchmark) saveProfiles(ctx context.Context, phaseName, managerID strin
 			return err
 		}
 	}
-	return nil
+	var allocations bytes.Buffer
+	if err := b.copyDocument(ctx, &allocations, managerID, "/debug/pprof/allocs"); err != nil {
+		return fmt.Errorf("allocations of %s: %w", managerID, err)
+	}
+	return os.WriteFile(filepath.Join(b.options.OutputDirectory, fmt.Sprintf("%s.%s.allocs", phaseName, name)), allocations.Bytes(), 0o600)
 }

@@ -24,7 +24,8 @@ func (e siteEndpoint) describe() string {
 	return "output " + e.String() + " of " + e.site
 }
 
-func placeEndpoints(graph *topology.Graph, urls []state.PlacedURL) (placed []siteEndpoint) {
+func placeEndpoints(graph *topology.Graph, urls []state.PlacedURL) []siteEndpoint {
+	placed := make([]siteEndpoint, 0, len(urls))
 	for _, url := range urls {
 		if parsed, err := endpoint.Parse(url.URL, url.Direction); err == nil {
 			gateway := graph.Node(url.Gateway)
@@ -57,10 +58,7 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 	added := slices.DeleteFunc(placeEndpoints(graph, subtractURLs(state.ListURLs(graph, spec), state.ListURLs(graph, previous))), func(placed siteEndpoint) bool {
 		return placed.Scheme == endpoint.SchemeProbe && in.Options.AllowProbes
 	})
-	var nodes nodeAddressIndex
-	if len(added) > 0 {
-		nodes = indexNodeAddresses(graph)
-	}
+	nodes := indexNodeAddresses(graph, added)
 	for _, placed := range added {
 		if placed.Scheme == endpoint.SchemeProbe {
 			return newInvalidProblem("%s: must start with udp://, rtp:// or srt://; only an emulated workload has probes", placed.describe())
@@ -123,10 +121,18 @@ type addressedNode struct {
 // nodeAddressIndex holds relays and gateways by their port.
 type nodeAddressIndex map[uint16][]addressedNode
 
-func indexNodeAddresses(graph *topology.Graph) nodeAddressIndex {
+// indexNodeAddresses returns the nodes that have the port or the source port of one of endpoints.
+func indexNodeAddresses(graph *topology.Graph, endpoints []siteEndpoint) nodeAddressIndex {
 	index := nodeAddressIndex{}
-	for node := range topology.NodeIndex(graph.NodeCount()) {
-		index.addNode(graph.NodeID(node), graph.Node(node).Address)
+	for offset := range endpoints {
+		for _, port := range [...]uint16{endpoints[offset].Port, uint16(endpoints[offset].Socket.LocalPort)} {
+			if _, isIndexed := index[port]; isIndexed {
+				continue
+			}
+			for _, node := range graph.ListNodesWithPort(port) {
+				index.addNode(graph.NodeID(node), graph.Node(node).Address)
+			}
+		}
 	}
 	return index
 }

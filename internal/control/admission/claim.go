@@ -36,7 +36,7 @@ func (in Input) simulateRemainder(decision Decision) (*Claim, error) {
 	if err != nil {
 		return nil, err
 	}
-	claim := &Claim{decidedAt: in.Now, result: in.State.CloneTables(), requester: new(*in.State.FindStream(requesterID)), holdings: map[string]ledger.Holding{}}
+	claim := &Claim{decidedAt: in.Now, result: in.State, requester: new(*in.State.FindStream(requesterID)), holdings: map[string]ledger.Holding{}}
 	if basis.FindStream(requesterID) == nil {
 		claim.requester.Number = 0 // Another create may get the simulated number.
 	}

@@ -64,9 +64,33 @@ func (s *State) listLiveUsers(hashes []uint64) []*Stream {
 }
 
 func collectAddresses(graph *topology.Graph, spec api.StreamSpec) addressSet {
-	set, _ := parseAddresses(graph, spec)
-	set.addresses = &lazyAddresses{graph: graph, spec: spec}
+	set := addressSet{addresses: &lazyAddresses{graph: graph, spec: spec}}
+	visitAddresses(graph, spec, func(placed PlacedURL, site string, parsed *endpoint.Endpoint) {
+		set.hashes = append(set.hashes, getAddressHash(site, parsed.Port))
+		if parsed.Socket.LocalPort != 0 {
+			set.indexed = append(set.indexed, getAddressHash(site, uint16(parsed.Socket.LocalPort)))
+		}
+		if placed.Direction == endpoint.Input {
+			set.indexed = append(set.indexed, inputPortBit|uint64(parsed.Port))
+		}
+	})
+	slices.Sort(set.hashes)
+	set.indexed = append(set.indexed, set.hashes...)
+	slices.Sort(set.indexed)
+	set.indexed = slices.Compact(set.indexed)
 	return set
+}
+
+// visitAddresses calls visit for each URL of spec that has a port. parsed is valid only during that call.
+func visitAddresses(graph *topology.Graph, spec api.StreamSpec, visit func(placed PlacedURL, site string, parsed *endpoint.Endpoint)) {
+	var parsed endpoint.Endpoint
+	for _, placed := range ListURLs(graph, spec) {
+		var err error
+		parsed, err = endpoint.Parse(placed.URL, placed.Direction)
+		if err == nil && parsed.Port != 0 {
+			visit(placed, graph.Site(graph.NodeSite(placed.Gateway)).ID, &parsed)
+		}
+	}
 }
 
 // lazyAddresses parses a stream's URLs again when they are first needed. Few streams
@@ -80,35 +104,20 @@ type lazyAddresses struct {
 
 // getAddress takes an index of addressSet.hashes.
 func (l *lazyAddresses) getAddress(index int) Address {
-	l.once.Do(func() { _, l.values = parseAddresses(l.graph, l.spec) })
+	l.once.Do(func() { l.values = parseAddresses(l.graph, l.spec) })
 	return l.values[index]
 }
 
-// parseAddresses returns a set without addresses, and those that are parallel to its hashes.
-func parseAddresses(graph *topology.Graph, spec api.StreamSpec) (set addressSet, addresses []Address) {
-	for _, placed := range ListURLs(graph, spec) {
-		parsed, err := endpoint.Parse(placed.URL, placed.Direction)
-		if err != nil || parsed.Port == 0 {
-			continue
-		}
-		address := Address{
-			PlacedURL: placed, Site: graph.Site(graph.NodeSite(placed.Gateway)).ID,
-			placement: &endpoint.Placement{Endpoint: parsed, Gateway: endpoint.ParseNodeAddress(graph.Node(placed.Gateway).Address)},
-		}
-		hash := getAddressHash(address.Site, parsed.Port)
-		index, _ := slices.BinarySearch(set.hashes, hash+1)
-		set.hashes, addresses = slices.Insert(set.hashes, index, hash), slices.Insert(addresses, index, address)
-		set.indexed = append(set.indexed, hash)
-		if parsed.Socket.LocalPort != 0 {
-			set.indexed = append(set.indexed, getAddressHash(address.Site, uint16(parsed.Socket.LocalPort)))
-		}
-		if placed.Direction == endpoint.Input {
-			set.indexed = append(set.indexed, inputPortBit|uint64(parsed.Port))
-		}
-	}
-	slices.Sort(set.indexed)
-	set.indexed = slices.Compact(set.indexed)
-	return set, addresses
+// parseAddresses returns the addresses that are parallel to addressSet.hashes.
+func parseAddresses(graph *topology.Graph, spec api.StreamSpec) (addresses []Address) {
+	visitAddresses(graph, spec, func(placed PlacedURL, site string, parsed *endpoint.Endpoint) {
+		placement := &endpoint.Placement{Endpoint: *parsed, Gateway: endpoint.ParseNodeAddress(graph.Node(placed.Gateway).Address)}
+		addresses = append(addresses, Address{PlacedURL: placed, Site: site, placement: placement})
+	})
+	slices.SortStableFunc(addresses, func(a, b Address) int {
+		return cmp.Compare(getAddressHash(a.Site, a.placement.Port), getAddressHash(b.Site, b.placement.Port))
+	})
+	return addresses
 }
 
 // Collision is an address of Stream that Other has too.

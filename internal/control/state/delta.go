@@ -7,9 +7,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger in memory.
+// CloneTables returns a copy of s that serves only as the earlier state of a delta, and keeps no ledger or index in memory.
 func (s *State) CloneTables() *State {
-	return &State{metadata: s.metadata, graph: s.graph, streams: s.streams, addresses: s.addresses, outage: s.outage, unavailable: s.unavailable}
+	return &State{metadata: s.metadata, graph: s.graph, streams: s.streams, outage: s.outage, unavailable: s.unavailable}
 }
 
 // StreamDiff holds the two values of a stream whose table entries differ. One of them is nil for a new or a removed stream.

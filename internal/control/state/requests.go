@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 )
 
@@ -20,7 +21,12 @@ type RequestRecord struct {
 
 // FindRequest returns the record with the given id.
 func (s *State) FindRequest(id string) (RequestRecord, bool) {
-	for _, chunk := range s.metadata.Requests {
+	hash := hashRequestID(id)
+	for index, hashes := range s.requestHashes {
+		if !slices.Contains(hashes, hash) {
+			continue
+		}
+		chunk := s.metadata.Requests[index]
 		if offset := slices.IndexFunc(chunk, func(record RequestRecord) bool { return record.ID == id }); offset >= 0 {
 			return chunk[offset], true
 		}
@@ -35,11 +41,31 @@ func (s *State) applyRequest(command *Command) error {
 	if _, found := s.FindRequest(command.Request.ID); found {
 		return fmt.Errorf("%w: request %s has already taken effect", ErrConflict, command.Request.ID)
 	}
-	fullChunks, newest := s.metadata.Requests, []RequestRecord(nil)
-	if last := len(fullChunks) - 1; last >= 0 && len(fullChunks[last]) < requestsPerChunk {
-		fullChunks, newest = fullChunks[:last], fullChunks[last]
-	}
-	fullChunks = fullChunks[max(0, len(fullChunks)-MinRequestRecordCount/requestsPerChunk):]
-	s.metadata.Requests = append(slices.Clip(fullChunks), slices.Concat(newest, []RequestRecord{*command.Request}))
+	s.metadata.Requests = appendToChunks(s.metadata.Requests, *command.Request)
+	s.requestHashes = appendToChunks(s.requestHashes, hashRequestID(command.Request.ID))
 	return nil
+}
+
+func hashRequestID(id string) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
+
+// indexRequests sets requestHashes from the records.
+func (s *State) indexRequests() {
+	for _, chunk := range s.metadata.Requests {
+		hashes := make([]uint32, len(chunk))
+		for offset, record := range chunk {
+			hashes[offset] = hashRequestID(record.ID)
+		}
+		s.requestHashes = append(s.requestHashes, hashes)
+	}
+}
+
+// appendToChunks returns a copy of chunks with value, and without the chunks that MinRequestRecordCount does not need.
+func appendToChunks[Value any](chunks [][]Value, value Value) [][]Value {
+	var newest []Value
+	if last := len(chunks) - 1; last >= 0 && len(chunks[last]) < requestsPerChunk {
+		newest = chunks[last]
+		chunks = chunks[:last]
+	}
+	chunks = chunks[max(0, len(chunks)-MinRequestRecordCount/requestsPerChunk):]
+	return append(slices.Clip(chunks), slices.Concat(newest, []Value{value}))
 }

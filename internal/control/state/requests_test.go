@@ -13,6 +13,7 @@ func TestRequestRecordsAreBoundedAndRejectRepetition(t *testing.T) {
 		current.metadata.Requests = append(current.metadata.Requests, make([]RequestRecord, requestsPerChunk))
 	}
 	current.metadata.Requests[0][0].ID, current.metadata.Requests[1][0].ID = "evicted", "kept"
+	current.indexRequests()
 	for index := range requestsPerChunk + 1 {
 		if err := errors.Join(recordRequest(current, strconv.Itoa(index)), recordRequest(current.Clone(), "clone")); err != nil {
 			t.Fatal(err)

@@ -69,6 +69,7 @@ func ReadSnapshotInParallel(reader io.Reader, runTasks TaskRunner) (*State, io.R
 		return nil, nil, err
 	}
 	s, rest := &State{metadata: header.Metadata}, bufio.NewReader(io.MultiReader(decoder.Buffered(), reader))
+	s.indexRequests()
 	if err := s.checkClusterVersion(); err != nil {
 		return nil, nil, err
 	}
