@@ -42,6 +42,8 @@ type Config struct {
 	// transmit once for each index below peerCount, and may do so concurrently. The
 	// Transmitter, Identity and Random must then be safe for that.
 	ForEachPeer func(peerCount int, transmit func(PeerIndex))
+	// AwaitsShards keeps each link at one lane until JoinShards.
+	AwaitsShards bool
 }
 
 // PeerIndex identifies a link to a neighbour for the life of an Engine. Indices are dense from zero.
@@ -73,6 +75,7 @@ type Engine struct {
 	receiveBufferSize     int
 	maxLatencyStreamCount int
 
+	shard        shardState
 	sessions     sessionTable
 	tableHandler TableHandler
 	handleRouted func(now monotime.Time, path, body []byte)
@@ -104,6 +107,7 @@ func New(config Config) *Engine {
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
 		load:       loadMonitor{oldestArrival: monotime.Never, overloadedAt: monotime.Never},
+		shard:      shardState{count: 1, isPending: config.AwaitsShards},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)
@@ -121,7 +125,9 @@ func visitPeersInOrder(peerCount int, visit func(PeerIndex)) {
 // Apply installs a snapshot or a delta of the node's table. Links, streams and
 // generations that it keeps are not disturbed.
 func (e *Engine) Apply(now monotime.Time, update *nodeapi.Update) {
-	if update.Snapshot || update.Links != nil {
+	if e.shard.index > 0 {
+		e.runShardCommands(now) // They have the links.
+	} else if update.Snapshot || update.Links != nil {
 		e.setLinks(now, update.Links)
 	}
 	removed := update.RemovedStreams
@@ -181,6 +187,9 @@ func (e *Engine) FindStream(number uint32) *Stream { return e.streams[number] }
 // the time of the next Step. Pass every waiting datagram to Receive first, so
 // that a late wake-up is not taken for a neighbour's silence.
 func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time {
+	if e.shard.group != nil {
+		e.exchangeWithShards(now)
+	}
 	e.transmitter = transmitter
 	pause, deadline := e.GetPause(now), getNextIdleTick(now)
 	e.updateLoad(now, pause)
@@ -225,7 +234,11 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 }
 
 // RecordSendTime tells the engine when the host had taken the last datagram of the latest Step. Without it, that is the time of the Step.
-func (e *Engine) RecordSendTime(sentAt monotime.Time) { e.sentAt = sentAt }
+// A link with several lanes or a sharded end needs it after each Step.
+func (e *Engine) RecordSendTime(sentAt monotime.Time) {
+	e.sentAt = sentAt
+	e.confirmSends(sentAt)
+}
 
 // GetPacingDeadline returns the time until which a caller may put off the next Step, for a larger batch, without costing a link capacity.
 func (e *Engine) GetPacingDeadline() monotime.Time { return e.pacingDeadline }

@@ -48,7 +48,7 @@ func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {
 // isNodeDegraded reports whether all the node's children should use their detours:
 // it lags, it defers streams, or its own stall has cost it some of its links.
 func (e *Engine) isNodeDegraded() bool {
-	return e.load.lag >= plan.MaxLateness || e.deferral.minPrecedence > 0 ||
+	return e.load.lag >= plan.MaxLateness || e.deferral.minPrecedence > 0 || e.shard.hasStalledOwner ||
 		(e.node.state == protection.Stalled && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.hasJoined && p.hasDeclaredDown() }))
 }
 

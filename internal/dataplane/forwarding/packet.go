@@ -64,6 +64,9 @@ func (e *Engine) receiveDatagram(now monotime.Time, peer *peer, datagram []byte)
 // at different times on different nodes, so a frame for an unknown stream is normal.
 func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]byte, error) {
 	frameType, frame, rest, err := wire.SplitFrame(frames)
+	if peer.ownsHub && peer.passFrame(now, frameType, frame) {
+		return rest, nil
+	}
 	switch frameType {
 	case wire.FrameMarker, wire.FrameLateMarker:
 		marker := wire.ParseMarker(frame)
@@ -105,7 +108,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	case wire.FrameTable:
 		peer.tables.receive(now, wire.ParseTable(frame))
 	case wire.FrameMeterQuery:
-		response := peer.session.AnswerMeterQuery(now, wire.ParseMeterQuery(frame), peer.counters.ReceivedBytes)
+		response := peer.session.AnswerMeterQuery(now, wire.ParseMeterQuery(frame), peer.countLinkReceivedBytes())
 		peer.control.enqueue(now, response.Append(e.sendBuffer[:0]))
 	case wire.FrameMeterResponse:
 		if peer.test != nil {

@@ -54,16 +54,30 @@ type peer struct {
 	hasJoined bool
 	// degradeReason is set from the start of a degrade until the link is down or fully restored.
 	degradeReason link.Reason
+
+	// lanes is nil for an unlisted peer. See lane.go.
+	lanes   *laneSet
+	lane    uint8
+	ownsHub bool
+	// claim is what the latest Step has taken from a shared budget, and sharedReceivedBytes is in sharedLink.receivedBytes.
+	claim               scheduler.Claim
+	sharedReceivedBytes uint64
 }
 
 func (e *Engine) getOrAddPeer(linkKey string) *peer {
 	if e.peersByKey[linkKey] == nil {
-		added := &peer{engine: e, index: PeerIndex(len(e.peers))}
-		added.id, added.linkID = nodeapi.SplitLinkKey(linkKey)
-		added.control.peer, added.control.flow.Sender = added, &added.control
-		e.peers, e.peersByKey[linkKey] = append(e.peers, added), added
+		added := e.addPeer(nodeapi.SplitLinkKey(linkKey))
+		added.lanes = newLaneSet(added)
+		e.peersByKey[linkKey] = added
 	}
 	return e.peersByKey[linkKey]
+}
+
+func (e *Engine) addPeer(id, linkID string) *peer {
+	added := &peer{engine: e, index: PeerIndex(len(e.peers)), id: id, linkID: linkID}
+	added.control.peer, added.control.flow.Sender = added, &added.control
+	e.peers = append(e.peers, added)
+	return added
 }
 
 func (p *peer) configure(entry nodeapi.Link) {
@@ -112,9 +126,17 @@ func (p *peer) transmit(now monotime.Time) {
 	p.scheduler.Charge(p.session.Flush(0))
 }
 
-func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
-	event := Event{Time: now, Peer: p.id, LinkID: p.linkID, Reason: string(p.session.Reason())}
-	switch health := p.session.Health(); {
+func (p *peer) handleHealthChange(now monotime.Time, _ link.Health) {
+	p.setHealth(now, p.session.Health())
+	if !p.isProxy() {
+		p.lanes.reportHealth(now, p.lane, laneHealth{p.session.Health(), p.session.Reason()})
+	}
+}
+
+// reportLinkHealth follows a change of the link's worst lane.
+func (p *peer) reportLinkHealth(now monotime.Time, previous link.Health, worst laneHealth) {
+	event := Event{Time: now, Peer: p.id, LinkID: p.linkID, Reason: string(worst.reason)}
+	switch health := worst.health; {
 	case health == link.Down:
 		event.Kind, p.degradeReason = LinkDown, ""
 		p.counters.DownCount++
@@ -124,7 +146,7 @@ func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
 	case previous == link.Down:
 		event.Kind = LinkUp
 	case health == link.Degraded && p.degradeReason == "":
-		event.Kind, p.degradeReason = LinkDegraded, p.session.Reason()
+		event.Kind, p.degradeReason = LinkDegraded, worst.reason
 		p.counters.DegradeCount++
 	case health == link.Up && p.degradeReason != "":
 		event.Kind, p.degradeReason = LinkRestored, ""
@@ -134,7 +156,6 @@ func (p *peer) handleHealthChange(now monotime.Time, previous link.Health) {
 	if event.Kind != "" {
 		p.engine.emitEvent(event)
 	}
-	p.setHealth(now, p.session.Health())
 }
 
 func (p *peer) setHealth(now monotime.Time, health link.Health) {

@@ -66,6 +66,8 @@ func (e *Engine) advancePipeline(now monotime.Time, peer *peer) {
 	}
 	if packet := e.pipeline.getPacket(pipelineDepth); packet != nil && packet.stream != nil {
 		packet.stream.receivePacket(now, peer, packet)
+	} else if packet != nil {
+		peer.passPacket(packet)
 	}
 	e.pipeline.stepCount++
 }

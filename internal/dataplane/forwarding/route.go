@@ -51,7 +51,7 @@ func (r *route) configure(entry nodeapi.Route) {
 	children := make([]child, 0, len(entry.PrimaryChildren)+len(entry.BackupChildren))
 	for tree, ids := range [...][]string{wire.PrimaryTree: entry.PrimaryChildren, wire.BackupTree: entry.BackupChildren} {
 		for _, id := range ids {
-			arc := child{peer: r.stream.engine.getOrAddPeer(id), tree: wire.Tree(tree)}
+			arc := child{peer: r.stream.findLane(id), tree: wire.Tree(tree)}
 			if existing := r.findChild(arc.peer, arc.tree); existing != nil {
 				arc = *existing
 			}

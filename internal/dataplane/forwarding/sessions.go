@@ -42,20 +42,18 @@ func (e *Engine) setLinks(now monotime.Time, links []nodeapi.Link) {
 		names[index] = e.sessions.endpoint.BuildName(entry.Peer, entry.ID)
 	}
 	for _, peer := range e.peers {
-		if peer.session != nil && !slices.Contains(names, peer.session.Name()) {
-			delete(e.sessions.listed, peer.session.Index())
-			peer.session.Close()
-			peer.session = nil
-			peer.setHealth(now, link.Down)
+		if peer.ownsLink() && peer.session != nil && !slices.Contains(names, peer.session.Name()) {
+			peer.closeSession(now)
 		}
 	}
 	for index, entry := range links {
 		peer := findPeerByLink(e.peers, names[index])
 		if peer == nil {
-			peer = e.openLink(names[index], entry)
+			peer = e.getOrAddPeer(entry.Key())
+			peer.openSession(names[index], entry)
 		}
-		peer.setAddresses(entry)
-		peer.configure(entry)
+		peer.entry = entry
+		peer.lanes.updateLayout(now)
 		e.adoptUnlisted(now, peer)
 	}
 }
@@ -87,14 +85,25 @@ func findPeerByLink(peers []*peer, name link.Name) *peer {
 	return nil
 }
 
-// openLink gives a link its session.
-func (e *Engine) openLink(name link.Name, entry nodeapi.Link) *peer {
-	peer := e.getOrAddPeer(entry.Key())
-	peer.session = e.sessions.endpoint.OpenSession(name, link.Config{
-		Delay: entry.Delay, Allocate: peer.allocate, ChargeFraming: peer.chargeFraming, OnHealthChange: peer.handleHealthChange,
-	})
-	e.sessions.listed[peer.session.Index()] = peer
-	return peer
+func (p *peer) buildSessionConfig(entry nodeapi.Link) link.Config {
+	return link.Config{
+		Delay: entry.Delay, Allocate: p.allocate, ChargeFraming: p.chargeFraming,
+		OnHealthChange: p.handleHealthChange, OnNewKey: p.lanes.updateLayout,
+	}
+}
+
+func (p *peer) openSession(name link.Name, entry nodeapi.Link) {
+	sessions := &p.engine.sessions
+	p.session = sessions.endpoint.OpenSession(name, p.buildSessionConfig(entry))
+	sessions.listed[p.session.Index()] = p
+}
+
+func (p *peer) closeSession(now monotime.Time) {
+	delete(p.engine.sessions.listed, p.session.Index())
+	p.session.Close()
+	p.session = nil
+	p.setHealth(now, link.Down)
+	p.lanes.reportHealth(now, p.lane, laneHealth{reason: link.ReasonStarting})
 }
 
 // findListedPeer returns the peer whose session a sealed datagram names, or nil. It is usually the previous datagram's.
@@ -147,7 +156,7 @@ func (e *Engine) stepSessions(now monotime.Time) {
 	e.sessions.endpoint.SendReplies(func(path link.Path, size int) []byte { return e.transmitter.Allocate(NoPeer, path, size) })
 	e.stepUnlisted(now)
 	for _, peer := range e.peers {
-		if peer.session != nil {
+		if peer.session != nil && peer.ownsLink() {
 			peer.reportFaults(now)
 		}
 	}

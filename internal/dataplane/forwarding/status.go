@@ -63,7 +63,9 @@ type Counters struct {
 	// DuplicateBytes counts the payload of those duplicates that no standby feed has caused.
 	DuplicateBytes   uint64
 	ControlDropCount uint64
-	DetourCount      uint64
+	// ShardDropCount counts what one shard has read for another, which had too much waiting.
+	ShardDropCount uint64
+	DetourCount    uint64
 	// OverloadTime is how long the node has lacked CPU time.
 	OverloadTime time.Duration
 }
@@ -108,15 +110,16 @@ type LinkStatus struct {
 func (e *Engine) ListLinks() []LinkStatus {
 	statuses := make([]LinkStatus, 0, len(e.peers))
 	for _, peer := range e.peers {
-		if peer.session == nil {
+		if peer.session == nil || !peer.ownsLink() {
 			continue
 		}
+		worst := peer.lanes.getWorstLane()
 		status := LinkStatus{
-			Peer: peer.id, LinkID: peer.linkID, Up: peer.health != link.Down, Suspected: peer.health == link.Suspected, DegradeReason: string(peer.degradeReason),
-			RoundTrip: peer.session.RoundTrip(), Delay: peer.session.GetMeasuredDelay(), Test: peer.test.getResult(), LinkCounters: peer.counters,
+			Peer: peer.id, LinkID: peer.linkID, Up: worst.health != link.Down, Suspected: worst.health == link.Suspected, DegradeReason: string(peer.degradeReason),
+			RoundTrip: peer.session.RoundTrip(), Delay: peer.session.GetMeasuredDelay(), Test: peer.test.getResult(), LinkCounters: peer.lanes.sumCounters(),
 		}
 		if !status.Up {
-			status.DownReason, status.DownDetail = string(cmp.Or(peer.diagnosis.Reason, peer.session.Reason())), peer.diagnosis.FormatDetail()
+			status.DownReason, status.DownDetail = string(cmp.Or(peer.diagnosis.Reason, worst.reason, link.ReasonStarting)), peer.diagnosis.FormatDetail()
 		}
 		statuses = append(statuses, status)
 	}
@@ -224,7 +227,7 @@ func (e *Engine) VisitBranches(visit func(BranchStatus)) {
 	for _, stream := range e.timers {
 		for _, branch := range stream.branches {
 			class, rateBps := branch.getEntitlement()
-			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.index, Class: class, RateBps: rateBps, LoggedByteCount: stream.log.ByteCount()})
+			visit(BranchStatus{Stream: stream.number &^ contributionBit, Peer: branch.peer.lanes.first.index, Class: class, RateBps: rateBps, LoggedByteCount: stream.log.ByteCount()})
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (q *tableQueue) configure(peer *peer, controlBps int64) {
 }
 
 func (q *tableQueue) handleHealthChange(now monotime.Time, health link.Health) {
-	isOpen := health != link.Down
+	isOpen := health != link.Down && q.peer.ownsLink()
 	if isOpen == q.isOpen {
 		return
 	}

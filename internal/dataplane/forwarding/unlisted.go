@@ -75,6 +75,9 @@ func (e *Engine) stepUnlisted(now monotime.Time) {
 
 // receiveUnlisted processes a datagram that names no session of the table's links, such as a handshake message.
 func (e *Engine) receiveUnlisted(now monotime.Time, from link.Path, datagram []byte) error {
+	if e.shard.group != nil && e.handOverDatagram(from, datagram) {
+		return nil
+	}
 	index, isSealed := wire.ParseSessionIndex(datagram)
 	for _, peer := range e.sessions.unlisted {
 		if isSealed && peer.session.Index() == index {

@@ -57,7 +57,7 @@ func (s *Stream) getOrAddUpstream(id string) *upstream {
 	if id == "" {
 		return nil
 	}
-	peer := s.engine.getOrAddPeer(id)
+	peer := s.findLane(id)
 	if s.findUpstream(peer) == nil {
 		added := &s.firstUpstream
 		if added.peer != nil {

@@ -17,6 +17,7 @@ const (
 type cookieSecrets struct {
 	IssuedAt            monotime.Time
 	SendKey, ReceiveKey secretKey
+	OwnOffer            wire.LaneOffer
 }
 
 // cookie is the responder's state between its response and the confirm. The initiator
@@ -36,7 +37,8 @@ func buildCookieNonce(serial uint64) []byte {
 func (e *Endpoint) sealCookie(secrets cookieSecrets, peer *wire.Handshake) []byte {
 	e.cookieSerial++
 	plaintext, _ := binary.Append(nil, binary.BigEndian, secrets) // It fails only for a type without a fixed size.
-	plaintext = (&wire.Handshake{Parameters: peer.Parameters, SenderID: peer.SenderID, LinkID: peer.LinkID}).Append(plaintext)
+	kept := wire.Handshake{Parameters: peer.Parameters, SenderID: peer.SenderID, LinkID: peer.LinkID, Lane: peer.Lane, LaneOffer: peer.LaneOffer}
+	plaintext = kept.Append(plaintext)
 	return e.cookieCipher.Seal(binary.BigEndian.AppendUint64(nil, e.cookieSerial), buildCookieNonce(e.cookieSerial), plaintext, nil)
 }
 

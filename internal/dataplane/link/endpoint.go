@@ -41,6 +41,8 @@ type Path struct {
 type Name struct {
 	// LinkID distinguishes parallel links to one peer. It is empty for the link with the default id, "a:b".
 	PeerID, LinkID string
+	// Lane distinguishes the sessions of a link between sharded nodes.
+	Lane uint8
 }
 
 // EndpointConfig describes the node that an Endpoint belongs to.
@@ -103,6 +105,18 @@ func (e *Endpoint) BuildName(peerID, linkID string) Name {
 	return Name{PeerID: peerID, LinkID: linkID}
 }
 
+// buildRequestedName returns the name of the session that a handshake request is for.
+func (e *Endpoint) buildRequestedName(request *wire.Handshake) Name {
+	name := e.BuildName(request.SenderID, request.LinkID)
+	name.Lane = request.Lane
+	return name
+}
+
+// allowsUnlisted is false for every lane but the first, which alone carries the table exchange.
+func (e *Endpoint) allowsUnlisted(name Name) bool {
+	return name.Lane == 0 && e.config.AllowsUnlisted(name)
+}
+
 // OpenSession returns a session that is down. If name already has a session, it
 // returns that one with config in place of its own. Call SetPath before Poll.
 func (e *Endpoint) OpenSession(name Name, config Config) *Session {
@@ -111,6 +125,7 @@ func (e *Endpoint) OpenSession(name Name, config Config) *Session {
 		session = &Session{endpoint: e, name: name, index: e.selectIndex(name), liveness: liveness{reason: ReasonStarting}}
 		if closed := e.sessionsByName[name]; closed != nil {
 			session.sendCounter, session.lastVoidCookie = closed.sendCounter, closed.lastVoidCookie
+			session.offers.own.Serial = closed.offers.own.Serial
 		}
 		e.sessionsByName[name], e.sessionsByIndex[session.index] = session, session
 	}
@@ -128,11 +143,12 @@ func (e *Endpoint) findOpenSession(name Name) *Session {
 // selectIndex returns the index that the session of name has, or would now get.
 // A response can thus announce the index of a session that does not exist yet.
 func (e *Endpoint) selectIndex(name Name) uint16 {
-	index := uint16(crc32.ChecksumIEEE(fmt.Append(nil, e.incarnation, name)))
-	for e.sessionsByIndex[index] != nil && e.sessionsByIndex[index].name != name {
-		index++
+	for serial := uint16(crc32.ChecksumIEEE(fmt.Append(nil, e.incarnation, name))); ; serial++ {
+		index := wire.BuildSessionIndex(name.Lane, serial)
+		if session := e.sessionsByIndex[index]; session == nil || session.name == name {
+			return index
+		}
 	}
-	return index
 }
 
 // Receive processes a datagram that is not for Session.Receive: one without the

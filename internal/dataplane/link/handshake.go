@@ -40,6 +40,7 @@ type initiator struct {
 	// keys and payload reproduce the request's Noise state. They are nil once it has a response.
 	keys           *handshakeKeys
 	payload        []byte
+	offer          wire.LaneOffer
 	addressToken   addressToken
 	responseBudget scheduler.Bucket
 }
@@ -89,6 +90,9 @@ func (s *Session) startHandshake(now monotime.Time) {
 	i.keys = e.generateHandshakeKeys()
 	payload := e.buildPayload(i.keys, s.index, s.linkMTU, s.capacityBps)
 	payload.SenderID, payload.ReceiverID, payload.LinkID = e.config.LocalID, s.name.PeerID, s.name.LinkID
+	payload.Lane = s.name.Lane
+	payload.LaneOffer = s.offers.own
+	i.offer = s.offers.own
 	i.payload = payload.Append(nil)
 	_, message := s.writeRequest()
 	s.setHandshakeMessage(now, slices.Concat(i.header.Append(nil), i.addressToken[:], message))
@@ -156,6 +160,7 @@ func (s *Session) receiveResponse(now monotime.Time, from Path, header wire.Head
 	key := &keyPair{
 		id: s.initiator.header.KeyID, send: newAEAD(extractKey(send)), receive: newAEAD(extractKey(receive)),
 		createdAt: now, peer: peer.Parameters, path: Path{Local: from.Local, Remote: s.address.Remote},
+		ownOffer: s.initiator.offer, peerOffer: peer.LaneOffer,
 	}
 	cookie, err := key.receive.Open(nil, header.Append(nil), sealedCookie, nil)
 	if err != nil {

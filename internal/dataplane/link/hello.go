@@ -54,6 +54,9 @@ type helloTimers struct {
 // SetLoad sets the local node's load, whether it lacks CPU time, and whether it is
 // behind its guarantees on this link. The next Poll tells the peer if either of those or the deferred streams have changed.
 func (s *Session) SetLoad(load wire.Load, isOverloaded, isLate bool) {
+	if s.hub != nil {
+		load, isOverloaded, isLate = s.hub.addProxyLoads(load, isOverloaded, isLate)
+	}
 	if isOverloaded != s.isOverloaded || isLate != s.isLate || load.MinPrecedence != s.load.MinPrecedence {
 		s.helloSentAt = 0
 	}
@@ -65,10 +68,7 @@ func (s *Session) SetMinInterval(interval time.Duration) { s.minInterval = inter
 
 // GetLoad returns the higher of the two ends' values for each field.
 func (s *Session) GetLoad() wire.Load {
-	own, peer := &s.load, &s.peerLoad
-	return wire.Load{
-		LagMs: max(own.LagMs, peer.LagMs), YieldedFeedRank: max(own.YieldedFeedRank, peer.YieldedFeedRank), MinPrecedence: max(own.MinPrecedence, peer.MinPrecedence),
-	}
+	return s.load.Combine(s.peerLoad)
 }
 
 // GetPeerMinPrecedence returns the precedence below which the peer defers streams.

@@ -47,6 +47,8 @@ type keyPair struct {
 	peer          wire.Parameters
 	// path is the path that the handshake has proven to work. The key's datagrams are sent on it.
 	path Path
+	// ownOffer and peerOffer are those of the handshake.
+	ownOffer, peerOffer wire.LaneOffer
 }
 
 func (k *keyPair) hasExpired(now monotime.Time) bool { return now.Sub(k.createdAt) >= keyLifetime }
@@ -101,6 +103,7 @@ func (s *Session) installKey(now monotime.Time, key *keyPair, nextCounter uint64
 	if s.resizeProbe(); isNewIncarnation {
 		s.resetPeer(now, nextCounter)
 	}
+	s.adoptLaneOffer(now, isNewIncarnation)
 }
 
 func (s *Session) hasLowerID() bool { return s.endpoint.config.LocalID < s.name.PeerID }

@@ -86,6 +86,10 @@ func (s *Session) sendAlone(frames []byte, maySegment bool) (datagramSize int) {
 }
 
 func (s *Session) emptyOutbox(idleBytes int) {
+	if s.proxy != nil {
+		s.moveOutboxToBatch()
+		return
+	}
 	// A policer or a queue that is not as declared drops the end of a burst.
 	if s.health != Up || !s.segmentation.maySegmentFrames() || s.outbox.packetBytes > s.computeLinkBytes(maxFrameDelay) {
 		s.sealQueuedFrames()

@@ -43,7 +43,7 @@ func (e *Endpoint) receiveRequest(now monotime.Time, received request) error {
 	if err == nil {
 		return e.queueResponse(now, received, keys, state, &peer)
 	}
-	if session := e.findOpenSession(e.BuildName(peer.SenderID, peer.LinkID)); session != nil && code != wire.RefusalAddress {
+	if session := e.findOpenSession(e.buildRequestedName(&peer)); session != nil && code != wire.RefusalAddress {
 		session.faults.record(now, refusalReasons[code], err)
 	}
 	e.queueRefusal(received, code, []byte(err.Error()))
@@ -54,7 +54,7 @@ func (e *Endpoint) checkRequest(state *noise.HandshakeState, peer *wire.Handshak
 	if peer.ReceiverID != e.config.LocalID {
 		return wire.RefusalAddress, fmt.Errorf("this address belongs to node %s", e.config.LocalID)
 	}
-	if name := e.BuildName(peer.SenderID, peer.LinkID); e.findOpenSession(name) == nil && !e.config.AllowsUnlisted(name) {
+	if name := e.buildRequestedName(peer); e.findOpenSession(name) == nil && !e.allowsUnlisted(name) {
 		return wire.RefusalUnlisted, fmt.Errorf("the table of node %s does not have this link", e.config.LocalID)
 	}
 	return e.verifyPeer(peer.SenderID, state, peer)
@@ -69,10 +69,11 @@ func (e *Endpoint) queueRefusal(received request, code wire.RefusalCode, detail 
 }
 
 func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *handshakeKeys, state *noise.HandshakeState, peer *wire.Handshake) error {
-	name := e.BuildName(peer.SenderID, peer.LinkID)
+	name := e.buildRequestedName(peer)
 	session, payload := e.findOpenSession(name), e.buildPayload(keys, e.selectIndex(name), int(peer.MTU), peer.CapacityBps)
 	if session != nil {
 		payload.MTU, payload.CapacityBps = uint16(session.linkMTU), session.capacityBps
+		payload.LaneOffer = session.offers.own
 		received.from.DSCP = session.address.DSCP
 		session.faults.clear(ReasonMTU) // See checkProbes.
 	}
@@ -80,7 +81,7 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	if err != nil {
 		return ErrUnauthenticated
 	}
-	cookie := e.sealCookie(cookieSecrets{IssuedAt: now, SendKey: extractKey(send), ReceiveKey: extractKey(receive)}, peer)
+	cookie := e.sealCookie(cookieSecrets{IssuedAt: now, SendKey: extractKey(send), ReceiveKey: extractKey(receive), OwnOffer: payload.LaneOffer}, peer)
 	datagram := wire.AppendResponse(received.buildReplyHeader(wire.HandshakeResponse), message)
 	datagram = newAEAD(extractKey(send)).Seal(datagram, datagram[:wire.HeaderSize], cookie, nil)
 	if len(datagram) > wire.MaxDatagramSize {
@@ -107,9 +108,9 @@ func (e *Endpoint) receiveConfirm(now monotime.Time, from Path, header wire.Head
 	}
 	key := &keyPair{
 		id: header.KeyID, send: newAEAD(opened.SendKey), receive: newAEAD(opened.ReceiveKey),
-		createdAt: opened.IssuedAt, peer: opened.peer.Parameters, path: from,
+		createdAt: opened.IssuedAt, peer: opened.peer.Parameters, path: from, ownOffer: opened.OwnOffer, peerOffer: opened.peer.LaneOffer,
 	}
-	name := e.BuildName(opened.peer.SenderID, opened.peer.LinkID)
+	name := e.buildRequestedName(&opened.peer)
 	// If another session has taken the announced index in the meantime, the initiator starts again.
 	if _, err := key.receive.Open(nil, datagram[:wire.HeaderSize], tag, sealed); err != nil || header.SessionIndex != e.selectIndex(name) {
 		return ErrUnauthenticated
@@ -118,7 +119,7 @@ func (e *Endpoint) receiveConfirm(now monotime.Time, from Path, header wire.Head
 		return nil // The confirm was repeated, or this end's own handshake has finished first.
 	}
 	if e.findOpenSession(name) == nil {
-		if !e.config.AllowsUnlisted(name) {
+		if !e.allowsUnlisted(name) {
 			return ErrUnknownSession
 		}
 		e.config.OpenUnlisted(name, max(int(key.peer.MTU), wire.MinMTU), key.peer.CapacityBps)

@@ -29,6 +29,8 @@ type Config struct {
 	ChargeFraming func()
 	// OnHealthChange is called from Receive and UpdateHealth after Health has changed.
 	OnHealthChange func(now monotime.Time, previous Health)
+	// OnNewKey, if set, is called from Receive after a handshake. It may open and close other sessions.
+	OnNewKey func(now monotime.Time)
 }
 
 // Session is one end of a link, which Endpoint.OpenSession creates. It is not safe for concurrent use.
@@ -48,6 +50,10 @@ type Session struct {
 	lastVoidCookie uint64
 	faults         faultLog
 	segmentation   segmentationTest
+	offers         laneOffers
+	// At most one of hub and proxy is set. See hub.go.
+	hub   *hubOwner
+	proxy *proxy
 
 	keys          keyRing
 	outbox        outbox
@@ -168,8 +174,15 @@ func (s *Session) receiveSessionFrame(now monotime.Time, counter uint64, frames 
 // RejectPayload treats a datagram that Receive accepted as lost, because its
 // payload was altered. Receive will accept the unaltered datagram.
 func (s *Session) RejectPayload(now monotime.Time, datagram []byte) {
-	header, _ := wire.ParseHeader(datagram)
-	s.replay.release(header.Counter)
+	s.rejectCounter(now, wire.ParseCounter(datagram))
+}
+
+func (s *Session) rejectCounter(now monotime.Time, counter uint64) {
+	if s.proxy != nil {
+		s.proxy.rejectedCounters = append(s.proxy.rejectedCounters, counter)
+		return
+	}
+	s.replay.release(counter)
 	s.loss.addToScore(now, 1)
 }
 
@@ -220,6 +233,9 @@ func (s *Session) encodeSizes(payload []byte, paddingSize int) []byte {
 
 // Poll sends the handshake messages and hellos that are due, and returns the next deadline. Flush must follow.
 func (s *Session) Poll(now monotime.Time) monotime.Time {
+	if s.proxy != nil {
+		return now.Add(IdleHelloInterval).Truncate(IdleHelloInterval)
+	}
 	s.pollHandshake(now)
 	s.pollSegmentation(now)
 	return s.pollHello(now)

@@ -49,6 +49,8 @@ type Scheduler struct {
 	window Window
 	// isStandbyContended is set if the previous Run left Standby flows unserved. Only then does their order matter.
 	isStandbyContended bool
+	// claimant is nil unless the scheduler has joined a Budget.
+	claimant *claimant
 }
 
 // SetCapacity sets the link's wire rate. The flows never exceed it by more than maxDepthBytes and one datagram.
@@ -105,12 +107,19 @@ func (s *Scheduler) GetIdleBytes() int { return max(int(s.idlePacer.Tokens), 0) 
 func (s *Scheduler) GetBurstBytes() int { return int(-s.burst.Tokens) }
 
 // ChargedBytes returns the size of all that was sent, with its framing.
-func (s *Scheduler) ChargedBytes() uint64 { return s.chargedBytes }
+func (s *Scheduler) ChargedBytes() uint64 {
+	if c := s.claimant; c != nil {
+		c.budget.mutex.Lock()
+		defer c.budget.mutex.Unlock()
+		return uint64(c.budget.chargedBytes - s.pacer.Tokens - c.unusedBytes)
+	}
+	return s.chargedBytes
+}
 
 // RecordSendTime tells the scheduler that the datagrams of the latest Run had left at sentAt. A thread can be descheduled
 // between the two. The policer's bucket then overflows, so the pacer must not keep the tokens of that time either.
 func (s *Scheduler) RecordSendTime(sentAt monotime.Time) {
-	if sentAt > s.ranAt {
+	if sentAt > s.ranAt && s.claimant == nil {
 		s.pacer.Refill(sentAt, s.maxDepth-float64(s.chargedBytes-s.chargedBeforeRun))
 	}
 }
@@ -118,6 +127,9 @@ func (s *Scheduler) RecordSendTime(sentAt monotime.Time) {
 // GetPacingDeadline returns the latest time for the next Run, if the latest one has used all the link's time. It is
 // when the pacer is half full, which leaves the other half for a late wake-up before capacity is lost.
 func (s *Scheduler) GetPacingDeadline() monotime.Time {
+	if s.claimant != nil {
+		return s.claimant.pacingDeadline
+	}
 	if s.idlePacer.Tokens > 0 {
 		return monotime.Never
 	}
@@ -126,31 +138,49 @@ func (s *Scheduler) GetPacingDeadline() monotime.Time {
 
 // Run sends what the link's capacity and window allow, and returns when it can send more within that window.
 func (s *Scheduler) Run(now monotime.Time, window Window) monotime.Time {
-	s.burst.Refill(now, 0)
-	depth := min(s.pacer.Rate*s.extendCredit(now, burstSeconds), s.maxDepth)
-	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
-	s.ranAt, s.chargedBeforeRun = now, s.chargedBytes
-	s.pacer.Refill(now, depth)
-	s.idlePacer.Refill(now, idleDepth)
-	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt, and lending must stay within the pacer.
-	s.idlePacer.Tokens = min(max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth), s.pacer.Tokens)
-
+	s.refillPacers(now)
 	wasBlocked := s.IsBlocked()
 	s.window = window
 	for class := range Opportunistic {
 		if class == Primary && wasBlocked {
 			s.shareWindow(now)
+			s.dropClaim()
 			break
 		}
-		for s.serveGuarantees(now, class) {
-			continue
+		if len(s.active[class]) > 0 {
+			for s.serveGuarantees(now, class) {
+				continue
+			}
+			s.dropClaim()
 		}
 	}
-	if s.canLend() {
-		s.shareIdleCapacity(now)
-		s.serveStandby(now)
+	if s.claimant == nil {
+		if s.canLend(Opportunistic) {
+			s.shareIdleCapacity(now)
+			s.serveStandby(now)
+		}
+		return s.getDeadline(s.pacer.GetReadyTime(), s.idlePacer.GetReadyTime())
 	}
-	return s.getDeadline()
+	s.shareIdleCapacity(now)
+	s.dropClaim()
+	s.serveStandby(now)
+	s.finishSharedRun()
+	return s.getDeadline(s.claimant.getPacerReadyTime(now), s.claimant.readyAt)
+}
+
+func (s *Scheduler) refillPacers(now monotime.Time) {
+	s.burst.Refill(now, 0)
+	depth := min(s.pacer.Rate*s.extendCredit(now, burstSeconds), s.maxDepth)
+	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
+	s.ranAt, s.chargedBeforeRun = now, s.chargedBytes
+	if s.claimant != nil {
+		s.startSharedRun(idleDepth)
+		return
+	}
+	s.pacer.Refill(now, depth)
+	s.idlePacer.Refill(now, idleDepth)
+	// Guaranteed traffic above idleShareLimit must not build up an unbounded debt, and lending must stay within the pacer.
+	s.idlePacer.Tokens = min(max(s.idlePacer.Tokens, s.pacer.Tokens-2*depth), s.pacer.Tokens)
 }
 
 // GetLateness returns how far the link is behind its primary guarantees after a Run: the
@@ -171,9 +201,6 @@ func (s *Scheduler) GetLateness() time.Duration {
 // its rate, and reports whether another round could send more.
 func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 	flows := s.active[class]
-	if len(flows) == 0 {
-		return false
-	}
 	visitedCount, keptCount, canSendMore := 0, 0, false
 	for ; visitedCount < len(flows) && s.canServe(class); visitedCount++ {
 		flow := flows[visitedCount]
@@ -194,17 +221,20 @@ func (s *Scheduler) serveGuarantees(now monotime.Time, class Class) bool {
 }
 
 func (s *Scheduler) canServe(class Class) bool {
-	return s.pacer.Tokens > 0 && (class == Control || !s.IsBlocked())
+	return (class == Control || !s.IsBlocked()) && (s.pacer.Tokens > 0 || s.claim(class))
 }
 
-func (s *Scheduler) canLend() bool { return s.idlePacer.Tokens > 0 && s.window.IdleBytes > 0 }
+// canLend takes Standby, or Opportunistic for all other classes.
+func (s *Scheduler) canLend(class Class) bool {
+	return s.window.IdleBytes > 0 && (s.idlePacer.Tokens > 0 || s.claim(class))
+}
 
 // shareIdleCapacity is start-time fair queueing over the flows of all classes but Standby.
 func (s *Scheduler) shareIdleCapacity(now monotime.Time) {
 	if !s.collectContenders(s.active[:Standby]) {
 		return
 	}
-	for len(s.contenders) > 0 && s.canLend() {
+	for len(s.contenders) > 0 && s.canLend(Opportunistic) {
 		flow := s.contenders[0]
 		s.sendInTurn(now, flow)
 		s.requeueFirstContender(flow.isActive)
@@ -254,7 +284,7 @@ func (s *Scheduler) serveStandby(now monotime.Time) {
 		slices.SortStableFunc(flows, func(a, b *Flow) int { return cmp.Compare(b.Rank, a.Rank) })
 	}
 	finishedCount := 0
-	for finishedCount < len(flows) && s.canLend() {
+	for finishedCount < len(flows) && s.canLend(Standby) {
 		prefetchFlows(flows[finishedCount+1:])
 		if s.send(now, flows[finishedCount]); !flows[finishedCount].isActive {
 			finishedCount++
@@ -270,11 +300,11 @@ func (s *Scheduler) send(now monotime.Time, flow *Flow) float64 {
 	return float64(size)
 }
 
-func (s *Scheduler) getDeadline() monotime.Time {
+func (s *Scheduler) getDeadline(pacerReadyAt, idleReadyAt monotime.Time) monotime.Time {
 	deadline := monotime.Never
 	for class, flows := range &s.active {
 		if len(flows) > 0 && s.window.IdleBytes > 0 {
-			deadline = min(deadline, s.idlePacer.GetReadyTime())
+			deadline = min(deadline, idleReadyAt)
 		}
 		if Class(class) >= Opportunistic || (Class(class) != Control && s.IsBlocked()) {
 			continue
@@ -283,5 +313,5 @@ func (s *Scheduler) getDeadline() monotime.Time {
 			deadline = min(deadline, flow.guarantee.GetReadyTime())
 		}
 	}
-	return max(deadline, s.pacer.GetReadyTime())
+	return max(deadline, pacerReadyAt)
 }

@@ -41,6 +41,9 @@ type Handshake struct {
 	// Only a request has the ids. LinkID is empty for the default link between two nodes.
 	SenderID, ReceiverID, LinkID string
 	Credential                   []byte
+	// Lane and LaneOffer are zero below version 5. Only a request has a lane, and only the first lane has an offer.
+	Lane      uint8
+	LaneOffer LaneOffer
 }
 
 // Append appends the encoded payload to buffer.
@@ -49,7 +52,7 @@ func (h *Handshake) Append(buffer []byte) []byte {
 	for _, field := range [][]byte{[]byte(h.SenderID), []byte(h.ReceiverID), []byte(h.LinkID), h.Credential} {
 		buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(len(field))), field...)
 	}
-	return buffer
+	return append(buffer, h.Lane, h.LaneOffer.Serial, h.LaneOffer.ShardCount, h.LaneOffer.MaxLaneCount)
 }
 
 // ParseHandshake decodes payload, and ignores the fields that a later version has appended. The result aliases payload.
@@ -66,9 +69,11 @@ func ParseHandshake(payload []byte) (Handshake, error) {
 			return Handshake{}, ErrMalformed
 		}
 	}
+	var lanes [4]byte
+	copy(lanes[:], rest)
 	return Handshake{
 		Parameters: parameters, SenderID: string(senderID), ReceiverID: string(receiverID), LinkID: string(linkID),
-		Credential: credential,
+		Credential: credential, Lane: lanes[0], LaneOffer: LaneOffer{Serial: lanes[1], ShardCount: lanes[2], MaxLaneCount: lanes[3]},
 	}, nil
 }
 

@@ -150,6 +150,9 @@ func ParseSessionIndex(datagram []byte) (index uint16, isSealed bool) {
 	return binary.BigEndian.Uint16(datagram[2:]), datagram[0] == Format && DatagramType(datagram[1]).IsSealed()
 }
 
+// ParseCounter returns Header.Counter of a datagram, of which it needs only the header.
+func ParseCounter(datagram []byte) uint64 { return binary.BigEndian.Uint64(datagram[4:]) & MaxCounter }
+
 // ParseHeader decodes the first HeaderSize bytes of datagram. If it succeeds, at least SealOverhead bytes follow them.
 func ParseHeader(datagram []byte) (Header, error) {
 	if len(datagram) < HeaderSize+SealOverhead || len(datagram) > MaxDatagramSize {
@@ -162,7 +165,7 @@ func ParseHeader(datagram []byte) (Header, error) {
 		Type:         DatagramType(datagram[1]),
 		SessionIndex: binary.BigEndian.Uint16(datagram[2:]),
 		KeyID:        datagram[4],
-		Counter:      binary.BigEndian.Uint64(datagram[4:]) & MaxCounter,
+		Counter:      ParseCounter(datagram),
 	}
 	minSize := header.Type.GetPayloadOffset() + SealOverhead + header.Type.GetPaddingSize(datagram)
 	if header.Type < HandshakeRequest || header.Type > PaddedKeyedPacket || len(datagram) < minSize {

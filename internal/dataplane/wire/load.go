@@ -25,6 +25,14 @@ type Load struct {
 	MinPrecedence Precedence
 }
 
+// Combine returns the higher value of each field.
+func (l Load) Combine(other Load) Load {
+	return Load{
+		LagMs: max(l.LagMs, other.LagMs), YieldedFeedRank: max(l.YieldedFeedRank, other.YieldedFeedRank),
+		MinPrecedence: max(l.MinPrecedence, other.MinPrecedence),
+	}
+}
+
 func (l Load) append(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint16(buffer, l.LagMs), l.YieldedFeedRank)
 	return binary.BigEndian.AppendUint64(buffer, uint64(l.MinPrecedence))
