@@ -17,7 +17,15 @@ const (
 type cookieSecrets struct {
 	IssuedAt            monotime.Time
 	SendKey, ReceiveKey secretKey
-	OwnOffer            wire.LaneOffer
+	OwnOfferSerial      uint8
+}
+
+// cookieFields is the part of a cookie that has a fixed size. The size of the sender's id follows it, then that id and the link's.
+type cookieFields struct {
+	Secrets    cookieSecrets
+	Parameters wire.Parameters
+	Lane       uint8
+	LaneOffer  wire.LaneOffer
 }
 
 // cookie is the responder's state between its response and the confirm. The initiator
@@ -36,9 +44,10 @@ func buildCookieNonce(serial uint64) []byte {
 
 func (e *Endpoint) sealCookie(secrets cookieSecrets, peer *wire.Handshake) []byte {
 	e.cookieSerial++
-	plaintext, _ := binary.Append(nil, binary.BigEndian, secrets) // It fails only for a type without a fixed size.
-	kept := wire.Handshake{Parameters: peer.Parameters, SenderID: peer.SenderID, LinkID: peer.LinkID, Lane: peer.Lane, LaneOffer: peer.LaneOffer}
-	plaintext = kept.Append(plaintext)
+	fields := cookieFields{Secrets: secrets, Parameters: peer.Parameters, Lane: peer.Lane, LaneOffer: peer.LaneOffer}
+	plaintext, _ := binary.Append(nil, binary.BigEndian, fields) // It fails only for a type without a fixed size.
+	plaintext = binary.AppendUvarint(plaintext, uint64(len(peer.SenderID)))
+	plaintext = append(plaintext, peer.SenderID+peer.LinkID...)
 	return e.cookieCipher.Seal(binary.BigEndian.AppendUint64(nil, e.cookieSerial), buildCookieNonce(e.cookieSerial), plaintext, nil)
 }
 
@@ -51,10 +60,16 @@ func (e *Endpoint) openCookie(now monotime.Time, sealed []byte) (cookie, error) 
 	if err != nil {
 		return cookie{}, ErrUnauthenticated
 	}
-	size, err := binary.Decode(plaintext, binary.BigEndian, &opened.cookieSecrets)
-	if err != nil || now.Sub(opened.IssuedAt) > cookieLifetime {
+	var fields cookieFields
+	size, err := binary.Decode(plaintext, binary.BigEndian, &fields)
+	if err != nil || now.Sub(fields.Secrets.IssuedAt) > cookieLifetime {
 		return cookie{}, ErrUnauthenticated
 	}
-	opened.peer, err = wire.ParseHandshake(plaintext[size:])
-	return opened, err
+	senderSize, prefixSize := binary.Uvarint(plaintext[size:]) // sealCookie has written it.
+	ids := string(plaintext[size+prefixSize:])
+	opened.cookieSecrets = fields.Secrets
+	opened.peer = wire.Handshake{
+		Parameters: fields.Parameters, SenderID: ids[:senderSize], LinkID: ids[senderSize:], Lane: fields.Lane, LaneOffer: fields.LaneOffer,
+	}
+	return opened, nil
 }

@@ -40,7 +40,7 @@ type initiator struct {
 	// keys and payload reproduce the request's Noise state. They are nil once it has a response.
 	keys           *handshakeKeys
 	payload        []byte
-	offer          wire.LaneOffer
+	offerSerial    uint8
 	addressToken   addressToken
 	responseBudget scheduler.Bucket
 }
@@ -92,7 +92,7 @@ func (s *Session) startHandshake(now monotime.Time) {
 	payload.SenderID, payload.ReceiverID, payload.LinkID = e.config.LocalID, s.name.PeerID, s.name.LinkID
 	payload.Lane = s.name.Lane
 	payload.LaneOffer = s.offers.own
-	i.offer = s.offers.own
+	i.offerSerial = s.offers.own.Serial
 	i.payload = payload.Append(nil)
 	_, message := s.writeRequest()
 	s.setHandshakeMessage(now, slices.Concat(i.header.Append(nil), i.addressToken[:], message))
@@ -160,7 +160,7 @@ func (s *Session) receiveResponse(now monotime.Time, from Path, header wire.Head
 	key := &keyPair{
 		id: s.initiator.header.KeyID, send: newAEAD(extractKey(send)), receive: newAEAD(extractKey(receive)),
 		createdAt: now, peer: peer.Parameters, path: Path{Local: from.Local, Remote: s.address.Remote},
-		ownOffer: s.initiator.offer, peerOffer: peer.LaneOffer,
+		ownOfferSerial: s.initiator.offerSerial, peerOffer: peer.LaneOffer,
 	}
 	cookie, err := key.receive.Open(nil, header.Append(nil), sealedCookie, nil)
 	if err != nil {

@@ -47,8 +47,9 @@ type keyPair struct {
 	peer          wire.Parameters
 	// path is the path that the handshake has proven to work. The key's datagrams are sent on it.
 	path Path
-	// ownOffer and peerOffer are those of the handshake.
-	ownOffer, peerOffer wire.LaneOffer
+	// peerOffer and ownOfferSerial are from the handshake.
+	peerOffer      wire.LaneOffer
+	ownOfferSerial uint8
 }
 
 func (k *keyPair) hasExpired(now monotime.Time) bool { return now.Sub(k.createdAt) >= keyLifetime }

@@ -35,7 +35,7 @@ func (s *Session) adoptLaneOffer(now monotime.Time, isNewIncarnation bool) {
 // repeatStaleOffer spares the handshake while neither end has shards.
 func (s *Session) repeatStaleOffer() {
 	hasShards := max(s.offers.own.ShardCount, s.offers.peer.ShardCount) > 1
-	if key := s.keys.current; key != nil && key.ownOffer != s.offers.own && hasShards {
+	if key := s.keys.current; key != nil && key.ownOfferSerial != s.offers.own.Serial && hasShards {
 		s.rekeyAt = 0
 	}
 }

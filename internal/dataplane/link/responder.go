@@ -81,7 +81,7 @@ func (e *Endpoint) queueResponse(now monotime.Time, received request, keys *hand
 	if err != nil {
 		return ErrUnauthenticated
 	}
-	cookie := e.sealCookie(cookieSecrets{IssuedAt: now, SendKey: extractKey(send), ReceiveKey: extractKey(receive), OwnOffer: payload.LaneOffer}, peer)
+	cookie := e.sealCookie(cookieSecrets{IssuedAt: now, SendKey: extractKey(send), ReceiveKey: extractKey(receive), OwnOfferSerial: payload.LaneOffer.Serial}, peer)
 	datagram := wire.AppendResponse(received.buildReplyHeader(wire.HandshakeResponse), message)
 	datagram = newAEAD(extractKey(send)).Seal(datagram, datagram[:wire.HeaderSize], cookie, nil)
 	if len(datagram) > wire.MaxDatagramSize {
@@ -108,7 +108,7 @@ func (e *Endpoint) receiveConfirm(now monotime.Time, from Path, header wire.Head
 	}
 	key := &keyPair{
 		id: header.KeyID, send: newAEAD(opened.SendKey), receive: newAEAD(opened.ReceiveKey),
-		createdAt: opened.IssuedAt, peer: opened.peer.Parameters, path: from, ownOffer: opened.OwnOffer, peerOffer: opened.peer.LaneOffer,
+		createdAt: opened.IssuedAt, peer: opened.peer.Parameters, path: from, ownOfferSerial: opened.OwnOfferSerial, peerOffer: opened.peer.LaneOffer,
 	}
 	name := e.buildRequestedName(&opened.peer)
 	// If another session has taken the announced index in the meantime, the initiator starts again.

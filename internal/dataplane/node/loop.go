@@ -20,6 +20,7 @@ const (
 
 // Run runs the event loop until ctx ends, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
+	ctx = n.shards.bind(ctx)
 	var err error
 	for err == nil && ctx.Err() == nil {
 		deadline, hasBacklog := n.runIteration()

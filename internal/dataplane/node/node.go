@@ -1,6 +1,7 @@
 // Package node runs a forwarding engine on a UDP socket in real time. One
 // goroutine, the event loop, owns all state; loop.go follows a datagram from
 // socket to socket. Other goroutines reach that state through Execute.
+// A relay can run further engines and loops, which shards.go starts.
 package node
 
 import (
@@ -51,9 +52,13 @@ type Options struct {
 	// Period is the time between two iterations of a busy event loop. A longer one
 	// makes larger batches, which saves CPU and adds latency. Zero means the role's default.
 	Period time.Duration
+	// ShardCount is the number of a relay's event loops. With zero, it follows from CoreCount and the capacity of the links.
+	ShardCount int
+	// CoreCount is the number of cores that the node may use.
+	CoreCount int
 	// NewGateway connects inputs and outputs to the engine. It is nil for a relay.
 	NewGateway func(*forwarding.Engine, *poller.Poller) Gateway
-	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn.
+	// Listen opens the overlay socket. It defaults to udpbatch.ListenConn. With any other, the first shard reads for all.
 	Listen udpbatch.ListenFunc
 	// PayloadMode is that of forwarding.Config.
 	PayloadMode streamkey.Mode
@@ -62,6 +67,7 @@ type Options struct {
 	// OnStall, if set, gets each period of more than plan.DetectionTime by which an iteration of the event loop was late.
 	OnStall func(start, end monotime.Time)
 	// OnLateness, if set, gets the deadline and the actual start of each iteration that starts after its deadline.
+	// Shards call it concurrently.
 	OnLateness func(deadline, now monotime.Time)
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
@@ -90,6 +96,8 @@ type Node struct {
 	changes   chan struct{}
 	stopped   chan struct{}
 	installed atomic.Pointer[nodeapi.Position]
+	shards    shardSet
+	rates     rateMeter
 
 	// Only the event loop uses the remaining fields.
 	engine      *forwarding.Engine
@@ -104,7 +112,6 @@ type Node struct {
 	// requestedBufferSize is the largest receive buffer that the node has asked for.
 	requestedBufferSize int
 	counters            LoopCounters
-	rates               rateMeter
 	// recordSendError is the argument of socket.VisitSendErrors, allocated once.
 	recordSendError func(netip.AddrPort, error)
 	// drainingStreams is the gateway's list after its latest step.
@@ -118,28 +125,45 @@ func New(options Options) (*Node, error) {
 	}
 	options.Period = cmp.Or(options.Period, DefaultRelayPeriod)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.Listen == nil {
-		options.Listen = udpbatch.ListenConn
-	}
 	if options.Period < MinPeriod || options.Period > MaxPeriod {
 		return nil, fmt.Errorf("loop period is %v, must be from %v to %v", options.Period, MinPeriod, MaxPeriod)
 	}
-	socket, err := options.Listen(options.Address, udpbatch.Options{
-		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
-		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true, IsolateDestinations: true,
-	})
+	if err := CheckShardCount(options.ShardCount); err != nil {
+		return nil, fmt.Errorf("shard count is %w", err)
+	}
+	listen := options.Listen
+	if listen == nil {
+		listen = udpbatch.ListenConn
+	}
+	socket, err := listen(options.Address, getSocketOptions())
 	if err != nil {
 		return nil, fmt.Errorf("open overlay socket: %w", err)
 	}
 	if size := socket.ReceiveBufferSize(); size < SocketBufferSize {
 		options.Logger.Warn("net.core.rmem_max limits the overlay socket's buffer", "granted_bytes", size, "requested_bytes", SocketBufferSize)
 	}
+	node, err := newNode(options, socket)
+	if err == nil && options.NewGateway == nil {
+		node.slabs.populateFirstSpares()
+	}
+	return node, err
+}
+
+func getSocketOptions() udpbatch.Options {
+	return udpbatch.Options{
+		ReceiveBufferSize: SocketBufferSize, SendBufferSize: SocketBufferSize,
+		Timestamps: true, DontFragment: true, Destinations: true, CountQueueDrops: true, IsolateDestinations: true,
+	}
+}
+
+// newNode takes over socket, also if it fails.
+func newNode(options Options, socket udpbatch.Conn) (*Node, error) {
 	events, err := poller.New(socket.Descriptor())
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	node := &Node{
-		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket),
+		options: options, socket: socket, requestedBufferSize: SocketBufferSize, transmitter: startTransmitter(socket, options.NewGateway != nil),
 		poller: events, moderator: newModerator(options.Period, options.NewGateway != nil), slabs: newSlabAllocator(),
 		commands: make(chan func(monotime.Time), commandQueueLength),
 		changes:  make(chan struct{}, 1),
@@ -148,16 +172,16 @@ func New(options Options) (*Node, error) {
 	node.recordSendError = func(destination netip.AddrPort, err error) {
 		node.engine.RecordSendError(monotime.Now(), destination, err)
 	}
+	node.shards.isPending = options.mayHaveShards()
 	node.installed.Store(&nodeapi.Position{})
 	node.engine = forwarding.New(forwarding.Config{
 		NodeID: options.ID, Address: socket.LocalAddress(), Identity: options.Identity, Random: rand.Reader, OnEvent: node.handleEvent,
 		Allocator: node.slabs, ForEachPeer: node.transmitter.forEachPeer, PayloadMode: options.PayloadMode,
+		AwaitsShards: node.shards.isPending,
 	})
 	node.engine.SetReceiveBufferSize(socket.ReceiveBufferSize())
 	if options.NewGateway != nil {
 		node.gateway = options.NewGateway(node.engine, events)
-	} else {
-		node.slabs.populateFirstSpares()
 	}
 	return node, nil
 }
@@ -190,9 +214,10 @@ func (n *Node) Execute(ctx context.Context, command func(now monotime.Time)) err
 
 func (n *Node) close() error {
 	defer close(n.stopped)
+	shardErr := n.shards.stop()
 	if n.gateway != nil {
 		n.gateway.Close()
 	}
 	n.transmitter.close()
-	return errors.Join(n.slabs.close(), n.poller.Close(), n.socket.Close())
+	return errors.Join(shardErr, n.slabs.close(), n.poller.Close(), n.socket.Close())
 }

@@ -21,6 +21,7 @@ func TuneRuntime() {
 }
 
 // ReserveProcessors lets workerCount busy goroutines run beside the event loop and one other goroutine.
+// They are a gateway's output workers or a relay's further shards, and never both.
 func ReserveProcessors(workerCount int) {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), workerCount+2))
 }

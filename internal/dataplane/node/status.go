@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -42,7 +43,9 @@ type Status struct {
 	PlannedFeedCount, FlowingFeedCount int
 	Engine                             forwarding.Counters
 	Socket                             udpbatch.Counters
-	Loop                               LoopCounters
+	// Loop has the iterations of all shards, and the highest of their times. Shards has each one's own.
+	Loop   LoopCounters
+	Shards []LoopCounters
 }
 
 // GetStatus returns the node's status.
@@ -54,8 +57,27 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 			Engine: n.engine.Counters(), Socket: n.socket.Counters(), Loop: n.counters, IsHeld: n.tables.isGatewayHeld,
 		}
 		status.PlannedFeedCount, status.FlowingFeedCount = n.engine.CountFeeds(now)
+		status.Shards = []LoopCounters{n.counters}
 	})
+	if err != nil {
+		return status, err
+	}
+	err = n.executeOnOthers(ctx, status.addShard)
 	return status, err
+}
+
+func (s *Status) addShard(shard *Node, now monotime.Time) {
+	shard.engine.AddLinkCounters(s.Links)
+	s.DetouredStreamCount += len(shard.engine.ListDetouredStreams())
+	plannedCount, flowingCount := shard.engine.CountFeeds(now)
+	s.PlannedFeedCount += plannedCount
+	s.FlowingFeedCount += flowingCount
+	s.Engine.Add(shard.engine.Counters())
+	s.Socket.Add(shard.socket.Counters())
+	s.Loop.IterationCount += shard.counters.IterationCount
+	s.Loop.BusyTime = max(s.Loop.BusyTime, shard.counters.BusyTime)
+	s.Loop.MaxLateness = max(s.Loop.MaxLateness, shard.counters.MaxLateness)
+	s.Shards = append(s.Shards, shard.counters)
 }
 
 // FindLinkKey is Engine.FindLinkKey. Only the event loop may call it, for example in the Read of its socket.
@@ -65,7 +87,12 @@ func (n *Node) FindLinkKey(datagram []byte) string { return n.engine.FindLinkKey
 func (n *Node) ListLinks() []forwarding.LinkStatus { return n.engine.ListLinks() }
 
 // SetBlackhole is Engine.SetBlackhole. Only the event loop may call it.
-func (n *Node) SetBlackhole(isBlackhole bool) { n.engine.SetBlackhole(isBlackhole) }
+func (n *Node) SetBlackhole(isBlackhole bool) {
+	n.engine.SetBlackhole(isBlackhole)
+	for index := range n.shards.listOthers() {
+		n.shards.group.Post(1+index, func(engine *forwarding.Engine, _ monotime.Time) { engine.SetBlackhole(isBlackhole) })
+	}
+}
 
 // Changes returns a channel that gets a value after a field of the report, other
 // than its measurements, may have changed without an Apply. It serves one receiver.
@@ -117,6 +144,8 @@ func (n *Node) handleEvent(event forwarding.Event) {
 // measurements cover the time since the previous report that had measurements.
 func (n *Node) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
 	report := &nodeapi.Report{}
+	var links []forwarding.LinkStatus
+	var measuredAt monotime.Time
 	err := n.Execute(ctx, func(now monotime.Time) {
 		*report = n.engine.BuildReport(n.GetInstalledPosition())
 		if n.gateway != nil {
@@ -125,21 +154,35 @@ func (n *Node) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.
 		if !hasMeasurements {
 			return
 		}
-		report.Measurements = &nodeapi.Measurements{SentBps: n.rates.measure(now, n.engine.ListLinks())}
+		report.Measurements = &nodeapi.Measurements{}
+		links = n.engine.ListLinks()
+		measuredAt = now
 		if n.gateway != nil {
 			n.gateway.Measure(now, report.Measurements)
 		}
 	})
+	if err == nil {
+		err = n.executeOnOthers(ctx, func(shard *Node, _ monotime.Time) {
+			shard.engine.AddToReport(report)
+			shard.engine.AddLinkCounters(links)
+		})
+	}
+	if err == nil && hasMeasurements {
+		report.Measurements.SentBps = n.rates.measure(measuredAt, links)
+	}
 	return report, err
 }
 
-// rateMeter turns the links' byte counters into rates.
+// rateMeter turns the links' byte counters into rates. It is safe for concurrent use.
 type rateMeter struct {
+	mutex      sync.Mutex
 	measuredAt monotime.Time
 	sentBytes  map[string]uint64
 }
 
 func (m *rateMeter) measure(now monotime.Time, links []forwarding.LinkStatus) map[string]int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	sentBps, sentBytes := make(map[string]int64, len(links)), make(map[string]uint64, len(links))
 	for _, status := range links {
 		key := nodeapi.FormatLinkKey(status.Peer, status.LinkID)

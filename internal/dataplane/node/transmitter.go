@@ -29,13 +29,14 @@ type lane struct {
 	_         cpu.CacheLinePad
 }
 
-// transmitter implements forwarding.Transmitter on a socket. Sealing and sending
-// are most of a relay's work, so a busy one spreads its links over several cores.
+// transmitter implements forwarding.Transmitter on a socket. A busy gateway
+// spreads the sealing and sending for its links over several cores. A relay has shards instead.
 type transmitter struct {
 	// peerLanes holds, for each forwarding.PeerIndex, the lane of the goroutine that serves it in the current Step.
 	peerLanes []*lane
 	// The first lane is the event loop's.
 	lanes      [1 + workerCount]lane
+	hasWorkers bool
 	isParallel bool
 	sentBps    float64
 	measuredAt monotime.Time
@@ -45,13 +46,15 @@ type transmitter struct {
 	unfinished sync.WaitGroup
 }
 
-func startTransmitter(socket udpbatch.Conn) *transmitter {
+func startTransmitter(socket udpbatch.Conn, hasWorkers bool) *transmitter {
 	const taskQueueLength = 256
-	started := &transmitter{tasks: make(chan forwarding.PeerIndex, taskQueueLength)}
-	for index := range started.lanes {
-		started.lanes[index].writer = socket.NewSender()
+	started := &transmitter{tasks: make(chan forwarding.PeerIndex, taskQueueLength), hasWorkers: hasWorkers}
+	started.lanes[0].writer = socket.NewSender()
+	if !hasWorkers {
+		return started
 	}
 	for index := range workerCount {
+		started.lanes[1+index].writer = socket.NewSender()
 		go func() {
 			for peer := range started.tasks {
 				started.runTask(peer, &started.lanes[1+index])
@@ -113,6 +116,9 @@ func (t *transmitter) runTask(peer forwarding.PeerIndex, own *lane) {
 
 // selectMode decides from the previous Steps whether the next one uses the workers.
 func (t *transmitter) selectMode(now monotime.Time) {
+	if !t.hasWorkers {
+		return
+	}
 	elapsed, sentBytes := now.Sub(t.measuredAt), 0
 	for index := range t.lanes {
 		sentBytes += t.lanes[index].sentBytes

@@ -18,7 +18,7 @@ func TestParallelTransmissionKeepsEachPeersOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	sender := startTransmitter(socket)
+	sender := startTransmitter(socket, true)
 	defer sender.close()
 
 	var sentCounts, receivedCounts [peerCount]byte

@@ -25,14 +25,23 @@ type Counters struct {
 	SendTime time.Duration
 }
 
+// Add adds the counters of another socket.
+func (c *Counters) Add(other Counters) {
+	c.OverflowCount += other.OverflowCount
+	c.QueueDropCount += other.QueueDropCount
+	c.SendDropCount += other.SendDropCount
+	c.SendTime += other.SendTime
+}
+
 // dropLog records what a Socket lost.
 type dropLog struct {
 	counters        Counters
 	sendTime        atomic.Int64
 	kernelDropCount uint32
 	sendErrors      map[netip.AddrPort]unix.Errno
-	// sendDropMutex orders the updates of concurrent Writers.
+	// sendDropMutex orders the updates of concurrent Writers. hasSendErrors spares VisitSendErrors that mutex.
 	sendDropMutex sync.Mutex
+	hasSendErrors atomic.Bool
 
 	// With IP_RECVERR, the kernel also queues each ICMP error against the receive buffer, and fails the
 	// socket's next call with it. hasFailedCall tells the Reader to empty that queue.
@@ -42,6 +51,8 @@ type dropLog struct {
 
 // Counters returns the socket's counters.
 func (l *dropLog) Counters() Counters {
+	l.sendDropMutex.Lock()
+	defer l.sendDropMutex.Unlock()
 	counters := l.counters
 	counters.SendTime = time.Duration(l.sendTime.Load())
 	return counters
@@ -49,6 +60,12 @@ func (l *dropLog) Counters() Counters {
 
 // VisitSendErrors implements Conn.
 func (l *dropLog) VisitSendErrors(visit func(destination netip.AddrPort, err error)) {
+	if !l.hasSendErrors.Load() {
+		return
+	}
+	l.sendDropMutex.Lock()
+	defer l.sendDropMutex.Unlock()
+	l.hasSendErrors.Store(false)
 	for destination, errno := range l.sendErrors {
 		visit(destination, errno)
 	}
@@ -98,6 +115,7 @@ func (l *dropLog) countSendDrops(destination netip.AddrPort, datagramCount int, 
 	} else {
 		l.counters.SendDropCount += uint64(datagramCount)
 	}
+	l.hasSendErrors.Store(true)
 	if l.sendErrors == nil {
 		l.sendErrors = map[netip.AddrPort]unix.Errno{}
 	}

@@ -18,6 +18,8 @@ type overflowSender struct {
 	// options are those of the second socket, which is nil until it is needed.
 	options Options
 	socket  *Socket
+	// steering is the program that selects among the sockets of the port. It never selects the second socket.
+	steering []unix.SockFilter
 }
 
 // sendOverflow is send for headers that the Socket has refused with EAGAIN.
@@ -31,7 +33,7 @@ func (s *Socket) sendOverflow(headers []messageHeader) (count int, errno unix.Er
 			return count, errno
 		}
 	}
-	replacement, err := s.openSendSocket(overflow.options)
+	replacement, err := s.openSibling(overflow.options, overflow.steering)
 	if err != nil {
 		return 0, unix.EAGAIN
 	}
@@ -47,9 +49,9 @@ func (o *overflowSender) close() error {
 	return o.socket.Close()
 }
 
-// openSendSocket opens a socket that has the address of s, and receives nothing.
+// openSibling opens a socket that has the address of s, and receives the messages for which steering returns its index.
 // Other processes still cannot bind that address, because they do not start with SO_REUSEPORT.
-func (s *Socket) openSendSocket(options Options) (*Socket, error) {
+func (s *Socket) openSibling(options Options, steering []unix.SockFilter) (*Socket, error) {
 	address, addressErr := unix.Getsockname(s.descriptor)
 	family, familyErr := unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	if err := errors.Join(addressErr, familyErr); err != nil {
@@ -57,23 +59,23 @@ func (s *Socket) openSendSocket(options Options) (*Socket, error) {
 	}
 	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open a send socket for %s: %w", s.localAddress, err)
+		return nil, fmt.Errorf("open a further socket for %s: %w", s.localAddress, err)
 	}
 	opened := &Socket{descriptor: descriptor, localAddress: s.localAddress}
 	if family == unix.AF_INET6 {
 		err = unix.SetsockoptInt(descriptor, unix.SOL_IPV6, unix.IPV6_V6ONLY, 0)
 	}
-	selectFirstSocket := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0}}
+	program := &unix.SockFprog{Len: uint16(len(steering)), Filter: &steering[0]}
 	err = errors.Join(err,
 		opened.configure(options),
 		unix.SetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 		unix.Bind(descriptor, address),
 		// The first bind creates the group of sockets, so a datagram that arrives before this call can be lost.
-		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, selectFirstSocket),
+		unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, program),
 	)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("configure a send socket for %s: %w", s.localAddress, err), opened.Close())
+		return nil, errors.Join(fmt.Errorf("configure a further socket for %s: %w", s.localAddress, err), opened.Close())
 	}
 	return opened, nil
 }

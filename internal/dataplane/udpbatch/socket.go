@@ -113,7 +113,7 @@ func (s *Socket) configure(options Options) error {
 		setIPOption(unix.IP_RECVERR, unix.IPV6_RECVERR, 1)
 	}
 	if options.IsolateDestinations {
-		s.overflow = &overflowSender{options: Options{
+		s.overflow = &overflowSender{steering: []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: 0}}, options: Options{
 			ReceiveBufferSize: 1, // It would only hold ICMP errors.
 			SendBufferSize:    options.SendBufferSize, DontFragment: options.DontFragment, CountQueueDrops: options.CountQueueDrops,
 		}}
