@@ -189,6 +189,7 @@ func newScenarioCommand(name, summary string, newScenario func(seed uint64) (rel
 		return relayload.Run(ctx, scenario, options)
 	})
 	cmd.Flags().DurationVar(&options.Period, "loop-period", node.DefaultRelayPeriod, "loop period of the relay")
+	cmd.Flags().IntVar(&options.ShardCount, "shards", 0, "number of the relay's shards (default as on a real relay)")
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,6 +24,7 @@ func newGatewayCommand() *cobra.Command {
 func newDataPlaneCommand(role pki.Role, defaultPeriod time.Duration, summary string) *cobra.Command {
 	var flags nodeFlags
 	var period time.Duration
+	var shardCount int
 	var isEmulated bool
 	cmd := &cobra.Command{
 		Use:     string(role) + " --config FILE",
@@ -30,7 +32,7 @@ func newDataPlaneCommand(role pki.Role, defaultPeriod time.Duration, summary str
 		Example: fmt.Sprintf("  treecast %[1]s --config /etc/treecast/%[1]s/node.json --data-dir /var/lib/treecast/%[1]s", role),
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := validateLoopPeriod(period); err != nil {
+			if err := cmp.Or(validateLoopPeriod(period), validateShardCount(shardCount)); err != nil {
 				return err
 			}
 			settings, credentials, err := flags.loadNode(role)
@@ -42,14 +44,27 @@ func newDataPlaneCommand(role pki.Role, defaultPeriod time.Duration, summary str
 			if isEmulated {
 				run = instrument.Run
 			}
-			return run(cmd.Context(), daemon.Options{Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period})
+			return run(cmd.Context(), daemon.Options{
+				Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period,
+				ShardCount: shardCount,
+			})
 		},
 	}
 	flags.addTo(cmd)
 	cmd.Flags().DurationVar(&period, "loop-period", defaultPeriod, "time between two batches of a busy node; a longer one saves CPU and adds latency")
+	if role == pki.RoleRelay {
+		cmd.Flags().IntVar(&shardCount, "shards", 0, "number of event loops, a power of two (default from the cores and the links' capacity)")
+	}
 	cmd.Flags().BoolVar(&isEmulated, "emulated", false, "run under the launcher of an emulated cluster")
 	cmd.Flags().Lookup("emulated").Hidden = true
 	return cmd
+}
+
+func validateShardCount(shardCount int) error {
+	if err := node.CheckShardCount(shardCount); err != nil {
+		return newUsageError("--shards is %v", err)
+	}
+	return nil
 }
 
 func validateLoopPeriod(period time.Duration) error {

@@ -70,11 +70,12 @@ func runUp(cmd *cobra.Command, options cluster.Options) error {
 // addLauncherFlags adds the flags of every command that starts an emulated cluster.
 func addLauncherFlags(cmd *cobra.Command, options *cluster.Options) {
 	cmd.Flags().DurationVar(&options.LoopPeriod, "loop-period", 0, "time between two batches of a busy relay or gateway (default as on a real node)")
+	cmd.Flags().IntVar(&options.ShardCount, "shards", 0, "number of each relay's event loops (default from its share of the host's cores)")
 	// gateway.Options says what this gains and why it is off. See journal/gateway-framing.md.
 	cmd.Flags().BoolVar(&options.DisablePolicer, "disable-policer", false, "let senders exceed their rate, to test that relays isolate streams by themselves")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if options.LoopPeriod == 0 {
-			return nil
+		if err := validateShardCount(options.ShardCount); err != nil || options.LoopPeriod == 0 {
+			return err
 		}
 		return validateLoopPeriod(options.LoopPeriod)
 	}

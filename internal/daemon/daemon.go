@@ -43,6 +43,8 @@ type Options struct {
 	OnEvent     func(forwarding.Event)
 	OnLateness  func(deadline, now monotime.Time)
 	PayloadMode streamkey.Mode
+	// ShardCount and CoreCount are also those of node.Options.
+	ShardCount, CoreCount int
 	// Gateway configures a gateway. Its Drivers are added to the standard ones.
 	Gateway pipeline.Options
 	// OnStart, if set, is called once the event loop runs. It must not block.
@@ -85,7 +87,7 @@ func buildNodeOptions(options Options) node.Options {
 		ID: options.Config.ID, Address: options.Config.ListenAddress,
 		Identity: link.Identity{GetKey: credentials.GetLinkIdentity, VerifyPeer: credentials.VerifyLinkPeer},
 		Period:   options.Period, Listen: options.Listen, OnEvent: options.OnEvent, Logger: options.Logger,
-		OnLateness: options.OnLateness, PayloadMode: options.PayloadMode,
+		OnLateness: options.OnLateness, PayloadMode: options.PayloadMode, ShardCount: options.ShardCount, CoreCount: options.CoreCount,
 	}
 }
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -41,9 +42,13 @@ func (m *monitor) Collect(metrics chan<- prometheus.Metric) {
 	samples.writeGauge("node_detoured_streams", "Streams that bypass a link that is down.", float64(status.DetouredStreamCount))
 	samples.writeCounter("node_detours_total", "Detours started, on suspicion or on failure.", float64(status.Engine.DetourCount))
 	samples.writeCounter("node_loop_iterations_total", "Iterations of the event loop.", float64(status.Loop.IterationCount))
-	samples.writeCounter("node_loop_busy_seconds_total", "Time in the event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())
+	samples.writeCounter("node_loop_busy_seconds_total", "Time in the busiest event loop. Its rate is the loop's utilization.", status.Loop.BusyTime.Seconds())
 	samples.writeCounter("node_overload_seconds_total", "Time in which the node lacked CPU time and served only guarantees.", status.Engine.OverloadTime.Seconds())
 	samples.writeGauge("node_loop_max_lateness_seconds", "Longest delay of a wake-up of the event loop.", status.Loop.MaxLateness.Seconds())
+	for index, shard := range status.Shards {
+		labelled := sampleWriter{metrics: metrics, labels: prometheus.Labels{"shard": strconv.Itoa(index)}}
+		labelled.writeCounter("node_shard_busy_seconds_total", "Time in the event loop of one shard.", shard.BusyTime.Seconds())
+	}
 	writeDropMetrics(metrics, status)
 	m.writeStreamMetrics(metrics)
 	for _, link := range status.Links {
@@ -59,6 +64,7 @@ func writeDropMetrics(metrics chan<- prometheus.Metric, status node.Status) {
 		"replayed":        status.Engine.ReplayedCount,
 		"duplicate":       status.Engine.DuplicateCount,
 		"control-queue":   status.Engine.ControlDropCount,
+		"shard-queue":     status.Engine.ShardDropCount,
 		"socket-overflow": status.Socket.OverflowCount,
 		"host-queue":      status.Socket.QueueDropCount,
 		"send-error":      status.Socket.SendDropCount,

@@ -34,8 +34,10 @@ type Options struct {
 	// WorkerCommand starts a process that calls RunWorker.
 	WorkerCommand []string
 	// Period is the relay's loop period.
-	Period   time.Duration
-	Duration time.Duration
+	Period time.Duration
+	// ShardCount is the relay's node.Options.ShardCount.
+	ShardCount int
+	Duration   time.Duration
 }
 
 // Result describes the relay during the measured interval. Rates count stream payload.
@@ -44,6 +46,11 @@ type Result struct {
 	InputGbps   float64 `json:"input_gbps"`
 	OutputGbps  float64 `json:"output_gbps"`
 	CPUCores    float64 `json:"cpu_cores"`
+	ShardCount  int     `json:"shard_count"`
+	// BusiestLoopLoad is the highest share of the time that one of the relay's event loops was busy.
+	BusiestLoopLoad float64 `json:"busiest_loop_load"`
+	// GatewayCPUCores is that of all sources and sinks, which share the host with the relay.
+	GatewayCPUCores float64 `json:"gateway_cpu_cores"`
 	// BusiestLinkLoad is the highest wire rate of an outgoing link over its capacity.
 	BusiestLinkLoad     float64 `json:"busiest_link_load"`
 	IterationsPerSecond float64 `json:"iterations_per_second"`
@@ -85,7 +92,7 @@ func Run(ctx context.Context, scenario Scenario, options Options) (Result, error
 		command := exec.CommandContext(ctx, options.WorkerCommand[0], options.WorkerCommand[1:]...)
 		command.Args = append(command.Args, id) // identifies the process to a profiler
 		commands = append(commands, command)
-		started, err := startWorker(command, identity{ID: id, Period: selectPeriod(id, assigned, options)})
+		started, err := startWorker(command, identity{ID: id, Period: selectPeriod(id, assigned, options), ShardCount: options.ShardCount})
 		if err != nil {
 			return Result{}, fmt.Errorf("start %s: %w", id, err)
 		}
@@ -147,10 +154,12 @@ func summarizeSamples(scenario Scenario, samples map[string]sample) Result {
 		StreamCount: len(scenario.streams), OutputGbps: relay.SentPayloadBps / 1e9, CPUCores: relay.CPUCores,
 		BusiestLinkLoad: relay.BusiestLinkBps / float64(scenario.sinkCapacityBps), IterationsPerSecond: relay.IterationsPerSecond,
 		PeakMemoryMiB: float64(relay.PeakMemoryBytes) / mebibyte, AllocationCount: relay.AllocationCount,
+		ShardCount: relay.ShardCount, BusiestLoopLoad: relay.BusiestLoopLoad,
 	}
 	latencies := newLatencyHistogram()
 	for id, measured := range samples {
 		if id != relayID {
+			result.GatewayCPUCores += measured.CPUCores
 			result.InputGbps += measured.SentPayloadBps / 1e9
 		}
 		result.ResentCount += measured.ResentCount

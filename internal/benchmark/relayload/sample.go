@@ -18,6 +18,8 @@ import (
 type sample struct {
 	CPUCores, IterationsPerSecond  float64
 	SentPayloadBps, BusiestLinkBps float64
+	ShardCount                     int
+	BusiestLoopLoad                float64
 	PeakMemoryBytes                uint64
 	AllocationCount                uint64
 	ResentCount, SuspicionCount    uint64
@@ -63,6 +65,10 @@ func compareReadings(first, last *reading) sample {
 		IterationsPerSecond: float64(last.status.Loop.IterationCount-first.status.Loop.IterationCount) / seconds,
 		PeakMemoryBytes:     last.process.VmHWM,
 		AllocationCount:     last.memory.Mallocs - first.memory.Mallocs,
+		ShardCount:          len(last.status.Shards),
+	}
+	for index, before := range first.status.Shards {
+		result.BusiestLoopLoad = max(result.BusiestLoopLoad, (last.status.Shards[index].BusyTime-before.BusyTime).Seconds()/seconds)
 	}
 	for index := range min(len(first.status.Links), len(last.status.Links)) {
 		before, after := first.status.Links[index], last.status.Links[index]

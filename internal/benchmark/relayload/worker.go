@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"runtime"
 	"time"
 
 	"golang.org/x/crypto/curve25519"
@@ -23,8 +24,9 @@ const senderDelay = time.Second
 
 // identity is the first message to a worker, which answers with its address.
 type identity struct {
-	ID     string
-	Period time.Duration
+	ID         string
+	Period     time.Duration
+	ShardCount int
 }
 
 // assignment is the second message to a worker, which answers with a sample.
@@ -43,9 +45,10 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&self); err != nil {
 		return err
 	}
-	node.TuneRuntime()
 	endpoints := newEndpoints()
-	running, err := node.New(buildNodeOptions(self, endpoints))
+	options := buildNodeOptions(self, endpoints)
+	node.TuneRuntime()
+	running, err := node.New(options)
 	if err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func buildNodeOptions(self identity, endpoints *endpoints) node.Options {
 	privateKey := make([]byte, curve25519.ScalarSize)
 	_, _ = rand.Read(privateKey) // It cannot fail.
 	options := node.Options{
-		ID: self.ID, Address: "127.0.0.1:0", Period: self.Period,
+		ID: self.ID, Address: "127.0.0.1:0", Period: self.Period, ShardCount: self.ShardCount, CoreCount: runtime.GOMAXPROCS(0),
 		// Certificates are checked only in handshakes, which are not measured.
 		Identity: link.Identity{
 			GetKey: func() ([]byte, []byte) { return privateKey, nil }, VerifyPeer: func(string, []byte, []byte) error { return nil },

@@ -35,6 +35,8 @@ type Path struct {
 	MaySegment bool
 	// DSCP is the code point of an outgoing datagram.
 	DSCP uint8
+	// Lane is that of an outgoing sealed datagram.
+	Lane uint8
 }
 
 // Name identifies one of a node's links.

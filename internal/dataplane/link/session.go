@@ -207,6 +207,7 @@ func (s *Session) seal(datagramType wire.DatagramType, plaintext, payload []byte
 	key := s.keys.current
 	path := key.path
 	path.MaySegment, path.DSCP = maySegment, s.address.DSCP
+	path.Lane = s.name.Lane
 	s.sendCounter++
 	datagram := s.allocate(path, wire.HeaderSize+len(plaintext)+wire.TagSize+len(payload)+paddingSize)
 	header := wire.Header{Type: datagramType, SessionIndex: key.peer.SessionIndex, KeyID: key.id, Counter: s.sendCounter}.Append(datagram[:0])

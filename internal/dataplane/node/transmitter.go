@@ -71,7 +71,8 @@ func (t *transmitter) Allocate(peer forwarding.PeerIndex, path link.Path, size i
 		own = t.peerLanes[peer]
 	}
 	own.sentBytes += size
-	return own.writer.Allocate(udpbatch.Route{Source: path.Local, Destination: path.Remote, MaySegment: path.MaySegment, DSCP: path.DSCP}, size)
+	route := udpbatch.Route{Source: path.Local, Destination: path.Remote, MaySegment: path.MaySegment, DSCP: path.DSCP, Flow: path.Lane}
+	return own.writer.Allocate(route, size)
 }
 
 // forEachPeer is forwarding.Config.ForEachPeer. Every datagram is sent when it returns.

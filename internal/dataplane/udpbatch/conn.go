@@ -45,6 +45,8 @@ type Route struct {
 	MaySegment bool
 	// DSCP is the code point in the IP header.
 	DSCP uint8
+	// Flow keeps datagrams with different values out of one batch, in this host and in the receiver. See flowHopLimit.
+	Flow uint8
 }
 
 // ListenFunc opens a Conn on address, a host:port.

@@ -19,6 +19,8 @@ const (
 	maxSegmentSize = 1472
 	// maxRunSize leaves room for all headers within a device's gso_max_size, beyond which the kernel segments in software.
 	maxRunSize = 64<<10 - 128
+	// A datagram with a positive Route.Flow has this hop limit plus that value, because GRO joins only datagrams with equal ones.
+	flowHopLimit = 64
 	// maxSendAttemptCount outlasts the ICMP errors for other destinations, each of which fails one call.
 	maxSendAttemptCount = 4
 )
@@ -127,6 +129,11 @@ func (w *Writer) prepareHeader(index int, data []byte) {
 		control = appendControlMessage(control, unix.SOL_IP, unix.IP_TOS, trafficClass)
 	} else if trafficClass != 0 {
 		control = appendControlMessage(control, unix.SOL_IPV6, unix.IPV6_TCLASS, trafficClass)
+	}
+	if hopLimit := flowHopLimit + int32(queued.Flow); queued.Flow != 0 && queued.Destination.Addr().Unmap().Is4() {
+		control = appendControlMessage(control, unix.SOL_IP, unix.IP_TTL, hopLimit)
+	} else if queued.Flow != 0 {
+		control = appendControlMessage(control, unix.SOL_IPV6, unix.IPV6_HOPLIMIT, hopLimit)
 	}
 	header.SetControllen(len(control))
 }

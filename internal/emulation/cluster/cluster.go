@@ -35,6 +35,8 @@ type Options struct {
 	Topology api.Topology
 	// LoopPeriod is the event loop period of relays and gateways. Zero means each role's default.
 	LoopPeriod time.Duration
+	// ShardCount sets node.Options.ShardCount of the relays.
+	ShardCount int
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 	// AllowProbes makes the managers admit the probe:// URLs of a workload.

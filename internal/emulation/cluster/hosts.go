@@ -60,6 +60,8 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 		err := host.Initialize.Send(ctx, connection, instrument.StartOptions{
 			ClockOrigin:      origin + clockOffsets[index],
 			LoopPeriod:       options.LoopPeriod,
+			ShardCount:       options.ShardCount,
+			CoreCount:        coreCounts[index] / max(nodeCounts[index], 1),
 			IsBatchScheduled: nodeCounts[index] >= minBatchNodeCount,
 			DisablePolicer:   options.DisablePolicer,
 			AllowProbes:      options.AllowProbes,

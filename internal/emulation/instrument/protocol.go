@@ -33,6 +33,8 @@ type StartOptions struct {
 	IsBatchScheduled bool
 	// LoopPeriod sets node.Options.Period.
 	LoopPeriod time.Duration
+	// ShardCount and CoreCount set those of node.Options. The second is a node's share of its host.
+	ShardCount, CoreCount int
 	// DisablePolicer sets gateway.Options.DisablePolicer.
 	DisablePolicer bool
 	// AllowProbes makes the launcher start the managers with admission.Options.AllowProbes.
