@@ -57,7 +57,7 @@ func countDatagramsInOrder(messages []udpbatch.Message, counts []byte) {
 }
 
 func TestWorkersServeOnlyHighRates(t *testing.T) {
-	var sender transmitter
+	sender := transmitter{hasWorkers: true}
 	var now monotime.Time
 	for _, test := range []struct {
 		gbps       int
