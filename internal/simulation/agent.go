@@ -117,6 +117,9 @@ func (a *agent) openWatch() {
 
 func (a *agent) buildReport() nodeapi.Report {
 	report := a.node.engine.BuildReport(a.installed)
+	for _, shard := range a.node.shards.all[1:] {
+		shard.engine.AddToReport(&report)
+	}
 	if report.NeighborCopies = a.replica.GetWatchPosition(); a.node.gateway != nil {
 		report.DrainingStreams = slices.Clone(a.node.gateway.ListDrainingStreams())
 	}

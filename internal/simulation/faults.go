@@ -149,8 +149,10 @@ func (n *Network) isFailureActive(failure topology.FailureIndex) bool {
 // CountDetours returns how many streams, summed over the nodes, bypass a link that went down.
 func (n *Network) CountDetours() (count int) {
 	for _, node := range n.nodes {
-		if node.engine != nil {
-			count += len(node.engine.ListDetouredStreams())
+		for _, shard := range node.shards.all {
+			if shard.engine != nil {
+				count += len(shard.engine.ListDetouredStreams())
+			}
 		}
 	}
 	return count

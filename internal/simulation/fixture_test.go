@@ -27,6 +27,9 @@ func startNetwork(t testing.TB, description api.Topology, seed uint64) *Network 
 
 func startNetworkWithOptions(t testing.TB, description api.Topology, options Options) *Network {
 	t.Helper()
+	if *hasShards && options.SelectShardCount == nil {
+		options.SelectShardCount = drawShardCount
+	}
 	network, err := New(description, options)
 	if err != nil {
 		t.Fatal(err)
@@ -137,11 +140,16 @@ func startRandomNetwork(t testing.TB, seed uint64) (*Network, *rand.Rand) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	description := generateTopology(random)
 	network := startNetwork(t, description, seed)
+	offerRandomStreams(t, network, random)
+	return network, random
+}
+
+func offerRandomStreams(t testing.TB, network *Network, random *rand.Rand) {
+	t.Helper()
 	for index := range 7 {
-		_ = network.Submit(admission.CreateStream{ID: fmt.Sprintf("s%d", index), Spec: generateStream(random, description.Sites)})
+		_ = network.Submit(admission.CreateStream{ID: fmt.Sprintf("s%d", index), Spec: generateStream(random, network.graph.Topology().Sites)})
 	}
 	if len(network.State().ListStreams()) == 0 {
 		t.Fatal("no stream was admitted")
 	}
-	return network, random
 }

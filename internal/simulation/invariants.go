@@ -36,14 +36,17 @@ type branchInputs struct {
 // as primary capacity or for a failure that is in progress.
 func (n *node) checkBranches() {
 	network := n.network
-	inputs := branchInputs{n.engine, n.engine.BranchRevision(), n.installCount, network.activeFailureCount}
+	inputs := branchInputs{engine: n.engine, installCount: n.installCount, failureCount: network.activeFailureCount}
+	for _, shard := range n.shards.all {
+		inputs.revision += shard.engine.BranchRevision()
+	}
 	if inputs == n.checkedInputs {
 		return
 	}
 	n.checkedInputs = inputs
 	clear(n.claimedBps)
 	var bookings []forwarding.BranchStatus
-	n.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+	n.visitBranches(func(branch forwarding.BranchStatus) {
 		if branch.Class > scheduler.Degraded {
 			return
 		}

@@ -34,6 +34,8 @@ type eventLoop struct {
 	// start of the next iteration, and deadline its start without a further event.
 	readAt, nextAt, deadline monotime.Time
 	isDrained                bool
+	// isWoken is set if another shard has woken the loop since its latest Step began.
+	isWoken bool
 }
 
 // wakeLoop makes the node run an iteration for an event at time at.
@@ -48,7 +50,7 @@ func (n *node) wakeLoop(at monotime.Time) {
 
 // runLoop continues the current iteration until it ends or has to wait for CPU time.
 func (n *node) runLoop() {
-	if n.isStopped() {
+	if n.isStopped() || n.isShardPaused || (n.engine != nil && n.shards.all[0].isStopped()) {
 		n.network.setTimer(n.timer, n.network.now.Truncate(Period).Add(Period))
 		return
 	}
@@ -76,30 +78,38 @@ func (n *node) runLoop() {
 func (n *node) runStep() {
 	loop, now := &n.loop, n.convertToLocalTime(n.loop.readAt)
 	n.engine.SetReceiveBufferSize(n.getBufferSize() / n.network.packetWeight)
-	n.agent.step(now)
-	n.agent.synchronizeIfDue(now)
+	agentDeadline := monotime.Never
+	if n.agent != nil {
+		n.agent.step(now)
+		n.agent.synchronizeIfDue(now)
+		agentDeadline = n.agent.getDeadline()
+	}
+	loop.isWoken = false
 	gatewayDeadline := monotime.Never
 	if n.gateway != nil {
 		gatewayDeadline = n.gateway.Step(now)
 		n.checkDiscontinuityCounts(now)
 	}
-	loop.deadline = n.convertToNetworkTime(min(n.engine.Step(now, n), gatewayDeadline, n.agent.getDeadline()))
+	loop.deadline = n.convertToNetworkTime(min(n.engine.Step(now, n), gatewayDeadline, agentDeadline))
 	interval := n.engine.SelectBatchInterval(n.getBatchInterval())
 	loop.nextAt = n.convertToNetworkTime(min(now.Truncate(interval).Add(interval), n.engine.GetPacingDeadline()))
-	if !loop.isDrained {
+	if !loop.isDrained || loop.isWoken {
 		loop.deadline = n.network.now
 	}
 	if gatewayDeadline <= now || (!loop.isDrained && n.slowdown.ReadRate == 0) {
 		loop.nextAt = n.network.now
 	}
 	loop.nextAt = max(loop.nextAt, loop.readAt.Add(minIterationTime))
-	n.checkBranches()
+	if n.shards.group != nil {
+		loop.nextAt = loop.nextAt.Add(time.Duration(n.shards.random.Int64N(int64(maxShardJitter))))
+	}
+	n.shards.all[0].checkBranches()
 }
 
 func (n *node) finishIteration() {
 	n.flushSocket()
 	n.engine.RecordSendTime(n.readClock())
-	n.checkQueues()
+	n.shards.all[0].checkQueues()
 	n.loop.phase, n.loop.deadline = phaseWake, min(n.loop.deadline, n.getNextArrival())
 	n.network.setTimer(n.timer, max(n.loop.deadline, n.loop.nextAt))
 }

@@ -34,6 +34,8 @@ type Options struct {
 	DisablePolicer bool
 	// Equipment, if set, replaces the sender of each stream and the receivers that check it.
 	Equipment *Equipment
+	// SelectShardCount, if set, returns the shard count for each start of a relay. It may draw from random.
+	SelectShardCount func(nodeID string, random *rand.Rand) int
 }
 
 // Network is a simulated cluster with fixed nodes and links. A topology change may remove only the last link, which keeps the indices of the others.
@@ -95,6 +97,7 @@ func New(description api.Topology, options Options) (*Network, error) {
 	}
 	for _, node := range n.nodes {
 		node.timer = n.newTimer(node.runLoop)
+		node.shards = newShardSet(node)
 		node.start()
 	}
 	if !n.RunUntil(2*time.Second, n.AreLinksUp) {

@@ -62,6 +62,9 @@ type node struct {
 	readBudget float64
 	readCount  int
 
+	shards        *shardSet
+	isShardPaused bool
+
 	host             *Host // nil unless AddHost has named the node
 	loop             eventLoop
 	timer            *timer
@@ -73,14 +76,13 @@ type node struct {
 func (n *node) kill() {
 	n.collectTraffic()
 	n.engine, n.gateway, n.inputs, n.isPaused, n.collectedTraffic = nil, nil, nil, false, Traffic{}
+	n.resetShards()
 	n.resetLoop()
 }
 
-func (n *node) start() {
-	n.kill()
-	random := n.network.random
+func (n *node) newEngine(random *rand.Rand) *forwarding.Engine {
 	privateKey := sha256.Sum256([]byte(n.id))
-	n.engine = forwarding.New(forwarding.Config{
+	return forwarding.New(forwarding.Config{
 		NodeID:   n.id,
 		Identity: link.Identity{GetKey: func() ([]byte, []byte) { return privateKey[:], []byte(n.id) }, VerifyPeer: verifyPeer},
 		Random:   rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, random.Uint64()))),
@@ -89,7 +91,15 @@ func (n *node) start() {
 				n.network.OnEvent(n.id, event)
 			}
 		},
+		AwaitsShards: n.shards.count > 1,
 	})
+}
+
+func (n *node) start() {
+	n.kill()
+	n.selectShardCount()
+	random := n.network.random
+	n.engine = n.newEngine(random)
 	n.clockOffset, n.clockDrift = time.Duration(random.Int64N(int64(maxClockOffset))), (2*random.Float64()-1)*maxClockDrift
 	if !n.network.graph.IsRelay(n.index) {
 		n.startGateway()
@@ -138,15 +148,19 @@ func (n *node) convertToNetworkTime(localTime monotime.Time) monotime.Time {
 
 func (n *node) install(now monotime.Time, update *nodeapi.Update) {
 	n.installCount++
-	n.engine.Apply(now, update)
+	n.applyToShards(now, update)
 	if update.Snapshot {
 		neighbors := n.network.graph.Neighbors(n.index)
-		n.outgoingArcs, n.claimedBps = make([]topology.ArcIndex, len(neighbors)), make([]int64, len(neighbors))
+		n.outgoingArcs = make([]topology.ArcIndex, len(neighbors))
 		for _, neighbor := range neighbors {
 			if peer, isListed := n.engine.FindPeer(n.network.graph.LinkKey(neighbor.Arc)); isListed {
+				for len(n.outgoingArcs) <= int(peer) { // Lanes have indices too.
+					n.outgoingArcs = append(n.outgoingArcs, neighbor.Arc)
+				}
 				n.outgoingArcs[peer] = neighbor.Arc
 			}
 		}
+		n.claimedBps = make([]int64, len(n.outgoingArcs))
 	}
 	for _, entry := range update.Streams {
 		n.reservations[entry.Number] = n.network.streams[entry.Number].getReservations(entry)

@@ -73,6 +73,10 @@ func injectLinkFault(t *testing.T, network *Network, random *rand.Rand) {
 // The first can fall into the installation of the streams.
 func runSchedule(t *testing.T, seed uint64) *Network {
 	network, random := startRandomNetwork(t, seed)
+	return injectFaults(t, network, random)
+}
+
+func injectFaults(t *testing.T, network *Network, random *rand.Rand) *Network {
 	for range 3 {
 		network.Run(drawDuration(random) / 4)
 		isolatedID := network.nodes[random.IntN(network.graph.RelayCount())].id
@@ -121,8 +125,9 @@ func TestSchedulesThatFoundDefects(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for name, run := range map[string]func() *Network{
-		"fault schedule": func() *Network { return runSchedule(t, 7) },
-		"wide schedule":  func() *Network { return runWideSchedule(t, 7, "bursts,rate-changes,stale-table") },
+		"fault schedule":   func() *Network { return runSchedule(t, 7) },
+		"sharded schedule": func() *Network { return runShardedSchedule(t, 7) },
+		"wide schedule":    func() *Network { return runWideSchedule(t, 7, "bursts,rate-changes,stale-table") },
 	} {
 		var traces [2]string
 		for index := range traces {

@@ -19,6 +19,8 @@ type socket struct {
 	// queue is the receive buffer, and queuedBytes the sum of its weighted sizes.
 	queue       []datagram
 	queuedBytes int
+	// steered holds what has arrived at a shard since its latest read.
+	steered []datagram
 	// unsent holds the datagrams of the current iteration. Their data is in sendBuffer.
 	unsent     []datagram
 	sendBuffer []byte
@@ -48,12 +50,10 @@ func (n *node) getBufferSize() int {
 // Their data is valid until a peer sends.
 func (n *node) fillSocket() {
 	s, oldCount := &n.socket, len(n.socket.queue)
-	for _, neighbor := range n.network.graph.Neighbors(n.index) {
-		for arc := n.network.arcs[neighbor.Arc.Reverse()]; arc.GetDeadline() <= n.network.now; {
-			arrivedAt := arc.GetDeadline()
-			data, _ := arc.Dequeue(n.network.now)
-			s.queue = append(s.queue, datagram{neighbor.Arc, arrivedAt, data})
-		}
+	s.queue = append(s.queue, s.steered...)
+	s.steered = nil
+	if n.shards.group == nil {
+		s.queue = n.appendArrivals(s.queue)
 	}
 	arrivals := s.queue[oldCount:]
 	// The order between links matters only after a delay, and sorting is a tenth of a run's time.
@@ -69,6 +69,18 @@ func (n *node) fillSocket() {
 			n.network.traffic.SocketDropCount++
 		}
 	}
+}
+
+// appendArrivals takes the datagrams that have arrived out of their arcs.
+func (n *node) appendArrivals(arrivals []datagram) []datagram {
+	for _, neighbor := range n.network.graph.Neighbors(n.index) {
+		for arc := n.network.arcs[neighbor.Arc.Reverse()]; arc.GetDeadline() <= n.network.now; {
+			arrivedAt := arc.GetDeadline()
+			data, _ := arc.Dequeue(n.network.now)
+			arrivals = append(arrivals, datagram{neighbor.Arc, arrivedAt, data})
+		}
+	}
+	return arrivals
 }
 
 // readSocket passes datagrams to the engine, up to maxReadBytes and as far as Slowdown.ReadRate allows.
@@ -101,6 +113,16 @@ func (n *node) findOldestArrival() monotime.Time {
 
 // getNextArrival returns when the next datagram reaches the node's socket, or monotime.Never.
 func (n *node) getNextArrival() monotime.Time {
+	switch {
+	case len(n.socket.steered) > 0:
+		return n.network.now
+	case n.shards.group != nil:
+		return monotime.Never // steerArrivals wakes the loop.
+	}
+	return n.getNextLinkArrival()
+}
+
+func (n *node) getNextLinkArrival() monotime.Time {
 	arrival := monotime.Never
 	for _, neighbor := range n.network.graph.Neighbors(n.index) {
 		arrival = min(arrival, n.network.arcs[neighbor.Arc.Reverse()].GetDeadline())
@@ -121,7 +143,7 @@ func (n *node) flushSocket() {
 	for _, sent := range n.socket.unsent {
 		arc := network.arcs[sent.arc]
 		arc.Enqueue(network.now, sent.data)
-		network.nodes[network.graph.Arc(sent.arc).To].wakeLoop(arc.GetDeadline())
+		network.nodes[network.graph.Arc(sent.arc).To].expectArrival(arc.GetDeadline())
 	}
 	n.socket.unsent, n.socket.sendBuffer = n.socket.unsent[:0], n.socket.sendBuffer[:0]
 }

@@ -33,8 +33,13 @@ func (n *node) collectTraffic() {
 	if n.engine == nil {
 		return
 	}
-	current := Traffic{DuplicateBytes: n.engine.Counters().DuplicateBytes, DetourCount: n.engine.Counters().DetourCount}
-	for _, status := range n.engine.ListLinks() {
+	counters, links := n.engine.Counters(), n.engine.ListLinks()
+	for _, shard := range n.shards.all[1:] {
+		counters.Add(shard.engine.Counters())
+		shard.engine.AddLinkCounters(links)
+	}
+	current := Traffic{DuplicateBytes: counters.DuplicateBytes, DetourCount: counters.DetourCount}
+	for _, status := range links {
 		current.SentBytes += status.SentPayloadBytes - status.SentFeedBytes + status.ResentBytes
 		current.FeedBytes += status.SentFeedBytes
 		current.RepairBytes += status.ResentBytes

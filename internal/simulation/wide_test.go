@@ -45,6 +45,8 @@ type wideSchedule struct {
 	random   *rand.Rand
 	features []string
 	lastPort int
+	// selectShardCount is that of Options.
+	selectShardCount func(string, *rand.Rand) int
 }
 
 func TestWideSchedules(t *testing.T) {
@@ -72,7 +74,15 @@ func TestWideSeedsThatFoundDefects(t *testing.T) {
 
 // runWideSchedule runs the schedule of seed. If features is not empty, it replaces those that the seed draws.
 func runWideSchedule(t *testing.T, seed uint64, features string) *Network {
-	s := &wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 2)), lastPort: 10_000}
+	return newWideSchedule(t, seed).run(seed, features)
+}
+
+func newWideSchedule(t *testing.T, seed uint64) *wideSchedule {
+	return &wideSchedule{t: t, random: rand.New(rand.NewPCG(seed, 2)), lastPort: 10_000}
+}
+
+func (s *wideSchedule) run(seed uint64, features string) *Network {
+	t := s.t
 	s.drawFeatures(features)
 	s.startNetwork(seed)
 	faults := slices.DeleteFunc(slices.Clone(wideFaults), func(fault wideFault) bool { return !s.hasFeature(fault.name) })
@@ -129,7 +139,7 @@ func (s *wideSchedule) drawFeatures(override string) {
 
 func (s *wideSchedule) startNetwork(seed uint64) {
 	description := s.generateTopology()
-	s.network = startNetworkWithOptions(s.t, description, Options{Seed: seed})
+	s.network = startNetworkWithOptions(s.t, description, Options{Seed: seed, SelectShardCount: s.selectShardCount})
 	for index := 0; index < 5 || len(s.network.State().ListStreams()) == 0; index++ {
 		if index == 100 {
 			s.t.Fatal("no stream was admitted")

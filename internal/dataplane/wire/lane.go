@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const (
 	// MaxLaneCount is the most lanes of a link, and the most shards of a node.
@@ -32,9 +35,9 @@ func (o LaneOffer) CountLanes(peer LaneOffer) int {
 
 // SelectLane returns a stream's lane among laneCount, which is a power of two. With a shard count, it returns the stream's shard.
 func SelectLane(streamNumber uint32, laneCount int) int {
-	// Fibonacci hashing spreads any regular sequence of numbers. The shift ignores the bit that marks a contribution.
-	const goldenRatio, laneBitCount = 0x9e3779b1, 4
-	return int(streamNumber<<1*goldenRatio>>(32-laneBitCount)) & (laneCount - 1)
+	// Fibonacci hashing spreads any regular sequence of numbers. Its highest bits are the most even ones.
+	const goldenRatio, contributionBit = 0x9e3779b1, 1 << 31
+	return int(bits.Reverse32((streamNumber&^contributionBit)*goldenRatio)) & (laneCount - 1)
 }
 
 // BuildSessionIndex returns one of the session indices of lane. Consecutive serials give different indices.
