@@ -106,7 +106,7 @@ func TestAStalledShardBlocksNoOther(t *testing.T) {
 			network, streamIDs := ladder.start(t)
 			// Without the second path, no detour can hide a blocked shard.
 			network.KillManager()
-			network.Kill("b1")
+			network.SetFailed("b1:b2", true)
 			network.Run(2 * time.Second)
 			stalledCount := 0
 			for _, id := range streamIDs {
