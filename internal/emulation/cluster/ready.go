@@ -26,11 +26,11 @@ var errDegraded = errors.New("the cluster is degraded")
 // Measure reads the counters of every host, and takes their observations since the previous call.
 func (c *Cluster) Measure(ctx context.Context) (history.Sample, history.Observations, error) {
 	sample, observations := history.Sample{At: c.Clock.Now()}, history.Observations{}
-	for index, connection := range c.hosts {
-		measurement, err := host.Measure.Call(ctx, connection, procedure.None{})
-		if err != nil {
-			return sample, observations, fmt.Errorf("measure host %d: %w", index, err)
-		}
+	measurements, err := host.Measure.CallAll(ctx, c.hosts, procedure.None{})
+	if err != nil {
+		return sample, observations, err
+	}
+	for _, measurement := range measurements {
 		sample.Hosts, sample.Nodes = append(sample.Hosts, measurement.Host), append(sample.Nodes, measurement.Nodes...)
 		observations.Append(measurement.Observations)
 	}

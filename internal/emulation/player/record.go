@@ -94,9 +94,9 @@ func (p *player) finishRun(ctx context.Context, streams map[string]*streamPlayer
 
 func (p *player) copyProbeRecords(ctx context.Context) history.ProbeRecords {
 	var all history.ProbeRecords
-	for _, connection := range p.cluster.ListHosts() {
-		records, err := host.CopyProbeRecords.Call(ctx, connection, procedure.None{})
-		p.abortOnError(ctx, err)
+	recordsByHost, err := host.CopyProbeRecords.CallAll(ctx, p.cluster.ListHosts(), procedure.None{})
+	p.abortOnError(ctx, err)
+	for _, records := range recordsByHost {
 		all.Append(records)
 	}
 	return all

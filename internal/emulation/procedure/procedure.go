@@ -4,8 +4,11 @@ package procedure
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/rpc"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const serviceName = "Service"
@@ -35,6 +38,22 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *rpc.Client,
 func (m Method[Request, Response]) Send(ctx context.Context, client *rpc.Client, request Request) error {
 	_, err := m.Call(ctx, client, request)
 	return err
+}
+
+// CallAll invokes the method on all clients at once, and returns the responses in their order.
+func (m Method[Request, Response]) CallAll(ctx context.Context, clients []*rpc.Client, request Request) ([]Response, error) {
+	responses := make([]Response, len(clients))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, client := range clients {
+		group.Go(func() (err error) {
+			responses[index], err = m.Call(ctx, client, request)
+			if err != nil {
+				return fmt.Errorf("call %s on host %d: %w", m, index, err)
+			}
+			return nil
+		})
+	}
+	return responses, group.Wait()
 }
 
 // Serve executes calls of service's methods concurrently, until the other end closes connection.
