@@ -65,44 +65,5 @@ func (c *conn) GetDeadline() monotime.Time { return min(c.Conn.GetDeadline(), c.
 
 // NewSender implements udpbatch.Conn.
 func (c *conn) NewSender() udpbatch.Sender {
-	return &sender{conn: c, local: c.Conn.NewSender(), dictionary: getDictionary()}
-}
-
-// sender passes the datagrams for its own host to local, and all others to the packer.
-type sender struct {
-	conn       *conn
-	local      udpbatch.Sender
-	dictionary *dictionary
-	// pending is the datagram on route that the caller is filling, or empty.
-	route            udpbatch.Route
-	pending, encoded []byte
-	buffer           [udpbatch.MaxDatagramSize]byte
-}
-
-// Allocate implements udpbatch.Sender.
-func (s *sender) Allocate(route udpbatch.Route, size int) []byte {
-	s.packPending()
-	if route.Destination.Addr() == s.conn.localIP {
-		return s.local.Allocate(route, size)
-	}
-	s.route = route
-	s.pending = s.buffer[:size:size]
-	return s.pending
-}
-
-// Flush implements udpbatch.Sender.
-func (s *sender) Flush() {
-	s.packPending()
-	s.local.Flush()
-	s.conn.packer.sendDueBundles()
-}
-
-func (s *sender) packPending() {
-	if len(s.pending) == 0 {
-		return
-	}
-	now := monotime.Now()
-	s.encoded = s.dictionary.appendRecord(s.encoded[:0], now.ConvertToHostClock(), s.pending)
-	s.conn.packer.addRecord(now, s.route, s.pending, s.encoded)
-	s.pending = nil
+	return &sender{conn: c, local: c.Conn.NewSender(), record: recordBuilder{dictionary: getDictionary()}}
 }

@@ -50,8 +50,9 @@ func (l *testLink) transferDatagrams(t *testing.T, datagrams [][]byte, offset ti
 		}
 		messages, _ := l.to.Read(monotime.Now().Add(offset))
 		for _, message := range messages {
-			message.Data = bytes.Clone(message.Data)
-			received = append(received, message)
+			for datagram := range message.Datagrams() {
+				received = append(received, udpbatch.Message{Data: bytes.Clone(datagram), Source: message.Source, ArrivedAt: message.ArrivedAt})
+			}
 		}
 		return len(received) >= len(datagrams)
 	})
@@ -68,6 +69,13 @@ func TestAnotherHostReceivesExactlyTheSentDatagramsInOrder(t *testing.T) {
 				// The last one exceeds a bundle at the smallest MTU.
 				sent = append(sent, drawDatagram(random, 1284), drawDatagram(random, random.IntN(1300)), drawDatagram(random, 100, 156),
 					drawBytes(random, 1+random.IntN(100)), append([]byte{3}, drawBytes(random, 1471)...))
+			}
+			// Datagrams of one size share records, up to the limits of a record and of a bundle.
+			for range 60 {
+				sent = append(sent, drawDatagram(random, 1284))
+			}
+			for range 20 {
+				sent = append(sent, append([]byte{3}, drawBytes(random, 1375)...))
 			}
 			isEqual := func(message udpbatch.Message, datagram []byte) bool {
 				return bytes.Equal(message.Data, datagram) && message.Source == link.from.LocalAddress()
@@ -89,8 +97,8 @@ func TestTimeInABundleCountsAgainstTheLinksDelayButIsNoLag(t *testing.T) {
 		packer := &link.from.(*conn).packer
 		const age = time.Second
 		datagram := []byte{3}
-		encoded := getDictionary().appendRecord(nil, sentAt.ConvertToHostClock()-age, datagram)
-		packer.addRecord(sentAt, udpbatch.Route{Destination: link.to.LocalAddress()}, datagram, encoded)
+		encoded := encodeRecord(sentAt.ConvertToHostClock()-age, datagram)
+		packer.addRecord(sentAt, udpbatch.Route{Destination: link.to.LocalAddress()}, encoded, len(datagram))
 		arrivedAt := link.transferDatagrams(t, [][]byte{datagram}, 2*delay)[0].ArrivedAt
 		expected := sentAt.Add(max(0, delay-age))
 		if difference := arrivedAt.Sub(expected); difference < -time.Millisecond || difference > monotime.Now().Sub(sentAt) {

@@ -14,6 +14,8 @@ const (
 	// A match is found by a word of keySize bytes, at every searchStride bytes of a datagram.
 	keySize      = 8
 	searchStride = 32
+	// The search skips up to maxSkipSize bytes, which are mostly headers. A match extends backwards into them.
+	maxSkipSize = 128
 	// maxPaddingSize is the longest run of zeros with which a link pads a packet.
 	maxPaddingSize = 255
 	indexBits      = 14
@@ -32,11 +34,11 @@ type match struct{ start, tableOffset, size int }
 
 var getDictionary = sync.OnceValue(func() *dictionary {
 	bodies := probe.GetBodyTable()
-	d := &dictionary{table: slices.Concat(bodies, make([]byte, searchStride+maxPaddingSize))}
+	d := &dictionary{table: slices.Concat(bodies, make([]byte, maxSkipSize+maxPaddingSize))}
 	for offset := range len(bodies) - keySize + 1 {
 		d.offsets[hashWord(readWord(d.table, offset))] = uint16(offset)
 	}
-	d.offsets[hashWord(0)] = uint16(len(bodies) + searchStride) // A match extends backwards by less than searchStride.
+	d.offsets[hashWord(0)] = uint16(len(bodies) + maxSkipSize)
 	return d
 })
 
@@ -47,7 +49,7 @@ func hashWord(word uint64) uint64 { return word % (1 << indexBits) }
 
 // findMatch returns the first match that it finds in data, or an empty one at the end of data.
 func (d *dictionary) findMatch(data []byte) match {
-	for start := 0; start+keySize <= len(data); start += searchStride {
+	for start := min(maxSkipSize, len(data)/2); start+keySize <= len(data); start += searchStride {
 		word := readWord(data, start)
 		offset := int(d.offsets[hashWord(word)])
 		if readWord(d.table, offset) != word {
@@ -63,6 +65,11 @@ func (d *dictionary) findMatch(data []byte) match {
 func countCommonPrefix(a, b []byte) (count int) {
 	const blockSize = 128 // bytes.Equal compares with vector instructions.
 	limit := min(len(a), len(b))
+	// Most bodies reach the tags at the end of their datagram.
+	const tagsSize = 32
+	if limit > tagsSize && bytes.Equal(a[:limit-tagsSize], b[:limit-tagsSize]) {
+		count = limit - tagsSize
+	}
 	for count+blockSize <= limit && bytes.Equal(a[count:count+blockSize], b[count:count+blockSize]) {
 		count += blockSize
 	}

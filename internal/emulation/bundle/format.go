@@ -3,7 +3,7 @@
 // copied from. The receiver restores the exact bytes, ahead of the emulated link.
 //
 //	bundle: format (1) | the sender's host clock at the send (8) | record...
-//	record: that clock when the node sent the datagram, modulo 2^32 ns (4) | sequence count (2) | sequence...
+//	record: that clock when the node sent its datagrams, modulo 2^32 ns (4) | size of each (2) | sequence count (2) | sequence...
 //	sequence: literal size (2) | offset in the table (2) | size in the table (2) | literal
 //
 // A sequence stands for its literal, followed by that part of the table.
@@ -20,17 +20,18 @@ const (
 	// bundleFormat differs from the first byte of every datagram of a node.
 	bundleFormat       = 0xb7
 	headerSize         = 9
-	recordHeaderSize   = 6
+	recordHeaderSize   = 8
 	sequenceHeaderSize = 6
 	// maxExpandedSize bounds the sum of the datagrams of one bundle.
 	maxExpandedSize = 1 << 20
 )
 
-// record is one datagram of a bundle.
+// record is consecutive datagrams of one size.
 type record struct {
-	// age is the time for which the datagram waited in the bundle.
-	age  time.Duration
-	data []byte
+	// age is the time for which they waited in the bundle.
+	age          time.Duration
+	datagramSize int
+	data         []byte
 }
 
 // putHeader fills the first headerSize bytes of a bundle.
@@ -47,32 +48,62 @@ func parseHeader(datagram []byte) (sentAt time.Duration, isBundle bool) {
 	return time.Duration(binary.BigEndian.Uint64(datagram[1:])), true
 }
 
-// appendRecord appends the record of a datagram that the node sent at sentAt.
-func (d *dictionary) appendRecord(buffer []byte, sentAt time.Duration, datagram []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(sentAt))
-	countOffset := len(buffer)
-	buffer = append(buffer, 0, 0)
-	var sequenceCount uint16
-	for len(datagram) > 0 {
-		found := d.findMatch(datagram)
-		buffer = binary.BigEndian.AppendUint16(buffer, uint16(found.start))
-		buffer = binary.BigEndian.AppendUint16(buffer, uint16(found.tableOffset))
-		buffer = binary.BigEndian.AppendUint16(buffer, uint16(found.size))
-		buffer = append(buffer, datagram[:found.start]...)
-		datagram = datagram[found.start+found.size:]
-		sequenceCount++
-	}
-	binary.BigEndian.PutUint16(buffer[countOffset:], sequenceCount)
-	return buffer
+// recordBuilder encodes one record at a time.
+type recordBuilder struct {
+	dictionary                                *dictionary
+	encoded                                   []byte
+	datagramSize, expandedSize, sequenceCount int
 }
 
-// expandBundle appends the datagrams of a bundle to buffer, and calls visit for each. It stops at a malformed record.
+// canAppend reports whether the record can take a datagram of size bytes, and then surely has at most maxSize bytes.
+func (b *recordBuilder) canAppend(size, maxSize int) bool {
+	// Each sequence but the last saves more than its header.
+	return size == b.datagramSize && b.expandedSize+size <= udpbatch.MaxDatagramSize &&
+		len(b.encoded)+sequenceHeaderSize+size <= maxSize
+}
+
+// appendDatagram requires an empty record, or canAppend.
+func (b *recordBuilder) appendDatagram(datagram []byte) {
+	encoded := b.encoded
+	if b.expandedSize == 0 {
+		encoded = append(encoded[:0], make([]byte, recordHeaderSize)...)
+	}
+	b.datagramSize = len(datagram)
+	b.expandedSize += len(datagram)
+	for len(datagram) > 0 {
+		found := b.dictionary.findMatch(datagram)
+		encoded = binary.BigEndian.AppendUint16(encoded, uint16(found.start))
+		encoded = binary.BigEndian.AppendUint16(encoded, uint16(found.tableOffset))
+		encoded = binary.BigEndian.AppendUint16(encoded, uint16(found.size))
+		encoded = append(encoded, datagram[:found.start]...)
+		datagram = datagram[found.start+found.size:]
+		b.sequenceCount++
+	}
+	b.encoded = encoded
+}
+
+// finish returns the record of datagrams that the node sent at sentAt. It is valid until reset.
+func (b *recordBuilder) finish(sentAt time.Duration) []byte {
+	binary.BigEndian.PutUint32(b.encoded, uint32(sentAt))
+	binary.BigEndian.PutUint16(b.encoded[4:], uint16(b.datagramSize))
+	binary.BigEndian.PutUint16(b.encoded[6:], uint16(b.sequenceCount))
+	return b.encoded
+}
+
+func (b *recordBuilder) reset() { *b = recordBuilder{dictionary: b.dictionary, encoded: b.encoded[:0]} }
+
+// expandBundle appends the datagrams of a bundle to buffer, and calls visit for each record.
+// It stops at a malformed one.
 func (d *dictionary) expandBundle(buffer, bundle []byte, visit func(record)) []byte {
 	sentAt, _ := parseHeader(bundle)
 	limit := len(buffer) + maxExpandedSize
 	for rest := bundle[headerSize:]; len(rest) >= recordHeaderSize; {
 		age := time.Duration(uint32(sentAt) - binary.BigEndian.Uint32(rest))
-		sequenceCount := binary.BigEndian.Uint16(rest[4:])
+		datagramSize := int(binary.BigEndian.Uint16(rest[4:]))
+		sequenceCount := binary.BigEndian.Uint16(rest[6:])
+		if datagramSize == 0 {
+			break
+		}
 		rest = rest[recordHeaderSize:]
 		start := len(buffer)
 		for range sequenceCount {
@@ -82,7 +113,7 @@ func (d *dictionary) expandBundle(buffer, bundle []byte, visit func(record)) []b
 				return buffer[:start]
 			}
 		}
-		visit(record{age: age, data: buffer[start:len(buffer):len(buffer)]})
+		visit(record{age: age, datagramSize: datagramSize, data: buffer[start:len(buffer):len(buffer)]})
 	}
 	return buffer
 }

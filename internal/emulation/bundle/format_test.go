@@ -32,11 +32,17 @@ func drawDatagram(random *rand.Rand, bodySizes ...int) (datagram []byte) {
 	return append(datagram, drawBytes(random, tagSize)...)
 }
 
+func encodeRecord(sentAt time.Duration, datagram []byte) []byte {
+	builder := recordBuilder{dictionary: getDictionary()}
+	builder.appendDatagram(datagram)
+	return builder.finish(sentAt)
+}
+
 // requireRoundTrip returns the size of the datagram's record.
 func requireRoundTrip(t *testing.T, datagram []byte) int {
 	t.Helper()
 	const sentAt, age = 1<<32 + time.Microsecond, time.Millisecond // The record's clock wraps around.
-	bundle := getDictionary().appendRecord(make([]byte, headerSize), sentAt-age, datagram)
+	bundle := append(make([]byte, headerSize), encodeRecord(sentAt-age, datagram)...)
 	putHeader(bundle, sentAt)
 	var records []record
 	getDictionary().expandBundle(nil, bundle, func(expanded record) { records = append(records, expanded) })
@@ -81,14 +87,16 @@ func TestAlteredBodyArrivesAltered(t *testing.T) {
 
 func FuzzBundle(f *testing.F) {
 	datagram := drawDatagram(rand.New(rand.NewPCG(3, 0)), 200)
-	encoded := getDictionary().appendRecord(nil, 0, datagram)
+	encoded := encodeRecord(0, datagram)
 	f.Add(datagram)
 	for size := range len(encoded) + 1 {
 		f.Add(encoded[:size])
 	}
-	f.Add(append([]byte{0, 0, 0, 0, 0xff, 0xff}, bytes.Repeat([]byte{0, 0, 0, 0, 0x20, 0}, 200)...))
+	f.Add(append([]byte{0, 0, 0, 0, 0, 1, 0xff, 0xff}, bytes.Repeat([]byte{0, 0, 0, 0, 0x20, 0}, 200)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireRoundTrip(t, data[:min(len(data), maxBundleSize)])
+		if len(data) > 0 {
+			requireRoundTrip(t, data[:min(len(data), maxBundleSize)])
+		}
 		expanded := getDictionary().expandBundle(nil, append(make([]byte, headerSize), data...), func(record) {})
 		if len(expanded) > maxExpandedSize {
 			t.Fatalf("a bundle of %d bytes became %d bytes", len(data), len(expanded))
@@ -111,15 +119,5 @@ func TestRemoteClockMeasuresTransitAndFollowsDrift(t *testing.T) {
 				t.Fatalf("with a drift of %v, the transit at %v is %v, expected %v", drift, now, transit, expected)
 			}
 		}
-	}
-}
-
-func BenchmarkCompressAndExpand(b *testing.B) {
-	datagram := drawDatagram(rand.New(rand.NewPCG(4, 0)), 1284)
-	bundle := make([]byte, headerSize)
-	var expanded []byte
-	for b.Loop() {
-		bundle = getDictionary().appendRecord(bundle[:headerSize], 0, datagram)
-		expanded = getDictionary().expandBundle(expanded[:0], bundle, func(record) {})
 	}
 }

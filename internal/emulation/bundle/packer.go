@@ -31,20 +31,15 @@ type openBundle struct {
 	expandedSize int
 }
 
-// addRecord takes a datagram and its record.
-func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, datagram, encoded []byte) {
+// addRecord takes a record that fits a bundle, and whose datagrams have expandedSize bytes.
+func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, encoded []byte, expandedSize int) {
 	route.MaySegment = false
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := slices.IndexFunc(p.bundles, func(open openBundle) bool { return open.route == route })
-	if index >= 0 && !p.hasRoom(&p.bundles[index], len(datagram), len(encoded)) {
+	index := p.findBundle(route)
+	if index >= 0 && !p.hasRoom(&p.bundles[index], expandedSize, len(encoded)) {
 		p.sendBundle(index)
 		index = -1
-	}
-	if headerSize+len(encoded) > p.maxBundleSize {
-		copy(p.sender.Allocate(route, len(datagram)), datagram)
-		p.sender.Flush()
-		return
 	}
 	if index < 0 {
 		index = len(p.bundles)
@@ -53,11 +48,28 @@ func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, datagram, en
 	}
 	open := &p.bundles[index]
 	open.data = append(open.data, encoded...)
-	open.expandedSize += len(datagram)
+	open.expandedSize += expandedSize
 }
 
-func (p *packer) hasRoom(open *openBundle, datagramSize, encodedSize int) bool {
-	return len(open.data)+encodedSize <= p.maxBundleSize && open.expandedSize+datagramSize <= maxExpandedSize
+// sendDatagram sends a datagram as it is, behind the open bundle of its route.
+func (p *packer) sendDatagram(route udpbatch.Route, datagram []byte) {
+	route.MaySegment = false
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if index := p.findBundle(route); index >= 0 {
+		p.sendBundle(index)
+	}
+	copy(p.sender.Allocate(route, len(datagram)), datagram)
+	p.sender.Flush()
+}
+
+// findBundle requires the mutex. It returns -1 if route has no open bundle.
+func (p *packer) findBundle(route udpbatch.Route) int {
+	return slices.IndexFunc(p.bundles, func(open openBundle) bool { return open.route == route })
+}
+
+func (p *packer) hasRoom(open *openBundle, expandedSize, encodedSize int) bool {
+	return len(open.data)+encodedSize <= p.maxBundleSize && open.expandedSize+expandedSize <= maxExpandedSize
 }
 
 // takeBuffer returns a buffer that has room for a header.

@@ -49,7 +49,7 @@ func (u *unpacker) unpackMessage(message *udpbatch.Message) []udpbatch.Message {
 	for datagram := range message.Datagrams() {
 		sentAt, isBundle := parseHeader(datagram)
 		if !isBundle {
-			u.addDatagram(message, message.ArrivedAt, datagram)
+			u.addDatagrams(message, message.ArrivedAt, datagram, len(datagram))
 			continue
 		}
 		hasBundle = true
@@ -60,7 +60,7 @@ func (u *unpacker) unpackMessage(message *udpbatch.Message) []udpbatch.Message {
 		departedAt := u.clocks[host].convertSendTime(sentAt, message.ArrivedAt)
 		u.onTransit(host, departedAt, message.ArrivedAt)
 		u.buffer = u.dictionary.expandBundle(u.buffer, datagram, func(expanded record) {
-			u.addDatagram(message, departedAt.Add(-expanded.age), expanded.data)
+			u.addDatagrams(message, departedAt.Add(-expanded.age), expanded.data, expanded.datagramSize)
 		})
 	}
 	if !hasBundle || len(u.datagrams) == 0 {
@@ -69,8 +69,8 @@ func (u *unpacker) unpackMessage(message *udpbatch.Message) []udpbatch.Message {
 	return u.datagrams
 }
 
-func (u *unpacker) addDatagram(message *udpbatch.Message, enteredAt monotime.Time, data []byte) {
+func (u *unpacker) addDatagrams(message *udpbatch.Message, enteredAt monotime.Time, data []byte, segmentSize int) {
 	u.datagrams = append(u.datagrams, udpbatch.Message{
-		Data: data, SegmentSize: len(data), Source: message.Source, Destination: message.Destination, ArrivedAt: enteredAt,
+		Data: data, SegmentSize: segmentSize, Source: message.Source, Destination: message.Destination, ArrivedAt: enteredAt,
 	})
 }
