@@ -131,6 +131,7 @@ func (f *emulateFlags) validatePaths() error {
 
 func recordHistory(ctx context.Context, flags emulateFlags, scenario player.Scenario) (*history.History, error) {
 	flags.cluster.AllowProbes = true
+	flags.cluster.MemoryGrowthBytes = scenario.EstimateMemoryGrowth()
 	running, err := cluster.Start(ctx, flags.cluster)
 	if err != nil {
 		return nil, err

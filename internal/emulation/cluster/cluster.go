@@ -43,6 +43,8 @@ type Options struct {
 	AllowProbes bool
 	// IsCompressed makes payloads readable, so that they can travel between the hosts in compressed bundles.
 	IsCompressed bool
+	// MemoryGrowthBytes is what all nodes are expected to allocate while they run. The hosts touch it in advance.
+	MemoryGrowthBytes int
 	// LocalIP is the address of the local nodes. The default is host.LoopbackIP.
 	LocalIP netip.Addr
 	// RemoteHosts holds a connection to the launcher of each further host. The cluster closes them.
@@ -131,10 +133,19 @@ func (c *Cluster) launch(ctx context.Context, options Options) error {
 	}
 	c.logger.Info("starting nodes", "managers", len(c.Topology.Managers), "relays", len(c.saved.Launched.Relays),
 		"gateways", len(topology.ListProcesses(c.saved.Launched.Sites)), "hosts", len(c.hosts), "directory", c.Directory)
+	// Touching memory stalls the network device of a virtual machine, so several hosts do it before they have links.
+	if len(c.hosts) > 1 {
+		if err := c.reserveMemory(ctx, options.MemoryGrowthBytes); err != nil {
+			return err
+		}
+	}
 	if err := c.startNodes(ctx, isNew); err != nil {
 		return err
 	}
-	return c.waitUntilReady(ctx, isNew)
+	if err := c.waitUntilReady(ctx, isNew); err != nil || len(c.hosts) > 1 {
+		return err
+	}
+	return c.reserveMemory(ctx, options.MemoryGrowthBytes)
 }
 
 func (c *Cluster) createClients() error {

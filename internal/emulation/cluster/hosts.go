@@ -74,6 +74,15 @@ func (c *Cluster) initializeHosts(ctx context.Context, options Options) error {
 	return nil
 }
 
+// reserveMemory gives each host the whole size, because the trees that decide its share are not planned yet.
+func (c *Cluster) reserveMemory(ctx context.Context, size int) error {
+	if size == 0 {
+		return nil
+	}
+	_, err := host.ReserveMemory.CallAll(ctx, c.hosts, size)
+	return err
+}
+
 // selectBundleMTU returns instrument.StartOptions.BundleMTU, which is the lowest MTU of any host.
 func (c *Cluster) selectBundleMTU(ctx context.Context, options Options) (int, error) {
 	if !options.IsCompressed {

@@ -18,7 +18,7 @@ type HostSample struct {
 	BusySeconds, IdleSeconds float64
 	// StealSeconds sums the time that a hypervisor withheld from the cores.
 	StealSeconds float64
-	// SentBytes and SentPacketCount sum the network interfaces other than loopback.
+	// SentBytes and SentPacketCount are those of the interface with the host's address, unless that is loopback.
 	SentBytes, SentPacketCount uint64
 	// SocketOverflowCount counts the kernel's drops at the outside receivers.
 	SocketOverflowCount uint64

@@ -20,7 +20,7 @@ func (s *service) Measure(_ procedure.None, measurement *Measurement) error {
 	if measurement.Host, err = MeasureProcessors(); err != nil {
 		return fmt.Errorf("read CPU statistics: %w", err)
 	}
-	if err := measureInterfaces(&measurement.Host); err != nil {
+	if err := s.measureInterface(&measurement.Host); err != nil {
 		return fmt.Errorf("read interface statistics: %w", err)
 	}
 	measurement.Host.SocketOverflowCount = s.outside.CountOverflows()
@@ -74,17 +74,4 @@ func sumCoreTimes(times map[int64]procfs.CPUStat, cores *unix.CPUSet, uptimeSeco
 	// which has a fixed phase against the nodes' ticks.
 	sample.BusySeconds = float64(sample.CoreCount)*uptimeSeconds - sample.IdleSeconds
 	return sample
-}
-
-func measureInterfaces(sample *history.HostSample) error {
-	process, err := procfs.Self()
-	if err != nil {
-		return err
-	}
-	interfaces, err := process.NetDev()
-	delete(interfaces, "lo")
-	total := interfaces.Total()
-	sample.SentBytes = total.TxBytes
-	sample.SentPacketCount = total.TxPackets
-	return err
 }

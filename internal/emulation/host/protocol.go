@@ -16,7 +16,7 @@ import (
 )
 
 // ProtocolVersion is the version of the methods in this file.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 // The methods that a launcher calls on a host.
 const (
@@ -28,6 +28,8 @@ const (
 	Initialize procedure.Method[instrument.StartOptions, procedure.None] = "Initialize"
 	// ReserveAddress returns an ip:port of the host that is free for TCP and UDP.
 	ReserveAddress procedure.Method[procedure.None, string] = "ReserveAddress"
+	// ReserveMemory calls prefault.ReserveMemory with a size in bytes, once. The reserve lasts until the host stops.
+	ReserveMemory procedure.Method[int, procedure.None] = "ReserveMemory"
 	// StartNode starts a node for the first time.
 	StartNode procedure.Method[NodeSpec, procedure.None] = "StartNode"
 	// ApplyNodeFault applies a fault to a node, and returns when it began.

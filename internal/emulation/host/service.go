@@ -18,6 +18,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/emulation/cpuloss"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 	"github.com/palomar-broadcast/treecast/internal/emulation/instrument"
+	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/probe"
 	"github.com/palomar-broadcast/treecast/internal/emulation/procedure"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
@@ -49,6 +50,8 @@ type service struct {
 	outside      *probe.OutsideClient
 	stopOutside  func()
 
+	releaseMemory func()
+
 	mutex sync.Mutex
 	nodes map[string]*node
 	links IncomingLinks
@@ -61,10 +64,11 @@ type service struct {
 // Serve executes a launcher's calls until connection closes, and then stops every node.
 func Serve(connection net.Conn, options Options) error {
 	s := &service{
-		Options: options, stopOutside: func() {},
+		Options: options, stopOutside: func() {}, releaseMemory: func() {},
 		nodes: map[string]*node{}, outsideRates: probe.Rates{}, inputAddresses: map[uint32]netip.AddrPort{},
 	}
 	err := procedure.Serve(connection, s)
+	s.releaseMemory()
 	s.stopOutside()
 	mapNodes(s, func(n *node) procedure.None {
 		n.process.Load().stop(syscall.SIGTERM)
@@ -95,6 +99,14 @@ func (s *service) Initialize(options instrument.StartOptions, _ *procedure.None)
 func (s *service) ReserveAddress(_ procedure.None, reserved *string) error {
 	address, err := s.ports.leaseAnyPort(s.IP)
 	*reserved = address.String()
+	return err
+}
+
+func (s *service) ReserveMemory(size int, _ *procedure.None) error {
+	release, err := prefault.ReserveMemory(size)
+	if err == nil {
+		s.releaseMemory = release
+	}
 	return err
 }
 

@@ -1,7 +1,6 @@
 package player
 
 import (
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/emulation/workload"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -14,12 +13,12 @@ const (
 	relayLogShare = 0.06
 )
 
-// estimateMemoryGrowth returns how many bytes the nodes allocate while events play, if no stream is deleted.
-func estimateMemoryGrowth(network api.Topology, events []workload.Event) int {
-	size := len(topology.ListNodes(network)) * heapGrowthBytes
-	for _, event := range events {
+// EstimateMemoryGrowth returns how many bytes the nodes allocate while the events play, if no stream is deleted.
+func (s Scenario) EstimateMemoryGrowth() int {
+	size := len(topology.ListNodes(s.Topology)) * heapGrowthBytes
+	for _, event := range s.Events {
 		if event.Op == workload.OpCreate {
-			relayCount := min(len(network.Relays), len(event.Spec.Receivers))
+			relayCount := min(len(s.Topology.Relays), len(event.Spec.Receivers))
 			size += prefault.EstimateLogBytes(event.Spec.RateMbps * bpsPerMbps * (1 + relayLogShare*float64(relayCount)))
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/palomar-broadcast/treecast/client"
 	"github.com/palomar-broadcast/treecast/internal/emulation/cluster"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
-	"github.com/palomar-broadcast/treecast/internal/emulation/prefault"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -59,14 +58,6 @@ type player struct {
 
 // PlayWorkload plays the events, runs for a further 3 s, and drains the streams.
 func PlayWorkload(ctx context.Context, target *cluster.Cluster, options Options) (*history.History, error) {
-	// Touching memory stalls the network device of a virtual machine, which several hosts depend on.
-	if len(target.ListHosts()) == 1 {
-		releaseMemory, err := prefault.ReserveMemory(estimateMemoryGrowth(target.Topology, options.Events))
-		if err != nil {
-			return nil, err
-		}
-		defer releaseMemory()
-	}
 	graph, err := topology.NewGraph(target.Topology)
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ const (
 	// logSeconds is the memory of a source's stream log in seconds of payload.
 	logSeconds = 13
 	// maxBytesPerCore is more than the logs of the traffic that one core can forward.
-	maxBytesPerCore = 256 << 20
+	maxBytesPerCore = 512 << 20
 	chunkSize       = 16 << 20
 	// touchTimeout bounds the delay of a run on a host that supplies pages slowly.
 	touchTimeout = 5 * time.Second

@@ -15,7 +15,7 @@ type Host struct {
 	StealPercent float64 `json:"steal_percent"`
 	// MaxStealPercent is that of the worst period.
 	MaxStealPercent float64 `json:"max_steal_percent"`
-	// MaxSentMbps and MaxSentPacketRate are the highest rates of a period on the interfaces other than loopback.
+	// MaxSentMbps and MaxSentPacketRate are the highest rates of a period towards the other hosts.
 	MaxSentMbps       float64 `json:"max_sent_mbps"`
 	MaxSentPacketRate float64 `json:"max_sent_packets_per_s"`
 }
