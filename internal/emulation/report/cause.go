@@ -1,8 +1,6 @@
 package report
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -26,25 +24,28 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 		if !isOnPath || !failure.Extent().Overlaps(interval) {
 			continue
 		}
-		hasFailedPath = true
+		hasFailedPath = hasFailedPath || failure.Start <= getLatestCause(interval)
 		if plan.Backup[arc.To] != "" {
 			gap.Detour = tracePath(plan.Backup, arc.To)
 		}
 	}
 	// A stall near the source precedes its gap by up to the path's latency.
-	reach := interval.Extend(b.getMinLatency(affected), 0)
-	stalls := b.listStalls(reach, slices.Concat(gap.Path, gap.Detour))
+	reach := interval.Extend(affected.minLatency, 0)
+	stalls := b.stalls.listStalls(reach, gap.Path, gap.Detour)
+	longestStalls := selectLongestStalls(stalls)
 	stalledTime := min(measureCoverage(reach, stalls), interval.Duration())
 	gap.StalledMs = convertToMs(stalledTime)
-	for _, stall := range stalls[:min(len(stalls), maxStallCount)] {
+	for _, stall := range longestStalls {
 		gap.Stalls = append(gap.Stalls, Stall{stall.Node, b.ConvertToSeconds(stall.Start), convertToMs(stall.Duration()), stall.FromHost})
 	}
 	switch {
-	case 2*stalledTime >= interval.Duration():
+	case 2*measureCoverage(reach, longestStalls) >= interval.Duration():
 		gap.Cause = CauseStall
 	case hasFailedPath:
 		gap.Cause = CauseFailure
-	case 2*b.MergeTransmissions()[affected.stream.Key].MaxSpacing >= interval.Duration():
+	case 2*stalledTime >= interval.Duration():
+		gap.Cause = CauseOverload
+	case 2*affected.maxSpacing >= interval.Duration():
 		gap.Cause = CauseSpacing
 	default:
 		gap.Cause = CauseUnknown
@@ -52,38 +53,19 @@ func (b builder) explainGap(affected receiver, interval history.Interval) Gap {
 	return gap
 }
 
-func (b builder) getMinLatency(affected receiver) time.Duration {
-	for _, reception := range b.Receptions {
-		if reception.Subscription == affected.Key && reception.MessageCount > 0 {
-			return max(0, reception.MinLatency)
+// countLongGaps counts the gaps above history.MaxGap by their cause.
+func (b builder) countLongGaps() map[Cause]int {
+	counts := map[Cause]int{}
+	for _, affected := range b.receivers {
+		isCounted := map[history.Interval]bool{}
+		for _, gap := range affected.gaps {
+			if gap.Duration() > history.MaxGap && !isCounted[gap.Interval] {
+				isCounted[gap.Interval] = true
+				counts[b.explainGap(affected, gap.Interval).Cause]++
+			}
 		}
 	}
-	return 0
-}
-
-// listStalls returns the stalls of nodeIDs that overlap interval, longest first.
-func (b builder) listStalls(interval history.Interval, nodeIDs []string) []history.Stall {
-	var stalls []history.Stall
-	for _, stall := range b.Stalls {
-		if stall.Overlaps(interval) && slices.Contains(nodeIDs, stall.Node) {
-			stalls = append(stalls, stall)
-		}
-	}
-	slices.SortStableFunc(stalls, func(x, y history.Stall) int { return cmp.Compare(y.Duration(), x.Duration()) })
-	return stalls
-}
-
-// measureCoverage returns the part of interval that lies in any of stalls.
-func measureCoverage(interval history.Interval, stalls []history.Stall) time.Duration {
-	var stalled []history.Interval
-	for _, stall := range stalls {
-		stalled = append(stalled, stall.Interval)
-	}
-	covered := interval.Duration()
-	for _, part := range history.SubtractIntervals(interval, stalled) {
-		covered -= part.Duration()
-	}
-	return covered
+	return counts
 }
 
 // findMaxStall returns the longest stall of any node that overlaps window.

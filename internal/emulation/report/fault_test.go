@@ -1,6 +1,8 @@
 package report
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -78,6 +80,29 @@ func TestGapIsTracedOnlyToStallsOnItsPath(t *testing.T) {
 		gap := BuildReport(h).WorstGaps[0]
 		if gap.Cause != test.expectedCause || gap.StalledMs != test.expectedStalledMs || !slices.Equal(gap.Stalls, test.expectedStalls) {
 			t.Errorf("the gap is %+v, expected %+v", gap, test)
+		}
+	}
+}
+
+func TestLongGapsAreCountedByCause(t *testing.T) {
+	const gapDuration = 400 * ms
+	var shortStalls []history.Stall
+	for start := killedAt; start < killedAt+gapDuration; start += 20 * ms {
+		shortStalls = append(shortStalls, history.Stall{Node: "r1", Interval: history.Interval{Start: start, End: start + 15*ms}})
+	}
+	newTransit := func(fromHost string) []history.Stall {
+		return []history.Stall{{Node: "east", FromHost: fromHost, Interval: history.Interval{Start: killedAt, End: killedAt + gapDuration}}}
+	}
+	for expected, stalls := range map[Cause][]history.Stall{
+		CauseOverload: shortStalls, CauseStall: newTransit("192.0.2.1"), CauseUnknown: newTransit("192.0.2.2"),
+	} {
+		h := historytest.RecordHistory(t, historytest.HoldMessages(killedAt, gapDuration))
+		for index := range h.Topology.Relays {
+			h.Topology.Relays[index].Address = fmt.Sprintf("192.0.2.%d:7000", index+1) // Only r1 is on the path.
+		}
+		h.Stalls = stalls
+		if counts := BuildReport(h).LongGapCounts; !maps.Equal(counts, map[Cause]int{expected: 1}) {
+			t.Errorf("the long gaps are %v, expected one with the cause %s", counts, expected)
 		}
 	}
 }

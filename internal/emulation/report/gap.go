@@ -21,10 +21,12 @@ type Cause string
 
 // Causes, in the order in which they are tried.
 const (
-	// CauseStall means that stalls of the nodes on the receiver's paths cover at least half of the gap.
+	// CauseStall means that the longest stalls on the receiver's paths, Gap.Stalls, cover at least half of the gap.
 	CauseStall Cause = "stall"
 	// CauseFailure means that a failure was in effect on the receiver's primary path.
 	CauseFailure Cause = "failure"
+	// CauseOverload means that it takes the shorter stalls too to cover half of the gap, as if a node lacks CPU time.
+	CauseOverload Cause = "overload"
 	// CauseSpacing means that the sender's own spacing is at least half of the gap.
 	CauseSpacing Cause = "spacing"
 	CauseUnknown Cause = "unknown"

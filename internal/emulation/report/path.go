@@ -14,6 +14,8 @@ type receiver struct {
 	*history.Subscription
 	stream *history.Stream
 	gaps   []history.LocalMaxGap
+	// maxSpacing is that of the sender.
+	minLatency, maxSpacing time.Duration
 }
 
 // findPlans returns each stream's plan by Stream.Key, as it was last listed before at, or else as it was admitted.
@@ -23,6 +25,9 @@ func (b builder) findPlans(at time.Duration) map[uint32]api.Plan {
 		if snapshot.End <= at && snapshot.End >= latest.End {
 			latest = snapshot
 		}
+	}
+	if plans, isCached := b.plansByListingTime[latest.End]; isCached {
+		return plans
 	}
 	listed := map[string]api.Plan{}
 	for _, stream := range latest.Streams {
@@ -36,6 +41,7 @@ func (b builder) findPlans(at time.Duration) map[uint32]api.Plan {
 			plans[stream.Key] = stream.Plans[0]
 		}
 	}
+	b.plansByListingTime[latest.End] = plans
 	return plans
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
 	"github.com/palomar-broadcast/treecast/internal/emulation/history"
@@ -42,6 +43,7 @@ type Report struct {
 	NodeTime NodeTime `json:"node_time"`
 	Hosts    []Host   `json:"hosts"`
 	GapSummary
+	LongGapCounts map[Cause]int `json:"long_gap_counts"`
 
 	Faults     []FaultEffect            `json:"faults"`
 	Timeline   []Period                 `json:"timeline"`
@@ -58,6 +60,9 @@ type builder struct {
 	series []history.Bucket
 	// receivers holds each subscription by its key.
 	receivers map[uint32]receiver
+	stalls    stallIndex
+	// plansByListingTime caches the results of findPlans.
+	plansByListingTime map[time.Duration]map[uint32]api.Plan
 }
 
 // BuildReport checks the promises on a history and computes its figures.
@@ -71,7 +76,7 @@ func BuildReport(h *history.History) *Report {
 		ProcessCount: len(h.Topology.Managers) + len(topology.ListNodes(h.Topology)),
 		Delivery:     b.summarizeDelivery(), Load: b.summarizeLoad(periods), Timeline: periods, Faults: b.listFaultEffects(),
 		GapSummary: b.summarizeGaps(history.Interval{End: history.Never}), NodeTime: b.measurePeakNodeTime(periods),
-		Hosts: b.listHosts(), ConnectedLostCount: verdict.ConnectedLostCount,
+		LongGapCounts: b.countLongGaps(), Hosts: b.listHosts(), ConnectedLostCount: verdict.ConnectedLostCount,
 		ReliableLostCount: verdict.ReliableLostCount, BestEffortLostCount: verdict.BestEffortLostCount, ExemptLostCount: verdict.ExemptLostCount,
 		ExemptLostCounts: verdict.ExemptLostCounts, DuplicateCount: verdict.DuplicateCount, ReorderedCount: verdict.ReorderedCount,
 		RedundancyShares: summarizeRedundancy(periods), Warnings: append([]string{}, h.Warnings...), Promises: verdict.Promises, Violations: verdict.Violations,
@@ -94,7 +99,10 @@ func BuildReport(h *history.History) *Report {
 }
 
 func newBuilder(h *history.History) builder {
-	return builder{History: h, timeline: h.BuildTimeline(), series: mergeBuckets(h), receivers: map[uint32]receiver{}}
+	return builder{
+		History: h, timeline: h.BuildTimeline(), series: mergeBuckets(h), receivers: map[uint32]receiver{},
+		stalls: newStallIndex(h), plansByListingTime: map[time.Duration]map[uint32]api.Plan{},
+	}
 }
 
 // indexReceivers counts finalSilences among the gaps, so that a receiver that never resumes has the longest.
@@ -103,9 +111,16 @@ func (b builder) indexReceivers(finalSilences []history.LocalMaxGap) {
 	for _, silence := range finalSilences {
 		gaps[silence.Subscription] = append(gaps[silence.Subscription], silence)
 	}
+	transmissions, receptions := b.MergeTransmissions(), b.GroupReceptions()
 	for _, stream := range b.Streams {
 		for _, subscription := range stream.Subscriptions {
-			b.receivers[subscription.Key] = receiver{Subscription: subscription, stream: stream, gaps: gaps[subscription.Key]}
+			indexed := receiver{
+				Subscription: subscription, stream: stream, gaps: gaps[subscription.Key], maxSpacing: transmissions[stream.Key].MaxSpacing,
+			}
+			if own := receptions[subscription.Key]; len(own) > 0 {
+				indexed.minLatency = max(0, own[0].MinLatency)
+			}
+			b.receivers[subscription.Key] = indexed
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
+	"github.com/palomar-broadcast/treecast/internal/emulation/history"
 )
 
 // SummaryRow is one topic of the report's figures, in words.
@@ -44,6 +46,7 @@ func (r *Report) ListSummaryRows() []SummaryRow {
 		{"Longest gap", fmt.Sprintf("%.1f ms (%.1f ms without a fault, %.1f ms at an outside UDP receiver)",
 			r.MaxGapMs, r.MaxGapWithoutFaultMs, r.MaxOutsideGapMs)},
 		{"Gaps", fmt.Sprintf("%v at 50 / 90 / 99 / 100%% of the receivers", r.GapQuantilesMs)},
+		{"Long gaps", r.describeLongGaps()},
 		{"With a path", fmt.Sprintf("longest gap %.1f ms, %d reliable messages lost", r.MaxConnectedGapMs, r.ConnectedLostCount)},
 		{"Latency", fmt.Sprintf("at most %.1f ms, back to normal within %.0f ms of each fault", r.MaxLatencyMs, r.MaxRecoveryMs)},
 		{"Messages", fmt.Sprintf("%d verified at %d receivers, %d duplicated, %d reordered, %d dropped by the policer",
@@ -57,6 +60,14 @@ func (r *Report) ListSummaryRows() []SummaryRow {
 		{"Relays", r.NodeTime.Relays.String()},
 		{"Gateways", r.NodeTime.Gateways.String()},
 	}
+}
+
+func (r *Report) describeLongGaps() string {
+	var causes []string
+	for _, cause := range slices.Sorted(maps.Keys(r.LongGapCounts)) {
+		causes = append(causes, fmt.Sprintf("%d with the cause %s", r.LongGapCounts[cause], cause))
+	}
+	return fmt.Sprintf("above %v: %s", history.MaxGap, cmp.Or(strings.Join(causes, ", "), "none"))
 }
 
 // describeExemptions returns why no promise applied to the lost messages, in parentheses, or nothing if there are none.
