@@ -59,7 +59,7 @@ func (l *Ledger) Reindex(graph *topology.Graph, share plan.ControlShare) *Ledger
 	if l.HasBookings() {
 		reindexed.timeline = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(reindexed.rows))}
 		for _, booking := range l.timeline.bookings {
-			reindexed.timeline.bookings = append(reindexed.timeline.bookings, &Holding{Key: booking.Key, Period: booking.Period, Reservations: t.translateReservations(booking.Reservations)})
+			reindexed.timeline.appendBooking(&Holding{Key: booking.Key, Period: booking.Period, Reservations: t.translateReservations(booking.Reservations)})
 		}
 	}
 	return reindexed

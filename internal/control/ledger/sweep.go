@@ -27,12 +27,18 @@ func (t *timeline) listLoadChanges(period Period) (changes []loadChange) {
 			changes = append(changes, loadChange{interval.End, -sign, reservations})
 		}
 	}
+	for _, group := range t.groups {
+		if group.interval.Overlaps(window) {
+			addInterval(group.interval, 1, group.reservations)
+		}
+	}
 	var keyed []*Holding
 	for _, booking := range t.bookings {
-		if !booking.Period.Reserved.Overlaps(window) || !period.CompetesWith(booking.Period) {
-			continue
-		}
-		if addInterval(booking.Period.Reserved, 1, booking.Reservations); booking.Period.HandoverKey != "" {
+		switch {
+		case !booking.Period.Reserved.Overlaps(window):
+		case !period.CompetesWith(booking.Period):
+			addInterval(booking.Period.Reserved, -1, booking.Reservations)
+		case booking.Period.HandoverKey != "":
 			predecessors[handover{booking.Period.HandoverKey, booking.Period.OnAir.End}], keyed = booking, append(keyed, booking)
 		}
 	}

@@ -40,6 +40,8 @@ func (h Holding) isConstant() bool {
 type timeline struct {
 	// bookings has the parts of the holdings that are not constant, in order of Key.
 	bookings []*Holding
+	// groups sums bookings, in order of interval.
+	groups []*bookingGroup
 	// allTimePeaks caches the result of computePeaks for AllTime, by arc.
 	allTimePeaks []atomic.Pointer[plan.ArcReservation]
 }
@@ -63,7 +65,8 @@ func (e *Editor) AddHolding(holding Holding) {
 	}
 	t, offset := e.editTimeline(holding)
 	for _, part := range holding.ListParts() {
-		t.bookings = slices.Insert(t.bookings, offset, new(part))
+		t.bookings = slices.Insert(t.bookings, offset, &part)
+		t.addToGroup(&part, 1)
 	}
 }
 
@@ -74,7 +77,11 @@ func (e *Editor) RemoveHolding(holding Holding) {
 		return
 	}
 	t, offset := e.editTimeline(holding)
-	if t.bookings = slices.Delete(t.bookings, offset, offset+len(holding.ListParts())); len(t.bookings) == 0 {
+	end := offset + len(holding.ListParts())
+	for _, part := range t.bookings[offset:end] {
+		t.addToGroup(part, -1)
+	}
+	if t.bookings = slices.Delete(t.bookings, offset, end); len(t.bookings) == 0 {
 		e.Result.timeline, e.ownsTimeline = nil, false
 	}
 }
@@ -85,6 +92,7 @@ func (e *Editor) editTimeline(holding Holding) (t *timeline, offset int) {
 		t = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(e.Result.rows))}
 		if shared != nil {
 			t.bookings = append(make([]*Holding, 0, len(shared.bookings)+1), shared.bookings...)
+			t.groups = slices.Clone(shared.groups)
 			for arc := range t.allTimePeaks {
 				t.allTimePeaks[arc].Store(shared.allTimePeaks[arc].Load())
 			}
@@ -193,7 +201,7 @@ func (l *Ledger) RemoveMargins() *Ledger {
 	if l.HasBookings() {
 		clone.timeline = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(l.rows))}
 		for _, booking := range l.timeline.bookings {
-			clone.timeline.bookings = append(clone.timeline.bookings, &Holding{Key: booking.Key, Period: Period{Reserved: booking.Period.OnAir}, Reservations: booking.Reservations})
+			clone.timeline.appendBooking(&Holding{Key: booking.Key, Period: Period{Reserved: booking.Period.OnAir}, Reservations: booking.Reservations})
 		}
 	}
 	return clone
