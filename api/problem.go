@@ -62,6 +62,8 @@ type Problem struct {
 	Title  string      `json:"title"`
 	Status int         `json:"status"`
 	Detail string      `json:"detail"`
+	// StreamID names the stream that has made a change of many streams fail.
+	StreamID string `json:"stream_id,omitempty"`
 	// Refusal is set when admission control refuses a stream.
 	Refusal *Refusal `json:"refusal,omitempty"`
 }

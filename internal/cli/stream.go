@@ -16,7 +16,8 @@ import (
 func newStreamCommand() *cobra.Command {
 	return newParentCommand("stream", "Create, inspect, change and delete streams",
 		newStreamCreateCommand(), newStreamListCommand(), newStreamShowCommand(), newStreamReportCommand(), newStreamUpdateCommand(), newStreamSwitchCommand(),
-		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamDeleteCommand())
+		newStreamSuspendCommand(), newStreamResumeCommand(), newStreamDeleteCommand(),
+		newStreamExportCommand(), newStreamDiffCommand(), newStreamApplyCommand())
 }
 
 func newStreamListCommand() *cobra.Command {

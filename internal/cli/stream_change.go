@@ -186,33 +186,38 @@ type streamUpdateFlags struct {
 	removedOutputs, removedLabels []string
 	extension                     time.Duration
 	etag                          string
+	// selectors and selection apply to an update without an ID.
+	selectors []string
+	selection string
 }
 
 func newStreamUpdateCommand() *cobra.Command {
 	var flags streamUpdateFlags
 	cmd := &cobra.Command{
-		Use:   "update ID",
+		Use:   "update {ID | --label KEY[=VALUE]}",
 		Short: "Change a stream while it is on air",
 		Long: `Change a stream while it is on air. Receivers that the change does not touch lose nothing.
 
 --output replaces all the outputs under the site or gateway that it names. With --remove-outputs SITE,
-an --output for one of its gateways moves the site's output, and the other gateway keeps its own.`,
+an --output for one of its gateways moves the site's output, and the other gateway keeps its own.
+
+Without an ID, --label selects the streams, and all or none of them are changed.`,
 		Example: `  treecast stream update match-1 --add-receivers sfo-1 --output sfo-1=udp://127.0.0.1:6002 --wait
   treecast stream update match-1 --extend 30m
+  treecast stream update --label event=final --extend 30m
   treecast stream update match-1 --rate-mbps 12 --dry-run`,
-		Args:              cobra.ExactArgs(1),
+		Args:              flags.validateArguments,
 		ValidArgsFunction: flags.completeArgument(listStreamIDs),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if err := flags.buildPatch(cmd); err != nil {
 				return err
 			}
+			if len(arguments) == 0 {
+				return flags.updateByLabel(cmd)
+			}
 			return flags.runChange(cmd, func(ctx context.Context, apiClient *client.Client) (api.Stream, error) {
-				if len(flags.removedOutputs) > 0 {
-					network, err := apiClient.GetTopology(ctx)
-					if err != nil {
-						return api.Stream{}, err
-					}
-					flags.removeGatewayOutputs(network.Sites)
+				if err := flags.completeRemovedOutputs(ctx, apiClient); err != nil {
+					return api.Stream{}, err
 				}
 				if cmd.Flags().Changed("extend") {
 					return extendStream(ctx, apiClient, arguments[0], flags.etag, flags.patch, flags.extension)
@@ -231,6 +236,7 @@ an --output for one of its gateways moves the site's output, and the other gatew
 	cmd.MarkFlagsOneRequired(flags.addTo(cmd)...)
 	cmd.MarkFlagsMutuallyExclusive("end", "extend", "open-ended")
 	cmd.Flags().StringVar(&flags.etag, "if-match", "", "change the stream only if it still has this `etag`")
+	addLineupSelectionFlag(cmd, &flags.selection)
 	return cmd
 }
 
@@ -273,6 +279,15 @@ func (f *streamUpdateFlags) buildPatch(cmd *cobra.Command) error {
 	}
 	patch.OutputTemplate = f.outputTemplate
 	return cmp.Or(f.parseOutputs(patch.Outputs), f.booking.completePatch(cmd, patch))
+}
+
+func (f *streamUpdateFlags) completeRemovedOutputs(ctx context.Context, apiClient *client.Client) error {
+	if len(f.removedOutputs) == 0 {
+		return nil
+	}
+	network, err := apiClient.GetTopology(ctx)
+	f.removeGatewayOutputs(network.Sites)
+	return err
 }
 
 // removeGatewayOutputs adds to f.patch the gateways of each site in --remove-outputs, unless --output moves the site's output to one of them.

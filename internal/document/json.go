@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -49,7 +51,7 @@ func explainJSONError(text []byte, err error) error {
 	switch {
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.200q", path)
-	case valueErr.Err != nil && len(valueErr.JSONValue) == 0:
+	case valueErr.Err != nil && len(valueErr.JSONValue) == 0 && valueErr.GoType != reflect.TypeFor[time.Time]():
 		return fmt.Errorf("%.200s: %w", path, valueErr.Err)
 	default:
 		return fmt.Errorf("%.200s is %s, must be %s", path, quoteValue(text[valueErr.ByteOffset:]), describeType(valueErr.GoType))

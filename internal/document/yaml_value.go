@@ -1,12 +1,14 @@
 package document
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
@@ -27,12 +29,17 @@ func decodeNode(node *yaml.Node, name string, destination reflect.Value) error {
 	case kind == reflect.Pointer:
 		destination.Set(reflect.New(destination.Type().Elem()))
 		return decodeNode(node, name, destination.Elem())
+	case destination.Type() == reflect.TypeFor[time.Time]():
+		return decodeTime(node, name, destination)
 	case kind == reflect.Struct && node.Kind == yaml.MappingNode:
 		return decodeStruct(node, name, destination)
 	case kind == reflect.Map && node.Kind == yaml.MappingNode:
 		return decodeMap(node, name, destination)
 	case kind == reflect.Slice && node.Kind == yaml.SequenceNode:
 		return decodeSlice(node, name, destination)
+	case kind == reflect.Slice && node.Kind == yaml.ScalarNode && reflect.PointerTo(destination.Type()).Implements(reflect.TypeFor[json.Unmarshaler]()):
+		// A list with a JSON form of its own may be written as its only element.
+		return decodeSlice(&yaml.Node{Content: []*yaml.Node{node}}, name, destination)
 	case strings.ContainsRune(node.Value, utf8.RuneError):
 		return newLineError(node.Line, "%s is %s, which is not valid UTF-8", name, describeNode(node))
 	case node.Kind == yaml.ScalarNode && decodeScalar(node, destination):
@@ -51,7 +58,11 @@ func decodeStruct(node *yaml.Node, name string, destination reflect.Value) error
 	}
 	fields := map[string]reflect.Value{}
 	var missingKeys []string
-	for field, value := range destination.Fields() {
+	for _, field := range reflect.VisibleFields(destination.Type()) {
+		if field.Anonymous {
+			continue
+		}
+		value := destination.FieldByIndex(field.Index)
 		key, _, isOptional := strings.Cut(field.Tag.Get("json"), ",")
 		if fields[key] = value; !isOptional && isNumeric(value) {
 			missingKeys = append(missingKeys, key)
@@ -139,7 +150,9 @@ func describeNode(node *yaml.Node) string {
 		return "an object"
 	case yaml.SequenceNode:
 		return "a list"
-	default:
-		return fmt.Sprintf("%.80q", node.Value)
 	}
+	if strings.Contains(node.Value, "?") { // The options of a URL may hold a passphrase.
+		return "a string"
+	}
+	return fmt.Sprintf("%.80q", node.Value)
 }

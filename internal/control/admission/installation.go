@@ -51,6 +51,8 @@ func NewInstallation(now time.Time, applied *state.State, request Request) *Inst
 		for _, stream := range request.SelectStreams(applied.ListDeletedStreams()) {
 			i.addStream(stream)
 		}
+	case LineupRequest:
+		i.addLineup(applied, request)
 	case clusterWideRequest:
 		for node := range topology.NodeIndex(i.graph.NodeCount()) {
 			i.pending = append(i.pending, delivery{node: node, position: applied.Position()})

@@ -27,6 +27,9 @@ type UpdateStream struct {
 	Preempt, TakeOutputs bool
 	// IfMatch, unless empty, is the value of an If-Match header.
 	IfMatch string
+
+	// isComplete is set if Patch has no selectors, and has the outputs of its template already.
+	isComplete bool
 }
 
 func (r UpdateStream) decide(in Input) (Decision, error) {
@@ -35,11 +38,13 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	requested := r.Patch
-	if r.Patch, err = expandPatch(in.State, &previous.Definition, r.Patch); err != nil {
-		return Decision{}, err
+	if !r.isComplete {
+		if r.Patch, err = expandPatch(in.State, &previous.Definition, r.Patch); err != nil {
+			return Decision{}, err
+		}
 	}
 	stream := new(*previous)
-	if len(r.Patch.AddReceivers) == 0 || previous.OutputTemplate == "" {
+	if len(r.Patch.AddReceivers) == 0 || previous.OutputTemplate == "" || r.isComplete {
 		in.storeTemplate(stream, r.Patch.OutputTemplate)
 	}
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {

@@ -36,7 +36,7 @@ func (s *State) Apply(position nodeapi.Position, commands ...*Command) error {
 func (s *State) Stage(commands ...*Command) error {
 	next := s.Clone()
 	next.metadata.Applied = PendingPosition
-	for _, command := range commands {
+	for _, command := range expandSteps(commands) {
 		before := next.Clone()
 		before.ledger, before.ledgerEditor = nil, nil // The commands share one editor.
 		if err := next.applyCommand(command); err != nil {

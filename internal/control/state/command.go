@@ -56,6 +56,20 @@ type Command struct {
 	// Precondition, unless nil, returns an error if the decision is not valid in the state
 	// that the command meets. Only Stage calls it, with a state that has no ledger.
 	Precondition func(*State) error `json:"-"`
+	// Steps, unless empty, are the commands whose Streams and Events this one concatenates. Stage checks each after those before it.
+	Steps []*Command `json:"-"`
+}
+
+// expandSteps returns commands with the same effect, none of which has Steps.
+func expandSteps(commands []*Command) (expanded []*Command) {
+	for _, command := range commands {
+		if len(command.Steps) > 0 {
+			expanded = append(expanded, command.Steps...)
+			command = &Command{TopologyVersion: command.TopologyVersion, Request: command.Request}
+		}
+		expanded = append(expanded, command)
+	}
+	return expanded
 }
 
 // StreamChange creates, modifies or deletes one stream.

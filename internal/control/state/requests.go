@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+
+	"github.com/palomar-broadcast/treecast/api"
 )
 
 // The state keeps at least the newest MinRequestRecordCount records, in chunks, so that a command copies few of them.
@@ -17,6 +19,8 @@ type RequestRecord struct {
 	ID string `json:"id"`
 	// DeletedStreams lets a repeated deletion by label return the result of the first.
 	DeletedStreams []string `json:"deleted_streams,omitempty"`
+	// LineupChanges does the same for a change of many streams. It needs cluster version 4.
+	LineupChanges []api.LineupChange `json:"lineup_changes,omitempty"`
 }
 
 // FindRequest returns the record with the given id.

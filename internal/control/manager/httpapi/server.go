@@ -68,6 +68,7 @@ func NewServer(config Config) *Server {
 	s.reports.getPeriod = func() time.Duration { return time.Duration(config.Watches.CountWatches()) * delayPerWatch }
 	s.reports.send = s.postReportBatch
 	s.registerStreamRoutes()
+	s.registerLineupRoutes()
 	s.registerNetworkRoutes()
 	s.registerCircuitRoutes()
 	s.registerTokenRoutes()

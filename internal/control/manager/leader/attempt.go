@@ -63,6 +63,9 @@ func (c Change) decideRequest(in admission.Input) (admission.Decision, error) {
 			}
 		}
 	}
+	if len(decision.Command.Steps) > 0 {
+		record.LineupChanges = admission.ListLineupChanges(decision.Command)
+	}
 	decision.Command.Request = record
 	return decision, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/must"
@@ -87,7 +88,14 @@ func (g *commandGenerator) drawCreation() *state.Command {
 	if g.random.IntN(3) == 0 {
 		spec.BackupSource, spec.BackupInput, spec.SourceMode = "studio-b", spec.Input, drawElement[api.SourceMode](g, "switch", "merge")
 	}
-	return g.decideCommand(admission.CreateStream{ID: fmt.Sprint("s", g.random.IntN(16)), Spec: spec, Preempt: true, TakeOutputs: g.random.IntN(3) == 0})
+	create := admission.CreateStream{ID: fmt.Sprint("s", g.random.IntN(16)), Spec: spec, Preempt: true, TakeOutputs: g.random.IntN(3) == 0}
+	if !g.staged.HasClusterVersion(nodeapi.ClusterVersion4) || create.TakeOutputs || spec.Priority > 0 {
+		return g.decideCommand(create)
+	}
+	return g.decideCommand(admission.ApplyLineup{Lineup: api.Lineup{Streams: []api.LineupStream{
+		{ID: create.ID, StreamSpec: spec},
+		{ID: "companion", StreamSpec: api.StreamSpec{Source: "east", Receivers: spec.Receivers, RateMbps: spec.RateMbps / 8, AllowExposed: true}},
+	}}})
 }
 
 func (g *commandGenerator) drawStreamCommand() *state.Command {
@@ -168,7 +176,7 @@ func (g *commandGenerator) drawClusterCommand() *state.Command {
 	name, revocations := fmt.Sprint("name-", g.random.IntN(5)), g.staged.GetRevocations()
 	revocations.Nodes = slices.Compact(slices.Sorted(slices.Values(append([]string{name}, revocations.Nodes...))))
 	return drawElement(g, []*state.Command{
-		{ClusterVersion: g.random.Uint32N(4)},
+		{ClusterVersion: g.random.Uint32N(nodeapi.MaxClusterVersion + 1)},
 		{NodeKey: &state.NodeKey{NodeID: "r1", PublicKey: []byte(name)}},
 		{CreateToken: &state.Token{Token: api.Token{TokenSpec: api.TokenSpec{Name: name, Role: api.RoleAdmin}}, Hash: state.HashSecret(name)}},
 		{RevokeToken: name, Request: &state.RequestRecord{ID: name, DeletedStreams: []string{name}}},
