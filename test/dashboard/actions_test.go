@@ -26,6 +26,7 @@ func TestOperatorActions(t *testing.T) {
 	f.runSubtest(t, "SeveralDrains", checkSeveralDrains)
 	f.runSubtest(t, "DeratingResult", checkDeratingResult)
 	f.runSubtest(t, "DeletionByLabel", checkDeletionByLabel)
+	f.runSubtest(t, "Lineup", checkLineup)
 	f.runSubtest(t, "DeletionOfReplacedStream", checkDeletionOfReplacedStream)
 	f.runSubtest(t, "AbandonedChange", checkAbandonedChange)
 	f.runSubtest(t, "BlankID", checkBlankID)

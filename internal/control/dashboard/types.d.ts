@@ -135,6 +135,24 @@ interface StreamDeletion {
   selection: string;
 }
 
+interface Lineup {
+  streams: { id: string }[];
+}
+
+interface LineupDiff {
+  changes: { id: string; action: "create" | "update" | "delete"; fields?: FieldChange[] }[];
+  unchanged_count: number;
+  selection: string;
+}
+
+interface FieldChange {
+  name: string;
+  before?: string;
+  after?: string;
+  added?: string[];
+  removed?: string[];
+}
+
 interface Drain {
   target: string;
   drained: boolean;

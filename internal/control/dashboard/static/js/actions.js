@@ -1,6 +1,7 @@
 // Opens the form that a button's data-action attribute names.
 
 import { ChangeDialog } from "./dialog.js";
+import { buildApplyForm, buildExportForm, buildUpdateByLabelForm } from "./lineup-forms.js";
 import { buildChangeDrainForm, buildDerateForm, buildDrainForm, buildEndDeratingForm, buildLinkTestForm, buildUndrainForm } from "./network-forms.js";
 import { getDrainKey } from "./network.js";
 import {
@@ -20,6 +21,9 @@ export function openActionForm({ action = "", argument = "" }, details, network,
   const formBuilders = {
     "create-stream": buildCreateForm,
     "delete-streams": buildDeleteByLabelForm,
+    "update-streams": buildUpdateByLabelForm,
+    "apply-lineup": buildApplyForm,
+    "export-lineup": buildExportForm,
     "edit-stream": () => stream && buildEditForm(stream, network?.nodes ?? []),
     "extend-stream": () => stream && buildExtendForm(stream),
     "switch-input": () => stream && buildSwitchForm(stream),

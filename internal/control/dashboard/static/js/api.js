@@ -97,7 +97,7 @@ export function ignoreStatus(error, status) {
  * @property {string} method
  * @property {string} path
  * @property {Query} [query]
- * @property {object} [body]
+ * @property {object} [body] is sent as JSON, unless it is a Blob
  * @property {string} [etag] makes the change fail if the stream has another one
  */
 
@@ -110,7 +110,10 @@ export function ignoreStatus(error, status) {
 export async function sendChange({ method, path, query = {}, body, etag }, isDryRun) {
   /** @type {Record<string, string>} */
   const headers = etag ? { "If-Match": etag } : {};
-  const options = { method, body: JSON.stringify(body), headers, signal: AbortSignal.timeout(changeTimeoutMs) };
+  const options = { method, body: body instanceof Blob ? body : JSON.stringify(body), headers, signal: AbortSignal.timeout(changeTimeoutMs) };
+  if (method === "GET") {
+    return readDocument(path, query, options.signal);
+  }
   if (isDryRun) {
     return sendRequest(path, { ...query, dry_run: true }, options);
   }

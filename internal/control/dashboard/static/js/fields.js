@@ -7,8 +7,8 @@ import { formatLocalTime, formatPairs, timeZone } from "./format.js";
  * @typedef {object} Field
  * @property {string} name
  * @property {string} label
- * @property {"text" | "number" | "checkbox" | "time" | "list" | "pairs" | string[]} type An array holds the options of a choice.
- *   The value of a list is a string[], and that of pairs a Record<string, string[]>.
+ * @property {"text" | "number" | "checkbox" | "time" | "list" | "pairs" | "document" | "file" | string[]} type An array holds the options of a choice.
+ *   The value of a list is a string[], and that of pairs a Record<string, string[]>. A document keeps its indentation.
  * @property {boolean} [isRequired]
  * @property {boolean} [isWide]
  * @property {string} [placeholder]
@@ -46,6 +46,9 @@ function createControl({ type, placeholder = "", suggestions }, value) {
   if (type === "list" || type === "pairs") {
     return Object.assign(document.createElement("textarea"), { placeholder, value: type === "list" ? (value ?? []).join(" ") : formatPairs(value, "\n") });
   }
+  if (type === "document") {
+    return Object.assign(document.createElement("textarea"), { placeholder, rows: 8, spellcheck: false });
+  }
   const input = Object.assign(document.createElement("input"), { placeholder, autocomplete: "off" });
   if (suggestions) {
     input.setAttribute("list", suggestions);
@@ -64,12 +67,21 @@ function createControl({ type, placeholder = "", suggestions }, value) {
 /**
  * @param {HTMLFormElement} form
  * @param {Field[]} fields
- * @returns {Values} the text of each field, or whether it is checked
+ * @returns {Values} the text of each field, its file, or whether it is checked
  */
 export function readTexts(form, fields) {
   return Object.fromEntries(fields.map(({ name, type }) => {
     const control = /** @type {HTMLInputElement} */ (form.elements.namedItem(name));
-    return [name, type === "checkbox" ? control.checked : control.value.trim()];
+    switch (type) {
+      case "checkbox":
+        return [name, control.checked];
+      case "file":
+        return [name, control.files?.[0]];
+      case "document":
+        return [name, control.value.trimEnd()];
+      default:
+        return [name, control.value.trim()];
+    }
   }));
 }
 
