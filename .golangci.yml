@@ -103,6 +103,7 @@ linters:
             - "${base-path}/internal/control/planner/**"
             - "${base-path}/internal/control/ledger/**"
             - "${base-path}/internal/control/coverage/**"
+            - "${base-path}/internal/control/scope/**"
             - "${base-path}/internal/control/admission/**"
             - "${base-path}/internal/dataplane/forwarding/**"
             - "${base-path}/internal/dataplane/lease/**"

@@ -62,6 +62,10 @@ type Event struct {
 	// Subject is the id of the stream, node, link or token.
 	Subject string `json:"subject,omitempty"`
 	Message string `json:"message"`
+	// IsFiltered is set for a token that sees only some events, so a gap before Sequence does not mean that any was dropped.
+	IsFiltered bool `json:"filtered,omitempty"`
+	// Audience is stored by the managers for the tokens with a scope, from cluster version 4 on. No response has it.
+	Audience string `json:"audience,omitempty" hidden:"true"`
 }
 
 // EventList is the response that lists events, oldest first.

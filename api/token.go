@@ -29,6 +29,8 @@ type TokenSpec struct {
 	Role Role   `json:"role" enum:"viewer,operator,admin"`
 	// ExpiresAt, unless zero, is when the token stops authorizing new requests. Open connections stay open.
 	ExpiresAt time.Time `json:"expires_at,omitzero" required:"false"`
+	// Scope, unless nil, limits what the token sees and changes. It needs cluster version 4.
+	Scope *TokenScope `json:"scope,omitempty"`
 }
 
 // IsExpired reports whether the token has expired at now.

@@ -112,7 +112,7 @@ func (w *eventWriter) followEvents(apiClient *client.Client) error {
 
 func (w *eventWriter) writeEvents(events []api.Event) error {
 	for _, event := range events {
-		if w.lastSequence != 0 && event.Sequence > w.lastSequence+1 && event.Kind != api.EventClusterRestored {
+		if w.lastSequence != 0 && event.Sequence > w.lastSequence+1 && event.Kind != api.EventClusterRestored && !event.IsFiltered {
 			w.cmd.PrintErrf("%d events were dropped from the log before they were read\n", event.Sequence-w.lastSequence-1)
 		}
 		if w.lastSequence = event.Sequence; !w.filter.Matches(event) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,17 +23,19 @@ func newTokenCreateCommand() *cobra.Command {
 	var role string
 	var lifetime time.Duration
 	var expiresAt time.Time
+	var limits scopeFlags
 	cmd := &cobra.Command{
-		Use:     "create NAME",
-		Short:   "Create a token and print its secret, which cannot be read again",
-		Example: "  (umask 077; treecast token create scheduler --role operator > scheduler.token)",
-		Args:    cobra.ExactArgs(1),
+		Use:   "create NAME",
+		Short: "Create a token and print its secret, which cannot be read again",
+		Example: `  (umask 077; treecast token create scheduler --role operator > scheduler.token)
+  treecast token create boston --role operator --sites bos-1 --streams tier=national --max-mbps 40`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if cmd.Flags().Changed("expires-in") {
 				expiresAt = time.Now().Add(lifetime)
 			}
 			return runAPICall(cmd, &flags, writeTokenSecret, func(ctx context.Context, apiClient *client.Client) (api.Token, error) {
-				return apiClient.CreateToken(ctx, api.TokenSpec{Name: arguments[0], Role: api.Role(role), ExpiresAt: expiresAt})
+				return apiClient.CreateToken(ctx, api.TokenSpec{Name: arguments[0], Role: api.Role(role), ExpiresAt: expiresAt, Scope: limits.buildScope(cmd)})
 			})
 		},
 	}
@@ -41,7 +44,42 @@ func newTokenCreateCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
 	cmd.Flags().TimeVar(&expiresAt, "expires-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 `time` at which the token expires")
 	cmd.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
+	limits.addTo(cmd)
 	return cmd
+}
+
+type scopeFlags struct {
+	sites, streams []string
+	maxMbps        float64
+	maxPriority    int
+}
+
+func (f *scopeFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.sites, "sites", nil, "limit the token to these comma-separated `sites`: ids or KEY=VALUE")
+	cmd.Flags().StringSliceVar(&f.streams, "streams", nil, "limit the token to these comma-separated `streams`: ids, PREFIX* or KEY=VALUE")
+	cmd.Flags().Float64Var(&f.maxMbps, "max-mbps", 0, "limit the total `rate` of the token's streams at any one time (default unlimited)")
+	cmd.Flags().IntVar(&f.maxPriority, "max-priority", 0, "highest `priority` of a stream that the token may create, change or delete (default unlimited)")
+}
+
+// buildScope returns nil without a flag. It keeps an empty value, which the managers refuse, because omitting it would lift the limit.
+func (f *scopeFlags) buildScope(cmd *cobra.Command) *api.TokenScope {
+	var limits api.TokenScope
+	if cmd.Flags().Changed("sites") {
+		limits.Sites = append([]string{}, f.sites...)
+	}
+	if cmd.Flags().Changed("streams") {
+		limits.Streams = append([]string{}, f.streams...)
+	}
+	if cmd.Flags().Changed("max-mbps") {
+		limits.MaxMbps = &f.maxMbps
+	}
+	if cmd.Flags().Changed("max-priority") {
+		limits.MaxPriority = &f.maxPriority
+	}
+	if limits.String() == "" {
+		return nil
+	}
+	return &limits
 }
 
 func writeTokenSecret(output io.Writer, token api.Token) error {
@@ -68,9 +106,9 @@ func newTokenListCommand() *cobra.Command {
 }
 
 func writeTokenList(output io.Writer, list api.TokenList) error {
-	table := newTextTable(output, "NAME", "ROLE", "CREATED", "EXPIRES")
+	table := newTextTable(output, "NAME", "ROLE", "CREATED", "EXPIRES", "SCOPE")
 	for _, token := range list.Tokens {
-		table.addRow(token.Name, token.Role, token.CreatedAt.UTC().Format(time.RFC3339), formatOptionalTime(token.ExpiresAt))
+		table.addRow(token.Name, token.Role, token.CreatedAt.UTC().Format(time.RFC3339), formatOptionalTime(token.ExpiresAt), cmp.Or(token.Scope.String(), "-"))
 	}
 	return table.flush()
 }

@@ -36,6 +36,15 @@ func isValidText(text string) bool {
 	return len(text) <= MaxLength && utf8.ValidString(text) && !strings.ContainsFunc(text, unicode.IsControl)
 }
 
+// ListSelectors returns "key=value" for each of labels, in no order.
+func ListSelectors(labels map[string]string) []string {
+	selectors := make([]string, 0, len(labels))
+	for key, value := range labels {
+		selectors = append(selectors, key+"="+value)
+	}
+	return selectors
+}
+
 // MatchAll reports whether labels satisfies each of selectors, which are "key" or "key=value".
 func MatchAll(labels map[string]string, selectors []string) bool {
 	return !slices.ContainsFunc(selectors, func(selector string) bool {

@@ -30,6 +30,9 @@ func (r CreateToken) decide(in Input) (Decision, error) {
 		return Decision{}, newInvalidProblem("expires_at is %s, must be after the current time, %s, by at most %d years",
 			r.Spec.ExpiresAt.Format(time.RFC3339), in.Now.UTC().Format(time.RFC3339), maxTokenYears)
 	}
+	if err := in.validateScope(r.Spec); err != nil {
+		return Decision{}, err
+	}
 	if _, exists := in.State.FindTokenByName(r.Spec.Name); exists {
 		return Decision{}, api.NewProblem(api.ProblemConflict, "token %s exists; revoke it first", r.Spec.Name)
 	}
@@ -48,6 +51,9 @@ func (in Input) newTokenEvent(spec api.TokenSpec) api.Event {
 	event := in.newEvent(api.EventTokenCreated, spec.Name, "role %s", spec.Role)
 	if !spec.ExpiresAt.IsZero() {
 		event.Message += ", expires at " + spec.ExpiresAt.Format(time.RFC3339)
+	}
+	if spec.Scope != nil {
+		event.Message += ", scope: " + spec.Scope.String()
 	}
 	return event
 }

@@ -78,7 +78,7 @@ func (in Input) checkAddedEndpoints(id string, previous, spec api.StreamSpec) er
 	if err := checkSourcePorts(in.State, id, previous, spec, added); err != nil {
 		return err
 	}
-	return checkNewLoop(in.State, id, previous, spec)
+	return in.hideLoop(checkNewLoop(in.State, id, previous, spec))
 }
 
 // checkNewLoop refuses spec if its outputs lead back to its inputs, unless those of previous do. New times can close a loop too.

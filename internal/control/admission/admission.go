@@ -10,6 +10,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -43,6 +44,8 @@ type Input struct {
 	Now     time.Time
 	Actor   string
 	Options Options
+	// Scope is that of the token, on the topology of State. It is nil for a request without limits.
+	Scope *scope.Scope
 	// GetCancellation, unless nil, returns an error once the answer is no longer needed. Decide then returns that error.
 	GetCancellation func() error
 	// IsSuggestionOverdue, unless nil, limits the search for a refusal's other times and victims, which first calls it.
@@ -115,7 +118,9 @@ func Decide(in Input, request Request) (Decision, error) {
 		decision.Command.TopologyVersion = in.State.TopologyVersion()
 		if changes := decision.Command.Streams; len(changes) > 0 {
 			decision.Command.Precondition = newStreamPrecondition(in.State, changes)
+			in.addRatePrecondition(decision.Command)
 		}
+		scope.AddAudiences(in.State, decision.Command)
 		if decision.requesterID != "" && decision.Retry != nil && !in.isSimulated {
 			if decision.Claim, err = in.simulateRemainder(decision); err != nil {
 				return Decision{}, err

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"math"
@@ -29,11 +30,11 @@ type DeleteStream struct {
 }
 
 func (r DeleteStream) decide(in Input) (Decision, error) {
-	stream, err := FindStream(in.State, r.ID)
+	stream, err := FindVisibleStream(in.State, in.Scope, r.ID)
 	if err != nil {
 		return Decision{}, err
 	}
-	if err := checkIfMatch(r.IfMatch, stream); err != nil {
+	if err := cmp.Or(in.checkDeletions(stream), checkIfMatch(r.IfMatch, stream)); err != nil {
 		return Decision{}, err
 	}
 	return in.deleteStreams(stream), nil
@@ -54,7 +55,10 @@ func (r DeleteStreams) decide(in Input) (Decision, error) {
 	if _, err := r.parseLastNumber(); err != nil {
 		return Decision{}, newInvalidProblem("selection is %.80q, must be the selection that a dry run returned", r.Selection)
 	}
-	streams := r.SelectStreams(in.State.ListStreams())
+	streams := in.Scope.SelectStreams(r.SelectStreams(in.State.ListStreams()))
+	if err := in.checkDeletions(streams...); err != nil {
+		return Decision{}, err
+	}
 	// A repeated request finds no stream, and succeeds.
 	if r.Selection != "" && len(streams) > 0 && FormatSelection(streams) != r.Selection {
 		return Decision{}, api.NewProblem(api.ProblemPrecondition, "the streams that match are no longer those of selection %.80s; repeat the dry run", r.Selection)

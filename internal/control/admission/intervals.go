@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,7 +81,7 @@ func (in Input) claimAddresses(
 ) (displacedIDs []string, draining []*state.Stream, err error) {
 	in.keepTakeRanks(stream)
 	if mayTake {
-		if err := in.RequireClusterVersion(nodeapi.ClusterVersion2, api.QueryTakeOutputs); err != nil {
+		if err := cmp.Or(in.RequireClusterVersion(nodeapi.ClusterVersion2, api.QueryTakeOutputs), in.checkTakenStreams(stream, patch)); err != nil {
 			return nil, nil, err
 		}
 		displacedIDs = in.takeOutputs(stream, patch)

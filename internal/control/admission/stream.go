@@ -24,7 +24,7 @@ type CreateStream struct {
 }
 
 func (r CreateStream) decide(in Input) (Decision, error) {
-	requested, err := CompleteSpec(in.State, r.ID, r.Spec)
+	requested, err := in.completeScopedSpec(r.ID, r.Spec)
 	if err != nil {
 		return Decision{}, err
 	}
@@ -42,6 +42,9 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 	graph := in.State.Graph()
 	stream := &state.Stream{ID: r.ID, Definition: state.Definition{Spec: spec, MTU: computeStreamMTU(graph)}}
 	in.storeTemplate(stream, r.Spec.OutputTemplate)
+	if err := in.chargeStream(new(api.StreamSpec), stream); err != nil {
+		return Decision{}, err
+	}
 	displacedIDs, draining, err := in.claimAddresses(stream, r.TakeOutputs, api.StreamPatch{})
 	if err != nil {
 		return Decision{}, err
@@ -108,8 +111,5 @@ func computeStreamMTU(graph *topology.Graph) int {
 
 // FindStream returns the stream with the given id, or a not-found problem.
 func FindStream(current *state.State, id string) (*state.Stream, error) {
-	if stream := current.FindStream(id); stream != nil {
-		return stream, nil
-	}
-	return nil, api.NewProblem(api.ProblemNotFound, "stream %.140q does not exist", id)
+	return FindVisibleStream(current, nil, id)
 }

@@ -33,11 +33,11 @@ type UpdateStream struct {
 }
 
 func (r UpdateStream) decide(in Input) (Decision, error) {
-	previous, err := FindStream(in.State, r.ID)
+	previous, requested, err := in.restrictUpdate(r)
 	if err != nil {
 		return Decision{}, err
 	}
-	requested := r.Patch
+	r.Patch = requested
 	if !r.isComplete {
 		if r.Patch, err = expandPatch(in.State, &previous.Definition, r.Patch); err != nil {
 			return Decision{}, err
@@ -48,6 +48,9 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 		in.storeTemplate(stream, r.Patch.OutputTemplate)
 	}
 	if stream.Spec, err = r.buildSpec(in.State, previous.Spec); err != nil {
+		return Decision{}, err
+	}
+	if err := cmp.Or(in.Scope.CheckUpdate(previous, &stream.Spec), in.chargeStream(&previous.Spec, stream)); err != nil {
 		return Decision{}, err
 	}
 	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkMaxSkewVersion(stream.Spec), in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {

@@ -275,9 +275,16 @@ interface StreamAssessment {
   receivers: Record<string, Condition>;
 }
 
+interface TokenScope {
+  sites?: string[];
+  streams?: string[];
+  max_mbps?: number;
+  max_priority?: number;
+}
+
 interface Overview {
   time: string;
-  token: { name: string; role: string };
+  token: { name: string; role: string; scope?: TokenScope };
   status: ClusterStatus;
   drains: Drain[];
   alarms: { rows: Alarm[]; count: number; critical_count: number };

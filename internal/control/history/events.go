@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
@@ -24,12 +26,38 @@ type storedEvent struct {
 	Actor, Subject, Message string
 }
 
+// storedScopedEvent replaces a storedEvent that has an audience. It needs cluster version 4.
+type storedScopedEvent struct {
+	Event    storedEvent `cbor:"1,keyasint"`
+	Audience string      `cbor:"2,keyasint"`
+}
+
+// decodeEvents omits an entry that does not decode, like decodeEntries.
+func decodeEvents(entries []archive.Entry) (events []api.Event) {
+	for _, entry := range entries {
+		var decoded storedScopedEvent
+		if cbor.Unmarshal(entry.Data, &decoded.Event) != nil && cbor.Unmarshal(entry.Data, &decoded) != nil {
+			continue
+		}
+		stored := decoded.Event
+		events = append(events, api.Event{
+			Sequence: stored.Sequence, Time: time.Unix(0, stored.Time).UTC(), Kind: stored.Kind,
+			Actor: stored.Actor, Subject: stored.Subject, Message: stored.Message, Audience: decoded.Audience,
+		})
+	}
+	return events
+}
+
 // EncodeEvents returns the archive's entries for events. Each is stored by its time, and again by its subject.
 func EncodeEvents(events []api.Event) (entries []archive.Entry) {
 	for _, event := range events {
 		stored := storedEvent{Sequence: event.Sequence, Time: convertToNanoseconds(event.Time), Kind: event.Kind, Actor: event.Actor, Subject: event.Subject, Message: event.Message}
+		var value any = stored
+		if event.Audience != "" {
+			value = storedScopedEvent{stored, event.Audience}
+		}
 		for _, prefix := range [...]string{eventPrefix, formatSubjectPrefix(event.Subject)} {
-			entries = appendEntry(entries, archive.Entry{Key: prefix + formatNumbers(uint64(stored.Time), event.Sequence), Revision: 1, EndAt: stored.Time}, stored)
+			entries = appendEntry(entries, archive.Entry{Key: prefix + formatNumbers(uint64(stored.Time), event.Sequence), Revision: 1, EndAt: stored.Time}, value)
 		}
 	}
 	return entries
@@ -49,10 +77,13 @@ type EventQuery struct {
 	SelectsNewest bool
 	// OrdersBySequence is for pages that After alone selects. The times of events can step back.
 	OrdersBySequence bool
+	// IsVisible, unless nil, selects the events of a token's scope.
+	IsVisible func(api.Event) bool
 }
 
 func (q EventQuery) excludesEvent(event api.Event) bool {
-	return !q.Matches(event) || (event.Sequence <= q.After && (q.Since.IsZero() || event.Time.Equal(q.Since)))
+	return !q.Matches(event) || (event.Sequence <= q.After && (q.Since.IsZero() || event.Time.Equal(q.Since))) ||
+		(q.IsVisible != nil && !q.IsVisible(event))
 }
 
 func (q EventQuery) compareEvents(a, b api.Event) int {
@@ -72,12 +103,7 @@ func scanEvents(ctx context.Context, store Store, page archive.Range, query Even
 		}
 		// Beyond the limit, the union lacks the entries of a replica that has reached it.
 		entries := results[0][:min(len(results[0]), cmp.Or(page.Limit, len(results[0])))]
-		for _, stored := range decodeEntries[storedEvent](entries) {
-			event := api.Event{Sequence: stored.Sequence, Time: time.Unix(0, stored.Time).UTC(), Kind: stored.Kind, Actor: stored.Actor, Subject: stored.Subject, Message: stored.Message}
-			if !query.excludesEvent(event) {
-				events = append(events, event)
-			}
-		}
+		events = append(events, slices.DeleteFunc(decodeEvents(entries), query.excludesEvent)...)
 		if page.Limit == 0 || len(entries) < page.Limit || (len(events) >= query.Limit && !query.OrdersBySequence) {
 			return events, nil
 		}

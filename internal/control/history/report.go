@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
 )
@@ -28,6 +29,8 @@ type Query struct {
 	Labels []string
 	// MaxIncidentCount applies to each stream.
 	MaxIncidentCount int
+	// Scope, unless nil, limits the streams, the sites and the incidents' details.
+	Scope *scope.Scope
 }
 
 // getWindow truncates From and To like convertToTime, so that a report's totals are those of the period that it states.
@@ -36,7 +39,9 @@ func (q Query) getWindow(store Store) interval {
 	return interval{max(convertToNanoseconds(from), store.GetHorizon()), min(convertToNanoseconds(cmp.Or(to, q.Now)), q.Now.UnixNano())}
 }
 
-func (q Query) selectsSite(site string) bool { return q.Site == "" || q.Site == site }
+func (q Query) selectsSite(site string) bool {
+	return (q.Site == "" || q.Site == site) && q.Scope.HasSite(site)
+}
 
 // reportBuilder holds what the streams of one report share.
 type reportBuilder struct {
@@ -67,6 +72,7 @@ func BuildStreamHistory(ctx context.Context, store Store, current *state.State, 
 		unstored.At = query.Now.UnixNano() - 1
 		incarnations = append(incarnations, incarnation{unstored})
 	}
+	incarnations = slices.DeleteFunc(incarnations, func(versions incarnation) bool { return !query.seesIncarnation(current, versions) })
 	if len(incarnations) == 0 || incarnations[0][0].ID != id {
 		return api.StreamHistory{}, api.NewProblem(api.ProblemNotFound, "stream %.80q does not exist and has no history", id)
 	}
@@ -133,7 +139,7 @@ func (r *reportBuilder) isExcluded(versions incarnation) bool {
 		due, preempted := versions.splitPeriod(index, r.window.end)
 		if (due.touches(r.window) || preempted.touches(r.window)) && label.MatchAll(v.Labels, r.query.Labels) &&
 			(slices.Contains(v.SuspendedSites, r.query.Site) || slices.ContainsFunc(v.Hops, func(node hop) bool { return r.query.selectsSite(node.Site) })) {
-			return false
+			return !r.query.seesIncarnation(r.state, versions)
 		}
 	}
 	return true
@@ -200,6 +206,7 @@ func (r *reportBuilder) completeReport(report *streamReport) api.StreamHistory {
 	if !maps.Equal(report.totalsByLabel, api.NewStreamHistoryList([]api.StreamHistory{report.StreamHistory}).LabelTotals) {
 		report.LabelTotals = report.totalsByLabel
 	}
+	r.query.Scope.RedactHistory(&report.StreamHistory)
 	return report.StreamHistory
 }
 

@@ -102,6 +102,8 @@ type Definition struct {
 	// EarlierDrainTimeout is the longest time to drain that the stream needed before its burst or its latency
 	// was lowered on air, which leaves the backlog as it is. It is zero below cluster version 3.
 	EarlierDrainTimeout time.Duration `json:"earlier_drain_timeout,omitempty"`
+	// ChargedTokens names the tokens without selectors against whose max_mbps the stream counts. It is empty below cluster version 4.
+	ChargedTokens []string `json:"charged_tokens,omitempty"`
 }
 
 // OutputIntervals holds the intervals that are not zero, by the key of api.StreamSpec.Outputs and then by URL.

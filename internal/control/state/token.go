@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/base64"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -49,6 +50,17 @@ func (s *State) FindTokenFunc(matches func(Token) bool) (Token, bool) {
 		return s.metadata.Tokens[offset], true
 	}
 	return Token{}, false
+}
+
+// IterateScopedTokens yields the tokens that have a scope.
+func (s *State) IterateScopedTokens() iter.Seq[*Token] {
+	return func(yield func(*Token) bool) {
+		for index := range s.metadata.Tokens {
+			if token := &s.metadata.Tokens[index]; token.Scope != nil && !yield(token) {
+				return
+			}
+		}
+	}
 }
 
 // ListTokens returns the tokens in order of creation.

@@ -19,9 +19,10 @@ const (
 	maxRequestBurst = 4_000
 )
 
-// requireRole calls next if the request's token includes role and is within its rate limit.
+// requireAccess calls next if the request's token has the role and the scope that route needs, and is within its rate limit.
 // If the token is revoked while next runs, the request's context ends. An expiry ends nothing.
-func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
+func (s *Server) requireAccess(route api.Route, next http.Handler) handlerFunc {
+	s.tokenRoutes = append(s.tokenRoutes, route)
 	return func(response http.ResponseWriter, request *http.Request) error {
 		secret, err := getBearerSecret(request)
 		if err != nil {
@@ -31,8 +32,11 @@ func (s *Server) requireRole(role api.Role, next http.Handler) handlerFunc {
 		if !s.config.Replica.GetRecentRole().HasCaughtUp {
 			return api.NewProblem(api.ProblemNoQuorum, "%s has not caught up with a leader since it started", s.config.Credentials.ID)
 		}
-		token, err := s.authorizeToken(request.Context(), secret, role)
+		token, err := s.authorizeToken(request.Context(), secret, route.Role)
 		if err != nil {
+			return err
+		}
+		if err := checkRouteScope(route, token.TokenSpec); err != nil {
 			return err
 		}
 		response.Header().Set("Cache-Control", "no-store")

@@ -11,6 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/buildinfo"
 	"github.com/palomar-broadcast/treecast/internal/control/certificate"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 )
 
 type backupOutput struct {
@@ -23,23 +24,34 @@ type historyBackupInput struct {
 }
 
 func (s *Server) registerClusterRoutes() {
-	registerRead(s, api.RouteGetStatus, "Get status", s.getStatus)
+	register(s, api.RouteGetStatus, "Get status", s.getStatus)
 	registerOperation(s, api.RouteGetBackup, s.describeOperation(api.RouteGetBackup, "Get backup"), s.getBackup)
 	registerOperation(s, api.RouteGetHistoryBackup, s.describeOperation(api.RouteGetHistoryBackup, "Get history backup"), s.getHistoryBackup)
 	registerRead(s, api.RouteListCertificates, "List certificates", s.listCertificates)
 	s.addRoute(http.MethodGet, nodeapi.CredentialsPath, s.config.Credentials.NewReportHandler())
 }
 
-func (s *Server) getStatus(cluster view.View, _ *ReadParameters) (api.Status, error) {
-	status, local := cluster.BuildStatus(), s.config.Replica.GetStatus()
+func (s *Server) getStatus(ctx context.Context, _ *ReadParameters) (api.Status, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.Status{}, err
+	}
+	return s.buildStatus(cluster, getScope(ctx, cluster.State)), nil
+}
+
+func (s *Server) buildStatus(cluster view.View, limits *scope.Scope) api.Status {
+	status, local := cluster.Restrict(limits).BuildStatus(), s.config.Replica.GetStatus()
 	leader, _ := s.config.Replica.GetLeader()
 	status.Leader, status.Replica, status.Managers = leader.ID, s.config.Credentials.ID, s.config.Replica.ListMembers()
 	status.Version, status.Epoch, status.Term = buildinfo.GetVersion(), local.Epoch, local.Term
-	status.Warnings = append(status.Warnings, certificate.ListExpiryWarnings(certificate.List(cluster.State, s.listMemberIDs()), s.config.Replica.GetTime())...)
 	status.ManagerStates = local.Members
+	if limits.IsSelective() {
+		return status
+	}
+	status.Warnings = append(status.Warnings, certificate.ListExpiryWarnings(certificate.List(cluster.State, s.listMemberIDs()), s.config.Replica.GetTime())...)
 	status.Warnings = append(status.Warnings, s.config.Consistency.ListWarnings(s.listMemberIDs())...)
 	status.Builds = cluster.CountBuilds(s.config.Consistency.CollectBuilds(s.listMemberIDs()))
-	return status, nil
+	return status
 }
 
 // getBackup buffers the backup, so that a failure is an error response and not a truncated file.

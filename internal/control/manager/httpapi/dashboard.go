@@ -10,6 +10,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/control/dashboard"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 )
@@ -98,8 +99,12 @@ func (s *Server) registerDashboard() {
 	registerDashboardRead(s, "schedule", "Get dashboard schedule", handler.getSchedule)
 }
 
+func newDashboardRoute(path string) api.Route {
+	return api.Route{Method: http.MethodGet, Path: dashboardPathPrefix + path, Role: api.RoleViewer}
+}
+
 func registerDashboardRead[Input, Body any](s *Server, path, summary string, describe func(view.View, state.Token, *Input) (Body, error)) {
-	route := api.Route{Method: http.MethodGet, Path: dashboardPathPrefix + path, Role: api.RoleViewer}
+	route := newDashboardRoute(path)
 	operation := s.describeOperation(route, summary)
 	operation.Hidden = true
 	// The body's type is any, which keeps Body out of the OpenAPI document's schemas.
@@ -114,24 +119,34 @@ func registerDashboardRead[Input, Body any](s *Server, path, summary string, des
 }
 
 func (h *overviewHandler) getOverview(cluster view.View, token state.Token, input *overviewInput) (overview, error) {
-	shared, err := h.assessCluster(cluster)
+	shared, err := h.assessForToken(cluster, token)
 	return overview{
 		Time: h.server.config.Replica.GetTime(), Token: token.TokenSpec, Status: shared.status, Drains: shared.drains, Alarms: shared.alarms,
 		Streams: view.SelectPage(shared.listRows(token), input.Search, input.Offset, input.Limit),
 	}, err
 }
 
-func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
+// assessForToken shares nothing with a token that sees only some streams, and visits only those.
+func (h *overviewHandler) assessForToken(cluster view.View, token state.Token) (assessment, error) {
+	limits := scope.New(token.Token, cluster.State.Graph())
+	if !limits.IsSelective() {
+		return h.assessCluster(cluster)
+	}
+	reader := cluster.Restrict(limits)
+	return assessment{
+		rows: reader.AssessStreams(), status: h.server.buildStatus(cluster, limits), drains: []api.Drain{},
+		alarms: newAlarmPage(reader.ListAlarms(view.Managers{})),
+	}, nil
+}
+
+func (h *overviewHandler) assessCluster(cluster view.View) (_ assessment, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if time.Since(h.latest.createdAt) < maxAssessmentAge && h.latest.status.AppliedIndex >= cluster.State.Position().Index {
 		return h.latest, nil
 	}
 	rows := cluster.AssessStreams() // This fills the streams' caches in parallel, so it precedes their other uses.
-	status, err := h.server.getStatus(cluster, nil)
-	if err != nil {
-		return assessment{}, err
-	}
+	status := h.server.buildStatus(cluster, nil)
 	drains := make([]api.Drain, len(cluster.State.ListDrains()))
 	for offset, drain := range cluster.State.ListDrains() {
 		if drains[offset], err = cluster.DescribeDrain(drain.Target, &drain.StartAt); err != nil {
@@ -143,11 +158,12 @@ func (h *overviewHandler) assessCluster(cluster view.View) (assessment, error) {
 }
 
 func assessStream(cluster view.View, token state.Token, input *objectRead) (view.StreamAssessment, error) {
-	stream, err := admission.FindStream(cluster.State, input.ID)
+	limits := scope.New(token.Token, cluster.State.Graph())
+	stream, err := admission.FindVisibleStream(cluster.State, limits, input.ID)
 	if err != nil {
 		return view.StreamAssessment{}, err
 	}
-	result := cluster.AssessStream(stream)
+	result := cluster.Restrict(limits).AssessStream(stream)
 	if !token.Role.Includes(api.RoleOperator) {
 		result.Stream, result.Row = redactStreamIDs(result.Stream), redactRow(result.Row)
 		result.Inputs, result.Receivers = convertItems(result.Inputs, redactCondition), convertValues(result.Receivers, redactCondition)
@@ -163,10 +179,11 @@ func redactCondition(condition view.Condition) view.Condition {
 func redactRow(row view.StreamRow) view.StreamRow { return row.RedactReasons(endpoint.RedactStreamIDs) }
 
 func (h *overviewHandler) getSchedule(cluster view.View, token state.Token, input *scheduleInput) (view.Schedule, error) {
-	shared, err := h.assessCluster(cluster)
+	shared, err := h.assessForToken(cluster, token)
 	if input.From.After(time.Now().AddDate(admission.MaxBookingYears, 0, 0)) {
 		return view.Schedule{}, api.NewProblem(api.ProblemInvalid, "query.from is %s, must be at most %d years ahead", input.From.Format(time.RFC3339), admission.MaxBookingYears)
 	}
 	duration := time.Duration(input.Hours) * time.Hour
-	return cluster.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search, Rows: shared.listRows(token)}), err
+	reader := cluster.Restrict(scope.New(token.Token, cluster.State.Graph()))
+	return reader.BuildSchedule(view.ScheduleFilter{From: input.From, Duration: duration, Link: input.Link, Search: input.Search, Rows: shared.listRows(token)}), err
 }

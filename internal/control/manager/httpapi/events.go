@@ -33,7 +33,7 @@ func (s *Server) listEvents(ctx context.Context, input *listEventsInput) (api.Ev
 		return s.searchEvents(ctx, cluster.State, filter, input)
 	}
 	if input.After < 0 {
-		return api.EventList{Events: cluster.State.ListNewestEvents(input.Limit)}, nil
+		return api.EventList{Events: getScope(ctx, cluster.State).ListNewestEvents(cluster.State, input.Limit)}, nil
 	}
 	// Waiting would skip the events up to after. Only a replica that may lag must expect a reader that is ahead of it.
 	after, last := uint64(input.After), cluster.State.LastEventSequence()
@@ -43,8 +43,14 @@ func (s *Server) listEvents(ctx context.Context, input *listEventsInput) (api.Ev
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(input.WaitSeconds*float64(time.Second)))
 	defer cancel()
-	current, _ := s.config.Store.WaitUntil(ctx, func(current *state.State) bool { return current.LastEventSequence() > after })
-	return api.EventList{Events: current.ListEvents(after, input.Limit)}, s.checkRevocation(getToken(ctx))
+	for {
+		current, _ := s.config.Store.WaitUntil(ctx, func(current *state.State) bool { return current.LastEventSequence() > after })
+		events := getScope(ctx, current).ListEvents(current, after, input.Limit)
+		if len(events) > 0 || ctx.Err() != nil {
+			return api.EventList{Events: events}, s.checkRevocation(getToken(ctx))
+		}
+		after = max(after, current.LastEventSequence()) // The events so far are outside the token's scope.
+	}
 }
 
 func (s *Server) searchEvents(ctx context.Context, current *state.State, filter api.EventFilter, input *listEventsInput) (list api.EventList, err error) {
@@ -54,9 +60,11 @@ func (s *Server) searchEvents(ctx context.Context, current *state.State, filter 
 	if link, isLink := current.Graph().FindLink(filter.Target); isLink {
 		filter.Target = current.Graph().LinkID(link) // The request may name its ends in either order.
 	}
-	list.Events, err = history.ListEvents(ctx, s.config.Archive, current, history.EventQuery{
+	visible := getScope(ctx, current).NewEventFilter(current)
+	events, err := history.ListEvents(ctx, s.config.Archive, current, history.EventQuery{
 		EventFilter: filter, After: uint64(max(input.After, 0)), Limit: min(input.Limit, state.MaxEventCount),
 		SelectsNewest: input.After < 0 && filter.Since.IsZero() && filter.Until.IsZero(), OrdersBySequence: input.After >= 0 && filter.Since.IsZero(),
+		IsVisible: visible.SeesEvent,
 	})
-	return list, err
+	return api.EventList{Events: convertItems(events, visible.RedactEvent)}, err
 }

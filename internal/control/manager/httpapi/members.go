@@ -171,7 +171,7 @@ func submitRequest(ctx context.Context, request admission.Request) error {
 }
 
 func (s *Server) describeMembership(ctx context.Context) (api.Status, error) {
-	return s.getStatus(getSession(ctx).BuildView(s.config.Store.Load()), nil)
+	return s.buildStatus(getSession(ctx).BuildView(s.config.Store.Load()), nil), nil
 }
 
 func (s *Server) listMemberIDs() []string {

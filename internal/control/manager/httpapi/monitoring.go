@@ -7,14 +7,28 @@ import (
 	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
+)
+
+var (
+	routeGetMetrics = api.Route{Method: http.MethodGet, Path: api.MetricsPath, Role: api.RoleViewer}
+	routeGetProfile = api.Route{Method: http.MethodGet, Path: "/debug/pprof/", Role: api.RoleAdmin}
 )
 
 func (s *Server) registerMonitoringRoutes() {
 	s.addRoute(http.MethodGet, api.HealthPath, http.HandlerFunc(serveHealth))
 	s.addRoute(http.MethodGet, api.ReadinessPath, handlerFunc(s.serveReadiness))
-	s.addRoute(http.MethodGet, api.MetricsPath, s.requireRole(api.RoleViewer, s.config.Metrics))
-	s.mux.Handle("GET /debug/pprof/", s.requireRole(api.RoleAdmin, http.HandlerFunc(pprof.Index)))
-	s.mux.Handle("GET /debug/pprof/profile", s.requireRole(api.RoleAdmin, http.HandlerFunc(pprof.Profile)))
+	s.addRoute(http.MethodGet, api.MetricsPath, s.requireAccess(routeGetMetrics, http.HandlerFunc(s.serveMetrics)))
+	s.mux.Handle("GET /debug/pprof/", s.requireAccess(routeGetProfile, http.HandlerFunc(pprof.Index)))
+	s.mux.Handle("GET /debug/pprof/profile", s.requireAccess(routeGetProfile, http.HandlerFunc(pprof.Profile)))
+}
+
+func (s *Server) serveMetrics(response http.ResponseWriter, request *http.Request) {
+	if ctx := request.Context(); getToken(ctx).Scope.IsSelective() {
+		s.config.Metrics.NewScopedHandler(func(cluster view.View) view.Reader { return restrictView(ctx, cluster) }).ServeHTTP(response, request)
+		return
+	}
+	s.config.Metrics.ServeHTTP(response, request)
 }
 
 // serveHealth always succeeds, because a manager whose replica has stopped exits.

@@ -58,25 +58,25 @@ type applyTopologyInput struct {
 }
 
 func (s *Server) registerNetworkRoutes() {
-	registerRead(s, api.RouteListLinks, "List links", listLinks)
+	registerScopedRead(s, api.RouteListLinks, "List links", listLinks)
 	registerRead(s, api.RouteGetLinkDrain, "Get link drain", getDrain)
 	register(s, api.RouteDrainLink, "Drain link", startDrain)
 	register(s, api.RouteUndrainLink, "Undrain link", endDrain)
-	registerRead(s, api.RouteListNodes, "List nodes", listNodes)
+	registerScopedRead(s, api.RouteListNodes, "List nodes", listNodes)
 	registerRead(s, api.RouteGetNodeDrain, "Get node drain", getDrain)
 	register(s, api.RouteDrainNode, "Drain node", startDrain)
 	register(s, api.RouteUndrainNode, "Undrain node", endDrain)
 	register(s, api.RouteRevokeNode, "Revoke node", s.revokeNode)
-	registerRead(s, api.RouteGetTopology, "Get topology", s.getTopology)
+	register(s, api.RouteGetTopology, "Get topology", s.getTopology)
 	register(s, api.RouteApplyTopology, "Apply topology", applyTopology)
 	registerRead(s, api.RouteGetWhatIf, "Predict failure", s.predictFailure)
 }
 
-func listLinks(cluster view.View, input *listLinksInput) (api.LinkList, error) {
+func listLinks(cluster view.Reader, input *listLinksInput) (api.LinkList, error) {
 	return api.LinkList{Links: cluster.ListLinksAt(input.At)}, nil
 }
 
-func listNodes(cluster view.View, _ *ReadParameters) (api.NodeList, error) {
+func listNodes(cluster view.Reader, _ *ReadParameters) (api.NodeList, error) {
 	return api.NodeList{Nodes: cluster.ListNodes()}, nil
 }
 
@@ -135,8 +135,12 @@ func (s *Server) revokeNode(ctx context.Context, input *objectChange) (api.Node,
 }
 
 // getTopology lists the current replicas in place of those that founded the cluster.
-func (s *Server) getTopology(cluster view.View, _ *ReadParameters) (api.Topology, error) {
-	exported := cluster.State.ExportTopology()
+func (s *Server) getTopology(ctx context.Context, _ *ReadParameters) (api.Topology, error) {
+	cluster, err := s.readView(ctx)
+	if err != nil {
+		return api.Topology{}, err
+	}
+	exported := getScope(ctx, cluster.State).RedactTopology(cluster.State.ExportTopology())
 	exported.Managers = s.config.Replica.ListMembers()
 	return exported, nil
 }

@@ -87,9 +87,9 @@ func registerOperation[Input, Output any](
 		if problem.Type == api.ProblemInternal {
 			s.config.Logger.Error("request failed", "operation", operation.OperationID, "error", err)
 		}
-		return nil, problem
+		return nil, s.redactProblem(ctx, problem)
 	})
-	handler := s.routeRequest(route, &operation, s.requireRole(route.Role, s.serveOperation(route, &operation)))
+	handler := s.routeRequest(route, &operation, s.requireAccess(route, s.serveOperation(route, &operation)))
 	s.addRoute(route.Method, route.Path, s.config.Metrics.InstrumentHandler(operation.OperationID, handler))
 }
 
@@ -181,6 +181,7 @@ func submitChange[Result any](
 // submitDescribedChange sets the id, the actor and the Describe function of change, and submits it.
 func submitDescribedChange[Result any](ctx context.Context, change leader.Change, describe func(leader.Outcome) Result) (result Result, err error) {
 	change.ID, change.Actor = getRequestID(ctx), getActor(ctx)
+	change.Token = getToken(ctx).Token
 	change.Describe = func(outcome leader.Outcome) { result = describe(outcome) }
 	err = getSession(ctx).Submit(ctx, change)
 	return result, err

@@ -2,7 +2,7 @@
 // watches and reports, health, metrics and the dashboard.
 //
 // An API request passes through routeToLeader (unless it is a stale read), then
-// requireRole, then huma, which validates it and calls the operation's handler.
+// requireAccess, then huma, which validates it and calls the operation's handler.
 package httpapi
 
 import (
@@ -50,6 +50,8 @@ type Server struct {
 	operations huma.API
 	// allowedMethods is keyed by the path of a route.
 	allowedMethods map[string][]string
+	// tokenRoutes holds every route that takes a token.
+	tokenRoutes []api.Route
 	// Each transport has its own connection to the leader, so that one kind of request cannot use up the streams or the flow-control window of another.
 	readTransport, changeTransport, nodeTransport *http.Transport
 	leaderClock                                   fence.ClockEstimate
@@ -67,6 +69,12 @@ func NewServer(config Config) *Server {
 	}
 	s.reports.getPeriod = func() time.Duration { return time.Duration(config.Watches.CountWatches()) * delayPerWatch }
 	s.reports.send = s.postReportBatch
+	s.registerRoutes()
+	config.Replica.ServeForwardedRequests(s)
+	return s
+}
+
+func (s *Server) registerRoutes() {
 	s.registerStreamRoutes()
 	s.registerLineupRoutes()
 	s.registerNetworkRoutes()
@@ -81,12 +89,10 @@ func NewServer(config Config) *Server {
 	s.registerMonitoringRoutes()
 	s.registerOpenAPIDocument()
 	s.registerDashboard()
-	s.addRoute(http.MethodPost, remoteplan.Path, config.Credentials.RequireManager(config.Planner))
+	s.addRoute(http.MethodPost, remoteplan.Path, s.config.Credentials.RequireManager(s.config.Planner))
 	s.mux.Handle("/", handlerFunc(func(_ http.ResponseWriter, request *http.Request) error {
 		return api.NewProblem(api.ProblemNotFound, "path %.200q does not exist; %s lists the paths", request.URL.Path, api.OpenAPIPath)
 	}))
-	config.Replica.ServeForwardedRequests(s)
-	return s
 }
 
 func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -115,7 +121,7 @@ func getSession(ctx context.Context) *leader.Session {
 	return session
 }
 
-// getToken returns the token that requireRole accepted.
+// getToken returns the token that requireAccess accepted.
 func getToken(ctx context.Context) state.Token {
 	token, _ := ctx.Value(tokenKey{}).(state.Token)
 	return token

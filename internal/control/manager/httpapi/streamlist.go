@@ -26,7 +26,7 @@ func (s *Server) registerStreamList() {
 func (s *Server) listStreams(ctx context.Context, input *listStreamsInput) (*huma.StreamResponse, error) {
 	cluster, err := s.readView(ctx)
 	if err == nil && input.Site != "" && cluster.State.HasTopology() {
-		err = admission.ValidateSite(cluster.State, "query.site", input.Site)
+		err = cmp.Or(getScope(ctx, cluster.State).CheckSites("query.site", input.Site), admission.ValidateSite(cluster.State, "query.site", input.Site))
 	}
 	if !input.To.IsZero() && input.From.After(input.To) {
 		return nil, api.NewProblem(api.ProblemInvalid, "query.from is %s, must not be after %s", input.From.Format(time.RFC3339), input.To.Format(time.RFC3339))
@@ -36,7 +36,7 @@ func (s *Server) listStreams(ctx context.Context, input *listStreamsInput) (*hum
 	}
 	return &huma.StreamResponse{Body: func(response huma.Context) {
 		response.SetHeader("Content-Type", "application/json")
-		if writeStreamList(ctx, response.BodyWriter(), cluster.IterateStreams(filter, input.Summary)) != nil {
+		if writeStreamList(ctx, response.BodyWriter(), restrictView(ctx, cluster).IterateStreams(filter, input.Summary)) != nil {
 			panic(http.ErrAbortHandler) // A part of the list must not read as the whole.
 		}
 	}}, cmp.Or(err, validateSelectors(input.Labels))

@@ -70,16 +70,17 @@ func newStreamOutput(stream api.Stream) *streamOutput {
 	return &streamOutput{Status: http.StatusOK, ETag: stream.ETag, Body: stream}
 }
 
-func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id string) *streamOutput {
-	if outcome.After.FindStream(id) == nil {
-		return newStreamOutput(api.Stream{ID: id}) // It was deleted after an earlier attempt of this request.
+func (p DisplacementParameters) describeChangedStream(ctx context.Context, outcome leader.Outcome, id string) *streamOutput {
+	limits, changed := getScope(ctx, outcome.After), outcome.After.FindStream(id)
+	if changed == nil || (outcome.Record != nil && !limits.SeesStream(id, &changed.Spec)) {
+		return newStreamOutput(api.Stream{ID: id}) // It was deleted, or left the scope, after an earlier attempt of this request.
 	}
-	stream := outcome.After.DescribeStream(outcome.After.FindStream(id))
+	stream := limits.DescribeStream(outcome.After, changed)
 	if p.Preempt {
-		stream.PreemptedStreams = admission.ListRequestVictimIDs(outcome.Initial, outcome.After, id)
+		stream.PreemptedStreams = limits.SelectStreamIDs(outcome.After, admission.ListRequestVictimIDs(outcome.Initial, outcome.After, id))
 	}
 	if p.TakeOutputs {
-		stream.TakenFrom = admission.ListDisplacedIDs(outcome.After, id)
+		stream.TakenFrom = limits.SelectStreamIDs(outcome.After, admission.ListDisplacedIDs(outcome.After, id))
 	}
 	if p.Preempt || p.TakeOutputs {
 		stream.Selection = admission.FormatSelection(convertItems(slices.Concat(stream.PreemptedStreams, stream.TakenFrom), func(id string) *state.Stream {
@@ -91,7 +92,7 @@ func (p DisplacementParameters) describeChangedStream(outcome leader.Outcome, id
 }
 
 // buildChange returns the change of stream id for request, which fails if it would displace other streams than those of p.Selection.
-func (p DisplacementParameters) buildChange(id string, request admission.Request, isDryRun bool) leader.Change {
+func (p DisplacementParameters) buildChange(ctx context.Context, id string, request admission.Request, isDryRun bool) leader.Change {
 	change := leader.Change{Request: request, IsDryRun: isDryRun}
 	if p.Selection == "" {
 		return change
@@ -103,7 +104,7 @@ func (p DisplacementParameters) buildChange(id string, request admission.Request
 		if outcome.Initial.FindStream(id) == outcome.After.FindStream(id) {
 			return nil // A repetition displaces nothing.
 		}
-		stream := p.describeChangedStream(outcome, id).Body
+		stream := p.describeChangedStream(ctx, outcome, id).Body
 		if ids := slices.Concat(stream.PreemptedStreams, stream.TakenFrom); len(ids) > 0 && stream.Selection != p.Selection {
 			return api.NewProblem(api.ProblemPrecondition,
 				"the request would displace %s, and not the streams of selection %.80s; repeat the dry run", idlist.Format(ids), p.Selection)
@@ -128,17 +129,17 @@ func (s *Server) getStream(ctx context.Context, input *objectRead) (*streamOutpu
 	if err != nil {
 		return nil, err
 	}
-	stream, err := admission.FindStream(cluster.State, input.ID)
+	stream, err := findVisibleStream(ctx, cluster, input.ID)
 	if err != nil {
 		return nil, err
 	}
-	return newStreamOutput(cluster.DescribeStream(stream)), nil
+	return newStreamOutput(restrictView(ctx, cluster).DescribeStream(stream)), nil
 }
 
 func createStream(ctx context.Context, input *createStreamInput) (*streamOutput, error) {
 	request := admission.CreateStream{ID: input.ID, Spec: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs}
-	return submitDescribedChange(ctx, input.buildChange(input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
-		result := input.describeChangedStream(outcome, input.ID)
+	return submitDescribedChange(ctx, input.buildChange(ctx, input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
+		result := input.describeChangedStream(ctx, outcome, input.ID)
 		if outcome.Before.FindStream(input.ID) == nil && !input.DryRun && outcome.Record == nil {
 			result.Status = http.StatusCreated
 		}
@@ -148,8 +149,8 @@ func createStream(ctx context.Context, input *createStreamInput) (*streamOutput,
 
 func updateStream(ctx context.Context, input *updateStreamInput) (*streamOutput, error) {
 	request := admission.UpdateStream{ID: input.ID, Patch: input.Body, Preempt: input.Preempt, TakeOutputs: input.TakeOutputs, IfMatch: input.IfMatch}
-	return submitDescribedChange(ctx, input.buildChange(input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
-		return input.describeChangedStream(outcome, input.ID)
+	return submitDescribedChange(ctx, input.buildChange(ctx, input.ID, request, input.DryRun), func(outcome leader.Outcome) *streamOutput {
+		return input.describeChangedStream(ctx, outcome, input.ID)
 	})
 }
 
@@ -158,7 +159,7 @@ func deleteStream(ctx context.Context, input *deleteStreamInput) (api.Stream, er
 		if outcome.Record != nil {
 			return api.Stream{ID: input.ID}
 		}
-		return outcome.Before.DescribeStream(outcome.Before.FindStream(input.ID))
+		return getScope(ctx, outcome.Before).DescribeStream(outcome.Before, outcome.Before.FindStream(input.ID))
 	})
 }
 
@@ -172,10 +173,11 @@ func deleteStreams(ctx context.Context, input *deleteStreamsInput) (api.StreamDe
 			streams := convertItems(outcome.Record.DeletedStreams, func(id string) api.Stream { return api.Stream{ID: id} })
 			return api.StreamDeletion{Streams: streams, Selection: input.Selection}
 		}
-		selected := request.SelectStreams(outcome.Before.ListStreams())
+		limits := getScope(ctx, outcome.Before)
+		selected := limits.SelectStreams(request.SelectStreams(outcome.Before.ListStreams()))
 		list := api.StreamDeletion{Streams: []api.Stream{}, Selection: admission.FormatSelection(selected)}
 		for _, stream := range selected {
-			list.Streams = append(list.Streams, outcome.Before.SummarizeStream(stream))
+			list.Streams = append(list.Streams, limits.SummarizeStream(outcome.Before, stream))
 		}
 		return list
 	})

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
-	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
@@ -23,11 +22,15 @@ func (s *Server) createTicket(ctx context.Context, input *createTicketInput) (ap
 	if err != nil {
 		return api.Ticket{}, err
 	}
-	stream, err := admission.FindStream(cluster.State, input.ID)
+	stream, err := findVisibleStream(ctx, cluster, input.ID)
 	if err != nil {
 		return api.Ticket{}, err
 	}
-	site, err := selectTicketSite(cluster.State.SummarizeStream(stream), input.Body)
+	limits := getScope(ctx, cluster.State)
+	if err := limits.CheckTicket(stream, input.Body); err != nil {
+		return api.Ticket{}, err
+	}
+	site, err := selectTicketSite(limits.SummarizeStream(cluster.State, stream), input.Body)
 	if err != nil {
 		return api.Ticket{}, err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/fence"
 )
@@ -35,6 +36,7 @@ func (c Change) findRecord(current *state.State) *state.RequestRecord {
 
 // predictState returns the state that c would lead to, or its refusal.
 func (c Change) predictState(in admission.Input) (*state.State, error) {
+	in.Scope = scope.New(c.Token, in.State.Graph())
 	after, err := admission.DryRun(in, c.Request)
 	if err == nil && c.Precondition != nil {
 		err = c.Precondition(Outcome{Before: in.State, After: after, Initial: cmp.Or(c.initial, in.State)})
@@ -49,6 +51,7 @@ func (c Change) decideRequest(in admission.Input) (admission.Decision, error) {
 			return admission.Decision{}, err
 		}
 	}
+	in.Scope = scope.New(c.Token, in.State.Graph())
 	decision, err := admission.Decide(in, c.Request)
 	isCompleted := err == nil && decision.Retry == nil && (decision.Command != nil || c.initial != nil)
 	if !isCompleted || c.ID == "" || !in.State.HasClusterVersion(nodeapi.ClusterVersion3) {

@@ -1,9 +1,12 @@
 package metrics
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
 // sampleCollector converts a Sample to gauges.
@@ -14,20 +17,28 @@ func (sampleCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
 	sample, gauges := c(), gaugeWriter(metrics)
-	gauges.writeFlag("manager_has_leader", "1 if this replica has caught up and is in contact with a leader.", sample.HasLeader)
-	gauges.writeFlag("manager_is_leader", "1 if this replica is the leader.", sample.Cluster != nil)
+	gauges.writeLeadership(sample)
 	gauges.write("manager_term", "Raft term.", float64(sample.Term), nil)
 	gauges.write("manager_applied_index", "Log index of the last applied command.", float64(sample.AppliedIndex), nil)
 	gauges.write("manager_watches", "Open watches of relays and gateways.", float64(sample.WatchCount), nil)
 	gauges.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()), nil)
 	if sample.Cluster != nil {
-		gauges.writeStatus(sample.Cluster.BuildStatus())
-		streams := sample.Cluster.SummarizeStreams()
-		gauges.writeAlarms(sample.Cluster.ListAlarms(sample.Managers))
-		gauges.writeInputs(streams)
-		gauges.writeStreams(streams)
-		gauges.writeLinks(sample.Cluster.ListLinks())
+		gauges.writeCluster(sample.Cluster, sample.Managers)
 	}
+}
+
+func (g gaugeWriter) writeLeadership(sample Sample) {
+	g.writeFlag("manager_has_leader", "1 if this replica has caught up and is in contact with a leader.", sample.HasLeader)
+	g.writeFlag("manager_is_leader", "1 if this replica is the leader.", sample.Cluster != nil)
+}
+
+func (g gaugeWriter) writeCluster(cluster view.Reader, managers view.Managers) {
+	g.writeStatus(cluster.BuildStatus())
+	streams := cluster.SummarizeStreams()
+	g.writeAlarms(cluster.ListAlarms(managers))
+	g.writeInputs(streams)
+	g.writeStreams(streams)
+	g.writeLinks(cluster.ListLinksAt(time.Time{}))
 }
 
 type gaugeWriter chan<- prometheus.Metric

@@ -28,6 +28,7 @@ type Sample struct {
 // Registry holds the metrics of one manager. As an http.Handler it serves them.
 type Registry struct {
 	http.Handler
+	takeSample       func() Sample
 	requestCounts    *prometheus.CounterVec
 	requestDurations *prometheus.HistogramVec
 }
@@ -41,7 +42,8 @@ func NewRegistry(takeSample func() Sample) *Registry {
 		sampleCollector(takeSample),
 	)
 	return &Registry{
-		Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		Handler:    promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		takeSample: takeSample,
 		requestCounts: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "treecast_manager_requests_total", Help: "API requests that this replica answered or forwarded.",
 		}, []string{"operation", "code"}),

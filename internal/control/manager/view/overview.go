@@ -118,7 +118,10 @@ func (v View) AssessStream(stream *state.Stream) StreamAssessment {
 
 // AssessStreams returns a row for every stream, in order of severity and then of id.
 func (v View) AssessStreams() []StreamRow {
-	rows := convertInParallel(v.State.ListStreams(), func(stream *state.Stream) StreamRow { return v.assessStream(stream, nil) })
+	return sortRows(convertInParallel(v.State.ListStreams(), func(stream *state.Stream) StreamRow { return v.assessStream(stream, nil) }))
+}
+
+func sortRows(rows []StreamRow) []StreamRow {
 	slices.SortFunc(rows, func(a, b StreamRow) int {
 		return cmp.Or(compareConditions(a.Conditions[0], b.Conditions[0]), compareNumberedIDs(a.ID, b.ID))
 	})

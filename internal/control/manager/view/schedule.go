@@ -66,13 +66,20 @@ type ScheduleFilter struct {
 
 // BuildSchedule returns the schedule that filter selects.
 func (v View) BuildSchedule(filter ScheduleFilter) Schedule {
-	from := slices.MaxFunc([]time.Time{filter.From, v.now}, time.Time.Compare)
-	schedule := Schedule{From: from, To: from.Add(filter.Duration), Link: filter.Link}
+	schedule := v.buildBookingSchedule(filter)
+	schedule.Link = filter.Link
 	stepDuration := filter.Duration / scheduleStepCount
 	for index := range scheduleStepCount {
-		schedule.Steps = append(schedule.Steps, v.computeScheduleStep(from.Add(time.Duration(index)*stepDuration), stepDuration, filter.Link))
+		schedule.Steps = append(schedule.Steps, v.computeScheduleStep(schedule.From.Add(time.Duration(index)*stepDuration), stepDuration, filter.Link))
 	}
 	schedule.PeakAt = v.findPeakTime(schedule.Steps, stepDuration, filter.Link)
+	return schedule
+}
+
+// buildBookingSchedule returns a schedule without the reserved capacity.
+func (v View) buildBookingSchedule(filter ScheduleFilter) Schedule {
+	from := slices.MaxFunc([]time.Time{filter.From, v.now}, time.Time.Compare)
+	schedule := Schedule{From: from, To: from.Add(filter.Duration), PeakAt: from, Steps: []ScheduleStep{}}
 	bookings := v.listBookings(ledger.NewInterval(schedule.From, schedule.To), filter.Rows, splitSearch(filter.Search))
 	schedule.Bookings, schedule.BookingCount = bookings[:min(len(bookings), maxScheduleBookingCount)], len(bookings)
 	return schedule

@@ -32,18 +32,25 @@ type StreamFilter struct {
 	// After and Limit select at most Limit of the other fields' matches whose ids follow After.
 	After string
 	Limit int
+
+	// isVisible, unless nil, selects the streams of a token's scope.
+	isVisible func(*state.Stream) bool
 }
 
 // IterateStreams yields the streams that match filter, in order of id, and holds only a few of their documents
 // at a time. A summary omits the plans and the status of each receiver.
 func (v View) IterateStreams(filter StreamFilter, isSummary bool) iter.Seq[api.Stream] {
-	const streamsPerChunk = 32
 	describeStream := v.DescribeStream
 	if isSummary {
 		describeStream = func(stream *state.Stream) api.Stream {
 			return v.addMeasurements(v.State.SummarizeStream(stream), stream)
 		}
 	}
+	return v.iterateDocuments(filter, describeStream)
+}
+
+func (v View) iterateDocuments(filter StreamFilter, describeStream func(*state.Stream) api.Stream) iter.Seq[api.Stream] {
+	const streamsPerChunk = 32
 	return func(yield func(api.Stream) bool) {
 		for chunk := range slices.Chunk(v.selectStreams(filter), streamsPerChunk) {
 			for _, stream := range convertInParallel(chunk, describeStream) {
@@ -162,7 +169,7 @@ func (s *streamVerdict) buildReceiverStatus(receiver *receiverVerdict) api.Recei
 }
 
 func (v View) matchesFilter(stream *state.Stream, filter StreamFilter) bool {
-	if !label.MatchAll(stream.Spec.Labels, filter.Labels) {
+	if !label.MatchAll(stream.Spec.Labels, filter.Labels) || (filter.isVisible != nil && !filter.isVisible(stream)) {
 		return false
 	}
 	isInPlan := func(gateway topology.NodeIndex) bool {

@@ -12,7 +12,8 @@ import { renderNetworkTables } from "./network-tables.js";
 import { readNetwork } from "./network.js";
 import { Poller } from "./poller.js";
 import { readSchedule, renderSchedule } from "./schedule.js";
-import { formatFragment, getTarget, getView, selectTarget, viewNames } from "./selection.js";
+import { applyScope } from "./scope.js";
+import { formatFragment, getTarget, getView, listAvailableViews, selectTarget, viewNames } from "./selection.js";
 import { pageSize, renderStreams } from "./streams.js";
 import { renderConnectionError, renderSummary } from "./summary.js";
 import { readHistory, renderTimeline } from "./timeline.js";
@@ -119,8 +120,8 @@ export class Dashboard {
 
   #applyFragment() {
     const [target, view] = [getTarget(), getView()];
-    updateChildren("views", viewNames.map((name, index) => Object.assign(createElement("a", [name[0].toUpperCase() + name.slice(1)]), {
-      href: formatFragment(target, name), title: `Key ${index + 1}`, ariaCurrent: name === view ? "page" : null,
+    updateChildren("views", listAvailableViews().map((name) => Object.assign(createElement("a", [name[0].toUpperCase() + name.slice(1)]), {
+      href: formatFragment(target, name), title: `Key ${viewNames.indexOf(name) + 1}`, ariaCurrent: name === view ? "page" : null,
     })));
     viewNames.forEach((name) => (getElement(`${name}-view`).hidden = name !== view));
     getElement("network-views").hidden = view !== "map" && view !== "network";
@@ -136,6 +137,12 @@ export class Dashboard {
     const overview = this.#overview.value;
     if (!overview) {
       return;
+    }
+    if (applyScope(overview.token.scope)) {
+      this.#applyFragment();
+    }
+    if (this.#healthKey === "") {
+      this.#renderSelection(); // The map waits for the first overview, which has the token's scope.
     }
     renderSummary(overview, this.#network.value);
     renderAlarms(overview.alarms, this.#network.value);
@@ -180,7 +187,7 @@ export class Dashboard {
     renderDetails(details, network, this.#overview.value?.drains);
     getElement("details-body").classList.toggle("stale", !details?.assessment && this.#network.isStale());
     // While a new selection loads, the map keeps the previous one, which saves one redraw.
-    if (network && getView() === "map" && (details || !getTarget())) {
+    if (network && this.#overview.value && getView() === "map" && (details || !getTarget())) {
       this.#map.renderNetwork(network, details);
     }
   }

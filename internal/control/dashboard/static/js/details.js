@@ -1,6 +1,6 @@
 // Renders the panel that describes the selected stream, node, link, risk group or what-if.
 
-import { ignoreStatus, readDocument } from "./api.js";
+import { hasStatus, ignoreStatus, readDocument } from "./api.js";
 import {
   createActionButton, createConditionList, createElement, createPropertyList, createReference, createRow, createTable, getElement, listReferences, updateChildren,
 } from "./dom.js";
@@ -15,6 +15,15 @@ const listedArcCount = 8;
 const listedStreamCount = 20;
 
 /**
+ * A token with a scope may not read a derating or a what-if.
+ * @param {unknown} error
+ * @returns {undefined}
+ */
+function ignoreAbsence(error) {
+  ignoreStatus(error, hasStatus(error, 403) ? 403 : 404);
+}
+
+/**
  * @param {AbortSignal} signal
  * @returns {Promise<Details | null>} null when nothing is selected
  */
@@ -22,7 +31,7 @@ export async function readDetails(signal) {
   const target = getTarget();
   const id = encodeURIComponent(target?.id ?? "");
   /** @type {(kind: Target["kind"], path: string) => Promise<any> | undefined} */
-  const readIfSelected = (kind, path) => (target?.kind === kind ? readDocument(path, {}, signal).catch((error) => ignoreStatus(error, 404)) : undefined);
+  const readIfSelected = (kind, path) => (target?.kind === kind ? readDocument(path, {}, signal).catch(ignoreAbsence) : undefined);
   return target && {
     ...target,
     assessment: await readIfSelected("stream", `/dashboard/v1/streams/${id}`),

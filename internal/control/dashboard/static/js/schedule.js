@@ -37,8 +37,7 @@ export function renderSchedule(schedule, drains, network) {
   const { bookings, booking_count } = schedule;
   const search = getElement("search", HTMLInputElement).value;
   updateChildren("schedule", [
-    createElement("h3", ["Reserved capacity, primary and spare"]),
-    ...createCapacityCharts(schedule),
+    ...(schedule.steps.length > 0 ? [createElement("h3", ["Reserved capacity, primary and spare"]), ...createCapacityCharts(schedule)] : []),
     createAxis(schedule),
     createElement("h3", [`Drains: ${drains.length}`]),
     createElement("div", drains.map((drain) => createLane(

@@ -1,5 +1,7 @@
 // The view and the selection are stored in the URL's fragment, so they can be bookmarked.
 
+import { isSelective } from "./scope.js";
+
 /** @type {Target["kind"][]} */
 const targetKinds = ["stream", "node", "link", "group", "failure"];
 export const viewNames = ["map", "network", "schedule", "timeline"];
@@ -14,7 +16,13 @@ export function getTarget() {
 /** @returns {string} one of viewNames */
 export function getView() {
   const view = new URLSearchParams(location.hash.slice(1)).get("view");
-  return viewNames.find((name) => name === view) ?? viewNames[0];
+  const available = listAvailableViews();
+  return available.find((name) => name === view) ?? available[0];
+}
+
+/** @returns {string[]} those of viewNames that the token can read */
+export function listAvailableViews() {
+  return viewNames.filter((name) => name !== "map" || !isSelective);
 }
 
 /**

@@ -5,6 +5,7 @@ import { createBadge, createElement, getElement, updateChildren } from "./dom.js
 import { joinParts } from "./format.js";
 import { assessDrain, assessManagers, getHealthSeverity, listImpairments } from "./network.js";
 import { probeManager } from "./probe.js";
+import { describeScope, isSelective } from "./scope.js";
 import { formatFragment, getTarget } from "./selection.js";
 
 /**
@@ -15,7 +16,7 @@ export function renderSummary({ status, streams, drains, token }, network) {
   const manager = status.managers.find(({ address }) => address === location.host);
   document.title = `Treecast on ${manager?.id ?? location.host}`;
   document.body.classList.toggle("operator", token.role !== "viewer");
-  getElement("identity").textContent = token.role === "viewer" ? `${token.name}, read-only` : token.name;
+  getElement("identity").textContent = joinParts([token.name, token.role === "viewer" && "read-only", describeScope(token.scope)]);
 
   const faultyManagers = assessManagers(status).filter(({ kind }) => kind !== "up");
   const drainConditions = [...Map.groupBy(drains.map(assessDrain), ({ kind }) => kind).values()];
@@ -23,7 +24,7 @@ export function renderSummary({ status, streams, drains, token }, network) {
   updateChildren("summary", [
     hasQuorum ? createNetworkBadge("healthy", `Leader ${status.leader}`) : createNetworkBadge("critical", "No leader"),
     ...faultyManagers.map(({ id, kind, severity }) => createNetworkBadge(severity, `${id} ${kind}`)),
-    createHealthBadge("Relays", status.relays, nodesByRole.get("relay")),
+    isSelective ? "" : createHealthBadge("Relays", status.relays, nodesByRole.get("relay")),
     createHealthBadge("Gateways", status.gateways, nodesByRole.get("gateway")),
     createHealthBadge("Links", status.links, network?.links),
     ...createStreamBadges(streams),
