@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/label"
 )
@@ -31,6 +32,8 @@ type ApplyLineup struct {
 	PruneSelectors []string
 	// Selection, unless empty, is the result of FormatLineupSelection in a preview. The request fails if that has changed.
 	Selection string
+	// Scope, unless nil, hides streams from PruneSelectors. Input.Scope limits each change.
+	Scope *scope.Scope
 }
 
 func (r ApplyLineup) decide(in Input) (Decision, error) { return transaction{request: r}.decide(in) }
@@ -39,7 +42,7 @@ func (r ApplyLineup) getSelection() string { return r.Selection }
 
 // ListIDs implements LineupRequest.
 func (r ApplyLineup) ListIDs(streams []*state.Stream) []string {
-	ids := listMatchingIDs(streams, r.PruneSelectors)
+	ids := listMatchingIDs(streams, r.PruneSelectors, r.Scope)
 	for _, entry := range r.Lineup.Streams {
 		ids = append(ids, entry.ID)
 	}
@@ -62,7 +65,7 @@ func (r ApplyLineup) listSteps(in Input) ([]lineupStep, error) {
 		isListed[entry.ID] = true
 	}
 	var steps []lineupStep
-	for _, id := range listMatchingIDs(in.State.ListStreams(), r.PruneSelectors) {
+	for _, id := range listMatchingIDs(in.State.ListStreams(), r.PruneSelectors, r.Scope) {
 		if !isListed[id] {
 			steps = append(steps, lineupStep{id, DeleteStream{ID: id}})
 		}
@@ -88,8 +91,9 @@ type UpdateStreams struct {
 	Patch     api.StreamPatch
 	// Extension, unless zero, moves the end of each stream.
 	Extension time.Duration
-	// Selection is as in ApplyLineup.
+	// Selection and Scope are as in ApplyLineup.
 	Selection string
+	Scope     *scope.Scope
 }
 
 func (r UpdateStreams) decide(in Input) (Decision, error) { return transaction{request: r}.decide(in) }
@@ -98,7 +102,7 @@ func (r UpdateStreams) getSelection() string { return r.Selection }
 
 // ListIDs implements LineupRequest.
 func (r UpdateStreams) ListIDs(streams []*state.Stream) []string {
-	return listMatchingIDs(streams, r.Selectors)
+	return listMatchingIDs(streams, r.Selectors, r.Scope)
 }
 
 func (r UpdateStreams) listSteps(in Input) ([]lineupStep, error) {
@@ -125,10 +129,10 @@ func (r UpdateStreams) listSteps(in Input) ([]lineupStep, error) {
 	return steps, nil
 }
 
-// listMatchingIDs returns the ids of those of streams that match all of selectors. Without a selector, none does.
-func listMatchingIDs(streams []*state.Stream, selectors []string) (ids []string) {
+// listMatchingIDs returns the ids of those of streams that limits sees and that match all of selectors. Without a selector, none does.
+func listMatchingIDs(streams []*state.Stream, selectors []string, limits *scope.Scope) (ids []string) {
 	for _, stream := range streams {
-		if len(selectors) > 0 && label.MatchAll(stream.Spec.Labels, selectors) {
+		if len(selectors) > 0 && label.MatchAll(stream.Spec.Labels, selectors) && limits.SeesStream(stream.ID, &stream.Spec) {
 			ids = append(ids, stream.ID)
 		}
 	}

@@ -14,9 +14,14 @@ import (
 // buildEntryRequest returns the request that gives a stream the specification of entry, or nil if it has that already.
 func (in Input) buildEntryRequest(entry api.LineupStream) (Request, error) {
 	stored := in.State.FindStream(entry.ID)
-	if stored == nil {
+	if stored == nil || !in.Scope.ControlsStream(stored.ID, &stored.Spec) { // The create is refused, and reveals nothing of stored.
 		return CreateStream{ID: entry.ID, Spec: entry.StreamSpec}, nil
 	}
+	restricted, err := in.Scope.RestrictSpec(entry.ID, entry.StreamSpec)
+	if err != nil {
+		return nil, err
+	}
+	entry.StreamSpec = restricted
 	template, err := restoreSecret("output_template", entry.OutputTemplate, stored.OutputTemplate)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ func TestRandomRequestsOfScopedTokensStayWithinTheirScopes(t *testing.T) {
 					for _, oracle := range oracles {
 						oracle.recordSeenStreams()
 					}
-					outcomeCounts[actor.checkRequest(g.drawStreamRequest())]++
+					outcomeCounts[actor.checkRequest(g.drawStreamRequest(actor))]++
 				}
 				for _, oracle := range oracles {
 					oracle.checkViews()
@@ -65,7 +65,21 @@ func (g requestGenerator) drawScope() *api.TokenScope {
 	}
 }
 
-func (g requestGenerator) drawStreamRequest() admission.Request {
+func (g requestGenerator) drawStreamRequest(actor *scopeOracle) admission.Request {
+	if g.random.IntN(5) == 0 {
+		limits := scope.New(actor.token, g.Graph())
+		switch request := g.drawLineupRequest().(type) {
+		case admission.UpdateStreams:
+			request.Scope = limits
+			return request
+		case admission.ApplyLineup:
+			request.Scope = limits
+			request.Lineup.Streams = slices.DeleteFunc(request.Lineup.Streams, func(entry api.LineupStream) bool {
+				return !limits.ControlsStream(entry.ID, &entry.StreamSpec) && g.random.IntN(10) > 0
+			})
+			return request
+		}
+	}
 	for {
 		switch request := g.drawAnyRequest(); request.(type) {
 		case admission.CreateStream, admission.UpdateStream, admission.DeleteStream, admission.DeleteStreams:
@@ -140,8 +154,9 @@ func (o *scopeOracle) checkRequest(request admission.Request) api.ProblemType {
 		in.Actor, in.Scope = o.token.Name, scope.New(o.token, o.Graph())
 		decision, err := admission.Execute(in, request)
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem {
-			if redacted := in.Scope.RedactProblem(o.State, problem); problem.Refusal != nil {
-				o.checkText(description, redacted, false)
+			problem.StreamID = "" // The request has named that stream.
+			if problem.Refusal != nil {
+				o.checkText(description, in.Scope.RedactProblem(o.State, problem), false)
 			}
 			return problem.Type
 		}
@@ -206,7 +221,7 @@ func (o *scopeOracle) checkViews() {
 	o.checkText("the events", limits.ListNewestEvents(o.State, 20), true)
 }
 
-var randomIDPattern = regexp.MustCompile(`\b(s[0-9]+|[A-DPQ]2?)\b`)
+var randomIDPattern = regexp.MustCompile(`\b(s[0-9]+x*|[A-DPQ]2?)\b`)
 
 // checkText fails if document names a site or a stream outside the scope. A document of the past may name a stream that was within it.
 func (o *scopeOracle) checkText(description string, document any, isPast bool) {

@@ -104,6 +104,8 @@ func (i *Installation) addLineup(applied *state.State, request LineupRequest) {
 	if update, isUpdate := request.(UpdateStreams); isUpdate {
 		i.changesInput = update.Patch.Input != nil || update.Patch.BackupInput != nil
 		streams = applied.ListReservedStreams()
+		update.Scope = nil // A stream leaves the scope with the last of its sites.
+		request = update
 		if len(update.Patch.Labels) > 0 { // A changed stream may no longer match.
 			for _, stream := range streams {
 				i.addStream(stream)

@@ -35,7 +35,7 @@ func listAudienceSelectors(limits *api.TokenScope) (selectors []string) {
 
 // AddAudiences sets the audience of each event of command that is about a stream. current is the state before command.
 func AddAudiences(current *state.State, command *state.Command) {
-	if !slices.ContainsFunc(command.Events, api.Event.IsAboutStream) {
+	if len(command.Steps) > 0 || !slices.ContainsFunc(command.Events, api.Event.IsAboutStream) { // Each step has its audiences.
 		return
 	}
 	isInUse := map[string]bool{}

@@ -16,6 +16,18 @@ func (s *Scope) RedactProblem(current *state.State, problem *api.Problem) *api.P
 	if !s.IsSelective() {
 		return problem
 	}
+	redacted := s.rewriteProblem(current, problem)
+	if redacted != problem && problem.StreamID != "" { // The request has named or selected that stream.
+		redacted.StreamID = problem.StreamID
+		redacted.Detail = "stream " + problem.StreamID + ": " + redacted.Detail
+		if redacted.Refusal != nil {
+			redacted.Refusal.Message = "stream " + problem.StreamID + ": " + redacted.Refusal.Message
+		}
+	}
+	return redacted
+}
+
+func (s *Scope) rewriteProblem(current *state.State, problem *api.Problem) *api.Problem {
 	if problem.Refusal != nil {
 		return s.redactRefusal(current, problem)
 	}

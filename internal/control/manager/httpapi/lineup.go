@@ -43,7 +43,7 @@ type updateStreamsInput struct {
 
 func (s *Server) registerLineupRoutes() {
 	register(s, api.RouteGetLineup, "Get lineup", s.getLineup)
-	register(s, api.RouteUpdateStreams, "Update streams", updateStreams)
+	register(s, api.RouteUpdateStreams, "Update streams", s.updateStreams)
 
 	operation := s.describeOperation(api.RouteApplyLineup, "Apply lineup")
 	operation.MaxBodyBytes = api.MaxLineupBytes
@@ -51,7 +51,7 @@ func (s *Server) registerLineupRoutes() {
 	schema := s.operations.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Lineup](), true, "")
 	operation.RequestBody = &huma.RequestBody{Required: true, Content: map[string]*huma.MediaType{"application/json": {Schema: schema}}}
 	registerOperation(s, api.RouteApplyLineup, operation, func(ctx context.Context, input *applyLineupInput) (*struct{ Body api.LineupDiff }, error) {
-		diff, err := applyLineup(ctx, input)
+		diff, err := s.applyLineup(ctx, input)
 		return &struct{ Body api.LineupDiff }{diff}, err
 	})
 }
@@ -66,15 +66,17 @@ func (s *Server) getLineup(ctx context.Context, input *getLineupInput) (api.Line
 		redact = func(url string) string { return endpoint.RedactStreamIDs(endpoint.Redact(url)) }
 	}
 	exported := api.Lineup{Streams: []api.LineupStream{}}
+	limits := getScope(ctx, cluster.State)
 	for _, stream := range cluster.State.ListStreams() {
-		if label.MatchAll(stream.Spec.Labels, input.Labels) {
+		// An entry is a whole specification, which the token may apply only to a stream that it controls.
+		if label.MatchAll(stream.Spec.Labels, input.Labels) && limits.ControlsStream(stream.ID, &stream.Spec) {
 			exported.Streams = append(exported.Streams, admission.ExportStream(cluster.State, stream, redact))
 		}
 	}
 	return exported, validateSelectors(input.Labels)
 }
 
-func applyLineup(ctx context.Context, input *applyLineupInput) (api.LineupDiff, error) {
+func (s *Server) applyLineup(ctx context.Context, input *applyLineupInput) (api.LineupDiff, error) {
 	if input.Prune != (len(input.Labels) > 0) {
 		return api.LineupDiff{}, api.NewProblem(api.ProblemInvalid, "query.prune and query.label need each other: the label selects the streams that may be deleted")
 	}
@@ -85,10 +87,12 @@ func applyLineup(ctx context.Context, input *applyLineupInput) (api.LineupDiff, 
 	if err != nil {
 		return api.LineupDiff{}, api.NewProblem(api.ProblemInvalid, "%v", err)
 	}
-	return submitLineupRequest(ctx, input.DryRun, admission.ApplyLineup{Lineup: parsed, PruneSelectors: input.Labels, Selection: input.Selection})
+	return submitLineupRequest(ctx, input.DryRun, admission.ApplyLineup{
+		Lineup: parsed, PruneSelectors: input.Labels, Selection: input.Selection, Scope: getScope(ctx, s.config.Store.Load()),
+	})
 }
 
-func updateStreams(ctx context.Context, input *updateStreamsInput) (api.LineupDiff, error) {
+func (s *Server) updateStreams(ctx context.Context, input *updateStreamsInput) (api.LineupDiff, error) {
 	const maxExtension = admission.MaxBookingYears * 365 * 24 * time.Hour
 	if math.IsNaN(input.ExtendSeconds) || math.Abs(input.ExtendSeconds) > maxExtension.Seconds() {
 		return api.LineupDiff{}, api.NewProblem(api.ProblemInvalid, "query.extend_s is %v, must be within %d years", input.ExtendSeconds, admission.MaxBookingYears)
@@ -97,8 +101,9 @@ func updateStreams(ctx context.Context, input *updateStreamsInput) (api.LineupDi
 		return api.LineupDiff{}, err
 	}
 	extension := time.Duration(math.Round(input.ExtendSeconds*1000)) * time.Millisecond
-	return submitLineupRequest(ctx, input.DryRun,
-		admission.UpdateStreams{Selectors: input.Labels, Patch: input.Body, Extension: extension, Selection: input.Selection})
+	return submitLineupRequest(ctx, input.DryRun, admission.UpdateStreams{
+		Selectors: input.Labels, Patch: input.Body, Extension: extension, Selection: input.Selection, Scope: getScope(ctx, s.config.Store.Load()),
+	})
 }
 
 func submitLineupRequest(ctx context.Context, isDryRun bool, request admission.LineupRequest) (api.LineupDiff, error) {
