@@ -57,14 +57,16 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		return Decision{}, err
 	}
 	in.mayPreempt = r.Preempt
-	in = in.selectStream(stream)
-	in.clearedPlan = cmp.Or(in.clearedPlan, r.Suggestion.getPlan(in.State))
-	generations, refused := in.planRequested(stream)
-	if refused != nil {
-		if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {
-			return Decision{}, err
+	generations := in.planSuggested(stream, r.Suggestion)
+	if generations == nil {
+		in = in.selectStream(stream)
+		var refused *refusedPlan
+		if generations, refused = in.planRequested(stream); refused != nil {
+			if err := in.checkHandoversOfClosestPlan(stream, refused); err != nil {
+				return Decision{}, err
+			}
+			return in.defragmentOrRefuse(r, refused)
 		}
-		return in.defragmentOrRefuse(r, refused)
 	}
 	stream.LatencyParts = computeLatencyParts(graph, generations[0], spec)
 	if err := in.checkHandovers(stream); err != nil {

@@ -19,7 +19,7 @@ const outdatedShareDivisor = 8
 type PlanSuggestion struct {
 	TopologyVersion uint64     `json:"topology_version"`
 	Plan            *plan.Plan `json:"plan"`
-	// FreeBps is the result of listFreeBps on the ledger that Plan was made for.
+	// FreeBps is the result of listFreeBps on the ledger.Ledger.ComputeBound of the state that Plan was made for.
 	FreeBps []int64 `json:"free_bps"`
 }
 
@@ -37,34 +37,57 @@ func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion
 	}
 	stream := &state.Stream{ID: id, Definition: state.Definition{Spec: replaceRevokedSource(in.State, spec), MTU: computeStreamMTU(in.State.Graph())}}
 	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
-	in = in.selectStream(stream)
-	base, refused := in.planBase(stream)
+	base, refused := in.selectStream(stream).planBase(stream)
 	if refused != nil {
 		return nil, refused.err
 	}
-	return &PlanSuggestion{in.State.TopologyVersion(), base.Plan, listFreeBps(in.State.Ledger(), base.Plan)}, nil
+	arcs := listPlanArcs(in.State.Graph(), base.Plan, stream)
+	return &PlanSuggestion{in.State.TopologyVersion(), base.Plan, listFreeBps(in.State.Ledger().ComputeBound(stream.NewHolding(arcs)), arcs)}, nil
 }
 
-// listFreeBps returns the free capacity of each arc of p.
-func listFreeBps(reserved *ledger.Ledger, p *plan.Plan) (freeBps []int64) {
+// listPlanArcs returns the rate of stream on each arc of p, which is at least what p reserves. p need not be valid.
+func listPlanArcs(graph *topology.Graph, p *plan.Plan, stream *state.Stream) (reservations plan.Reservations) {
+	var arcs []topology.ArcIndex
 	for _, node := range p.ListAllNodes() {
-		for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
-			if arc >= 0 && int(arc) < reserved.Graph().ArcCount() {
-				freeBps = append(freeBps, reserved.ReservableBps(arc)-reserved.LoadBps(arc))
-			}
+		arcs = append(arcs, node.PrimaryArc, node.BackupArc)
+	}
+	slices.Sort(arcs)
+	reservedBps := plan.ComputeReservedBps(topology.ConvertMbpsToBps(stream.Spec.RateMbps))
+	for _, arc := range slices.Compact(arcs) {
+		if arc >= 0 && int(arc) < graph.ArcCount() {
+			reservations = append(reservations, plan.ArcReservation{Arc: arc, PrimaryBps: reservedBps})
 		}
+	}
+	return reservations
+}
+
+// listFreeBps returns the free capacity of each arc of selected.
+func listFreeBps(reserved *ledger.Ledger, selected plan.Reservations) []int64 {
+	freeBps := make([]int64, len(selected))
+	for offset, reservation := range selected {
+		freeBps[offset] = reserved.ReservableBps(reservation.Arc) - reserved.LoadBps(reservation.Arc)
 	}
 	return freeBps
 }
 
-// getPlan returns nil unless s has a plan for the topology of selection that is not outdated. s may be nil.
-func (s *PlanSuggestion) getPlan(selection *state.State) *plan.Plan {
-	if s == nil || s.Plan == nil || s.TopologyVersion != selection.TopologyVersion() {
+// planSuggested returns the result of planRequested that starts from suggestion, or nil if that is nil, outdated or refused.
+// Beside bookings it saves the peak of the whole network, without which the planner may only check the plan.
+func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) []state.Generation {
+	if suggestion == nil || suggestion.Plan == nil || suggestion.TopologyVersion != in.State.TopologyVersion() || in.clearedPlan != nil {
 		return nil
 	}
+	arcs := listPlanArcs(in.State.Graph(), suggestion.Plan, stream)
+	in.allTime = in.State
+	in.subject = stream
+	in.State = in.State.SelectNewStream(stream, arcs)
 	isSimilar := func(earlierBps, freeBps int64) bool { return earlierBps-freeBps <= earlierBps/outdatedShareDivisor }
-	if !slices.EqualFunc(s.FreeBps, listFreeBps(selection.Ledger(), s.Plan), isSimilar) {
+	if !slices.EqualFunc(suggestion.FreeBps, listFreeBps(in.State.Ledger(), arcs), isSimilar) {
 		return nil
 	}
-	return s.Plan
+	in.clearedPlan = suggestion.Plan
+	generations, refused := in.planRequested(stream)
+	if refused != nil || (in.allTime.Ledger().HasBookings() && (len(generations) > 1 || !generations[0].Plan.Equal(suggestion.Plan))) {
+		return nil
+	}
+	return generations
 }

@@ -35,7 +35,7 @@ func (t *timeline) addToGroup(booking *Holding, sign int) {
 
 // appendBooking adds a booking whose Key is not below those of t, which must be the caller's own copy.
 func (t *timeline) appendBooking(booking *Holding) {
-	t.bookings = append(t.bookings, booking)
+	t.bookings = append(t.bookings, newBooking(*booking))
 	t.addToGroup(booking, 1)
 }
 

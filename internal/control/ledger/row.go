@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
-	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // row is the sum of all reservations on one arc.
@@ -62,25 +60,28 @@ func (r *row) addReservation(reservation plan.ArcReservation, sign int64, owned 
 	}
 }
 
-// mergeReservation adds a reservation that has many failures. It builds the table once, where addReservation inserts each failure.
+// mergeReservation adds a reservation that has many failures. It copies the table once, where addReservation inserts each failure.
 func (r *row) mergeReservation(reservation plan.ArcReservation) {
-	if r.primaryBps += reservation.PrimaryBps; len(reservation.Spare) == 0 {
+	r.primaryBps += reservation.PrimaryBps
+	if len(reservation.Spare) == 0 {
 		return
 	}
-	added, offset, count := reservation.Spare, 0, len(r.spare.failures)+len(reservation.Spare)
-	merged := &spareTable{failures: make([]topology.FailureIndex, 0, count), ratesBps: make([]int64, 0, count)}
-	for len(added) > 0 || offset < len(r.spare.failures) {
-		next := plan.SpareReservation{Failure: math.MaxInt32}
-		if offset < len(r.spare.failures) && (len(added) == 0 || r.spare.failures[offset] <= added[0].Failure) {
-			next, offset = plan.SpareReservation{Failure: r.spare.failures[offset], Bps: r.spare.ratesBps[offset]}, offset+1
+	base, newCount := r.spare, 0
+	for _, added := range reservation.Spare {
+		if _, found := base.findOffset(added.Failure); !found {
+			newCount++
 		}
-		if len(added) > 0 && added[0].Failure <= next.Failure {
-			next.Failure, next.Bps, added = added[0].Failure, next.Bps+added[0].Bps, added[1:]
-		}
-		merged.failures, merged.ratesBps = append(merged.failures, next.Failure), append(merged.ratesBps, next.Bps)
 	}
-	if len(merged.failures) >= minIndexedCount {
-		merged.buildIndex()
+	merged := &spareTable{index: base.index, failures: base.failures}
+	if newCount == 0 {
+		merged.ratesBps = slices.Clone(base.ratesBps)
+	} else {
+		merged = base.copyWithFailures(reservation.Spare, newCount)
 	}
-	r.spare, r.maxSpareBps = merged, slices.Max(merged.ratesBps)
+	for _, added := range reservation.Spare {
+		offset, _ := merged.findOffset(added.Failure)
+		merged.ratesBps[offset] += added.Bps
+		r.maxSpareBps = max(r.maxSpareBps, merged.ratesBps[offset])
+	}
+	r.spare = merged
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -73,8 +74,17 @@ func (t *spareTable) countBlocks() int {
 func (t *spareTable) buildIndex() {
 	t.index = make([]indexBlock, t.countBlocks())
 	for _, failure := range t.failures {
-		t.index[failure/failuresPerBlock].mask |= 1 << (failure % failuresPerBlock)
+		t.setBit(failure)
 	}
+	t.countOffsets()
+}
+
+func (t *spareTable) setBit(failure topology.FailureIndex) {
+	t.index[uint(failure)/failuresPerBlock].mask |= 1 << (uint(failure) % failuresPerBlock)
+}
+
+// countOffsets sets each firstOffset from the masks.
+func (t *spareTable) countOffsets() {
 	for number, block := range t.index[:len(t.index)-1] {
 		t.index[number+1].firstOffset = block.firstOffset + int32(bits.OnesCount32(block.mask))
 	}
@@ -86,4 +96,30 @@ func (t *spareTable) toggleBit(failure topology.FailureIndex, countChange int32)
 	for later := 1; later < len(blocks); later++ {
 		blocks[later].firstOffset += countChange
 	}
+}
+
+// copyWithFailures returns a copy of t that has the failures of added, newCount of which t lacks. The caller must set the rates of those.
+func (t *spareTable) copyWithFailures(added []plan.SpareReservation, newCount int) *spareTable {
+	failures, ratesBps := make([]topology.FailureIndex, 0, len(t.failures)+newCount), make([]int64, 0, len(t.failures)+newCount)
+	copiedCount := 0
+	for _, spare := range added {
+		if offset, found := t.findOffset(spare.Failure); !found {
+			failures = append(append(failures, t.failures[copiedCount:offset]...), spare.Failure)
+			ratesBps = append(append(ratesBps, t.ratesBps[copiedCount:offset]...), 0)
+			copiedCount = offset
+		}
+	}
+	copied := &spareTable{failures: append(failures, t.failures[copiedCount:]...), ratesBps: append(ratesBps, t.ratesBps[copiedCount:]...)}
+	switch {
+	case t.index != nil:
+		copied.index = make([]indexBlock, copied.countBlocks())
+		copy(copied.index, t.index)
+		for _, spare := range added {
+			copied.setBit(spare.Failure)
+		}
+		copied.countOffsets()
+	case len(copied.failures) >= minIndexedCount:
+		copied.buildIndex()
+	}
+	return copied
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -21,7 +22,7 @@ func (t *timeline) listLoadChanges(period Period) (changes []loadChange) {
 		key string
 		at  Instant
 	}
-	window, predecessors := period.GetReserved(), map[handover]*Holding{}
+	window, predecessors := period.GetReserved(), map[handover]*booking{}
 	addInterval := func(interval Interval, sign int64, reservations plan.Reservations) {
 		if changes = append(changes, loadChange{max(interval.Start, window.Start), sign, reservations}); interval.End < window.End {
 			changes = append(changes, loadChange{interval.End, -sign, reservations})
@@ -32,7 +33,7 @@ func (t *timeline) listLoadChanges(period Period) (changes []loadChange) {
 			addInterval(group.interval, 1, group.reservations)
 		}
 	}
-	var keyed []*Holding
+	var keyed []*booking
 	for _, booking := range t.bookings {
 		switch {
 		case !booking.Period.Reserved.Overlaps(window):
@@ -74,8 +75,11 @@ func computeMinimum(a, b plan.Reservations) (minimum plan.Reservations) {
 
 // computePeaks returns the highest load of the bookings during period, for each arc of selected and each failure.
 func (l *Ledger) computePeaks(period Period, selected plan.Reservations) plan.Reservations {
+	if len(selected) == 0 {
+		return nil
+	}
 	changes, peaks := l.timeline.listLoadChanges(period), make(plan.Reservations, len(selected))
-	sweep := arcSweep{loads: make([]failureLoad, l.graph.FailureCount())}
+	sweep := arcSweep{loads: make([]failureLoad, l.graph.FailureCount()), isListed: make([]uint64, l.graph.FailureCount()/64+1)}
 	// nextArcs has a lower bound on the next arc of each change, so most changes are skipped without a cache miss.
 	nextArcs := make([]topology.ArcIndex, len(changes))
 	for offset, selection := range selected {
@@ -101,16 +105,16 @@ func (l *Ledger) computePeaks(period Period, selected plan.Reservations) plan.Re
 // arcSweep follows the load of one arc through time.
 type arcSweep struct {
 	primaryBps, peakPrimaryBps int64
-	// loads is indexed by failure. failures lists its elements that are in use.
+	// loads is indexed by failure. failures lists its elements that are in use, and isListed has a bit for each of those.
 	loads    []failureLoad
 	failures []topology.FailureIndex
+	isListed []uint64
 	hasRisen bool
 }
 
 type failureLoad struct {
 	// peakBps includes the primary rate.
 	spareBps, peakBps int64
-	isListed          bool
 }
 
 func (s *arcSweep) addReservation(reservation *plan.ArcReservation, sign int64) {
@@ -120,9 +124,10 @@ func (s *arcSweep) addReservation(reservation *plan.ArcReservation, sign int64) 
 	s.hasRisen = sign > 0
 	s.primaryBps += sign * reservation.PrimaryBps
 	for _, spare := range reservation.Spare {
-		load := &s.loads[spare.Failure]
-		if load.spareBps += sign * spare.Bps; !load.isListed {
-			load.isListed, s.failures = true, append(s.failures, spare.Failure)
+		s.loads[spare.Failure].spareBps += sign * spare.Bps
+		if word, bit := &s.isListed[uint(spare.Failure)/64], uint64(1)<<(uint(spare.Failure)%64); *word&bit == 0 {
+			*word |= bit
+			s.failures = append(s.failures, spare.Failure)
 		}
 	}
 }
@@ -139,14 +144,17 @@ func (s *arcSweep) recordPeak() {
 func (s *arcSweep) takePeak(arc topology.ArcIndex) plan.ArcReservation {
 	s.recordPeak()
 	peak := plan.ArcReservation{Arc: arc, PrimaryBps: s.peakPrimaryBps, Spare: make([]plan.SpareReservation, 0, len(s.failures))}
-	slices.Sort(s.failures)
-	for _, failure := range s.failures {
-		if spareBps := s.loads[failure].peakBps - s.peakPrimaryBps; spareBps > 0 {
-			peak.Spare = append(peak.Spare, plan.SpareReservation{Failure: failure, Bps: spareBps})
+	for index, word := range s.isListed {
+		for ; word != 0; word &= word - 1 {
+			failure := topology.FailureIndex(64*index + bits.TrailingZeros64(word))
+			if spareBps := s.loads[failure].peakBps - s.peakPrimaryBps; spareBps > 0 {
+				peak.Spare = append(peak.Spare, plan.SpareReservation{Failure: failure, Bps: spareBps})
+			}
+			s.loads[failure] = failureLoad{}
 		}
-		s.loads[failure] = failureLoad{}
 	}
-	*s = arcSweep{loads: s.loads, failures: s.failures[:0]}
+	clear(s.isListed)
+	*s = arcSweep{loads: s.loads, failures: s.failures[:0], isListed: s.isListed}
 	return peak
 }
 

@@ -39,7 +39,7 @@ func (h Holding) isConstant() bool {
 // timeline is a ledger's time axis. It is immutable, except for its cache.
 type timeline struct {
 	// bookings has the parts of the holdings that are not constant, in order of Key.
-	bookings []*Holding
+	bookings []*booking
 	// groups sums bookings, in order of interval.
 	groups []*bookingGroup
 	// allTimePeaks caches the result of computePeaks for AllTime, by arc.
@@ -65,7 +65,7 @@ func (e *Editor) AddHolding(holding Holding) {
 	}
 	t, offset := e.editTimeline(holding)
 	for _, part := range holding.ListParts() {
-		t.bookings = slices.Insert(t.bookings, offset, &part)
+		t.bookings = slices.Insert(t.bookings, offset, newBooking(part))
 		t.addToGroup(&part, 1)
 	}
 }
@@ -79,7 +79,7 @@ func (e *Editor) RemoveHolding(holding Holding) {
 	t, offset := e.editTimeline(holding)
 	end := offset + len(holding.ListParts())
 	for _, part := range t.bookings[offset:end] {
-		t.addToGroup(part, -1)
+		t.addToGroup(&part.Holding, -1)
 	}
 	if t.bookings = slices.Delete(t.bookings, offset, end); len(t.bookings) == 0 {
 		e.Result.timeline, e.ownsTimeline = nil, false
@@ -91,7 +91,7 @@ func (e *Editor) editTimeline(holding Holding) (t *timeline, offset int) {
 	if shared := e.Result.timeline; !e.ownsTimeline {
 		t = &timeline{allTimePeaks: make([]atomic.Pointer[plan.ArcReservation], len(e.Result.rows))}
 		if shared != nil {
-			t.bookings = append(make([]*Holding, 0, len(shared.bookings)+1), shared.bookings...)
+			t.bookings = append(make([]*booking, 0, len(shared.bookings)+1), shared.bookings...)
 			t.groups = slices.Clone(shared.groups)
 			for arc := range t.allTimePeaks {
 				t.allTimePeaks[arc].Store(shared.allTimePeaks[arc].Load())
@@ -103,7 +103,7 @@ func (e *Editor) editTimeline(holding Holding) (t *timeline, offset int) {
 	for _, reservation := range holding.Reservations {
 		t.allTimePeaks[reservation.Arc].Store(nil)
 	}
-	offset, _ = slices.BinarySearchFunc(t.bookings, holding.Key, func(booking *Holding, key uint32) int { return cmp.Compare(booking.Key, key) })
+	offset, _ = slices.BinarySearchFunc(t.bookings, holding.Key, func(other *booking, key uint32) int { return cmp.Compare(other.Key, key) })
 	return t, offset
 }
 
@@ -142,7 +142,7 @@ func (l *Ledger) ComputePeakOnArcs(holding Holding) *Ledger {
 
 // CheckHolding is Check at every instant of holding.Period.
 func (l *Ledger) CheckHolding(holding Holding) []Shortfall {
-	return l.ComputePeakOnArcs(holding).Check(holding.Reservations)
+	return l.ComputeBound(holding).Check(holding.Reservations)
 }
 
 // ListShortfallsOf returns the shortfalls on the arcs of holding during its period. l includes holding.

@@ -59,3 +59,42 @@ func TestPeakIsTheHighestLoadAtAnyInstant(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundHasTheShortfallsOfThePeakAndNoLowerLoad(t *testing.T) {
+	graph, random := topologytest.BuildGraph(t, "S:a S:b a:b a:c b:c a:R c:R"), rand.New(rand.NewPCG(2, 0))
+	reserved, holdings := ledger.New(graph), make([]ledger.Holding, 8)
+	scaleRates := func(holding ledger.Holding) ledger.Holding {
+		factor := reserved.ReservableBps(0) / 400
+		for index := range holding.Reservations {
+			holding.Reservations[index].PrimaryBps *= factor
+			for offset := range holding.Reservations[index].Spare {
+				holding.Reservations[index].Spare[offset].Bps *= factor
+			}
+		}
+		return holding
+	}
+	var refusedCount, inexactCount int
+	for range 300 {
+		added := scaleRates(drawHolding(random, graph, random.Uint32N(uint32(len(holdings)))))
+		reserved = reserved.Replace(holdings[added.Key], ledger.Holding{})
+		peak, bound := reserved.ComputePeak(added.Period), reserved.ComputeBound(added)
+		expected := peak.Check(added.Reservations)
+		if actual := bound.Check(added.Reservations); !slices.Equal(actual, expected) {
+			t.Fatalf("the shortfalls are %+v, expected %+v", actual, expected)
+		}
+		refusedCount += min(1, len(expected))
+		for arc := range topology.ArcIndex(graph.ArcCount()) {
+			for failure := range topology.FailureIndex(graph.FailureCount()) {
+				excessBps := bound.PrimaryBps(arc) + bound.SpareBps(arc, failure) - peak.PrimaryBps(arc) - peak.SpareBps(arc, failure)
+				if excessBps < 0 {
+					t.Fatalf("the bound of arc %d under failure %d is %d bit/s below its peak", arc, failure, -excessBps)
+				}
+				inexactCount += int(min(1, excessBps))
+			}
+		}
+		reserved, holdings[added.Key] = reserved.Replace(ledger.Holding{}, added), added
+	}
+	if refusedCount == 0 || refusedCount == 300 || inexactCount == 0 {
+		t.Errorf("%d of 300 holdings do not fit and %d loads exceed the peak, so the test misses a case", refusedCount, inexactCount)
+	}
+}

@@ -206,7 +206,7 @@ func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration 
 			if kept != nil && removed.Reduced != nil && part.Period.GetReserved().End > removed.ReducedAt {
 				kept = removed.Reduced
 			}
-			if shortfalls := s.ledger.ComputePeakOnArcs(part).CheckReplacement(part.Reservations, kept); len(shortfalls) > 0 {
+			if shortfalls := s.ledger.ComputeBound(part).CheckReplacement(part.Reservations, kept); len(shortfalls) > 0 {
 				return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
 			}
 		}

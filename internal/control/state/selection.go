@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // A selection is a read-only State that shows only what matters at some time. Its ledger has no time axis,
@@ -15,7 +16,8 @@ func (s *State) SelectInstant(t time.Time) *State {
 	if !s.HasTopology() {
 		return s
 	}
-	return s.selectPeriod(s.ledger, ledger.NewInstantPeriod(ledger.NewInstant(t)))
+	instant := ledger.NewInstantPeriod(ledger.NewInstant(t))
+	return s.selectPeriod(s.ledger.ComputePeak(instant), instant)
 }
 
 // SelectStream returns the selection on which to plan stream, which may be new or have a new period. It has
@@ -27,12 +29,17 @@ func (s *State) SelectStream(stream *Stream) *State {
 	} else if stored := s.FindStream(stream.ID); stored != nil && (stored.Period != stream.Period || stored.Phase == PhasePreempted || stored.findRateLimit() > 0) {
 		reserved = reserved.Replace(stored.ComputeHolding(s.graph), stream.NewHolding(stream.ComputeReservations(s.graph)))
 	}
-	return s.SelectConditions(stream).selectPeriod(reserved, stream.Period)
+	return s.SelectConditions(stream).selectPeriod(reserved.ComputePeak(stream.Period), stream.Period)
 }
 
-func (s *State) selectPeriod(reserved *ledger.Ledger, period ledger.Period) *State {
+// SelectNewStream is a faster SelectStream for a stream that s lacks. Its loads may be too high, but not so that reservations cease to fit.
+func (s *State) SelectNewStream(stream *Stream, reservations plan.Reservations) *State {
+	return s.SelectConditions(stream).selectPeriod(s.ledger.ComputeBound(stream.NewHolding(reservations)), stream.Period)
+}
+
+func (s *State) selectPeriod(peak *ledger.Ledger, period ledger.Period) *State {
 	selection := s.Clone()
-	selection.ledger = reserved.ComputePeak(period)
+	selection.ledger = peak
 	isOmitted := func(stream *Stream) bool {
 		return stream.Phase == PhasePreempted || (!stream.Period.IsPermanent() && !period.CompetesWith(stream.Period))
 	}
