@@ -3,27 +3,20 @@ package metrics
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
 
-// sampleCollector converts a Sample to gauges.
-type sampleCollector func() Sample
-
-// Describe sends nothing, because the set of metrics changes with the leadership.
-func (sampleCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c sampleCollector) Collect(metrics chan<- prometheus.Metric) {
-	sample, gauges := c(), gaugeWriter(metrics)
-	gauges.writeLeadership(sample)
-	gauges.write("manager_term", "Raft term.", float64(sample.Term), nil)
-	gauges.write("manager_applied_index", "Log index of the last applied command.", float64(sample.AppliedIndex), nil)
-	gauges.write("manager_watches", "Open watches of relays and gateways.", float64(sample.WatchCount), nil)
-	gauges.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()), nil)
+func (g gaugeWriter) writeSample(sample Sample) {
+	g.writeLeadership(sample)
+	g.write("manager_term", "Raft term.", float64(sample.Term))
+	g.write("manager_applied_index", "Log index of the last applied command.", float64(sample.AppliedIndex))
+	g.write("manager_watches", "Open watches of relays and gateways.", float64(sample.WatchCount))
+	g.write("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", float64(sample.CertificateExpiry.Unix()))
 	if sample.Cluster != nil {
-		gauges.writeCluster(sample.Cluster, sample.Managers)
+		g.writeCluster(sample.Cluster, sample.Managers)
 	}
 }
 
@@ -41,10 +34,21 @@ func (g gaugeWriter) writeCluster(cluster view.Reader, managers view.Managers) {
 	g.writeLinks(cluster.ListLinksAt(time.Time{}))
 }
 
-type gaugeWriter chan<- prometheus.Metric
+// gaugeWriter holds the families by name.
+type gaugeWriter map[string]*dto.MetricFamily
 
-func (g gaugeWriter) write(name, help string, value float64, labels prometheus.Labels) {
-	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("treecast_"+name, help, nil, labels), prometheus.GaugeValue, value)
+// write adds a series. labels holds names and values in turn, in order of name.
+func (g gaugeWriter) write(name, help string, value float64, labels ...string) {
+	family := g[name]
+	if family == nil {
+		family = &dto.MetricFamily{Name: new("treecast_" + name), Help: new(help), Type: dto.MetricType_GAUGE.Enum()}
+		g[name] = family
+	}
+	series := &dto.Metric{Gauge: &dto.Gauge{Value: &value}}
+	for index := 0; index < len(labels); index += 2 {
+		series.Label = append(series.Label, &dto.LabelPair{Name: &labels[index], Value: &labels[index+1]})
+	}
+	family.Metric = append(family.Metric, series)
 }
 
 func (g gaugeWriter) writeFlag(name, help string, isSet bool) {
@@ -52,17 +56,17 @@ func (g gaugeWriter) writeFlag(name, help string, isSet bool) {
 	if isSet {
 		value = 1
 	}
-	g.write(name, help, value, nil)
+	g.write(name, help, value)
 }
 
 func (g gaugeWriter) writeStatus(status api.Status) {
-	g.write("streams_exposed", "Streams in which one more failure would cut off a receiver.", float64(status.ExposedStreamCount), nil)
+	g.write("streams_exposed", "Streams in which one more failure would cut off a receiver.", float64(status.ExposedStreamCount))
 	for state, count := range indexByHealth(status.Links) {
-		g.write("links", "Links by health.", float64(count), prometheus.Labels{"state": string(state)})
+		g.write("links", "Links by health.", float64(count), "state", string(state))
 	}
 	for role, counts := range map[api.NodeRole]api.HealthCounts{api.NodeRelay: status.Relays, api.NodeGateway: status.Gateways} {
 		for state, count := range indexByHealth(counts) {
-			g.write("nodes", "Relays and gateways by health.", float64(count), prometheus.Labels{"role": string(role), "state": string(state)})
+			g.write("nodes", "Relays and gateways by health.", float64(count), "role", string(role), "state", string(state))
 		}
 	}
 }
@@ -70,7 +74,7 @@ func (g gaugeWriter) writeStatus(status api.Status) {
 func (g gaugeWriter) writeAlarms(alarms []api.Alarm) {
 	for _, alarm := range alarms {
 		g.write("alarm", "1 for each active alarm.", 1,
-			prometheus.Labels{"kind": string(alarm.Kind), "severity": string(alarm.Severity), "stream": alarm.Stream, "target": alarm.Target})
+			"kind", string(alarm.Kind), "severity", string(alarm.Severity), "stream", alarm.Stream, "target", alarm.Target)
 	}
 }
 
@@ -97,10 +101,10 @@ func (g gaugeWriter) writeInputs(streams []api.Stream) {
 		}
 	}
 	for state, count := range inputCounts {
-		g.write("stream_inputs", "Streams by the state of their input.", float64(count), prometheus.Labels{"state": string(state)})
+		g.write("stream_inputs", "Streams by the state of their input.", float64(count), "state", string(state))
 	}
-	g.write("streams_without_standby", "Streams of whose two inputs only one is on air.", float64(deadStandbyCount), nil)
-	g.write("streams_over_rate", "Streams whose sender exceeds the admitted rate.", float64(overRateCount), nil)
+	g.write("streams_without_standby", "Streams of whose two inputs only one is on air.", float64(deadStandbyCount))
+	g.write("streams_over_rate", "Streams whose sender exceeds the admitted rate.", float64(overRateCount))
 }
 
 func (g gaugeWriter) writeLinks(links []api.Link) {
@@ -110,8 +114,8 @@ func (g gaugeWriter) writeLinks(links []api.Link) {
 			reservedRatio = max(reservedRatio, 1-float64(arc.FreeBps)/float64(max(arc.UsableBps, 1)))
 			measuredRatio = max(measuredRatio, float64(arc.MeasuredBps)/float64(arc.CapacityBps))
 		}
-		labels := prometheus.Labels{"link": link.ID}
-		g.write("link_reserved_ratio", "Reservations and control share over usable capacity, in the fuller direction.", reservedRatio, labels)
-		g.write("link_measured_ratio", "Measured rate over capacity, in the busier direction.", measuredRatio, labels)
+		labels := []string{"link", link.ID}
+		g.write("link_reserved_ratio", "Reservations and control share over usable capacity, in the fuller direction.", reservedRatio, labels...)
+		g.write("link_measured_ratio", "Measured rate over capacity, in the busier direction.", measuredRatio, labels...)
 	}
 }

@@ -3,13 +3,17 @@
 package metrics
 
 import (
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 )
@@ -39,10 +43,9 @@ func NewRegistry(takeSample func() Sample) *Registry {
 	registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		sampleCollector(takeSample),
 	)
 	return &Registry{
-		Handler:    promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		Handler:    newHandler(registry, func(gauges gaugeWriter) { gauges.writeSample(takeSample()) }),
 		takeSample: takeSample,
 		requestCounts: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "treecast_manager_requests_total", Help: "API requests that this replica answered or forwarded.",
@@ -51,6 +54,20 @@ func NewRegistry(takeSample func() Sample) *Registry {
 			Name: "treecast_manager_request_duration_seconds", Help: "Time to answer an API request.",
 		}, []string{"operation"}),
 	}
+}
+
+// newHandler serves the metrics of registry and of writeGauges. The gauges are built as the protocol's messages,
+// because a prometheus.Collector would describe, check and sort each of their thousands of series.
+func newHandler(registry *prometheus.Registry, writeGauges func(gaugeWriter)) http.Handler {
+	gatherFamilies := func() ([]*dto.MetricFamily, error) {
+		gauges := gaugeWriter{}
+		writeGauges(gauges)
+		families, err := registry.Gather()
+		families = slices.AppendSeq(families, maps.Values(gauges))
+		slices.SortFunc(families, func(a, b *dto.MetricFamily) int { return strings.Compare(a.GetName(), b.GetName()) })
+		return families, err
+	}
+	return promhttp.HandlerFor(prometheus.GathererFunc(gatherFamilies), promhttp.HandlerOpts{})
 }
 
 // InstrumentHandler counts and times the requests of one API operation.

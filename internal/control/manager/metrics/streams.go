@@ -3,8 +3,6 @@ package metrics
 import (
 	"slices"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/palomar-broadcast/treecast/api"
 )
 
@@ -17,22 +15,22 @@ func (g gaugeWriter) writeStreams(streams []api.Stream) {
 		stateCounts[stream.State]++
 	}
 	for state, count := range stateCounts {
-		g.write("streams", "Admitted streams.", float64(count), prometheus.Labels{"state": string(state)})
+		g.write("streams", "Admitted streams.", float64(count), "state", string(state))
 	}
 	streams = slices.DeleteFunc(slices.Clone(streams), func(stream api.Stream) bool { return stream.State == api.StreamScheduled })
 	measuredCount := min(len(streams), maxMeasuredStreamCount)
-	g.write("streams_omitted", "Streams that have no series of their own.", float64(len(streams)-measuredCount), nil)
+	g.write("streams_omitted", "Streams that have no series of their own.", float64(len(streams)-measuredCount))
 	for _, stream := range streams[:measuredCount] {
-		labels := prometheus.Labels{"stream": stream.ID}
-		g.write("stream_receivers", "Receivers that are not suspended.", float64(len(stream.Receivers)-len(stream.SuspendedReceivers)), labels)
-		g.write("stream_receivers_on_air", "Receivers whose outputs get the stream.", float64(stream.OnAirReceiverCount), labels)
+		labels := []string{"stream", stream.ID}
+		g.write("stream_receivers", "Receivers that are not suspended.", float64(len(stream.Receivers)-len(stream.SuspendedReceivers)), labels...)
+		g.write("stream_receivers_on_air", "Receivers whose outputs get the stream.", float64(stream.OnAirReceiverCount), labels...)
 		for cause, count := range stream.ErroredReceiverCounts {
 			g.write("stream_receivers_errored", "Receivers that do not get the stream intact although it is due.", float64(count),
-				prometheus.Labels{"stream": stream.ID, "cause": string(cause)})
+				"cause", string(cause), "stream", stream.ID)
 		}
 		if input := stream.GetLiveInputStatus(); input != nil {
-			g.write("stream_input_bytes_per_second", "The sender's payload rate.", float64(input.OfferedBps)/8, labels)
-			g.write("stream_input_excess_bytes_per_second", "How far the sender is above the stream's rate.", float64(input.ExcessBps)/8, labels)
+			g.write("stream_input_bytes_per_second", "The sender's payload rate.", float64(input.OfferedBps)/8, labels...)
+			g.write("stream_input_excess_bytes_per_second", "How far the sender is above the stream's rate.", float64(input.ExcessBps)/8, labels...)
 		}
 	}
 }
