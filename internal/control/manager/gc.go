@@ -12,7 +12,7 @@ import (
 // core, and doubles a large one. See journal/control-plane-cpu.md.
 const (
 	minHeadroomBytes = 128 << 20
-	maxHeadroomBytes = 256 << 20
+	maxHeadroomBytes = 512 << 20
 	minGCPercent     = 50
 	maxGCPercent     = 800
 )
