@@ -72,7 +72,10 @@ func (g *Graph) ResolveSources(sourceID, backupID string) (source, backup NodeIn
 		}
 		return slices.MinFunc(candidates, func(a, b NodeIndex) int { return cmp.Compare(g.NodeID(a), g.NodeID(b)) })
 	}
-	backups := g.FindGateways(backupID)
+	var backups []NodeIndex
+	if backupID != "" {
+		backups = g.FindGateways(backupID)
+	}
 	source = selectGateway(g.FindGateways(sourceID), backups)
 	return source, selectGateway(backups, []NodeIndex{source})
 }
@@ -81,6 +84,9 @@ func (g *Graph) ResolveSources(sourceID, backupID string) (source, backup NodeIn
 func (g *Graph) HasPartner(node NodeIndex) bool {
 	return g.nodeSites[node] != NoSite && len(g.siteGateways[g.nodeSites[node]]) > 1
 }
+
+// HasPairs reports whether some site has two gateways.
+func (g *Graph) HasPairs() bool { return g.NodeCount() > g.RelayCount()+len(g.siteGateways) }
 
 // IsOnlyGateway reports whether failure is that of a gateway without a partner.
 func (g *Graph) IsOnlyGateway(failure FailureIndex) bool {

@@ -81,7 +81,7 @@ func listRecoverableExposures(current *state.State, stream *state.Stream, paths,
 // awaitsGatewayBuffer reports whether one gateway of a pair plays stream, and the other has a path but could not yet replace it.
 func (h *Health) awaitsGatewayBuffer(current *state.State, stream *state.Stream, paths reachability) bool {
 	base, hasURLs := stream.Base().Plan, func(key string) bool { return len(stream.Spec.Outputs[key]) > 0 }
-	if !slices.ContainsFunc(base.Nodes, func(node plan.Node) bool { return h.graph.HasPartner(node.Index) }) {
+	if !h.graph.HasPairs() || !slices.ContainsFunc(base.Nodes, func(node plan.Node) bool { return h.graph.HasPartner(node.Index) }) {
 		return false
 	}
 	isBuffering := func(gateway topology.NodeIndex) bool {

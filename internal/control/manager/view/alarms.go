@@ -73,20 +73,32 @@ func (v View) addNodeAlarms(alarms alarm.Set) {
 
 // addLinkAlarms omits a link that is down because one of its nodes is.
 func (v View) addLinkAlarms(alarms alarm.Set) {
-	isNodeDown := func(id string) bool {
-		node, _ := v.State.Graph().FindNode(id)
+	graph := v.State.Graph()
+	isNodeDown := func(node topology.NodeIndex) bool {
 		return v.health.GetNodeHealth(node) == api.HealthDown && !v.isUnreachable(node)
 	}
-	for _, link := range v.ListLinks() {
-		addAlarm := func(kind api.AlarmKind, isActive bool, message string) {
-			if isActive {
-				alarms.Add(api.Alarm{Kind: kind, Target: link.ID, Message: message})
-			}
+	isDerated := func(arc topology.ArcIndex) bool {
+		derating, _ := v.State.FindDerating(arc)
+		return derating.CapacityBps > 0
+	}
+	for link := range topology.LinkIndex(graph.LinkCount()) {
+		addAlarm := func(kind api.AlarmKind, message string) {
+			alarms.Add(api.Alarm{Kind: kind, Target: graph.LinkID(link), Message: message})
 		}
-		addAlarm(api.AlarmLinkDown, link.State == api.HealthDown && !isNodeDown(link.A) && !isNodeDown(link.B), cmp.Or(link.DownDetail, "it is down: "+link.DownReason))
-		addAlarm(api.AlarmLinkDegraded, link.DegradeReason != "", "it does not deliver in time: "+link.DegradeReason)
-		addAlarm(api.AlarmLinkDerated, link.AToB.DeratedBps+link.BToA.DeratedBps > 0, "an operator has lowered its capacity")
-		addAlarm(api.AlarmLinkWarning, len(link.Warnings) > 0, strings.Join(link.Warnings, "; "))
+		arcs := link.Arcs()
+		health, downReason := v.health.GetLinkHealth(link)
+		if ends := graph.Arc(arcs[0]); health == api.HealthDown && !isNodeDown(ends.From) && !isNodeDown(ends.To) {
+			addAlarm(api.AlarmLinkDown, cmp.Or(v.health.GetLinkDownDetail(link), "it is down: "+downReason))
+		}
+		if reason := v.health.GetDegradeReason(link); reason != "" {
+			addAlarm(api.AlarmLinkDegraded, "it does not deliver in time: "+reason)
+		}
+		if slices.ContainsFunc(arcs[:], isDerated) {
+			addAlarm(api.AlarmLinkDerated, "an operator has lowered its capacity")
+		}
+		if warnings := v.health.ListLinkWarnings(v.State, link); len(warnings) > 0 {
+			addAlarm(api.AlarmLinkWarning, strings.Join(warnings, "; "))
+		}
 	}
 }
 

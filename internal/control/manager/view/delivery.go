@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/control/verdict"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -23,13 +25,15 @@ type delivery struct {
 	sourceVerdict verdict.Verdict
 
 	basis deliveryBasis
+	// network is the one that the verdicts rest on, and gateways lists those of the receivers.
+	network  *networkConditions
+	gateways []topology.NodeIndex
 	// receiverRevision is that of the Health that the verdicts rest on.
 	receiverRevision uint64
 }
 
-// deliveryBasis holds everything but the receivers' statuses on which a delivery depends.
+// deliveryBasis holds everything but the receivers' statuses and the network on which a delivery depends.
 type deliveryBasis struct {
-	network                *networkConditions
 	version                state.Version
 	schedule               verdict.Schedule
 	source                 gatewayMeasurement
@@ -43,6 +47,9 @@ type networkConditions struct {
 	linkFailures []string
 	// gateways is indexed by node, less the number of relays.
 	gateways []gatewayCondition
+	// revision counts the changes. linkRevisions and gatewayRevisions hold the last one of each element of linkFailures and gateways.
+	revision                        uint64
+	linkRevisions, gatewayRevisions []uint64
 }
 
 type gatewayCondition struct {
@@ -68,28 +75,66 @@ func (v View) assessNetwork() *networkConditions {
 	}
 	v.cache.mutex.Lock()
 	defer v.cache.mutex.Unlock()
-	latest := v.cache.network
-	if latest == nil || latest.graph != graph || !slices.Equal(latest.linkFailures, network.linkFailures) || !slices.Equal(latest.gateways, network.gateways) {
+	latest := cmp.Or(v.cache.network, new(networkConditions))
+	if latest.graph != graph || !slices.Equal(latest.linkFailures, network.linkFailures) || !slices.Equal(latest.gateways, network.gateways) {
+		network.revision = latest.revision + 1
+		if latest.graph != graph {
+			latest = new(networkConditions)
+		}
+		network.linkRevisions = markChanges(latest.linkRevisions, latest.linkFailures, network.linkFailures, network.revision)
+		network.gatewayRevisions = markChanges(latest.gatewayRevisions, latest.gateways, network.gateways, network.revision)
 		v.cache.network = network
 	}
 	return v.cache.network
+}
+
+// markChanges returns the revisions of the elements of after: revision where before lacks one or differs, and otherwise that of before.
+func markChanges[Value comparable](beforeRevisions []uint64, before, after []Value, revision uint64) []uint64 {
+	revisions := slices.Repeat([]uint64{revision}, len(after))
+	for index := range before {
+		if before[index] == after[index] {
+			revisions[index] = beforeRevisions[index]
+		}
+	}
+	return revisions
+}
+
+// isValidOn reports whether network has the conditions that d rests on, at the gateways and on the primary tree of stream.
+func (d *delivery) isValidOn(network *networkConditions, stream *state.Stream) bool {
+	if d.network == network {
+		return true
+	}
+	if d.network.revision > network.revision || d.network.graph != network.graph {
+		return false
+	}
+	hasChangedGateway := slices.ContainsFunc(d.gateways, func(gateway topology.NodeIndex) bool {
+		return network.gatewayRevisions[int(gateway)-network.graph.RelayCount()] > d.network.revision
+	})
+	return !hasChangedGateway && !slices.ContainsFunc(stream.Base().Plan.Nodes, func(node plan.Node) bool {
+		return node.PrimaryArc != topology.NoArc && network.linkRevisions[node.PrimaryArc.Link()] > d.network.revision
+	})
 }
 
 // judgeDelivery returns the verdicts on the stream's inputs, without sites, and the summary of those on its receivers.
 func (v View) judgeDelivery(stream *state.Stream) (*streamVerdict, *delivery) {
 	verdicts := v.judgeInputs(stream)
 	basis := deliveryBasis{
-		network: v.getNetwork(), version: stream.Version, schedule: verdicts.schedule, source: verdicts.source.gatewayMeasurement,
+		version: stream.Version, schedule: verdicts.schedule, source: verdicts.source.gatewayMeasurement,
 		isSettling: verdicts.isSettling(v.now), isOverRate: verdicts.source.status != nil && verdicts.source.status.ExcessBps > 0,
 	}
 	slot := &v.cache.deliveries[stream.Number%uint32(len(v.cache.deliveries))]
-	if cached := slot.Load(); cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) {
+	cached := slot.Load()
+	if cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) && cached.isValidOn(v.getNetwork(), stream) {
 		verdicts.sourceVerdict = cached.sourceVerdict
 		return verdicts, cached
 	}
 	v.judgeSites(verdicts)
 	summary := v.summarizeSites(verdicts)
 	summary.basis, summary.receiverRevision = basis, v.health.GetReceiverRevision()
+	summary.network = v.getNetwork()
+	for index := range verdicts.sites {
+		summary.gateways = append(summary.gateways, verdicts.sites[index].nodes...)
+	}
 	if !slices.ContainsFunc(verdicts.sites, siteVerdict.dependsOnTime) {
 		slot.Store(summary)
 	}

@@ -122,16 +122,32 @@ func (v View) AssessStreams() []StreamRow {
 }
 
 func sortRows(rows []StreamRow) []StreamRow {
-	slices.SortFunc(rows, func(a, b StreamRow) int {
-		return cmp.Or(compareConditions(a.Conditions[0], b.Conditions[0]), compareNumberedIDs(a.ID, b.ID))
-	})
-	return rows
+	keys := make([]rowKey, len(rows))
+	for index := range rows {
+		row := &rows[index]
+		keys[index] = rowKey{row, slices.Index(severityOrder, row.Conditions[0].Severity), strings.TrimRight(row.ID, "0123456789")}
+	}
+	slices.SortFunc(keys, compareRowKeys)
+	sorted := make([]StreamRow, len(rows))
+	for index, key := range keys {
+		sorted[index] = *key.row
+	}
+	return sorted
 }
 
-// compareNumberedIDs orders s2 before s10.
-func compareNumberedIDs(a, b string) int {
-	const digits = "0123456789"
-	return cmp.Or(cmp.Compare(strings.TrimRight(a, digits), strings.TrimRight(b, digits)), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+// rowKey orders rows by severity, and then s2 before s10.
+type rowKey struct {
+	row           *StreamRow
+	severityIndex int
+	// idPrefix is the id without its last digits.
+	idPrefix string
+}
+
+func compareRowKeys(a, b rowKey) int {
+	if a.severityIndex != b.severityIndex {
+		return a.severityIndex - b.severityIndex
+	}
+	return cmp.Or(strings.Compare(a.idPrefix, b.idPrefix), len(a.row.ID)-len(b.row.ID), strings.Compare(a.row.ID, b.row.ID))
 }
 
 // assessStream also fills the Inputs and Receivers of details, unless that is nil.

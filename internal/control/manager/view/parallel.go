@@ -3,16 +3,21 @@ package view
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
-// convertInParallel returns the result of convert for each item. It leaves three quarters of the cores to admission.
+// convertInParallel returns the result of convert for each item. It leaves half of the cores to admission.
 func convertInParallel[Item, Result any](items []Item, convert func(Item) Result) []Result {
-	results, workerCount := make([]Result, len(items)), max(1, runtime.GOMAXPROCS(0)/4)
+	const itemsPerTask = 8
+	results := make([]Result, len(items))
 	var workers sync.WaitGroup
-	for worker := range workerCount {
+	var takenCount atomic.Int64
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
 		workers.Go(func() {
-			for index := worker; index < len(items); index += workerCount {
-				results[index] = convert(items[index])
+			for end := int(takenCount.Add(itemsPerTask)); end-itemsPerTask < len(items); end = int(takenCount.Add(itemsPerTask)) {
+				for index := end - itemsPerTask; index < min(end, len(items)); index++ {
+					results[index] = convert(items[index])
+				}
 			}
 		})
 	}

@@ -17,15 +17,18 @@ import (
 // listReportedAlarms returns the alarms and the input faults in the latest report of each node that is not down.
 func (v View) listReportedAlarms() (alarms []api.Alarm) {
 	graph := v.State.Graph()
+	hasInputFaults := false
 	for node := range topology.NodeIndex(graph.NodeCount()) {
-		for _, reported := range v.getReportUnlessDown(node).Alarms {
+		report := v.getReportUnlessDown(node)
+		hasInputFaults = hasInputFaults || len(report.InputFaults) > 0
+		for _, reported := range report.Alarms {
 			if reported.Stream == "" || v.State.FindStream(reported.Stream) != nil {
 				alarms = append(alarms, sanitizeAlarm(reported, graph.NodeID(node)))
 			}
 		}
 	}
 	for _, stream := range v.State.ListStreams() {
-		if stream.Phase == state.PhaseStarted {
+		if hasInputFaults && stream.Phase == state.PhaseStarted {
 			alarms = append(alarms, v.listInputFaults(stream)...)
 		}
 	}

@@ -40,8 +40,10 @@ type receiverVerdict struct {
 // siteVerdict is the verdict on a receiver, which is that of one of its gateways.
 type siteVerdict struct {
 	receiverVerdict
-	id       string
+	id string
+	// nodes is parallel to gateways.
 	gateways []receiverVerdict
+	nodes    []topology.NodeIndex
 }
 
 // streamVerdict holds the verdicts on one stream. Its states, conditions, alarms and metrics are views of this.
@@ -179,12 +181,12 @@ func (v View) addSourceFault(s *streamVerdict) {
 }
 
 func (v View) judgeSite(s *streamVerdict, id string) siteVerdict {
-	site, schedule := siteVerdict{id: id}, s.schedule
+	site, schedule := siteVerdict{id: id, nodes: v.State.Graph().FindGateways(id)}, s.schedule
 	if schedule != verdict.Unscheduled && slices.Contains(s.stream.SuspendedReceivers, id) {
 		schedule = verdict.Suspended
 	}
 	measurements := make([]verdict.Gateway, 0, 2)
-	for _, node := range v.State.Graph().FindGateways(id) {
+	for _, node := range site.nodes {
 		var gateway receiverVerdict
 		gateway.measured, gateway.status = v.measureReceiver(s, node)
 		gateway.measured.IsUnused = s.stream.HasOutputsOnlyAtPartner(v.State.Graph(), node)
