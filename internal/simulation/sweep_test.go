@@ -44,13 +44,7 @@ func TestEveryFailureOfTheSmallNetwork(t *testing.T) {
 // It then restarts it once more, on an empty disk and without a manager.
 func TestMainJob(t *testing.T) {
 	network := startWorkload(t, workload.PalomarTopology, workload.PalomarPeak, *palomarRateScale)
-	busiestID, mostBranches := "", 0
-	for _, node := range network.nodes[:network.graph.RelayCount()] {
-		branchCount := 0
-		if node.engine.VisitBranches(func(forwarding.BranchStatus) { branchCount++ }); branchCount > mostBranches {
-			busiestID, mostBranches = node.id, branchCount
-		}
-	}
+	busiestID := findRelayWithMostBranches(network)
 	t.Logf("without a fault: %+v", network.TakeExtremes())
 	network.Kill(busiestID)
 	for second := range 3 {
@@ -81,6 +75,23 @@ func TestMainJob(t *testing.T) {
 	network.KillManager()
 	restartWithoutDisk(t, network, busiest, true)
 	checkPromises(t, network)
+}
+
+// findRelayWithMostBranches returns the id of a running relay.
+func findRelayWithMostBranches(network *Network) (busiestID string) {
+	maxBranchCount := 0
+	for _, node := range network.nodes[:network.graph.RelayCount()] {
+		if node.engine == nil {
+			continue
+		}
+		branchCount := 0
+		node.engine.VisitBranches(func(forwarding.BranchStatus) { branchCount++ })
+		if branchCount > maxBranchCount {
+			busiestID = node.id
+			maxBranchCount = branchCount
+		}
+	}
+	return busiestID
 }
 
 // restartWithoutDisk expects that relay gets all its streams back from its neighbours.
