@@ -33,7 +33,7 @@ type openBundle struct {
 
 // addRecord takes a record that fits a bundle, and whose datagrams have expandedSize bytes.
 func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, encoded []byte, expandedSize int) {
-	route.MaySegment = false
+	route = convertToBundleRoute(route)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	index := p.findBundle(route)
@@ -53,7 +53,7 @@ func (p *packer) addRecord(now monotime.Time, route udpbatch.Route, encoded []by
 
 // sendDatagram sends a datagram as it is, behind the open bundle of its route.
 func (p *packer) sendDatagram(route udpbatch.Route, datagram []byte) {
-	route.MaySegment = false
+	route = convertToBundleRoute(route)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if index := p.findBundle(route); index >= 0 {
@@ -61,6 +61,13 @@ func (p *packer) sendDatagram(route udpbatch.Route, datagram []byte) {
 	}
 	copy(p.sender.Allocate(route, len(datagram)), datagram)
 	p.sender.Flush()
+}
+
+// convertToBundleRoute lets the lanes of a link share bundles, because one socket of the far node reads them all.
+func convertToBundleRoute(route udpbatch.Route) udpbatch.Route {
+	route.MaySegment = false
+	route.Flow = 0
+	return route
 }
 
 // findBundle requires the mutex. It returns -1 if route has no open bundle.
