@@ -23,7 +23,7 @@ linter forbids production packages to import the emulator. A node with the stand
 A first prototype expected one message of 1,316 bytes at a fixed distance from the datagram's end. Any other size, a
 packed or a fragmented message would have crossed whole, and a change of the wire format would have ended the saving unnoticed.
 The encoder now is an LZ77 with the table as its only dictionary: it looks up a word at every 32 bytes and extends the match both
-ways. It is exact for any input by construction. Compressing and expanding a full datagram takes 235 ns (`BenchmarkCompressAndExpand`, on a shared machine).
+ways. It is exact for any input by construction. [The runs at full size](full-size.md) halved its cost.
 
 ## Time
 

@@ -46,3 +46,7 @@ A blackhole cannot be emulated at the socket: dropped datagrams show as loss, an
 
 Two guesses showed no gain beyond the noise of that benchmark, and were dropped: ordering the receiver's record so that a message
 touches two cache lines, with a prefetch; and a table of 1,024 windows in place of 8,192, which would also have weakened the check.
+
+At the peak on 32 cores, one whole-machine profile gave the emulated links 3.0% of the samples, the receivers' probes 1.7%, the launcher 1.1% and the nodes' measurements 0.2%.
+The largest part of the launcher is the listing of the streams every 5 s, with 0.45% and about as much in the managers. The checker runs after the nodes have stopped.
+No part that could be removed reached 0.5%, so I changed none.
