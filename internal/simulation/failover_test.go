@@ -93,7 +93,7 @@ func TestASlowRelayOrLinkIsAFailure(t *testing.T) {
 			if expected := []string{"a2 link-degraded a1", "a2 link-restored a1"}; !slices.Equal(*events, expected) {
 				t.Errorf("events are %q, expected %q", *events, expected)
 			}
-			if path := network.getNode("a2").engine.FindStream(network.getStream("video").number).Status().Path; path != "primary" {
+			if path := network.getNode("a2").findStream(network.getStream("video").number).Status().Path; path != "primary" {
 				t.Errorf("path is %q after the recovery, expected primary", path)
 			}
 			checkPromises(t, network)
@@ -124,7 +124,7 @@ func TestAnUnstableRelayStillServesAsTheLastPath(t *testing.T) {
 		network.Restart("a1", true)
 	}
 	network.Run(3 * time.Second)
-	if path := network.getNode("a2").engine.FindStream(network.getStream("video").number).Status().Path; path != "both" {
+	if path := network.getNode("a2").findStream(network.getStream("video").number).Status().Path; path != "both" {
 		t.Errorf("path is %q while a2 waits to restore, expected both", path)
 	}
 	network.Kill("b1")
@@ -206,7 +206,7 @@ func TestADetourIsGuaranteedJustAfterTheChildsOwnStall(t *testing.T) {
 		network.Run(plan.MaxGap)
 		var classes []scheduler.Class
 		parent := network.getNode("b2")
-		parent.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+		parent.visitBranches(func(branch forwarding.BranchStatus) {
 			if network.describeArc(parent.outgoingArcs[branch.Peer]) == "b2->a2" {
 				classes = append(classes, branch.Class)
 			}

@@ -146,3 +146,8 @@ func (n *node) visitBranches(visit func(forwarding.BranchStatus)) {
 		})
 	}
 }
+
+// findStream is Engine.FindStream for the whole node.
+func (n *node) findStream(number uint32) *forwarding.Stream {
+	return n.shards.all[wire.SelectLane(number, len(n.shards.all))].engine.FindStream(number)
+}

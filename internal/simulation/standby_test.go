@@ -37,7 +37,7 @@ func TestAStandbyFeedHidesTheRoundTripOfALongDetour(t *testing.T) {
 			network.Run(2 * time.Second)
 		}
 		var classes []scheduler.Class
-		network.getNode("b1").engine.VisitBranches(func(branch forwarding.BranchStatus) { classes = append(classes, branch.Class) })
+		network.getNode("b1").visitBranches(func(branch forwarding.BranchStatus) { classes = append(classes, branch.Class) })
 		if test.lag == 0 && test.slowdown == (Slowdown{}) && !slices.Equal(classes, []scheduler.Class{scheduler.Standby}) {
 			t.Errorf("b1 sends in classes %v, expected one standby feed", classes)
 		}

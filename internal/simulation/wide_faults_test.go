@@ -145,7 +145,7 @@ func (s *wideSchedule) checkDetoursHaveARate(nodeID string) {
 		if !parent.isRunning() {
 			continue
 		}
-		parent.engine.VisitBranches(func(branch forwarding.BranchStatus) {
+		parent.visitBranches(func(branch forwarding.BranchStatus) {
 			if parent.outgoingArcs[branch.Peer] != neighbor.Arc.Reverse() || branch.Class != scheduler.Opportunistic {
 				return
 			}

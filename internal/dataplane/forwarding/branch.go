@@ -87,8 +87,8 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 }
 
 func (b *branch) activate(now monotime.Time) {
-	if b.peer.scheduler.Activate(now, &b.flow); b.peer.test != nil {
-		b.peer.test.watchBranch(b)
+	if b.peer.scheduler.Activate(now, &b.flow); b.peer.needsFastRepair() {
+		b.peer.watchBranch(b)
 	}
 }
 

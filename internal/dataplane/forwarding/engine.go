@@ -212,7 +212,7 @@ func (e *Engine) Step(now monotime.Time, transmitter Transmitter) monotime.Time 
 		stream.deadline = max(stream.update(now), now+1)
 		heap.Fix(&e.timers, stream.timerIndex)
 	}
-	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && slices.ContainsFunc(e.timers, (*Stream).isRelayed)
+	e.steppedAt, e.node.isDegraded = now, e.isNodeDegraded() && (e.shard.count > 1 || slices.ContainsFunc(e.timers, (*Stream).isRelayed))
 	e.stepSessions(now)
 	e.config.ForEachPeer(len(e.peers), e.transmit)
 	e.pacingDeadline = monotime.Never

@@ -59,25 +59,34 @@ func (e *Engine) receiveHandover(now monotime.Time, h handover) {
 	}
 }
 
-// passToProxy reports whether an item from a link with one lane belongs to a stream of another shard.
-func (p *peer) passToProxy(streamNumber uint32, item link.Item) bool {
+// passToProxy passes on an item from a link with one lane, if its stream belongs to another shard.
+func (p *peer) passToProxy(streamNumber uint32, item link.Item) {
 	shardIndex := wire.SelectLane(streamNumber, p.engine.shard.count)
 	if shardIndex != 0 && !p.session.PassToProxy(shardIndex, item) {
 		p.engine.counters.ShardDropCount++
 	}
-	return shardIndex != 0
 }
 
 // passFrame takes a result of wire.SplitFrame at a peer that owns a hub, and reports whether it belongs to another shard.
 func (p *peer) passFrame(now monotime.Time, frameType wire.FrameType, frame []byte) bool {
-	if frameType == wire.FramePadding {
+	if frameType == wire.FramePadding { // also the result for a malformed frame
 		return false
 	}
-	if frameType == wire.FrameRepairRequest && wire.ParseRepairRequest(frame).Purpose == wire.RepairLoss {
-		p.session.RecordPeerLoss(now)
-	}
 	streamNumber, hasStream := wire.FindFrameStream(frame)
-	return hasStream && p.passToProxy(streamNumber, link.Item{Data: frame})
+	if !hasStream || wire.SelectLane(streamNumber, p.engine.shard.count) == 0 {
+		return false
+	}
+	if frameType == wire.FrameRepairRequest {
+		request := wire.ParseRepairRequest(frame)
+		if request.Purpose == wire.RepairLoss {
+			p.session.RecordPeerLoss(now)
+		}
+		if !p.test.admitRepair(now, request) {
+			return true
+		}
+	}
+	p.passToProxy(streamNumber, link.Item{Data: frame})
+	return true
 }
 
 // passPacket takes a packet of a stream that the engine does not have.

@@ -126,8 +126,7 @@ func (e *Engine) transmitOnSharedLink(index PeerIndex) {
 		p.transmit(now)
 		return
 	}
-	shared.receivedBytes.Add(p.counters.ReceivedBytes - p.sharedReceivedBytes)
-	p.sharedReceivedBytes = p.counters.ReceivedBytes
+	p.exchangeTestState(&shared.test)
 	if p.ownsHub {
 		p.session.ServeProxies(now, p.counters.DownCount)
 	}

@@ -3,7 +3,6 @@ package forwarding
 import (
 	"math/bits"
 	"slices"
-	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -33,8 +32,8 @@ type laneLayout struct {
 
 // sharedLink is the state of a link that all its lanes and proxies use.
 type sharedLink struct {
-	budget        scheduler.Budget
-	receivedBytes atomic.Uint64
+	budget scheduler.Budget
+	test   sharedTest
 }
 
 // laneHealth is the verdict of one lane's session.

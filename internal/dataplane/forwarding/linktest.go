@@ -33,8 +33,6 @@ type linkTest struct {
 	peer                   *peer
 	meter                  *linkmeter.Meter
 	queryFlow, paddingFlow scheduler.Flow
-	// watched holds the branches that may have packets to send.
-	watched []watchedBranch
 	// repairedAt holds the repairs of the last round trip.
 	repairedAt map[wire.RepairRequest]monotime.Time
 }
@@ -85,23 +83,23 @@ func (t *linkTest) activateFlows(now monotime.Time) {
 	}
 }
 
-func (t *linkTest) watchBranch(b *branch) {
-	if t.meter.NeedsFastRepair() && !slices.ContainsFunc(t.watched, func(other watchedBranch) bool { return other.branch == b }) {
-		t.watched = append(t.watched, watchedBranch{b, b.cursor.Next()})
+func (p *peer) watchBranch(b *branch) {
+	if !slices.ContainsFunc(p.watched, func(other watchedBranch) bool { return other.branch == b }) {
+		p.watched = append(p.watched, watchedBranch{b, b.cursor.Next()})
 	}
 }
 
 // markPositions follows each run of the scheduler. A marker is small enough to pass the policer
 // that has dropped the packet before it, so the peer need not wait for the next packet to notice.
-func (t *linkTest) markPositions(now monotime.Time) {
-	if !t.canSend() {
+func (p *peer) markPositions(now monotime.Time) {
+	if len(p.watched) == 0 || p.health == link.Down {
 		return
 	}
-	remaining := t.watched[:0]
-	for _, b := range t.watched {
+	remaining := p.watched[:0]
+	for _, b := range p.watched {
 		if next := min(b.cursor.Next(), b.stream.log.Next()); next != b.markedSequence && !b.isClosed {
 			for route := range b.listSubscribedArcs() { // A marker without a Serial confirms nothing, and is not forwarded.
-				t.peer.scheduler.Charge(t.peer.queueMarker(now, wire.Marker{Next: b.stream.getPacketID(next), Generation: route.entry.Generation}, now))
+				p.scheduler.Charge(p.queueMarker(now, wire.Marker{Next: b.stream.getPacketID(next), Generation: route.entry.Generation}, now))
 				break
 			}
 			b.markedSequence = next
@@ -110,7 +108,7 @@ func (t *linkTest) markPositions(now monotime.Time) {
 			remaining = append(remaining, b)
 		}
 	}
-	t.watched = remaining
+	p.watched = remaining
 }
 
 // admitRepair leaves a policer's tokens to the requested repair, which also replaces the probe for the lost size. It returns false

@@ -108,7 +108,7 @@ func (e *Engine) receiveFrame(now monotime.Time, peer *peer, frames []byte) ([]b
 	case wire.FrameTable:
 		peer.tables.receive(now, wire.ParseTable(frame))
 	case wire.FrameMeterQuery:
-		response := peer.session.AnswerMeterQuery(now, wire.ParseMeterQuery(frame), peer.countLinkReceivedBytes())
+		response := peer.answerMeterQuery(now, wire.ParseMeterQuery(frame))
 		peer.control.enqueue(now, response.Append(e.sendBuffer[:0]))
 	case wire.FrameMeterResponse:
 		if peer.test != nil {

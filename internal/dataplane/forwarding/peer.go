@@ -39,7 +39,10 @@ type peer struct {
 	control         controlQueue
 	tables          tableQueue
 	// test is nil unless the manager has asked for a test of the link.
-	test *linkTest
+	test     *linkTest
+	testView sharedTestView
+	// watched holds the branches that may have packets to send while that test needs fast repair.
+	watched []watchedBranch
 	// entry is the link in the table, and addressError says why the node's socket cannot receive at its local address.
 	entry        nodeapi.Link
 	addressError error
@@ -59,9 +62,8 @@ type peer struct {
 	lanes   *laneSet
 	lane    uint8
 	ownsHub bool
-	// claim is what the latest Step has taken from a shared budget, and sharedReceivedBytes is in sharedLink.receivedBytes.
-	claim               scheduler.Claim
-	sharedReceivedBytes uint64
+	// claim is what the latest Step has taken from a shared budget.
+	claim scheduler.Claim
 }
 
 func (e *Engine) getOrAddPeer(linkKey string) *peer {
@@ -121,7 +123,7 @@ func (p *peer) transmit(now monotime.Time) {
 	p.tables.activateGuarantee(now)
 	p.test.activateFlows(now)
 	deadline := p.runScheduler(now)
-	p.test.markPositions(now)
+	p.markPositions(now)
 	p.transmitAt = min(deadline, p.sendDueMarkers(now), p.tables.getDeadline(), p.test.getDeadline(now), p.session.Poll(now))
 	p.scheduler.Charge(p.session.Flush(0))
 }

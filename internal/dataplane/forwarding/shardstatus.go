@@ -58,11 +58,3 @@ func (l *laneSet) sumCounters() (sum LinkCounters) {
 	}
 	return sum
 }
-
-// countLinkReceivedBytes returns LinkCounters.ReceivedBytes of all lanes, of which the others' are one Step old.
-func (p *peer) countLinkReceivedBytes() uint64 {
-	if shared := p.lanes.layout.shared; shared != nil {
-		return shared.receivedBytes.Load() + p.counters.ReceivedBytes - p.sharedReceivedBytes
-	}
-	return p.counters.ReceivedBytes
-}

@@ -99,7 +99,7 @@ func (p *peer) computeWindow() scheduler.Window {
 		window.IdleBytes = 0
 	}
 	// The backlog of a stream that returns from deferral would take all that the node has gained.
-	if p.load.MinPrecedence > 0 || (p.test != nil && p.test.meter.IsRecoveringFromLoss()) {
+	if p.load.MinPrecedence > 0 || p.isTestRecovering() {
 		window.IdleBytes = 0
 	}
 	return window

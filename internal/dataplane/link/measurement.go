@@ -44,11 +44,18 @@ func (s *Session) SendTest(now monotime.Time, frames []byte) int {
 // PostponeProbe spaces the next full-size probe as if one had left at sentAt.
 func (s *Session) PostponeProbe(sentAt monotime.Time) { s.probeSentAt = sentAt }
 
+// DiscountTestLoss follows a query that has announced loss at queriedAt, on any lane of the link.
+func (s *Session) DiscountTestLoss(queriedAt monotime.Time) {
+	if s.health != Degraded {
+		s.loss.discountedUntil = queriedAt.Add(lossDiscountTime)
+	}
+}
+
 // AnswerMeterQuery returns the response to a query of the peer's link test. The loss that the query announces does not count
 // against the link, unless that would end a degrade. The test pauses after any loss, so it hides no failure for long.
 func (s *Session) AnswerMeterQuery(now monotime.Time, query wire.MeterQuery, receivedBytes uint64) wire.MeterResponse {
-	if query.MayCauseLoss && s.health != Degraded {
-		s.loss.discountedUntil = now.Add(lossDiscountTime)
+	if query.MayCauseLoss {
+		s.DiscountTestLoss(now)
 	}
 	return wire.MeterResponse{
 		SentAt: query.SentAt, ArrivedAt: int64(now), SentCount: int64(s.replay.highest), ReceivedCount: s.receivedCount, ReceivedBytes: int64(receivedBytes),

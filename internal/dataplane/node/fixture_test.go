@@ -31,6 +31,8 @@ type testNode struct {
 	*Node
 	t    *testing.T
 	stop func()
+	// capacityBps is that of each link in the next table.
+	capacityBps int64
 }
 
 // startNode runs a node on a loopback port. Its id defaults to that of credentials.
@@ -52,7 +54,7 @@ func startNode(t *testing.T, credentials *pki.Credentials, options Options) *tes
 			t.Error(err)
 		}
 	})
-	started := &testNode{Node: node, t: t, stop: func() { cancel(); group.Wait() }}
+	started := &testNode{Node: node, t: t, capacityBps: 1e9, stop: func() { cancel(); group.Wait() }}
 	t.Cleanup(started.stop)
 	return started
 }
@@ -61,7 +63,7 @@ func (n *testNode) installTable(neighbours []*testNode, streams ...nodeapi.Strea
 	n.t.Helper()
 	update := &nodeapi.Update{Position: nodeapi.Position{Index: n.GetInstalledPosition().Index + 1}, Snapshot: true, Streams: streams}
 	for _, neighbour := range neighbours {
-		update.Links = append(update.Links, nodeapi.Link{Peer: neighbour.options.ID, Address: neighbour.Address().String(), CapacityBps: 1e9, MTU: 1500})
+		update.Links = append(update.Links, nodeapi.Link{Peer: neighbour.options.ID, Address: neighbour.Address().String(), CapacityBps: n.capacityBps, MTU: 1500})
 	}
 	if err := n.Apply(n.t.Context(), update); err != nil {
 		n.t.Fatal(err)

@@ -148,6 +148,12 @@ func (n *Node) openShards(count int) ([]*Node, error) {
 		}
 		err = errors.Join(err, shardErr)
 	}
+	for _, shard := range shards {
+		err = errors.Join(err, shard.poller.UseOwnThread())
+	}
+	if len(shards) > 0 {
+		err = errors.Join(err, n.poller.UseOwnThread())
+	}
 	if err == nil {
 		return shards, nil
 	}

@@ -57,7 +57,7 @@ func New(linkSocket int) (*Poller, error) {
 		err = errors.Join(
 			controlEpoll(p.root, unix.EPOLL_CTL_ADD, p.sockets, p.socketEvents),
 			controlEpoll(p.root, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN),
-			controlEpoll(p.root, unix.EPOLL_CTL_ADD, p.wakeEvent, unix.EPOLLIN),
+			controlEpoll(p.root, unix.EPOLL_CTL_ADD, p.wakeEvent, unix.EPOLLIN|unix.EPOLLET),
 			unix.SetNonblock(p.root, true), // The runtime watches only such a file.
 		)
 	}
@@ -140,7 +140,34 @@ func (p *Poller) park(deadline monotime.Time, socketEvents uint32) error {
 		}
 		p.deadline = deadline
 	}
+	if p.connection == nil {
+		return p.blockThread()
+	}
 	return p.connection.Read(p.isDone)
+}
+
+// UseOwnThread makes the loop sleep in a system call instead of the runtime's poller. Each of several busy loops needs that,
+// because the thread that wakes one loop stops polling for the others while it runs that one. See journal/shards.md.
+func (p *Poller) UseOwnThread() error {
+	root, err := unix.FcntlInt(uintptr(p.root), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("duplicate epoll instance: %w", err)
+	}
+	watched := p.file
+	err = unix.SetNonblock(root, false) // The runtime does not watch such a file.
+	p.root = root
+	p.file = os.NewFile(uintptr(root), "epoll")
+	p.connection = nil
+	return errors.Join(err, watched.Close())
+}
+
+func (p *Poller) blockThread() error {
+	for !p.isDone(0) {
+		if _, err := unix.EpollWait(p.root, p.events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("wait for events: %w", err)
+		}
+	}
+	return nil
 }
 
 // Close releases the poller's descriptors. A later Wake does nothing.

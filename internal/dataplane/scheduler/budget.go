@@ -18,8 +18,9 @@ type Budget struct {
 	pacer, idlePacer Bucket
 	depth            float64
 	// unsentBytes is claimed and has not left the host. It counts against depth, because it may leave together with later claims.
-	unsentBytes  float64
-	chargedBytes float64
+	unsentBytes float64
+	// chargedBytes is the sum of Scheduler.chargedBytes, as of each member's latest claim.
+	chargedBytes uint64
 	members      []*member
 }
 
@@ -105,7 +106,6 @@ func (b *Budget) take(own *member, class Class, bytes, idleBytes float64) {
 	b.pacer.Tokens -= bytes
 	b.idlePacer.Tokens -= idleBytes
 	b.unsentBytes += bytes
-	b.chargedBytes += bytes
 	own.servedBytes[class] += bytes
 }
 

@@ -23,6 +23,9 @@ type claimant struct {
 	// heldBytes is all that was claimed since TakeClaim. unusedBytes and unusedIdleBytes have yet to be returned.
 	heldBytes, unusedBytes, unusedIdleBytes float64
 	idleDepth                               float64
+	// reportedBytes is the part of Scheduler.chargedBytes that the budget has seen. excludedBytes is
+	// the part of Budget.chargedBytes that is this scheduler's own, or from before it joined.
+	reportedBytes, excludedBytes uint64
 	// If the latest Run was refused, the next one can send at readyAt, and loses capacity after pacingDeadline.
 	readyAt, pacingDeadline monotime.Time
 }
@@ -35,16 +38,19 @@ func (s *Scheduler) JoinBudget(budget *Budget) {
 		}
 		claim := s.TakeClaim()
 		claim.Release(0)
+		s.chargedBytes = s.ChargedBytes()
 		c.budget.mutex.Lock()
 		c.budget.members = slices.DeleteFunc(c.budget.members, func(m *member) bool { return m == c.member })
 		c.budget.mutex.Unlock()
 		s.claimant = nil
 	}
 	if budget != nil {
-		s.claimant = &claimant{budget: budget, member: &member{}, pacingDeadline: monotime.Never}
 		s.pacer.Tokens, s.idlePacer.Tokens = 0, 0
 		budget.mutex.Lock()
 		defer budget.mutex.Unlock()
+		s.claimant = &claimant{
+			budget: budget, member: &member{}, pacingDeadline: monotime.Never, reportedBytes: s.chargedBytes, excludedBytes: budget.chargedBytes,
+		}
 		budget.members = append(budget.members, s.claimant.member)
 	}
 }
@@ -78,6 +84,9 @@ func (s *Scheduler) settleClaim() {
 	c.budget.take(c.member, c.class, -c.unusedBytes, -c.unusedIdleBytes)
 	c.heldBytes -= c.unusedBytes
 	c.unusedBytes, c.unusedIdleBytes = 0, 0
+	c.budget.chargedBytes += s.chargedBytes - c.reportedBytes
+	c.excludedBytes += s.chargedBytes - c.reportedBytes
+	c.reportedBytes = s.chargedBytes
 }
 
 func (s *Scheduler) takeFromBudget(class Class, bytes float64) {

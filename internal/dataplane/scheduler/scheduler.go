@@ -106,12 +106,12 @@ func (s *Scheduler) GetIdleBytes() int { return max(int(s.idlePacer.Tokens), 0) 
 // GetBurstBytes returns the bucket that a policer at the link's capacity needs for what has been sent.
 func (s *Scheduler) GetBurstBytes() int { return int(-s.burst.Tokens) }
 
-// ChargedBytes returns the size of all that was sent, with its framing.
+// ChargedBytes returns the size of all that was sent, with its framing. It includes the other members of a Budget.
 func (s *Scheduler) ChargedBytes() uint64 {
 	if c := s.claimant; c != nil {
 		c.budget.mutex.Lock()
 		defer c.budget.mutex.Unlock()
-		return uint64(c.budget.chargedBytes - s.pacer.Tokens - c.unusedBytes)
+		return s.chargedBytes + c.budget.chargedBytes - c.excludedBytes
 	}
 	return s.chargedBytes
 }
