@@ -149,14 +149,16 @@ func newSoakCommand() *cobra.Command {
 
 func newRelayCommand() *cobra.Command {
 	var streamCount uint16
+	var sinkCount uint8
 	var outputGbps float64
 	var sizes []int
 	var isRandom bool
 	cmd := newScenarioCommand("relay", "Measure CPU and memory of one busy relay", func(seed uint64) (relayload.Scenario, error) {
-		scenario := relayload.NewBusyScenario(seed, int(streamCount), outputGbps*1e9)
+		scenario := relayload.NewBusyScenario(seed, int(streamCount), int(sinkCount), outputGbps*1e9)
 		return scenario, scenario.SetMessageSizes(sizes, isRandom)
 	})
 	cmd.Flags().Uint16Var(&streamCount, "streams", 370, "number of streams")
+	cmd.Flags().Uint8Var(&sinkCount, "sinks", 0, "number of receiving gateways, and twice that of the sources (default 12, or one for each 2 Gbit/s)")
 	cmd.Flags().Float64Var(&outputGbps, "output-gbps", 8, "payload rate that leaves the relay")
 	cmd.Flags().IntSliceVar(&sizes, "message-bytes", relayload.GetCommonSizes(), "message sizes, which the streams get in turn")
 	cmd.Flags().BoolVar(&isRandom, "random-sizes", false, "give each message a random size, from 188 bytes to that of its stream")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +47,7 @@ func newDataPlaneCommand(role pki.Role, defaultPeriod time.Duration, summary str
 			}
 			return run(cmd.Context(), daemon.Options{
 				Config: settings, Credentials: credentials, Logger: flags.newLogger(cmd), Period: period,
-				ShardCount: shardCount,
+				ShardCount: shardCount, CoreCount: runtime.GOMAXPROCS(0),
 			})
 		},
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestBusyScenarioHasTheRequestedOutput(t *testing.T) {
 	var outputBps float64
-	entries := NewBusyScenario(1, 370, 8e9).buildAssignments()[relayID].Streams
+	entries := NewBusyScenario(1, 370, 0, 8e9).buildAssignments()[relayID].Streams
 	for _, entry := range entries {
 		outputBps += float64(entry.RateBps) * float64(len(entry.Routes[0].PrimaryChildren))
 	}
@@ -28,7 +28,7 @@ func TestMessageSizesReachTheSenders(t *testing.T) {
 		sizes             []int
 		isRandom, isValid bool
 	}{{GetCommonSizes(), false, true}, {[]int{1316}, true, true}, {nil, false, false}, {[]int{100}, true, false}, {[]int{9000}, false, false}} {
-		scenario := NewBusyScenario(1, 40, 1e9)
+		scenario := NewBusyScenario(1, 40, 0, 1e9)
 		if err := scenario.SetMessageSizes(test.sizes, test.isRandom); (err == nil) != test.isValid {
 			t.Errorf("%+v: SetMessageSizes = %v", test, err)
 		}

@@ -1,6 +1,7 @@
 package relayload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -19,9 +20,11 @@ const (
 	// ampleCapacityBps is the capacity of a link that must not be the bottleneck.
 	ampleCapacityBps = 10e9
 
-	// The busiest relay of the Palomar example has about this many parents and children.
-	busySourceCount = 6
-	busySinkCount   = 12
+	// The busiest relay of the Palomar example has about minSinkCount children, and half as many parents.
+	minSinkCount = 12
+	// maxSinkBps keeps the gateways, which have one event loop each, from being the bottleneck.
+	maxSinkBps = 2e9
+	maxFanOut  = 10
 
 	saturatedCapacityBps = 1e9
 	// One stream in greedyInterval sends greedyFactor times its rate on a saturated link.
@@ -54,15 +57,16 @@ func NewIdleScenario(linkCount int) Scenario {
 }
 
 // NewBusyScenario returns streamCount streams of uneven rates and fan-outs whose
-// payload leaves the relay at outputBps in all.
-func NewBusyScenario(seed uint64, streamCount int, outputBps float64) Scenario {
+// payload leaves the relay at outputBps in all, to sinkCount sinks. With zero, it selects that number.
+func NewBusyScenario(seed uint64, streamCount, sinkCount int, outputBps float64) Scenario {
+	sinkCount = cmp.Or(sinkCount, max(minSinkCount, int(math.Ceil(outputBps/maxSinkBps))))
 	random := rand.New(rand.NewPCG(seed, 0))
 	streams, totalBps := make([]stream, streamCount), 0.0
 	for index := range streams {
 		added := &streams[index]
-		added.source, added.rateBps = fmt.Sprintf("source-%d", random.IntN(busySourceCount)), drawRate(random)
-		fanOut := int(math.Pow(busySinkCount-2, random.Float64())) // log-uniform, 3.4 on average
-		for _, sinkIndex := range random.Perm(busySinkCount)[:fanOut] {
+		added.source, added.rateBps = fmt.Sprintf("source-%d", random.IntN(max(sinkCount/2, 1))), drawRate(random)
+		fanOut := min(int(math.Pow(maxFanOut, random.Float64())), sinkCount) // log-uniform, 3.4 on average
+		for _, sinkIndex := range random.Perm(sinkCount)[:fanOut] {
 			added.sinks = append(added.sinks, fmt.Sprintf("sink-%d", sinkIndex))
 		}
 		totalBps += float64(added.rateBps) * float64(fanOut)
@@ -94,7 +98,7 @@ func NewSaturatedScenario(seed uint64) Scenario {
 func drawRate(random *rand.Rand) int64 { return streamRatesBps[random.IntN(len(streamRatesBps))] }
 
 func (s Scenario) estimateMemoryBytes() int {
-	size := (busySourceCount + 1 + busySinkCount) * prefault.NodeBytes
+	size := len(s.buildAssignments()) * prefault.NodeBytes
 	for _, current := range s.streams {
 		size += prefault.EstimateLogBytes(1.1 * float64(current.rateBps)) // at the source, and a tenth of that at the relay
 	}

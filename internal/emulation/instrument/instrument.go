@@ -75,6 +75,7 @@ func Run(ctx context.Context, options daemon.Options) error {
 func (s *service) extendOptions(options daemon.Options) daemon.Options {
 	options.Period = s.options.LoopPeriod
 	options.ShardCount = s.options.ShardCount
+	options.CoreCount = s.options.CoreCount
 	options.Listen = s.network.Listen
 	if mtu := s.options.BundleMTU; mtu > 0 {
 		options.Listen = bundle.Options{Network: s.network, MTU: mtu, OnTransit: s.events.recordTransit}.Listen
