@@ -115,6 +115,7 @@ func TestLauncherCommandsRejectInvalidUse(t *testing.T) {
 		{[]string{"up"}, 1, "already runs"},
 		{[]string{"up", "--topology", otherTopology}, 2, "another topology"},
 		{[]string{"up", "--loop-period", "1s"}, 2, "--loop-period is 1s"},
+		{[]string{"up", "--shards", "3"}, 2, "--shards is 3"},
 		{[]string{"fault", "stop", "r2"}, 2, `op is "stop"`},
 		{[]string{"fault", "kill", "r9"}, 2, `no node "r9"`},
 		{[]string{"fault", "cut", "east:west"}, 2, `no link "east:west"`},
