@@ -1,0 +1,67 @@
+# A relay runs one engine for each shard
+
+## Problem
+
+One event loop carried 4.5 to 9 Gbit/s, and two helper threads for sealing and sending never took it beyond 1.9 cores. The growth target needs about 100 Gbit/s
+in 3,500 streams. A packet's cost is spread over the whole engine, with a third in the kernel, so no single stage could be moved to other cores.
+
+## Decision
+
+Streams are hashed to shards, and each shard is the unchanged engine. A link has a session, its lane, for each shard of its larger end. The lanes share one `scheduler.Budget`.
+A node with one shard has no budget, no queue and no lock on its path: the shared code hangs off nil pointers and a replaced function value.
+
+| Other design | Why not |
+| --- | --- |
+| A thread for each link, and shared logs | No change on the wire, but a stream's subscriptions and log would need locks, and each packet would cross cores 3.4 times. Not built |
+| One session for each link, which all shards use under a lock | The lock would span the system call, because counters must leave in order. A descheduled shard would block the link. Not built |
+| Only queues to each link's owner | Two more copies and two more loop periods for each packet, and a stalled owner blocks all shards. It is built, for links that cannot have lanes |
+| A fixed share of the capacity for each lane | It needs no lock, but a replay or a burst would get a sixteenth of the idle capacity. Not built |
+
+## The budget
+
+The scheduler already had two buckets: guarantees charge both, and only the second lends. Sharing those two gives guarantees their precedence across shards without any further state.
+Only a full link needs more. A refused scheduler records its class, which holds back worse classes until the bucket would be full, so a stalled shard's record expires by itself.
+
+A thread can be descheduled between its claim and its system call, and then sends together with the others' next burst. So unsent claims count against the bucket's depth,
+and one run claims at most half of it. `TestAStalledClaimTakesNoCapacityAndPassesThePolicer` has both halves.
+
+The mutex is held for arithmetic only, a few times for each batch. A thread that is descheduled inside it still holds up that link in the other shards.
+
+## Lanes on one pair of ports
+
+The first design gave each lane its own source port, because GRO joins the datagrams of one flow and the kernel steers a message by its first datagram.
+That needs 16 more sockets on each node, stateful firewalls, and an emulator that identifies links without their addresses. GRO also compares the TTL, so lanes differ in that instead.
+2,000 datagrams of four lanes, in bursts of five, over a veth pair with GRO:
+
+| TTL | Messages | With two or more lanes |
+| --- | --- | --- |
+| Equal | 46 | 46 |
+| 64 + lane | 406 | 0 |
+
+A datagram that still reaches the wrong shard is copied to the right one. The emulator uses that path for all datagrams, so its queue and policer see one link in order.
+The price: a network card hashes a whole link to one receive queue, and a LAG to one member.
+
+I first forgot the sender's side. A gateway's GSO batches spanned its lanes, the copies arrived out of order, and `treecast-bench relay --output-gbps 3 --shards 4` resent 5,468 packets in 3 s. It now resends none.
+
+## Waking several loops
+
+The thread that the Go runtime's poller wakes runs that goroutine, and nobody polls for the others meanwhile. Sharded loops therefore block in `epoll_wait` on their own threads.
+`BenchmarkWakeLatencyOfBusyLoops`, four loops that are busy for 300 of each 500 µs, three runs on a busy machine:
+
+| Wake-up latency, µs | Median | 90th percentile |
+| --- | --- | --- |
+| The runtime's poller | 134 to 163 | 370 to 636 |
+| Own thread | 45 to 54 | 119 to 321 |
+
+The runtime's monitor thread then takes about 5% of the relay's CPU time, so a node with one loop keeps the runtime's poller.
+
+## When shards start
+
+Each lane has hellos, so an idle relay with eight shards would wake eight loops and send eight times the hellos. The shards therefore start with the first table that has a stream.
+A link that is up then keeps one lane until all new ones are up, and only then moves its streams, so that no detour starts.
+
+## Faults that the tests found
+
+- The lowest bits of a Fibonacci hash put none of 11 streams in one of four shards. The lane is now the highest bits, reversed.
+- A first shard that read too slowly for the others did not tell its children that it was late, because it had no stream of its own.
+- A link test saw the budget's byte count fall when another shard returned a claim, and reported a third of the capacity.
