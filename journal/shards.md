@@ -3,7 +3,7 @@
 ## Problem
 
 One event loop carried 4.5 to 9 Gbit/s, and two helper threads for sealing and sending never took it beyond 1.9 cores. The growth target needs about 100 Gbit/s
-in 3,500 streams. A packet's cost is spread over the whole engine, with a third in the kernel, so no single stage could be moved to other cores.
+in 3,500 streams. A packet's cost is spread over the whole engine, with 45% in system calls, so no single stage could be moved to other cores.
 
 ## Decision
 
