@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -48,15 +49,28 @@ func (s *State) IndexTableStreams() [][]*Stream {
 func (s *State) visitTableEntries(visit func(topology.NodeIndex, *Stream)) {
 	lastVisited := make([]*Stream, s.graph.NodeCount())
 	for _, stream := range s.streams {
-		if !stream.IsInTables() {
-			continue
+		for node := range s.IterateTableNodes(stream) {
+			if lastVisited[node] != stream {
+				lastVisited[node] = stream
+				visit(node, stream)
+			}
 		}
-		isEveryNodeListed := len(stream.Generations) == 1
-		for _, generation := range stream.Generations {
+	}
+}
+
+// IterateTableNodes yields, at least once, each node for which TableView.HasEntry is true unless the node is revoked. stream may be nil.
+func (s *State) IterateTableNodes(stream *Stream) iter.Seq[topology.NodeIndex] {
+	return func(yield func(topology.NodeIndex) bool) {
+		if stream == nil || !stream.IsInTables() {
+			return
+		}
+		base := stream.Base().Plan
+		for _, generation := range stream.listTableGenerations(s.graph) {
 			for _, node := range generation.Plan.ListAllNodes() {
-				if lastVisited[node.Index] != stream && (isEveryNodeListed || s.isInTable(stream, node.Index)) {
-					lastVisited[node.Index] = stream
-					visit(node.Index, stream)
+				// Only the base generation names the receivers.
+				hasEntry := generation.Plan == base || s.graph.IsRelay(node.Index) || base.IsAtOrigin(s.graph, node.Index)
+				if hasEntry && !yield(node.Index) {
+					return
 				}
 			}
 		}

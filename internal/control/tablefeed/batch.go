@@ -19,9 +19,8 @@ type Batch struct {
 	streams map[*state.Stream]*encodedStream
 	// isWatcher has the nodes whose own and neighbours' entries are in streams.
 	isWatcher map[string]bool
-	// diffs holds the changes since the position previous.
-	previous nodeapi.Position
-	diffs    []streamDiff
+	// changeSets maps a changeSetKey to a function that returns its changeSet, and computes that once.
+	changeSets sync.Map
 
 	indexOnce sync.Once
 	// tableStreams is the result of State.IndexTableStreams, which only snapshots and resumptions need.
@@ -42,7 +41,7 @@ var plaintextBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // NewBatch encodes the streams that differ between previous and current, unless the nodes need snapshots.
 // It omits the entries that no feed of watcherIDs sends.
 func NewBatch(previous, current *state.State, watcherIDs []string, runTasks state.TaskRunner) *Batch {
-	batch := &Batch{State: current, streams: map[*state.Stream]*encodedStream{}, isWatcher: map[string]bool{}, previous: previous.Position()}
+	batch := &Batch{State: current, streams: map[*state.Stream]*encodedStream{}, isWatcher: map[string]bool{}}
 	if !current.HasTopology() || !current.CanDiffTables(previous) {
 		return batch
 	}
@@ -59,14 +58,12 @@ func NewBatch(previous, current *state.State, watcherIDs []string, runTasks stat
 			}
 		}
 	}
-	allDiffs := current.ListStreamDiffs(previous)
-	diffs := slices.DeleteFunc(slices.Clone(allDiffs), func(diff state.StreamDiff) bool { return diff.After == nil })
+	diffs := slices.DeleteFunc(current.ListStreamDiffs(previous), func(diff state.StreamDiff) bool { return diff.After == nil })
 	encoded := make([]*encodedStream, len(diffs))
 	runTasks(len(diffs), func(index int) { encoded[index] = encodeStream(current.Graph(), views, diffs[index].After) })
 	for index, diff := range diffs {
 		batch.streams[diff.After] = encoded[index]
 	}
-	batch.diffs = attachEntries(allDiffs, batch.streams)
 	return batch
 }
 
@@ -79,23 +76,24 @@ func (b *Batch) listTableStreams(node topology.NodeIndex) []*state.Stream {
 	return b.tableStreams[node]
 }
 
-// listDiffs returns the changes since sent for the feed of nodeID, which must not modify them.
-func (b *Batch) listDiffs(nodeID string, sent *state.State) []streamDiff {
-	switch {
-	case !b.isWatcher[nodeID]:
-		return attachEntries(b.State.ListStreamDiffs(sent), nil)
-	case sent.Position() == b.previous:
-		return b.diffs
-	}
-	return attachEntries(b.State.ListStreamDiffs(sent), b.streams)
+type changeSetKey struct {
+	since     nodeapi.Position
+	isWatcher bool
 }
 
-func attachEntries(diffs []state.StreamDiff, streams map[*state.Stream]*encodedStream) []streamDiff {
-	result := make([]streamDiff, len(diffs))
-	for index, diff := range diffs {
-		result[index] = streamDiff{diff, streams[diff.After]}
+// getChanges returns the changes since sent for the feed of nodeID.
+func (b *Batch) getChanges(nodeID string, sent *state.State) *changeSet {
+	key := changeSetKey{sent.Position(), b.isWatcher[nodeID]}
+	stored, isStored := b.changeSets.Load(key)
+	if !isStored {
+		encoded := b.streams
+		if !key.isWatcher {
+			encoded = nil
+		}
+		stored, _ = b.changeSets.LoadOrStore(key, sync.OnceValue(func() *changeSet { return newChangeSet(sent, b.State, encoded) }))
 	}
-	return result
+	getChangeSet, _ := stored.(func() *changeSet)
+	return getChangeSet()
 }
 
 // encodeStream skips the nodes whose view is nil.

@@ -69,9 +69,9 @@ func (f *Feed) BuildBatchUpdate(batch *Batch) (*nodeapi.WatchUpdate, error) {
 	if !isDelta || f.cursors == nil {
 		f.resetCursors(current)
 	}
-	var diffs []streamDiff
+	var changes *changeSet
 	if isDelta {
-		diffs = batch.listDiffs(f.nodeID, f.sent)
+		changes = batch.getChanges(f.nodeID, f.sent)
 	}
 	for _, cursor := range f.cursors {
 		publicKey := f.getPublicKey(current, cursor.owner)
@@ -79,7 +79,7 @@ func (f *Feed) BuildBatchUpdate(batch *Batch) (*nodeapi.WatchUpdate, error) {
 			continue
 		}
 		builder := tableBuilder{feed: f, cursor: cursor, privateKey: privateKey, batch: batch}
-		table, err := builder.build(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), diffs)
+		table, err := builder.build(publicKey, isDelta && bytes.Equal(publicKey, f.getPublicKey(f.sent, cursor.owner)), changes)
 		if err != nil {
 			return nil, fmt.Errorf("table of %s: %w", cursor.owner, err)
 		}
