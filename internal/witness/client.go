@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 )
@@ -29,6 +30,11 @@ func NewClient(localID string, local *Handler, dial DialFunc, clientTLS func(pee
 		local:   local,
 		pools:   connectionPools{dial: dial, clientTLS: clientTLS, verifyPeer: verifyPeer, transports: map[string]*http.Transport{}},
 	}
+}
+
+// ExtendTimeouts adds the result of getExtension to the timeout of each request. It must precede the first one.
+func (c *Client) ExtendTimeouts(getExtension func() time.Duration) {
+	c.pools.getTimeoutExtension = getExtension
 }
 
 // Close releases the client's idle connections.

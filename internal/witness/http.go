@@ -48,6 +48,8 @@ type connectionPools struct {
 	dial       DialFunc
 	clientTLS  func(peerID string) *tls.Config
 	verifyPeer func(tls.ConnectionState) error
+	// getTimeoutExtension may be nil.
+	getTimeoutExtension func() time.Duration
 
 	mutex      sync.Mutex
 	transports map[string]*http.Transport
@@ -80,7 +82,11 @@ func (p *connectionPools) closeIdleConnections() {
 }
 
 func (p *connectionPools) postRequest(ctx context.Context, node Node, message request) (response, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	timeout := requestTimeout
+	if p.getTimeoutExtension != nil {
+		timeout += p.getTimeoutExtension()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	body, err := json.Marshal(message)
 	if err != nil {

@@ -39,6 +39,6 @@ func (t *catchUpTracker) recordProgress(applied *logSummary) {
 	}
 }
 
-func (t *catchUpTracker) isCurrent(now time.Time) bool {
-	return now.Sub(t.lastContactAt) < contactTimeout && now.Sub(t.caughtUpAt) < maxApplyLag
+func (t *catchUpTracker) isCurrent(now time.Time, silenceAllowance time.Duration) bool {
+	return now.Sub(t.lastContactAt) < contactTimeout+silenceAllowance && now.Sub(t.caughtUpAt) < maxApplyLag
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,8 @@ type testCluster struct {
 	replicas     map[string]*Replica
 	machines     map[string]*listMachine
 	relayServers map[string]*http.Server
+	// relayDelay is the time.Duration that a relay takes for each request.
+	relayDelay atomic.Int64
 	// adjustConfig, if set, changes the configuration of each replica that starts.
 	adjustConfig func(*Config)
 	// acknowledged lists the commands that every replica must end up with.
@@ -147,8 +150,12 @@ func (c *testCluster) restartWithConfig(adjustConfig func(*Config)) {
 
 func (c *testCluster) startRelays(ids ...string) {
 	for _, id := range ids {
+		handler := witness.NewHandler(func() nodeapi.Position { return nodeapi.Position{} })
 		server := &http.Server{
-			Handler:           witness.NewHandler(func() nodeapi.Position { return nodeapi.Position{} }),
+			Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				time.Sleep(time.Duration(c.relayDelay.Load()))
+				handler.ServeHTTP(response, request)
+			}),
 			ReadHeaderTimeout: time.Second,
 			ErrorLog:          slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug),
 		}

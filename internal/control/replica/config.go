@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -67,6 +68,8 @@ type Config struct {
 
 	// beforeWrite, if set, is called before each write of the log. Tests block in it to stall the disk.
 	beforeWrite func()
+	// yieldProcessor defaults to runtime.Gosched. Tests sleep in it to overload the scheduler.
+	yieldProcessor func()
 }
 
 func (c Config) applyDefaults() Config {
@@ -80,6 +83,9 @@ func (c Config) applyDefaults() Config {
 	}
 	if c.ReadHostClock == nil {
 		c.ReadHostClock = time.Now
+	}
+	if c.yieldProcessor == nil {
+		c.yieldProcessor = runtime.Gosched
 	}
 	if c.VerifyPeer == nil {
 		c.VerifyPeer = func(tls.ConnectionState) error { return nil }

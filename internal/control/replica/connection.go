@@ -45,6 +45,8 @@ type senderState struct {
 	// ServesForwardedRequests is true after Replica.ServeForwardedRequests.
 	ServesForwardedRequests bool
 	Clock                   clocksync.Sample
+	// Lateness sums how long the sender's recent ticks have waited for its scheduler.
+	Lateness time.Duration
 }
 
 // connection carries the requests of the replica that dialed it, and the responses to them.

@@ -54,6 +54,8 @@ type election struct {
 	// silentTicks counts up from the last message of lastLeaderID, and remainingTicks down to the next campaign.
 	silentTicks, remainingTicks int
 	lastLeaderID                uint64
+	// excusedTicks counts the first ticks of that silence, which the lateness of either replica explains.
+	excusedTicks int
 	// voteCount is the number of terms in which this replica has voted since it last had a leader.
 	voteCount int
 
@@ -102,6 +104,7 @@ func (n *node) resetElectionTimer() {
 	e := &n.election
 	e.phase, e.heldMessages, e.voteCount = phaseIdle, nil, 0
 	e.silentTicks, e.remainingTicks = 0, silenceTickCount
+	e.excusedTicks = 0
 	for _, id := range n.log.committed.Members.buildConfState().GetVoters() {
 		if id != e.lastLeaderID && (id < n.raftID || n.raftID == e.lastLeaderID) {
 			e.remainingTicks += turnTickCount
@@ -121,6 +124,10 @@ func (n *node) deferCampaign(candidateID uint64) {
 
 func (n *node) advanceElectionTimer() {
 	e := &n.election
+	if e.silentTicks == 0 && e.excusedTicks < int(n.getSilenceAllowance(n.peers[e.lastLeaderID])/tickInterval) {
+		e.excusedTicks++
+		return
+	}
 	if e.silentTicks++; e.silentTicks == leaseTickCount {
 		_ = n.raft.ForgetLeader() // Raft returns no error for a local request.
 	}

@@ -152,10 +152,12 @@ func (l *leadership) runRound() error {
 	if !isNeeded {
 		return nil
 	}
+	startedAt := time.Now()
 	if err := l.saveIndex(quorum, index); err != nil {
 		return err
 	}
 	l.handleEvent(func() {
+		l.node.lateness.addRound(time.Now(), time.Since(startedAt))
 		for _, acknowledgement := range l.gate.release(index) {
 			l.node.stepRaft(acknowledgement)
 		}
@@ -171,7 +173,7 @@ func (l *leadership) saveIndex(quorum witness.Quorum, index uint64) error {
 	if index > 0 {
 		position = unpackPosition(l.term, index)
 	}
-	ctx, cancel := context.WithTimeout(l.lifetime, saveTimeout)
+	ctx, cancel := context.WithTimeout(l.lifetime, saveTimeout+l.node.lateness.getTimeoutExtension())
 	defer cancel()
 	for {
 		err := l.node.witnesses.SavePosition(ctx, quorum, unpackTerm(l.term), position)

@@ -54,6 +54,7 @@ type node struct {
 	peers    map[uint64]*peer
 	election election
 	catchUp  catchUpTracker
+	lateness lateness
 	// leadership is set exactly while Raft is in the leader state.
 	leadership *leadership
 }
@@ -84,6 +85,7 @@ func newNode(config Config, store *storage, stored logUpdate) (*node, error) {
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.localWitness = witness.NewHandler(n.getLastPosition)
 	n.witnesses = witness.NewClient(config.ID, n.localWitness, config.Dial, config.ClientTLS, config.VerifyPeer)
+	n.witnesses.ExtendTimeouts(n.lateness.getTimeoutExtension)
 	return n, nil
 }
 
@@ -270,8 +272,10 @@ func (n *node) runTicker() error {
 		select {
 		case <-n.lifetime.Done():
 			return nil
-		case <-ticker.C:
+		case dueAt := <-ticker.C:
 			n.handleEvent(n.handleTick)
+			n.config.yieldProcessor() // A timer's goroutine skips the queue in which that of a connection waits.
+			n.handleEvent(func() { n.recordLateness(time.Since(dueAt)) })
 		}
 	}
 }

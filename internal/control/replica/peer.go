@@ -19,7 +19,9 @@ type peer struct {
 	// dialed carries this replica's requests. accepted brought the peer's last request, and carries the responses.
 	dialed, accepted *connection
 
+	// The last frame had state, and came from source.
 	state      senderState
+	source     *connection
 	receivedAt time.Time
 }
 
@@ -95,6 +97,7 @@ func (n *node) runConnection(peerID string, source *connection) error {
 
 func (n *node) handleFrame(sender *peer, source *connection, state senderState, message *raftpb.Message) {
 	sender.state, sender.receivedAt = state, time.Now()
+	sender.source = source
 	if message == nil {
 		return
 	}

@@ -77,13 +77,14 @@ func (n *node) getSenderState() senderState {
 func (n *node) buildSenderState() senderState {
 	applied := n.applier.applied.Load()
 	n.catchUp.recordProgress(applied)
-	isCurrentFollower := n.lifetime.Err() == nil && !n.disk.isStalled() && n.catchUp.isCurrent(time.Now())
+	isCurrentFollower := n.lifetime.Err() == nil && !n.disk.isStalled() && n.catchUp.isCurrent(time.Now(), n.getSilenceAllowance(n.peers[n.election.lastLeaderID]))
 	return senderState{
 		CommitIndex:   n.log.committed.Index,
 		AppliedIndex:  applied.Position.Index,
 		IsCurrent:     (n.isReadyLeader() && n.hasContactWithMajority()) || isCurrentFollower,
 		IsDiskStalled: n.disk.isStalled(),
 		Clock:         n.clock.read().Sample(),
+		Lateness:      n.lateness.sum,
 
 		ServesForwardedRequests: n.forwardedHandler.Load() != nil,
 	}
@@ -98,7 +99,7 @@ func (n *node) isReadyLeader() bool {
 func (n *node) hasContactWithMajority() bool {
 	voterIDs, contactCount := n.log.committed.Members.buildConfState().GetVoters(), 0
 	for _, id := range voterIDs {
-		if id == n.raftID || time.Since(n.getPeer(id).receivedAt) < contactTimeout {
+		if id == n.raftID || n.hasContact(n.getPeer(id)) {
 			contactCount++
 		}
 	}
@@ -118,7 +119,7 @@ func (n *node) describeProcess(id string) api.ManagerStatus {
 	state, isReachable := n.buildSenderState(), true
 	if id != n.config.ID {
 		other := n.getPeer(getRaftID(id))
-		state, isReachable = other.state, time.Since(other.receivedAt) < contactTimeout
+		state, isReachable = other.state, n.hasContact(other)
 	}
 	status := api.ManagerStatus{ID: id, State: api.ManagerUp, AppliedIndex: state.AppliedIndex}
 	switch {
