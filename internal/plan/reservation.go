@@ -80,11 +80,26 @@ func (u arcUse) unpack() (arc topology.ArcIndex, failure topology.FailureIndex, 
 // rate among the generations that use it. Generations that each fit a ledger
 // therefore also fit it together, unless they have contributions.
 func ComputeReservations(graph *topology.Graph, generations ...Generation) Reservations {
-	var uses []arcUse
+	return addContributions(graph, sumArcUses(graph, listArcUses(graph, generations), generations), generations)
+}
+
+// ComputeSelectedReservations is ComputeReservations for the arcs whose element of isSelected is true.
+func ComputeSelectedReservations(graph *topology.Graph, isSelected []bool, generations ...Generation) Reservations {
+	uses := slices.DeleteFunc(listArcUses(graph, generations), func(use arcUse) bool {
+		arc, _, _ := use.unpack()
+		return !isSelected[arc]
+	})
+	reservations := addContributions(graph, sumArcUses(graph, uses, generations), generations)
+	return slices.DeleteFunc(reservations, func(reservation ArcReservation) bool { return !isSelected[reservation.Arc] })
+}
+
+func listArcUses(graph *topology.Graph, generations []Generation) (uses []arcUse) {
 	for offset, generation := range generations {
-		uses = generation.Plan.expandTrees(graph).appendArcUses(uses, offset)
+		t := generation.Plan.expandArcs(graph)
+		t.detours = t.traceDetourPaths()
+		uses = t.appendArcUses(uses, offset)
 	}
-	return addContributions(graph, sumArcUses(graph, uses, generations), generations)
+	return uses
 }
 
 func sumArcUses(graph *topology.Graph, uses []arcUse, generations []Generation) Reservations {

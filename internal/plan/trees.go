@@ -29,6 +29,13 @@ func (p *Plan) expandTrees(graph *topology.Graph) *trees {
 
 // expandParents omits the detours. It requires node and arc indices within the graph.
 func (p *Plan) expandParents(graph *topology.Graph) *trees {
+	t := p.expandArcs(graph)
+	t.primarySubtrees = t.numberSubtrees(t.primary)
+	return t
+}
+
+// expandArcs is expandParents without the subtrees.
+func (p *Plan) expandArcs(graph *topology.Graph) *trees {
 	arcs := make(tree, 2*graph.NodeCount())
 	for index := range arcs {
 		arcs[index] = topology.NoArc
@@ -37,7 +44,6 @@ func (p *Plan) expandParents(graph *topology.Graph) *trees {
 	for _, node := range p.Nodes {
 		t.primary[node.Index], t.backup[node.Index] = node.PrimaryArc, node.BackupArc
 	}
-	t.primarySubtrees = t.numberSubtrees(t.primary)
 	return t
 }
 

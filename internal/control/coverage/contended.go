@@ -25,8 +25,12 @@ type cachedReservations struct {
 func (c *ReservationCache) listContended(graph *topology.Graph, streams [][]plan.Generation, isContended []bool) []plan.Reservations {
 	previous, results := c.entries, make([]plan.Reservations, len(streams))
 	c.entries = make(map[*plan.Plan]*cachedReservations, len(previous))
+	isOnContendedLink := make([]bool, len(isContended))
+	for arc := range topology.ArcIndex(len(isContended)) {
+		isOnContendedLink[arc] = isContended[arc] || isContended[arc.Reverse()]
+	}
 	for offset, generations := range streams {
-		links := listContendedLinks(generations, isContended)
+		links := listContendedLinks(generations, isOnContendedLink)
 		if len(links) == 0 {
 			continue
 		}
@@ -34,13 +38,7 @@ func (c *ReservationCache) listContended(graph *topology.Graph, streams [][]plan
 		entry := previous[key]
 		isMissing := func(link topology.LinkIndex) bool { return !slices.Contains(entry.links, link) }
 		if entry == nil || !slices.Equal(entry.generations, generations) || slices.ContainsFunc(links, isMissing) {
-			entry = &cachedReservations{generations: generations, links: links}
-			for _, reservation := range plan.ComputeReservations(graph, generations...) {
-				if _, isListed := slices.BinarySearch(links, reservation.Arc.Link()); isListed {
-					reservation.Spare = slices.Clone(reservation.Spare) // All arcs share one array.
-					entry.reservations = append(entry.reservations, reservation)
-				}
-			}
+			entry = &cachedReservations{generations, links, plan.ComputeSelectedReservations(graph, isOnContendedLink, generations...)}
 		}
 		c.entries[key] = entry
 		results[offset] = slices.DeleteFunc(slices.Clone(entry.reservations), func(r plan.ArcReservation) bool { return !isContended[r.Arc] })
@@ -49,11 +47,11 @@ func (c *ReservationCache) listContended(graph *topology.Graph, streams [][]plan
 }
 
 // listContendedLinks returns the sorted links of generations that have a contended arc. A sending pair also reserves the reverse of a plan's arcs.
-func listContendedLinks(generations []plan.Generation, isContended []bool) (links []topology.LinkIndex) {
+func listContendedLinks(generations []plan.Generation, isOnContendedLink []bool) (links []topology.LinkIndex) {
 	for _, generation := range generations {
 		for _, node := range generation.Plan.ListAllNodes() {
 			for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
-				if arc != topology.NoArc && (isContended[arc] || isContended[arc.Reverse()]) {
+				if arc != topology.NoArc && isOnContendedLink[arc] {
 					links = append(links, arc.Link())
 				}
 			}

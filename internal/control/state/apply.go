@@ -168,12 +168,12 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	var held ledger.Holding
 	if exists && editsLedger {
 		held = previous.ComputeHolding(s.graph)
-		s.editLedger().RemoveHolding(held)
 	}
 	if change.Delete || (exists && (s.releasesGeneration(change, previous) || change.releasesTime(previous))) {
 		s.metadata.ReleaseCount++
 	}
 	if change.Delete {
+		s.editLedger().RemoveHolding(held)
 		s.streams = slices.Delete(s.streams, offset, offset+1)
 		s.addresses = s.addresses.replaceHashes(previous, previous.addresses.indexed, nil)
 		return nil
@@ -195,12 +195,15 @@ func newVersionConflict(actual *Stream, change StreamChange) error {
 }
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
-// stream, and on whichever state, I3 holds after the command. removed is what the stream held before.
+// stream, and on whichever state, I3 holds after the command. removed is what the stream has held until now.
 func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration bool) error {
+	needsCheck := hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0
+	removed, added = s.ledger.OmitUnchanged(removed, added)
+	s.editLedger().RemoveHolding(removed)
 	if !removed.Period.GetReserved().Covers(added.Period.GetReserved()) {
 		removed.Reservations = nil // A stream may stay on an overbooked arc, but not for longer.
 	}
-	if hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0 {
+	if needsCheck {
 		for _, part := range added.ListParts() {
 			kept := removed.Reservations
 			if kept != nil && removed.Reduced != nil && part.Period.GetReserved().End > removed.ReducedAt {
