@@ -93,7 +93,7 @@ type Alarm struct {
 	Target string `json:"target,omitempty"`
 	// Cause is that of the incident in the stream's history, for an alarm about what its receivers get.
 	Cause Cause `json:"cause,omitempty"`
-	// Sites lists the receivers of AlarmReceiversDown.
+	// Sites lists the receivers of AlarmReceiversDown, or of another fault that more than eight of a stream's receivers have. Target is then empty.
 	Sites   []string `json:"sites,omitempty"`
 	Message string   `json:"message"`
 	// Since is when the fault began.

@@ -9,6 +9,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -27,6 +28,7 @@ func (v View) listReportedAlarms() (alarms []api.Alarm) {
 			}
 		}
 	}
+	alarms = alarm.MergeTargets(alarms)
 	for _, stream := range v.State.ListStreams() {
 		if hasInputFaults && stream.Phase == state.PhaseStarted {
 			alarms = append(alarms, v.listInputFaults(stream)...)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/control/alarm"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/control/verdict"
 	"github.com/palomar-broadcast/treecast/internal/idlist"
@@ -79,7 +80,7 @@ func (s *streamVerdict) listReceiverAlarms() (alarms []api.Alarm) {
 	var down []*siteVerdict
 	for index := range s.sites {
 		site := &s.sites[index]
-		ofSite := api.Alarm{Severity: getSeverity(site.Verdict), Target: site.id, Cause: site.Cause, Message: site.measured.detail, Since: site.measured.since}
+		ofSite := api.Alarm{Stream: s.stream.ID, Severity: getSeverity(site.Verdict), Target: site.id, Cause: site.Cause, Message: site.measured.detail, Since: site.measured.since}
 		switch {
 		case site.IsSourceFault, site.Cause == "", site.Cause == api.CauseSuspended, classifyOutputs(site.status.Outputs).isTaken:
 		case site.Cause == api.CauseOutputFailed, site.Cause == api.CauseNoOutput:
@@ -89,6 +90,7 @@ func (s *streamVerdict) listReceiverAlarms() (alarms []api.Alarm) {
 			down = append(down, site)
 		}
 	}
+	alarms = alarm.MergeTargets(alarms)
 	if len(down) == 0 {
 		return alarms
 	}
