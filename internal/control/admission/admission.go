@@ -64,6 +64,8 @@ type Input struct {
 	awaitedDeletions []uint32
 	// mustFitDeratings refuses a plan that stays on an overbooked arc.
 	mustFitDeratings bool
+	// searchesForBypass is set if a partial repair of the base plan is not enough.
+	searchesForBypass bool
 	// isSimulated is set in simulateRemainder.
 	isSimulated bool
 }

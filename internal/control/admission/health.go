@@ -36,6 +36,8 @@ type Health struct {
 	getOldestInstalled func() nodeapi.Position
 	// receiverRevision is that of the Monitor when it had records.
 	receiverRevision uint64
+	// reachabilities is that of the Monitor.
+	reachabilities *reachabilityCache
 	// getNodeKey is State.GetNodeKey.
 	getNodeKey func(nodeID string) []byte
 }

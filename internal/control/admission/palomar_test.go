@@ -23,8 +23,12 @@ func startPeak(t *testing.T, topologyFile, workloadFile []byte, capacityScale fl
 	}
 	c := newCluster(t, topology.ScaleCapacities(parseTopology(t, topologyFile), capacityScale))
 	c.replayRequests(events)
+	return c, c.findBusiestRelay()
+}
+
+func (c *cluster) findBusiestRelay() string {
 	counts := c.CountTableStreams()[:c.Graph().RelayCount()]
-	return c, c.Graph().NodeID(topology.NodeIndex(slices.Index(counts, slices.Max(counts))))
+	return c.Graph().NodeID(topology.NodeIndex(slices.Index(counts, slices.Max(counts))))
 }
 
 // countExposures counts the pairs of a stream and an exposed failure, and those for which the topology has another path.

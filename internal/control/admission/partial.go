@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/control/planner"
 	"github.com/palomar-broadcast/treecast/internal/plan"
+	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
 // maxPartialPlanCount bounds the runs of the planner for one bypass.
@@ -25,6 +26,13 @@ func findPartialPlan(reserved *ledger.Ledger, request planner.Request, options p
 		}
 		if partial, fits := removeOverbookedDetours(releaseHeld(reserved, request), refusal.Plan, request); fits {
 			return partial, true, nil
+		}
+		if request.AcceptsClosestRepair && planner.RepairsBypasses(reserved.Graph()) {
+			if partial, fits := removeOverbookedReceivers(releaseHeld(reserved, request), refusal.Plan, request); fits {
+				return partial, true, nil
+			}
+			request.AcceptsClosestRepair = false // No stream is refused without a search.
+			return findPartialPlan(reserved, request, options)
 		}
 		firstErr, request.Receivers = cmp.Or(firstErr, err), subtractIDs(request.Receivers, refusal.Receivers)
 	}
@@ -50,4 +58,29 @@ func removeOverbookedDetours(others *ledger.Ledger, closest *plan.Plan, request 
 		partial.Nodes[slices.IndexFunc(partial.Nodes, func(node plan.Node) bool { return node.Index == detours[offset].Node })].DetourHops = 0
 	}
 	return nil, false
+}
+
+// removeOverbookedReceivers returns closest without the receivers whose primary paths do not fit beside others,
+// and without the detours that do not fit then, if any receiver remains.
+func removeOverbookedReceivers(others *ledger.Ledger, closest *plan.Plan, request planner.Request) (partial *plan.Plan, fits bool) {
+	if closest.RemoteBackup != nil {
+		return nil, false
+	}
+	graph, shortfalls := others.Graph(), planner.ListShortfalls(others, closest, request)
+	isShort := func(arc topology.ArcIndex) bool {
+		return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return shortfall.Arc == arc })
+	}
+	receivers := closest.ListReceivers(graph)
+	omitted := slices.DeleteFunc(slices.Clone(receivers), func(receiver topology.NodeIndex) bool {
+		node, _ := closest.FindNode(receiver)
+		for node.PrimaryArc != topology.NoArc && !isShort(node.PrimaryArc) {
+			node, _ = closest.FindNode(graph.Arc(node.PrimaryArc).From)
+		}
+		return node.PrimaryArc == topology.NoArc
+	})
+	if len(omitted) == len(receivers) {
+		return nil, false
+	}
+	partial, fits = removeOverbookedDetours(others, closest.RemoveReceivers(graph, omitted), request)
+	return partial, fits && partial.Validate(graph) == nil
 }

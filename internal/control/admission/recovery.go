@@ -2,7 +2,6 @@ package admission
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
@@ -22,9 +21,11 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 			}
 		}
 	}
-	pathsByExcluded := map[string]reachability{} // A booking also avoids the maintenance windows that are still ahead.
+	h.reachabilities.mutex.Lock()
+	defer h.reachabilities.mutex.Unlock()
+	h.reachabilities.selectOutage(h.graph, h.outage)
 	var ids []string
-	pathsWithDrained := newReachability(h.graph, h.outage)
+	pathsWithDrained := h.reachabilities.getReachability(h.outage.GetEmpty())
 	bypassed := h.avoidBypassedLinks(current)
 	withAllLinks := current.SelectAvoidedLinks(nil)
 	withoutFlappingLinks := current.SelectAvoidedLinks(h.flappingLinks)
@@ -32,13 +33,8 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		if !stream.IsInTables() {
 			continue
 		}
-		base, excluded := stream.Base(), current.SelectConditions(stream).Excluded()
-		key := strings.Join(excluded.IDs(), " ")
-		paths, found := pathsByExcluded[key]
-		if !found {
-			paths = newReachability(h.graph, h.outage.Union(excluded))
-			pathsByExcluded[key] = paths
-		}
+		// A booking also avoids the maintenance windows that are still ahead.
+		base, paths := stream.Base(), h.reachabilities.getReachability(current.SelectConditions(stream).Excluded())
 		// A failure lasts until the nodes that have returned hold their tables, and its detours are dropped.
 		isReverting := !paths.unavailable.Intersects(base.Plan) && (len(h.listLaggingNodes(base)) > 0 || (isDetoured[stream.Number] && h.outage.IsEmpty()))
 		// The next drain would judge the stream by a bypass that is about to be retired.

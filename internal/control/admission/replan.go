@@ -20,6 +20,8 @@ type ReplanStream struct {
 	ID string
 	// IsCutOff tells that a receiver had no path when the request became due. Such a request precedes all others, and plans a reconnection.
 	IsCutOff bool
+	// IsOptional tells that the stream has a partial bypass, which the request only tries to complete. Such a request follows all others.
+	IsOptional bool
 	// isRetry is set if the same relays and links were unavailable at the last attempt.
 	isRetry bool
 }
@@ -32,6 +34,7 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	in = in.selectAllTime()
 	in.State = in.Health.avoidBypassedLinks(in.State)
 	in = in.selectStream(stream)
+	in.searchesForBypass = r.isRetry
 	if r.IsCutOff {
 		// Protection waits for a later attempt, so that the other streams' reconnections get capacity first.
 		if decision := in.reconnectReceivers(r); decision.Command != nil || !r.isRetry || in.retryCount > 0 {
@@ -64,7 +67,9 @@ func (r ReplanStream) decide(in Input) (Decision, error) {
 	}
 	// While other streams are moving or draining, the capacity that they release may yet be enough.
 	isNewRefusal := stream.ReplanRefusal == "" || awaitsStableLink(stream) != errors.Is(err, errUnstableLink)
-	if err != nil && isNewRefusal && !slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in) {
+	// A failure waits for that only once, because on a busy network some stream is always draining.
+	isOverdue := r.isRetry && refused == nil && !in.State.Excluded().Intersects(stream.Base().Plan)
+	if err != nil && isNewRefusal && (isOverdue || (!slices.ContainsFunc(in.State.ListStreams(), isMoving) && !r.succeedsAfterDeletions(in))) {
 		change.ReplanRefusal = err.Error()
 		return commitChanges(change), nil
 	}

@@ -163,6 +163,11 @@ type score struct {
 
 func (s *score) isValid() bool { return s.cost < infinity }
 
+// meetsLimits reports whether the solution is feasible, apart from capacity.
+func (s *score) meetsLimits() bool {
+	return s.isValid() && !s.exceedsDelay && !s.exceedsGap && !s.exceedsLatency && !s.needsHitless && !s.isExposed
+}
+
 // isFeasible reports whether the solution is valid, fits the ledger and meets every limit.
 func (s *score) isFeasible() bool { return s.isValid() && s.price < capacityPenalty }
 

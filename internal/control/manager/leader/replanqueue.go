@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -16,13 +17,18 @@ type replanTask struct {
 
 // compareHarm is negative if a must be decided before b, and thus gets scarce capacity first.
 func compareHarm(a, b *replanTask) int {
-	if a.request.IsCutOff != b.request.IsCutOff {
-		if a.request.IsCutOff {
-			return -1
-		}
-		return 1
+	return cmp.Or(cmp.Compare(a.getRank(), b.getRank()), admission.CompareUrgency(a.stream, b.stream))
+}
+
+// getRank is lowest for a stream with a cut-off receiver, and highest for one that has a bypass.
+func (t *replanTask) getRank() int {
+	switch {
+	case t.request.IsCutOff:
+		return 0
+	case t.request.IsOptional:
+		return 2
 	}
-	return admission.CompareUrgency(a.stream, b.stream)
+	return 1
 }
 
 // replanQueue orders the re-protection of streams by harm. Tasks of equal harm are decided in
@@ -75,6 +81,10 @@ func (q *replanQueue) startTasks() {
 	for len(q.waiting) > 0 && len(q.deciding) < q.maxDecidingCount {
 		next := q.waiting[0]
 		if slices.ContainsFunc(q.deciding, func(other *replanTask) bool { return compareHarm(other, next) < 0 }) {
+			return
+		}
+		// Each deletion makes the optional tasks due again, so they would otherwise keep every core busy.
+		if next.request.IsOptional && len(q.deciding) > 0 {
 			return
 		}
 		q.waiting[0] = nil

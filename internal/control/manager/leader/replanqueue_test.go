@@ -31,3 +31,19 @@ func TestReplansAreDecidedInOrderOfHarm(t *testing.T) {
 		}
 	}
 }
+
+func TestOptionalReplansComeLastAndOneAtATime(t *testing.T) {
+	newTask := func(id string, isOptional bool) *replanTask {
+		return &replanTask{admission.ReplanStream{ID: id, IsOptional: isOptional}, &state.Stream{ID: id}}
+	}
+	var startedIDs []string
+	queue := &replanQueue{maxDecidingCount: 4, tasks: map[string]*replanTask{}}
+	queue.startTask = func(task *replanTask) { startedIDs = append(startedIDs, task.request.ID) }
+	queue.addTasks([]*replanTask{newTask("a", true), newTask("b", true), newTask("c", false)})
+	for _, expectedIDs := range [][]string{{"c"}, {"c", "a"}, {"c", "a", "b"}} {
+		if !slices.Equal(startedIDs, expectedIDs) {
+			t.Fatalf("streams %v have started, expected %v", startedIDs, expectedIDs)
+		}
+		queue.finishTask(queue.tasks[startedIDs[len(startedIDs)-1]])
+	}
+}
