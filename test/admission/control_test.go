@@ -49,6 +49,9 @@ func TestControlBenchmarkSeesEachStreamGetItsBypass(t *testing.T) {
 	if failure.Recovery.AffectedCount == 0 || summary.UnprotectedCount > 0 || summary.ReprotectionSeconds <= 0 {
 		t.Errorf("the recovery is %+v and the summary %+v, expected a bypass for each stream of the relay", failure.Recovery, summary)
 	}
+	if check := failure.Recovery.RefusalCheck; check.ConfirmedCount != check.SampledCount {
+		t.Errorf("the check of the refusals is %+v, expected that a full search confirms each", check)
+	}
 	for name, read := range failure.Reads {
 		if read.Count == 0 || read.FailedCount > 0 {
 			t.Errorf("the reads of %s are %+v, expected some without a failure", name, read)

@@ -33,6 +33,9 @@ type Recovery struct {
 	P90Seconds      float64 `json:"p90_s"`
 	P99Seconds      float64 `json:"p99_s"`
 	MaxSeconds      float64 `json:"max_s"`
+	// RefusalCheck concerns the streams without a bypass after the load has ended, and PartialCheck those with a partial one.
+	RefusalCheck *ShortageCheck `json:"refusal_check,omitempty"`
+	PartialCheck *ShortageCheck `json:"partial_check,omitempty"`
 }
 
 // recoveryCheck returns when a stream had recovered, or the zero Time if it has not yet.

@@ -87,7 +87,7 @@ func (b *benchmark) selectRelays(tables simulated.Tables, count int) (ids []stri
 	return ids
 }
 
-// runWithoutRelays stops relays under a steady load, calls observe, and then starts them again.
+// runWithoutRelays stops relays under a steady load, calls observe, checks the reported shortages, and then starts the relays again.
 func (b *benchmark) runWithoutRelays(ctx context.Context, result *PhaseResult, relayIDs []string, observe func(failedAt time.Time)) error {
 	err := b.runUnderLoad(ctx, result, func() error {
 		failedAt := time.Now()
@@ -95,5 +95,8 @@ func (b *benchmark) runWithoutRelays(ctx context.Context, result *PhaseResult, r
 		observe(failedAt)
 		return err
 	})
+	if err == nil {
+		err = b.checkShortages(ctx, result.Recovery)
+	}
 	return cmp.Or(err, b.startNodes(ctx, relayIDs))
 }
