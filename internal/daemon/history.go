@@ -10,7 +10,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/ctxtime"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/agent"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/forwarding"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway"
@@ -26,7 +25,7 @@ const (
 	spoolFileName = "history.cbor"
 	// A gateway's sample interval is the resolution of an output's failure and of the gateway's death.
 	gatewaySampleInterval = 100 * time.Millisecond
-	relaySampleInterval   = 200 * time.Millisecond
+	relaySampleInterval   = busyUploadInterval
 	// A node uploads its run in each busyUploadInterval while it has open records, and otherwise in each idleUploadInterval.
 	busyUploadInterval = time.Second
 	idleUploadInterval = 5 * time.Second
@@ -45,25 +44,36 @@ type historyRecorder struct {
 	spool *spool.Spool
 	// faults holds the InputFaults and the InputSwitches of the latest sample.
 	faults atomic.Pointer[nodeapi.Report]
+	// samples leads from the event loop to run, and clockError, a time.Duration, back.
+	samples    chan historySample
+	clockError atomic.Int64
 
 	// Only the event loop uses the remaining fields. gateway is nil for a relay.
 	log           *recording.Log
 	gateway       *gateway.Gateway
 	inputSwitches []nodeapi.HistoryRecord
 	startedAt     monotime.Time
+	nextSampleAt  monotime.Time
 	// linkKeys and downSince, which is keyed by link, are from the poll at linksPolledAt.
 	linkKeys      []string
 	downSince     map[string]monotime.Time
 	linksPolledAt monotime.Time
 }
 
+// historySample holds the records that have changed since the previous one.
+type historySample struct {
+	records        []nodeapi.HistoryRecord
+	hasOpenRecords bool
+}
+
 func newHistoryRecorder() *historyRecorder {
 	now := monotime.Now()
-	return &historyRecorder{log: recording.NewLog(now, rand.Uint64()), startedAt: now}
+	return &historyRecorder{log: recording.NewLog(now, rand.Uint64()), startedAt: now, samples: make(chan historySample, 1)}
 }
 
 // observeNode makes the node that options describes report its stalls and its links' faults.
 func (h *historyRecorder) observeNode(options *node.Options) {
+	options.OnIteration = h.sampleIfDue
 	next := options.OnEvent
 	options.OnStall, options.OnEvent = h.log.RecordStall, func(event forwarding.Event) {
 		if h.recordLinkEvent(event); next != nil {
@@ -75,6 +85,7 @@ func (h *historyRecorder) observeNode(options *node.Options) {
 func (h *historyRecorder) recordLinkEvent(event forwarding.Event) {
 	setFault := func(kind nodeapi.RecordKind, reason string) {
 		h.log.SetLinkFault(event.Time, kind, nodeapi.FormatLinkKey(event.Peer, event.LinkID), reason)
+		h.nextSampleAt = event.Time
 	}
 	switch event.Kind {
 	case forwarding.LinkDown:
@@ -125,37 +136,52 @@ func (h *historyRecorder) run(ctx context.Context) {
 	spoolContext, stopSpool := context.WithCancel(context.WithoutCancel(ctx))
 	var spooling sync.WaitGroup
 	spooling.Go(func() { h.spool.Run(spoolContext) })
-	h.sampleUntilStopped(ctx)
-	<-h.Stopped()
+	h.spoolUntilStopped()
+	if len(h.samples) > 0 {
+		h.spool.Add((<-h.samples).records)
+	}
 	h.spool.Add(h.log.TakeRecords(monotime.Now(), time.Now()))
 	stopSpool()
 	spooling.Wait()
 }
 
-func (h *historyRecorder) sampleUntilStopped(ctx context.Context) {
-	sampleInterval := relaySampleInterval
-	if h.gateway != nil {
-		sampleInterval = gatewaySampleInterval
-	}
-	for uploadedAt := time.Now(); ctxtime.Sleep(ctx, sampleInterval) == nil; {
-		var records []nodeapi.HistoryRecord
-		uploadInterval, clockError := idleUploadInterval, h.agent.MeasureClockError()
-		if clockError.Abs() <= clockTolerance {
-			clockError = 0
-		}
-		err := h.Execute(ctx, func(now monotime.Time) {
-			if records = h.takeSample(now, clockError); h.log.HasOpenRecords() {
-				uploadInterval = busyUploadInterval
-			}
-		})
-		if err != nil {
+func (h *historyRecorder) spoolUntilStopped() {
+	for uploadedAt := time.Now(); ; {
+		var sample historySample
+		select {
+		case sample = <-h.samples:
+		case <-h.Stopped():
 			return
 		}
-		if h.spool.Add(records); len(records) > 1 || time.Since(uploadedAt) >= uploadInterval {
+		h.spool.Add(sample.records)
+		uploadInterval := idleUploadInterval
+		if sample.hasOpenRecords {
+			uploadInterval = busyUploadInterval
+		}
+		if len(sample.records) > 1 || time.Since(uploadedAt) >= uploadInterval {
 			uploadedAt = time.Now()
 			h.spool.RequestUpload()
 		}
+		clockError := h.agent.MeasureClockError()
+		if clockError.Abs() <= clockTolerance {
+			clockError = 0
+		}
+		h.clockError.Store(int64(clockError))
 	}
+}
+
+// sampleIfDue runs on the event loop, so a sample costs no wake-up of its own.
+func (h *historyRecorder) sampleIfDue(now monotime.Time) {
+	if now < h.nextSampleAt || len(h.samples) > 0 {
+		return
+	}
+	interval := relaySampleInterval
+	if h.gateway != nil {
+		interval = gatewaySampleInterval
+	}
+	h.nextSampleAt = now.Add(interval).Truncate(interval)
+	records := h.takeSample(now, time.Duration(h.clockError.Load()))
+	h.samples <- historySample{records: records, hasOpenRecords: h.log.HasOpenRecords()}
 }
 
 func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration) []nodeapi.HistoryRecord {

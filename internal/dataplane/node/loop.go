@@ -71,6 +71,9 @@ func (n *Node) runIteration() (deadline monotime.Time, hasBacklog bool) {
 	engineDeadline := n.engine.Step(now, n.transmitter)
 	n.engine.RecordSendTime(monotime.Now())
 	n.socket.VisitSendErrors(n.recordSendError)
+	if n.options.OnIteration != nil {
+		n.options.OnIteration(now)
+	}
 	n.recordIteration(startedAt, monotime.Now().Sub(startedAt))
 
 	if deadline, hasBacklog = now, !isDrained || gatewayDeadline <= now; !hasBacklog {

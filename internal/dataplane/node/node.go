@@ -69,6 +69,8 @@ type Options struct {
 	// OnLateness, if set, gets the deadline and the actual start of each iteration that starts after its deadline.
 	// Shards call it concurrently.
 	OnLateness func(deadline, now monotime.Time)
+	// OnIteration, if set, runs at the end of each iteration, and thus at least once in each link.IdleHelloInterval.
+	OnIteration func(now monotime.Time)
 	// Logger defaults to a logger that discards.
 	Logger *slog.Logger
 }
