@@ -4,17 +4,18 @@ package overload
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palomar-broadcast/treecast/internal/benchmark/emulate"
-	"github.com/palomar-broadcast/treecast/internal/ctxtime"
+	"github.com/palomar-broadcast/treecast/internal/emulation/checker"
 )
 
 const (
-	// warmUpTime lets the cluster start and admit its streams.
-	warmUpTime = 8 * time.Second
+	// warmUpTime lets the cluster admit its streams. The launcher logs its progress at that time.
+	warmUpTime = 10 * time.Second
 	// recoveryTime is how long the streams continue after the overload, at least.
 	recoveryTime = 3 * time.Second
 	meanRateMbps = 8
@@ -34,6 +35,8 @@ type Options struct {
 type Result struct {
 	// KeptShare is the share of the streams that had no violation.
 	KeptShare float64 `json:"kept_share"`
+	// OnTimeShare is the share that lost nothing, and had no violation in the second half of the overload.
+	OnTimeShare float64 `json:"on_time_share"`
 	// DeliveredGbps has an element for each second, and so shows the recovery.
 	DeliveredGbps []float64 `json:"delivered_gbps"`
 }
@@ -42,12 +45,14 @@ type Result struct {
 func Run(ctx context.Context, options Options) (Result, error) {
 	var throttler errgroup.Group
 	emulation := emulate.NewTwoSiteOptions(options.Binary, options.Seed, meanRateMbps, warmUpTime+calibrationTime+options.Duration+recoveryTime)
-	emulation.OnStart = func(launcherPID int) {
+	var launcherPID atomic.Int64
+	emulation.OnStart = func(pid int) { launcherPID.Store(int64(pid)) }
+	emulation.OnProgress = func(offset time.Duration) {
+		if offset != warmUpTime {
+			return
+		}
 		throttler.Go(func() error {
-			if err := ctxtime.Sleep(ctx, warmUpTime); err != nil {
-				return err
-			}
-			receivers := emulate.FindNodeProcesses(launcherPID, "/"+emulate.ReceiverID+"/")
+			receivers := emulate.FindNodeProcesses(int(launcherPID.Load()), "/"+emulate.ReceiverID+"/")
 			if len(receivers) == 0 {
 				return errors.New("the receiving gateway is not running")
 			}
@@ -62,11 +67,23 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	for _, sample := range report.Timeline {
 		result.DeliveredGbps = append(result.DeliveredGbps, sample.DeliveredGbps)
 	}
-	brokenStreams := map[string]bool{}
-	for _, violation := range report.Violations {
-		brokenStreams[violation.Stream] = true
-	}
-	delete(brokenStreams, "")
-	result.KeptShare = 1 - float64(len(brokenStreams))/float64(max(report.AdmittedCount, 1))
+	end := (warmUpTime + calibrationTime + options.Duration).Seconds()
+	middle := end - options.Duration.Seconds()/2
+	result.KeptShare = computeIntactShare(report.Violations, report.AdmittedCount, func(checker.Violation) bool { return true })
+	result.OnTimeShare = computeIntactShare(report.Violations, report.AdmittedCount, func(v checker.Violation) bool {
+		isTiming := v.Kind == checker.Starved || v.Kind == checker.LongGap
+		return !isTiming || (v.AtSeconds < end && v.AtSeconds+v.DurationSeconds > middle)
+	})
 	return result, errors.Join(err, throttler.Wait())
+}
+
+// computeIntactShare returns the share of streamCount streams that have no violation which isCounted accepts.
+func computeIntactShare(violations []checker.Violation, streamCount int, isCounted func(checker.Violation) bool) float64 {
+	brokenStreams := map[string]bool{}
+	for _, violation := range violations {
+		if violation.Stream != "" && isCounted(violation) {
+			brokenStreams[violation.Stream] = true
+		}
+	}
+	return 1 - float64(len(brokenStreams))/float64(max(streamCount, 1))
 }

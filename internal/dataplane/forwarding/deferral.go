@@ -17,7 +17,9 @@ import (
 
 const (
 	capacityInterval = plan.MaxLateness
-	rateInterval     = time.Second
+	// The capacity is a mean of maxSampleCount samples, because each stream that one low sample defers falls behind.
+	maxSampleCount = 16
+	rateInterval   = time.Second
 	// The lowest of several priorities is deferred as soon as it falls behind. The streams of any other priority
 	// share the delay up to maxSharedDeficit, which is about what a playout latency covers.
 	maxSharedDeficit = plan.MaxGap
@@ -32,15 +34,16 @@ type deferral struct {
 	// minPrecedence is the lowest precedence that is served, or zero if no stream is deferred.
 	minPrecedence wire.Precedence
 	// maxLoad limits the load of the streams that are served.
-	maxLoad float64
+	maxLoad     float64
+	sampleCount int
 	// deficits holds, for each priority, a CUSUM test on the time by which its streams would fall behind if all lower ones were deferred.
 	deficits map[int]time.Duration
 	// restoreTime is how long the node has kept up since it last fell behind.
 	restoreTime time.Duration
 
-	// isSaturated is set if the node has been saturated since sampledAt.
-	sampledAt   monotime.Time
-	isSaturated bool
+	// isSaturated is set if the node has been saturated at every Step since sampledAt, and hasBacklog if work has waited at any.
+	sampledAt               monotime.Time
+	isSaturated, hasBacklog bool
 
 	ratesSampledAt, reportedAt monotime.Time
 	// The streams below shedPrecedence count as shed in reports. It is the highest minPrecedence
@@ -61,8 +64,11 @@ func (s *Stream) IsDeferred() bool { return s.precedence < s.engine.deferral.min
 
 // isSaturated reports whether work has waited for the node, in its socket, behind a parent's window or at its inputs.
 func (e *Engine) isSaturated() bool {
-	return e.load.lag >= overloadLag || e.load.hasInputBacklog ||
-		(e.load.meanLag >= overloadLag && slices.ContainsFunc(e.peers, func(p *peer) bool { return p.session != nil && p.session.IsPeerBlocked() }))
+	return e.load.lag >= overloadLag || e.load.hasInputBacklog || (e.load.meanLag >= overloadLag && e.hasBlockedParent())
+}
+
+func (e *Engine) hasBlockedParent() bool {
+	return slices.ContainsFunc(e.peers, func(p *peer) bool { return p.session != nil && p.session.IsPeerBlocked() })
 }
 
 func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
@@ -70,6 +76,7 @@ func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
 	// A long pause is a failure, and says nothing about the capacity.
 	isSaturated := pause < plan.DetectionTime && e.isSaturated()
 	d.isSaturated = d.isSaturated && isSaturated
+	d.hasBacklog = d.minPrecedence > 0 && (d.hasBacklog || isSaturated || e.hasBlockedParent())
 	elapsed := now.Sub(d.sampledAt)
 	switch {
 	case !d.isSaturated && d.minPrecedence == 0:
@@ -86,7 +93,8 @@ func (e *Engine) updateDeferral(now monotime.Time, pause time.Duration) {
 }
 
 func (e *Engine) startCapacitySample(now monotime.Time) {
-	e.deferral.sampledAt, e.deferral.isSaturated = now, true
+	e.deferral.sampledAt = now
+	e.deferral.isSaturated, e.deferral.hasBacklog = true, false
 	for _, stream := range e.timers {
 		stream.takenCount = 0
 	}
@@ -109,9 +117,13 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		d.addShortfalls(streams, throughput, elapsed)
 		d.restoreTime = 0
 		if d.minPrecedence == 0 {
-			d.maxLoad = servedShare * throughput
+			d.sampleCount = 0
 		}
-		d.maxLoad = (d.maxLoad + servedShare*throughput) / 2
+		d.sampleCount = min(d.sampleCount+1, maxSampleCount)
+		d.maxLoad += (servedShare*throughput - d.maxLoad) / float64(d.sampleCount)
+	} else if d.hasBacklog && d.sampleCount == maxSampleCount {
+		// The overload has lasted, so the streams that are served catch up before more return.
+		d.restoreTime = 0
 	} else {
 		d.restoreTime += elapsed
 		step := 2 * d.restoreTime.Seconds() * elapsed.Seconds() / (streamRestoreTime.Seconds() * streamRestoreTime.Seconds())
@@ -170,7 +182,7 @@ func (s *Stream) countCopies() float64 {
 		copyCount++
 	}
 	for _, branch := range s.branches {
-		if branch.hasGuarantee() && !branch.isOptional && s.precedence >= branch.peer.session.GetPeerMinPrecedence() {
+		if branch.hasGuarantee() && !branch.isOptional && s.precedence >= branch.peer.session.GetPeerLoad().MinPrecedence {
 			copyCount++
 		}
 	}

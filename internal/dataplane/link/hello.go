@@ -71,8 +71,8 @@ func (s *Session) GetLoad() wire.Load {
 	return s.load.Combine(s.peerLoad)
 }
 
-// GetPeerMinPrecedence returns the precedence below which the peer defers streams.
-func (s *Session) GetPeerMinPrecedence() wire.Precedence { return s.peerLoad.MinPrecedence }
+// GetPeerLoad returns the load that the peer advertises.
+func (s *Session) GetPeerLoad() wire.Load { return s.peerLoad }
 
 // GetLag returns the higher of the lags that the two ends advertise.
 func (s *Session) GetLag() time.Duration {

@@ -47,7 +47,9 @@ type Violation struct {
 	Receiver string `json:"receiver,omitempty"`
 	// AtSeconds is on the workload's time scale.
 	AtSeconds float64 `json:"at_s"`
-	Message   string  `json:"message"`
+	// DurationSeconds is set for a gap or a delay.
+	DurationSeconds float64 `json:"duration_s,omitempty"`
+	Message         string  `json:"message"`
 }
 
 // Result is the verdict on a run. Each count is in messages, over all receivers.

@@ -209,7 +209,9 @@ func (r *receiverChecker) reportViolation(kind Kind, interval history.Interval, 
 	} else if !r.timeline.HasQuorum(interval) {
 		promise = "P4"
 	}
-	r.addViolation(r.newViolation(promise, kind), interval.Start, format, arguments...)
+	violation := r.newViolation(promise, kind)
+	violation.DurationSeconds = interval.Duration().Round(time.Millisecond).Seconds()
+	r.addViolation(violation, interval.Start, format, arguments...)
 }
 
 func (r *receiverChecker) newViolation(promise string, kind Kind) Violation {
