@@ -153,3 +153,44 @@ func TestFeedsYieldOnAContendedHostAndReturn(t *testing.T) {
 	checkFeeds("12 s after the contention", 1)
 	checkPromises(t, network)
 }
+
+// The source keeps seconds of the stream, and the logs of the relays on a feed that has stopped end that far back.
+func TestADetourOverAStoppedFeedReplaysNoOldPackets(t *testing.T) {
+	t.Parallel()
+	const pauseTime = 200 * time.Millisecond
+	for _, pausedID := range []string{"a2", "b1", "in"} {
+		description := api.Topology{
+			Relays: []api.TopologyNode{{ID: "a1"}, {ID: "a2"}, {ID: "b1"}, {ID: "b2"}, {ID: "c1"}},
+			Sites:  []api.TopologyNode{{ID: "in"}, {ID: "out"}},
+			Links: []api.TopologyLink{
+				{A: "in", B: "a1", DelayMs: 1}, {A: "a1", B: "a2", DelayMs: 1}, {A: "a2", B: "out", DelayMs: 1},
+				{A: "in", B: "b1", DelayMs: 8}, {A: "b1", B: "b2", DelayMs: 8}, {A: "b2", B: "a2", DelayMs: 8},
+				{A: "b2", B: "c1", DelayMs: 8}, {A: "c1", B: "out", DelayMs: 8},
+			},
+		}
+		for index := range description.Links {
+			description.Links[index].CapacityMbps = 100
+		}
+		network := startNetwork(t, description, 1)
+		spec := api.StreamSpec{Source: "in", Receivers: []string{"out"}, RateMbps: 2, MaxDelayMs: new(4.0)}
+		submitRequest(t, network, admission.CreateStream{ID: "video", Spec: spec})
+		waitUntilActive(t, network)
+		network.Run(feedYieldTime)
+		network.getNode("b1").minLag = feedLag
+		network.Run(6 * time.Second)
+		network.TakeTraffic()
+		network.Run(time.Second)
+		normalBytes := network.TakeTraffic().SentBytes
+
+		network.DeferTimingChecks(pauseTime+gapRecoveryTime, pauseTime+latencyRecoveryTime)
+		network.SetPaused(pausedID, true)
+		network.Kill("a1")
+		network.Run(pauseTime)
+		network.SetPaused(pausedID, false)
+		network.Run(time.Second - pauseTime)
+		if traffic := network.TakeTraffic(); traffic.SentBytes > 3*normalBytes {
+			t.Errorf("after a pause of %s: %v, expected at most three times the %d bytes of a normal second", pausedID, traffic, normalBytes)
+		}
+		checkPromises(t, network)
+	}
+}

@@ -25,6 +25,10 @@ type branch struct {
 	// isOptional is set if the branch serves only detours beside a primary path that still works.
 	isOptional bool
 	isClosed   bool
+	// awaitsPosition is set from the start of a detour over a stopped feed until the child's position or the next packet.
+	awaitsPosition bool
+	// sentAt is when the latest packet left.
+	sentAt monotime.Time
 	// rateBps is the rate of flow.
 	rateBps  int64
 	sentKeys sentKeys
@@ -75,15 +79,23 @@ func (s *Stream) openBranch(now monotime.Time, peer *peer, from wire.PacketID) {
 	opened.flow.Sender = opened
 	opened.cursor.MoveTo(s.log.Next())
 	if s.epoch != 0 && from.Epoch == s.epoch {
-		s.fetchRange(now, peer, streamlog.Range{From: from.Sequence, To: s.log.Next()})
-		opened.cursor.MoveTo(from.Sequence)
-		opened.childNext = from.Sequence
+		opened.startAt(now, from.Sequence)
 	}
 	s.branches = append(s.branches, opened)
 	peer.branches = append(peer.branches, opened)
 	opened.reconfigure()
 	s.forwardPosition(now)
 	opened.activate(now)
+}
+
+// startAt makes the branch send every packet from sequence on, and fetches those that the log lacks.
+func (b *branch) startAt(now monotime.Time, sequence uint64) {
+	s := b.stream
+	s.skipStoppedFeed(now, sequence)
+	s.fetchRange(now, b.peer, streamlog.Range{From: sequence, To: s.log.Next()})
+	b.cursor.MoveTo(sequence)
+	b.childNext = sequence
+	b.awaitsPosition = false
 }
 
 func (b *branch) activate(now monotime.Time) {

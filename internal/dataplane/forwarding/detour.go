@@ -47,6 +47,8 @@ func (r *route) getRequest(now monotime.Time, hasDependents bool) protection.Req
 		return parent.attributeFailure(r.stream.output != nil || r.stream.hasPosition(now) || r.stream.hasWaitingChild())
 	case parent.health <= link.Suspected && r.state == protection.Normal && r.backup.upstream.peer.lacksTimeForDetour(parent.health == link.Degraded):
 		return protection.NoRequest // A detour starts only on a path with less lag (I14).
+	case parent.health == link.Suspected && r.state == protection.Normal && parent.session.IsPeerBlocked():
+		return protection.NoRequest // The detour would fetch the backlog that waits for the window again.
 	case parent.health == link.Degraded:
 		return protection.SignalDegrade
 	case parent.health == link.Suspected || r.primary.state == protection.Unanswered || r.stream.isCatchingUpInPair():

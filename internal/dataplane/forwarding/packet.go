@@ -135,7 +135,7 @@ func (e *Engine) SetBlackhole(isBlackhole bool) { e.isBlackhole = isBlackhole }
 // receivePacket takes a packet from a parent. A relay forwards it without
 // waiting for order; a receiving gateway releases it in order. A gateway of a pair does both.
 func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPacket) {
-	if s.engine.isBlackhole {
+	if s.engine.isBlackhole || s.isFromEndedDetour(peer, packet.Sequence) {
 		return
 	}
 	sequence, upstream := packet.Sequence, s.followUpstream(now, peer, packet.PacketID)
@@ -181,6 +181,16 @@ func (s *Stream) receivePacket(now monotime.Time, peer *peer, packet *receivedPa
 		s.storePacket(now, sequence, packet.sealed)
 		s.output.release(now)
 	}
+}
+
+// isFromEndedDetour reports whether a packet would put the node far ahead of the parents that it
+// still has. That lead would be a gap at once, and it is long if the detour has bypassed a backlog.
+func (s *Stream) isFromEndedDetour(peer *peer, sequence uint64) bool {
+	sender := s.findUpstream(peer)
+	if sender == nil || sender.isSubscribed || sequence < s.log.Next() {
+		return false
+	}
+	return !slices.ContainsFunc(s.upstreams, func(u *upstream) bool { return u.isSubscribed && u.next+smallHoleSize > sequence })
 }
 
 // hasFeedPassed reports whether a standby feed has brought the packet sequence, or a later one.
@@ -237,5 +247,7 @@ func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) i
 	size := peer.session.SendPacket(now, &header, sealed)
 	peer.scheduler.ChargeWindow(size)
 	peer.window.hasSentPackets = true
+	b.sentAt = now
+	b.awaitsPosition = false
 	return size
 }

@@ -39,6 +39,8 @@ type Stream struct {
 	output       *output // set at a receiving gateway
 	// isTransit is set if the table gives the node children.
 	isTransit bool
+	// isOnStandby is set at a relay that carries the stream only as a standby feed.
+	isOnStandby bool
 	// branches and upstreams have one element for each peer, however many routes use it.
 	branches []*branch
 	// These are the first storage of output, branches and upstreams, because each
@@ -207,7 +209,9 @@ func (s *Stream) update(now monotime.Time) monotime.Time {
 	for _, route := range s.routes {
 		deadline = min(deadline, route.update(now))
 	}
-	switch s.cache.heldAt = s.findOldestInterruption(now); {
+	s.cache.heldAt = s.findOldestInterruption(now)
+	s.updateStandby(now)
+	switch {
 	case s.source != nil:
 		s.evictPackets(now)
 		return min(deadline, s.source.shaper.release(now, s.sealPacket), s.sendMarkers(now))

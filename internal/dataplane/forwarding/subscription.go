@@ -215,8 +215,8 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 	peer.control.enqueue(now, ack.Append(s.engine.sendBuffer[:0]))
 	arc.serial, arc.demand, arc.isJoining = request.Serial, request.Demand, request.IsJoining
 	if branch := s.findBranch(peer); branch != nil {
-		if request.IsJoining && branch.flow.Class() == scheduler.Standby {
-			branch.skipBacklog()
+		if branch.flow.Class() == scheduler.Standby {
+			branch.skipFeedBacklog(now, request.IsJoining)
 		}
 		branch.reconfigure()
 		branch.activate(now) // a standby feed that was not sent has a backlog

@@ -130,6 +130,11 @@ func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Po
 		}
 		s.startEpoch(now, position.Next)
 	}
+	s.skipStoppedFeed(now, next)
+	if branch.awaitsPosition {
+		branch.startAt(now, next)
+		branch.activate(now)
+	}
 	branch.childNext = next
 	s.requestDeferredHoles(now, streamlog.Range{From: next, To: s.log.Next()})
 	s.forwardPosition(now)

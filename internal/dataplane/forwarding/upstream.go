@@ -83,6 +83,7 @@ func (s *Stream) followUpstream(now monotime.Time, peer *peer, id wire.PacketID)
 		return nil
 	}
 	upstream.epoch, upstream.next = id.Epoch, max(upstream.next, id.Sequence)
+	s.skipStoppedFeed(now, id.Sequence)
 	if next := s.log.Next(); id.Sequence > next {
 		isAfterOutage := s.positionedAt == 0 || s.log.Base() == next || now.Sub(s.log.SeenAt(next-1)) >= plan.DetectionTime
 		s.log.ExtendTo(now, id.Sequence)
