@@ -7,6 +7,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
 	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // startDiamond returns a network whose one stream crosses the relay near, and has its detour through far.
@@ -112,6 +113,29 @@ func TestADetourThatIsAheadOutlastsTheSuspicion(t *testing.T) {
 				hasStandbyFeed, gap, receiver.Counters(), maxGap)
 		}
 		network.getNode("near").minLag = 0
+		checkPromises(t, network)
+	}
+}
+
+// A detour relieves a relay that is late by itself. If its neighbours lack CPU time too, it would only add to their load.
+func TestALateRelayLosesItsChildrenUnlessTheShortageIsShared(t *testing.T) {
+	t.Parallel()
+	for _, isShared := range []bool{false, true} {
+		network := startDiamond(t, false)
+		if isShared {
+			network.getNode("source").minLag = feedLag
+			network.getNode("receiver").minLag = feedLag
+		}
+		network.Run(time.Second)
+		network.failNode("near").minLag = plan.MaxLateness + feedLag
+		network.Run(time.Second)
+		var degradeCount uint64
+		for _, status := range network.getNode("receiver").engine.ListLinks() {
+			degradeCount += status.DegradeCount
+		}
+		if (degradeCount == 0) != isShared {
+			t.Errorf("isShared=%v: the receiver has degraded its links %d times", isShared, degradeCount)
+		}
 		checkPromises(t, network)
 	}
 }

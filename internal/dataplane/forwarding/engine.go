@@ -106,8 +106,8 @@ func New(config Config) *Engine {
 		config:     config,
 		peersByKey: map[string]*peer{},
 		streams:    map[uint32]*Stream{},
-		load:       loadMonitor{oldestArrival: monotime.Never, overloadedAt: monotime.Never},
 		shard:      shardState{count: 1, isPending: config.AwaitsShards},
+		load:       loadMonitor{oldestArrival: monotime.Never},
 		pool:       streamlog.Pool{Allocator: config.Allocator},
 	}
 	engine.sessions = newSessionTable(engine)

@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // copyStream returns the table entry of testStream at an engine, with another number.
@@ -83,11 +84,10 @@ func TestChildSubscribesAgainAfterItsParentsTableLackedTheStream(t *testing.T) {
 	}
 }
 
-func TestRelayKeepsALongerLogOnlyNearAnOverload(t *testing.T) {
+// The page faults of a growing log would sustain an overload. A stall adds nothing to the log.
+func TestRelayKeepsALongerLogOnlyAfterItsOwnStall(t *testing.T) {
+	const stallTime = 600 * time.Millisecond
 	c := newChain(api.ModeReliable)
-	entry := c.copyStream(relayIndex, testStream)
-	entry.BacklogAge = 3 * overloadCacheTime
-	c.engines[relayIndex].Apply(c.now, &nodeapi.Update{Streams: []nodeapi.Stream{entry}})
 	measureStoredTime := func(duration time.Duration) time.Duration {
 		for range duration / time.Millisecond {
 			c.publish(1)
@@ -95,11 +95,15 @@ func TestRelayKeepsALongerLogOnlyNearAnOverload(t *testing.T) {
 		return time.Duration(c.engines[relayIndex].FindStream(testStream).Status().StoredBytes/len(testPayload)) * time.Millisecond
 	}
 	c.isOverloaded[sourceIndex] = true
-	if stored := measureStoredTime(2 * overloadCacheTime); stored < overloadCacheTime || stored > overloadCacheTime+2*relayCacheTime {
-		t.Errorf("the relay keeps %v near an overload, expected a little more than %v", stored, overloadCacheTime)
+	if stored := measureStoredTime(overloadHoldTime); stored > relayCacheTime+plan.MaxLateness {
+		t.Errorf("the relay keeps %v near an overload, expected about %v", stored, relayCacheTime)
 	}
 	c.isOverloaded[sourceIndex] = false
-	if stored := measureStoredTime(3 * overloadHoldTime); stored > 2*relayCacheTime {
-		t.Errorf("the relay keeps %v after the overload, expected at most %v", stored, 2*relayCacheTime)
+	c.now = c.now.Add(stallTime)
+	if stored := measureStoredTime(plan.MaxLateness); stored < relayCacheTime {
+		t.Errorf("the relay keeps %v after its stall, expected the %v that it had before", stored, relayCacheTime)
+	}
+	if stored := measureStoredTime(3 * overloadHoldTime); stored > relayCacheTime+plan.MaxLateness {
+		t.Errorf("the relay keeps %v long after its stall, expected about %v", stored, relayCacheTime)
 	}
 }

@@ -17,7 +17,7 @@ import (
 //
 //	above feedLag           batches grow, and standby feeds stop
 //	above overloadLag       so do the detours beside a path that still works
-//	above plan.MaxLateness  a relay's children move to their detours, unless those lag too
+//	above plan.MaxLateness  a relay's children move to their detours, unless its neighbours lack CPU time too
 //
 // deferral.go has what follows if the node still does not keep up.
 const (
@@ -44,9 +44,9 @@ type loadMonitor struct {
 	// meanLag is the mean wait beyond batchInterval. It also shows a host on which the node often waits for a core.
 	meanLag           time.Duration
 	hasOverloadedLink bool
-	overloadTimeLeft  time.Duration
-	// overloadedAt is the start of the overloads and stalls around the node, or monotime.Never from cacheEnd on.
-	overloadedAt, cacheEnd monotime.Time
+	// isShortageShared is set while the node serves all its streams, and its neighbours lack CPU time too.
+	isShortageShared bool
+	overloadTimeLeft time.Duration
 	// hasInputBacklog is set by RecordInputBacklog until the next Step.
 	hasInputBacklog bool
 	feedsRestoredAt monotime.Time
@@ -109,17 +109,12 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 		e.counters.OverloadTime += elapsed
 	}
 	m.hasOverloadedLink = slices.ContainsFunc(e.peers, func(p *peer) bool { return p.isOverloaded && p.session != nil })
-	if m.hasOverloadedLink || pause >= plan.MaxLateness {
-		m.overloadedAt = min(m.overloadedAt, now.Add(-pause))
-		m.cacheEnd = now.Add(overloadHoldTime)
-	} else if now >= m.cacheEnd {
-		m.overloadedAt = monotime.Never
-	}
 	if m.meanLag >= feedLag {
 		e.YieldFeeds()
 	}
 	e.updateDeferral(now, pause)
 	m.hasInputBacklog = false
+	m.isShortageShared = e.deferral.minPrecedence == 0 && e.areNeighborsContended()
 	yieldTime := max(0, m.feedsRestoredAt.Sub(now))
 	m.advertised = wire.Load{
 		YieldedFeedRank: uint8((math.MaxUint8*yieldTime + feedRestoreTime - 1) / feedRestoreTime),
@@ -130,11 +125,27 @@ func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 	}
 }
 
+// areNeighborsContended reports whether several neighbours, and a third of all, have stopped their standby feeds.
+// A detour around the node would then add load to a network that is late everywhere (I14).
+func (e *Engine) areNeighborsContended() bool {
+	linkCount, contendedCount := 0, 0
+	for _, peer := range e.peers {
+		if peer.session == nil {
+			continue
+		}
+		linkCount++
+		if peer.session.GetPeerLoad().YieldedFeedRank > 0 {
+			contendedCount++
+		}
+	}
+	return contendedCount > 1 && 3*contendedCount >= linkCount
+}
+
 // exchangeLoad tells the peer of the node's load, and takes what the two ends together have no CPU time for.
 func (p *peer) exchangeLoad() {
 	engine := p.engine
 	p.session.SetMinInterval(engine.load.batchInterval)
-	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), engine.node.isDegraded || p.isLate())
+	p.session.SetLoad(engine.load.advertised, engine.load.isOverloaded(), (engine.node.isDegraded || p.isLate()) && !engine.load.isShortageShared)
 	load, isOverloaded := p.session.GetLoad(), p.session.HasOverloadedEnd() && p.health != link.Down
 	isLagging := isOverloaded && p.session.GetLag() >= overloadLag
 	if load.YieldedFeedRank != p.load.YieldedFeedRank || load.MinPrecedence != p.load.MinPrecedence || isOverloaded != p.isOverloaded || isLagging != p.isLagging {

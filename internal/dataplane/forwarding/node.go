@@ -40,6 +40,7 @@ func (e *Engine) updateNode(now monotime.Time, pause time.Duration) {
 	if max(pause, e.load.lag) >= plan.MaxLateness {
 		e.node.rejoinEnd = now.Add(rejoinTime)
 		e.applyNodeInput(now, protection.Stall)
+		e.extendCaches(now, pause)
 	} else if e.node.state != protection.Joined && now >= e.node.rejoinEnd {
 		e.applyNodeInput(now, protection.RejoinTimeout)
 	}

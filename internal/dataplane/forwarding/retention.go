@@ -15,9 +15,6 @@ const (
 	relayHoldTime = 2 * time.Second
 	// relayCacheTime covers the replay after a failover, with the longest gap and path difference.
 	relayCacheTime = 450 * time.Millisecond
-	// Near an overload, a detour may start seconds late. A relay then keeps up to overloadCacheTime more,
-	// because repairs from further up would compete with the packets that the detour cannot use yet.
-	overloadCacheTime = 3 * time.Second
 )
 
 // relayCache decides how much of its log a relay keeps. The source keeps the whole
@@ -99,6 +96,13 @@ func (s *Stream) evictPackets(now monotime.Time) {
 			firstNeeded = min(firstNeeded, hole.bounds.From)
 		}
 	}
-	heldAt := min(s.cache.heldAt, max(s.engine.load.overloadedAt, now.Add(-overloadCacheTime)))
-	s.log.Release(firstNeeded, min(now.Add(-s.cache.extraTime), heldAt).Add(-relayCacheTime))
+	// Only the next Step knows whether the node has stalled since the previous one.
+	s.log.Release(firstNeeded, min(s.engine.steppedAt.Add(-s.cache.extraTime), s.cache.heldAt).Add(-relayCacheTime))
+}
+
+// extendCaches follows a stall, in which a child may have declared its link down and discarded what was on its way.
+func (e *Engine) extendCaches(now monotime.Time, stall time.Duration) {
+	for _, stream := range e.timers {
+		stream.cache.extend(now, stall)
+	}
 }
