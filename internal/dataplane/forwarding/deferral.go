@@ -109,7 +109,8 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		return
 	}
 	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.precedence, a.precedence) })
-	if d.isSaturated {
+	switch {
+	case d.isSaturated:
 		var throughput float64
 		for _, stream := range streams {
 			throughput += float64(stream.takenCount) * stream.countCopies() / elapsed.Seconds()
@@ -121,10 +122,10 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		}
 		d.sampleCount = min(d.sampleCount+1, maxSampleCount)
 		d.maxLoad += (servedShare*throughput - d.maxLoad) / float64(d.sampleCount)
-	} else if d.hasBacklog && d.sampleCount == maxSampleCount {
+	case d.hasBacklog && d.sampleCount == maxSampleCount:
 		// The overload has lasted, so the streams that are served catch up before more return.
 		d.restoreTime = 0
-	} else {
+	default:
 		d.restoreTime += elapsed
 		step := 2 * d.restoreTime.Seconds() * elapsed.Seconds() / (streamRestoreTime.Seconds() * streamRestoreTime.Seconds())
 		d.maxLoad += step * sumLoads(streams)
