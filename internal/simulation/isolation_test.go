@@ -132,3 +132,23 @@ func TestTwoFailuresHurtOnlyTheStreamsThatTheyHit(t *testing.T) {
 		t.Fatal("every stream was hit, so nothing was checked")
 	}
 }
+
+func TestASiteThatIsCutOffForFiveSecondsLosesNothing(t *testing.T) {
+	t.Parallel()
+	const outageTime = 5 * time.Second
+	for siteID, relayIDs := range map[string][]string{"in": {"a1", "b1"}, "out": {"a2", "b2"}} {
+		network := startTwoPaths(t, api.StreamSpec{RateMbps: 4, LatencyMs: new(8000.0)}, 10)
+		network.DeferTimingChecks(outageTime+gapRecoveryTime, outageTime+latencyRecoveryTime)
+		setCut := func(isCut bool) {
+			network.SetIsolated(siteID, isCut)
+			for _, relayID := range relayIDs {
+				network.SetLinkConditions(siteID, relayID, wan.Conditions{Cut: isCut})
+			}
+		}
+		setCut(true)
+		network.Run(outageTime)
+		setCut(false)
+		network.Run(latencyRecoveryTime)
+		checkPromises(t, network)
+	}
+}

@@ -22,6 +22,7 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 	s.inputs.ReadBacklogs(now, hadEnded)
 	s.Info = driver.StreamInfo{
 		Number: entry.Number, ID: entry.ID, RateBps: entry.RateBps, Burst: entry.Burst,
+		BacklogAge: entry.BacklogAge, HasPartner: entry.Partner != nil,
 		PeakRateBps: max(s.Info.PeakRateBps, entry.RateBps), PeakBurst: max(s.Info.PeakBurst, entry.Burst),
 	}
 	if (entry.Input != nil) != s.inputs.HasSource() {

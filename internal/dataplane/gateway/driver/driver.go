@@ -30,6 +30,9 @@ type StreamInfo struct {
 	ID      string
 	RateBps int64
 	Burst   time.Duration
+	// BacklogAge is that of nodeapi.Stream, and HasPartner is set if another gateway can take its input over.
+	BacklogAge time.Duration
+	HasPartner bool
 	// Mode is set for outputs only.
 	Mode api.Mode
 	// Position, if set, points to the position of the message or event that an output ahead of the

@@ -47,5 +47,5 @@ func (s *Source) discardHeld() {
 // isTooOldForMarks reports whether a message may precede the latest start, and has waited at its source for longer than computeMaxAge allows.
 // The queues limit bytes, so that happens to a sender below the stream's rate. A receiver would take the message for a later one.
 func (s *Source) isTooOldForMarks(arrival monotime.Time) bool {
-	return s.now.Sub(arrival) > s.pipeline.Info.Burst+pipeline.MaxHoldTime && s.computeReceiveTime(arrival) < s.pipeline.marks.CertainAt
+	return s.now.Sub(arrival) > s.pipeline.Info.Burst+pipeline.GetHoldTime(&s.pipeline.Info) && s.computeReceiveTime(arrival) < s.pipeline.marks.CertainAt
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxHoldTime plus the stream's burst is what a hold queue has room for, like the source's log.
+	// MaxHoldTime plus the stream's burst is what a gateway waits for a peer or a partner, and the least that a hold queue has room for.
 	MaxHoldTime = 2 * time.Second
 	// MinHoldSize lets a slow stream hold two messages of the largest size.
 	MinHoldSize = 2 * api.MaxMessageSize
@@ -28,7 +28,7 @@ type HoldQueue[T any] struct {
 // Add appends a record, and returns the result of the discard that keeps the queue within its limit.
 func (q *HoldQueue[T]) Add(stream *driver.StreamInfo, metadata T, data []byte) int {
 	q.Push(metadata, data)
-	return q.Discard(MinHoldSize + stream.ComputeQueueLimit(MaxHoldTime)*(100+framingPercent)/100)
+	return q.Discard(MinHoldSize + stream.ComputeQueueLimit(GetHoldTime(stream))*(100+framingPercent)/100)
 }
 
 // Discard drops the oldest records until at most maxSize bytes remain. It returns how many of them had data.
@@ -53,4 +53,13 @@ func (q *HoldQueue[T]) KeepIf(belongs func(T) bool) {
 		}
 	}
 	q.Queue = kept.Queue
+}
+
+// GetHoldTime returns how much of a stream, beyond its burst, a hold queue keeps. That is as much as the logs keep,
+// except at a gateway whose partner has taken the stream over by then.
+func GetHoldTime(info *driver.StreamInfo) time.Duration {
+	if info.HasPartner {
+		return MaxHoldTime
+	}
+	return max(MaxHoldTime, info.BacklogAge)
 }

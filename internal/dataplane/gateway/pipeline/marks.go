@@ -39,7 +39,7 @@ func (c managerClock) limitMark(mark nodeapi.Mark, t monotime.Time) nodeapi.Mark
 
 // ComputeMaxAge bounds how old a message seems to a receiver. It can wait in the source's hold queue and then in a log.
 func ComputeMaxAge(info *driver.StreamInfo) time.Duration {
-	return 2*(info.Burst+MaxHoldTime) + nodeapi.MaxClockError
+	return 2*(info.Burst+max(MaxHoldTime, info.BacklogAge)) + nodeapi.MaxClockError
 }
 
 // MarkWriter chooses the marks of a stream at its source.
