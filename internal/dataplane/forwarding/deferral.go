@@ -18,7 +18,7 @@ import (
 const (
 	capacityInterval = plan.MaxLateness
 	// The capacity is a mean of maxSampleCount samples, because each stream that one low sample defers falls behind.
-	maxSampleCount = 16
+	maxSampleCount = 8
 	rateInterval   = time.Second
 	// The lowest of several priorities is deferred as soon as it falls behind. The streams of any other priority
 	// share the delay up to maxSharedDeficit, which is about what a playout latency covers.
