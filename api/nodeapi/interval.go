@@ -1,10 +1,5 @@
 package nodeapi
 
-import (
-	"fmt"
-	"hash/crc32"
-)
-
 // Mark is a lower bound on the ingest time of a message: the managers' time in Unix nanoseconds. The zero value bounds nothing.
 type Mark int64
 
@@ -14,23 +9,18 @@ type OutputInterval struct {
 	Start Mark `json:"start,omitempty" cbor:"1,keyasint,omitempty"`
 	// TakeRank orders the streams that have the output's address at the same time. The highest one sends.
 	TakeRank uint64 `json:"take_rank,omitempty" cbor:"2,keyasint,omitempty"`
+	// TakenAt is when the interval got TakeRank, from ClusterVersion4. It tells a restarted gateway whether the take has cut.
+	TakenAt Mark `json:"taken_at,omitempty" cbor:"3,keyasint,omitempty"`
+	// Move is set from the first change of the output's key within a pair, from ClusterVersion4.
+	Move OutputMove `json:"move,omitzero" cbor:"4,keyasint,omitzero"`
 }
 
-// formatPartnerKey returns the key in Output.Intervals for a URL of the site's other gateway. It omits the URL's secrets.
-func formatPartnerKey(url string) string {
-	return fmt.Sprintf("partner-%08x", crc32.ChecksumIEEE([]byte(url)))
+// OutputMove is the latest change of the gateways that may send an output. Such an output has a lease of its own.
+type OutputMove struct {
+	// LeaseID is not zero. It stays the same at further moves, and when another URL replaces the output's.
+	LeaseID uint32 `json:"lease_id" cbor:"1,keyasint"`
+	// At is where a gateway starts or stops if it cannot agree on a position with its partner.
+	At Mark `json:"at" cbor:"2,keyasint"`
+	// FromGateway is the only gateway that could send the output before. It is empty if both could.
+	FromGateway string `json:"from_gateway,omitempty" cbor:"3,keyasint,omitempty"`
 }
-
-// SetPartnerStart sets the start of the output that the site's other gateway has at url. o.Intervals must not be shared.
-func (o *Output) SetPartnerStart(url string, start Mark) {
-	if start == 0 {
-		return
-	}
-	if o.Intervals == nil {
-		o.Intervals = map[string]OutputInterval{}
-	}
-	o.Intervals[formatPartnerKey(url)] = OutputInterval{Start: start}
-}
-
-// GetPartnerStart returns what SetPartnerStart has had for url, or zero.
-func (o *Output) GetPartnerStart(url string) Mark { return o.Intervals[formatPartnerKey(url)].Start }

@@ -3,7 +3,6 @@
 package nodeapi
 
 import (
-	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -75,7 +74,7 @@ type Stream struct {
 	// Selection is set at both, if the stream has a backup input.
 	BackupInput *Input           `json:"backup_input,omitempty" cbor:"10,keyasint,omitempty"`
 	Selection   *SourceSelection `json:"selection,omitempty" cbor:"11,keyasint,omitempty"`
-	// Partner is set if another gateway has the stream's other input, and if Output has SiteURLs.
+	// Partner is set if another gateway has the stream's other input, and if Output has SiteURLs or an OutputMove.
 	Partner *Partner `json:"partner,omitempty" cbor:"12,keyasint,omitempty"`
 	// ContributionRoutes carry the backup input of a merged stream from its gateway to the source.
 	ContributionRoutes []Route `json:"contribution_routes,omitempty" cbor:"13,keyasint,omitempty"`
@@ -85,7 +84,9 @@ type Stream struct {
 	// StartAt and EndAt, unless zero, are when the node starts and ends the stream by itself, in the managers' time.
 	StartAt time.Time `json:"start_at,omitzero" cbor:"15,keyasint,omitzero"`
 	EndAt   time.Time `json:"end_at,omitzero" cbor:"16,keyasint,omitzero"`
-	// LatestStart is set with an input. It is the highest Output.Start or OutputInterval.Start at any receiver.
+	// BookedStartAt replaces StartAt at a gateway once the stream has started. It orders the stream behind a booking that ended then.
+	BookedStartAt time.Time `json:"booked_start_at,omitzero" cbor:"30,keyasint,omitzero"`
+	// LatestStart is set with an input. It is the highest Output.Start, OutputInterval.Start or OutputMove.At at any receiver.
 	LatestStart Mark `json:"latest_start,omitempty" cbor:"20,keyasint,omitempty"`
 	// IsScheduled is set by the node before StartAt. The inputs then accept no message.
 	IsScheduled bool `json:"-"`
@@ -130,7 +131,8 @@ type Input struct {
 	Revision uint64 `json:"revision,omitempty"`
 }
 
-// Output tells a receiving gateway how to release messages.
+// Output tells a receiving gateway how to release messages. Its three lists of URLs give the gateways that may send
+// each: this one, both or its partner. The CBOR key 9 is that of an earlier release.
 type Output struct {
 	Mode api.Mode `json:"mode" cbor:"1,keyasint"`
 	URLs []string `json:"urls,omitempty" cbor:"2,keyasint,omitempty"`
@@ -144,21 +146,8 @@ type Output struct {
 	IsSuspended bool `json:"suspended,omitempty" cbor:"6,keyasint,omitempty"`
 	// Start is when the receiver was last added or resumed. No output gets a message that was ingested before it.
 	Start Mark `json:"start,omitempty" cbor:"7,keyasint,omitempty"`
-	// Intervals is keyed by the elements of URLs and SiteURLs, and omits zero values.
+	// Intervals is keyed by the elements of the three lists, and omits zero values.
 	Intervals map[string]OutputInterval `json:"intervals,omitempty" cbor:"8,keyasint,omitempty"`
-	// PartnerURLChecksums identifies the URLs of the site's other gateway, so that this one can tell a change of a URL's key from its removal.
-	PartnerURLChecksums []uint32 `json:"partner_url_checksums,omitempty" cbor:"9,keyasint,omitempty"`
-}
-
-// SetPartnerURLs sets PartnerURLChecksums.
-func (o *Output) SetPartnerURLs(urls []string) {
-	o.PartnerURLChecksums = nil
-	for _, url := range urls {
-		o.PartnerURLChecksums = append(o.PartnerURLChecksums, crc32.ChecksumIEEE([]byte(url)))
-	}
-}
-
-// HasPartnerURL reports whether SetPartnerURLs has had url.
-func (o *Output) HasPartnerURL(url string) bool {
-	return slices.Contains(o.PartnerURLChecksums, crc32.ChecksumIEEE([]byte(url)))
+	// PartnerURLs are the outputs with an OutputMove that only the site's other gateway may send. This one sends them until that has the lease.
+	PartnerURLs []string `json:"partner_urls,omitempty" cbor:"10,keyasint,omitempty"`
 }

@@ -26,24 +26,27 @@ func TestCombinedSchedulesWithOutputTransfers(t *testing.T) {
 
 func TestOutputSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
-		"a gateway restarts while a URL moves to its key":         17,
-		"a gateway that was cut off sends under the old key":      28,
-		"a take cuts while it waits for an earlier booking":       117,
-		"the second take of a chain cuts before the first":        175,
-		"a running taker cuts before its source has the table":    390,
-		"a slow gateway repeats what it gets from its site's key": 479,
-		"a slow holder keeps sending what it gives to its site":   389,
-		"a standby adopts the latency of a holder that restarted": 1169,
-		"a gateway is drained while its URL moves to the site":    1012,
-		"a gateway is drained while the site's URL moves to it":   1762,
-		"a moved URL skips what the previous holder has sent":     1342,
-		"a take cuts early at a gateway that has paused":          1751,
-		"the URL of a drained standby moves to the site":          600,
-		"the URL of a slow gateway moves to the site":             21119,
-		"the second taker's source reads slowly":                  1711,
-		"the second taker's source is paused":                     612,
-		"the second taker's source is dead":                       21322,
-		"the first taker's source cannot receive":                 20886,
+		"a gateway restarts while a URL moves to its key":           17,
+		"a gateway that was cut off sends under the old key":        28,
+		"a take cuts while it waits for an earlier booking":         117,
+		"the second take of a chain cuts before the first":          175,
+		"a running taker cuts before its source has the table":      390,
+		"a slow gateway repeats what it gets from its site's key":   479,
+		"a slow holder keeps sending what it gives to its site":     389,
+		"a standby adopts the latency of a holder that restarted":   1169,
+		"a gateway is drained while its URL moves to the site":      1012,
+		"a gateway is drained while the site's URL moves to it":     1762,
+		"a moved URL skips what the previous holder has sent":       1342,
+		"a take cuts early at a gateway that has paused":            1751,
+		"the URL of a drained standby moves to the site":            600,
+		"the URL of a slow gateway moves to the site":               21119,
+		"the second taker's source reads slowly":                    1711,
+		"the second taker's source is paused":                       612,
+		"the second taker's source is dead":                         21322,
+		"the first taker's source cannot receive":                   20886,
+		"a URL moves to a drained standby over a link that is down": 21347,
+		"the URL of a gateway that cannot send moves to the site":   593,
+		"the site's only URL moves to a paused gateway":             1249,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -54,8 +57,10 @@ func TestOutputSeedsThatFoundDefects(t *testing.T) {
 
 func TestTransferSeedsThatFoundDefects(t *testing.T) {
 	for defect, seed := range map[string]uint64{
-		"a URL moves to a gateway that is catching up":     234,
-		"a transfer ends before the source has the update": 294,
+		"a URL moves to a gateway that is catching up":         234,
+		"a transfer ends before the source has the update":     294,
+		"a URL moves from a gateway that gets the update late": 146,
+		"a URL moves to a gateway that gets the update late":   176,
 	} {
 		t.Run(defect, func(t *testing.T) {
 			t.Parallel()
@@ -66,33 +71,7 @@ func TestTransferSeedsThatFoundDefects(t *testing.T) {
 
 func TestHolderThatIsCutOffDuringAMoveToItsPartnerRepeatsNothing(t *testing.T) {
 	t.Parallel()
-	runCombinedChannels(t, 30022, func(p *process) {
-		p.expectViolations("output-changes-beside-drains-and-faults", map[string]int{"^late: g0:10003 got p0#1185 ": 6, "^repeated: g0:10003 got p0#1185 .* after p0#1381 ": 3})
-		p.runOutputChanges()
-	})
-}
-
-func TestOutputSeedsWithAnOpenDefect(t *testing.T) {
-	for _, test := range []struct {
-		defect      string
-		seed        uint64
-		runChannel  func(*process)
-		pattern     string
-		breachCount int
-	}{
-		{"a URL moves to a drained standby while the pair's link is down", 21347, (*process).runOutputChanges, "^repeated: g0:10007 got p1#606 ", 3},
-		{"the URL of a gateway that cannot send moves to the site", 593, (*process).runOutputChanges, "^repeated: g2-a:10005 got p0#569 .* after p0#574 ", 1},
-		{"a URL moves from a gateway that gets the update late", 146, (*process).runKeyTransfer, "^repeated: g2-a:10009 got p1#896 ", 27},
-		{"the site's only URL moves to a paused gateway", 1249, (*process).runOutputChanges, "^repeated: g1:10005 got p0#430 .* after p0#640 ", 1},
-	} {
-		t.Run(test.defect, func(t *testing.T) {
-			t.Parallel()
-			runCombinedChannels(t, test.seed, func(p *process) {
-				p.expectViolations("output-changes-beside-drains-and-faults", map[string]int{test.pattern: test.breachCount})
-				test.runChannel(p)
-			})
-		})
-	}
+	runOutputSchedule(t, 30022)
 }
 
 func runOutputSchedule(t *testing.T, seed uint64) {

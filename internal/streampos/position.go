@@ -56,6 +56,9 @@ type Timeline struct {
 	epochs []uint32
 }
 
+// Clone returns a copy that shares no memory with t.
+func (t *Timeline) Clone() Timeline { return Timeline{epochs: slices.Clone(t.epochs)} }
+
 // Add makes the epoch of position the newest.
 func (t *Timeline) Add(position Position) {
 	if last := len(t.epochs) - 1; position.Epoch == 0 || (last >= 0 && t.epochs[last] == position.Epoch) {

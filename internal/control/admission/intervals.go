@@ -29,7 +29,7 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 	for key, urls := range stream.Spec.Outputs {
 		removed := subtractIDs(previous.Spec.Outputs[key], urls)
 		for _, url := range urls {
-			previousKey, isContinued := in.findPreviousKey(previous, key, url)
+			previousKey, isContinued := in.findPreviousKey(previous, stream, key, url)
 			interval := previous.OutputIntervals[previousKey][url]
 			switch {
 			case isContinued:
@@ -41,13 +41,16 @@ func (in Input) startIntervals(previous, stream *state.Stream) {
 			stream.OutputIntervals.Set(key, url, interval)
 		}
 	}
+	in.recordMoves(previous, stream, start)
 }
 
-// findPreviousKey returns the key under which previous has url: key, or one that shares a gateway with it.
-func (in Input) findPreviousKey(previous *state.Stream, key, url string) (previousKey string, isFound bool) {
+// findPreviousKey returns the key under which previous has url: key, one that shares a gateway with it, or one of its site that stream takes it from.
+func (in Input) findPreviousKey(previous, stream *state.Stream, key, url string) (previousKey string, isFound bool) {
 	graph := in.State.Graph()
-	for _, candidate := range append([]string{key, findSiteID(graph, key)}, listNodeIDs(graph, graph.FindGateways(key))...) {
-		if slices.Contains(previous.Spec.Outputs[candidate], url) {
+	siteID := findSiteID(graph, key)
+	for _, candidate := range append([]string{key}, in.listSiteKeys(key)...) {
+		sharesGateway := candidate == key || candidate == siteID || key == siteID
+		if slices.Contains(previous.Spec.Outputs[candidate], url) && (sharesGateway || !slices.Contains(stream.Spec.Outputs[candidate], url)) {
 			return candidate, true
 		}
 	}
@@ -68,6 +71,7 @@ func continueIntervals(url string, removedURLs []string, intervals map[string]no
 		continued.Start = max(continued.Start, intervals[removedURL].Start)
 		if removed, _ := endpoint.ParseOutput(removedURL); removed.SharesAddress(added) {
 			continued.TakeRank = intervals[removedURL].TakeRank
+			continued.TakenAt = intervals[removedURL].TakenAt
 		}
 	}
 	return continued
@@ -152,6 +156,9 @@ func (in Input) takeOutputs(stream *state.Stream, patch api.StreamPatch) (displa
 		if own <= other && c.IsTakeable() && (c.IsConcurrent(in.Now) || isDraining) {
 			interval := stream.OutputIntervals[c.Address.OutputKey][c.Address.URL]
 			interval.TakeRank = max(interval.TakeRank, other+1)
+			if in.State.HasClusterVersion(nodeapi.ClusterVersion4) {
+				interval.TakenAt = nodeapi.Mark(in.Now.UnixNano())
+			}
 			stream.OutputIntervals.Set(c.Address.OutputKey, c.Address.URL, interval)
 			displacedIDs = append(displacedIDs, c.Other.ID)
 		}

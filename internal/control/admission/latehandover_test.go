@@ -1,17 +1,15 @@
 package admission_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
-// A gateway queues a booking behind an ended taker only if an entry has given it the booking's start or the taker's rank.
+// A gateway queues a booking behind an ended taker only if an entry has given it the booking's start.
 func TestFirstTableAfterAHandoverOrdersTheBookingBehindATaker(t *testing.T) {
 	c := newCluster(t, newTransitTopology(1000))
 	c.mustSubmit(newOutputRequest("programme", decoderURL, false))
@@ -28,10 +26,7 @@ func TestFirstTableAfterAHandoverOrdersTheBookingBehindATaker(t *testing.T) {
 	for _, entry := range c.BuildTable("east").Streams {
 		entries[entry.ID] = entry
 	}
-	getRank := func(id string) uint64 { return entries[id].Output.Intervals[decoderURL].TakeRank }
-	var symptom error
-	if entries["next"].StartAt.IsZero() && getRank("next") < getRank("news") {
-		symptom = errors.New("the entry of stream next has no start_at, and a lower take_rank than the ended taker")
+	if startAt, endAt := entries["next"].BookedStartAt, entries["news"].EndAt; endAt.IsZero() || !startAt.Equal(endAt) {
+		t.Errorf("the booked_start_at of stream next is %v, expected the end of the taker, %v", startAt, endAt)
 	}
-	knownbug.ExpectFailure(t, "last-moment-booking-behind-a-taker", symptom)
 }

@@ -184,11 +184,38 @@ func (s *State) completeOutput(entry *nodeapi.Stream, stream *Stream, node topol
 		output.Intervals = maps.Collect(maps.All(ofSite))
 		maps.Copy(output.Intervals, ofGateway)
 	}
-	// A gateway with the checksums waits for its partner to defer a move, which an older build does not do.
-	if partner, isPaired := s.graph.FindPartner(node); isPaired && s.graph.NodeID(partner) != siteID && s.HasClusterVersion(nodeapi.ClusterVersion3) {
-		output.SetPartnerURLs(stream.Spec.Outputs[s.graph.NodeID(partner)])
-		for url, interval := range stream.OutputIntervals[s.graph.NodeID(partner)] {
-			output.SetPartnerStart(url, interval.Start)
+	if stream.Phase != PhaseScheduled {
+		entry.BookedStartAt = stream.Spec.StartAt
+	}
+	s.addMoves(entry, stream, node)
+}
+
+// addMoves gives both gateways of a pair each output that has moved between their keys, and its lease.
+// A gateway that receives without its partner sends its outputs alone.
+func (s *State) addMoves(entry *nodeapi.Stream, stream *Stream, gateway topology.NodeIndex) {
+	output := entry.Output
+	partner, isPaired := s.graph.FindPartner(gateway)
+	isLeased := isPaired && entry.Input == nil && stream.Base().Plan.IncludesNode(partner)
+	if isLeased {
+		partnerID := s.graph.NodeID(partner)
+		for _, url := range GetOwnOutputs(s.graph, stream, partner) {
+			if interval := stream.OutputIntervals[partnerID][url]; interval.Move.LeaseID != 0 {
+				if output.Intervals == nil {
+					output.Intervals = map[string]nodeapi.OutputInterval{}
+				}
+				output.PartnerURLs = append(output.PartnerURLs, url)
+				output.Intervals[url] = interval
+				output.Latency = ConvertMsToDuration(stream.LatencyMs())
+			}
+		}
+	}
+	for url, interval := range output.Intervals {
+		switch {
+		case !isLeased:
+			interval.Move = nodeapi.OutputMove{}
+			output.Intervals[url] = interval
+		case interval.Move.LeaseID != 0 && entry.Partner == nil:
+			entry.Partner = s.buildPartner(gateway)
 		}
 	}
 }

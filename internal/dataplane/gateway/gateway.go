@@ -21,7 +21,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/output"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/lease"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -43,7 +42,7 @@ func New(engine *forwarding.Engine, options pipeline.Options) *Gateway {
 	created := &Gateway{env: pipeline.Environment{Engine: engine, Options: options, Partners: lease.NewSet(engine)}}
 	created.inputs = input.NewSet(options.EventLoop)
 	created.receivers = output.NewSet(options.Workers)
-	engine.SetRoutedHandler(created.receiveRouted)
+	engine.SetRoutedHandler(created.env.Partners.Receive)
 	return created
 }
 
@@ -92,8 +91,10 @@ func (g *Gateway) collectPartners(now monotime.Time, update *nodeapi.Update) {
 	}
 	g.env.Partners.SetLeases(now, func(yield func(*lease.Lease, *nodeapi.Partner) bool) {
 		for _, s := range g.streams {
-			if found := s.findLease(); found != nil && !yield(found.Lease, found.Entry) {
-				return
+			for _, found := range s.listLeases() {
+				if !yield(found.Lease, found.Entry) {
+					return
+				}
 			}
 		}
 	})
@@ -139,7 +140,6 @@ func (g *Gateway) Step(now monotime.Time) monotime.Time {
 	g.receivers.Pool.Update(now, g.env.IsPlaying)
 	g.env.Partners.Update(now, g.env.Engine.GetLag())
 	deadline := g.inputs.Step(now)
-	g.receivers.HandleStartFrames(now, g.findReceiver)
 	deadline = min(deadline, g.receivers.Step(now))
 	g.drainingStreams = slices.DeleteFunc(g.drainingStreams, func(number uint32) bool {
 		index, _ := g.searchStream(number)
@@ -178,18 +178,4 @@ func (g *Gateway) takeCheckpoint() pipeline.Checkpoint {
 		}
 	}
 	return checkpoint
-}
-
-// receiveRouted leaves a startMessage to the next Step, because it must not call the engine.
-func (g *Gateway) receiveRouted(now monotime.Time, path, body []byte) {
-	if wire.IsEchoPath(path, g.env.Engine.GetNodeID()) || !g.receivers.ReceiveRouted(path, body) {
-		g.env.Partners.Receive(now, path, body)
-	}
-}
-
-func (g *Gateway) findReceiver(number uint32) *output.Receiver {
-	if index, isFound := g.searchStream(number); isFound {
-		return g.streams[index].receiver
-	}
-	return nil
 }

@@ -20,6 +20,7 @@ func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 		g.env.UnheldAt = max(g.env.UnheldAt, now.Add(-g.env.Engine.GetPause(now)))
 	}
 	if wasHeld && !isHeld {
+		g.env.HoldEndedAt = now
 		g.receivers.Pool.Update(now, true)
 		g.env.Partners.Update(now, g.env.Engine.GetLag()) // no Step may have run since the pause
 		for _, s := range g.streams {

@@ -61,6 +61,8 @@ type network struct {
 	packetCount int
 	// decoders holds what has been sent to siteURL, and to each "gateway URL".
 	decoders map[string]*memoryEndpoint
+	// outputKeys is keyed by gateway id.
+	outputKeys map[string]outputKey
 	// hasQueueingOutput makes a gateway open siteURL as a queueingOutput.
 	hasQueueingOutput bool
 }
@@ -95,7 +97,8 @@ type networkNode struct {
 func newNetwork(t *testing.T, mode api.SourceMode, location backupLocation) *network {
 	n := &network{
 		t: t, now: monotime.Time(time.Hour), random: rand.NewChaCha8([32]byte{}), arcs: map[[2]string]*wan.Link{}, decoders: map[string]*memoryEndpoint{},
-		encoders: [2]encoder{{gatewayID: "s", url: inputURL, ssrc: 1}, {gatewayID: "t", url: backupURL, ssrc: 1}},
+		outputKeys: map[string]outputKey{},
+		encoders:   [2]encoder{{gatewayID: "s", url: inputURL, ssrc: 1}, {gatewayID: "t", url: backupURL, ssrc: 1}},
 	}
 	for _, id := range strings.Fields("s t r1 r2 r3 r4 r5 a b") {
 		entry := nodeapi.Stream{Number: 1, ID: "match", RateBps: encoderBps, Burst: time.Second, MTU: 1500, Routes: []nodeapi.Route{newRoute(1)}}

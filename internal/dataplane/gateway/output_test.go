@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 func TestEndedBookingDoesNotInterruptTheStreamAtItsNewOutput(t *testing.T) {
@@ -68,11 +66,7 @@ func TestSiteThatIsAddedWhileAGatewayIsCutOffGetsItsStart(t *testing.T) {
 	n.advance(2 * time.Second)
 	received := n.decoders[siteURL].messages
 	missing := time.Duration(getPacketIndex(received[0])-getPacketIndex(n.decoders["b "+timedURL].messages[0])) * packetInterval
-	var symptom error
-	if missing > time.Second {
-		t.Errorf("the site's output starts %v after that of b, expected at most 1s", missing)
-	} else if missing > 0 {
-		symptom = fmt.Errorf("the site's output lacks the first %v that b has received", missing)
+	if missing > 0 {
+		t.Errorf("the site's output lacks the first %v that b has received", missing)
 	}
-	knownbug.ExpectFailure(t, "returning-gateway-skips-a-receivers-start", symptom)
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,27 +11,58 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
-// setOutputKey gives siteURL the key "site", "a" or "b" in the table of gateway id. original is that gateway's first entry.
-func (n *network) setOutputKey(id string, original nodeapi.Stream, key string, otherSiteURLs []string) {
+// moveTime is the time of a network's first move.
+var moveTime = nodeapi.Mark(handoverTime.UnixNano())
+
+// outputKey is the key of a URL in one gateway's table: "site", "a" or "b".
+type outputKey struct {
+	key  string
+	move nodeapi.OutputMove
+}
+
+// setURLKey edits the table of gateway id like a leader, and gives url the key. original has that gateway's Partner.
+func (n *network) setURLKey(id string, original nodeapi.Stream, url, key string, otherSiteURLs []string) {
+	current, isKnown := n.outputKeys[id]
+	if previousKey := cmp.Or(current.key, "site"); key != previousKey && (!isKnown || current.key != "") {
+		current.move = nodeapi.OutputMove{LeaseID: 7, At: max(current.move.At+1, moveTime), FromGateway: strings.TrimPrefix(previousKey, "site")}
+	}
+	current.key = key
+	n.outputKeys[id] = current
 	editOutput(&original, func(output *nodeapi.Output) {
-		switch output.URLs, output.SiteURLs = nil, otherSiteURLs; key {
-		case "site":
-			output.SiteURLs = append([]string{siteURL}, otherSiteURLs...)
-		case id:
-			output.URLs = []string{siteURL}
-		default:
-			output.SetPartnerURLs([]string{siteURL})
+		output.URLs, output.SiteURLs, output.PartnerURLs = nil, otherSiteURLs, nil
+		output.Intervals = map[string]nodeapi.OutputInterval{url: {Move: current.move}}
+		switch {
+		case key == "site":
+			output.SiteURLs = append([]string{url}, otherSiteURLs...)
+		case key == id:
+			output.URLs = []string{url}
+		case current.move.LeaseID != 0:
+			output.PartnerURLs = []string{url}
 		}
 	})
-	if len(original.Output.SiteURLs) == 0 {
+	if len(original.Output.SiteURLs) == 0 && current.move.LeaseID == 0 {
 		original.Partner = nil
 	}
 	n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{original} }, id)
+}
+
+func (n *network) setOutputKey(id string, original nodeapi.Stream, key string, otherSiteURLs []string) {
+	n.setURLKey(id, original, siteURL, key, otherSiteURLs)
+}
+
+// restartWithKey restarts gateway id with a table in which siteURL has always had the key.
+func (n *network) restartWithKey(id string, original nodeapi.Stream, key string, otherSiteURLs []string) {
+	n.outputKeys[id] = outputKey{}
+	n.setOutputKey(id, original, key, otherSiteURLs)
+	n.getNode(id).start()
+}
+
+func (n *network) setSourceStart(start nodeapi.Mark) {
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
 }
 
 func TestOutputChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
@@ -42,8 +75,7 @@ func TestOutputChangesItsKeyWithoutLossOrRepeats(t *testing.T) {
 					originals := [2]nodeapi.Stream{*n.getEntry(ids[0]), *n.getEntry(ids[1])}
 					n.stopEncoders(true)
 					for index, id := range ids {
-						n.setOutputKey(id, originals[index], keys[0], otherSiteURLs)
-						n.getNode(id).start()
+						n.restartWithKey(id, originals[index], keys[0], otherSiteURLs)
 					}
 					n.advance(1500 * time.Millisecond)
 					n.packetCount = 0
@@ -67,8 +99,7 @@ func newKeyNetwork(t *testing.T, key string, otherSiteURLs []string) (*network, 
 	originals := map[string]nodeapi.Stream{"a": *n.getEntry("a"), "b": *n.getEntry("b")}
 	n.stopEncoders(true)
 	for _, id := range []string{"a", "b"} {
-		n.setOutputKey(id, originals[id], key, otherSiteURLs)
-		n.getNode(id).start()
+		n.restartWithKey(id, originals[id], key, otherSiteURLs)
 	}
 	n.advance(1500 * time.Millisecond)
 	n.packetCount = 0
@@ -123,17 +154,14 @@ func TestGatewayKeepsAMovedURLUntilTheSourceHasTheUpdate(t *testing.T) {
 	for _, tableDelay := range []time.Duration{networkLatency + moveTimeout + time.Second, 10 * time.Second} {
 		t.Run(tableDelay.String(), func(t *testing.T) {
 			t.Parallel()
-			start := nodeapi.Mark(handoverTime.UnixNano())
 			n, originals := newKeyNetwork(t, "a", nil)
-			originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
-			originals["a"].Output.SetPartnerStart(siteURL, start)
 			for _, id := range []string{"s", "a", "b"} {
 				n.getNode(id).table.ManagerClockOrigin = handoverTime.Add(-time.Duration(n.getNode(id).readClock()))
 			}
 			n.setOutputKey("a", originals["a"], "b", nil)
 			n.setOutputKey("b", originals["b"], "b", nil)
 			n.advance(tableDelay)
-			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+			n.setSourceStart(moveTime)
 			if n.advance(time.Second); len(n.getNode("a").measure().Receivers[1].Outputs) != 0 {
 				t.Error("a has an output after the move")
 			}
@@ -143,20 +171,17 @@ func TestGatewayKeepsAMovedURLUntilTheSourceHasTheUpdate(t *testing.T) {
 }
 
 func TestOutputMovesBetweenTheKeysOfTwoGateways(t *testing.T) {
-	start := nodeapi.Mark(handoverTime.UnixNano())
 	for _, otherSiteURLs := range [][]string{nil, {"udp://127.0.0.1:6012"}} {
 		for _, ids := range [][3]string{{"s", "a", "b"}, {"b", "s", "a"}, {"a", "b", "s"}} {
 			t.Run(fmt.Sprintf("order of the tables %v, other outputs %d", ids, len(otherSiteURLs)), func(t *testing.T) {
 				t.Parallel()
 				n, originals := newKeyNetwork(t, "a", otherSiteURLs)
-				originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
-				originals["a"].Output.SetPartnerStart(siteURL, start)
 				for _, id := range ids {
 					n.getNode(id).table.ManagerClockOrigin = handoverTime.Add(-time.Duration(n.getNode(id).readClock()))
 				}
 				for _, id := range ids {
 					if id == "s" {
-						n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, id)
+						n.setSourceStart(moveTime)
 					} else {
 						n.setOutputKey(id, originals[id], "b", otherSiteURLs)
 					}
@@ -176,11 +201,8 @@ func TestTakeEndsTheMoveOfItsURLAtTheOtherGateway(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		t.Run(fmt.Sprint("the moved stream is deleted: ", isDeleted), func(t *testing.T) {
 			t.Parallel()
-			start := nodeapi.Mark(handoverTime.UnixNano())
 			n, originals := newKeyNetwork(t, "a", nil)
-			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
-			originals["a"].Output.SetPartnerStart(siteURL, start)
-			originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
+			n.setSourceStart(moveTime)
 			n.setOutputKey("a", originals["a"], "b", nil)
 			n.setOutputKey("b", originals["b"], "b", nil)
 			n.advance(100 * time.Millisecond)
@@ -198,41 +220,23 @@ func TestTakeEndsTheMoveOfItsURLAtTheOtherGateway(t *testing.T) {
 
 func TestOutputMovesToAGatewayWhoseTableIsLaterThanTheLatency(t *testing.T) {
 	const tableDelay = networkLatency + 100*time.Millisecond
-	start := nodeapi.Mark(handoverTime.UnixNano())
 	n, originals := newKeyNetwork(t, "a", nil)
-	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
-	originals["a"].Output.SetPartnerStart(siteURL, start)
+	n.setSourceStart(moveTime)
 	n.setOutputKey("a", originals["a"], "b", nil)
 	n.advance(tableDelay)
-	originals["b"].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
 	n.setOutputKey("b", originals["b"], "b", nil)
 	n.advance(time.Second)
-	var symptom error
-	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int(tableDelay/packetInterval) {
-		t.Errorf("the output got %+v, expected to lose at most the table's delay", got)
-	} else if got.lostCount > 0 {
-		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
-	}
-	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
 }
 
 const moveInterval = 100 * time.Millisecond
 
-// moveRepeatedly gives siteURL each of keys in turn, beginning under that of a. As in the leader's tables, only a move to the site keeps its start.
+// moveRepeatedly gives siteURL each of keys in turn, beginning under that of a.
 func moveRepeatedly(t *testing.T, keys ...string) *network {
 	n, originals := newKeyNetwork(t, "a", nil)
-	start := nodeapi.Mark(handoverTime.UnixNano())
-	for _, key := range keys {
-		if key != "site" {
-			start++
-		}
-		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
+	for index, key := range keys {
+		n.setSourceStart(moveTime + nodeapi.Mark(index))
 		for _, id := range []string{"a", "b"} {
-			if originals[id].Output.Intervals = nil; key == id || key == "site" {
-				originals[id].Output.Intervals = map[string]nodeapi.OutputInterval{siteURL: {Start: start}}
-			} else {
-				originals[id].Output.SetPartnerStart(siteURL, start)
-			}
 			n.setOutputKey(id, originals[id], key, nil)
 		}
 		n.advance(moveInterval)
@@ -253,25 +257,16 @@ func TestOutputMovesBackDuringAMoveToThePartner(t *testing.T) {
 
 func TestOutputMovesOnToTheSiteDuringAMoveToThePartner(t *testing.T) {
 	n := moveRepeatedly(t, "b", "site")
-	var symptom error
-	count := n.getNode("a").measure().Receivers[1].DiscontinuityCount
-	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((networkLatency+moveInterval)/packetInterval) || count != 1 {
-		t.Errorf("the output got %+v with %d discontinuities, expected to lose at most the latency, with one", got, count)
-	} else if got.lostCount > 0 {
-		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
-	}
-	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
 }
 
 func TestRemovalOfAURLDuringItsMoveIsNoDiscontinuity(t *testing.T) {
 	n, originals := newKeyNetwork(t, "a", nil)
-	start := nodeapi.Mark(handoverTime.UnixNano())
-	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
-	originals["a"].Output.SetPartnerStart(siteURL, start)
+	n.setSourceStart(moveTime)
 	n.setOutputKey("a", originals["a"], "b", nil)
 	n.advance(100 * time.Millisecond)
 	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
-		editOutput(&streams[0], func(output *nodeapi.Output) { output.SetPartnerURLs(nil) })
+		editOutput(&streams[0], func(output *nodeapi.Output) { output.PartnerURLs, output.Intervals = nil, nil })
 		return streams
 	}, "a")
 	n.advance(time.Second)
@@ -289,12 +284,9 @@ func TestGatewayKeepsAURLOnlyForAMoveToItsPartner(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			n, originals := newKeyNetwork(t, "a", nil)
 			if n.getNode("b").isStopped = true; test.hasPartnerURLFirst {
-				originals["a"].Output.SetPartnerURLs([]string{siteURL})
-				n.setOutputKey("a", originals["a"], "a", nil)
+				n.outputKeys["a"] = outputKey{} // The update only removes the URL at a.
 			}
-			start := nodeapi.Mark(handoverTime.UnixNano())
-			n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream { streams[0].LatestStart = start; return streams }, "s")
-			originals["a"].Output.SetPartnerStart(siteURL, start)
+			n.setSourceStart(moveTime)
 			n.setOutputKey("a", originals["a"], "b", nil)
 			previousCount := len(n.decoders[siteURL].messages)
 			n.advance(moveTimeout)
@@ -316,16 +308,7 @@ func TestOutputMovesToTheSiteKeyDuringATakeover(t *testing.T) {
 	n.advance(tableDelay)
 	n.setOutputKey("a", originals["a"], "site", otherSiteURLs)
 	n.advance(moveTimeout + time.Second)
-	extraCount := -n.finish()
-	extraCount += len(n.decoders[siteURL].messages)
-	if repeated := time.Duration(extraCount) * packetInterval; repeated < 0 || repeated > tableDelay+maxRepeatTime {
-		t.Fatalf("the output got %d packets more than were sent, expected at most those of the table's delay", extraCount)
-	}
-	var symptom error
-	if extraCount > 0 {
-		symptom = fmt.Errorf("%d packets repeated", extraCount)
-	}
-	knownbug.ExpectFailure(t, "key-change-during-gateway-fault", symptom)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
 }
 
 // secondConnection is a connection to an exclusiveDecoder that succeeds only after the first has closed.
@@ -342,22 +325,11 @@ func (c secondConnection) FillStatus(status *api.OutputStatus) {
 }
 
 // moveDecoderURL gives exclusiveDecoderURL the key of owner in every table.
-func (n *network) moveDecoderURL(owner string, start nodeapi.Mark) {
-	urls := []string{exclusiveDecoderURL}
-	for _, id := range []string{"s", "a", "b"} {
-		n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
-			streams[0].LatestStart = start
-			editOutput(&streams[0], func(output *nodeapi.Output) {
-				output.URLs, output.SiteURLs, output.PartnerURLChecksums = urls, nil, nil
-				if output.Intervals = map[string]nodeapi.OutputInterval{urls[0]: {Start: start}}; id != owner {
-					output.URLs, output.Intervals = nil, nil
-					output.SetPartnerURLs(urls)
-					output.SetPartnerStart(urls[0], start)
-				}
-			})
-			return streams
-		}, id)
+func (n *network) moveDecoderURL(owner string) {
+	for _, id := range []string{"a", "b"} {
+		n.setURLKey(id, *n.getEntry(id), exclusiveDecoderURL, owner, nil)
 	}
+	n.setSourceStart(n.outputKeys[owner].move.At)
 }
 
 func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
@@ -365,14 +337,11 @@ func TestMovedSRTOutputKeepsItsMessagesUntilTheDecoderIsFree(t *testing.T) {
 		t.Run("from the key "+firstKey, func(t *testing.T) {
 			n, decoder := newNetworkWithExclusiveDecoder(t)
 			n.getNode("b").gateway.env.Options.Drivers[endpoint.SchemeSRT] = secondConnection{decoder}
-			start := nodeapi.Mark(handoverTime.UnixNano())
 			if n.advance(time.Second); firstKey == "a" {
-				n.moveDecoderURL("a", 0)
+				n.moveDecoderURL("a")
 				n.advance(moveTimeout + time.Second)
-			} else {
-				start = 0 // the URL keeps its interval
 			}
-			n.moveDecoderURL("b", start)
+			n.moveDecoderURL("b")
 			n.advance(8 * time.Second)
 			n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, decoder.lingerTime+plan.MaxGap)
 		})
@@ -394,20 +363,13 @@ func TestSRTOutputMovesBackBeforeItsDecoderHasFollowed(t *testing.T) {
 	const returnDelay = networkLatency + moveInterval
 	n, decoder := newNetworkWithExclusiveDecoder(t)
 	n.getNode("b").gateway.env.Options.Drivers[endpoint.SchemeSRT], decoder.lingerTime = refusedConnection{decoder}, 2*moveInterval
-	start := nodeapi.Mark(handoverTime.UnixNano())
-	n.moveDecoderURL("a", 0)
+	n.moveDecoderURL("a")
 	n.advance(moveTimeout + time.Second)
-	n.moveDecoderURL("b", start)
+	n.moveDecoderURL("b")
 	n.advance(returnDelay)
-	n.moveDecoderURL("a", start+1)
+	n.moveDecoderURL("a")
 	n.advance(networkLatency + moveTimeout)
-	var symptom error
-	if got := n.summarizeReception(exclusiveDecoderURL, n.finish()); got.repeatCount > 0 || got.lostCount > int(returnDelay/packetInterval)+1 {
-		t.Errorf("the output got %+v, expected to lose at most the time between the moves", got)
-	} else if got.lostCount > 0 {
-		symptom = fmt.Errorf("%d packets are lost", got.lostCount)
-	}
-	knownbug.ExpectFailure(t, "move-between-two-gateway-keys", symptom)
+	n.expectReception(exclusiveDecoderURL, n.finish(), reception{ssrcs: "1"}, returnDelay+plan.MaxGap)
 }
 
 func TestOutputMovesToAGatewayThatRestarts(t *testing.T) {
@@ -448,8 +410,7 @@ func TestMoveToTheSiteKeyWaitsOnlyForAReachableOwner(t *testing.T) {
 			n := newTakeNetwork(t)
 			original := *n.getEntry("a")
 			for _, id := range []string{"a", "b"} {
-				n.setOutputKey(id, *n.getEntry(id), "b", nil)
-				n.getNode(id).start()
+				n.restartWithKey(id, *n.getEntry(id), "b", nil)
 			}
 			n.advance(1500 * time.Millisecond)
 			n.getNode("b").isStopped = isOwnerDown
@@ -511,8 +472,7 @@ func TestOutputMovesToTheSiteKeyInPlaceOfItsOnlyURL(t *testing.T) {
 			n := newTakeNetwork(t)
 			n.stopEncoders(true)
 			for _, id := range []string{"a", "b"} {
-				n.setOutputKey(id, *n.getEntry(id), owner, []string{"udp://127.0.0.1:6012"})
-				n.getNode(id).start()
+				n.restartWithKey(id, *n.getEntry(id), owner, []string{"udp://127.0.0.1:6012"})
 			}
 			n.advance(1500 * time.Millisecond)
 			n.packetCount = 0
@@ -527,7 +487,7 @@ func TestOutputMovesToTheSiteKeyInPlaceOfItsOnlyURL(t *testing.T) {
 	}
 }
 
-func TestFailureOfADrainedGatewayDuringAMoveToTheSiteIsADiscontinuity(t *testing.T) {
+func TestFailureOfADrainedGatewayDuringAMoveToTheSiteLosesNothing(t *testing.T) {
 	otherSiteURLs := []string{"udp://127.0.0.1:6012"}
 	n, originals := newKeyNetwork(t, "b", otherSiteURLs)
 	n.getNode("b").table.IsDrained = true
@@ -539,12 +499,5 @@ func TestFailureOfADrainedGatewayDuringAMoveToTheSiteIsADiscontinuity(t *testing
 	n.advance(moveTimeout / 2)
 	n.getNode("b").isStopped = true
 	n.advance(moveTimeout)
-	var symptom error
-	count := n.getNode("a").measure().Receivers[1].DiscontinuityCount
-	if got := n.summarizeReception(siteURL, n.finish()); got.repeatCount > 0 || got.lostCount > int((moveTimeout/2+smoothGap)/packetInterval) {
-		t.Errorf("the output got %+v, expected to lose at most the rest of moveTimeout", got)
-	} else if got.lostCount > 0 && count == 0 {
-		symptom = fmt.Errorf("%d packets are lost without a discontinuity", got.lostCount)
-	}
-	knownbug.ExpectFailure(t, "drained-gateway-fails-during-a-move", symptom)
+	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
 }

@@ -18,7 +18,7 @@ func TestDrainedGatewayKeepsTheLeaseUntilTheFormerHolderReceivesAgain(t *testing
 	n.advance(time.Second)
 	gatewayFaults["cut"](n, "a", 1600*time.Millisecond)
 	n.advance(3 * time.Second)
-	if term := n.getNode("b").gateway.streams[0].findLease().GetTerm(); term != 3 {
+	if term := n.getNode("b").gateway.streams[0].listLeases()[0].GetTerm(); term != 3 {
 		t.Errorf("the term is %d, expected 3 after one takeover and one handover", term)
 	}
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1", repeatCount: maxRepeatCount}, maxProgressSkew)
@@ -115,7 +115,7 @@ func TestStandbyTakesALeaseThatItsDeadPartnerNeverHeld(t *testing.T) {
 	n.getNode("a").isStopped = true
 	n.setCut(false, "b")
 	n.advance(networkLatency / 2)
-	if term := n.getNode("b").gateway.streams[0].findLease().GetTerm(); term != 2 {
+	if term := n.getNode("b").gateway.streams[0].listLeases()[0].GetTerm(); term != 2 {
 		t.Errorf("the term is %d, expected 2, so that a restart of a cannot skip what b has buffered", term)
 	}
 }

@@ -11,9 +11,7 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 // sourcePortDriver has one source port, so it refuses an output while another one is open.
@@ -94,11 +92,7 @@ func TestTakerCutsOnlyWhenItHasItsSourcePort(t *testing.T) {
 	if taker == nil || len(taker.times) == 0 {
 		t.Fatalf("%s got no message", takerURL)
 	}
-	var symptom error
-	if gap, maxGap := taker.times[0].Sub(displacedTimes[len(displacedTimes)-1]), deletedLatency-takerLatency+plan.MaxGap; gap < 0 || gap > maxGap {
-		t.Errorf("the gap at the cut is %v, expected 0 to %v", gap, maxGap)
-	} else if gap > smoothGap {
-		symptom = fmt.Errorf("the decoder paused for %v", gap)
+	if gap := taker.times[0].Sub(displacedTimes[len(displacedTimes)-1]); gap < 0 || gap > smoothGap {
+		t.Errorf("the gap at the cut is %v, expected 0 to %v", gap, smoothGap)
 	}
-	knownbug.ExpectFailure(t, "taker-cuts-before-it-has-its-source-port", symptom)
 }

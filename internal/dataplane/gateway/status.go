@@ -15,8 +15,7 @@ func (g *Gateway) Measure(now monotime.Time, measurements *nodeapi.Measurements)
 	measurements.Receivers, measurements.BufferingStreams = map[uint32]api.ReceiverStatus{}, nil
 	for _, s := range g.streams {
 		s.inputs.Measure(now, measurements)
-		isLingering := g.env.IsDrained && s.receiver != nil && s.receiver.IsLingering(now)
-		if shared := s.findLease(); shared != nil && (shared.IsHolder() || !shared.IsAcknowledged() || isLingering) {
+		if s.needsGateway(now) {
 			measurements.LeasedStreams = append(measurements.LeasedStreams, s.Info.Number)
 		}
 		if s.receiver != nil {

@@ -46,11 +46,23 @@ func (s *stream) configure(now monotime.Time, entry *nodeapi.Stream, receivers *
 	s.receiver.Configure(now, entry)
 }
 
-func (s *stream) findLease() *pipeline.Lease {
-	if found := s.inputs.FindLease(); found != nil || s.receiver == nil {
-		return found
+// listLeases returns the lease of the stream first, if it has any.
+func (s *stream) listLeases() []*pipeline.Lease {
+	if found := s.inputs.FindLease(); found != nil {
+		return []*pipeline.Lease{found}
 	}
-	return s.receiver.FindLease()
+	if s.receiver == nil {
+		return nil
+	}
+	return s.receiver.AppendLeases(nil)
+}
+
+// needsGateway reports whether the stream would lose messages without this gateway, although it has a partner.
+func (s *stream) needsGateway(now monotime.Time) bool {
+	if found := s.inputs.FindLease(); found != nil {
+		return found.IsHolder() || !found.IsAcknowledged()
+	}
+	return s.receiver != nil && s.receiver.NeedsGateway(now)
 }
 
 func (s *stream) isDraining(now monotime.Time) bool {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -387,17 +386,16 @@ func TestCrashKeepsTheTimeOfACut(t *testing.T) {
 	n, decoder := newTakeNetwork(t), "a "+timedURL
 	n.advance(time.Second)
 	n.addTaker(takerLatency)
+	node := n.getNode("a")
+	node.table.ManagerClockOrigin = handoverTime.Add(-time.Duration(node.readClock()))
+	setTakeInterval(&node.table.Streams[1], nodeapi.OutputInterval{TakeRank: 1, TakenAt: nodeapi.Mark(handoverTime.UnixNano())})
 	n.advance(100 * time.Millisecond)
 	n.restartHeld("a")
 	n.advance(3 * time.Second)
-	var symptom error
 	// Any crash pauses the output for the latency of the stream that is on air.
-	if got, gap := n.summarizeReception(decoder, 0), n.decoders[decoder].computeMaxGap(); got.ssrcs != "12" || gap > takerLatency+plan.MaxGap {
-		t.Errorf("the decoder got the encoders %q with a gap of %v, expected 12 and at most %v", got.ssrcs, gap, takerLatency+plan.MaxGap)
-	} else if gap > networkLatency+plan.MaxGap {
-		symptom = fmt.Errorf("the output paused for %v, and the displaced stream's latency is %v", gap, networkLatency)
+	if got, gap := n.summarizeReception(decoder, 0), n.decoders[decoder].computeMaxGap(); got.ssrcs != "12" || gap > networkLatency+plan.MaxGap {
+		t.Errorf("the decoder got the encoders %q with a gap of %v, expected 12 and at most %v", got.ssrcs, gap, networkLatency+plan.MaxGap)
 	}
-	knownbug.ExpectFailure(t, "take-cuts-early-after-a-crash", symptom)
 }
 
 func TestBookedTakeThatStartsDuringALongHoldCutsWithoutAPause(t *testing.T) {
@@ -423,5 +421,34 @@ func TestBookedTakeThatStartsDuringALongHoldCutsWithoutAPause(t *testing.T) {
 	n.advance(2 * time.Second)
 	if gap := decoder.computeMaxGap(); gap > 50*time.Millisecond {
 		t.Errorf("the output paused for %v after the hold, expected at most 50 ms", gap)
+	}
+}
+
+// The first table of a process comes from its disk, without the managers' time.
+func TestCrashAfterACutDoesNotReturnTheDisplacedStream(t *testing.T) {
+	for _, learnsTime := range []bool{false, true} {
+		n, decoder := newTakeNetwork(t), "a "+timedURL
+		n.advance(time.Second)
+		n.addTaker(1500 * time.Millisecond)
+		node := n.getNode("a")
+		origin := handoverTime.Add(-time.Duration(node.readClock()))
+		setTakeInterval(&node.table.Streams[1], nodeapi.OutputInterval{TakeRank: 1, TakenAt: nodeapi.Mark(handoverTime.UnixNano())})
+		n.advance(2 * time.Second)
+		streams := node.table.Streams
+		node.table.Streams = nil
+		node.start()
+		node.gateway.SetHeld(node.readClock(), true)
+		node.table.Streams = streams
+		node.applyTable()
+		n.advance(20 * time.Millisecond)
+		if learnsTime {
+			node.table.ManagerClockOrigin = origin
+			node.applyTable()
+		}
+		node.gateway.SetHeld(node.readClock(), false)
+		n.advance(3 * time.Second)
+		if got := n.summarizeReception(decoder, 0); got.ssrcs != "12" {
+			t.Errorf("learnsTime is %t: the decoder got the encoders %q, expected 12", learnsTime, got.ssrcs)
+		}
 	}
 }

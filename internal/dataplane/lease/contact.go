@@ -13,7 +13,7 @@ const (
 	// With heartbeatInterval, that bounds what a takeover repeats.
 	echoMargin = 8 * time.Millisecond
 
-	maxPendingCount = int(rejoinTimeout / heartbeatInterval)
+	maxPendingCount = int(RejoinTimeout / heartbeatInterval)
 )
 
 // echo is a request that a gateway routes to a neighbour and back to itself, like the Echo packet of RFC 5880.

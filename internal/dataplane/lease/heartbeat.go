@@ -14,6 +14,8 @@ const (
 	headerSize    = minHeaderSize + 1
 	minClaimSize  = 4 + 4 + 1 + 4 + streampos.Size
 	claimSize     = minClaimSize + 2
+	// outputClaimSize applies to a heartbeat in which any claim has an Output.
+	outputClaimSize = claimSize + 4 + 4
 
 	flagHearsDirectly = 1 << 0
 	flagNeedsClaims   = 1 << 1
@@ -42,7 +44,7 @@ type Header struct {
 	RerouteTimeMs uint8
 }
 
-// Claim is a gateway's state of one stream's lease.
+// Claim is a gateway's state of one lease.
 type Claim struct {
 	Stream, Term uint32
 	Rank         Rank
@@ -52,6 +54,15 @@ type Claim struct {
 	// LatencyMs is the latency with which the gateway now plays the stream, or the age of a merge's Progress, or zero.
 	// A claim of minClaimSize has none.
 	LatencyMs uint16
+	// Output is zero for the lease of the whole stream. Revision identifies the table's latest change of that output.
+	Output, Revision uint32
+}
+
+func getClaimSize(claims []Claim) int {
+	if slices.ContainsFunc(claims, func(claim Claim) bool { return claim.Output|claim.Revision != 0 }) {
+		return outputClaimSize
+	}
+	return claimSize
 }
 
 // Append appends the encoded heartbeat to buffer.
@@ -64,11 +75,15 @@ func (h *Heartbeat) Append(buffer []byte) []byte {
 		flags |= flagNeedsClaims
 	}
 	order := binary.BigEndian
-	buffer = order.AppendUint64(order.AppendUint64(append(buffer, headerSize, claimSize), h.Serial), h.Echo)
+	size := getClaimSize(h.Claims)
+	buffer = order.AppendUint64(order.AppendUint64(append(buffer, headerSize, byte(size)), h.Serial), h.Echo)
 	buffer = append(order.AppendUint32(buffer, h.Timestamp), flags, h.RerouteTimeMs)
 	for _, claim := range h.Claims {
 		buffer = append(order.AppendUint32(order.AppendUint32(buffer, claim.Stream), claim.Term), byte(claim.Rank))
 		buffer = order.AppendUint16(claim.Progress.Append(order.AppendUint32(buffer, claim.ClockOffset)), claim.LatencyMs)
+		if size == outputClaimSize {
+			buffer = order.AppendUint32(order.AppendUint32(buffer, claim.Output), claim.Revision)
+		}
 	}
 	return buffer
 }
@@ -94,6 +109,10 @@ func (h *Heartbeat) Parse(data []byte) bool {
 		}
 		if len(fields) >= claimSize {
 			claim.LatencyMs = order.Uint16(fields[minClaimSize:])
+		}
+		if len(fields) >= outputClaimSize {
+			claim.Output = order.Uint32(fields[claimSize:])
+			claim.Revision = order.Uint32(fields[claimSize+4:])
 		}
 		h.Claims = append(h.Claims, claim)
 	}

@@ -1,7 +1,7 @@
 // Package lease decides which of two gateways acts for a stream: sends a site's outputs, or
 // originates the stream. It needs no manager, does no I/O and reads no clock.
 //
-// A gateway has one Set, which has a session for each partner, which has a Lease for each stream.
+// A gateway has one Set, which has a session for each partner, which has a Lease for each Key.
 // A session sends a Heartbeat every few milliseconds, and with it an echo request that tells whether
 // the heartbeat has left the gateway. transitions.go has both state machines. The other files derive their inputs.
 package lease
@@ -25,13 +25,17 @@ const (
 // to a partner of a higher rank, and keeps it among equals. Zero means not at all.
 type Rank uint8
 
-// Lease is one gateway's view of the lease of one stream.
+// Key identifies a lease. Output is zero for that of the whole stream.
+type Key struct{ Stream, Output uint32 }
+
+// Lease is one gateway's view of a lease.
 type Lease struct {
 	termState
-	// The user sets Progress, ClockOffset and LatencyMs for the next Claim.
+	// The user sets Progress, ClockOffset, LatencyMs and Revision for the next Claim.
 	Progress    streampos.Position
 	ClockOffset uint32
 	LatencyMs   uint16
+	Revision    uint32
 	// The user may set PartnerActedAt to the latest time at which it saw the partner's work.
 	PartnerActedAt monotime.Time
 	// TakeoverDelay is the least time from the partner's latest claim, or else from PartnerActedAt, to a takeover.
@@ -40,10 +44,13 @@ type Lease struct {
 	IsIncumbent bool
 	// PreviousTerm, if set, bounds the terms that earlier runs of this gateway have known. An absent partner may hold the next one.
 	PreviousTerm uint32
+	// IsUrgent shortens the wait for the first claim of the partner to its usual timeout, unless this gateway has just been absent itself.
+	IsUrgent bool
 
-	session *session
-	stream  uint32
-	rank    Rank
+	session   *session
+	key       Key
+	createdAt monotime.Time
+	rank      Rank
 	// sent is the claim that every path in use has carried, at sentAt.
 	sent   Claim
 	sentAt monotime.Time
@@ -53,8 +60,9 @@ type Lease struct {
 	partner    Claim
 	partnerRun uint32
 	// hasClaim is set while partner is current, which it is until claimDeadline at most.
-	hasClaim      bool
-	claimDeadline monotime.Time
+	hasClaim        bool
+	claimDeadline   monotime.Time
+	isPartnerAbsent bool
 }
 
 // GetPartnerClaim returns the partner's latest claim, however old. That of an earlier run has no ClockOffset.
@@ -86,6 +94,14 @@ func (l *Lease) IsPartnerReachable(now monotime.Time) bool {
 	return l.session.state == partnerUp || l.session.contact.hasDirectContact(now)
 }
 
+// IsPartnerDown reports whether the partner was absent at the latest Update, and returns no echo either.
+func (l *Lease) IsPartnerDown(now monotime.Time) bool {
+	return l.isPartnerAbsent && !l.IsPartnerReachable(now)
+}
+
+// WasInterrupted reports whether this gateway has been absent since the lease was created, so that its partner may have taken over.
+func (l *Lease) WasInterrupted() bool { return l.session.absentAt > l.createdAt }
+
 // HasContact reports whether a neighbour returns this gateway's echoes in time.
 func (l *Lease) HasContact(now monotime.Time) bool { return l.session.contact.hasContact(now) }
 
@@ -113,6 +129,7 @@ func (l *Lease) Update(now monotime.Time, rank Rank) (isExclusive bool) {
 		l.rank, l.claimDeadline = 0, now.Add(claimTimeout)
 	}
 	status := l.getPartnerStatus(now, rank)
+	l.isPartnerAbsent = status == partnerAbsent
 	if status == partnerAbsent && (l.isPartnerActingAlone(now) || l.isTakeoverDelayed(now)) {
 		status = partnerUnknown
 	}
@@ -138,6 +155,8 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 		return partnerAbsent
 	case status == partnerPreferred && l.IsLagging():
 		return status // A handover is always safe, and a slow gateway may never run long enough for a confirmation.
+	case l.IsUrgent && l.isFirstClaimOverdue(now):
+		return partnerAbsent
 	case state != partnerUp || !l.session.contact.hasContact(now):
 		return partnerUnknown
 	case now >= l.claimDeadline:
@@ -146,6 +165,27 @@ func (l *Lease) getPartnerStatus(now monotime.Time, rank Rank) partnerStatus {
 		return partnerUnknown
 	}
 	return status
+}
+
+func (l *Lease) isFirstClaimOverdue(now monotime.Time) bool {
+	s := l.session
+	wasPresent := s.absentAt == 0 || l.createdAt.Sub(s.absentAt) > RejoinTimeout
+	return l.claimedAt == 0 && wasPresent && s.contact.hasContact(now) && now.Sub(l.createdAt) >= s.getTimeout(s.paths.minDelay)
+}
+
+// Follow replaces Update while the partner has not claimed l, because it may still count the work of l as part of leader.
+// l takes the term of leader and the partner's claim for it, and so continues from there at the first claim of its own.
+func (l *Lease) Follow(leader *Lease, rank Rank) {
+	l.termState = leader.termState
+	l.partner = leader.partner
+	l.partnerRun = leader.partnerRun
+	l.hasClaim = leader.hasClaim
+	l.claimDeadline = leader.claimDeadline
+	l.isPartnerAbsent = leader.isPartnerAbsent
+	l.rank = rank
+	if l.session.state <= unconfirmed {
+		l.rank = 0
+	}
 }
 
 func (l *Lease) isTakeoverDelayed(now monotime.Time) bool {
@@ -170,5 +210,8 @@ func (l *Lease) receiveClaim(now monotime.Time, claim Claim) {
 }
 
 func (l *Lease) buildClaim() Claim {
-	return Claim{Stream: l.stream, Term: l.term, Rank: l.rank, ClockOffset: l.ClockOffset, Progress: l.Progress, LatencyMs: l.LatencyMs}
+	return Claim{
+		Stream: l.key.Stream, Output: l.key.Output, Revision: l.Revision, Term: l.term, Rank: l.rank,
+		ClockOffset: l.ClockOffset, Progress: l.Progress, LatencyMs: l.LatencyMs,
+	}
 }

@@ -120,7 +120,7 @@ func (n *network) expectOutcome(term uint32, maxGap, maxRepeat time.Duration) {
 
 func (e *end) restart() {
 	e.set = NewSet(e)
-	e.lease = e.set.NewLease(e.network.now, 1, e.partner.ID, e.id == "a", 0)
+	e.lease = e.set.NewLease(e.network.now, Key{Stream: 1}, e.partner.ID, e.id == "a", 0)
 	e.applyPaths()
 }
 

@@ -17,7 +17,7 @@ var maxSearchTerm = flag.Uint("max-term", 2, "highest term of the exhaustive sea
 //   - A gateway times out only while it is absent (paused or cut off) or isolated.
 //   - A gateway that returns notices that interruption before it acts.
 //   - If its partner was down before, and has since timed it out, it notices a long interruption.
-//   - No heartbeat is in flight for rejoinTimeout, after which the next run of its sender can take over.
+//   - No heartbeat is in flight for RejoinTimeout, after which the next run of its sender can take over.
 const modelTime = monotime.Time(1)
 
 type modelHeartbeat struct {

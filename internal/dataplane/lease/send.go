@@ -13,8 +13,8 @@ const (
 	heartbeatInterval    = plan.HeartbeatInterval
 	maxHeartbeatInterval = 20 * time.Millisecond
 
-	// maxClaimCount claims leave room for the path in a datagram of the smallest MTU.
-	maxClaimCount = 22
+	// Claims of maxClaimsSize leave room for the path in a datagram of the smallest MTU.
+	maxClaimsSize = 22 * claimSize
 )
 
 // sendTimers is the sending side of a session.
@@ -84,6 +84,7 @@ func (s *session) sendHeartbeats(now monotime.Time, claims []Claim, usesRelays b
 		Echo: s.latest.Serial, Timestamp: formatTimestamp(now), RerouteTimeMs: uint8(plan.LeaseRerouteTime.Milliseconds()),
 		HearsDirectly: s.contact.hasDirectContact(now), NeedsClaims: s.state == unconfirmed,
 	}}
+	maxClaimCount := maxClaimsSize / getClaimSize(claims)
 	for isFirst := true; isFirst || len(claims) > 0; isFirst = false {
 		s.serial++
 		heartbeat.Serial, heartbeat.Claims = s.serial, claims[:min(len(claims), maxClaimCount)]

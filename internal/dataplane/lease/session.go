@@ -11,8 +11,8 @@ import (
 const (
 	// After a gap of maxInterruption in its own heartbeats, a gateway assumes that its partner may have taken over.
 	maxInterruption = plan.MinLeaseTimeout / 2
-	// rejoinTimeout replaces the partner's timeout after the gateway's own failure, while its links come up.
-	rejoinTimeout = time.Second
+	// RejoinTimeout replaces the partner's timeout after the gateway's own failure, while its links come up.
+	RejoinTimeout = time.Second
 
 	// The bits of a serial above counterBitCount identify one run of a session.
 	counterBitCount = 40
@@ -32,6 +32,8 @@ type session struct {
 	contact contactMonitor
 	// The gateway's own absence has been accounted for until presentAt. The partner times out at deadline.
 	presentAt, deadline monotime.Time
+	// absentAt is the end of the latest such absence since the start of the session.
+	absentAt monotime.Time
 	// serial is that of the latest heartbeat sent. An answer to confirmingSerial or above is a confirmation.
 	serial, confirmingSerial uint64
 
@@ -65,7 +67,7 @@ func (s *session) updateTimers(now monotime.Time) {
 		s.requestedAt, s.presentAt = now, now
 	}
 	switch waitTime := s.contact.getWaitTime(now); {
-	case waitTime >= rejoinTimeout:
+	case waitTime >= RejoinTimeout:
 		s.applyEvent(longInterruption)
 	case waitTime >= maxInterruption+s.maxRoundTrip:
 		s.applyEvent(echoTimeout)
@@ -76,11 +78,14 @@ func (s *session) updateTimers(now monotime.Time) {
 
 // recordAbsence takes a gap in the gateway's own heartbeats, and keeps it from counting as the partner's silence.
 func (s *session) recordAbsence(now monotime.Time, absence time.Duration) {
+	if s.requestedAt != 0 {
+		s.absentAt = now
+	}
 	s.deadline = max(s.deadline, min(s.deadline.Add(absence), now.Add(s.getTimeout(s.paths.minDelay))))
 	if absence >= plan.MinLeaseTimeout {
-		s.deadline = now.Add(rejoinTimeout)
+		s.deadline = now.Add(RejoinTimeout)
 	}
-	if s.applyEvent(interruption); absence >= rejoinTimeout {
+	if s.applyEvent(interruption); absence >= RejoinTimeout {
 		s.applyEvent(longInterruption)
 	}
 }

@@ -45,19 +45,21 @@ func NewSet(transport Transport) *Set {
 
 // NewLease returns a lease for the next SetLeases. It starts at term, which is zero unless
 // this gateway already acts. Exactly one of the two gateways must set isFirst.
-func (s *Set) NewLease(now monotime.Time, stream uint32, partnerID string, isFirst bool, term uint32) *Lease {
+func (s *Set) NewLease(now monotime.Time, key Key, partnerID string, isFirst bool, term uint32) *Lease {
 	index := slices.IndexFunc(s.sessions, func(candidate *session) bool { return candidate.partnerID == partnerID })
 	if index < 0 {
 		serial := uint64(s.transport.DrawRandom()) << counterBitCount
 		index, s.sessions = len(s.sessions), append(s.sessions, &session{set: s, partnerID: partnerID, serial: serial, confirmingSerial: serial + 1})
 	}
-	return &Lease{termState: termState{isFirst: isFirst, term: term}, session: s.sessions[index], stream: stream, claimDeadline: now.Add(claimTimeout)}
+	return &Lease{
+		termState: termState{isFirst: isFirst, term: term}, session: s.sessions[index], key: key, createdAt: now, claimDeadline: now.Add(claimTimeout),
+	}
 }
 
 // SetBypasses sets further paths to one partner, or none, for the next SetLeases.
 func (s *Set) SetBypasses(bypasses nodeapi.Partner) { s.bypasses = bypasses }
 
-// SetLeases replaces the leases in use. They must be in order of their stream numbers, each with its partner.
+// SetLeases replaces the leases in use. They must be ordered by Key.Stream and then by Key.Output, each with its partner.
 func (s *Set) SetLeases(now monotime.Time, leases iter.Seq2[*Lease, *nodeapi.Partner]) {
 	for _, session := range s.sessions {
 		session.leases = session.leases[:0]
@@ -90,7 +92,9 @@ func (s *Set) Receive(now monotime.Time, path, body []byte) {
 
 func deliverClaims(now monotime.Time, claims []Claim, leases []*Lease) {
 	for _, claim := range claims {
-		index, isFound := slices.BinarySearchFunc(leases, claim.Stream, func(lease *Lease, stream uint32) int { return cmp.Compare(lease.stream, stream) })
+		index, isFound := slices.BinarySearchFunc(leases, claim, func(lease *Lease, claim Claim) int {
+			return cmp.Or(cmp.Compare(lease.key.Stream, claim.Stream), cmp.Compare(lease.key.Output, claim.Output))
+		})
 		if isFound {
 			leases[index].receiveClaim(now, claim)
 		}

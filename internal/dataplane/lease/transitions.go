@@ -22,7 +22,7 @@ const (
 	echoTimeout
 	// interruption: the heartbeats that reached a neighbour have a gap of maxInterruption.
 	interruption
-	// longInterruption: that gap has reached rejoinTimeout, after which even a restarted partner takes over.
+	// longInterruption: that gap has reached RejoinTimeout, after which even a restarted partner takes over.
 	longInterruption
 	heartbeatReceived
 	// confirmationReceived: the partner has answered a heartbeat that was sent after the latest interruption.

@@ -57,7 +57,7 @@ func (s *selector) configure(now monotime.Time, entry *nodeapi.Stream) {
 		if s.publishedTerm = 0; isFirst && s.pipeline.Forwarder.IsPublishing() {
 			s.publishedTerm = s.pipeline.Forwarder.GetEpoch().GetTerm() | 1
 		}
-		if s.lease = s.pipeline.OpenLease(now, entry.Partner, isFirst, s.publishedTerm); !isFirst {
+		if s.lease = s.pipeline.OpenLease(now, entry.Partner, 0, isFirst, s.publishedTerm); !isFirst {
 			s.lease.PartnerActedAt = now // the stream has had no time to arrive
 		}
 		s.lease.IsIncumbent, s.lease.PreviousTerm = s.publishedTerm != 0, s.pipeline.Env.Options.PreviousTerm
@@ -205,7 +205,7 @@ func (s *selector) updateLease(now monotime.Time) {
 		if mayPartnerPublish && rank == pipeline.RankUnready && s.local.health.GetScore(now, true) == health.ScoreFailed {
 			s.lease.TakeoverDelay = s.lease.BacklogTime // a takeover would only discard a stalled partner's backlog
 		}
-		s.lease.UpdateAdjusted(now, rank)
+		s.lease.Update(now, s.lease.AdjustRank(now, rank))
 	case forwarder.IsPublishing():
 		s.lease.Update(now, math.MaxUint8) // a new epoch would cut off the end of the stream
 	default:

@@ -18,49 +18,73 @@ func (r *Receiver) AppendCheckpoint(checkpoint *pipeline.Checkpoint) {
 	if next.Epoch == 0 && r.held.Len() == 0 { // No packet has arrived, as before a booking's start. The markers tell the epoch.
 		next = streampos.New(uint32(r.forwarder.GetEpoch()), 0)
 	}
-	if len(r.timedOutputs) == 0 || next.Epoch == 0 || r.isSuspended {
+	outputs := r.listOwnOutputs()
+	if len(outputs) == 0 || next.Epoch == 0 || r.isSuspended {
 		return
 	}
 	saved := pipeline.StreamCheckpoint{
 		Number: r.stream.Info.Number, ID: r.stream.Info.ID, Messages: r.playout.TakeMessages(checkpoint.TakenAt),
 		Backlogs: map[string][]playout.SavedMessage{}, Fragments: r.unpacker.GetFragments(), Next: next,
 	}
-	for _, output := range r.timedOutputs {
-		if output.Backlog.Len() > 0 {
-			saved.Backlogs[output.URL] = output.Backlog.SaveMessages(checkpoint.TakenAt)
+	for _, output := range outputs {
+		backlog := output.Backlog.SaveMessages(checkpoint.TakenAt)
+		if output.site != nil && output.site.isSending {
+			backlog = append(backlog, output.site.queue.SaveMessages(checkpoint.TakenAt)...)
+		}
+		if len(backlog) > 0 {
+			saved.Backlogs[output.URL] = backlog
 		}
 	}
 	checkpoint.Streams = append(checkpoint.Streams, saved)
 }
 
 // restoreCheckpoint continues where the previous process stopped, if the source can still repair all that followed.
-// It returns the restored messages.
-func (r *Receiver) restoreCheckpoint(now monotime.Time) []playout.SavedMessage {
+func (r *Receiver) restoreCheckpoint(now monotime.Time) {
 	checkpoint, info := &r.env.Options.Checkpoint, &r.stream.Info
 	index := slices.IndexFunc(checkpoint.Streams, func(saved pipeline.StreamCheckpoint) bool { return saved.Number == info.Number && saved.ID == info.ID })
 	if index < 0 {
-		return nil
+		return
 	}
 	saved := checkpoint.Streams[index]
 	checkpoint.Streams = slices.Delete(checkpoint.Streams, index, index+1)
 	if age := now.Sub(checkpoint.TakenAt); age < 0 || age > info.Burst+pipeline.MaxHoldTime {
-		return nil
+		return
 	}
 	r.unpacker.SetFragments(saved.Fragments)
 	r.playout.RestoreMessages(now, checkpoint.TakenAt, saved.Messages)
 	r.forwarder.ResumeOutput(now, wire.PacketID{Epoch: wire.Epoch(saved.Next.Epoch), Sequence: saved.Next.GetSequence()})
-	for _, output := range r.timedOutputs {
+	outputs := r.listOwnOutputs()
+	for _, output := range outputs {
 		output.awaitPeer(now)
-		output.Backlog.RestoreMessages(now, saved.Backlogs[output.URL])
+		backlog := &output.Backlog
+		if output.site != nil {
+			backlog = &output.site.queue
+		}
+		backlog.RestoreMessages(now, saved.Backlogs[output.URL])
+	}
+	for _, site := range r.sites {
+		for _, message := range saved.Messages {
+			site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
+		}
 	}
 	if saved.Next.Offset == 0 && len(saved.Messages) == 0 { // The stream has yet to start at this gateway.
-		return nil
+		return
 	}
 	r.position = saved.Next
-	if slices.ContainsFunc(r.timedOutputs, func(output *Interval) bool { return output.Address.Scheme == endpoint.SchemeSRT }) {
+	if slices.ContainsFunc(outputs, func(output *Interval) bool { return output.Address.Scheme == endpoint.SchemeSRT }) {
 		r.eventCount++ // at the shutdown, a decoder discards what still waits for its latency
 	}
-	return saved.Messages
+}
+
+// listOwnOutputs returns the outputs behind the playout buffer that no partner can continue.
+func (r *Receiver) listOwnOutputs() []*Interval {
+	outputs := slices.Clone(r.timedOutputs)
+	for _, site := range r.sites {
+		if site.eligible == eligibleSelf {
+			outputs = append(outputs, site.outputs...)
+		}
+	}
+	return outputs
 }
 
 // appendTakes saves the takes that have begun.

@@ -38,7 +38,9 @@ func (d *drainState) update(now monotime.Time, hasEnded bool) {
 func (r *Receiver) hasMessages() bool { return r.hasMessagesForAllOutputs() || r.hasOutputBacklog() }
 
 func (r *Receiver) hasMessagesForAllOutputs() bool {
-	return r.playout.Len() > 0 || r.held.Len() > 0 || (r.site != nil && r.site.queue.Len() > 0)
+	return r.playout.Len() > 0 || r.held.Len() > 0 || slices.ContainsFunc(r.sites, func(site *siteOutputs) bool {
+		return site.queue.Len() > 0 && !site.isIdle()
+	})
 }
 
 func (r *Receiver) hasOutputBacklog() bool {
@@ -55,7 +57,10 @@ func (r *Receiver) completeDrain(now monotime.Time) monotime.Time {
 	}
 	// A standby that has restarted lacks the last messages, which its partner has yet to send. The next stream must still wait for them.
 	playedOutAt := r.stream.EndedAt.Add(r.playout.GetLatency() + plan.MaxGap)
-	if r.site != nil && r.site.isHeldByPartner() && !r.site.isComplete() && now < playedOutAt {
+	lacksMessages := func(site *siteOutputs) bool {
+		return len(site.outputs) > 0 && !site.isIdle() && site.isHeldByPartner() && !site.isComplete()
+	}
+	if now < playedOutAt && slices.ContainsFunc(r.sites, lacksMessages) {
 		return playedOutAt
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.LastMessageAt).Add(r.stream.Info.PeakBurst + drainTimeout)

@@ -13,7 +13,6 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // maxBacklogTime sizes an output's backlog. It exceeds the drain of a stream with the highest latency and burst.
@@ -27,15 +26,11 @@ type Interval struct {
 	receiver *Receiver
 	// start excludes the messages that were ingested earlier.
 	start nodeapi.Mark
-	// ignoredStart is the start that the table has given the URL at the reversal of a transfer, which this gateway has sent throughout.
-	ignoredStart nodeapi.Mark
 	// isAddedOnAir is set if the stream was already playing. An output that replaces another has no later start to show that.
 	isAddedOnAir bool
-	// sentThrough is how far the URL had got under its site's key.
-	sentThrough streampos.Position
-	outputBoundary
 	takeTimer
-	isSiteOutput bool
+	// site is set for an output under a lease.
+	site *siteOutputs
 	// mayPartnerSend is set for an output of the whole site, unless this gateway is known to be its only sender.
 	mayPartnerSend bool
 	// Backlog holds the messages that wait for an earlier interval, or until peerDeadline for the endpoint and its SRT peer.
@@ -115,28 +110,34 @@ func handOverOutput(earlier, later *outputBinding) bool {
 	return true
 }
 
-// bindOutputs returns a binding for each of urls. It reuses those of previous, and removes the others.
-func (r *Receiver) bindOutputs(now monotime.Time, previous []*Interval, urls []string) (outputs []*Interval) {
-	var replaced *Interval
+// bindOutputs returns an interval for each of urls, under its lease in sitesByURL. It reuses those of previous, and removes the others.
+func (r *Receiver) bindOutputs(now monotime.Time, previous []*Interval, urls []string, sitesByURL map[string]*siteOutputs) (outputs []*Interval) {
+	replaced := map[*siteOutputs]*Interval{}
 	for _, output := range previous {
 		if slices.Contains(urls, output.URL) {
 			outputs = append(outputs, output)
 			continue
 		}
-		if output.Remove(); replaced == nil || output.Backlog.Len() < replaced.Backlog.Len() {
-			replaced = output
+		output.Remove()
+		if other := replaced[output.site]; other == nil || output.Backlog.Len() < other.Backlog.Len() {
+			replaced[output.site] = output
 		}
 	}
 	for _, url := range urls {
-		if !slices.ContainsFunc(outputs, func(output *Interval) bool { return output.URL == url }) {
-			added := newInterval(r, url)
-			if r.set.schedules.Add(&added.outputBinding); replaced != nil {
-				added.awaitPeer(now)
-				added.Backlog = replaced.Backlog.Clone()
-			}
-			added.IsOver = r.stream.HasEnded && slices.ContainsFunc(added.Rivals, added.isOvertakenBy)
-			outputs = append(outputs, added)
+		if findOutput(outputs, url) != nil {
+			continue
 		}
+		added := newInterval(r, url)
+		r.set.schedules.Add(&added.outputBinding)
+		if predecessor := replaced[sitesByURL[url]]; predecessor != nil {
+			added.awaitPeer(now)
+			added.Backlog = predecessor.Backlog.Clone()
+		}
+		added.IsOver = r.stream.HasEnded && slices.ContainsFunc(added.Rivals, added.isOvertakenBy)
+		outputs = append(outputs, added)
+	}
+	for _, output := range outputs {
+		output.site = sitesByURL[output.URL]
 	}
 	return outputs
 }
@@ -171,7 +172,7 @@ func (r *Receiver) computeBacklogLimit() int {
 // writeBatch does with messages what the schedule of output says. It returns when the output needs the next call.
 func (r *Receiver) writeBatch(now monotime.Time, output *Interval, messages []playout.Message) monotime.Time {
 	if output.Access != schedule.AccessGranted {
-		if output.awaitPeer(now); output.Access != schedule.AccessQueued && !output.isAwaitingReturn(now) {
+		if output.awaitPeer(now); output.Access != schedule.AccessQueued && !output.isAwaitingReturn(now) && !output.isAwaitingCut(now) {
 			output.Backlog.Clear()
 			return monotime.Never
 		}
@@ -179,7 +180,6 @@ func (r *Receiver) writeBatch(now monotime.Time, output *Interval, messages []pl
 	for len(messages) > 0 && messages[0].Mark < output.start {
 		messages = messages[1:]
 	}
-	messages = output.limitMessages(messages)
 	deadline := output.EnsureOpen(now)
 	if isOpening := deadline != monotime.Never && output.OpenErr == nil; isOpening && output.peerDeadline == 0 {
 		output.awaitPeer(now)
@@ -205,15 +205,11 @@ func (r *Receiver) writeBatch(now monotime.Time, output *Interval, messages []pl
 	return deadline
 }
 
-// isExcluded reports whether message precedes the output's start, or has been sent under the URL's previous key.
-func (o *Interval) isExcluded(message playout.Message) bool {
-	position := message.Position
-	return message.Mark < o.start || (position.Epoch == o.sentThrough.Epoch && position.Offset <= o.sentThrough.Offset)
-}
+func (o *Interval) precedesStart(message playout.Message) bool { return message.Mark < o.start }
 
 func (o *Interval) sendMessages(now monotime.Time, messages []playout.Message) {
-	if slices.ContainsFunc(messages, o.isExcluded) {
-		messages = slices.DeleteFunc(slices.Clone(messages), o.isExcluded)
+	if slices.ContainsFunc(messages, o.precedesStart) {
+		messages = slices.DeleteFunc(slices.Clone(messages), o.precedesStart)
 	}
 	switch set := o.receiver.set; {
 	case !o.IsOpen:
@@ -223,7 +219,7 @@ func (o *Interval) sendMessages(now monotime.Time, messages []playout.Message) {
 			o.Handle.Write(now, messages[index].Data)
 		}
 		o.Handle.Flush(now)
-	case o.isSiteOutput:
+	case o.site != nil && !o.site.isSoleSender():
 		o.Adapter.Push(messages, sendpool.Unpaced)
 		set.claimedQueues = append(set.claimedQueues, o.Adapter)
 	default:

@@ -37,8 +37,8 @@ type Receiver struct {
 	// position is the start of the next packet, or the record that the outputs are getting.
 	position streampos.Position
 	change   sourceChange
-	// site is set if the stream has outputs of a site with two gateways.
-	site                 *siteOutputs
+	// sites is empty unless an output is under a lease. The first has the lease of the stream, and the others are ordered by their LeaseID.
+	sites                []*siteOutputs
 	stepTask, sampleTask runqueue.Task[*Receiver]
 	isSuspended          bool
 	// isJoinReported is set while EventJoin is the latest that the direct outputs have got.
@@ -63,12 +63,6 @@ type Receiver struct {
 	Recorder  receiverRecorder
 
 	directOutputs []*Interval
-	// entry and partner are those of the table.
-	entry   *nodeapi.Output
-	partner *nodeapi.Partner
-	move    outputMove
-	// hasTransfers is set while an output has a transfer.
-	hasTransfers bool
 
 	// The receiver's discontinuities are its events, other than EventEnd, and its own runs of drops.
 	eventCount                uint64
@@ -107,39 +101,26 @@ func (r *Receiver) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	}
 }
 
-// FindLease returns nil unless the stream has outputs of a site with two gateways.
-func (r *Receiver) FindLease() *pipeline.Lease {
-	if r.site == nil {
-		return nil
+// AppendLeases appends the leases of the outputs, ordered by their keys. The first is that of the stream.
+func (r *Receiver) AppendLeases(leases []*pipeline.Lease) []*pipeline.Lease {
+	for _, site := range r.sites {
+		leases = append(leases, site.lease)
 	}
-	return r.site.lease
+	return leases
 }
 
 func (r *Receiver) configureOutputs(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
-	deferredEntry, deferredPartner := r.deferMoves(now, r.deferTransfers(now, entry), partner)
-	r.applyEntry(now, deferredEntry, deferredPartner)
-	r.awaitTransferredPeers(now)
-	r.entry, r.partner = entry, partner
-}
-
-func (r *Receiver) applyEntry(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
-	previous := r.ListOutputs()
-	r.setOutputs(now, entry.URLs)
+	r.setOutputs(now, entry, partner)
 	info := r.info
 	r.playout.Configure(playout.Config{
 		Latency: entry.Latency, PathDelay: entry.PathDelay, RateBps: info.RateBps, Burst: info.Burst, OutputCount: len(r.timedOutputs),
 	})
-	restored := r.restoreCheckpoint(now)
-	if r.configureSite(now, entry, partner); r.site != nil {
-		for _, message := range restored {
-			r.site.recordArrival(message.Position) // The source may already have a later epoch, which the site must order after this one.
-		}
-	}
-	if r.continueMovedOutputs(previous); !r.hasPlayout() {
+	r.restoreCheckpoint(now)
+	if !r.hasPlayout() {
 		r.playout.Clear() // An output that is added later would get these messages, and not those that follow them.
 	}
 	r.configureIntervals(now, entry)
-	r.onlyFlushes, r.move.applied = false, entry
+	r.onlyFlushes = false
 	r.activate()
 }
 
@@ -160,24 +141,21 @@ func (r *Receiver) configureIntervals(now monotime.Time, entry *nodeapi.Output) 
 	r.drain.update(now, r.stream.HasEnded)
 	for _, output := range r.ListOutputs() {
 		interval := entry.Intervals[output.URL]
-		if interval.Start != 0 && interval.Start == output.ignoredStart {
-			interval.Start = output.start
-		}
 		output.start = max(entry.Start, interval.Start)
 		isEmpty := !r.stream.EndAt.IsZero() && r.stream.EndAt.UnixNano() < int64(output.start)
 		output.IsOver = r.stream.HasEnded && (output.IsOver || r.drain.isComplete || isEmpty)
-		if r.marks.LatestStart = max(r.marks.LatestStart, output.start); output.transfer != nil {
-			r.marks.LatestStart = max(r.marks.LatestStart, output.transfer.start)
-		}
+		output.IsOver = output.IsOver || output.isIdle()
+		output.takenAt = interval.TakenAt
+		r.marks.LatestStart = max(r.marks.LatestStart, output.start, interval.Move.At)
 		r.configureTake(now, output, interval.TakeRank, entry.Latency)
 	}
 }
 
 func (r *Receiver) discardMessages() {
 	r.delivered.IsActive = false
-	if r.playout.Clear(); r.site != nil {
-		r.site.queue.Clear()
-		r.move.partnerEnd.backlog.Clear()
+	r.playout.Clear()
+	for _, site := range r.sites {
+		site.queue.Clear()
 	}
 	for _, output := range r.ListOutputs() {
 		output.Backlog.Clear()
@@ -185,14 +163,25 @@ func (r *Receiver) discardMessages() {
 	}
 }
 
-func (r *Receiver) setOutputs(now monotime.Time, urls []string) {
+func (r *Receiver) setOutputs(now monotime.Time, entry *nodeapi.Output, partner *nodeapi.Partner) {
+	previous := r.ListOutputs()
+	sitesByURL := r.configureSites(now, entry, partner)
+	urls := entry.URLs
+	if len(r.sites) > 0 {
+		urls = slices.Concat(urls, entry.SiteURLs, entry.PartnerURLs)
+	}
 	if r.env.Options.Drivers[endpoint.SchemeNative] != nil {
 		urls = append([]string{""}, urls...)
 	}
-	outputs := r.bindOutputs(now, slices.Concat(r.timedOutputs, r.directOutputs), urls)
 	r.timedOutputs, r.directOutputs = nil, nil
-	for _, output := range outputs {
+	for _, site := range r.sites {
+		site.outputs = nil
+	}
+	for _, output := range r.bindOutputs(now, previous, urls, sitesByURL) {
 		r.addOutput(output)
+	}
+	for _, site := range r.sites {
+		site.setSending(site.isSending)
 	}
 	r.collectOpenOutputs()
 }
@@ -207,6 +196,12 @@ func (r *Receiver) collectOpenOutputs() {
 }
 
 func (r *Receiver) addOutput(output *Interval) {
+	if output.site != nil {
+		output.site.outputs = append(output.site.outputs, output)
+		return
+	}
+	output.IsStandby = false
+	output.mayPartnerSend = false
 	if scheme := output.Address.Scheme; scheme == endpoint.SchemeUDP || scheme == endpoint.SchemeSRT {
 		r.timedOutputs = append(r.timedOutputs, output)
 	} else {
@@ -221,8 +216,8 @@ func (r *Receiver) CountBuffered() int { return r.playout.Len() }
 func (r *Receiver) ListOutputs() []*Interval { return r.appendOutputs(nil) }
 
 func (r *Receiver) appendOutputs(outputs []*Interval) []*Interval {
-	if r.site != nil {
-		outputs = append(outputs, r.site.outputs...)
+	for _, site := range r.sites {
+		outputs = append(outputs, site.outputs...)
 	}
 	return append(append(outputs, r.timedOutputs...), r.directOutputs...)
 }
@@ -275,8 +270,11 @@ func (r *Receiver) Skip(now monotime.Time, discontinuity forwarding.Discontinuit
 
 func (r *Receiver) skipTo(now monotime.Time, position streampos.Position, discontinuity forwarding.Discontinuity) {
 	r.activate()
-	if r.position = position; r.site != nil && (discontinuity.Reason == forwarding.ReasonJoined || discontinuity.Reason == forwarding.ReasonLost) {
-		r.site.recordGap(position)
+	r.position = position
+	if discontinuity.Reason == forwarding.ReasonJoined || discontinuity.Reason == forwarding.ReasonLost {
+		for _, site := range r.sites {
+			site.recordGap(position)
+		}
 	}
 	switch discontinuity.Reason {
 	case forwarding.ReasonNewTerm:
@@ -305,8 +303,8 @@ func (r *Receiver) HandleMessage(now monotime.Time, ingest framing.Timestamp, me
 	}
 	r.position, r.isJoinReported = r.position.SelectRecord(r.unpacker.GetRecordNumber()), false
 	r.maxGap = max(r.maxGap, r.delivered.Record(now, len(message)))
-	if r.site != nil {
-		r.site.recordArrival(r.position)
+	for _, site := range r.sites {
+		site.recordArrival(r.position)
 	}
 	if r.hasPlayout() {
 		r.playoutDrops.Record(!r.playout.Push(now, ingest, playout.Header{Position: r.position, Mark: r.marks.Mark}, message))
@@ -334,7 +332,7 @@ func (r *Receiver) precedesResumption(now monotime.Time) bool {
 	return r.marks.UndelayedArrival < r.resumedAt && now.Sub(r.resumedAt) < pipeline.ComputeMaxAge(r.info)
 }
 
-func (r *Receiver) hasPlayout() bool { return len(r.timedOutputs) > 0 || r.site != nil }
+func (r *Receiver) hasPlayout() bool { return len(r.timedOutputs) > 0 || len(r.sites) > 0 }
 
 // HandleSignal implements framing.Handler. It ignores a signal that it does not know.
 func (r *Receiver) HandleSignal(now monotime.Time, signal framing.Signal) {
@@ -385,13 +383,6 @@ func (r *Receiver) step(now monotime.Time) (deadline monotime.Time) {
 		}
 		return monotime.Never
 	}
-	if r.move.entry != nil || r.hasTransfers {
-		r.queryPartnerStarts(now)
-		r.completeTransfers(now)
-	}
-	if r.move.entry != nil {
-		r.completeMoves(now)
-	}
 	r.batch, deadline = r.batch[:0], monotime.Never
 	if r.env.CanPlay(now) {
 		r.batch, deadline = r.playout.Release(now, r.batch)
@@ -399,8 +390,8 @@ func (r *Receiver) step(now monotime.Time) (deadline monotime.Time) {
 	if len(r.batch) > 0 {
 		r.releasedMark = r.batch[len(r.batch)-1].Mark
 	}
-	if r.site != nil {
-		deadline = min(deadline, r.site.step(now, r.batch))
+	for _, site := range r.sites {
+		deadline = min(deadline, site.step(now, r.batch))
 	}
 	deadline = min(deadline, r.cutTakes(now, r.timedOutputs, len(r.batch) > 0))
 	for _, output := range r.timedOutputs {

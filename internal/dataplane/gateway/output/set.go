@@ -23,7 +23,6 @@ type Set struct {
 	// steps and samples hold the receivers that the next step and the next sample must visit.
 	steps, samples runqueue.Queue[*Receiver]
 	sampledAt      monotime.Time
-	startFrames    []startFrame
 	VisitCount     uint64
 	// sampledOutputStatus is the buffer of receiver.sample, in which a local variable would be allocated for each output.
 	sampledOutputStatus api.OutputStatus
@@ -104,7 +103,7 @@ func (s *Set) Sample(now monotime.Time) {
 
 // needsPolling reports whether the receiver depends on another stream or gateway, whose changes are not events of its own.
 func (r *Receiver) needsPolling() bool {
-	if r.site != nil || r.hasTransfers || r.IsDraining() || r.hasEndedAtSourceOnly() {
+	if len(r.sites) > 0 || r.IsDraining() || r.hasEndedAtSourceOnly() {
 		return true
 	}
 	for _, output := range r.timedOutputs {

@@ -15,6 +15,33 @@ import (
 // maxProgressSkew is how far one gateway's playout may be behind its partner's. A handover then pauses the outputs well within P3.
 const maxProgressSkew = plan.MaxGap / 2
 
+// siteProgress is what a gateway has sent under one lease, and what it keeps.
+type siteProgress struct {
+	// queue adds no latency. It paces the backlog after a takeover or a handover.
+	queue playout.Backlog
+	// handoverDelay is how much of the queue's delay comes from waiting for an earlier booking.
+	handoverDelay time.Duration
+	timeline      streampos.Timeline
+	// sentThrough is how far either gateway has sent, and missedThrough how far this one may lack messages.
+	sentThrough, missedThrough streampos.Position
+	// idleThrough precedes every message that this gateway has yet to send.
+	idleThrough streampos.Position
+	unsent      []unsentMessage
+	unconfirmed []writtenBatch
+	monitor     progressMonitor
+	// hasGap is set from a discontinuity at this gateway to the next message.
+	hasGap bool
+}
+
+func (p *siteProgress) clone() siteProgress {
+	clone := *p
+	clone.queue = p.queue.Clone()
+	clone.timeline = p.timeline.Clone()
+	clone.unsent = slices.Clone(p.unsent)
+	clone.unconfirmed = slices.Clone(p.unconfirmed)
+	return clone
+}
+
 // progressMonitor compares a standby's playout with the holder's progress. It finds a gateway
 // that is alive but late, whatever the cause: its loop, its path or the backlog of an outage.
 type progressMonitor struct {
@@ -90,7 +117,7 @@ func (s *siteOutputs) releaseMessages(now monotime.Time) ([]playout.Message, mon
 		if s.startsTake(now, header.Mark) {
 			return false
 		}
-		if !s.lease.HasCurrentClaim() { // no partner could take over
+		if !s.lease.HasCurrentClaim() || s.isSoleSender() { // no partner could take over
 			return true
 		}
 		count := len(s.unconfirmed)
@@ -155,13 +182,13 @@ func (s *siteOutputs) recordProgress(now monotime.Time, messages []playout.Messa
 	}
 }
 
-// inheritProgress starts the progress of a gateway that was sending without a lease just ahead of its playout buffer.
-// A partner would otherwise assume that the stream has yet to start, and that it lacks nothing.
-func (s *siteOutputs) inheritProgress() {
-	if first, _ := s.receiver.playout.FindFirstMessage(0); first.Epoch != 0 {
-		s.timeline.Add(first)
-		s.sentThrough = streampos.Position{Epoch: first.Epoch, Offset: first.Offset - 1}
+// getPlayoutStart returns the position just ahead of the playout buffer, or zero if that is empty.
+func (r *Receiver) getPlayoutStart() streampos.Position {
+	first, _ := r.playout.FindFirstMessage(0)
+	if first.Epoch != 0 {
+		first.Offset--
 	}
+	return first
 }
 
 // isPartnerUnawareOfProgress reports whether the partner has claimed its rank before it got any claim of the holder.

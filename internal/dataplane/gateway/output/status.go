@@ -14,9 +14,13 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// IsLingering reports whether a decoder still plays what this gateway sent before it lost the lease.
-func (r *Receiver) IsLingering(now monotime.Time) bool {
-	return r.site != nil && now < r.site.lingerEndAt
+// NeedsGateway reports whether the site's outputs would lose messages without this gateway, although its partner could send them.
+// On a drained gateway that includes the time for which a decoder still plays what was sent before a handover.
+func (r *Receiver) NeedsGateway(now monotime.Time) bool {
+	return slices.ContainsFunc(r.sites, func(site *siteOutputs) bool {
+		isHolder := site.lease.IsHolder() || !site.lease.IsAcknowledged()
+		return site.eligible != eligibleSelf && ((isHolder && !site.isIdle()) || (r.env.IsDrained && now < site.lingerEndAt))
+	})
 }
 
 // Measure ends a sampling interval of the rate.
@@ -36,12 +40,12 @@ func (r *Receiver) Measure(now monotime.Time) api.ReceiverStatus {
 		measureOutput(output, &outputStatus)
 		outputStatus.Error, output.unreportedError = cmp.Or(outputStatus.Error, output.unreportedError), ""
 		outputDropCount += outputStatus.DropCount
-		outputStatus.IsStandby = r.site != nil && !r.site.isSending && slices.Contains(r.site.outputs, output)
+		outputStatus.IsStandby = output.site != nil && !output.site.isSending
 		if !slices.Contains(r.directOutputs, output) {
 			outputStatus.DropCount += r.playout.Counters().DropCount
 		}
 		// Every receiver has a native output. It is listed only when it has been used.
-		if outputStatus != (api.OutputStatus{URL: endpoint.SchemeNative}) {
+		if !output.isIdle() && outputStatus != (api.OutputStatus{URL: endpoint.SchemeNative}) {
 			status.Outputs = append(status.Outputs, outputStatus)
 		}
 	}
@@ -63,6 +67,10 @@ func (r *Receiver) Measure(now monotime.Time) api.ReceiverStatus {
 // IsBuffering reports whether the playout buffer has yet to release the first message of the receiver, or of an output of this gateway.
 func (r *Receiver) IsBuffering() bool {
 	awaitsStart := func(output *Interval) bool { return r.releasedMark < output.start }
+	isGaining := func(site *siteOutputs) bool { return site.eligible == eligibleSelf && !site.isSending }
+	if slices.ContainsFunc(r.sites, isGaining) {
+		return true
+	}
 	return r.playout.Len() > 0 && (r.playout.GetLatestReleaseTime() == 0 || slices.ContainsFunc(r.timedOutputs, awaitsStart))
 }
 
@@ -142,6 +150,7 @@ func (r *Receiver) sample(now monotime.Time) {
 		case dropCount > 0:
 			isAccountedFor = true
 			recorder.RecordOutputFailure(start, now, dropCount, endpoint.RedactStreamIDs(cmp.Or(status.Error, status.URL+" dropped messages")))
+		case output.isIdle():
 		case status.TakenBy != "":
 			absence = "stream " + status.TakenBy + " has taken its outputs"
 		case scheme == endpoint.SchemeSRT && output.IsOpen && now >= output.peerDeadline && status.ConnectionCount == 0:

@@ -22,24 +22,16 @@ type takeTimer struct {
 	// setupDeadline is set until the source has the stream and the output's start.
 	// A silence is not the encoder's before that, so dueAt follows the clock.
 	setupDeadline monotime.Time
+	// takenAt is nodeapi.OutputInterval.TakenAt.
+	takenAt nodeapi.Mark
+	// awaitsClock is set while dueAt lacks takenAt, because a process that has just started does not know the managers' time.
+	awaitsClock bool
 }
 
 func (o *Interval) isTakePending() bool { return o.CutRank < o.TakeRank }
 
 func (o *Interval) hasDisplacedRival() bool {
 	return slices.ContainsFunc(o.Rivals, func(rival *outputBinding) bool { return rival.IsTakenBy(&o.outputBinding) })
-}
-
-// isDisplacedBy reports whether a take has displaced o, or is expected to by the time at.
-func (o *Interval) isDisplacedBy(at monotime.Time) bool {
-	return slices.ContainsFunc(o.Rivals, func(rival *outputBinding) bool {
-		taker := rival.Owner
-		if !taker.isTakePending() || taker.dueAt == 0 || taker.TakeRank <= o.TakeRank || o.Precedes(rival) {
-			return o.IsTakenBy(rival)
-		}
-		_, firstAt := taker.receiver.playout.FindFirstMessage(taker.start)
-		return min(taker.dueAt, firstAt) <= at || o.IsTakenBy(rival)
-	})
 }
 
 // followsTake reports whether o is on air and waits for another take. It then cuts at once, so that the displaced stream does not return in between.
@@ -58,9 +50,16 @@ func (o *Interval) isHandoverToTakeDue(now monotime.Time) bool {
 	})
 }
 
-// isTakeDue is false behind an earlier take that has yet to cut.
+// isTakeDue is false behind an earlier take that has yet to cut, and while another output has the source port.
 func (o *Interval) isTakeDue(now monotime.Time) bool {
-	return o.isTakePending() && o.dueAt != 0 && now >= o.dueAt && (o.Access != schedule.AccessQueued || !o.Holder.Owner.isTakePending())
+	if !o.isTakePending() || o.dueAt == 0 || now < o.dueAt || (o.awaitsClock && o.Stream.Env.IsHeld) {
+		return false
+	}
+	return o.Access != schedule.AccessQueued || (!o.Holder.Owner.isTakePending() && !slices.ContainsFunc(o.Rivals, o.awaitsSourcePortOf))
+}
+
+func (o *Interval) awaitsSourcePortOf(rival *outputBinding) bool {
+	return !rival.IsOver && !o.SharesAddress(rival) && rival.Precedes(&o.outputBinding)
 }
 
 // setTakeRank keeps the effect of an earlier cut, which may be that of the URL that o replaces.
@@ -73,7 +72,7 @@ func (o *Interval) setTakeRank(rank uint64) {
 	if o.CutRank > 0 && o.Access != schedule.AccessDisplaced {
 		o.CutRank = rank // no concurrent stream is on air at the address, so the cut has nothing to wait for
 	}
-	o.TakeRank, o.CutRank, o.takeTimer = rank, min(o.CutRank, rank), takeTimer{}
+	o.TakeRank, o.CutRank, o.takeTimer = rank, min(o.CutRank, rank), takeTimer{takenAt: o.takenAt}
 }
 
 func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint64, latency time.Duration) {
@@ -84,7 +83,7 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 	switch {
 	case !output.isTakePending() || !r.stream.IsOnAir():
 		output.dueAt, output.setupDeadline = 0, 0
-	case output.dueAt != 0:
+	case output.dueAt != 0 && !(output.awaitsClock && r.env.IsHeld):
 	case r.env.IsHeld:
 		output.dueAt = max(now, r.computeEarliestDueTime(now, output, latency))
 	default:
@@ -97,14 +96,22 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 
 // computeEarliestDueTime bounds dueAt for a take that arrives during a hold, and so may be as old as that.
 func (r *Receiver) computeEarliestDueTime(now monotime.Time, output *Interval, latency time.Duration) monotime.Time {
-	begunAt, checkpoint := r.env.UnheldAt, &r.env.Options.Checkpoint
+	begunAt, checkpoint, clock := r.env.UnheldAt, &r.env.Options.Checkpoint, r.env.Clock
+	output.awaitsClock = false
 	if begunAt == 0 { // the hold has begun with this process
-		if dueAt, hasBegun := checkpoint.FindTakeDueTime(now, r.info.Number, output.URL); hasBegun {
+		switch dueAt, hasBegun := checkpoint.FindTakeDueTime(now, r.info.Number, output.URL); {
+		case !hasBegun:
+			begunAt = checkpoint.TakenAt
+		case dueAt != 0 || output.takenAt == 0:
 			return dueAt
+		case clock.Origin.IsZero():
+			output.awaitsClock = true
+			return now
+		default:
+			begunAt = min(now, clock.ConvertToLocal(now, time.Unix(0, int64(output.takenAt))))
 		}
-		begunAt = checkpoint.TakenAt
 	}
-	if clock := r.env.Clock; !clock.Origin.IsZero() {
+	if !clock.Origin.IsZero() {
 		for _, start := range []time.Time{r.stream.StartAt, time.Unix(0, int64(output.start))} {
 			if start.After(clock.Origin) {
 				begunAt = max(begunAt, min(now, clock.ConvertToLocal(now, start)))
@@ -146,8 +153,8 @@ func (r *Receiver) cutTakes(now monotime.Time, outputs []*Interval, hasMessage b
 // hasReachedStart reports whether a message that is due belongs to the interval of output. Those
 // of a site's output are due when they can leave its queue, which may have a backlog or wait for an earlier booking.
 func (r *Receiver) hasReachedStart(output *Interval) bool {
-	site := r.site
-	if site == nil || !slices.Contains(site.outputs, output) {
+	site := output.site
+	if site == nil {
 		return r.releasedMark >= output.start
 	}
 	return site.queue.GetNextMark() >= output.start && (output.Access == schedule.AccessQueued || !slices.ContainsFunc(site.outputs, site.isBlockedBy))
@@ -174,7 +181,7 @@ func (r *Receiver) cutIfDue(now monotime.Time, output *Interval) {
 	isDue := output.isTakeDue(now) && !slices.ContainsFunc(output.Rivals, func(rival *outputBinding) bool {
 		return rival.Access == schedule.AccessGranted && rival.Owner.mayPartnerSend
 	})
-	if site := r.site; site != nil && slices.Contains(site.outputs, output) {
+	if site := output.site; site != nil {
 		hasPartnerCut := site.lease.GetPartnerClaim().ClockOffset == sumTakeRanks(site.outputs) && !r.hasEndedAtSourceOnly()
 		isDue = hasPartnerCut || (isDue && site.lease.GetTerm() != 0) // without a term, neither gateway could send the taker
 	}
@@ -221,7 +228,7 @@ func (s *siteOutputs) hasCutOwnPart(now monotime.Time) bool {
 		}
 		isPending = isPending || output.isTakePending()
 		for _, rival := range output.Rivals {
-			switch site := rival.Owner.receiver.site; {
+			switch site := rival.Owner.site; {
 			case site != nil && site.isHeldByPartner():
 			case !output.isTakePending():
 				hasCut = hasCut || rival.IsTakenBy(&output.outputBinding)

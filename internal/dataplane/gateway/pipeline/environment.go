@@ -36,8 +36,8 @@ type Environment struct {
 	IsHeld, IsDrained bool
 	// HasTable is set after the first Apply, and HasBookings after the first with the managers' time, without which a table omits them.
 	HasTable, HasBookings bool
-	// UnheldAt is the latest time at which the gateway was not held.
-	UnheldAt monotime.Time
+	// UnheldAt is the latest time at which the gateway was not held, and HoldEndedAt the end of its latest hold.
+	UnheldAt, HoldEndedAt monotime.Time
 	// IsPlaying is set if the playout buffers ran in the latest Step, and PlayedAt is the time of the latest such Step.
 	IsPlaying bool
 	PlayedAt  monotime.Time
@@ -58,6 +58,11 @@ func (e *Environment) SaveTerm(term uint32) {
 // network has noticed, their messages are overdue, and the outputs may have passed on.
 func (e *Environment) CanPlay(now monotime.Time) bool {
 	return !e.IsHeld || (e.IsPlaying && e.Engine.GetPause(now) < plan.DetectionTime)
+}
+
+// IsSettled reports whether the gateway has had a table before the current Apply, and its links have had the time to return since any hold.
+func (e *Environment) IsSettled(now monotime.Time) bool {
+	return e.HasTable && !e.IsHeld && now.Sub(e.HoldEndedAt) > lease.RejoinTimeout
 }
 
 // IsInFirstTable reports whether entry, which Apply is installing, is older than this process.

@@ -22,28 +22,27 @@ const (
 	RankPreferred
 )
 
-// Lease is the lease of one stream.
+// Lease is the lease of one stream, or of one of its outputs.
 type Lease struct {
 	*lease.Lease
 	env   *Environment
 	Entry *nodeapi.Partner
 	// BacklogTime is how long a held holder keeps messages that its partner lacks, and that a handover would discard.
 	BacklogTime time.Duration
-	// Until DrainDeferredUntil, a drain does not lower the rank of the holder.
-	DrainDeferredUntil monotime.Time
 }
 
-// OpenLease returns a new lease. The heartbeats use it after the next collectPartners.
-func (s *Stream) OpenLease(now monotime.Time, entry *nodeapi.Partner, isFirst bool, term uint32) *Lease {
-	return &Lease{Lease: s.Env.Partners.NewLease(now, s.Info.Number, entry.ID, isFirst, term), env: s.Env, Entry: entry}
+// OpenLease takes zero as outputID for the lease of the stream. The heartbeats use the lease from the end of the current Apply.
+func (s *Stream) OpenLease(now monotime.Time, entry *nodeapi.Partner, outputID uint32, isFirst bool, term uint32) *Lease {
+	key := lease.Key{Stream: s.Info.Number, Output: outputID}
+	return &Lease{Lease: s.Env.Partners.NewLease(now, key, entry.ID, isFirst, term), env: s.Env, Entry: entry}
 }
 
-// UpdateAdjusted is Update, with rank lowered for a gateway that lags, is held or is drained.
-func (l *Lease) UpdateAdjusted(now monotime.Time, rank lease.Rank) (isExclusive bool) {
+// AdjustRank lowers rank for a gateway that lags, is held or is drained.
+func (l *Lease) AdjustRank(now monotime.Time, rank lease.Rank) lease.Rank {
 	if l.IsLagging() && rank > RankUnready {
 		rank = min(rank-1, RankImpaired)
 	}
-	if l.env.IsDrained && (!l.IsHolder() || now >= l.DrainDeferredUntil) {
+	if l.env.IsDrained {
 		rank = min(rank, RankReady) - 1
 	}
 	switch holdTime := now.Sub(l.env.UnheldAt); {
@@ -53,5 +52,5 @@ func (l *Lease) UpdateAdjusted(now monotime.Time, rank lease.Rank) (isExclusive 
 	default:
 		rank = rankHeld
 	}
-	return l.Update(now, rank)
+	return rank
 }

@@ -24,6 +24,8 @@ func (p *Period) UpdatePeriod(now monotime.Time, clock managerClock, entry *node
 	// The managers clear StartAt once it has passed, and when they move it into the past.
 	if !entry.StartAt.IsZero() || clock.ConvertToLocal(now, p.StartAt) > now.Add(nodeapi.MaxClockError) {
 		p.StartAt = entry.StartAt
+	} else if p.StartAt.IsZero() {
+		p.StartAt = entry.BookedStartAt
 	}
 	if p.EndAt = entry.EndAt; p.IsScheduled && !entry.IsScheduled {
 		p.StartedAt = min(now, clock.ConvertToLocal(now, p.StartAt))

@@ -6,7 +6,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
-	"github.com/palomar-broadcast/treecast/internal/streampos"
 )
 
 // Backlog holds messages that are due but cannot be sent yet. It releases them at
@@ -77,9 +76,9 @@ func (b *Backlog) ReleaseWhile(now monotime.Time, isAllowed func(Header) bool) (
 }
 
 // DiscardWhile drops the oldest messages for as long as isObsolete holds.
-func (b *Backlog) DiscardWhile(isObsolete func(position streampos.Position, dueAt monotime.Time) bool) {
+func (b *Backlog) DiscardWhile(isObsolete func(header Header, dueAt monotime.Time) bool) {
 	for b.queue.Len() > 0 {
-		if entry, _ := b.queue.Peek(); !isObsolete(entry.Position, entry.dueAt) {
+		if entry, _ := b.queue.Peek(); !isObsolete(entry.Header, entry.dueAt) {
 			return
 		}
 		b.queue.Pop()

@@ -29,72 +29,27 @@ type siteOutputs struct {
 	receiver *Receiver
 	lease    *pipeline.Lease
 	outputs  []*Interval
-	// queue adds no latency. It paces the backlog after a takeover or a handover.
-	queue playout.Backlog
-	// handoverDelay is how much of the queue's delay comes from waiting for an earlier booking.
-	handoverDelay time.Duration
-	timeline      streampos.Timeline
-	// sentThrough is how far either gateway has sent, and missedThrough how far this one may lack messages.
-	sentThrough, missedThrough streampos.Position
-	// idleThrough precedes every message that this gateway has yet to send.
-	idleThrough streampos.Position
-	unsent      []unsentMessage
-	unconfirmed []writtenBatch
-	monitor     progressMonitor
-	// hasGap is set from a discontinuity at this gateway to the next message.
-	hasGap    bool
-	isSending bool
+	siteProgress
+	moveState
+	// sendsAlone is set if this gateway has sent without a lease, and continues until its partner first claims this one.
+	sendsAlone bool
+	createdAt  monotime.Time
+	// isCreatedOnAir is Environment.IsSettled at createdAt, and precedesStream is set if no packet had arrived by then.
+	isCreatedOnAir, precedesStream bool
+	isSending                      bool
 	// isExclusive is the latest result of updateLease.
 	isExclusive bool
 	// Until lingerEndAt, an SRT peer still plays what this gateway sent before it lost the lease. An exit would end that.
 	lingerEndAt monotime.Time
 }
 
-func (r *Receiver) configureSite(now monotime.Time, output *nodeapi.Output, entry *nodeapi.Partner) {
-	urls := output.SiteURLs
-	hasSite := (len(urls) > 0 || r.move.entry != nil) && entry != nil // a deferred move needs the lease
-	if r.site != nil && (!hasSite || entry.ID != r.site.lease.Entry.ID) {
-		r.bindOutputs(now, r.site.outputs, nil)
-		r.site = nil
-	}
-	if !hasSite {
-		return
-	}
-	if r.site == nil {
-		isPlaying := r.position.Epoch != 0 && (!r.env.IsHeld || now.Sub(r.env.UnheldAt) < moveTimeout)
-		r.site = newSiteOutputs(now, r, entry, isPlaying && slices.ContainsFunc(urls, r.move.wasOwnURL))
-		// An output that has just been added needs none of the messages that have passed.
-		if r.playout.Len() == 0 && slices.ContainsFunc(urls, func(url string) bool { return output.Intervals[url].Start <= r.marks.Mark }) {
-			r.site.recordGap(r.position)
-		}
-	}
-	r.site.lease.Entry = entry
-	r.site.outputs = r.bindOutputs(now, r.site.outputs, urls)
-	for _, output := range r.site.outputs {
-		output.isSiteOutput = true
-	}
-	r.site.setSending(r.site.isSending)
-}
-
-// newSiteOutputs gives the lease to a gateway that already sends an output, in a term above the one that its partner may have taken.
-func newSiteOutputs(now monotime.Time, r *Receiver, partner *nodeapi.Partner, isSending bool) *siteOutputs {
-	isFirst, term := r.env.Engine.GetNodeID() < partner.ID, uint32(0)
-	if isSending && isFirst {
-		term = 3
-	} else if isSending {
-		term = 4
-	}
-	s := &siteOutputs{receiver: r, lease: r.stream.OpenLease(now, partner, isFirst, term), isSending: isSending}
-	if isSending {
-		s.inheritProgress()
-	}
-	return s
-}
-
 // setSending keeps the standby's SRT outputs closed, because an SRT peer connects to one gateway only.
 func (s *siteOutputs) setSending(isSending bool) {
 	s.isSending = isSending
 	for _, output := range s.outputs {
+		if s.eligible == eligiblePartner && (!isSending || !s.receiver.drain.isComplete) {
+			output.IsOver = !isSending
+		}
 		if output.IsStandby = !isSending && output.Address.Scheme == endpoint.SchemeSRT; !isSending {
 			if output.mayPartnerSend = true; output.Access == schedule.AccessQueued {
 				output.dropCount += uint64(output.Backlog.Len())
@@ -135,16 +90,15 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	if len(messages) > 0 {
 		r.playoutDrops.Record(s.queue.Push(now, messages, r.computeBacklogLimit()) > 0)
 	}
-	if !s.isSending {
-		r.keepForGainedURLs(now, messages)
-	}
 	s.followPartner()
 	s.synchronizeLatency()
 	s.compareProgress(now, messages)
 	isExclusive := s.updateLease(now)
+	mustCede := s.mustCede(now)
+	isExclusive = isExclusive && !mustCede
 	if isExclusive && !s.isSending {
 		s.startSending(now)
-	} else if s.isSending && !s.lease.IsHolder() {
+	} else if s.isSending && (mustCede || !s.lease.IsHolder()) {
 		s.lingerEndAt = s.computeLingerEnd(now)
 		s.setSending(false)
 		r.set.schedules.Reconcile()
@@ -153,18 +107,17 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *Interval) bool {
-		return s.isBlockedBy(output) || output.isAwaitingCut(now)
+		return s.isBlockedBy(output) || output.isAwaitingCut(now) || s.isAwaitingPeer(now, output)
 	})
 	if delay := s.queue.GetDelay(now); isQueued || delay < s.handoverDelay {
 		s.handoverDelay = delay
 	}
 	s.discardSent(now)
-	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || !s.lease.IsEchoLate(now)) {
+	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || s.isSoleSender() || !s.lease.IsEchoLate(now)) {
 		var releaseAt monotime.Time
 		messages, releaseAt = s.releaseMessages(now)
 		deadline = min(deadline, releaseAt)
 		s.recordProgress(now, messages)
-		r.keepForGainedURLs(now, messages)
 	}
 	for _, output := range s.outputs {
 		deadline = min(deadline, r.writeBatch(now, output, messages))
@@ -180,27 +133,71 @@ func (s *siteOutputs) isBlockedBy(output *Interval) bool {
 	})
 }
 
-// updateLease never hands the lease over ahead of the leader's, because the partner may lack the leader's entry.
+// updateLease reports whether this gateway may send.
 func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
-	isAlone := !s.lease.HasPartnerClaimed()
-	if isAlone && now < s.receiver.move.deadline && s.lease.IsPartnerReachable(now) {
-		s.lease.PartnerActedAt = now // the partner still sends a URL under its own key
+	s.sendsAlone = s.sendsAlone && !s.lease.HasPartnerClaimed() && !s.lease.WasTakenOver()
+	s.prepareTakeover(now)
+	rank, isFixed := s.getFixedRank()
+	if !isFixed {
+		rank = s.lease.AdjustRank(now, s.getRank(now))
 	}
-	// Until its own first message is due, a standby that has joined late would only keep a stalled holder from sending the earlier ones.
-	if s.lease.TakeoverDelay = 0; !isAlone && s.lease.GetTerm() != 0 && !s.isComplete() && s.queue.Len() == 0 && s.receiver.playout.Len() > 0 {
-		s.lease.TakeoverDelay = s.receiver.playout.GetLatency()
-	}
-	if leader := s.findLeader(); s.isSending && (s.isPartnerUnawareOfProgress() || (leader != nil && !leader.isHeldByPartner())) {
-		isExclusive = s.lease.Update(now, math.MaxUint8)
+	if shared := s.receiver.sites[0]; s.followsStream {
+		s.lease.Follow(shared.lease.Lease, rank)
+		isExclusive = shared.isExclusive
 	} else {
-		isExclusive = s.lease.UpdateAdjusted(now, s.getRank(now))
+		isExclusive = s.lease.Update(now, rank) || s.isSoleSender()
 	}
-	hasSentWithoutLease := isAlone && s.isSending && !s.lease.WasTakenOver()
-	s.isExclusive = (isExclusive || hasSentWithoutLease) && s.receiver.env.CanPlay(now)
+	isExclusive = isExclusive || (s.sendsAlone && (!s.isMoved() || s.precedesMove() || s.lease.HasContact(now)))
+	s.isExclusive = isExclusive && s.receiver.env.CanPlay(now)
 	for _, output := range s.outputs {
 		output.mayPartnerSend = !s.isExclusive
 	}
 	return s.isExclusive
+}
+
+// prepareTakeover sets how long the lease waits for a partner that makes no claim.
+func (s *siteOutputs) prepareTakeover(now monotime.Time) {
+	r := s.receiver
+	s.lease.TakeoverDelay = 0
+	switch {
+	case s.lease.HasPartnerClaimed():
+		// Until its own first message is due, a standby that has joined late would only keep a stalled holder from sending the earlier ones.
+		if s.lease.GetTerm() != 0 && !s.isComplete() && s.queue.Len() == 0 && r.playout.Len() > 0 {
+			s.lease.TakeoverDelay = r.playout.GetLatency()
+		}
+	case s.isCreatedOnAir && r.playout.Len()+s.queue.Len() > 0:
+		s.lease.IsUrgent = true
+		if s.lease.IsPartnerReachable(now) && !s.hasOnlyNewOutputs(now) {
+			s.lease.PartnerActedAt = max(s.lease.PartnerActedAt, s.createdAt) // It may be sending them without a lease.
+		}
+	}
+	if s.isMoved() {
+		s.prepareMovedLease(now)
+	}
+}
+
+// hasOnlyNewOutputs reports whether the stream or each output has begun with this lease.
+func (s *siteOutputs) hasOnlyNewOutputs(now monotime.Time) bool {
+	r := s.receiver
+	return (s.precedesStream && s.missedThrough.Epoch == 0) || !slices.ContainsFunc(s.outputs, func(output *Interval) bool {
+		startedAt := r.env.Clock.ConvertToLocal(now, time.Unix(0, int64(output.start)))
+		return output.start == 0 || s.createdAt.Sub(startedAt) > nodeapi.MaxClockError
+	})
+}
+
+// getFixedRank returns a rank that no drain, lag or hold lowers. A lease is never handed over
+// ahead of the leader's, because the partner may lack the leader's entry.
+func (s *siteOutputs) getFixedRank() (rank lease.Rank, isFixed bool) {
+	leader := s.findLeader()
+	switch {
+	case !s.isSending:
+		return 0, s.eligible == eligiblePartner
+	case s.eligible == eligibleSelf, s.isPartnerUnawareOfProgress(), s.hasWaitedBacklog():
+		return math.MaxUint8, true
+	case s.eligible == eligiblePartner:
+		return pipeline.RankUnready, true
+	}
+	return math.MaxUint8, leader != nil && !leader.isHeldByPartner()
 }
 
 func (s *siteOutputs) isHeldByPartner() bool { return s.lease.GetTerm() != 0 && !s.lease.IsHolder() }
@@ -215,7 +212,11 @@ func (s *siteOutputs) followPartner() {
 
 func (s *siteOutputs) discardSent(now monotime.Time) {
 	hasPartnerSent := false
-	s.queue.DiscardWhile(func(position streampos.Position, dueAt monotime.Time) bool {
+	s.queue.DiscardWhile(func(header playout.Header, dueAt monotime.Time) bool {
+		position := header.Position
+		if header.Mark < s.firstMark && !s.timeline.Covers(s.sentThrough, position) {
+			s.sentThrough = position
+		}
 		if s.timeline.Covers(s.sentThrough, position) {
 			hasPartnerSent = !s.isSending
 			return true
@@ -253,7 +254,7 @@ func (s *siteOutputs) isComplete() bool {
 func (s *siteOutputs) findHolder() *siteOutputs {
 	for _, output := range s.outputs {
 		if output.Holder != nil {
-			return output.Holder.Owner.receiver.site
+			return output.Holder.Owner.site
 		}
 	}
 	return nil
@@ -271,6 +272,8 @@ func (s *siteOutputs) findLeader() *siteOutputs {
 
 func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	switch leader := s.findLeader(); {
+	case s.isDisplaced(now):
+		return pipeline.RankReady
 	case (!s.isSending || !s.lease.IsHolder()) && (!s.isComplete() || s.isBehindHolder(now)):
 		return pipeline.RankUnready
 	case leader != nil && leader.isHeldByPartner():
@@ -280,7 +283,7 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 		return (output.OpenErr != nil && output.Address.Scheme != endpoint.SchemeSRT) || (isRouted && !routed.HasRoute())
 	}):
 		return pipeline.RankImpaired
-	case s.isHolderStalled(now), s.receiver.move.isOwner:
+	case s.isHolderStalled(now), s.isMoved() && s.isSending && s.handoverDelay > 0:
 		return pipeline.RankPreferred
 	}
 	return pipeline.RankReady
@@ -288,11 +291,17 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 
 func (s *siteOutputs) startSending(now monotime.Time) {
 	s.setSending(true)
+	if s.eligible == eligiblePartner {
+		s.receiver.set.schedules.Reconcile()
+	}
+	if s.lease.WasTakenOver() && s.move.FromGateway == s.lease.Entry.ID && !s.isAgreed() {
+		s.firstMark = s.move.At
+	}
 	hasSent := s.sentThrough.Offset != 0
 	if !hasSent && !s.lease.WasTakenOver() {
 		return
 	}
-	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete())
+	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete()) || s.isDisplaced(now)
 	if !isExact {
 		s.receiver.eventCount++ // a partner that failed may have sent more than it claimed
 	}

@@ -1,0 +1,90 @@
+package admission
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/control/state"
+	"github.com/palomar-broadcast/treecast/internal/endpoint"
+)
+
+// listSiteKeys returns the keys of outputs at the site of key: that of the site, and then those of its gateways.
+func (in Input) listSiteKeys(key string) []string {
+	graph := in.State.Graph()
+	siteID := findSiteID(graph, key)
+	return append([]string{siteID}, subtractIDs(listNodeIDs(graph, graph.FindGateways(siteID)), []string{siteID})...)
+}
+
+// listKeysWithURL returns the keys at the site of key under which stream has url.
+func (in Input) listKeysWithURL(stream *state.Stream, key, url string) []string {
+	return slices.DeleteFunc(in.listSiteKeys(key), func(other string) bool { return !slices.Contains(stream.Spec.Outputs[other], url) })
+}
+
+// recordMoves sets the nodeapi.OutputMove of each output of stream, the next version of previous. now is the time of the update.
+func (in Input) recordMoves(previous, stream *state.Stream, now nodeapi.Mark) {
+	if !in.State.HasClusterVersion(nodeapi.ClusterVersion4) {
+		return
+	}
+	for key, urls := range stream.Spec.Outputs {
+		replaced := in.listReplacedMoves(previous, stream, key)
+		for _, url := range urls {
+			interval := stream.OutputIntervals[key][url]
+			previousKey, isContinued := in.findPreviousKey(previous, stream, key, url)
+			switch {
+			case len(in.listKeysWithURL(stream, key, url)) > 1: // Each gateway has an output of its own, such as an SRT listener.
+				interval.Move = nodeapi.OutputMove{}
+			case !isContinued:
+				interval.Move = takeReplacedMove(replaced, url)
+			case previousKey != key && (previous.IsInTables() || interval.Move.LeaseID != 0):
+				interval.Move = newMove(interval.Move.LeaseID, url, now)
+				if previousKey != findSiteID(in.State.Graph(), key) {
+					interval.Move.FromGateway = previousKey
+				}
+				stream.LatestStart = now
+			}
+			delete(stream.OutputIntervals[key], url)
+			stream.OutputIntervals.Set(key, url, interval)
+		}
+		if len(stream.OutputIntervals[key]) == 0 {
+			delete(stream.OutputIntervals, key)
+		}
+	}
+}
+
+// newMove keeps leaseID unless that is zero.
+func newMove(leaseID uint32, url string, now nodeapi.Mark) nodeapi.OutputMove {
+	if leaseID == 0 {
+		leaseID = max(crc32.ChecksumIEEE([]byte(url))^uint32(now), 1)
+	}
+	return nodeapi.OutputMove{LeaseID: leaseID, At: now}
+}
+
+// listReplacedMoves returns, by URL, the moves of the outputs under key that stream removes from their site.
+func (in Input) listReplacedMoves(previous, stream *state.Stream, key string) map[string]nodeapi.OutputMove {
+	moves := map[string]nodeapi.OutputMove{}
+	for url, interval := range previous.OutputIntervals[key] {
+		if interval.Move.LeaseID != 0 && len(in.listKeysWithURL(stream, key, url)) == 0 {
+			moves[url] = interval.Move
+		}
+	}
+	return moves
+}
+
+// takeReplacedMove removes the move that url continues from moves. It prefers that of an output with the same address.
+func takeReplacedMove(moves map[string]nodeapi.OutputMove, url string) nodeapi.OutputMove {
+	removedURLs := slices.Sorted(maps.Keys(moves))
+	if len(removedURLs) == 0 {
+		return nodeapi.OutputMove{}
+	}
+	added, _ := endpoint.ParseOutput(url)
+	index := slices.IndexFunc(removedURLs, func(removedURL string) bool {
+		removed, _ := endpoint.ParseOutput(removedURL)
+		return removed.SharesAddress(added)
+	})
+	removedURL := removedURLs[max(index, 0)]
+	move := moves[removedURL]
+	delete(moves, removedURL)
+	return move
+}

@@ -1,0 +1,125 @@
+package output
+
+import (
+	"math"
+	"slices"
+
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/schedule"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
+)
+
+// A change of an output's key only changes which gateways are eligible for its lease. The holder sends the output,
+// eligible or not, until the other gateway has every message that follows, and then hands the lease over (I4).
+// The two tables may therefore arrive at any times. If the two gateways cannot hear each other, the cut is at
+// the first message that the source has marked with the time of the move.
+
+// eligibility tells which gateways of a pair may send an output.
+type eligibility uint8
+
+const (
+	eligibleBoth eligibility = iota
+	eligibleSelf
+	eligiblePartner
+)
+
+func getEligibility(entry *nodeapi.Output, url string) eligibility {
+	switch {
+	case slices.Contains(entry.URLs, url):
+		return eligibleSelf
+	case slices.Contains(entry.SiteURLs, url):
+		return eligibleBoth
+	}
+	return eligiblePartner
+}
+
+// moveState is the part of a siteOutputs for an output that has moved. It is zero for the lease of the stream.
+type moveState struct {
+	move     nodeapi.OutputMove
+	eligible eligibility
+	// followsStream is set if the partner sends the output under the lease of the stream, until it first claims this one.
+	followsStream bool
+	// Messages with a mark below firstMark are those of an absent partner that sends them without a lease.
+	firstMark nodeapi.Mark
+}
+
+func (s *siteOutputs) configureMove(move nodeapi.OutputMove, eligible eligibility) {
+	s.move = move
+	s.eligible = eligible
+	if move.FromGateway == s.lease.Entry.ID {
+		s.lease.PreviousTerm = soleSenderTerm
+	}
+}
+
+func (s *siteOutputs) isMoved() bool { return s.move.LeaseID != 0 }
+
+// getRevision identifies the move in a claim. It is never zero.
+func (s *siteOutputs) getRevision() uint32 { return uint32(s.move.At)<<1 | 1 }
+
+// isAgreed reports whether the partner has the same move in its table, and sends only under the lease.
+func (s *siteOutputs) isAgreed() bool { return s.lease.GetPartnerClaim().Revision == s.getRevision() }
+
+// isSoleSender reports whether this gateway sends, and its partner knows that it must not take over. It then needs no contact.
+func (s *siteOutputs) isSoleSender() bool {
+	return s.eligible == eligibleSelf && s.isSending && s.lease.IsHolder() && s.isAgreed()
+}
+
+// isIdle reports whether this gateway only keeps messages for a later move.
+func (s *siteOutputs) isIdle() bool { return s.eligible == eligiblePartner && !s.isSending }
+
+// mustCede reports whether a holder that is not eligible must leave the output to its partner without a handover.
+func (s *siteOutputs) mustCede(now monotime.Time) bool {
+	if s.eligible != eligiblePartner {
+		return false
+	}
+	if !s.isSending && s.isAgreed() {
+		return true
+	}
+	return s.lease.IsPartnerDown(now) && !s.precedesMove()
+}
+
+// precedesMove reports whether the next message to send was ingested before the move.
+func (s *siteOutputs) precedesMove() bool {
+	if s.queue.Len() > 0 {
+		return s.queue.GetNextMark() < s.move.At
+	}
+	return s.receiver.playout.Len() > 0 && s.receiver.releasedMark < s.move.At
+}
+
+// prepareMovedLease precedes each update of the lease.
+func (s *siteOutputs) prepareMovedLease(now monotime.Time) {
+	s.followsStream = s.followsStream && !s.lease.HasPartnerClaimed()
+	s.sendsAlone = s.sendsAlone && !s.lease.WasInterrupted()
+	if !s.sendsAlone {
+		s.lease.Revision = s.getRevision()
+	}
+	if s.eligible == eligiblePartner {
+		s.lease.TakeoverDelay = math.MaxInt64
+	}
+	if s.move.FromGateway == s.lease.Entry.ID && !s.lease.HasPartnerClaimed() && s.lease.IsPartnerReachable(now) {
+		s.lease.PartnerActedAt = now // It sends the output without a lease until it has the table.
+	}
+}
+
+// hasWaitedBacklog reports whether a moved output still sends a backlog from before it had its lease. No claim covers that.
+func (s *siteOutputs) hasWaitedBacklog() bool {
+	return s.isMoved() && slices.ContainsFunc(s.outputs, func(output *Interval) bool {
+		return output.Backlog.Len() > 0 && output.peerDeadline == 0 && output.backlogTime == maxBacklogTime
+	})
+}
+
+// isAwaitingPeer reports whether the messages of a moved output must wait ahead of the claimed progress, so that a further move loses none.
+func (s *siteOutputs) isAwaitingPeer(now monotime.Time, output *Interval) bool {
+	return s.isMoved() && s.isSending && !s.receiver.stream.HasEnded && output.Access == schedule.AccessGranted && isAwaitingPeer(now, output)
+}
+
+// isDisplaced reports whether a take at this gateway is due at a moved output. The gateway then needs none of its messages.
+func (s *siteOutputs) isDisplaced(now monotime.Time) bool {
+	return s.eligible == eligibleSelf && slices.ContainsFunc(s.outputs, func(output *Interval) bool {
+		return slices.ContainsFunc(output.Rivals, func(rival *outputBinding) bool {
+			return output.IsTakenBy(rival) || (rival.TakeRank > output.TakeRank && rival.Owner.isTakeDue(now))
+		})
+	})
+}
+
+func (o *Interval) isIdle() bool { return o.site != nil && o.site.isIdle() }
