@@ -208,6 +208,12 @@ func (e Endpoint) ConflictsWith(other Endpoint) bool {
 	return !e.IP.IsMulticast()
 }
 
+// Covers reports whether a UDP input at e would get every unicast datagram that one at other gets, apart from their source filters.
+func (e Endpoint) Covers(other Endpoint) bool {
+	isUnicastUDP := e.Scheme == SchemeUDP && other.Scheme == SchemeUDP && !e.IP.IsMulticast() && !other.IP.IsMulticast()
+	return isUnicastUDP && e.Port == other.Port && (e.Host == other.Host || e.overlapsByWildcard(other))
+}
+
 // overlapsByWildcard reports whether e is a wildcard address that covers other.
 // The empty host covers both address families, 0.0.0.0 and :: only their own.
 func (e Endpoint) overlapsByWildcard(other Endpoint) bool {

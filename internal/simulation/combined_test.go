@@ -45,8 +45,6 @@ type combinedSchedule struct {
 	// highLatency is the highest latency that a create draws.
 	highLatency     time.Duration
 	managerFaultEnd time.Duration
-	// markKnownBug, if set, passes the symptom of an open bug to its marker, and returns the other violations.
-	markKnownBug func([]oracle.Violation) []oracle.Violation
 }
 
 // process is one sequence of actions in a combinedSchedule.
@@ -177,9 +175,6 @@ func (s *combinedSchedule) runProcesses() {
 
 func (s *combinedSchedule) checkRecord() {
 	result := oracle.CheckRecord(&s.record)
-	if s.markKnownBug != nil {
-		result.Violations = s.markKnownBug(result.Violations)
-	}
 	s.t.Logf("%d messages were required, and %d delivered", result.RequiredCount, result.DeliveredCount)
 	for _, violation := range s.network.Violations() {
 		s.t.Error(violation)

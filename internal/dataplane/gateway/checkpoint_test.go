@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +8,6 @@ import (
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 // restartReceiverOnAir keeps the receiver down for downTime while the source sends, and gives its next process the checkpoint and streams.
@@ -62,19 +59,34 @@ func TestOrderlyRestartKeepsTheStartOfABooking(t *testing.T) {
 // The managers release an ended stream at once if its only gateway is down, so the next process gets a table without it.
 func TestOrderlyRestartKeepsTheEndOfAReleasedStream(t *testing.T) {
 	const latency = time.Second
-	p := newPair(t, latency)
-	p.send(rateBps/4, 2*latency, 1316)
-	sentCount := len(p.sent)
-	p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted = true })
-	p.restartReceiverOnAir(0)
-	p.advance(2 * latency)
-	var symptom error
-	if lostCount := sentCount - len(p.endpoints[timedURL].messages); lostCount > 0 {
-		if symptom = fmt.Errorf("the last %d of %d messages are lost", lostCount, sentCount); lostCount > sentCount/2+1 {
-			t.Error(symptom)
-		}
+	for _, firstTable := range []string{"current", "held", "held with the stream"} {
+		t.Run(firstTable, func(t *testing.T) {
+			p := newPair(t, latency)
+			p.send(rateBps/4, 2*latency, 1316)
+			p.advance(10 * tick)
+			p.changeStream(func(entry *nodeapi.Stream) { entry.IsDeleted = true })
+			var checkpoint pipeline.Checkpoint
+			p.receiver.gateway.env.Options.SaveCheckpoint = func(saved pipeline.Checkpoint) { checkpoint = saved }
+			p.receiver.gateway.Close()
+			previous := p.endpoints[timedURL]
+			p.startSite(p.receiver)
+			p.applyTable(p.receiver)
+			p.receiver.gateway.env.Options.Checkpoint = checkpoint
+			p.receiver.gateway.SetHeld(p.now, firstTable != "current")
+			if firstTable == "held with the stream" {
+				p.applyTable(p.receiver, p.receiver.entry)
+			}
+			p.applyTable(p.receiver)
+			p.receiver.gateway.SetHeld(p.now, false)
+			p.advance(latency + 100*time.Millisecond)
+			next := p.endpoints[timedURL]
+			next.messages = slices.Concat(previous.messages, next.messages)
+			p.expectAllDelivered(timedURL)
+			if draining := p.receiver.gateway.ListDrainingStreams(); !next.isClosed || len(draining) > 0 {
+				t.Errorf("isClosed is %t and the streams %v are draining after the last message", next.isClosed, draining)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "orderly-restart-at-a-handover", symptom)
 }
 
 func TestBookingThatStartsDuringAnOrderlyRestartIsRecordedAsResumed(t *testing.T) {
@@ -97,9 +109,7 @@ func TestBookingThatStartsDuringAnOrderlyRestartIsRecordedAsResumed(t *testing.T
 	if index < 0 {
 		t.Fatalf("the records are %+v, expected a receiver span", records)
 	}
-	var symptom error
 	if !records[index].IsResumed {
-		symptom = errors.New("the span lacks IsResumed, so a report estimates a lost_count although every message was delivered")
+		t.Error("the span lacks IsResumed, so a report estimates a lost_count although every message was delivered")
 	}
-	knownbug.ExpectFailure(t, "restart-reports-a-loss-for-a-starting-booking", symptom)
 }

@@ -56,7 +56,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	g.env.Clock.Origin = cmp.Or(update.ManagerClockOrigin, g.env.Clock.Origin)
 	g.streams = slices.DeleteFunc(g.streams, func(s *stream) bool {
 		forwarder := g.env.Engine.FindStream(s.Info.Number)
-		isRemoved := forwarder != s.Forwarder && (forwarder != nil || g.env.IsHeld || s.receiver == nil || !s.receiver.OutlastsEntry(now))
+		isRemoved := forwarder != s.Forwarder && (forwarder != nil || s.receiver == nil || !s.receiver.OutlastsEntry(now))
 		if isRemoved {
 			s.remove(now)
 		}
@@ -65,6 +65,7 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	for index := range update.Streams {
 		g.findOrAddStream(&update.Streams[index]).configure(now, &update.Streams[index], g.receivers)
 	}
+	g.restoreReleasedStreams(now)
 	g.env.HasTable, g.env.HasBookings = true, !g.env.Clock.Origin.IsZero()
 	g.inputs.Reconcile()
 	g.receivers.Reconcile()
@@ -75,6 +76,20 @@ func (g *Gateway) Apply(now monotime.Time, update *nodeapi.Update) {
 	if len(update.Streams) > 0 {
 		g.Step(now)
 	}
+}
+
+// restoreReleasedStreams adds the ended streams of the checkpoint that a current table lacks, and reports whether there were any.
+func (g *Gateway) restoreReleasedStreams(now monotime.Time) (hasAdded bool) {
+	for _, saved := range slices.Clone(g.env.Options.Checkpoint.Streams) {
+		if _, isFound := g.searchStream(saved.Number); isFound || saved.EndedEntry == nil || g.env.IsHeld {
+			continue
+		}
+		added := g.findOrAddStream(saved.EndedEntry)
+		added.Forwarder = new(forwarding.Stream) // It gets no packet.
+		added.configure(now, saved.EndedEntry, g.receivers)
+		hasAdded = true
+	}
+	return hasAdded
 }
 
 func (g *Gateway) collectSources() {

@@ -23,6 +23,10 @@ func (g *Gateway) SetHeld(now monotime.Time, isHeld bool) {
 		g.env.HoldEndedAt = now
 		g.receivers.Pool.Update(now, true)
 		g.env.Partners.Update(now, g.env.Engine.GetLag()) // no Step may have run since the pause
+		if g.restoreReleasedStreams(now) {
+			g.receivers.Reconcile()
+			g.collectDrainingStreams(now)
+		}
 		for _, s := range g.streams {
 			s.inputs.Activate()
 			if s.receiver != nil {

@@ -1,22 +1,23 @@
 package gateway
 
 import (
-	"fmt"
+	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
-	"github.com/palomar-broadcast/treecast/internal/knownbug"
+	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
 type adoptingInput struct{ driver.Input }
 
-func (adoptingInput) CanAdopt(endpoint.Endpoint) bool { return true }
-func (adoptingInput) Adopt(endpoint.Endpoint)         {}
+func (adoptingInput) CanAdopt(endpoint.Endpoint) bool                    { return true }
+func (adoptingInput) SwitchSources(endpoint.SourceFilter, monotime.Time) {}
+func (adoptingInput) Adopt(endpoint.Endpoint)                            {}
 
 func TestAnotherOptionKeepsTheInputsSocketOrIsALoss(t *testing.T) {
 	for canAdopt, expected := range map[bool][]driver.Event{true: nil, false: {driver.EventInputLoss}} {
@@ -36,23 +37,50 @@ func TestAnotherOptionKeepsTheInputsSocketOrIsALoss(t *testing.T) {
 	}
 }
 
-// singleSenderInput is an adoptingInput whose sender is at 127.0.0.1.
-type singleSenderInput struct{ adoptingInput }
+// filteringInput is an adoptingInput at which each message is the address of its sender.
+type filteringInput struct {
+	adoptingInput
+	address, next endpoint.Endpoint
+	switchAt      monotime.Time
+	driver.Ingress
+}
 
-func (singleSenderInput) FillStatus(status *api.InputStatus) { status.Sender = "127.0.0.1:4000" }
+func (i *filteringInput) CanAdopt(address endpoint.Endpoint) bool {
+	return address.Host == i.address.Host
+}
+func (i *filteringInput) Adopt(address endpoint.Endpoint) { i.address = address }
+
+func (i *filteringInput) SwitchSources(sources endpoint.SourceFilter, at monotime.Time) {
+	i.next.Sources, i.switchAt = sources, at
+}
+
+func (i *filteringInput) Poll(now monotime.Time, ingress driver.Ingress) monotime.Time {
+	i.Ingress = ingress
+	return i.Input.Poll(now, i)
+}
+
+func (i *filteringInput) Offer(arrival monotime.Time, message []byte) bool {
+	if arrival >= i.switchAt {
+		i.address.Sources = i.next.Sources
+	}
+	return i.address.Sources.Allows(netip.MustParseAddr(string(message))) && i.Ingress.Offer(arrival, message)
+}
 
 func TestLateHandoverPassesOnOnlyWhatTheNextURLAllows(t *testing.T) {
+	const first, second = "127.0.0.1", "127.0.0.2"
 	for name, test := range map[string]struct {
 		laterURL       string
-		canAdopt       bool
 		pause          time.Duration
-		hasMessage     bool
+		expectedSender string
 		expectedEvents []driver.Event
 	}{
-		"the same sender":          {inputURL + "?sources=127.0.0.1", true, time.Second, true, nil},
-		"another sender":           {inputURL + "?sources=127.0.0.2", true, time.Second, false, []driver.Event{driver.EventInputLoss}},
-		"another sender, no pause": {inputURL + "?sources=127.0.0.2", true, tick, false, nil},
-		"another socket":           {"udp://:5000", false, time.Second, false, []driver.Event{driver.EventInputLoss}},
+		"the same sender":          {inputURL + "?sources=" + first, time.Second, first, nil},
+		"another sender":           {inputURL + "?sources=" + second, time.Second, second, nil},
+		"another sender, no pause": {inputURL + "?sources=" + second, tick, second, nil},
+		"a silent sender":          {inputURL + "?sources=127.0.0.3", time.Second, "", nil},
+		"another socket":           {"udp://:5000?block=" + first, time.Second, second, nil},
+		// The sender may have used an address for which the host had no socket.
+		"another socket, and a silent sender": {"udp://:5000?sources=127.0.0.3", time.Second, "", []driver.Event{driver.EventInputLoss}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const laterOutputURL = "probe://later"
@@ -68,20 +96,25 @@ func TestLateHandoverPassesOnOnlyWhatTheNextURLAllows(t *testing.T) {
 					p.applyTable(s, earlier, later)
 				}
 			}
-			if opened := p.source.gateway.sources[0].Input; test.canAdopt {
-				opened.Handle = singleSenderInput{adoptingInput{opened.Handle}}
-			}
+			opened := p.source.gateway.sources[0].Input
+			filtering := &filteringInput{adoptingInput: adoptingInput{opened.Handle}, address: opened.Address, switchAt: monotime.Never}
+			filtering.address.Sources.Allowed = []netip.Addr{netip.MustParseAddr(first)}
+			opened.Handle = filtering
 			applyBookings(false)
 			p.advance(time.Second)
 			p.setManagerClock(p.source, 0)
 			p.now = p.now.Add(test.pause)
-			p.endpoints[inputURL].Write(p.now, []byte("arrives after the handover"))
+			for _, sender := range []string{first, second} {
+				p.endpoints[inputURL].Write(p.now, []byte(sender))
+			}
 			applyBookings(true)
 			p.advance(time.Second)
-			if output := p.endpoints[laterOutputURL]; (len(output.messages) > 0) != test.hasMessage || !slices.Equal(output.events, test.expectedEvents) {
-				t.Errorf("the later booking has %d messages and the events %v, expected hasMessage=%t and %v", len(output.messages), output.events, test.hasMessage, test.expectedEvents)
-			} else if len(output.events) > 0 {
-				knownbug.ExpectFailure(t, "late-handover-ignores-the-source-filter", fmt.Errorf("the later booking starts with the events %v", output.events))
+			output := p.endpoints[laterOutputURL]
+			if senders := string(bytes.Join(output.messages, nil)); senders != test.expectedSender || !slices.Equal(output.events, test.expectedEvents) {
+				t.Errorf("the later booking has the senders %q and the events %v, expected %q and %v", senders, output.events, test.expectedSender, test.expectedEvents)
+			}
+			if messages := p.endpoints[directURL].messages; len(messages) > 0 {
+				t.Errorf("the earlier booking has %q from after its end", messages)
 			}
 		})
 	}

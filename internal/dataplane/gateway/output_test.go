@@ -70,3 +70,28 @@ func TestSiteThatIsAddedWhileAGatewayIsCutOffGetsItsStart(t *testing.T) {
 		t.Errorf("the site's output lacks the first %v that b has received", missing)
 	}
 }
+
+func TestAddedOutputDoesNotWaitForThePartnersFirstClaim(t *testing.T) {
+	for _, partner := range []string{"has a late table", "is dead"} {
+		t.Run(partner, func(t *testing.T) {
+			n := newTakeNetwork(t)
+			original, node := *n.getEntry("b"), n.getNode("b")
+			for _, id := range []string{"a", "b"} {
+				n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+					streams[0].Output, streams[0].Partner = nil, nil
+					return streams
+				}, id)
+			}
+			n.getNode("a").isStopped = partner == "is dead"
+			n.advance(8 * time.Second) // the heartbeats of the earlier lease end
+			node.table.ManagerClockOrigin = handoverTime.Add(-time.Duration(node.readClock()))
+			editOutput(&original, func(output *nodeapi.Output) { output.Start, output.Latency = moveTime, 150*time.Millisecond })
+			n.setSourceStart(moveTime)
+			n.editTables(func([]nodeapi.Stream) []nodeapi.Stream { return []nodeapi.Stream{original} }, "b")
+			n.advance(2 * time.Second)
+			if delay := n.decoders[siteURL].times[0].Sub(n.decoders["b "+timedURL].times[0]); delay != 0 {
+				t.Errorf("the site's output starts %v after that of b, expected no delay", delay)
+			}
+		})
+	}
+}

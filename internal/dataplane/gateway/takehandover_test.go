@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,33 @@ func TestTakeBehindADisplacedTakerDoesNotPause(t *testing.T) {
 	packetCount := n.finish()
 	n.advance(time.Second)
 	n.expectReception(siteURL, packetCount, reception{ssrcs: "1212"}, 50*time.Millisecond)
+}
+
+// The managers clear StartAt once it has passed, so the first entry of a booking that was created just before lacks it.
+func TestLastMomentBookingWaitsBehindAnEndedTaker(t *testing.T) {
+	n := newTakeNetwork(t)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[0].EndAt = handoverTime
+		setTakeInterval(&streams[0], nodeapi.OutputInterval{TakeRank: 1})
+		return streams
+	})
+	n.advance(2 * time.Second)
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		next := buildTaker(streams[0], 0)
+		next.EndAt, next.BookedStartAt = time.Time{}, handoverTime
+		setTakeInterval(&next, nodeapi.OutputInterval{})
+		editOutput(&next, func(output *nodeapi.Output) { output.URLs = []string{timedURL, directURL + "next"} })
+		streams[0].IsDeleted, streams[0].IsBookedEnd = true, true
+		return append(streams, next)
+	})
+	n.advance(2 * time.Second)
+	n.finish()
+	expected := n.decoders["a "+directURL+"next"].messages
+	for _, decoder := range []string{siteURL, "a " + timedURL} {
+		got := n.decoders[decoder].messages
+		first := slices.IndexFunc(got, func(packet []byte) bool { return packet[11] == 2 })
+		if len(expected) == 0 || len(got)-first != len(expected) {
+			t.Errorf("%s got %d messages of the booking, expected %d", decoder, len(got)-first, len(expected))
+		}
+	}
 }

@@ -51,15 +51,25 @@ type Receiver struct {
 	baselineCount     uint64
 	messagesPerPacket float64
 	isSuspended       bool
+	hasHadSpan        bool
+	// playsCheckpoint is set if the first span begins with the messages of the previous process.
+	playsCheckpoint bool
 }
 
-// Configure starts or stops the monitoring, as stream requires.
-// hasCheckpoint tells that the playout buffer continues that of the previous process.
-func (r *Receiver) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream, hasCheckpoint bool) {
-	isFirst := r.incidentKind == 0
+// Restart tells how a receiver continues the previous process of its gateway.
+type Restart struct {
+	// IsResumed is set if it gets every message that follows, and HasMessages if its playout buffer has some already.
+	IsResumed, HasMessages bool
+}
+
+// Configure starts or stops the monitoring, as stream requires. restart applies to the first span.
+func (r *Receiver) Configure(now monotime.Time, log *Log, stream *nodeapi.Stream, restart Restart) {
 	r.incidentKind, r.isSuspended = nodeapi.RecordReceiverIncident, stream.Output.IsSuspended
-	if r.configure(now, log, nodeapi.RecordReceiverSpan, stream, !stream.Output.IsSuspended); isFirst && hasCheckpoint && r.current != nil {
-		r.current.IsResumed = true
+	r.configure(now, log, nodeapi.RecordReceiverSpan, stream, !stream.Output.IsSuspended)
+	if !r.hasHadSpan && r.current != nil {
+		r.hasHadSpan = true
+		r.current.IsResumed = restart.IsResumed
+		r.playsCheckpoint = restart.IsResumed && restart.HasMessages
 	}
 }
 
@@ -107,7 +117,7 @@ func (r *Receiver) startPlaying(now, departure monotime.Time, message Message) {
 	if r.current == nil {
 		return
 	}
-	if r.current.FirstIngest = message.getIngestTime(); r.current.IsResumed && departure > now {
+	if r.current.FirstIngest = message.getIngestTime(); r.current.IsResumed && r.playsCheckpoint && departure > now {
 		r.current.OnAirAt = r.current.StartAt
 	}
 	r.recordFirstMessage(now, departure)

@@ -27,7 +27,7 @@ type testStream struct {
 
 func newTestStream() *testStream {
 	s := &testStream{ingestedAt: monotime.Time(time.Hour), now: monotime.Time(time.Hour)}
-	s.Configure(s.now, NewLog(s.now, 1), &nodeapi.Stream{Output: &nodeapi.Output{}}, false)
+	s.Configure(s.now, NewLog(s.now, 1), &nodeapi.Stream{Output: &nodeapi.Output{}}, Restart{})
 	return s
 }
 
@@ -155,7 +155,7 @@ func TestAbsenceOfOutputsLastsUntilTheSpanStops(t *testing.T) {
 		"removal": func(s *testStream) { s.Stop(s.now) },
 		"end":     func(s *testStream) { s.Finish(s.now) },
 		"suspension": func(s *testStream) {
-			s.Configure(s.now, s.log, &nodeapi.Stream{Output: &nodeapi.Output{IsSuspended: true}}, false)
+			s.Configure(s.now, s.log, &nodeapi.Stream{Output: &nodeapi.Output{IsSuspended: true}}, Restart{})
 		},
 	} {
 		s := newTestStream()

@@ -117,6 +117,8 @@ type AdoptingInput interface {
 	CanAdopt(address endpoint.Endpoint) bool
 	// Adopt applies the options of such an address to the messages that Poll has not passed on.
 	Adopt(address endpoint.Endpoint)
+	// SwitchSources applies sources to the messages that arrive from the time at on, until the next Adopt.
+	SwitchSources(sources endpoint.SourceFilter, at monotime.Time)
 }
 
 // Ingress is where an Input hands its messages to the policer.

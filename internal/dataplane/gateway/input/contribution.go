@@ -24,6 +24,28 @@ type contribution struct {
 	health   health.Monitor
 	// received holds messages and their arrivals until the next step, because a Sink must not publish.
 	received pipeline.HoldQueue[rtp.Origin]
+	// endDeadline is set while a booking that depends on the backup input waits for what that has received before its end.
+	endDeadline monotime.Time
+}
+
+// updateEnd follows the end of the stream or its extension. It precedes the handover of the primary input.
+func (c *contribution) updateEnd(now monotime.Time) {
+	c.endDeadline = 0
+	owner := c.merge.selector.pipeline
+	isNeeded := owner.source != nil && owner.source.health.GetScore(now, true) == health.ScoreFailed
+	if owner.IsBookedEnd && isNeeded && c.forwarder != nil && c.merge.merger != nil {
+		c.endDeadline = now.Add(plan.MaxGap)
+	}
+}
+
+// hasMessages includes those that are still on their way to a booking that has ended.
+func (c *contribution) hasMessages() bool { return c.received.Len() > 0 || c.endDeadline != 0 }
+
+// sendEnd follows the last message of a stream that has ended.
+func (c *contribution) sendEnd(now monotime.Time) {
+	if c.packer != nil {
+		c.packer.AppendSignal(now, framing.NewTimestamp(now), framing.SignalStreamEnded)
+	}
 }
 
 func (c *contribution) configure(merge *mergePoint, mtu int) {
@@ -56,6 +78,9 @@ func (c *contribution) step(now monotime.Time) monotime.Time {
 		origin, message := c.received.Pop()
 		c.merge.acceptPacket(now, origin, message)
 	}
+	if now >= c.endDeadline {
+		c.endDeadline = 0
+	}
 	if c.packer == nil {
 		return monotime.Never
 	}
@@ -80,7 +105,9 @@ func (c *contribution) HandleMessage(now monotime.Time, ingest framing.Timestamp
 	if selector := c.merge.selector; selector.local.health.GetScore(now, true) != health.ScoreGood {
 		selector.pipeline.marks.RecordContribution(now, c.unpacker.GetMark())
 	}
-	if next := c.merge.selector.pipeline.successor.findMergePoint(); next != nil {
+	if c.endDeadline != 0 && now.Add(-c.computeDelay(now, ingest)) < c.merge.selector.pipeline.EndedAt {
+		c.endDeadline = now.Add(plan.MaxGap)
+	} else if next := c.merge.selector.pipeline.successor.findMergePoint(); next != nil {
 		if now.Sub(c.merge.selector.pipeline.EndedAt) > plan.MaxGap {
 			return // A backlog of this booking must not reach the receivers of the next one.
 		}
@@ -100,4 +127,8 @@ func (c *contribution) computeDelay(now monotime.Time, ingest framing.Timestamp)
 }
 
 // HandleSignal implements framing.Handler.
-func (*contribution) HandleSignal(monotime.Time, framing.Signal) {}
+func (c *contribution) HandleSignal(_ monotime.Time, signal framing.Signal) {
+	if signal == framing.SignalStreamEnded {
+		c.endDeadline = 0
+	}
+}

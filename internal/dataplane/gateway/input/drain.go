@@ -93,7 +93,7 @@ func (p *Pipeline) hasUnpublishedMessages() bool {
 		}
 	}
 	merge := p.findMergePoint()
-	return merge != nil && (merge.contribution.received.Len() > 0 || (merge.merger != nil && merge.merger.HasWaitingPackets()))
+	return merge != nil && (merge.contribution.hasMessages() || (merge.merger != nil && merge.merger.HasWaitingPackets()))
 }
 
 // signalStreamEnd returns when it has work again.
@@ -104,6 +104,9 @@ func (s *Source) signalStreamEnd(now monotime.Time) monotime.Time {
 	if now >= s.endSignalAt {
 		s.endSender()
 		s.packRecord(inputRecord{arrival: now, signal: framing.SignalStreamEnded}, nil)
+		if merge := s.pipeline.findMergePoint(); merge != nil {
+			merge.contribution.sendEnd(now)
+		}
 		s.endSignalAt = now.Add(endSignalInterval)
 	}
 	return s.endSignalAt

@@ -82,8 +82,12 @@ func (p *Pipeline) ReadBacklogs(now monotime.Time, hadEnded bool) {
 		if p.HasEnded != hadEnded {
 			input.closeReplaced()
 			input.drainTime = input.computeDrainTime()
+			input.filterForSuccessor()
 		}
 		input.readBacklog(now)
+	}
+	if merge := p.findMergePoint(); merge != nil && p.HasEnded != hadEnded {
+		merge.contribution.updateEnd(now)
 	}
 }
 

@@ -34,7 +34,9 @@ type Source struct {
 	forwarder *forwarding.Stream
 	Input     *inputBinding
 	replaced  *replacedInput
-	backlog   *inputBacklog
+	// filteredFor is the next booking at the address, if the input applies its source filter from the end of this one.
+	filteredFor *inputBinding
+	backlog     *inputBacklog
 	// policer meters messages against the stream's rate, and wireMeter meters packets against its reservation.
 	policer, wireMeter policer
 	packer             *framing.Packer
@@ -305,6 +307,9 @@ func newInputBinding(owner *Source, url string) *inputBinding {
 	}
 	created.BeforeClose = func(input driver.Input) {
 		owner.discardBuffered(input)
+		if owner.Input == created {
+			owner.passBacklogOn()
+		}
 		created.Adapter.close()
 	}
 	return created

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
@@ -22,7 +23,8 @@ func handOverInput(earlier, later *inputBinding) bool {
 	}
 	earlier.Adapter.pipeline = to
 	next.health, previous.health, later.SampledDropCount = previous.health, next.health, earlier.SampledDropCount
-	keepsSender := allowsSameSender(earlier, later)
+	keepsSender := previous.filteredFor == later || allowsSameSender(earlier, later)
+	previous.filteredFor = nil
 	next.start.lacksAddress = next.start.lacksAddress && !keepsSender
 	for record, message := range previous.held.All() {
 		if keepsSender && (!isForward || record.arrival >= max(from.EndedAt, to.StartedAt)) {
@@ -51,6 +53,36 @@ func handOverInput(earlier, later *inputBinding) bool {
 	return true
 }
 
+// filterForSuccessor precedes the last read of a booking's input. After a pause, that includes messages for the next booking.
+func (s *Source) filterForSuccessor() {
+	s.filteredFor = nil
+	input, isAdopting := s.Input.Handle.(driver.AdoptingInput)
+	if !isAdopting || !s.pipeline.IsBookedEnd {
+		return
+	}
+	for _, rival := range s.Input.Rivals {
+		isNext := s.filteredFor == nil || rival.Precedes(s.filteredFor)
+		if isNext && !rival.IsOver && s.pipeline.IsBookedBefore(&rival.Stream.Period) && rival.Address.Covers(s.Input.Address) {
+			s.filteredFor = rival
+		}
+	}
+	if s.filteredFor != nil {
+		input.SwitchSources(s.filteredFor.Address.Sources, s.pipeline.EndedAt)
+	}
+}
+
+// passBacklogOn gives a successor that needs another socket the messages which the closing input has read for it.
+func (s *Source) passBacklogOn() {
+	if next := s.filteredFor; next != nil && next.NeedsEndpoint() {
+		for record := range s.held.All() {
+			if record.arrival >= s.pipeline.EndedAt {
+				handOverInput(s.Input, next)
+				return
+			}
+		}
+	}
+}
+
 // allowsSameSender reports whether the source filter of later would have passed the messages that the input of earlier has read.
 func allowsSameSender(earlier, later *inputBinding) bool {
 	previous, next := earlier.Address.Sources, later.Address.Sources
@@ -75,7 +107,7 @@ func (p *Pipeline) awaitsPredecessor(now monotime.Time) bool {
 			return true
 		}
 	}
-	if merge := previous.findMergePoint(); merge != nil && merge.contribution.received.Len() > 0 {
+	if merge := previous.findMergePoint(); merge != nil && merge.contribution.hasMessages() {
 		return true
 	}
 	if p.predecessor = nil; p.findMergePoint() != nil && previous.findMergePoint() != nil {

@@ -3,6 +3,7 @@ package output
 import (
 	"slices"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
@@ -26,6 +27,9 @@ func (r *Receiver) AppendCheckpoint(checkpoint *pipeline.Checkpoint) {
 		Number: r.stream.Info.Number, ID: r.stream.Info.ID, Messages: r.playout.TakeMessages(checkpoint.TakenAt),
 		Backlogs: map[string][]playout.SavedMessage{}, Fragments: r.unpacker.GetFragments(), Next: next,
 	}
+	if r.IsDraining() {
+		saved.EndedEntry = r.buildEndedEntry(outputs)
+	}
 	for _, output := range outputs {
 		backlog := output.Backlog.SaveMessages(checkpoint.TakenAt)
 		if output.site != nil && output.site.isSending {
@@ -36,6 +40,21 @@ func (r *Receiver) AppendCheckpoint(checkpoint *pipeline.Checkpoint) {
 		}
 	}
 	checkpoint.Streams = append(checkpoint.Streams, saved)
+}
+
+// buildEndedEntry returns the entry with which the next process can play outputs out, without the network.
+func (r *Receiver) buildEndedEntry(outputs []*Interval) *nodeapi.Stream {
+	entry := &nodeapi.Output{Mode: r.info.Mode, Latency: r.playout.GetLatency(), Intervals: map[string]nodeapi.OutputInterval{}}
+	for _, output := range outputs {
+		if !output.IsOver {
+			entry.URLs = append(entry.URLs, output.URL)
+			entry.Intervals[output.URL] = nodeapi.OutputInterval{Start: output.start, TakeRank: output.TakeRank}
+		}
+	}
+	return &nodeapi.Stream{
+		Number: r.info.Number, ID: r.info.ID, RateBps: r.info.RateBps, Burst: r.info.Burst, Output: entry,
+		BookedStartAt: r.stream.StartAt, EndAt: r.stream.EndAt, IsDeleted: true, IsBookedEnd: r.stream.IsBookedEnd,
+	}
 }
 
 // restoreCheckpoint continues where the previous process stopped, if the source can still repair all that followed.
@@ -50,6 +69,8 @@ func (r *Receiver) restoreCheckpoint(now monotime.Time) {
 	if age := now.Sub(checkpoint.TakenAt); age < 0 || age > info.Burst+pipeline.MaxHoldTime {
 		return
 	}
+	r.isResumed = true
+	r.drain.precedesRestart = saved.EndedEntry != nil
 	r.unpacker.SetFragments(saved.Fragments)
 	r.playout.RestoreMessages(now, checkpoint.TakenAt, saved.Messages)
 	r.forwarder.ResumeOutput(now, wire.PacketID{Epoch: wire.Epoch(saved.Next.Epoch), Sequence: saved.Next.GetSequence()})

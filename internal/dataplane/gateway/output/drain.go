@@ -22,6 +22,8 @@ type drainState struct {
 	// hasEndSignal is set while SignalStreamEnded is the latest record. It can precede the end in the table.
 	hasEndSignal bool
 	isComplete   bool
+	// precedesRestart is set if the previous process has left the messages of the ended stream in its checkpoint.
+	precedesRestart bool
 	// startedAt is when the receiver began to wait for the signal. It is zero unless the stream has ended.
 	startedAt monotime.Time
 }
@@ -64,7 +66,7 @@ func (r *Receiver) completeDrain(now monotime.Time) monotime.Time {
 		return playedOutAt
 	}
 	timeoutAt := max(r.drain.startedAt, r.delivered.LastMessageAt).Add(r.stream.Info.PeakBurst + drainTimeout)
-	if !r.drain.hasEndSignal && now < timeoutAt {
+	if !r.drain.hasEndSignal && now < timeoutAt && r.env.Engine.FindStream(r.info.Number) != nil {
 		r.yieldOutputs(now)
 		return timeoutAt
 	}
@@ -114,5 +116,8 @@ func (r *Receiver) IsDraining() bool { return r.stream.HasEnded && !r.drain.isCo
 // OutlastsEntry reports whether a stream that has left the table must still play out: a short booking whose messages
 // wait behind those of an earlier one. Until the managers have deleted it, an operator may have removed the receiver instead.
 func (r *Receiver) OutlastsEntry(now monotime.Time) bool {
-	return r.IsDraining() && r.drain.hasEndSignal && (!r.stream.IsBookedEnd || now.Sub(r.stream.EndedAt) > 2*nodeapi.MaxClockError)
+	if r.drain.precedesRestart {
+		return r.IsDraining()
+	}
+	return !r.env.IsHeld && r.IsDraining() && r.drain.hasEndSignal && (!r.stream.IsBookedEnd || now.Sub(r.stream.EndedAt) > 2*nodeapi.MaxClockError)
 }

@@ -9,10 +9,9 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// A change of an output's key only changes which gateways are eligible for its lease. The holder sends the output,
-// eligible or not, until the other gateway has every message that follows, and then hands the lease over (I4).
-// The two tables may therefore arrive at any times. If the two gateways cannot hear each other, the cut is at
-// the first message that the source has marked with the time of the move.
+// A change of an output's key only changes which gateways are eligible for its lease (I4). The cut is at the first message
+// that the source has marked with the time of the move. A holder that is no longer eligible sends up to there, and then
+// until its partner has every message that follows, so the two tables may arrive at any times. Without a partner it stops there.
 
 // eligibility tells which gateways of a pair may send an output.
 type eligibility uint8
@@ -109,8 +108,10 @@ func (s *siteOutputs) hasWaitedBacklog() bool {
 }
 
 // isAwaitingPeer reports whether the messages of a moved output must wait ahead of the claimed progress, so that a further move loses none.
-func (s *siteOutputs) isAwaitingPeer(now monotime.Time, output *Interval) bool {
-	return s.isMoved() && s.isSending && !s.receiver.stream.HasEnded && output.Access == schedule.AccessGranted && isAwaitingPeer(now, output)
+func (s *siteOutputs) isAwaitingPeer(now monotime.Time) bool {
+	return s.isMoved() && s.isSending && !s.receiver.stream.HasEnded && slices.ContainsFunc(s.outputs, func(output *Interval) bool {
+		return output.Access == schedule.AccessGranted && isAwaitingPeer(now, output)
+	})
 }
 
 // isDisplaced reports whether a take at this gateway is due at a moved output. The gateway then needs none of its messages.

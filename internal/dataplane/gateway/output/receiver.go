@@ -14,6 +14,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/runqueue"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/recording"
 	"github.com/palomar-broadcast/treecast/internal/endpoint"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/prefetch"
@@ -72,7 +73,9 @@ type Receiver struct {
 
 	held    pipeline.HoldQueue[heldRecord]
 	playout playout.Buffer
-	batch   []playout.Message
+	// isResumed is set if the receiver continues the checkpoint of the previous process.
+	isResumed bool
+	batch     []playout.Message
 	// releasedMark is the mark of the latest message that has left playout.
 	releasedMark nodeapi.Mark
 }
@@ -95,7 +98,7 @@ func (r *Receiver) Configure(now monotime.Time, entry *nodeapi.Stream) {
 	r.info.Mode = entry.Output.Mode
 	r.info.Position = &r.position
 	r.configureOutputs(now, entry.Output, entry.Partner)
-	r.Recorder.Configure(now, r.env.Options.History, entry, r.playout.Len() > 0)
+	r.Recorder.Configure(now, r.env.Options.History, entry, recording.Restart{IsResumed: r.isResumed, HasMessages: r.playout.Len() > 0})
 	if entry.Input != nil && r.stream.IsOnAir() && r.env.IsInFirstTable(entry) { // the engine reports a restart only to the other sites
 		r.notifyOutputs(now, driver.EventSourceRestart)
 	}

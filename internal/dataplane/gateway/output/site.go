@@ -107,8 +107,8 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 
 	// The claimed progress covers all the outputs, so they wait together for an earlier booking.
 	isQueued := slices.ContainsFunc(s.outputs, func(output *Interval) bool {
-		return s.isBlockedBy(output) || output.isAwaitingCut(now) || s.isAwaitingPeer(now, output)
-	})
+		return s.isBlockedBy(output) || output.isAwaitingCut(now)
+	}) || s.isAwaitingPeer(now)
 	if delay := s.queue.GetDelay(now); isQueued || delay < s.handoverDelay {
 		s.handoverDelay = delay
 	}
@@ -137,7 +137,7 @@ func (s *siteOutputs) isBlockedBy(output *Interval) bool {
 func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 	s.sendsAlone = s.sendsAlone && !s.lease.HasPartnerClaimed() && !s.lease.WasTakenOver()
 	s.prepareTakeover(now)
-	rank, isFixed := s.getFixedRank()
+	rank, isFixed := s.getFixedRank(now)
 	if !isFixed {
 		rank = s.lease.AdjustRank(now, s.getRank(now))
 	}
@@ -187,14 +187,16 @@ func (s *siteOutputs) hasOnlyNewOutputs(now monotime.Time) bool {
 
 // getFixedRank returns a rank that no drain, lag or hold lowers. A lease is never handed over
 // ahead of the leader's, because the partner may lack the leader's entry.
-func (s *siteOutputs) getFixedRank() (rank lease.Rank, isFixed bool) {
+func (s *siteOutputs) getFixedRank(now monotime.Time) (rank lease.Rank, isFixed bool) {
 	leader := s.findLeader()
 	switch {
+	case s.isDisplaced(now):
+		return math.MaxUint8, true
 	case !s.isSending:
 		return 0, s.eligible == eligiblePartner
 	case s.eligible == eligibleSelf, s.isPartnerUnawareOfProgress(), s.hasWaitedBacklog():
 		return math.MaxUint8, true
-	case s.eligible == eligiblePartner:
+	case s.eligible == eligiblePartner && (!s.precedesMove() || s.isAwaitingPeer(now)):
 		return pipeline.RankUnready, true
 	}
 	return math.MaxUint8, leader != nil && !leader.isHeldByPartner()
@@ -272,8 +274,6 @@ func (s *siteOutputs) findLeader() *siteOutputs {
 
 func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	switch leader := s.findLeader(); {
-	case s.isDisplaced(now):
-		return pipeline.RankReady
 	case (!s.isSending || !s.lease.IsHolder()) && (!s.isComplete() || s.isBehindHolder(now)):
 		return pipeline.RankUnready
 	case leader != nil && leader.isHeldByPartner():

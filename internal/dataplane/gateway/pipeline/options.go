@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
@@ -76,6 +77,8 @@ type StreamCheckpoint struct {
 	// Fragments is the start of a message that the packet at Next continues.
 	Fragments []byte
 	Next      streampos.Position
+	// EndedEntry is set if the stream had ended. The managers release such a stream while its gateway is down.
+	EndedEntry *nodeapi.Stream
 }
 
 // FinishReporter passes the ends of native transmissions to the leader, where they outlast a restart of this gateway. Its methods must not block.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/gatewaytest"
@@ -128,4 +129,23 @@ func TestAdoptedOptionsApplyToTheSameSocket(t *testing.T) {
 	sender.WriteMessages("waiting")
 	opened.Adopt(next)
 	receiver.ExpectMessages("waiting")
+}
+
+func TestSourcesSwitchByTheArrivalOfEachDatagram(t *testing.T) {
+	driver, url := NewDriver(), newFreeURL(t, "127.0.0.1")
+	receiver := gatewaytest.OpenInput(t, driver, url+"?sources=127.0.0.1")
+	first, second := gatewaytest.OpenOutput(t, driver, url), gatewaytest.OpenOutput(t, driver, url+"?localaddr=127.0.0.2")
+	first.WriteMessages("timestamps are on") // the kernel enables them in the background
+	receiver.ExpectMessages("timestamps are on")
+	first.WriteMessages("first, before")
+	second.WriteMessages("second, before")
+	const margin = 20 * time.Millisecond // arrivals are converted from the wall clock
+	time.Sleep(margin)
+	switchAt := monotime.Now()
+	time.Sleep(margin)
+	first.WriteMessages("first, after")
+	second.WriteMessages("second, after")
+	opened, _ := receiver.Input.(*input)
+	opened.SwitchSources(gatewaytest.ParseEndpoint(t, url+"?sources=127.0.0.2", endpoint.Input).Sources, switchAt)
+	receiver.ExpectMessages("first, before", "second, after")
 }

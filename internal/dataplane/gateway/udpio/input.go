@@ -24,6 +24,9 @@ type input struct {
 	sizes               datagramSizeMeter
 	selector            senderSelector
 	poller              driver.Poller // nil until SetPoller
+	// nextSources, if set, replaces the filter of address at the first datagram that arrives from switchAt on.
+	nextSources *endpoint.SourceFilter
+	switchAt    monotime.Time
 
 	local netip.AddrPort
 	// earlierDropCount counts the drops of replaced sockets.
@@ -88,8 +91,21 @@ func (i *input) CanAdopt(address endpoint.Endpoint) bool {
 }
 
 func (i *input) Adopt(address endpoint.Endpoint) {
-	if i.address, i.requestedBufferSize = address, 0; !address.Sources.Allows(i.selector.latest.sender.Addr()) {
-		i.selector = senderSelector{rejectedCount: i.selector.rejectedCount}
+	i.address = address
+	i.requestedBufferSize = 0
+	i.setSources(address.Sources)
+}
+
+func (i *input) SwitchSources(sources endpoint.SourceFilter, at monotime.Time) {
+	i.nextSources = &sources
+	i.switchAt = at
+}
+
+func (i *input) setSources(sources endpoint.SourceFilter) {
+	i.address.Sources = sources
+	i.nextSources = nil
+	if !sources.Allows(i.selector.latest.sender.Addr()) {
+		i.selector = senderSelector{rejectedCount: i.selector.rejectedCount, maxHeldSize: i.selector.maxHeldSize}
 	}
 }
 
@@ -131,6 +147,9 @@ func (i *input) receive(message *udpbatch.Message, ingress driver.Ingress) (data
 	}
 	if len(message.Data) == 0 {
 		i.selector.rejectedCount++ // A message has at least one byte.
+	}
+	if i.nextSources != nil && message.ArrivedAt >= i.switchAt {
+		i.setSources(*i.nextSources)
 	}
 	isAllowed := i.address.Sources.Allows(message.Source.Addr())
 	for datagram := range message.Datagrams() {
