@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/messagequeue"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/pipeline"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/sendpool"
+	"github.com/palomar-broadcast/treecast/internal/emulation/wan"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 const fastRateBps = 80_000_000
@@ -124,5 +127,101 @@ func TestBlockedOutputHasABoundedBacklogAndDelaysNoOther(t *testing.T) {
 	dropCount := p.receiverStatus.Outputs[1].DropCount
 	if count := output.Backlog.Len(); count > maxCount || dropCount == 0 {
 		t.Errorf("the backlog has %d messages after %d drops, expected at most %d and some drops", count, dropCount, maxCount)
+	}
+}
+
+// fastNetwork is a network whose encoder sends fastPacketCount packets in each tick, evenly.
+type fastNetwork struct {
+	*network
+	sentCount int
+}
+
+const fastPacketCount = 7
+
+// newFastNetwork returns a network whose holder has messages in the send queue of siteURL, because it has stalled.
+func newFastNetwork(t *testing.T) *fastNetwork {
+	n := &fastNetwork{network: newTakeNetwork(t)}
+	n.stopEncoders(true)
+	for _, node := range n.nodes {
+		for index := range node.table.Links {
+			entry := &node.table.Links[index]
+			entry.CapacityBps = 1e9
+			n.arcs[[2]string{node.id, entry.Peer}] = wan.NewLink(*entry, 1)
+		}
+	}
+	n.editTables(func(streams []nodeapi.Stream) []nodeapi.Stream {
+		streams[0].RateBps = fastRateBps
+		streams[0].Routes = slices.Clone(streams[0].Routes)
+		streams[0].Routes[0].ReservedBps = plan.ComputeReservedBps(fastRateBps)
+		return streams
+	})
+	n.send(networkLatency + 200*time.Millisecond)
+	n.getNode("a").isStopped = true
+	n.send(5 * tick)
+	n.getNode("a").isStopped = false
+	n.send(tick)
+	if n.getNode("a").gateway.streams[0].receiver.ListOutputs()[0].Adapter.CountUnsent() == 0 {
+		t.Fatal("no message waits for its pacing after the stall")
+	}
+	return n
+}
+
+func (n *fastNetwork) send(duration time.Duration) {
+	node := n.getNode("s")
+	for range duration / tick {
+		for index := range fastPacketCount {
+			n.sendPacket(encoder{gatewayID: "s", url: inputURL, ssrc: 1}, n.sentCount)
+			n.sentCount++
+			arrival := node.readClock().Add(tick*time.Duration(index)/fastPacketCount - tick)
+			node.inputs[inputURL].times = append(node.inputs[inputURL].times, arrival)
+		}
+		n.advance(tick)
+	}
+}
+
+func TestSiteOutputSpreadsLateMessages(t *testing.T) {
+	n := newFastNetwork(t)
+	n.send(200 * time.Millisecond)
+	n.advance(time.Second)
+	n.expectReception(siteURL, n.sentCount, reception{ssrcs: "1"}, 6*tick)
+	// Without pacing, the six ticks of the stall leave at once.
+	times := n.decoders[siteURL].times
+	for index := 3 * fastPacketCount; index < len(times); index++ {
+		if times[index] == times[index-3*fastPacketCount] {
+			t.Fatalf("more than %d packets left at %v", 3*fastPacketCount, times[index])
+		}
+	}
+}
+
+func TestPacedSiteOutputLosesNothingAtAChangeOfTheHolder(t *testing.T) {
+	const maxRepeatCount = fastPacketCount * int(maxRepeatTime/tick)
+	drain := func(n *fastNetwork) {
+		n.getNode("a").table.IsDrained = true
+		n.getNode("a").applyTable()
+	}
+	pause := func(n *fastNetwork, duration time.Duration) {
+		n.getNode("a").isStopped = true
+		n.send(duration)
+		n.getNode("a").isStopped = false
+	}
+	for name, test := range map[string]struct {
+		injectFault func(*fastNetwork)
+		repeatCount int
+	}{
+		"kill":            {func(n *fastNetwork) { n.getNode("a").isStopped = true }, maxRepeatCount},
+		"cut":             {func(n *fastNetwork) { n.setCut(true, "a") }, maxRepeatCount},
+		"long pause":      {func(n *fastNetwork) { pause(n, 300*time.Millisecond) }, maxRepeatCount},
+		"short pause":     {func(n *fastNetwork) { pause(n, 30*time.Millisecond) }, 0},
+		"drain":           {drain, 0},
+		"stall and drain": {func(n *fastNetwork) { pause(n, 30*time.Millisecond); drain(n) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newFastNetwork(t)
+			test.injectFault(n)
+			n.send(400 * time.Millisecond)
+			n.advance(2 * time.Second)
+			n.expectReception(siteURL, n.sentCount, reception{ssrcs: "1", repeatCount: test.repeatCount}, maxProgressSkew)
+		})
 	}
 }

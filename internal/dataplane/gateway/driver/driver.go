@@ -151,7 +151,7 @@ type Output interface {
 	// Outputs behind the playout buffer get none: their protocols cannot express one.
 	Notify(now monotime.Time, event Event)
 	// Flush sends what Write has buffered. The gateway calls it in the Step after a
-	// Write or a Notify, and every few milliseconds for an output of a site with two gateways.
+	// Write or a Notify, and every few milliseconds under a lease, unless it is a PooledOutput with a route.
 	Flush(now monotime.Time)
 	// FillStatus sets every field but URL.
 	FillStatus(status *api.OutputStatus)

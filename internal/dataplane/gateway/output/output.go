@@ -211,7 +211,7 @@ func (o *Interval) sendMessages(now monotime.Time, messages []playout.Message) {
 	if slices.ContainsFunc(messages, o.precedesStart) {
 		messages = slices.DeleteFunc(slices.Clone(messages), o.precedesStart)
 	}
-	switch set := o.receiver.set; {
+	switch {
 	case !o.IsOpen:
 		o.dropCount += uint64(len(messages))
 	case o.Adapter == nil:
@@ -219,10 +219,15 @@ func (o *Interval) sendMessages(now monotime.Time, messages []playout.Message) {
 			o.Handle.Write(now, messages[index].Data)
 		}
 		o.Handle.Flush(now)
-	case o.site != nil && !o.site.isSoleSender():
-		o.Adapter.Push(messages, sendpool.Unpaced)
-		set.claimedQueues = append(set.claimedQueues, o.Adapter)
+	case o.site != nil:
+		o.site.pushMessages(o.Adapter, messages)
 	default:
+		o.Adapter.SetExpiry(monotime.Never)
 		o.Adapter.Push(messages, o.receiver.info.RateBps)
 	}
+}
+
+func (o *Interval) hasRoute() bool {
+	routed, isRouted := o.Handle.(driver.RoutedOutput)
+	return !isRouted || routed.HasRoute()
 }

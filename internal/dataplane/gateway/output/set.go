@@ -18,8 +18,8 @@ import (
 type Set struct {
 	schedules schedule.Set[driver.Output, *sendpool.Queue, *Interval]
 	Pool      *sendpool.Pool
-	// claimedQueues holds the queues of the site outputs that the current step has visited.
-	claimedQueues []*sendpool.Queue
+	// claimingSites holds the sites that the current step has visited.
+	claimingSites []*siteOutputs
 	// steps and samples hold the receivers that the next step and the next sample must visit.
 	steps, samples runqueue.Queue[*Receiver]
 	sampledAt      monotime.Time
@@ -52,12 +52,11 @@ func (s *Set) Step(now monotime.Time) monotime.Time {
 		}
 	}
 	deadline := min(pipeline.ComputeDeadline(now, &s.steps), s.Pool.Dispatch())
-	// A claim must name no message that has yet to leave. The workers start at the other end.
-	for _, queue := range slices.Backward(s.claimedQueues) {
-		queue.Drain()
+	for _, site := range slices.Backward(s.claimingSites) { // The workers start at the other end.
+		site.claimProgress(now)
 	}
-	clear(s.claimedQueues)
-	s.claimedQueues = s.claimedQueues[:0]
+	clear(s.claimingSites)
+	s.claimingSites = s.claimingSites[:0]
 	return deadline
 }
 

@@ -37,8 +37,11 @@ type siteOutputs struct {
 	// isCreatedOnAir is Environment.IsSettled at createdAt, and precedesStream is set if no packet had arrived by then.
 	isCreatedOnAir, precedesStream bool
 	isSending                      bool
-	// isExclusive is the latest result of updateLease.
-	isExclusive bool
+	// isExclusive is the latest result of updateLease, and isHandingOver is set if that has handed the lease over.
+	isExclusive, isHandingOver bool
+	// The workers may send until expiresAt, and do not pace while hasBacklog is set.
+	expiresAt  monotime.Time
+	hasBacklog bool
 	// Until lingerEndAt, an SRT peer still plays what this gateway sent before it lost the lease. An exit would end that.
 	lingerEndAt monotime.Time
 }
@@ -100,6 +103,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 		s.startSending(now)
 	} else if s.isSending && (mustCede || !s.lease.IsHolder()) {
 		s.lingerEndAt = s.computeLingerEnd(now)
+		s.clearSendQueues()
 		s.setSending(false)
 		r.set.schedules.Reconcile()
 	}
@@ -115,6 +119,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	s.discardSent(now)
 	if messages = nil; isExclusive && !isQueued && (!s.hasQueueingOutput() || s.isSoleSender() || !s.lease.IsEchoLate(now)) {
 		var releaseAt monotime.Time
+		s.hasBacklog = s.queue.GetDelay(now) > 0
 		messages, releaseAt = s.releaseMessages(now)
 		deadline = min(deadline, releaseAt)
 		s.recordProgress(now, messages)
@@ -122,7 +127,7 @@ func (s *siteOutputs) step(now monotime.Time, messages []playout.Message) monoti
 	for _, output := range s.outputs {
 		deadline = min(deadline, r.writeBatch(now, output, messages))
 	}
-	s.lease.Progress = s.computeClaimedProgress(now)
+	r.set.claimingSites = append(r.set.claimingSites, s)
 	return deadline
 }
 
@@ -144,11 +149,15 @@ func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 	if shared := s.receiver.sites[0]; s.followsStream {
 		s.lease.Follow(shared.lease.Lease, rank)
 		isExclusive = shared.isExclusive
+		s.isHandingOver = shared.isHandingOver
 	} else {
+		wasHolder := s.lease.IsHolder()
 		isExclusive = s.lease.Update(now, rank) || s.isSoleSender()
+		s.isHandingOver = wasHolder && !s.lease.IsHolder()
 	}
 	isExclusive = isExclusive || (s.sendsAlone && (!s.isMoved() || s.precedesMove() || s.lease.HasContact(now)))
 	s.isExclusive = isExclusive && s.receiver.env.CanPlay(now)
+	s.updateExpiry(now)
 	for _, output := range s.outputs {
 		output.mayPartnerSend = !s.isExclusive
 	}
@@ -279,8 +288,7 @@ func (s *siteOutputs) getRank(now monotime.Time) lease.Rank {
 	case leader != nil && leader.isHeldByPartner():
 		return pipeline.RankImpaired
 	case slices.ContainsFunc(s.outputs, func(output *Interval) bool {
-		routed, isRouted := output.Handle.(driver.RoutedOutput)
-		return (output.OpenErr != nil && output.Address.Scheme != endpoint.SchemeSRT) || (isRouted && !routed.HasRoute())
+		return (output.OpenErr != nil && output.Address.Scheme != endpoint.SchemeSRT) || !output.hasRoute()
 	}):
 		return pipeline.RankImpaired
 	case s.isHolderStalled(now), s.isMoved() && s.isSending && s.handoverDelay > 0:

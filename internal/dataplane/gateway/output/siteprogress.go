@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/driver"
-	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/playout"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
@@ -97,89 +95,6 @@ func (s *siteOutputs) isBehindHolder(now monotime.Time) bool {
 func (s *siteOutputs) isHolderStalled(now monotime.Time) bool {
 	isAdvancing := now.Sub(s.monitor.advancedAt) <= maxProgressSkew && s.lease.GetTerm() != 1
 	return !isAdvancing && s.queue.GetDelay(now)-s.handoverDelay > maxProgressSkew
-}
-
-// maxRepeatTime is how much of the stream a takeover may repeat.
-const maxRepeatTime = 20 * time.Millisecond
-
-// writtenBatch describes the messages that the holder has written in one step.
-type writtenBatch struct {
-	firstIngest framing.Timestamp
-	writtenAt   monotime.Time
-}
-
-// releaseMessages keeps the holder within maxRepeatTime of its last confirmed claim, even while a backlog leaves
-// faster than it came. A slow heartbeat path gets the window that a backlog needs.
-func (s *siteOutputs) releaseMessages(now monotime.Time) ([]playout.Message, monotime.Time) {
-	confirmedAt, delay := s.lease.GetConfirmation()
-	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(batch writtenBatch) bool { return batch.writtenAt <= confirmedAt })
-	return s.queue.ReleaseWhile(now, func(header playout.Header) bool {
-		if s.startsTake(now, header.Mark) {
-			return false
-		}
-		if !s.lease.HasCurrentClaim() || s.isSoleSender() { // no partner could take over
-			return true
-		}
-		count := len(s.unconfirmed)
-		if count > 0 && (time.Duration(int32(header.Ingest-s.unconfirmed[0].firstIngest))*time.Microsecond).Abs() >= max(maxRepeatTime, 2*delay) {
-			return false
-		}
-		if count == 0 || s.unconfirmed[count-1].writtenAt != now {
-			s.unconfirmed = append(s.unconfirmed, writtenBatch{header.Ingest, now})
-		}
-		return true
-	})
-}
-
-// unsentMessage is a message that the holder has written to its outputs, and that a QueueingOutput may still hold.
-type unsentMessage struct {
-	// previous is the progress ahead of the message.
-	previous  streampos.Position
-	writtenAt monotime.Time
-}
-
-// computeClaimedProgress leaves out the messages that would end with this process. The
-// partner then sends them again. An output that is stuck delays the claim by plan.MaxLateness at most.
-func (s *siteOutputs) computeClaimedProgress(now monotime.Time) streampos.Position {
-	unsentCount := 0
-	for _, output := range s.outputs {
-		if queueing, isQueueing := output.Handle.(driver.QueueingOutput); isQueueing && len(s.unsent) > 0 {
-			unsentCount = max(unsentCount, queueing.CountUnsent())
-		}
-	}
-	for len(s.unsent) > unsentCount || (len(s.unsent) > 0 && now.Sub(s.unsent[0].writtenAt) > plan.MaxLateness) {
-		s.unsent = s.unsent[1:]
-	}
-	if len(s.unsent) > 0 && s.isSending {
-		return s.unsent[0].previous
-	}
-	return s.sentThrough
-}
-
-// hasQueueingOutput reports whether the claimed progress trails the writes. A takeover repeats that much
-// more, so the holder makes up for it: it pauses at the first late echo, and not when the contact ends.
-func (s *siteOutputs) hasQueueingOutput() bool {
-	for _, output := range s.outputs {
-		if _, isQueueing := output.Handle.(driver.QueueingOutput); isQueueing {
-			return true
-		}
-	}
-	return false
-}
-
-// recordProgress takes the messages that the holder is about to write.
-func (s *siteOutputs) recordProgress(now monotime.Time, messages []playout.Message) {
-	isQueueing := s.hasQueueingOutput()
-	for _, message := range messages {
-		if isQueueing {
-			s.unsent = append(s.unsent, unsentMessage{previous: s.sentThrough, writtenAt: now})
-		}
-		s.sentThrough = message.Position
-	}
-	// This lets a partner that joined an idle stream see that it lacks nothing, and one that joined earlier discard its lead.
-	if s.recordIdlePosition(s.receiver.position); s.timeline.Covers(s.idleThrough, s.sentThrough) {
-		s.sentThrough = s.idleThrough
-	}
 }
 
 // getPlayoutStart returns the position just ahead of the playout buffer, or zero if that is empty.

@@ -72,6 +72,7 @@ func New(options Options) *Pool {
 func (p *Pool) NewQueue(sink Sink) *Queue {
 	created := &Queue{pool: p, sink: sink}
 	created.task.Value = created
+	created.expiresAt.Store(int64(monotime.Never))
 	return created
 }
 

@@ -3,6 +3,7 @@ package sendpool
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/gateway/framing"
@@ -63,6 +64,12 @@ type Queue struct {
 	// isScheduled is set from a Push until serve finds no message. The pool then has the queue exactly once.
 	isScheduled bool
 
+	// expiresAt is the monotime.Time from which the queue keeps its messages.
+	expiresAt atomic.Int64
+	// poppedCount messages have left the queue, of pushedCount.
+	poppedCount atomic.Int64
+	pushedCount int64
+
 	// sendMutex guards the remaining fields. The messages of taken, from takenIndex on, precede those of pending.
 	sendMutex  sync.Mutex
 	sink       Sink
@@ -100,6 +107,7 @@ func (q *Queue) Push(messages []playout.Message, rateBps int64) {
 	q.isScheduled = true
 	q.mutex.Unlock()
 
+	q.pushedCount += int64(len(messages))
 	pool.pushedCount += len(messages)
 	if !wasScheduled {
 		pool.pushed = append(pool.pushed, q)
@@ -110,6 +118,25 @@ func (q *Queue) Push(messages []playout.Message, rateBps int64) {
 	}
 }
 
+// SetExpiry makes the queue keep its messages from the time at on, until a later call lets it continue.
+func (q *Queue) SetExpiry(at monotime.Time) {
+	if int64(at) == q.expiresAt.Load() {
+		return
+	}
+	q.expiresAt.Store(int64(at))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isScheduled && q.CountUnsent() > 0 {
+		q.isScheduled = true
+		q.pool.pushed = append(q.pool.pushed, q)
+	}
+}
+
+func (q *Queue) hasExpired(now monotime.Time) bool { return int64(now) >= q.expiresAt.Load() }
+
+// CountUnsent returns how many of the latest messages have yet to leave the process.
+func (q *Queue) CountUnsent() int { return int(q.pushedCount - q.poppedCount.Load()) }
+
 // IsFull reports whether the sink is so far behind that the caller must keep further messages.
 func (q *Queue) IsFull() bool {
 	q.mutex.Lock()
@@ -117,7 +144,7 @@ func (q *Queue) IsFull() bool {
 	return len(q.pending) > 0 && q.pool.now.Sub(q.pending[0].pushedAt) > maxWaitTime
 }
 
-// Drain sends every message now, unless the pool may not send, and reports whether the queue is empty.
+// Drain sends every message now, unless the pool may not send or the queue has expired, and reports whether the queue is empty.
 // No call of the sink is in progress when it returns.
 func (q *Queue) Drain() (isEmpty bool) {
 	q.sendMutex.Lock()
@@ -137,6 +164,7 @@ func (q *Queue) Clear() (discardCount uint64) {
 		q.popEntry()
 		discardCount++
 	}
+	q.poppedCount.Add(int64(discardCount))
 	return discardCount
 }
 
@@ -171,13 +199,14 @@ func (q *Queue) popEntry() {
 func (q *Queue) serve(now monotime.Time) monotime.Time {
 	q.sendMutex.Lock()
 	nextAt := q.send(now, now, maxServeCount)
+	hasMessages := q.takenIndex < len(q.taken)
 	q.sendMutex.Unlock()
 	if nextAt != monotime.Never {
 		return nextAt
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.pending) > 0 {
+	if (hasMessages || len(q.pending) > 0) && !q.hasExpired(now) {
 		return now
 	}
 	q.isScheduled = false
@@ -188,7 +217,8 @@ func (q *Queue) serve(now monotime.Time) monotime.Time {
 func (q *Queue) send(now, limit monotime.Time, maxCount int) (nextAt monotime.Time) {
 	nextAt = monotime.Never
 	needsFlush := limit == monotime.Never && !q.isClosed
-	for sentCount := 0; q.refill(); sentCount++ {
+	sentCount := 0
+	for hasExpired := q.hasExpired(now); !hasExpired && q.refill(); sentCount++ {
 		next := &q.taken[q.takenIndex]
 		sendAt := q.computeSendTime(next)
 		if sendAt > limit || sentCount == maxCount {
@@ -203,6 +233,7 @@ func (q *Queue) send(now, limit monotime.Time, maxCount int) (nextAt monotime.Ti
 	}
 	if needsFlush {
 		q.sink.Flush(now)
+		q.poppedCount.Add(int64(sentCount))
 	}
 	return nextAt
 }
