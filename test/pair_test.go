@@ -122,6 +122,25 @@ func TestDrainedGatewaysRestartWithoutLossOrRepetition(t *testing.T) {
 	}
 }
 
+func TestOutputMovesBetweenKeysWithoutLossOrRepetition(t *testing.T) {
+	stream := startMergedStream(t)
+	spec := must.Get(stream.cluster.Client.GetStream(t.Context(), "final")).StreamSpec
+	url, from := spec.Outputs["east"][0], "east"
+	for _, to := range []string{"east-b", "east-a", "east"} {
+		outputs := map[string]api.URLList{"east": {}, "east-a": spec.Outputs["east-a"], "east-b": spec.Outputs["east-b"]}
+		outputs[to] = append(slices.Clone(outputs[to]), url)
+		must.Get(stream.cluster.Client.UpdateStream(t.Context(), "final", api.StreamPatch{Outputs: outputs}))
+		if from != "east" { // The drain must wait for the handover.
+			stream.cluster.RunCommand("node", "drain", from, "--wait")
+			stream.cluster.ApplyFault("restart", from)
+			stream.cluster.RunCommand("node", "undrain", from)
+			stream.cluster.WaitUntilHealthy()
+		}
+		stream.verify("move to "+to, observedDuration, 0)
+		from = to
+	}
+}
+
 func TestOperatorSeesADeadStandbyAndSwitchesByHand(t *testing.T) {
 	cluster := harness.StartCluster(t, pairTopology)
 	input, backupInput := harness.FindFreeUDPAddress(t), harness.FindFreeUDPAddress(t)

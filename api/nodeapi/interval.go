@@ -23,4 +23,6 @@ type OutputMove struct {
 	At Mark `json:"at" cbor:"2,keyasint"`
 	// FromGateway is the only gateway that could send the output before. It is empty if both could.
 	FromGateway string `json:"from_gateway,omitempty" cbor:"3,keyasint,omitempty"`
+	// FirstGateway is the FromGateway of the output's first move. That gateway sends without a lease until it learns of any move.
+	FirstGateway string `json:"first_gateway,omitempty" cbor:"4,keyasint,omitempty"`
 }

@@ -38,10 +38,7 @@ func (in Input) recordMoves(previous, stream *state.Stream, now nodeapi.Mark) {
 			case !isContinued:
 				interval.Move = takeReplacedMove(replaced, url)
 			case previousKey != key && (previous.IsInTables() || interval.Move.LeaseID != 0):
-				interval.Move = newMove(interval.Move.LeaseID, url, now)
-				if previousKey != findSiteID(in.State.Graph(), key) {
-					interval.Move.FromGateway = previousKey
-				}
+				interval.Move = in.newMove(interval.Move, previousKey, url, now)
 				stream.LatestStart = now
 			}
 			delete(stream.OutputIntervals[key], url)
@@ -53,12 +50,17 @@ func (in Input) recordMoves(previous, stream *state.Stream, now nodeapi.Mark) {
 	}
 }
 
-// newMove keeps leaseID unless that is zero.
-func newMove(leaseID uint32, url string, now nodeapi.Mark) nodeapi.OutputMove {
-	if leaseID == 0 {
-		leaseID = max(crc32.ChecksumIEEE([]byte(url))^uint32(now), 1)
+// newMove returns the move of url from previousKey. It follows earlier, which is zero for the first one.
+func (in Input) newMove(earlier nodeapi.OutputMove, previousKey, url string, now nodeapi.Mark) nodeapi.OutputMove {
+	move := nodeapi.OutputMove{LeaseID: earlier.LeaseID, At: now, FirstGateway: earlier.FirstGateway}
+	if previousKey != findSiteID(in.State.Graph(), previousKey) {
+		move.FromGateway = previousKey
 	}
-	return nodeapi.OutputMove{LeaseID: leaseID, At: now}
+	if earlier.LeaseID == 0 {
+		move.LeaseID = max(crc32.ChecksumIEEE([]byte(url))^uint32(now), 1)
+		move.FirstGateway = move.FromGateway
+	}
+	return move
 }
 
 // listReplacedMoves returns, by URL, the moves of the outputs under key that stream removes from their site.

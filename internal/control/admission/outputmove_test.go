@@ -55,7 +55,8 @@ func TestMovedOutputKeepsOneLeaseAtBothGateways(t *testing.T) {
 		interval := a.Output.Intervals[step.url]
 		move := interval.Move
 		if move.LeaseID == 0 || (previous.LeaseID != 0 && move.LeaseID != previous.LeaseID) || (move.At > previous.At) != step.isMove ||
-			move.FromGateway != step.fromGateway || interval.Start != 0 || c.BuildTable("west-a").Streams[0].LatestStart != move.At {
+			move.FromGateway != step.fromGateway || move.FirstGateway != "east-b" ||
+			interval.Start != 0 || c.BuildTable("west-a").Streams[0].LatestStart != move.At {
 			t.Errorf("after %v the interval is %+v, and the previous move %+v", step.outputs, interval, previous)
 		}
 		if b.Output.Intervals[step.url] != interval || a.Partner == nil || b.Partner == nil || a.Output.Latency != b.Output.Latency ||

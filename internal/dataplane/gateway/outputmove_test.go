@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,7 +29,11 @@ type outputKey struct {
 func (n *network) setURLKey(id string, original nodeapi.Stream, url, key string, otherSiteURLs []string) {
 	current, isKnown := n.outputKeys[id]
 	if previousKey := cmp.Or(current.key, "site"); key != previousKey && (!isKnown || current.key != "") {
-		current.move = nodeapi.OutputMove{LeaseID: 7, At: max(current.move.At+1, moveTime), FromGateway: strings.TrimPrefix(previousKey, "site")}
+		current.move.FromGateway = strings.TrimPrefix(previousKey, "site")
+		if current.move.LeaseID == 0 {
+			current.move.LeaseID, current.move.FirstGateway = 7, current.move.FromGateway
+		}
+		current.move.At = max(current.move.At+1, moveTime)
 	}
 	current.key = key
 	n.outputKeys[id] = current
@@ -500,4 +505,71 @@ func TestFailureOfADrainedGatewayDuringAMoveToTheSiteLosesNothing(t *testing.T) 
 	n.getNode("b").isStopped = true
 	n.advance(moveTimeout)
 	n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 20*time.Millisecond)
+}
+
+func TestMovedOutputOfOneGatewayIsNotDisturbedByItsPartner(t *testing.T) {
+	for name, injectFault := range gatewayFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := moveRepeatedly(t, "b")
+			injectFault(n, "a", 1500*time.Millisecond)
+			n.advance(2 * time.Second)
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, 2*packetInterval)
+			if count := n.getNode("b").measure().Receivers[1].DiscontinuityCount; count != 0 {
+				t.Errorf("discontinuity_count is %d, expected 0", count)
+			}
+		})
+	}
+}
+
+func TestFormerGatewayOfAMovedOutputNeverTakesItOver(t *testing.T) {
+	n := moveRepeatedly(t, "b")
+	n.getNode("b").isStopped = true
+	sentCount := len(n.decoders[siteURL].messages)
+	n.advance(2 * time.Second)
+	n.getNode("a").start()
+	n.advance(3 * time.Second)
+	if count := len(n.decoders[siteURL].messages) - sentCount; count != 0 || n.listSenderIDs(siteURL) != "b" {
+		t.Errorf("a sent %d messages, and the senders are %q", count, n.listSenderIDs(siteURL))
+	}
+}
+
+func TestMovedOutputSurvivesAnOrderlyRestartOfItsGateway(t *testing.T) {
+	for _, keys := range [][]string{{"b"}, {"site", "b"}} {
+		n := moveRepeatedly(t, keys...)
+		n.getNode("b").gateway.Close()
+		gatewayFaults["kill"](n, "b", 200*time.Millisecond)
+		n.advance(2 * time.Second)
+		n.expectReception(siteURL, n.finish(), reception{ssrcs: "1"}, plan.MaxGap)
+	}
+}
+
+func TestOutputThatHasMovedToTheSiteSurvivesEachGateway(t *testing.T) {
+	for name, injectFault := range gatewayFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := moveRepeatedly(t, "site")
+			for _, id := range []string{"a", "b"} {
+				injectFault(n, id, time.Second)
+				n.advance(2 * time.Second)
+			}
+			n.expectReception(siteURL, n.finish(), reception{ssrcs: "1", repeatCount: 2 * maxRepeatCount}, maxProgressSkew)
+		})
+	}
+}
+
+func TestURLThatIsReplacedDuringItsMoveLosesNothing(t *testing.T) {
+	const replacingURL = "udp://127.0.0.1:6012"
+	n, originals := newKeyNetwork(t, "a", nil)
+	n.setSourceStart(moveTime)
+	for _, url := range []string{siteURL, replacingURL} {
+		for _, id := range []string{"a", "b"} {
+			n.setURLKey(id, originals[id], url, "b", nil)
+		}
+		n.advance(moveInterval)
+	}
+	n.advance(time.Second)
+	packetCount, joined := n.finish(), n.decoders[siteURL]
+	joined.messages = slices.Concat(joined.messages, n.decoders["a "+replacingURL].messages, n.decoders["b "+replacingURL].messages)
+	n.expectReception(siteURL, packetCount, reception{ssrcs: "1"}, smoothGap)
 }

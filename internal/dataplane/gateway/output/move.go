@@ -45,7 +45,7 @@ type moveState struct {
 func (s *siteOutputs) configureMove(move nodeapi.OutputMove, eligible eligibility) {
 	s.move = move
 	s.eligible = eligible
-	if move.FromGateway == s.lease.Entry.ID {
+	if move.FirstGateway == s.lease.Entry.ID {
 		s.lease.PreviousTerm = soleSenderTerm
 	}
 }
@@ -57,6 +57,16 @@ func (s *siteOutputs) getRevision() uint32 { return uint32(s.move.At)<<1 | 1 }
 
 // isAgreed reports whether the partner has the same move in its table, and sends only under the lease.
 func (s *siteOutputs) isAgreed() bool { return s.lease.GetPartnerClaim().Revision == s.getRevision() }
+
+// isPartnerWithoutLease reports whether the partner may still send the output as it did before the first move.
+func (s *siteOutputs) isPartnerWithoutLease() bool {
+	return s.move.FirstGateway == s.lease.Entry.ID && !s.lease.HasPartnerClaimed()
+}
+
+// mayPartnerSendAlone reports whether an absent partner may send the messages that precede the move.
+func (s *siteOutputs) mayPartnerSendAlone() bool {
+	return s.isPartnerWithoutLease() || (s.move.FromGateway == s.lease.Entry.ID && !s.isAgreed())
+}
 
 // isSoleSender reports whether this gateway sends, and its partner knows that it must not take over. It then needs no contact.
 func (s *siteOutputs) isSoleSender() bool {
@@ -95,8 +105,8 @@ func (s *siteOutputs) prepareMovedLease(now monotime.Time) {
 	if s.eligible == eligiblePartner {
 		s.lease.TakeoverDelay = math.MaxInt64
 	}
-	if s.move.FromGateway == s.lease.Entry.ID && !s.lease.HasPartnerClaimed() && s.lease.IsPartnerReachable(now) {
-		s.lease.PartnerActedAt = now // It sends the output without a lease until it has the table.
+	if s.isPartnerWithoutLease() && s.lease.IsPartnerReachable(now) {
+		s.lease.PartnerActedAt = now
 	}
 }
 

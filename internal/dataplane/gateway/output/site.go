@@ -148,6 +148,7 @@ func (s *siteOutputs) updateLease(now monotime.Time) (isExclusive bool) {
 	}
 	if shared := s.receiver.sites[0]; s.followsStream {
 		s.lease.Follow(shared.lease.Lease, rank)
+		s.followPartner()
 		isExclusive = shared.isExclusive
 		s.isHandingOver = shared.isHandingOver
 	} else {
@@ -302,11 +303,11 @@ func (s *siteOutputs) startSending(now monotime.Time) {
 	if s.eligible == eligiblePartner {
 		s.receiver.set.schedules.Reconcile()
 	}
-	if s.lease.WasTakenOver() && s.move.FromGateway == s.lease.Entry.ID && !s.isAgreed() {
+	if s.lease.WasTakenOver() && s.mayPartnerSendAlone() {
 		s.firstMark = s.move.At
 	}
 	hasSent := s.sentThrough.Offset != 0
-	if !hasSent && !s.lease.WasTakenOver() {
+	if len(s.outputs) == 0 || (!hasSent && !s.lease.WasTakenOver()) {
 		return
 	}
 	isExact := !hasSent || (!s.lease.WasTakenOver() && s.isComplete()) || s.isDisplaced(now)

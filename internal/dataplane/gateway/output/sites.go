@@ -85,11 +85,11 @@ func (r *Receiver) newMovedSite(now monotime.Time, partner *nodeapi.Partner, mov
 	case wasOwn: // After a longer hold, the partner may have taken over.
 		s.sendsAlone = !r.env.IsHeld || (r.env.CanPlay(now) && now.Sub(r.env.UnheldAt) < plan.DetectionTime)
 	case previous != nil && previous.site == shared:
-		s.siteProgress = shared.siteProgress.clone()
+		s.siteProgress = shared.clone()
 		s.isSending = shared.isSending
 		s.followsStream = true
 	default:
-		s.followsStream = move.FromGateway == ""
+		s.followsStream = move.FirstGateway == ""
 		s.recordGap(cmp.Or(r.getPlayoutStart(), r.position))
 		s.hasGap = s.hasGap && r.playout.Len() == 0
 	}

@@ -83,7 +83,7 @@ func (r *Receiver) configureTake(now monotime.Time, output *Interval, rank uint6
 	switch {
 	case !output.isTakePending() || !r.stream.IsOnAir():
 		output.dueAt, output.setupDeadline = 0, 0
-	case output.dueAt != 0 && !(output.awaitsClock && r.env.IsHeld):
+	case output.dueAt != 0 && (!output.awaitsClock || !r.env.IsHeld):
 	case r.env.IsHeld:
 		output.dueAt = max(now, r.computeEarliestDueTime(now, output, latency))
 	default:
