@@ -1,5 +1,7 @@
 # A drained gateway that stops during a move to the site's key loses messages, uncounted
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 **Found by** a tester of moves between keys, who killed a drained gateway 1 s after an update had moved its URL to the site's key. The decoder lost 1 s, and `discontinuity_count` was 0.
 
 **Cause.** If the site already has an output, its lease is at the partner, and the drained gateway does not get it. So both keep the URL's old key for `moveTimeout`, which is 2 s.

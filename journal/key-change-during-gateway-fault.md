@@ -1,5 +1,7 @@
 # A change of an output's key repeated messages if its gateway failed meanwhile
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 - **Found by** the combined schedules with output changes: seeds 17 and 389 of the first 500.
 - **Symptom.** A URL moved between the site's key and that of a gateway which restarted or read slowly within 2 s of the update. Both gateways sent it for up to 2 s.
 - **Cause.** Each gateway keeps the old key until the lease is with the URL's gateway, or for 2 s. A restarted one has only the new table, and so no lease.

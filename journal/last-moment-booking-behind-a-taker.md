@@ -1,4 +1,6 @@
-# A booking that is created just before a taker's end loses its start (open)
+# A booking that is created just before a taker's end loses its start
+
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
 
 - **Found by** the outside checker of histories, with its requests in the simulation. A booking was created 4 ms before a taker's end, which was its start.
   Its three outputs lost what was due while the taker played out. That is the difference of the two latencies, there 0.8 s.

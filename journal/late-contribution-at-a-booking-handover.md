@@ -1,4 +1,6 @@
-# A backup input that arrives late at a handover between two bookings of a merge (open)
+# A backup input that arrives late at a handover between two bookings of a merge
+
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
 
 - **Found by** the simulation, in 2 of 5,200 combined schedules. In both, only the backup input had an encoder. Both also fail without the latest fixes of the merge.
 - **Seed 21972.** The backup source was paused for 1.9 s, until just before the handover. Its backlog reached the later booking, and so a receiver got messages from its suspension of the earlier one.

@@ -1,5 +1,7 @@
 # A URL that moved from one gateway's key to the other's lost one latency
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 - **Found by** reading the code of [deferred moves](output-key-change.md).
 - **Cause.** The URL is a new output at the second gateway, which gets no earlier message. The first discarded its buffer at once.
 - **Fix.** The first gateway keeps the URL until the first message with the mark of the new output's start, which its table now has. If the second gateway gets its table later than that message,

@@ -1,5 +1,7 @@
 # A URL that moved from a drained standby's key lost messages
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 - **Found by** the combined schedules with output changes: seeds 600, 20060, 20561 and 21066. Seeds 20709, 21119 and 21360 had the same cause with a slow gateway, and repeated up to 1.9 s.
 - **Symptom.** Without any fault, a move between the key of a drained standby and the site's lost up to 80 ms, or repeated messages.
 - **Cause.** Such a gateway never gets the lease, so each gateway changed the key at its own timeout. Those differ by the time between their tables.

@@ -1,5 +1,7 @@
 # An orderly restart at a handover lost the next booking's start
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 - **Found by** a tester of the connectors, at a site's only gateway. A restart of 1.6 s with handovers at seven offsets then lost up to 3.1 s in 8 of 14 streams.
 - **Cause.** The checkpoint omitted a stream that had had no packet yet, and one whose messages waited behind the earlier booking. Both joined at the live edge.
 - **Fix.** The first continues from the start of the epoch that its markers have shown. For the second, the checkpoint has each output's backlog.

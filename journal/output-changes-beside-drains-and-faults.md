@@ -1,5 +1,7 @@
 # A move or a take that coincides with a drain or a gateway's fault
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 **Open.** The simulation found these in output seeds 1 to 2000, 20001 to 21500 and 30001 to 32000, transfer seeds 1 to 800 and the combined seeds. `TestOutputSeedsWithAnOpenDefect` marks the first seed of each row, with two exceptions:
 `TestHolderThatIsCutOffDuringAMoveToItsPartnerRepeatsNothing` has 30022, and a test of the gateway stands for 176.
 

@@ -1,5 +1,7 @@
 # An output lost its buffer when its key changed, or its site got a partner
 
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
+
 - **Found by** a tester of changes on air (a URL moved from a gateway's key to its site's lost 1.2 s), and one of the connectors (the same when the site got a second gateway).
 - **Cause.** The managers started a new interval for the moved URL. The gateway that was sending it opened its new lease as a standby, so it closed an SRT connection, and its empty partner could win.
   With tables that arrive 200 ms apart, 9 of 16 variants also lost, repeated or paused for at least that long.

@@ -40,7 +40,7 @@ The lateness was 38 to 51 ms at the median of the worst in each 50 ms, and 93 ms
 | Full queue: the loop waits for the worker and sends the rest | Failed. One stream of 2 Gbit/s stalled the loop for over 100 ms at a time, and its link went down. The loop now helps only in proportion, and keeps the rest in the output's backlog |
 
 A site with two gateways claims how far it has sent. A claim that trails the workers would repeat more at a takeover, and would need a rewind when the lease is lost.
-So those outputs share the workers but are not paced: the loop helps, and waits for them before its heartbeat. Their throughput was not measured.
+So those outputs share the workers but are not paced: the loop helps, and waits for them before its heartbeat. Their throughput was not measured. They are paced now: see `output-ownership.md`.
 
 A worker stops 100 ms after the loop's latest step. After a pause of the process it therefore sends nothing to an address that may have passed on.
 

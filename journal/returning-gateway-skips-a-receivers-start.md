@@ -1,6 +1,6 @@
 # A gateway that returns skips the start of a new receiver
 
-**Open.**
+What this entry leaves open has since been fixed: see [one owner for each output](output-ownership.md).
 
 - **Found by** the simulation, with the requests and the checks of the outside checker of histories, in 1 of about 1,200 runs.
 - **Symptom.** A pair without any lease is added to a running stream while its first gateway is cut off, and that returns within 1 s. The site's outputs start with the first message that the

@@ -335,13 +335,7 @@ func (n *network) addTaker(latency time.Duration) {
 
 // restartHeld starts a new process of the gateway id, which gets its table during a hold.
 func (n *network) restartHeld(id string) {
-	node := n.getNode(id)
-	streams := node.table.Streams
-	node.table.Streams = nil
-	node.start()
-	node.gateway.SetHeld(node.readClock(), true)
-	node.table.Streams = streams
-	node.applyTable()
+	n.getNode(id).startHeld()
 	n.holdGateway(id, 20*time.Millisecond)
 }
 
@@ -434,12 +428,7 @@ func TestCrashAfterACutDoesNotReturnTheDisplacedStream(t *testing.T) {
 		origin := handoverTime.Add(-time.Duration(node.readClock()))
 		setTakeInterval(&node.table.Streams[1], nodeapi.OutputInterval{TakeRank: 1, TakenAt: nodeapi.Mark(handoverTime.UnixNano())})
 		n.advance(2 * time.Second)
-		streams := node.table.Streams
-		node.table.Streams = nil
-		node.start()
-		node.gateway.SetHeld(node.readClock(), true)
-		node.table.Streams = streams
-		node.applyTable()
+		node.startHeld()
 		n.advance(20 * time.Millisecond)
 		if learnsTime {
 			node.table.ManagerClockOrigin = origin
@@ -451,4 +440,14 @@ func TestCrashAfterACutDoesNotReturnTheDisplacedStream(t *testing.T) {
 			t.Errorf("learnsTime is %t: the decoder got the encoders %q, expected 12", learnsTime, got.ssrcs)
 		}
 	}
+}
+
+// startHeld starts a process whose first table may be out of date.
+func (n *networkNode) startHeld() {
+	streams := n.table.Streams
+	n.table.Streams = nil
+	n.start()
+	n.gateway.SetHeld(n.readClock(), true)
+	n.table.Streams = streams
+	n.applyTable()
 }

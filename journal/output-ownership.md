@@ -1,0 +1,66 @@
+# One owner and one cut point for each output
+
+## Problem
+
+Four protocols decided which gateway of a pair sent a URL: the stream's lease, a deferred move with a timeout, a transfer by marks, and a query with a notice. Each gateway derived
+its part from the difference between two of its own tables, so a restart, a late table or a second update made the two disagree. Five known issues had that cause, with ten marked tests and seeds.
+
+## Design
+
+The table says which gateways may send each output: `URLs`, `SiteURLs` and `PartnerURLs`. From its first change of key, an output has an `OutputMove` and a lease of its own, at both gateways.
+
+| Question | Answer |
+| --- | --- |
+| Who sends | The holder of the lease, eligible or not. A change of key changes only its rank |
+| Where is the cut | At the first message that the source has marked with the time of the move, or later if the partner is not ready. The claim carries the position |
+| And without contact | At that mark: one gateway stops there, and the other starts there |
+| The partner lacks the first move | An output from the site's key follows the stream's lease until the partner claims its own. One from a gateway's key stays there while that gateway answers echoes |
+| When is a drained gateway free | When it reports no lease that its partner could hold |
+
+The lease's state machine is unchanged. A claim has two more fields, in those heartbeats that need them.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Cut by the mark alone | Rejected earlier: exact only if both tables arrive within the latency |
+| Derive the move from the gateway's previous table | Not built. It would work at cluster version 3, but a restart forgets it, which was the old fault |
+| One lease for each address, across streams | Not built. Sharing an address is not transitive, and a mixed pair needs the stream's lease as it is |
+| Every output of a pair under a lease from its creation | Not built. A pair with only outputs of its gateways would exchange 250 heartbeats a second and poll its receivers, and a gateway that restarts beside a dead partner would wait 1 s |
+| A lease from the first move | Chosen. An output that never moves behaves and costs as before |
+| Hand over as soon as the partner is ready | Built first. 1 of 100 transfer schedules then had a gap of 450 ms: the new gateway read slowly, and got messages that preceded the move |
+
+Wrong guesses, each found by a seed:
+
+- That a gateway which still sends without a lease may claim the move. Its partner then took over from that claim while it went on (output seed 389). It now claims the move only once it has heard the partner.
+- That contact means that the partner has heard. A gateway that had been unable to send repeated two messages on its return (seed 593).
+- That the latest move tells who sends without a lease. After three moves that one gateway had missed, both sent for 300 ms. The move now keeps its first gateway.
+
+`TestMovesLoseAndRepeatNothingWheneverTheirTablesArrive` draws up to four moves, tables up to 1.5 s late and a drain.
+
+## The other faults
+
+| Fault | Fix |
+| --- | --- |
+| A new lease waited 1 s for a partner that was down or lacked the table | The usual 80 ms, once the gateway has messages. Not after its own absence, and not if a reachable partner may be sending without a lease, as when a site gets its second gateway |
+| A crash lost the time of a take | The table has it |
+| A take cut before it had its source port | It is not due until then |
+| A last-moment booking did not follow an ended taker | Receivers keep the booked start |
+| A late backup input passed to the next booking | The backup source ends its contribution with a signal, and a booking that depends on it waits for that |
+| A pause across a handover filtered the next encoder out | The input changes its filter by each datagram's arrival. What no socket has received stays a reported loss |
+| A restart lost the end of a released stream | The checkpoint has its entry |
+
+## Pacing a site's outputs
+
+The claim now trails the send queue, so the loop no longer waits for those sends. Three rules keep a takeover within its 20 ms. A batch counts as confirmed only from when it has left.
+The loop sends what has waited 8 ms. The workers stop 12 ms after the last step that had the lease. At 74 Mbit/s a cut-off holder repeated 16 ms, and a killed or paused one nothing.
+
+## A take between two times
+
+A take of a running stream is an interval with a `TakeRank` and a `Start`, which the source marks, and it cuts when its first marked message is due. A scheduled one needs two things more.
+The node must apply `Start` and `TakeRank` at their time, as it applies `StartAt`, and so must the source for `LatestStart`. The interval needs an end, as a second mark at which it is over. Neither touches the lease.
+
+## Size
+
+Without tests, the packages `gateway`, `input`, `output`, `pipeline`, `schedule` and `driver` have 6,400 lines, against 5,700 in the one package of `dbaeebd`. The four deleted files had 506, and their replacement has about 280.
+All the packages together have 14,700 against 12,800, because the workers and the drivers' fixes added 1,300.
