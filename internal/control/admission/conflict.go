@@ -126,6 +126,9 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 			excludedStarts = append(excludedStarts, inUse...)
 			continue
 		}
+		if checkNewLoop(in.allTime, shifted.ID, api.StreamSpec{}, shifted.Spec) != nil {
+			break
+		}
 		_, refused := in.selectStream(shifted).planBase(shifted)
 		if refused == nil {
 			return shifted.Spec.StartAt
