@@ -51,12 +51,15 @@ func (d *draft) addBlockedStep(step lineupStep) (preparation Decision, err error
 }
 
 // buildTake returns step as a request that takes its outputs from deleted streams, so that it need not wait until they have
-// drained. Without a take, step collides with no other stream. The result is nil if it could end another stream's take.
+// drained. Without a take, step collides with no other stream. The result is nil if it could end another stream's take, or repeat a message.
 func (d *draft) buildTake(step lineupStep) Request {
 	switch request := step.request.(type) {
 	case CreateStream:
-		request.TakeOutputs = true
-		return request
+		// The two gateways of a merge change streams at different instants, so the deleted stream and this one could both carry a message.
+		if request.Spec.SourceMode != api.SourceModeMerge {
+			request.TakeOutputs = true
+			return request
+		}
 	case UpdateStream:
 		isConcurrent := func(c state.Collision) bool { return c.IsConcurrent(d.in.Now) }
 		if !slices.ContainsFunc(d.in.State.ListCollisions(d.in.State.FindStream(step.id)), isConcurrent) {
