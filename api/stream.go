@@ -45,6 +45,8 @@ type Protection string
 const (
 	ProtectionShared  Protection = "shared"
 	ProtectionHitless Protection = "hitless"
+	// ProtectionNone reserves no backup tree. It needs cluster version 4.
+	ProtectionNone Protection = "none"
 )
 
 // StreamState tells whether the newest plan generation carries the stream.

@@ -48,6 +48,8 @@ type TopologyLink struct {
 	MTU int `json:"mtu,omitempty"`
 	// StandbyFeeds, if false, keeps standby feeds off the link, as on a circuit that is billed by volume.
 	StandbyFeeds *bool `json:"standby_feeds,omitempty"`
+	// BackupOnly keeps primary trees off the link, as on a venue's thin second circuit. It needs cluster version 4.
+	BackupOnly bool `json:"backup_only,omitempty"`
 	// RiskGroups names the groups, such as a duct, with which the link fails.
 	RiskGroups []string `json:"risk_groups,omitempty"`
 	// AAddress and BAddress are the host:port of each end on this circuit. The defaults are the nodes' addresses.

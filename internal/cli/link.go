@@ -49,6 +49,9 @@ func writeLinkList(output io.Writer, list api.LinkList) error {
 		if link.DegradeReason != "" {
 			state = appendCause("degraded", link.DegradeReason)
 		}
+		if link.BackupOnly {
+			state += ", backup only"
+		}
 		if link.Drained {
 			state += ", drained"
 		}

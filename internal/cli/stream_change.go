@@ -38,7 +38,7 @@ type streamFlags struct {
 func (f *streamFlags) addTo(cmd *cobra.Command) []string {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rateMbps, "rate-mbps", 0, "payload `rate` in Mbit/s, container overhead included")
-	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream) or hitless")
+	flags.StringVar(&f.protection, "protection", "", "`scheme`: shared (the default of a new stream), hitless, or none for one tree without a backup")
 	flags.StringVar(&f.input, "input", "", "udp:// or srt:// `URL` at the source gateway; without one, use 'treecast send'")
 	flags.StringVar(&f.backupSource, "backup-source", "", "`site` or gateway of a second input")
 	flags.StringVar(&f.backupInput, "backup-input", "", "`URL` of the second input; in an update, an empty one removes it")

@@ -21,6 +21,7 @@ const (
 	flagRelaxed      = 1 << 1
 	flagBackupSource = 1 << 2
 	flagNextPart     = 1 << 3
+	flagWaived       = 1 << 4
 )
 
 var errNodeParents = errors.New("plan of format version 1 needs ResolveParents")
@@ -47,6 +48,9 @@ func (p *Plan) encodePart(nextPart []byte) []byte {
 	}
 	if p.HasBackupSource {
 		flags |= flagBackupSource
+	}
+	if p.WaivesProtection {
+		flags |= flagWaived
 	}
 	data := append(make([]byte, 0, 2*nodeFieldCount*(len(p.Nodes)+1)), binaryVersion, flags)
 	if len(nextPart) > 0 {
@@ -81,7 +85,7 @@ func (p *Plan) decodePart(data []byte) (nextPart []byte, err error) {
 	switch {
 	case len(data) > 0 && (data[0] < 1 || data[0] > binaryVersion):
 		return nil, fmt.Errorf("plan format version is %d, expected 1 to %d", data[0], binaryVersion)
-	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource|flagNextPart) != 0:
+	case len(data) > 1 && data[1]&^(flagHitless|flagRelaxed|flagBackupSource|flagNextPart|flagWaived) != 0:
 		return nil, fmt.Errorf("plan has unknown flags %#x", data[1])
 	case len(data) > 1 && data[1]&flagNextPart != 0:
 		size, sizeLength := binary.Uvarint(data[binaryHeaderSize:])
@@ -98,7 +102,7 @@ func (p *Plan) decodePart(data []byte) (nextPart []byte, err error) {
 	*p = Plan{
 		Source: topology.NodeIndex(fields[0]), Nodes: make([]Node, 0, len(fields)/nodeFieldCount),
 		Hitless: data[1]&flagHitless != 0, Relaxed: data[1]&flagRelaxed != 0, HasBackupSource: data[1]&flagBackupSource != 0,
-		hasNodeParents: data[0] == 1,
+		WaivesProtection: data[1]&flagWaived != 0, hasNodeParents: data[0] == 1,
 	}
 	for node := range slices.Chunk(fields[1:], nodeFieldCount) {
 		p.Nodes = append(p.Nodes, Node{

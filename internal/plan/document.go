@@ -23,7 +23,7 @@ func (p *Plan) ToAPI(graph *topology.Graph) api.Plan {
 			document.Primary[id], document.PrimaryLinks[id] = graph.NodeID(graph.Arc(arc).From), graph.LinkID(arc.Link())
 			document.DetourHops[id] = int(node.DetourHops)
 		}
-		if arc := node.BackupArc; arc != topology.NoArc {
+		if arc := node.BackupArc; arc != topology.NoArc && !p.WaivesProtection {
 			document.Backup[id], document.BackupLinks[id] = graph.NodeID(graph.Arc(arc).From), graph.LinkID(arc.Link())
 		}
 	}

@@ -9,7 +9,11 @@ import (
 
 // ListExposedFailures returns, in order of index, the failures against which some receiver is not
 // protected. A failure that contains every source, or that receiver itself, does not count.
+// The result is empty if the plan waives protection, because no other plan for its stream would be better.
 func (p *Plan) ListExposedFailures(graph *topology.Graph) []topology.FailureIndex {
+	if p.WaivesProtection {
+		return nil
+	}
 	return p.expandTrees(graph).listExposedFailures()
 }
 

@@ -31,6 +31,8 @@ type Plan struct {
 	// Relaxed waives I1: each detour is disjoint only from what it bypasses,
 	// and the backup parents need not form a tree.
 	Relaxed bool
+	// WaivesProtection marks the single tree of a stream with the protection "none". It needs cluster version 4.
+	WaivesProtection bool
 	// HasBackupSource lets the partner of Source originate the stream in its place.
 	HasBackupSource bool
 	// RemoteBackup is the plan from a backup source at another site, or nil.
@@ -72,7 +74,7 @@ func (p *Plan) Equal(other *Plan) bool {
 	if p == nil || other == nil {
 		return p == other
 	}
-	return p.Source == other.Source && p.Hitless == other.Hitless && p.Relaxed == other.Relaxed &&
+	return p.Source == other.Source && p.Hitless == other.Hitless && p.Relaxed == other.Relaxed && p.WaivesProtection == other.WaivesProtection &&
 		p.HasBackupSource == other.HasBackupSource && slices.Equal(p.Nodes, other.Nodes) &&
 		p.RemoteBackup.Equal(other.RemoteBackup) && p.Contribution.Equal(other.Contribution)
 }

@@ -49,6 +49,9 @@ func (p *Plan) expandValidTrees(graph *topology.Graph) (t *trees, exposed []topo
 			return nil, nil, fmt.Errorf("detour of %s: %w", graph.NodeID(detour.Node), err)
 		}
 	}
+	if p.WaivesProtection {
+		return t, nil, nil
+	}
 	if exposed = t.listExposedFailures(); !p.Relaxed {
 		err = t.validateDisjointness(exposed)
 	}

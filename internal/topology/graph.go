@@ -64,6 +64,8 @@ type Graph struct {
 	neighbors   [][]Neighbor
 	linkIDs     []string
 	linkIndices map[string]LinkIndex
+	// backupOnlyLinkIDs is the result of ListBackupOnlyLinks.
+	backupOnlyLinkIDs []string
 	// linkKeys is indexed by arc.
 	linkKeys    []string
 	nodesByPort map[uint16][]NodeIndex
@@ -99,6 +101,9 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 func (g *Graph) addLink(link api.TopologyLink) {
 	g.linkIndices[FormatLinkID(link)] = LinkIndex(len(g.linkIDs))
 	g.linkIDs = append(g.linkIDs, FormatLinkID(link))
+	if link.BackupOnly {
+		g.backupOnlyLinkIDs = append(g.backupOnlyLinkIDs, FormatLinkID(link))
+	}
 	a, b := g.nodeIndices[link.A], g.nodeIndices[link.B]
 	g.addArc(a, b, link.CapacityMbps, link)
 	g.addArc(b, a, *cmp.Or(link.ReverseCapacityMbps, &link.CapacityMbps), link)

@@ -38,6 +38,8 @@ func (v *validator) registerLink(link api.TopologyLink) error {
 		return fmt.Errorf("a and b are both %q, must differ", link.A)
 	case siteA != "" && siteB != "" && siteA != siteB:
 		return errors.New("a and b are both sites, at least one must be a relay")
+	case siteA != "" && siteB != "" && link.BackupOnly:
+		return errors.New("backup_only is true, but the link between the gateways of a pair is on every primary tree")
 	case id == "" && v.hasDefaultID[ends]:
 		return errors.New("duplicate link: one entry covers both directions, and a parallel circuit needs an id")
 	}

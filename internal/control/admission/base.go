@@ -34,8 +34,9 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 	_, _ = seed.Write([]byte(stream.ID))
 	request := planner.Request{
 		PayloadBps: topology.ConvertMbpsToBps(stream.Spec.RateMbps), MTU: stream.MTU, Seed: seed.Sum64(),
-		Hitless: stream.Spec.Protection == api.ProtectionHitless, AllowExposed: stream.Spec.AllowExposed,
-		MaxLatency: stream.GetLatencyBudget(),
+		Hitless: stream.Spec.Protection == api.ProtectionHitless, AllowExposed: stream.Spec.AllowExposed || stream.WaivesProtection(),
+		WaivesProtection: stream.WaivesProtection(),
+		MaxLatency:       stream.GetLatencyBudget(),
 	}
 	source, backup := graph.ResolveSources(stream.Spec.Source, stream.Spec.BackupSource)
 	switch request.Source = source; {

@@ -266,7 +266,7 @@ func assessDrain(current *state.State, health *Health, target string, startAt *t
 // isExposedByMove reports whether stream has an exposure that its own request has not accepted, also by a move to something that is down.
 func isExposedByMove(current *state.State, stream *state.Stream) bool {
 	base := stream.Base()
-	if base.Kind != state.Moved {
+	if base.Kind != state.Moved || stream.WaivesProtection() {
 		return base.IsExposed && !stream.Spec.AllowExposed
 	}
 	return base.IsExposed || (current.Outage().Intersects(base.Plan) && len(current.ListPlanExposures(stream)) > 0)

@@ -10,8 +10,10 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/view"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/must"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
 func TestRandomLineupsAreAllOrNothing(t *testing.T) {
@@ -21,8 +23,12 @@ func TestRandomLineupsAreAllOrNothing(t *testing.T) {
 			g := requestGenerator{newCluster(t, newRandomTestTopology(t)), rand.New(rand.NewPCG(seed, 3)), signer, true}
 			for range 150 {
 				g.runRandomStep()
+				if g.random.IntN(15) == 0 {
+					g.checkRequest(g.drawBackupOnlyChange())
+				}
 				previous := g.Clone()
 				outcomeCounts[g.checkLineup(g.drawLineupRequest())]++
+				g.checkUnprotectedStreams()
 				g.readEveryView()
 				g.checkSnapshotLedger()
 				g.checkTableDiffs(previous)
@@ -49,6 +55,7 @@ func (g requestGenerator) drawLineupRequest() admission.LineupRequest {
 	for range g.random.IntN(3) {
 		entry := api.LineupStream{ID: fmt.Sprint("s", g.random.IntN(16)), StreamSpec: g.drawSpec()}
 		entry.Labels = map[string]string{"event": fmt.Sprint(g.random.IntN(2))}
+		entry.Protection = drawElement(g.random, api.ProtectionShared, api.ProtectionNone)
 		if stored := g.FindStream(entry.ID); stored != nil {
 			entry.Source, entry.Mode = stored.Spec.Source, stored.Spec.Mode
 		}
@@ -64,6 +71,30 @@ func (g requestGenerator) drawLineupRequest() admission.LineupRequest {
 		)()
 	}
 	return admission.ApplyLineup{Lineup: api.Lineup{Streams: entries}, PruneSelectors: drawElement(g.random, nil, selectors)}
+}
+
+func (g requestGenerator) drawBackupOnlyChange() admission.Request {
+	network := g.ExportTopology()
+	network.Links = slices.Clone(network.Links)
+	marked := g.random.IntN(len(network.Links))
+	for index := range network.Links {
+		network.Links[index].BackupOnly = index == marked
+	}
+	return admission.ApplyTopology{Topology: network}
+}
+
+// checkUnprotectedStreams requires that a stream with the protection none has no spare capacity and no alarm, once its change is installed.
+func (c *cluster) checkUnprotectedStreams() {
+	alarms := view.New(c.now, c.State, c.monitor).ListAlarms(view.Managers{})
+	for _, stream := range c.ListStreams() {
+		if !stream.WaivesProtection() || !stream.IsActive {
+			continue
+		}
+		hasSpare := slices.ContainsFunc(stream.ComputeReservations(c.Graph()), func(r plan.ArcReservation) bool { return len(r.Spare) > 0 })
+		if hasSpare || slices.ContainsFunc(alarms, func(alarm api.Alarm) bool { return alarm.Kind == api.AlarmExposed && alarm.Stream == stream.ID }) {
+			c.t.Fatalf("stream %s has spare capacity or an alarm among %s", formatJSON(stream), formatJSON(alarms))
+		}
+	}
 }
 
 // checkLineup requires that only the last command of request changes a specification, and that the dry run has the same outcome.

@@ -40,9 +40,9 @@ func (h *Health) ListRecoveringStreams(current *state.State) []string {
 		// The next drain would judge the stream by a bypass that is about to be retired.
 		isReverting = isReverting || (hasSurplusBypass(bypassed, stream) && h.canReturnToBase(stream))
 		awaitsAttempt := base.IsExposedByDrain && (stream.ReplanRefusal == "" || awaitsStableLink(stream))
-		isAdmittedExposed := stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !awaitsAttempt
+		isAdmittedExposed := stream.WaivesProtection() || (stream.Spec.AllowExposed && base.Kind == state.Requested && base.IsExposed && !awaitsAttempt)
 		// A flapping link that is up protects the stream again as soon as it is stable.
-		awaitsStability := len(h.flappingLinks) > 0 &&
+		awaitsStability := len(h.flappingLinks) > 0 && !stream.WaivesProtection() &&
 			len(withoutFlappingLinks.ListExposedFailures(stream)) > len(withAllLinks.ListExposedFailures(stream))
 		if isReverting || awaitsStability || h.awaitsGatewayBuffer(current, stream, paths) || (!isAdmittedExposed && slices.ContainsFunc(listRecoverableExposures(current, stream, paths, pathsWithDrained), func(failure topology.FailureIndex) bool {
 			// The planner has found that the links' delays allow no timely failover.

@@ -99,6 +99,11 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	if derating, found := in.State.FindDerating(shortfall.Arc); found {
 		problem.Detail += fmt.Sprintf("; the link is derated to %v Mbit/s", topology.ConvertBpsToMbps(derating.CapacityBps))
 	}
+	if graph.IsBackupOnly(shortfall.Arc.Link()) {
+		const remedy = "; the link is backup_only, so a stream with protection none needs none of its capacity"
+		problem.Detail += remedy
+		document.Message += remedy
+	}
 	for _, holder := range listHolders(in.explainConflictTime(problem, shortfall), shortfall, refused.streamID) {
 		document.BlockingStreams = append(document.BlockingStreams, holder.ID)
 	}

@@ -183,6 +183,9 @@ func (in Input) planMove(stream *state.Stream) ([]state.Generation, *refusedPlan
 	if moved, refused := in.planDeratingMove(stream); moved != nil || refused != nil {
 		return moved, refused
 	}
+	if moved := in.planBackupOnlyMove(stream); moved != nil {
+		return moved, nil
+	}
 	if in.State.CheckTiming(stream, base).Exists() || len(in.State.ListOmittedGateways(base.Plan)) > 0 {
 		moved, refused := in.planBase(stream)
 		if refused == nil {

@@ -84,7 +84,7 @@ func validateSpec(current *state.State, spec api.StreamSpec) error {
 		validateReceivers(current, spec),
 		validateRange("rate_mbps", &spec.RateMbps, MinRateMbps, MaxRateMbps),
 		validateChoice("mode", spec.Mode, api.ModeReliable, api.ModeBestEffort),
-		validateChoice("protection", spec.Protection, api.ProtectionShared, api.ProtectionHitless),
+		validateProtection(spec),
 		validateRange("priority", new(float64(spec.Priority)), -MaxPriority, MaxPriority),
 		validateRange("burst_ms", spec.BurstMs, 0, MaxBurstMs),
 		validateRange("max_delay_ms", spec.MaxDelayMs, minDelayMs, MaxDelayMs),

@@ -35,7 +35,7 @@ func (r CreateStream) decide(in Input) (Decision, error) {
 		}
 		return Decision{}, nil
 	}
-	if err := cmp.Or(in.validateTimes(spec.StartAt, spec.EndAt), checkNewStream(in.State, spec), in.checkMaxSkewVersion(spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
+	if err := cmp.Or(in.validateTimes(spec.StartAt, spec.EndAt), checkNewStream(in.State, spec), in.checkMaxSkewVersion(spec), in.checkProtectionVersion(spec), in.checkAddedEndpoints(r.ID, api.StreamSpec{}, spec)); err != nil {
 		return Decision{}, err
 	}
 

@@ -26,7 +26,7 @@ func TestInvalidSpecNamesTheFieldAndValue(t *testing.T) {
 		"rate_mbps is NaN":                 func(s *api.StreamSpec) { s.RateMbps = math.NaN() },
 		"rate_mbps is 1e+300":              func(s *api.StreamSpec) { s.RateMbps = 1e300 },
 		`mode is "fast"`:                   func(s *api.StreamSpec) { s.Mode = "fast" },
-		`protection is "none"`:             func(s *api.StreamSpec) { s.Protection = "none" },
+		`protection is "dual"`:             func(s *api.StreamSpec) { s.Protection = "dual" },
 		"burst_ms is 60000":                func(s *api.StreamSpec) { s.BurstMs = new(60_000.0) },
 		"max_delay_ms is 0":                func(s *api.StreamSpec) { s.MaxDelayMs = new(0.0) },
 		"latency_ms is -1":                 func(s *api.StreamSpec) { s.LatencyMs = new(-1.0) },

@@ -61,7 +61,7 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 		return Decision{}, api.NewProblem(api.ProblemStaleVersion,
 			"the topology is at version %d, but the change is based on version %d; export it again", version, r.Topology.Version)
 	}
-	if err := cmp.Or(checkNodeRoles(in.State.Graph(), graph), checkMovedNodes(in.State, graph)); err != nil {
+	if err := cmp.Or(in.checkBackupOnlyVersion(next), checkNodeRoles(in.State.Graph(), graph), checkMovedNodes(in.State, graph)); err != nil {
 		return Decision{}, err
 	}
 	command := state.Command{TopologyVersion: version, Topology: &next, ControlShare: plan.GetControlShare()}

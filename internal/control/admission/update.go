@@ -53,7 +53,8 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	if err := cmp.Or(in.Scope.CheckUpdate(previous, &stream.Spec), in.chargeStream(&previous.Spec, stream)); err != nil {
 		return Decision{}, err
 	}
-	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkMaxSkewVersion(stream.Spec), in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
+	if err := cmp.Or(in.updateSchedule(previous, stream), in.checkMaxSkewVersion(stream.Spec), in.checkProtectionVersion(stream.Spec),
+		in.checkAddedEndpoints(r.ID, previous.Spec, stream.Spec)); err != nil {
 		return Decision{}, err
 	}
 	selection, err := selectInput(stream, r.Patch.SelectInput)

@@ -57,6 +57,7 @@ interface Link {
   capacity_mbps: number;
   delay_ms: number;
   measured_delay_ms?: number;
+  backup_only?: boolean;
   risk_groups?: string[];
   state: Health;
   down_reason?: string;

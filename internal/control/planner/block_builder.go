@@ -1,5 +1,7 @@
 package planner
 
+import "slices"
+
 // blockBuilder builds the primary tree and the relay order of one biconnected block.
 type blockBuilder struct {
 	*pricer
@@ -74,6 +76,9 @@ func (b *blockBuilder) selectBackupEntry(candidateNumber int) edgeIndex {
 		if b.isInBlock(b.edges[e].to) {
 			entries = append(entries, e)
 		}
+	}
+	if index := slices.IndexFunc(entries, func(e edgeIndex) bool { return b.edges[e].isBackupOnly }); index >= 0 && candidateNumber == 0 {
+		return entries[index]
 	}
 	return entries[(candidateNumber+1)%len(entries)]
 }

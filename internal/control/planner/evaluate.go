@@ -77,8 +77,8 @@ func (ev *evaluator) chargePrimaryTree(s *solution) {
 	chargeEdge := func(e edgeIndex) {
 		edge := &ev.edges[e]
 		s.pathDelayMs[edge.to] = s.pathDelayMs[edge.from] + edge.delayMs
-		s.vertexCost[edge.to] = ev.primaryPrice[e]
-		s.price += ev.primaryPrice[e]
+		s.vertexCost[edge.to] = ev.primaryPrice[e] + ev.getBackupOnlyPrice(e)
+		s.price += s.vertexCost[edge.to]
 	}
 	for _, relay := range s.primary.relays {
 		chargeEdge(s.primary.parents[relay])

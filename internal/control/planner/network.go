@@ -31,6 +31,7 @@ type edge struct {
 	// needsHitless marks an access edge whose relay one failure can cut off while the
 	// receiver stays reachable. That relay stays up, so the receiver would start no detour.
 	needsHitless bool
+	isBackupOnly bool
 	delayMs      float64
 }
 
@@ -94,6 +95,10 @@ func (n *network) addIncomingEdges(to vertex, node topology.NodeIndex, request *
 		if arc.MTU < request.MTU || n.isAvoided[n.graph.LinkFailure(arcIndex.Link())] || n.isAvoidedRelay(from) || n.isAvoidedRelay(to) {
 			continue
 		}
+		isBackupOnly := n.graph.IsBackupOnly(arcIndex.Link())
+		if isBackupOnly && request.WaivesProtection {
+			continue
+		}
 		index := edgeIndex(len(n.edges))
 		if n.isRelay(to) {
 			n.outgoing[from] = append(n.outgoing[from], index)
@@ -101,7 +106,7 @@ func (n *network) addIncomingEdges(to vertex, node topology.NodeIndex, request *
 			continue
 		}
 		n.incoming[to] = append(n.incoming[to], index)
-		n.edges = append(n.edges, edge{from: from, to: to, arc: arcIndex, delayMs: convertToMs(arc.Delay)})
+		n.edges = append(n.edges, edge{from: from, to: to, arc: arcIndex, isBackupOnly: isBackupOnly, delayMs: convertToMs(arc.Delay)})
 		n.triggers = append(n.triggers, n.sourceRoot.ListTriggers(n.graph, arcIndex))
 		n.includePairLinks(request)
 	}

@@ -43,6 +43,8 @@ type pricer struct {
 	typicalPrice float64
 	// forwardingPrice is charged for the CPU time that each primary edge takes.
 	forwardingPrice float64
+	// backupOnlyPrice is charged for each primary edge on a backup_only link.
+	backupOnlyPrice float64
 	// delayWeight is an extra weight for each ms, which biases path searches but is no part of the cost.
 	delayWeight float64
 
@@ -114,7 +116,7 @@ func (p *pricer) computePenalty(freeBps float64) float64 {
 
 // computeTreeWeight returns the weight of e in searches for primary paths.
 func (p *pricer) computeTreeWeight(e edgeIndex) float64 {
-	return p.primaryPrice[e] + p.lookahead[e] + p.primaryRiskWeights[e] + p.delayWeight*p.edges[e].delayMs
+	return p.primaryPrice[e] + p.lookahead[e] + p.primaryRiskWeights[e] + p.getBackupOnlyPrice(e) + p.delayWeight*p.edges[e].delayMs
 }
 
 // getSparePrice returns the price of backup as part of the detour around the primary edge protected.

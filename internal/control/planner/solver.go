@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 
@@ -45,9 +46,12 @@ func (s *solver) prepareRequest(l *ledger.Ledger, request Request, method Method
 	s.seed.Seed(request.Seed, 0)
 	s.resetNetwork(l.Graph(), request)
 	if refusal := s.checkConnectivity(request.AllowExposed); refusal != nil {
-		return refusal
+		return cmp.Or(checkRegularPaths(l.Graph(), request), refusal)
 	}
 	s.search.reset()
+	if refusal := s.priceBackupOnlyEdges(); refusal != nil {
+		return refusal
+	}
 	s.resetPrices(l, request, method)
 	s.resetLimits(request)
 	return s.checkPathDelays(s.shortestDelayMs, "shortest path")
@@ -59,6 +63,9 @@ func (s *solver) findPlan(l *ledger.Ledger, request Request, options Options) (*
 	}
 	if request.IsUnprotected {
 		return s.findUnprotectedPlan()
+	}
+	if request.WaivesProtection {
+		return s.findSingleTree()
 	}
 	s.isHitless, s.isRelaxed = request.Hitless || options.Method == MethodGreedy, false
 	if s.findBestSolution(); s.best.exceedsDelay && request.MaxDelay == 0 {
@@ -99,7 +106,7 @@ func (s *solver) retryBlockedByRiskGroup(shared *plan.Plan, err error) (*plan.Pl
 func (s *solver) retryAsHitless() (*plan.Plan, error) {
 	shared := s.exportPlan()
 	isSharedAcceptable := s.request.AllowExposed && !s.best.exceedsGap && !s.best.exceedsDelay && !s.best.exceedsLatency &&
-		len(s.listShortfalls(shared)) == 0
+		s.checkBackupOnlyEdges() == nil && len(s.listShortfalls(shared)) == 0
 	s.isHitless = true
 	s.findBestSolution()
 	if !s.best.isFeasible() && isSharedAcceptable {
@@ -109,6 +116,9 @@ func (s *solver) retryAsHitless() (*plan.Plan, error) {
 }
 
 func (s *solver) exportResult() (*plan.Plan, error) {
+	if refusal := s.checkBackupOnlyEdges(); refusal != nil {
+		return nil, refusal
+	}
 	if s.best.exceedsDelay {
 		return nil, s.checkPathDelays(s.best.pathDelayMs, "best primary path found that leaves a disjoint backup path")
 	}
@@ -149,7 +159,7 @@ func (s *solver) exportResult() (*plan.Plan, error) {
 func (s *solver) exportPlan() *plan.Plan {
 	return &plan.Plan{
 		Source: s.sourceRoot.Source, HasBackupSource: s.sourceRoot.HasBackupSource,
-		Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed,
+		Nodes: s.best.listPlanNodes(s.network), Hitless: s.isHitless, Relaxed: s.isRelaxed, WaivesProtection: s.request.WaivesProtection,
 	}
 }
 

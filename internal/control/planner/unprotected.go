@@ -9,14 +9,24 @@ import (
 // findUnprotectedPlan returns the tree of the cheapest paths as both trees of a plan without detours. An edge that
 // does not fit costs more than any path that does, so a refusal names exactly the receivers that no path has capacity for.
 func (s *solver) findUnprotectedPlan() (*plan.Plan, error) {
-	s.search.searchFromSource(func(e edgeIndex) float64 { return s.primaryPrice[e] })
+	s.loadShortestPaths(func(e edgeIndex) float64 { return s.primaryPrice[e] + s.getBackupOnlyPrice(e) })
+	return s.exportSingleTree()
+}
+
+// loadShortestPaths overwrites the best solution with the lightest path to each vertex.
+func (s *solver) loadShortestPaths(computeWeight weightFunc) {
+	s.search.searchFromSource(computeWeight)
 	s.best.reset(s.network)
-	primary := &s.best.primary
 	for v := range s.vertexCount() {
 		if s.search.distance[v] < infinity {
-			primary.parents[v] = s.search.via[v]
+			s.best.primary.parents[v] = s.search.via[v]
 		}
 	}
+}
+
+// exportSingleTree returns the primary tree of the best solution as a plan without detours, if it fits.
+func (s *solver) exportSingleTree() (*plan.Plan, error) {
+	primary := &s.best.primary
 	primary.clearMembers(s.network)
 	primary.traceReceivers(s.network)
 	primary.pruneNonMembers()

@@ -86,7 +86,7 @@ func (s *State) ListPlanExposures(stream *Stream) []topology.FailureIndex {
 func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, cache *atomic.Pointer[exposure]) []topology.FailureIndex {
 	stream = stream.SelectInstalled()
 	base := stream.Base()
-	if !base.IsExposed && len(stream.UncoveredArcs) == 0 && !outage.Intersects(base.Plan) {
+	if !base.IsExposed && !base.Plan.WaivesProtection && len(stream.UncoveredArcs) == 0 && !outage.Intersects(base.Plan) {
 		return nil
 	}
 	if cached := cache.Load(); cached != nil && cached.graph == s.graph && cached.isValid(stream, outage) {

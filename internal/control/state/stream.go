@@ -123,6 +123,9 @@ func (o *OutputIntervals) Set(key, url string, interval nodeapi.OutputInterval) 
 	(*o)[key][url] = interval
 }
 
+// WaivesProtection reports whether the stream has the protection "none", so that its exposure is no fault.
+func (d *Definition) WaivesProtection() bool { return d.Spec.Protection == api.ProtectionNone }
+
 // Burst returns the depth of the source's token bucket.
 func (d *Definition) Burst() time.Duration { return ConvertMsToDuration(*d.Spec.BurstMs) }
 

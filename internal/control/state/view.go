@@ -61,6 +61,9 @@ func (s *State) SummarizeWithoutURLs(stream *Stream) api.Stream {
 	if err := stream.Base().Plan.CheckSourceSites(s.graph); err != nil {
 		document.Warnings = append(document.Warnings, "the plan predates a pairing of its gateways; delete the stream and create it again: "+err.Error())
 	}
+	if link, found := stream.Base().Plan.FindBackupOnlyLink(s.graph); found {
+		document.Warnings = append(document.Warnings, "the primary tree crosses the backup_only link "+s.graph.LinkID(link)+" until another path is in service and has capacity")
+	}
 	if s.MustRaiseReservation(stream) {
 		missingBps := stream.Base().ComputeMissingBps()
 		document.Warnings = append(document.Warnings, fmt.Sprintf("an earlier release reserved %d bit/s too little; the reservation rises once its links have that capacity", missingBps))

@@ -54,7 +54,7 @@ func (s *State) listWindowWarnings(stream *Stream) (warnings []string) {
 		for _, failure := range s.listOutageExposures(stream, poweredOff) {
 			exposed = append(exposed, s.graph.FailureID(failure))
 		}
-		if len(exposed) > 0 {
+		if len(exposed) > 0 && !stream.WaivesProtection() {
 			warnings = append(warnings, subject+" leaves no protection against a failure of "+strings.Join(exposed, ", "))
 		}
 	}

@@ -126,7 +126,7 @@ func (c *checker) hasPartner(gatewayID string) bool {
 func (c *checker) listUncoveredTimes(stream *history.Stream, failures []history.Failure, listings []listing) (exposed, overlapping intervalSet) {
 	for index, failure := range failures {
 		isCovered := wasListedAsCovered(listings, failure)
-		if stream.Spec.AllowExposed && !isCovered {
+		if (stream.Spec.AllowExposed || stream.Spec.Protection == api.ProtectionNone) && !isCovered {
 			exposed = append(exposed, failure.Extent().Extend(transitTime, transitTime))
 		}
 		for _, earlier := range failures[:index] {

@@ -180,7 +180,7 @@ func (v View) assessStream(stream *state.Stream, details *StreamAssessment) Stre
 			details.Inputs, details.Receivers = verdicts.describeInputs(), verdicts.describeReceivers()
 		}
 	}
-	if len(document.ExposedFailures) > 0 {
+	if len(document.ExposedFailures) > 0 && document.Protection != api.ProtectionNone {
 		row.addCondition(badgeExposed.withReason(""), "")
 	}
 	if !document.PreemptAt.IsZero() {

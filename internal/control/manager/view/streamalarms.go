@@ -27,7 +27,7 @@ func (v View) listStreamAlarms(stream *state.Stream) (alarms []api.Alarm) {
 			Message: "stream " + stream.PreemptedBy + " has displaced it", Since: stream.PreemptAt,
 		}}
 	}
-	if exposed := v.State.ListExposedFailureIDs(stream); len(exposed) > 0 {
+	if exposed := v.State.ListExposedFailureIDs(stream); len(exposed) > 0 && !stream.WaivesProtection() {
 		alarms = append(alarms, api.Alarm{Kind: api.AlarmExposed, Message: "it has no backup for a failure of " + idlist.Format(exposed)})
 	}
 	if v.getSchedule(stream) != verdict.Unscheduled {

@@ -51,7 +51,7 @@ func (v View) BuildStatus() api.Status {
 		if !stream.IsActive {
 			status.InstallingStreamCount++
 		}
-		if len(v.State.ListExposedFailures(stream)) > 0 {
+		if !stream.WaivesProtection() && len(v.State.ListExposedFailures(stream)) > 0 {
 			status.ExposedStreamCount++
 		}
 	}

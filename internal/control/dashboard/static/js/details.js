@@ -162,6 +162,7 @@ function describeLink(link, derating, network, drains) {
       State: createStateList(link, drains),
       Derating: derating?.derated ? createConditionList([assessDerating(derating)]) : "",
       Ends: listReferences("node", [link.a, link.b]),
+      Use: link.backup_only ? "backup only: it carries no primary tree" : "",
       Delay: joinParts([`${link.delay_ms} ms one way`, link.measured_delay_ms && `${link.measured_delay_ms.toFixed(1)} ms measured`]),
       "Risk groups": listReferences("group", link.risk_groups),
     }),

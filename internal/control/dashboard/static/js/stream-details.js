@@ -36,7 +36,7 @@ export function describeStream(assessment) {
       "Backup input": stream.backup_source && describeInput(stream.backup_source, stream.backup_input, stream.backup_input_status, inputs[1]),
       Rate: `${formatRate(stream.rate_mbps * 1e6)}, ${formatRate(stream.reserved_bps)} reserved`,
       Delivery: joinParts([
-        stream.mode, `${stream.protection} protection`, `${Math.round(stream.latency_ms ?? 0)} ms latency`,
+        stream.mode, `${stream.protection === "none" ? "no" : stream.protection} protection`, `${Math.round(stream.latency_ms ?? 0)} ms latency`,
         stream.max_latency_ms && `at most ${stream.max_latency_ms} ms`, stream.source_mode === "merge" && `merged inputs with a skew of at most ${stream.max_skew_ms} ms`,
       ]),
       Priority: joinParts([stream.priority, stream.preemptible && "preemptible"]),

@@ -33,7 +33,7 @@ const streamFields = [
   { name: "end_at", label: "End, if booked", type: "time" },
   ...assignSection("Protection and latency", [
     { name: "mode", label: "Mode", type: ["reliable", "best-effort"] },
-    { name: "protection", label: "Protection", type: ["shared", "hitless"] },
+    { name: "protection", label: "Protection", type: ["shared", "hitless", "none"] },
     { name: "burst_ms", label: "Burst (ms)", type: "number", placeholder: "default" },
     { name: "latency_ms", label: "Playout latency (ms)", type: "number", placeholder: "automatic" },
     { name: "max_latency_ms", label: "Guaranteed latency (ms)", type: "number", placeholder: "none" },
