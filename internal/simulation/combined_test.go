@@ -247,6 +247,11 @@ func (p *process) sendRequest(description string, request admission.Request) (ti
 		if create, isCreate := request.(admission.CreateStream); isCreate {
 			p.admitted[create.ID] = network.state.FindStream(create.ID)
 		}
+		if apply, isApply := request.(admission.ApplyLineup); isApply {
+			for _, entry := range apply.Lineup.Streams {
+				p.admitted[entry.ID] = network.state.FindStream(entry.ID)
+			}
+		}
 		p.waitForInstallation(request)
 	}
 	times.AnsweredAt = network.Elapsed()

@@ -78,6 +78,7 @@ func (c outputChecker) mayHaveBacklog(delivery Delivery) bool {
 	return slices.ContainsFunc(c.faults, func(f *Fault) bool {
 		outage, sentAt := f.getInterval(), delivery.getSendTime()
 		isHit := c.hitsOutput(f, delivery.Programme, interval{sentAt, sentAt}) || f.hitsAll(delivery.Programme.Gateways)
+		isHit = isHit || delivery.Programme.IsUnprotected
 		return isHit && interval{outage.start, 2*outage.end - outage.start}.contains(sentAt)
 	})
 }
@@ -116,7 +117,8 @@ func (c outputChecker) checkGaps() {
 			continue // The taker has sent nothing, which checkLoss judges.
 		}
 		isOutage := c.hasFault(interval{sendTimes.start, delivery.At}, func(f *Fault) bool {
-			return c.hitsOutput(f, delivery.Programme, sendTimes) || f.hitsAll(previous.Programme.Gateways) || f.hitsAll(delivery.Programme.Gateways)
+			return delivery.Programme.IsUnprotected ||
+				c.hitsOutput(f, delivery.Programme, sendTimes) || f.hitsAll(previous.Programme.Gateways) || f.hitsAll(delivery.Programme.Gateways)
 		})
 		if !isOutage && slices.ContainsFunc(c.streams, func(s *Stream) bool { return c.isOnAirThroughout(s, sendTimes) }) {
 			c.addViolation("gap", "got %v after %v", delivery, previous)

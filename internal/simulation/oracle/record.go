@@ -31,6 +31,8 @@ type Programme struct {
 	// Gateways holds the gateway of each encoder that sends.
 	Gateways   []string
 	IsSwitched bool
+	// IsUnprotected is set if its streams have the protection "none", so that any fault may interrupt them.
+	IsUnprotected bool
 }
 
 // Output is one UDP address, and what it has received.

@@ -185,7 +185,9 @@ func (r *outputRules) isScheduled(programme *Programme, sentAt time.Duration) bo
 // isUnreachable reports whether a fault has left no gateway to ingest or to send the message of sentAt.
 func (r *outputRules) isUnreachable(programme *Programme, sentAt time.Duration) bool {
 	return r.hasFault(interval{sentAt, sentAt + maxGap}, func(f *Fault) bool { return f.hitsAll(programme.Gateways) }) ||
-		r.hasFault(interval{sentAt, sentAt + r.maxDelay}, func(f *Fault) bool { return r.hitsOutput(f, programme, interval{sentAt, sentAt}) })
+		r.hasFault(interval{sentAt, sentAt + r.maxDelay}, func(f *Fault) bool {
+			return programme.IsUnprotected || r.hitsOutput(f, programme, interval{sentAt, sentAt})
+		})
 }
 
 // mayBeDisplaced reports whether another programme can have the output when the message of sentAt is due.
