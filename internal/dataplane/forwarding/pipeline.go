@@ -94,6 +94,7 @@ func (s *Stream) Prefetch() { prefetch.Bytes(s, unsafe.Offsetof(Stream{}.entry))
 // PrefetchPublish follows Prefetch, and prepares for a Publish.
 func (s *Stream) PrefetchPublish() {
 	if s.source != nil {
+		prefetch.Value(s.source)
 		s.prefetchDependencies(s.log.Next(), s.source.keyNumber)
 	}
 }

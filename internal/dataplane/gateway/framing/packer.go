@@ -8,6 +8,7 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
+	"github.com/palomar-broadcast/treecast/internal/prefetch"
 )
 
 const (
@@ -52,6 +53,9 @@ func NewPacker(publisher Publisher, mtu int, rateBps int64) *Packer {
 	packer.SetRate(rateBps)
 	return packer
 }
+
+// PrefetchPacket prepares for an Append.
+func (p *Packer) PrefetchPacket() { prefetch.Slice(p.packet[len(p.packet):cap(p.packet)]) }
 
 // SetRate changes the stream's payload rate.
 func (p *Packer) SetRate(rateBps int64) { p.overheadLimit.Rate = float64(rateBps) / 8 * overheadShare }

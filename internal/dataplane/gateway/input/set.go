@@ -76,6 +76,7 @@ func (s *Set) stepInputs(now monotime.Time, due []*runqueue.Task[*Pipeline]) (st
 			s.steps.SetDeadline(task, now)
 			continue
 		}
+		prefetchPipelines(due[index+1:])
 		previousCount := p.PublishedCount
 		p.skippedStepCount, p.hasInputBacklog = 0, false
 		p.deadline = p.stepInputs(now)
