@@ -19,7 +19,7 @@ func (n *Network) listViolationKinds() []string { return slices.Sorted(maps.Keys
 func editTable(network *Network, nodeID string, edit func(*nodeapi.Update)) {
 	table, node := network.State().BuildTable(nodeID), network.getNode(nodeID)
 	edit(&table)
-	node.engine.Apply(node.readClock(), &table)
+	node.applyToShards(node.readClock(), &table)
 }
 
 func TestEachCheckCanFail(t *testing.T) {

@@ -145,3 +145,18 @@ func TestTheStreamsOfAStalledShardTakeTheirDetours(t *testing.T) {
 		}
 	}
 }
+
+// A pacer of 5 ms would give the full link a quarter of its capacity.
+func TestLanesKeepTheirLinkBusyWhileTheRelayIsLate(t *testing.T) {
+	t.Parallel()
+	network, _ := shardedLadder{capacityMbps: 100, shardCounts: [2]int{4, 4}}.start(t)
+	network.KillManager()
+	network.SetFailed("b1:b2", true)
+	network.SetSlowdown("a1", Slowdown{StopTime: 16 * time.Millisecond, RunTime: 2 * time.Millisecond})
+	network.Run(3 * time.Second)
+	network.TakeExtremes()
+	network.Run(time.Second)
+	if latency := network.TakeExtremes().Latency; latency == 0 || latency > 100*time.Millisecond {
+		t.Errorf("latency is %v behind a relay that stops for 16 ms at a time", latency)
+	}
+}

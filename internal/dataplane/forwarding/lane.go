@@ -106,7 +106,8 @@ func (p *peer) configureLane() {
 		p.setAddresses(layout.entry)
 		p.configure(layout.entry)
 	}
-	if p.session == nil || layout.shared == nil {
+	p.isShared = p.session != nil && layout.shared != nil
+	if !p.isShared {
 		p.scheduler.JoinBudget(nil)
 		return
 	}
@@ -121,12 +122,11 @@ func (p *peer) configureLane() {
 // transmitOnSharedLink replaces Engine.transmit once a link is shared, so that other nodes do not pay for it.
 func (e *Engine) transmitOnSharedLink(index PeerIndex) {
 	p, now := e.peers[index], e.steppedAt
-	shared := p.lanes.layout.shared
-	if p.session == nil || shared == nil {
+	if !p.isShared {
 		p.transmit(now)
 		return
 	}
-	p.exchangeTestState(&shared.test)
+	p.exchangeTestState(&p.lanes.layout.shared.test)
 	if p.ownsHub {
 		p.session.ServeProxies(now, p.counters.DownCount)
 	}
@@ -136,6 +136,19 @@ func (e *Engine) transmitOnSharedLink(index PeerIndex) {
 	} else {
 		p.claim = p.scheduler.TakeClaim()
 	}
+}
+
+// exchangeBurstLoss takes when a deep burst has last lost packets on the peer's lane, and returns that time for the link.
+// The owner of a hub does not see the bursts of its proxies, so such a link sends none.
+func (p *peer) exchangeBurstLoss(now, lostAt monotime.Time) monotime.Time {
+	layout := &p.lanes.layout
+	if layout.hub != nil {
+		return now
+	}
+	if int64(lostAt) > layout.shared.burstLostAt.Load() {
+		layout.shared.burstLostAt.Store(int64(lostAt))
+	}
+	return monotime.Time(layout.shared.burstLostAt.Load())
 }
 
 // confirmSends is the part of RecordSendTime for shared links.

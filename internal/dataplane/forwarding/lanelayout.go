@@ -3,6 +3,7 @@ package forwarding
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
 	"github.com/palomar-broadcast/treecast/internal/dataplane/link"
@@ -34,6 +35,8 @@ type laneLayout struct {
 type sharedLink struct {
 	budget scheduler.Budget
 	test   sharedTest
+	// burstLostAt is the latest monotime.Time at which a deep burst has lost packets on any lane.
+	burstLostAt atomic.Int64
 }
 
 // laneHealth is the verdict of one lane's session.
@@ -62,8 +65,7 @@ func (l *laneSet) updateLayout(now monotime.Time) {
 		return
 	}
 	if layout.shared != nil {
-		depthBytes := plan.ComputePacerDepth(layout.entry) - (layout.openCount-1)*laneSlackBytes
-		layout.shared.budget.SetCapacity(now, layout.entry.CapacityBps, depthBytes)
+		layout.shared.budget.SetCapacity(now, layout.entry.CapacityBps, (layout.openCount-1)*laneSlackBytes)
 	}
 	key := nodeapi.FormatLinkKey(l.first.id, l.first.linkID)
 	for shardIndex := 1; shardIndex < shard.count; shardIndex++ {

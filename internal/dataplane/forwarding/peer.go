@@ -59,9 +59,10 @@ type peer struct {
 	degradeReason link.Reason
 
 	// lanes is nil for an unlisted peer. See lane.go.
-	lanes   *laneSet
-	lane    uint8
-	ownsHub bool
+	lanes *laneSet
+	lane  uint8
+	// isShared is set while the peer is in shardState.sharedPeers.
+	ownsHub, isShared bool
 	// claim is what the latest Step has taken from a shared budget.
 	claim scheduler.Claim
 }

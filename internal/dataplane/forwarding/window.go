@@ -127,6 +127,9 @@ func (p *peer) runScheduler(now monotime.Time) monotime.Time {
 // policer is assumed to have. That needs a peer which reports loss, and no declared burst_bytes.
 func (p *peer) computePacerDepth(now monotime.Time) int {
 	passedBytes, lostAt := p.session.GetBurstResults()
+	if p.isShared {
+		lostAt = p.exchangeBurstLoss(now, lostAt)
+	}
 	if !p.window.hasSentPackets || p.entry.BurstBytes > 0 || !p.session.HasWindow() || (lostAt != 0 && now.Sub(lostAt) < shallowPacerTime) {
 		return p.pacerDepth
 	}

@@ -14,9 +14,10 @@ import (
 // Guarantees drive idlePacer into debt, so no Scheduler lends what another one's flows are entitled to. While the
 // link is full, the Schedulers that wait are served by class, and within a class in equal shares.
 type Budget struct {
-	mutex            sync.Mutex
-	pacer, idlePacer Bucket
-	depth            float64
+	mutex                   sync.Mutex
+	pacer, idlePacer, burst Bucket
+	// depth is the highest of the members' depths, less slackBytes.
+	depth, slackBytes float64
 	// unsentBytes is claimed and has not left the host. It counts against depth, because it may leave together with later claims.
 	unsentBytes float64
 	// chargedBytes is the sum of Scheduler.chargedBytes, as of each member's latest claim.
@@ -29,6 +30,8 @@ type member struct {
 	// Until waitEnd, the Scheduler has flows of waitingClass that the budget has refused. A stalled one thus soon stops counting.
 	waitingClass Class
 	waitEnd      monotime.Time
+	// depth is what the Scheduler would allow by itself in its latest Run.
+	depth float64
 	// servedBytes orders the members that wait in one class.
 	servedBytes [Standby + 1]float64
 }
@@ -52,23 +55,28 @@ func (c *Claim) Release(sentAt monotime.Time) {
 	c.byteCount = 0
 }
 
-// SetCapacity is Scheduler.SetCapacity for all members together. A new budget starts empty, because the link may be in use.
-func (b *Budget) SetCapacity(now monotime.Time, capacityBps int64, depthBytes int) {
+// SetCapacity sets the link's wire rate, and the part of the members' depth that is for datagrams outside any flow.
+// A new budget starts empty, because the link may be in use.
+func (b *Budget) SetCapacity(now monotime.Time, capacityBps int64, slackBytes int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.refill(now, 0)
 	b.pacer.Rate = float64(capacityBps) / 8
 	b.idlePacer.Rate = b.pacer.Rate * idleShareLimit
-	b.depth = min(float64(depthBytes), b.pacer.Rate*burstSeconds)
+	b.burst.Rate = b.pacer.Rate
+	b.slackBytes = float64(slackBytes)
 }
 
 // refill lends idleDepth at once, or more to the members that wait for idle capacity.
 func (b *Budget) refill(now monotime.Time, idleDepth float64) {
+	b.depth = 0
 	for _, m := range b.members {
+		b.depth = max(b.depth, m.depth-b.slackBytes)
 		if m.waitingClass >= Opportunistic && now < m.waitEnd {
-			idleDepth = b.depth
+			idleDepth = math.Inf(1)
 		}
 	}
+	b.burst.Refill(max(now, b.burst.updatedAt), 0)
 	b.pacer.Refill(max(now, b.pacer.updatedAt), b.depth-b.unsentBytes)
 	b.idlePacer.Refill(b.pacer.updatedAt, idleDepth)
 	b.idlePacer.Tokens = min(max(b.idlePacer.Tokens, b.pacer.Tokens-2*b.depth), b.pacer.Tokens)

@@ -39,7 +39,7 @@ type laneSpec struct {
 func runLanes(t *testing.T, specs []laneSpec, isStalled func(index int, elapsed time.Duration) bool) (ratesMbps []float64) {
 	const duration, start = 4 * time.Second, monotime.Time(time.Hour)
 	budget, lanes := &Budget{}, make([]greedyLane, len(specs))
-	budget.SetCapacity(start, sharedCapacityBps, sharedDepthBytes)
+	budget.SetCapacity(start, sharedCapacityBps, 0)
 	for index, spec := range specs {
 		lane := &lanes[index]
 		lane.flow.Sender = lane

@@ -22,7 +22,9 @@ type claimant struct {
 	hasClaimed, isRefused bool
 	// heldBytes is all that was claimed since TakeClaim. unusedBytes and unusedIdleBytes have yet to be returned.
 	heldBytes, unusedBytes, unusedIdleBytes float64
-	idleDepth                               float64
+	// depth and idleDepth are those of the current Run, and burstBytes is the result of GetBurstBytes after it.
+	depth, idleDepth float64
+	burstBytes       int
 	// reportedBytes is the part of Scheduler.chargedBytes that the budget has seen. excludedBytes is
 	// the part of Budget.chargedBytes that is this scheduler's own, or from before it joined.
 	reportedBytes, excludedBytes uint64
@@ -84,9 +86,18 @@ func (s *Scheduler) settleClaim() {
 	c.budget.take(c.member, c.class, -c.unusedBytes, -c.unusedIdleBytes)
 	c.heldBytes -= c.unusedBytes
 	c.unusedBytes, c.unusedIdleBytes = 0, 0
+	c.budget.burst.Tokens -= float64(s.chargedBytes - c.reportedBytes)
 	c.budget.chargedBytes += s.chargedBytes - c.reportedBytes
 	c.excludedBytes += s.chargedBytes - c.reportedBytes
 	c.reportedBytes = s.chargedBytes
+}
+
+// refillBudget is settleClaim during a Run.
+func (s *Scheduler) refillBudget() {
+	c := s.claimant
+	s.settleClaim()
+	c.member.depth = c.depth
+	c.budget.refill(s.ranAt, c.idleDepth)
 }
 
 func (s *Scheduler) takeFromBudget(class Class, bytes float64) {
@@ -106,8 +117,7 @@ func (s *Scheduler) claim(class Class) bool {
 	b := c.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	s.settleClaim()
-	b.refill(s.ranAt, c.idleDepth)
+	s.refillBudget()
 	allowance := b.computeAllowance(s.ranAt, c.member, class, !c.hasClaimed || c.class != class)
 	allowance = min(allowance, maxRunShare*b.depth-c.heldBytes, maxClaimBytes, b.depth/float64(2*len(b.members)))
 	c.hasClaimed = true
@@ -131,11 +141,11 @@ func (c *claimant) getPacerReadyTime(now monotime.Time) monotime.Time {
 	return now
 }
 
-func (s *Scheduler) startSharedRun(idleDepth float64) {
+func (s *Scheduler) startSharedRun(depth, idleDepth float64) {
 	c := s.claimant
 	s.dropClaim()
 	c.hasClaimed, c.isRefused = false, false
-	c.idleDepth = idleDepth
+	c.depth, c.idleDepth = depth, idleDepth
 	c.readyAt, c.pacingDeadline = s.ranAt, monotime.Never
 }
 
@@ -144,12 +154,12 @@ func (s *Scheduler) finishSharedRun() {
 	c, b := s.claimant, s.claimant.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	s.settleClaim()
+	s.refillBudget()
+	c.burstBytes = int(-b.burst.Tokens)
 	if c.isRefused {
 		return
 	}
 	c.member.waitEnd = 0
-	b.refill(s.ranAt, c.idleDepth)
 	idleBytes := b.computeAllowance(s.ranAt, c.member, Standby, true) / float64(len(b.members))
 	s.takeFromBudget(Standby, max(0, min(idleBytes, maxRunShare*b.depth-c.heldBytes)))
 }

@@ -104,7 +104,12 @@ func (s *Scheduler) ChargeFraming(size, assumedSize int) {
 func (s *Scheduler) GetIdleBytes() int { return max(int(s.idlePacer.Tokens), 0) }
 
 // GetBurstBytes returns the bucket that a policer at the link's capacity needs for what has been sent.
-func (s *Scheduler) GetBurstBytes() int { return int(-s.burst.Tokens) }
+func (s *Scheduler) GetBurstBytes() int {
+	if s.claimant != nil {
+		return s.claimant.burstBytes
+	}
+	return int(-s.burst.Tokens)
+}
 
 // ChargedBytes returns the size of all that was sent, with its framing. It includes the other members of a Budget.
 func (s *Scheduler) ChargedBytes() uint64 {
@@ -174,7 +179,7 @@ func (s *Scheduler) refillPacers(now monotime.Time) {
 	idleDepth := s.pacer.Rate * s.extendCredit(now, idleBurstSeconds)
 	s.ranAt, s.chargedBeforeRun = now, s.chargedBytes
 	if s.claimant != nil {
-		s.startSharedRun(idleDepth)
+		s.startSharedRun(depth, idleDepth)
 		return
 	}
 	s.pacer.Refill(now, depth)
