@@ -24,16 +24,22 @@ type linkAssessment struct {
 	// degradedLinks, downLinks and unknownLinks list the elements of links that have a degrade, or that state.
 	degradedLinks, downLinks, unknownLinks []topology.LinkIndex
 
-	// It holds for the Monitor's linkRevision and the state's Unavailable, until a report or a starting link times out at expiresAt.
-	// The state replaces its Unavailable with each change of the topology, the outage or the revocations.
+	// It holds for the Monitor's linkRevision and the conditions of basis, until a report or a starting link times out at expiresAt.
 	linkRevision uint64
-	unavailable  *coverage.Outage
+	basis        *state.State
 	createdAt    time.Time
 	expiresAt    time.Time
 }
 
 func (a *linkAssessment) isValid(now time.Time, current *state.State, linkRevision uint64) bool {
-	return a.linkRevision == linkRevision && a.unavailable == current.Unavailable() && !now.Before(a.createdAt) && now.Before(a.expiresAt)
+	return a.linkRevision == linkRevision && a.hasConditionsOf(current) && !now.Before(a.createdAt) && now.Before(a.expiresAt)
+}
+
+// hasConditionsOf reports whether current has the topology, the outage, the drains and the revocations of a.basis.
+// A busy leader's staged and applied states never share those values, so it compares their contents.
+func (a *linkAssessment) hasConditionsOf(current *state.State) bool {
+	return a.basis.Graph() == current.Graph() && !current.HasOtherRevocations(a.basis) &&
+		slices.Equal(a.basis.Outage().IDs(), current.Outage().IDs()) && slices.Equal(a.basis.ListDrains(), current.ListDrains())
 }
 
 func (a *linkAssessment) limitExpiry(expiresAt time.Time) {
@@ -57,7 +63,7 @@ func (h *Health) assessLinks(current *state.State, linkRevision uint64) {
 	graph, now := h.graph, h.assessedAt
 	h.linkAssessment = &linkAssessment{
 		links: slices.Repeat([]linkHealth{{state: api.HealthUnknown}}, graph.LinkCount()), nodes: make([]api.Health, graph.NodeCount()),
-		linkRevision: linkRevision, unavailable: current.Unavailable(), createdAt: now, expiresAt: now.Add(ReportTimeout),
+		linkRevision: linkRevision, basis: current.CloneTables(), createdAt: now, expiresAt: now.Add(ReportTimeout),
 	}
 	for node := range topology.NodeIndex(len(h.records)) {
 		if current.IsRevoked(graph.NodeID(node)) {

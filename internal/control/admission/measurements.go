@@ -28,7 +28,7 @@ type receiverRecord struct {
 }
 
 // mergeReport returns the measurements after report. That is r itself if report has none, or has changes to other ones.
-func (r *measurementRecord) mergeReport(now time.Time, report *nodeapi.Report, changed *receiverChanges) *measurementRecord {
+func (r *measurementRecord) mergeReport(now time.Time, report *nodeapi.Report, changedStreams *[]uint32) *measurementRecord {
 	merged := &measurementRecord{id: report.MeasurementID, receivedAt: now}
 	switch changes := report.MeasurementChanges; {
 	case report.Measurements != nil:
@@ -36,7 +36,7 @@ func (r *measurementRecord) mergeReport(now time.Time, report *nodeapi.Report, c
 		merged.receivers = make(map[uint32]*receiverRecord, len(merged.values.Receivers))
 		for number := range r.receivers {
 			if _, isKept := merged.values.Receivers[number]; !isKept {
-				changed.markStream(number)
+				*changedStreams = append(*changedStreams, number)
 			}
 		}
 	case changes == nil || r.id == 0 || changes.BaseID != r.id:
@@ -47,13 +47,13 @@ func (r *measurementRecord) mergeReport(now time.Time, report *nodeapi.Report, c
 		merged.values, merged.receivers = changes.Measurements, maps.Clone(r.receivers)
 		for _, number := range changes.RemovedReceivers {
 			delete(merged.receivers, number)
-			changed.markStream(number)
+			*changedStreams = append(*changedStreams, number)
 		}
 	}
 	for number, status := range merged.values.Receivers {
 		merged.receivers[number] = &receiverRecord{status, now}
 		if previous := r.receivers[number]; previous == nil || !differOnlyInCounters(previous.status, status) {
-			changed.markStream(number)
+			*changedStreams = append(*changedStreams, number)
 		}
 	}
 	merged.values.Receivers = nil
