@@ -12,6 +12,8 @@ import (
 // an outage that result is costly, and status pages ask for it every second.
 type exposureCache struct {
 	inOutage, withAvoidedLinks atomic.Pointer[exposure]
+	// cutOff holds the last result of listCutOffReceivers.
+	cutOff atomic.Pointer[exposure]
 }
 
 type exposure struct {
@@ -19,6 +21,8 @@ type exposure struct {
 	stream   *Stream
 	down     []string
 	failures []topology.FailureIndex
+	// receiverIDs is set in place of failures in exposureCache.cutOff.
+	receiverIDs []string
 }
 
 // isValid ignores the changes of stream that leave its plans and its uncovered arcs as they are.
@@ -95,6 +99,20 @@ func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, c
 	failures := s.listOutageExposures(stream, outage)
 	cache.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), failures: failures})
 	return failures
+}
+
+// listCutOffReceivers returns the ids of the receivers that no installed generation of stream reaches now.
+func (s *State) listCutOffReceivers(stream *Stream) []string {
+	if s.outage.IsEmpty() {
+		return nil
+	}
+	stream = stream.SelectInstalled()
+	if cached := stream.exposure.cutOff.Load(); cached != nil && cached.graph == s.graph && cached.isValid(stream, s.outage) {
+		return cached.receiverIDs
+	}
+	ids := s.ListUnreachedReceivers(stream, s.outage)
+	stream.exposure.cutOff.Store(&exposure{graph: s.graph, stream: stream, down: s.outage.IDs(), receiverIDs: ids})
+	return ids
 }
 
 // ListUnreachedReceivers returns the ids of the receivers that no generation of stream reaches during outage.

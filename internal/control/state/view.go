@@ -55,7 +55,7 @@ func (s *State) SummarizeWithoutURLs(stream *Stream) api.Stream {
 	if stream.Base().Plan.Hitless && stream.Newest().Plan.Hitless && !stream.IsPreempted() {
 		document.Protection = api.ProtectionHitless // also where the planner chose it
 	}
-	if unreached := s.ListUnreachedReceivers(stream.SelectInstalled(), s.outage); len(unreached) > 0 {
+	if unreached := s.listCutOffReceivers(stream); len(unreached) > 0 {
 		document.Warnings = append(document.Warnings, "failures have cut off "+strings.Join(unreached, ", "))
 	}
 	if err := stream.Base().Plan.CheckSourceSites(s.graph); err != nil {
