@@ -40,6 +40,8 @@ type Input struct {
 	State *state.State
 	// Health may be nil.
 	Health *Health
+	// ChurningCircuits is the result of the leader's Health.ListChurningCircuits on a follower, which has no Health.
+	ChurningCircuits []string
 	// Now is the managers' time. Actor is a token's name, for events.
 	Now     time.Time
 	Actor   string

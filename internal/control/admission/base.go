@@ -66,7 +66,7 @@ func newPlanRequest(graph *topology.Graph, stream *state.Stream) planner.Request
 }
 
 // planRequested returns the generations that implement stream.Spec: a base, and
-// a bypass if the base uses anything that is drained or down.
+// a bypass if the base uses anything that is drained or down, other than a damped link.
 func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refusedPlan) {
 	base, refused := in.planBase(stream)
 	if refused != nil {
@@ -74,7 +74,7 @@ func (in Input) planRequested(stream *state.Stream) ([]state.Generation, *refuse
 	}
 	base.IsExposedByDrain = stream.Spec.AllowExposed && in.State.HasClusterVersion(nodeapi.ClusterVersion3) && isExposedByDrain(in.State, base.Plan)
 	generations := []state.Generation{base}
-	if in.State.Excluded().Intersects(base.Plan) || in.State.Outage().Intersects(base.Plan) {
+	if in.State.Excluded().Intersects(base.Plan) || in.Health.dampOutage(in.State).Outage().Intersects(base.Plan) {
 		if bypass, err := in.planBypass(stream, base); err == nil {
 			generations = append(generations, bypass)
 		}
@@ -123,8 +123,11 @@ func (in Input) planBase(stream *state.Stream) (state.Generation, *refusedPlan) 
 	return in.planPreferred(stream, avoided)
 }
 
-// planPreferred is planAvoiding that also avoids stalled relays where it can.
+// planPreferred is planAvoiding that also avoids churning links or stalled relays where it can.
 func (in Input) planPreferred(stream *state.Stream, avoided []topology.FailureIndex) (state.Generation, *refusedPlan) {
+	if base, found := in.planAroundChurn(stream, avoided); found {
+		return base, nil
+	}
 	base, refused := in.planAvoiding(stream, avoided)
 	if refused != nil || in.Health == nil || len(in.Health.stalledRelays) == 0 {
 		return base, refused

@@ -26,6 +26,10 @@ type Health struct {
 	failedLinks []string
 	// bypassedLinks is failedLinks without the degrades of overloaded nodes. A link leaves it once it is stable.
 	bypassedLinks []string
+	// churn replaces flappingLinks while it is active.
+	churn churn
+	// getUnstableOutage returns the union of outage and unstableLinks.
+	getUnstableOutage func() *coverage.Outage
 	// stalledRelays are not down, but do not report or do not install.
 	stalledRelays []string
 	// getLiveNodes returns the result of markLiveNodes.

@@ -134,6 +134,9 @@ func (h *Health) canSwitchReceiver(stream *state.Stream, targets []state.Generat
 			return false
 		}
 	}
+	if len(targets) == len(stream.Generations) {
+		return true // No generation ends.
+	}
 	return !slices.ContainsFunc(h.listPossibleOutages(h.graph, h.outage), func(outage *coverage.Outage) bool {
 		return !outage.IsEmpty() && (!keepsDelivery(outage, stream, targets, receiver) ||
 			losesPath(stream.Base().Plan.ListOrigins(h.graph), receiver, routing{stream.Generations, outage}, routing{targets, outage}))

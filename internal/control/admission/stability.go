@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -33,8 +34,8 @@ type faultRecord struct {
 
 func (r faultRecord) isRecurring() bool { return r.count >= recurringFaultCount }
 
-// recordFaults notes that exactly the links in activeIDs have a fault now.
-func (h faultHistory) recordFaults(now time.Time, activeIDs []string) {
+// recordFaults notes that exactly the links in activeIDs have a fault now. It forgets a link that has had none for stableTime.
+func (h faultHistory) recordFaults(now time.Time, activeIDs []string, stableTime time.Duration) {
 	for _, id := range activeIDs {
 		record := h[id]
 		if !record.isActive {
@@ -45,7 +46,7 @@ func (h faultHistory) recordFaults(now time.Time, activeIDs []string) {
 	}
 	for id, record := range h {
 		record.isActive = slices.Contains(activeIDs, id)
-		if h[id] = record; now.Sub(record.lastSeenAt) >= linkStableTime {
+		if h[id] = record; now.Sub(record.lastSeenAt) >= stableTime {
 			delete(h, id)
 		}
 	}
@@ -66,16 +67,18 @@ type linkFaults struct {
 	impairments, outages faultHistory
 	// circuitDegrades is the part of degrades that no overloaded node explains.
 	degrades, circuitDegrades faultHistory
+	churn                     churnTracker
 }
 
 // loadLinkFaults returns the faults that earlier leaders have recorded in the event log.
 func loadLinkFaults(current *state.State) *linkFaults {
-	faults := &linkFaults{faultHistory{}, faultHistory{}, faultHistory{}, faultHistory{}}
+	faults := &linkFaults{faultHistory{}, faultHistory{}, faultHistory{}, faultHistory{}, churnTracker{outages: faultHistory{}}}
 	var down, degraded []string
 	recordFaults := func(at time.Time) {
-		faults.outages.recordFaults(at, down)
-		faults.degrades.recordFaults(at, degraded)
-		faults.impairments.recordFaults(at, slices.Concat(down, degraded))
+		faults.outages.recordFaults(at, down, linkStableTime)
+		faults.churn.recordOutage(at, down)
+		faults.degrades.recordFaults(at, degraded, linkStableTime)
+		faults.impairments.recordFaults(at, slices.Concat(down, degraded), linkStableTime)
 	}
 	for event := range current.IterateEvents() {
 		ids := &down
@@ -96,7 +99,7 @@ func loadLinkFaults(current *state.State) *linkFaults {
 	return faults
 }
 
-// assessStability sets the unstableLinks, flappingLinks, bypassedLinks and failedLinks of health.
+// assessStability sets the unstableLinks, flappingLinks, bypassedLinks, failedLinks and churn of health.
 func (m *Monitor) assessStability(now time.Time, health *Health, current *state.State) {
 	degraded, degradedCircuits := health.listDegradedIDs(current.ListDegradedLinks()), health.listDegradedCircuits()
 	impaired := slices.Clone(degraded)
@@ -116,13 +119,20 @@ func (m *Monitor) assessStability(now time.Time, health *Health, current *state.
 	if m.faults == nil {
 		m.faults = loadLinkFaults(current)
 	}
-	m.faults.outages.recordFaults(now, down)
-	m.faults.impairments.recordFaults(now, impaired)
-	m.faults.degrades.recordFaults(now, degraded)
-	m.faults.circuitDegrades.recordFaults(now, degradedCircuits)
+	m.faults.outages.recordFaults(now, down, linkStableTime)
+	m.faults.impairments.recordFaults(now, impaired, linkStableTime)
+	m.faults.degrades.recordFaults(now, degraded, linkStableTime)
+	m.faults.circuitDegrades.recordFaults(now, degradedCircuits, linkStableTime)
 	mergeIDs := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	flapping := m.faults.outages.listIDs(faultRecord.isRecurring)
+	health.churn = m.faults.churn.recordOutage(now, down)
+	if health.churn.isActive() {
+		flapping = health.churn.avoidedLinks
+	}
 	health.unstableLinks = mergeIDs(degraded, m.faults.impairments.listIDs(faultRecord.isRecurring))
+	health.getUnstableOutage = sync.OnceValue(func() *coverage.Outage {
+		return coverage.NewOutage(health.graph, slices.Concat(health.outage.IDs(), health.unstableLinks)...)
+	})
 	health.flappingLinks = slices.Sorted(slices.Values(flapping))
 	health.bypassedLinks = mergeIDs(flapping, m.faults.circuitDegrades.listIDs(func(r faultRecord) bool { return r.hasLasted }))
 	health.failedLinks = mergeIDs(flapping, m.faults.degrades.listIDs(func(r faultRecord) bool { return r.hasLasted && r.isActive }))
@@ -170,13 +180,16 @@ func (h *Health) SelectFailedLinks(current *state.State) *state.State {
 	if h == nil {
 		return current
 	}
-	return current.SelectAvoidedLinks(h.failedLinks)
+	return h.dampOutage(current).SelectAvoidedLinks(h.failedLinks)
 }
 
 // listPossibleOutages returns outage and, if there are unstable links, its union with them. h may be nil.
 func (h *Health) listPossibleOutages(graph *topology.Graph, outage *coverage.Outage) []*coverage.Outage {
 	if h == nil || len(h.unstableLinks) == 0 {
 		return []*coverage.Outage{outage}
+	}
+	if outage == h.outage {
+		return []*coverage.Outage{outage, h.getUnstableOutage()}
 	}
 	return []*coverage.Outage{outage, coverage.NewOutage(graph, slices.Concat(outage.IDs(), h.unstableLinks)...)}
 }

@@ -97,6 +97,9 @@ func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, c
 		return cached.failures
 	}
 	failures := s.listOutageExposures(stream, outage)
+	if outage == s.impaired {
+		failures = append(failures, s.listVitalAvoidedLinks(stream)...)
+	}
 	cache.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), failures: failures})
 	return failures
 }
@@ -113,6 +116,21 @@ func (s *State) listCutOffReceivers(stream *Stream) []string {
 	ids := s.ListUnreachedReceivers(stream, s.outage)
 	stream.exposure.cutOff.Store(&exposure{graph: s.graph, stream: stream, down: s.outage.IDs(), receiverIDs: ids})
 	return ids
+}
+
+// listVitalAvoidedLinks returns the avoided links of the base plan, if a receiver has no path without such links.
+func (s *State) listVitalAvoidedLinks(stream *Stream) (failures []topology.FailureIndex) {
+	if len(s.ListUnreachedReceivers(stream, s.impaired)) == len(s.ListUnreachedReceivers(stream, s.outage)) {
+		return nil
+	}
+	for _, node := range stream.Base().Plan.ListAllNodes() {
+		for _, arc := range [...]topology.ArcIndex{node.PrimaryArc, node.BackupArc} {
+			if arc != topology.NoArc && s.impaired.ContainsLink(arc.Link()) && !s.outage.ContainsLink(arc.Link()) {
+				failures = append(failures, s.graph.LinkFailure(arc.Link()))
+			}
+		}
+	}
+	return failures
 }
 
 // ListUnreachedReceivers returns the ids of the receivers that no generation of stream reaches during outage.

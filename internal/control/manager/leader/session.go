@@ -52,7 +52,7 @@ type Config struct {
 	Options admission.Options
 	Logger  *slog.Logger
 	// SuggestPlan, unless nil, has another replica plan a new stream.
-	SuggestPlan func(ctx context.Context, id string, spec api.StreamSpec) (*admission.PlanSuggestion, error)
+	SuggestPlan func(ctx context.Context, id string, spec api.StreamSpec, churningCircuits []string) (*admission.PlanSuggestion, error)
 }
 
 // Session is the soft state of one leadership. It is safe for concurrent use.

@@ -32,6 +32,8 @@ const (
 type call struct {
 	ID   string         `json:"id"`
 	Spec api.StreamSpec `json:"spec"`
+	// ChurningCircuits is that of the leader's admission.Input.
+	ChurningCircuits []string `json:"churning_circuits,omitempty"`
 }
 
 // NewHandler returns the handler of Path. It leaves a quarter of the cores to the follower's other work.
@@ -51,7 +53,9 @@ func NewHandler(buildInput func() admission.Input) http.Handler {
 			return
 		}
 		defer workers.Release(1)
-		suggestion, err := admission.SuggestPlan(buildInput(), received.ID, received.Spec)
+		in := buildInput()
+		in.ChurningCircuits = received.ChurningCircuits
+		suggestion, err := admission.SuggestPlan(in, received.ID, received.Spec)
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
 			return
@@ -73,7 +77,7 @@ func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManag
 }
 
 // SuggestPlan returns a follower's plan for the stream id.
-func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec) (*admission.PlanSuggestion, error) {
+func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec, churningCircuits []string) (*admission.PlanSuggestion, error) {
 	waiting, stopWaiting := context.WithTimeout(ctx, queueTimeout)
 	defer stopWaiting()
 	address, err := c.queue.beginCall(waiting)
@@ -81,7 +85,7 @@ func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec
 		return nil, err
 	}
 	defer c.queue.endCall(address)
-	body, err := json.Marshal(call{id, spec})
+	body, err := json.Marshal(call{id, spec, churningCircuits})
 	if err != nil {
 		return nil, err
 	}
