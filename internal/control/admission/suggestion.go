@@ -23,7 +23,7 @@ type PlanSuggestion struct {
 	FreeBps []int64 `json:"free_bps"`
 }
 
-// SuggestPlan returns the base plan that a CreateStream would get, if it fits without a change of another stream.
+// SuggestPlan returns a base plan for a CreateStream, if it fits without a change of another stream.
 func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion, error) {
 	if !in.State.HasTopology() {
 		return nil, api.NewProblem(api.ProblemNoQuorum, "the cluster has no topology yet")
@@ -37,12 +37,38 @@ func SuggestPlan(in Input, id string, requested api.StreamSpec) (*PlanSuggestion
 	}
 	stream := &state.Stream{ID: id, Definition: state.Definition{Spec: replaceRevokedSource(in.State, spec), MTU: computeStreamMTU(in.State.Graph())}}
 	stream.Schedule = state.Schedule{Phase: in.computePhase(spec.StartAt, false), Period: computePeriod(stream)}
-	base, refused := in.selectStream(stream).planBase(stream)
+	base, refused := in.selectNewStream(stream, listArcMargins(in.State.Ledger(), stream)).planBase(stream)
 	if refused != nil {
 		return nil, refused.err
 	}
 	arcs := listPlanArcs(in.State.Graph(), base.Plan, stream)
 	return &PlanSuggestion{in.State.TopologyVersion(), base.Plan, listFreeBps(in.State.Ledger().ComputeBound(stream.NewHolding(arcs)), arcs)}, nil
+}
+
+// selectNewStream is selectStream with state.State.SelectNewStream.
+func (in Input) selectNewStream(stream *state.Stream, reservations plan.Reservations) Input {
+	in.allTime = in.State
+	in.subject = stream
+	in.State = in.State.SelectNewStream(stream, reservations)
+	return in
+}
+
+// listArcMargins returns reservations with which ledger.Ledger.ComputeBound overstates no load
+// by more than the share that makes a suggestion outdated, and which are at least the rate of stream.
+func listArcMargins(reserved *ledger.Ledger, stream *state.Stream) plan.Reservations {
+	if !reserved.HasBookings() {
+		return nil
+	}
+	margins := make(plan.Reservations, reserved.Graph().ArcCount())
+	for arc := range topology.ArcIndex(len(margins)) {
+		freeBps := reserved.ReservableBps(arc) - reserved.LoadBps(arc)
+		margins[arc] = plan.ArcReservation{Arc: arc, PrimaryBps: max(computeReservedBps(stream), freeBps-freeBps/outdatedShareDivisor)}
+	}
+	return margins
+}
+
+func computeReservedBps(stream *state.Stream) int64 {
+	return plan.ComputeReservedBps(topology.ConvertMbpsToBps(stream.Spec.RateMbps))
 }
 
 // listPlanArcs returns the rate of stream on each arc of p, which is at least what p reserves. p need not be valid.
@@ -52,7 +78,7 @@ func listPlanArcs(graph *topology.Graph, p *plan.Plan, stream *state.Stream) (re
 		arcs = append(arcs, node.PrimaryArc, node.BackupArc)
 	}
 	slices.Sort(arcs)
-	reservedBps := plan.ComputeReservedBps(topology.ConvertMbpsToBps(stream.Spec.RateMbps))
+	reservedBps := computeReservedBps(stream)
 	for _, arc := range slices.Compact(arcs) {
 		if arc >= 0 && int(arc) < graph.ArcCount() {
 			reservations = append(reservations, plan.ArcReservation{Arc: arc, PrimaryBps: reservedBps})
@@ -77,9 +103,7 @@ func (in Input) planSuggested(stream *state.Stream, suggestion *PlanSuggestion) 
 		return nil
 	}
 	arcs := listPlanArcs(in.State.Graph(), suggestion.Plan, stream)
-	in.allTime = in.State
-	in.subject = stream
-	in.State = in.State.SelectNewStream(stream, arcs)
+	in = in.selectNewStream(stream, arcs)
 	isSimilar := func(earlierBps, freeBps int64) bool { return earlierBps-freeBps <= earlierBps/outdatedShareDivisor }
 	if !slices.EqualFunc(suggestion.FreeBps, listFreeBps(in.State.Ledger(), arcs), isSimilar) {
 		return nil

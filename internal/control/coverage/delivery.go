@@ -98,6 +98,8 @@ type tracer struct {
 	uncoveredArcs []topology.ArcIndex
 	// unfed is a gateway of the sending pair that does not get the stream from its partner, or topology.NoNode.
 	unfed topology.NodeIndex
+	// nodeNumbers is nil unless the tracer has only one plan. It then holds, by node index, one more than the offset in its Nodes.
+	nodeNumbers []int32
 	// path holds the arcs of the last successful trace, from the receiver to the source.
 	path []topology.ArcIndex
 }
@@ -141,7 +143,7 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 	// Under several failures, detours can lead back into each other's subtrees.
 	detouredNodes := make([]topology.NodeIndex, 0, 8)
 	for !p.IsAtSource(t.outage.graph, index) {
-		node, _ := p.FindNode(index)
+		node := t.findNode(p, index)
 		if backupHops == 0 {
 			if t.crossArc(node.PrimaryArc, nil) {
 				index = t.outage.graph.Arc(node.PrimaryArc).From
@@ -158,6 +160,14 @@ func (t *tracer) traceUpstreams(p *plan.Plan, index topology.NodeIndex, backupHo
 		index, backupHops = t.outage.graph.Arc(node.BackupArc).From, backupHops-1
 	}
 	return true
+}
+
+func (t *tracer) findNode(p *plan.Plan, index topology.NodeIndex) plan.Node {
+	if t.nodeNumbers != nil && t.nodeNumbers[index] > 0 {
+		return p.Nodes[t.nodeNumbers[index]-1]
+	}
+	node, _ := p.FindNode(index)
+	return node
 }
 
 // crossArc appends arc to the path, if it exists and is usable.

@@ -20,6 +20,8 @@ type Outage struct {
 	causes []topology.FailureIndex
 	// isDown is indexed by element.
 	isDown []bool
+	// isBlocked is indexed by link, and holds the results of BlocksArc.
+	isBlocked []bool
 	// contained holds the failures for which ContainsFailure is true, and isContained is indexed by failure.
 	contained   []topology.FailureIndex
 	isContained []bool
@@ -32,7 +34,7 @@ type Outage struct {
 
 // NewOutage returns the outage of the nodes, links and risk groups with the given ids. It ignores ids that graph lacks.
 func NewOutage(graph *topology.Graph, ids ...string) *Outage {
-	o := &Outage{graph: graph, isDown: make([]bool, graph.FailureCount())}
+	o := &Outage{graph: graph, isDown: make([]bool, graph.FailureCount()), isBlocked: make([]bool, graph.LinkCount())}
 	var elements []topology.FailureIndex
 	for _, id := range ids {
 		if failure, found := graph.FindFailure(id); found {
@@ -44,6 +46,7 @@ func NewOutage(graph *topology.Graph, ids ...string) *Outage {
 	o.ids, elements = slices.Compact(o.ids), slices.Compact(elements)
 	for _, element := range elements {
 		o.isDown[element] = true
+		o.blockLinks(element)
 	}
 	o.failures = slices.DeleteFunc(slices.Clone(elements), graph.IsOnlyGateway)
 	groups := o.listContainedGroups()
@@ -53,6 +56,16 @@ func NewOutage(graph *topology.Graph, ids ...string) *Outage {
 	}
 	o.causes = o.mergeRiskGroups(groups, elements)
 	return o
+}
+
+func (o *Outage) blockLinks(element topology.FailureIndex) {
+	if link, isLink := o.graph.FailedLink(element); isLink {
+		o.isBlocked[link] = true
+	} else if node, isNode := o.graph.FailedNode(element); isNode {
+		for _, neighbor := range o.graph.Neighbors(node) {
+			o.isBlocked[neighbor.Arc.Link()] = true
+		}
+	}
 }
 
 func (o *Outage) listContainedGroups() (groups []topology.FailureIndex) {
@@ -125,10 +138,7 @@ func (o *Outage) ContainsLink(link topology.LinkIndex) bool {
 }
 
 // BlocksArc reports whether the link of arc, or one of its ends, is out of service.
-func (o *Outage) BlocksArc(arc topology.ArcIndex) bool {
-	ends := o.graph.Arc(arc)
-	return o.ContainsLink(arc.Link()) || o.ContainsNode(ends.From) || o.ContainsNode(ends.To)
-}
+func (o *Outage) BlocksArc(arc topology.ArcIndex) bool { return o.isBlocked[arc.Link()] }
 
 // Intersects reports whether either tree of p uses one of the outage's relays or links.
 func (o *Outage) Intersects(p *plan.Plan) bool {

@@ -13,14 +13,14 @@ type suspectFinder struct {
 	tracer
 	plan *plan.Plan
 	root plan.Root
-	// results holds the nodes that have been visited.
-	results map[topology.NodeIndex]suspects
+	// results is indexed by tracer.nodeNumbers.
+	results []suspects
 }
 
 // suspects includes every further failure under which the plan does not reach a node, if it reaches the node now.
 type suspects struct {
-	isReached bool
-	failures  []topology.FailureIndex
+	isVisited, isReached bool
+	failures             []topology.FailureIndex
 }
 
 // listSuspectFinders returns finders, newest first, for those of plans in which a node's path depends on its parent's alone.
@@ -29,7 +29,7 @@ func (o *Outage) listSuspectFinders(plans []*plan.Plan, uncoveredArcs []topology
 		if !p.Hitless && !o.graph.HasPartner(p.Source) && p.Source == plans[0].Source {
 			finders = append(finders, &suspectFinder{
 				tracer: tracer{outage: o, uncoveredArcs: uncoveredArcs, unfed: topology.NoNode},
-				plan:   p, root: p.GetRoot(o.graph), results: map[topology.NodeIndex]suspects{},
+				plan:   p, root: p.GetRoot(o.graph),
 			})
 		}
 	}
@@ -46,18 +46,30 @@ func findSuspects(finders []*suspectFinder, receiver topology.NodeIndex) suspect
 	return suspects{}
 }
 
+func (f *suspectFinder) indexNodes() {
+	f.results = make([]suspects, 1+len(f.plan.Nodes)) // The first stands for every node that the plan lacks.
+	f.nodeNumbers = make([]int32, f.outage.graph.NodeCount())
+	for offset, node := range f.plan.Nodes {
+		f.nodeNumbers[node.Index] = int32(offset + 1)
+	}
+}
+
 func (f *suspectFinder) visitNode(index topology.NodeIndex) suspects {
 	graph := f.outage.graph
 	if f.plan.IsAtSource(graph, index) {
 		return suspects{isReached: true}
 	}
-	result, isVisited := f.results[index]
-	if isVisited {
+	if f.results == nil {
+		f.indexNodes()
+	}
+	number := f.nodeNumbers[index]
+	result := f.results[number]
+	if result.isVisited {
 		return result
 	}
 	var candidates []topology.FailureIndex
 	f.nextFailure = topology.NoFailure
-	if node, _ := f.plan.FindNode(index); node.PrimaryArc != topology.NoArc && !f.outage.BlocksArc(node.PrimaryArc) {
+	if node := f.findNode(f.plan, index); node.PrimaryArc != topology.NoArc && !f.outage.BlocksArc(node.PrimaryArc) {
 		result, candidates = f.visitNode(graph.Arc(node.PrimaryArc).From), f.root.ListTriggers(graph, node.PrimaryArc)
 	} else if f.traceUpstreams(f.plan, index, 0) {
 		result.isReached, candidates = true, f.listPathFailures(f.root)
@@ -68,6 +80,7 @@ func (f *suspectFinder) visitNode(index topology.NodeIndex) suspects {
 			result.failures = append(slices.Clip(result.failures), failure)
 		}
 	}
-	f.results[index] = result
+	result.isVisited = true
+	f.results[number] = result
 	return result
 }
