@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -33,6 +34,7 @@ func (b *benchmark) measurePhase(ctx context.Context, next phase) (PhaseResult, 
 	if next.stopsManagers {
 		readID = b.topology.Managers[slices.IndexFunc(b.topology.Managers, func(m api.TopologyManager) bool { return m.ID != readID })].ID
 	} else if b.options.OutputDirectory != "" {
+		profiles.Go(func() error { return b.saveOwnProfile(next.name, profileEnd) })
 		for id := range b.managers {
 			profiles.Go(func() error { return b.saveProfiles(ctx, next.name, id, id == before.Leader, profileEnd) })
 		}
@@ -92,6 +94,17 @@ func computeCores(before, after map[string]float64, leaderID string, elapsedSeco
 		cores[role] = roundResult(cores[role] + (seconds-before[id])/max(elapsedSeconds, 0.01))
 	}
 	return cores
+}
+
+// saveOwnProfile saves the CPU profile of the simulated nodes and the clients until end is closed.
+func (b *benchmark) saveOwnProfile(phaseName string, end <-chan struct{}) error {
+	var profile bytes.Buffer
+	if err := pprof.StartCPUProfile(&profile); err != nil {
+		return err
+	}
+	<-end
+	pprof.StopCPUProfile()
+	return os.WriteFile(filepath.Join(b.options.OutputDirectory, phaseName+".nodes.pprof"), profile.Bytes(), 0o600)
 }
 
 // saveProfiles saves one CPU profile after another until end is closed. pprof adds them up.
