@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -113,16 +114,16 @@ func (a *Archive) commitBatch(ctx context.Context, first write) {
 
 // replicate does not wait for the slower replicas, so one stalled disk delays no write.
 func (a *Archive) replicate(ctx context.Context, entries []Entry) error {
-	peers := a.config.ListPeers()
+	peers, batchID := a.config.ListPeers(), rand.Uint64()
 	results := make(chan error, 1+len(peers))
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		results <- a.config.Database.Put(ctx, entries)
+		results <- a.config.Database.putBatch(ctx, batchID, entries)
 	}()
 	for _, peer := range peers {
 		go func() {
-			_, err := a.callPeer(ctx, peer, request{Entries: entries})
+			_, err := a.callPeer(ctx, peer, request{Entries: entries, BatchID: batchID})
 			results <- err
 		}()
 	}

@@ -118,6 +118,28 @@ func TestRepairCopiesEverythingToAndFromANewDisk(t *testing.T) {
 	pullFromFirst(len(entries) + 1)
 }
 
+func TestPullOmitsOnlyTheBatchesThatTheReplicaHas(t *testing.T) {
+	replicas := startReplicas(t)
+	source, puller := replicas[0].config.Database, replicas[1].config.Database
+	replicas[2].isDown.Store(true)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		replicas[1].isDown.Store(key == "b")
+		replicas[2].isDown.Store(key != "b")
+		requireSuccess(t, replicas[0].replicate(t.Context(), []Entry{newEntry(key, 1), newEntry("z", 1)}))
+	}
+	requireSuccess(t, source.Put(t.Context(), []Entry{newEntry("c", 2)}))
+	listMissing := func() [][]Entry {
+		entries, _, err := source.listChanges(changeCursor{}, puller.batches.listIDs())
+		requireSuccess(t, err)
+		return [][]Entry{entries}
+	}
+	expectData(t, listMissing(), "b1 c2")
+	requireSuccess(t, replicas[1].pullChanges(t.Context(), replicas[1].config.ListPeers()[0]))
+	expectData(t, must.Get(puller.Scan([]Range{{}})), "a1 b1 c2 d1 z1")
+	requireSuccess(t, puller.discardFile())
+	expectData(t, listMissing(), "a1 z1 b1 d1 c2")
+}
+
 func TestLimitsDeleteTheOldestEntries(t *testing.T) {
 	database, now := openTestDatabase(t), time.Now()
 	var entries []Entry

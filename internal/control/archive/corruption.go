@@ -12,6 +12,7 @@ func (d *Database) discardFile() error {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	d.hasCorruptPage.Store(false)
+	d.batches.clear()
 	return errors.Join(d.bolt.Close(), d.replaceFile(errCorrupt))
 }
 
@@ -27,6 +28,7 @@ func (d *Database) discardCorruptEntries(peers []Peer) (hasDiscarded bool, err e
 		return false, nil
 	}
 	d.logger.Error("history entries are corrupt, and will be copied from the other managers", "path", d.path, "entry_count", len(keys))
+	defer d.batches.clear()
 	return true, d.update(func(transaction *bbolt.Tx) (err error) {
 		stored := transaction.Bucket(entriesBucket)
 		for _, key := range keys {

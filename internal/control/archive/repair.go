@@ -23,14 +23,22 @@ type changeCursor struct {
 }
 
 // listChanges returns one page of the entries that have changed after a position, and the position of the last one.
-func (d *Database) listChanges(after changeCursor) (entries []Entry, last changeCursor, err error) {
+// It skips the changes by the batches with skippedIDs.
+func (d *Database) listChanges(after changeCursor, skippedIDs []uint64) (entries []Entry, last changeCursor, err error) {
 	err = d.view(func(transaction *bbolt.Tx) error {
 		stored, changes := transaction.Bucket(entriesBucket), transaction.Bucket(changesBucket)
 		if last = after; after.DatabaseID != d.id || after.Number > changes.Sequence() {
 			last = changeCursor{DatabaseID: d.id} // This replica has returned with an empty or an old disk.
 		}
-		cursor := changes.Cursor()
+		cursor, skipped := changes.Cursor(), d.batches.selectBatches(skippedIDs)
 		for number, value := cursor.Seek(encodeNumbers(last.Number + 1)); number != nil && len(entries) < repairPageSize; number, value = cursor.Next() {
+			for len(skipped) > 0 && skipped[0].last < decodeNumber(number, 0) {
+				skipped = skipped[1:]
+			}
+			if len(skipped) > 0 && skipped[0].after < decodeNumber(number, 0) {
+				last.Number = decodeNumber(number, 0)
+				continue
+			}
 			key := value[numberSize:]
 			if intact := d.verifyValue(key, stored.Get(key)); intact != nil && getChangeNumber(intact) == decodeNumber(number, 0) {
 				entries, last.Number = append(entries, decodeEntry(string(key), bytes.Clone(intact))), decodeNumber(number, 0)
@@ -94,7 +102,7 @@ func (a *Archive) pullChanges(ctx context.Context, peer Peer) error {
 	})
 	for hasMore := true; hasMore && err == nil; {
 		var page response
-		if page, err = a.callPeer(ctx, peer, request{ListsChanges: true, After: cursor}); err != nil {
+		if page, err = a.callPeer(ctx, peer, request{ListsChanges: true, After: cursor, StoredBatchIDs: database.batches.listIDs()}); err != nil {
 			break
 		}
 		if err = database.inheritHorizon(page.Horizon); err != nil || page.Last == cursor {

@@ -21,12 +21,15 @@ const (
 // request is one call from another replica. It stores Entries, scans Ranges, lists changes, or pulls them.
 type request struct {
 	Entries []Entry
+	BatchID uint64
 	// Digests is parallel to Ranges. The result of a range is empty if it has the same digest.
 	Ranges  []Range
 	Digests []uint64
 
 	ListsChanges bool
 	After        changeCursor
+	// StoredBatchIDs names the batches whose changes the caller does not need.
+	StoredBatchIDs []uint64
 
 	// PullSourceIDs names the peers whose changes the replica must pull before it answers.
 	PullSourceIDs []string
@@ -63,9 +66,9 @@ func serveRequest(writer http.ResponseWriter, httpRequest *http.Request, answerR
 func (d *Database) answerRequest(ctx context.Context, call request) (answer response, err error) {
 	switch {
 	case len(call.Entries) > 0:
-		err = d.Put(ctx, call.Entries)
+		err = d.putBatch(ctx, call.BatchID, call.Entries)
 	case call.ListsChanges:
-		answer.Changes, answer.Last, err = d.listChanges(call.After)
+		answer.Changes, answer.Last, err = d.listChanges(call.After, call.StoredBatchIDs)
 		answer.Horizon = d.getEvictionHorizon()
 	default:
 		answer.Results, err = d.Scan(call.Ranges)
