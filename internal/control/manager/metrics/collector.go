@@ -71,10 +71,28 @@ func (g gaugeWriter) writeStatus(status api.Status) {
 	}
 }
 
+// maxTargetCount bounds the series of one stream's alarms of one kind and severity, whose targets may be all its receivers.
+const maxTargetCount = 4
+
+// writeAlarms replaces more than maxTargetCount such alarms by one series without a target.
 func (g gaugeWriter) writeAlarms(alarms []api.Alarm) {
+	type group struct {
+		kind     api.AlarmKind
+		severity api.Severity
+		stream   string
+	}
+	targets := map[group][]string{}
 	for _, alarm := range alarms {
-		g.write("alarm", "1 for each active alarm.", 1,
-			"kind", string(alarm.Kind), "severity", string(alarm.Severity), "stream", alarm.Stream, "target", alarm.Target)
+		key := group{alarm.Kind, alarm.Severity, alarm.Stream}
+		targets[key] = append(targets[key], alarm.Target)
+	}
+	for key, ids := range targets {
+		if key.stream != "" && len(ids) > maxTargetCount {
+			ids = []string{""}
+		}
+		for _, id := range ids {
+			g.write("alarm", "1 for each active alarm.", 1, "kind", string(key.kind), "severity", string(key.severity), "stream", key.stream, "target", id)
+		}
 	}
 }
 
