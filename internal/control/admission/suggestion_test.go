@@ -2,10 +2,14 @@ package admission_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/ledger"
 	"github.com/palomar-broadcast/treecast/internal/must"
 )
 
@@ -54,5 +58,34 @@ func TestOutdatedSuggestionsAdmitExactlyWhatFits(t *testing.T) {
 	}
 	if actual, expected := admitAll(true), admitAll(false); actual != expected || expected == 40 {
 		t.Errorf("%d of 40 streams fit with plans for an empty network, and %d without", actual, expected)
+	}
+}
+
+func TestOutdatedSuggestionsForBookingsAdmitExactlyWhatFits(t *testing.T) {
+	admitAll := func(isSuggested bool) (admittedIDs []string) {
+		c, random := newFullCluster(t), rand.New(rand.NewPCG(1, 0))
+		older := c.newInput()
+		for index := range 80 {
+			start := time.Duration(1+random.IntN(20)) * time.Hour
+			create := c.newBooking(fmt.Sprint("s", index), 1, start, start+time.Duration(1+random.IntN(6))*time.Hour)
+			if index%8 == 1 {
+				older.State = c.Clone()
+			}
+			if isSuggested {
+				create.Suggestion, _ = admission.SuggestPlan(older, create.ID, create.Spec) // A follower may find no plan.
+			}
+			if err := c.submitRequest(create); err == nil {
+				admittedIDs = append(admittedIDs, create.ID)
+			} else if !api.IsProblem(err, api.ProblemRefused) {
+				t.Fatalf("booking %d: %v, expected a success or a refusal", index, err)
+			}
+		}
+		if shortfalls := c.Ledger().ComputePeak(ledger.Period{}).ListShortfalls(); len(shortfalls) > 0 {
+			t.Errorf("the ledger has the shortfalls %+v", shortfalls)
+		}
+		return admittedIDs
+	}
+	if actual, expected := admitAll(true), admitAll(false); !slices.Equal(actual, expected) || len(expected) == 80 {
+		t.Errorf("with a follower's plans, the bookings %v of 80 fit, and %v without", actual, expected)
 	}
 }
