@@ -16,7 +16,11 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology/topologytest"
 )
 
-var growthSeed = flag.Uint64("growth-seed", 7, "seed of the topology and the workload of BenchmarkGrowth")
+var (
+	growthSeed        = flag.Uint64("growth-seed", 7, "seed of the topology and the workload of BenchmarkGrowth")
+	growthRelayCount  = flag.Int("growth-relays", 300, "relays of BenchmarkGrowth, which has ten sites and nine backbone links for three")
+	growthStreamCount = flag.Int("growth-streams", 4000, "streams of BenchmarkGrowth")
+)
 
 func getCPUTime() time.Duration {
 	var usage syscall.Rusage
@@ -24,11 +28,12 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkGrowth plans the growth target's 4,000 streams, eight at a time on one ledger.
+// BenchmarkGrowth plans the growth target's streams, eight at a time on one ledger.
 func BenchmarkGrowth(b *testing.B) {
-	traffic := generate.Traffic{StreamCount: 4000, MinReceiverCount: 10, MaxReceiverCount: 120}
+	traffic := generate.Traffic{StreamCount: *growthStreamCount, MinReceiverCount: 10, MaxReceiverCount: 120}
 	network := must.Get(generate.BuildTopology(generate.TopologyOptions{
-		Seed: *growthSeed, Shape: generate.ShapeMesh, RelayCount: 300, LinkCount: 900, SiteCount: 1000, HomeCounts: []int{2}, Traffic: traffic,
+		Seed: *growthSeed, Shape: generate.ShapeMesh, RelayCount: *growthRelayCount, LinkCount: 3 * *growthRelayCount,
+		SiteCount: *growthRelayCount * 10 / 3, HomeCounts: []int{2}, Traffic: traffic,
 	}))
 	events := must.Get(generate.BuildWorkload(network, generate.WorkloadOptions{Seed: *growthSeed, Traffic: traffic, RequestRate: 500}))
 	graph := topologytest.NewGraph(b, network)
