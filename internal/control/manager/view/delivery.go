@@ -18,6 +18,9 @@ type delivery struct {
 	// row has only the receivers' conditions and counts.
 	row      StreamRow
 	dueCount int
+	// failovers holds the conditions of deliveringIDs that depend on the links.
+	failovers     []Condition
+	deliveringIDs []string
 	// onAirCount and erroredCounts are those of an api.Stream.
 	onAirCount    int
 	erroredCounts map[api.Cause]int
@@ -99,20 +102,43 @@ func markChanges[Value comparable](beforeRevisions []uint64, before, after []Val
 	return revisions
 }
 
-// isValidOn reports whether network has the conditions that d rests on, at the gateways and on the primary tree of stream.
-func (d *delivery) isValidOn(network *networkConditions, stream *state.Stream) bool {
+// hasSameGateways reports whether network is at least as new as that of d, and has the same conditions at the receivers' gateways.
+func (d *delivery) hasSameGateways(network *networkConditions) bool {
 	if d.network == network {
 		return true
 	}
-	if d.network.revision > network.revision || d.network.graph != network.graph {
-		return false
-	}
-	hasChangedGateway := slices.ContainsFunc(d.gateways, func(gateway topology.NodeIndex) bool {
+	return d.network.revision < network.revision && d.network.graph == network.graph && !slices.ContainsFunc(d.gateways, func(gateway topology.NodeIndex) bool {
 		return network.gatewayRevisions[int(gateway)-network.graph.RelayCount()] > d.network.revision
 	})
-	return !hasChangedGateway && !slices.ContainsFunc(stream.Base().Plan.Nodes, func(node plan.Node) bool {
-		return node.PrimaryArc != topology.NoArc && network.linkRevisions[node.PrimaryArc.Link()] > d.network.revision
-	})
+}
+
+// updateFailovers returns cached, or a copy with new failovers if a link of the primary tree of stream has changed. cached.hasSameGateways must hold.
+func (v View) updateFailovers(cached *delivery, stream *state.Stream) *delivery {
+	network := v.getNetwork()
+	if cached.network == network || !slices.ContainsFunc(stream.Base().Plan.Nodes, func(node plan.Node) bool {
+		return node.PrimaryArc != topology.NoArc && network.linkRevisions[node.PrimaryArc.Link()] > cached.network.revision
+	}) {
+		return cached
+	}
+	updated := new(*cached)
+	updated.network = network
+	updated.failovers = v.describeFailovers(stream, cached.deliveringIDs)
+	return updated
+}
+
+// describeFailovers returns a condition for each failure on the primary path of one of siteIDs.
+func (v View) describeFailovers(stream *state.Stream, siteIDs []string) []Condition {
+	failures := v.findFailovers(stream)
+	if len(failures) == 0 {
+		return nil
+	}
+	var row StreamRow
+	for _, id := range siteIDs {
+		if failure := failures[id]; failure != "" {
+			row.addCondition(badgeFailover.withReason("rerouted around "+failure), id)
+		}
+	}
+	return row.Conditions
 }
 
 // judgeDelivery returns the verdicts on the stream's inputs, without sites, and the summary of those on its receivers.
@@ -124,9 +150,11 @@ func (v View) judgeDelivery(stream *state.Stream) (*streamVerdict, *delivery) {
 	}
 	slot := &v.cache.deliveries[stream.Number%uint32(len(v.cache.deliveries))]
 	cached := slot.Load()
-	if cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) && cached.isValidOn(v.getNetwork(), stream) {
+	if cached != nil && cached.basis == basis && !v.monitor.HaveReceiversChanged(stream.Number, cached.receiverRevision) && cached.hasSameGateways(v.getNetwork()) {
+		updated := v.updateFailovers(cached, stream)
+		slot.CompareAndSwap(cached, updated)
 		verdicts.sourceVerdict = cached.sourceVerdict
-		return verdicts, cached
+		return verdicts, updated
 	}
 	v.judgeSites(verdicts)
 	summary := v.summarizeSites(verdicts)
@@ -149,10 +177,10 @@ func (s siteVerdict) dependsOnTime() bool {
 
 func (v View) summarizeSites(s *streamVerdict) *delivery {
 	summary := &delivery{dueCount: len(s.sites), alarms: s.listReceiverAlarms(), sourceVerdict: s.sourceVerdict}
-	input, failovers := s.describeInput(), v.findFailovers(s.stream)
+	input := s.describeInput()
 	for index := range s.sites {
 		site := &s.sites[index]
-		summary.addSiteConditions(s, site, input, failovers[site.id])
+		summary.addSiteConditions(s, site, input)
 		if s.buildReceiverStatus(site.selectReportedGateway()).State == api.EndpointOnAir {
 			summary.onAirCount++
 		}
@@ -163,16 +191,17 @@ func (v View) summarizeSites(s *streamVerdict) *delivery {
 			summary.erroredCounts[site.Cause]++
 		}
 	}
+	summary.failovers = v.describeFailovers(s.stream, summary.deliveringIDs)
 	return summary
 }
 
-// addSiteConditions takes the failure on the site's primary path, or "".
-func (d *delivery) addSiteConditions(s *streamVerdict, site *siteVerdict, input Condition, failure string) {
+func (d *delivery) addSiteConditions(s *streamVerdict, site *siteVerdict, input Condition) {
 	condition := s.describeReceiver(&site.receiverVerdict)
 	switch {
 	case site.IsDelivering():
 		d.row.OnAirCount++
-		s.addRedundancyConditions(&d.row, site, failure)
+		d.deliveringIDs = append(d.deliveringIDs, site.id)
+		s.addRedundancyConditions(&d.row, site)
 	case site.State == verdict.Unknown:
 		d.row.UnknownCount++
 	case condition.Badge == badgeSuspended, condition.Badge == badgeTaken:

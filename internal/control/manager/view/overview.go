@@ -197,7 +197,7 @@ func (v View) assessStream(stream *state.Stream, details *StreamAssessment) Stre
 
 // addDelivery adds the conditions of the receivers and the input. The stream is on air only if every receiver that is due is.
 func (r *StreamRow) addDelivery(s *streamVerdict, delivered *delivery) {
-	r.Conditions = append(r.Conditions, delivered.row.Conditions...)
+	r.Conditions = slices.Concat(r.Conditions, delivered.failovers, delivered.row.Conditions)
 	r.OnAirCount, r.UnknownCount = delivered.row.OnAirCount, delivered.row.UnknownCount
 	if input := s.describeInput(); input.Badge != badgeOnAir || (r.OnAirCount > 0 && r.OnAirCount == delivered.dueCount) {
 		r.addCondition(input, "")
@@ -207,11 +207,8 @@ func (r *StreamRow) addDelivery(s *streamVerdict, delivered *delivery) {
 	}
 }
 
-// addRedundancyConditions adds the failures that a delivering site has survived. failure is the one on its primary path, or "".
-func (s *streamVerdict) addRedundancyConditions(row *StreamRow, site *siteVerdict, failure string) {
-	if failure != "" {
-		row.addCondition(badgeFailover.withReason("rerouted around "+failure), site.id)
-	}
+// addRedundancyConditions adds the failure of a gateway that a delivering site has survived.
+func (s *streamVerdict) addRedundancyConditions(row *StreamRow, site *siteVerdict) {
 	for _, gateway := range site.gateways {
 		if gateway.measured.id == site.measured.id {
 			continue
