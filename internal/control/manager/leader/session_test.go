@@ -271,3 +271,18 @@ func TestDeleteDoesNotQueueBehindCreates(t *testing.T) {
 }
 
 func (*manualLog) ReleaseWitnesses(context.Context, ...string) error { return nil }
+
+func TestBusyLeaderPlansOnlyForAFollowerThatHasFailed(t *testing.T) {
+	runWithSession(t, func(t *testing.T, log *manualLog) {
+		followerErr := error(api.NewProblem(api.ProblemOverloaded, "no follower is free"))
+		log.session.config.SuggestPlan = func(context.Context, string, api.StreamSpec, []string) (*admission.PlanSuggestion, error) {
+			return nil, followerErr
+		}
+		log.session.replanPool.addCallers(log.session.requestPool.workerCount)
+		log.startCall(t.Context(), newCreate("news", 1)).expectResult(t, api.ProblemOverloaded)
+		followerErr = errors.New("connection refused")
+		create := log.startCall(t.Context(), newCreate("news", 1))
+		log.finishProposal(nil)
+		create.expectResult(t, succeeded)
+	})
+}

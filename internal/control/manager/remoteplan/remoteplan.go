@@ -24,8 +24,8 @@ const (
 
 	// callTimeout bounds what a follower that has stopped costs a request.
 	callTimeout = time.Second
-	// queueTimeout is how long a request waits for a follower before the leader plans it.
-	queueTimeout = 2 * time.Second
+	// queueTimeout is how long a request waits for a follower.
+	queueTimeout = 4 * time.Second
 )
 
 // call is the body of a request. That of the response is an admission.PlanSuggestion.
@@ -76,9 +76,10 @@ func NewClient(httpClient *http.Client, listFollowers func() []api.TopologyManag
 	return &Client{httpClient, callQueue{listFollowers: listFollowers, maxCallCount: runtime.GOMAXPROCS(0), callCounts: map[string]int{}}}
 }
 
-// SuggestPlan returns a follower's plan for the stream id.
+// SuggestPlan returns a follower's plan for the stream id. The error is an api.ProblemOverloaded if no follower became free.
 func (c *Client) SuggestPlan(ctx context.Context, id string, spec api.StreamSpec, churningCircuits []string) (*admission.PlanSuggestion, error) {
-	waiting, stopWaiting := context.WithTimeout(ctx, queueTimeout)
+	waiting, stopWaiting := context.WithTimeoutCause(ctx, queueTimeout,
+		api.NewProblem(api.ProblemOverloaded, "the request has waited %v for a planner; retry later", queueTimeout))
 	defer stopWaiting()
 	address, err := c.queue.beginCall(waiting)
 	if err != nil {
