@@ -74,23 +74,24 @@ func TestBusiestRelayDiesAtFullRate(t *testing.T) {
 		network.Run(duration)
 		t.Logf("%s, for %v: %+v, %v", name, duration, network.TakeExtremes(), network.TakeTraffic())
 	}
+	// The phases are short, because the logs of late relays take 15 GiB in each second.
 	runPhase("start", 0)
 	var hosts map[string]*stallingHost
 	if *hasHostStalls {
 		hosts = addStallingHosts(network, rand.New(rand.NewPCG(*firstSeed, 0)))
 	}
-	runPhase("before the death", time.Second)
+	runPhase("before the death", 400*time.Millisecond)
 
 	busiestID := findRelayWithMostBranches(network)
 	network.MarkSwitchover()
 	network.Kill(busiestID)
-	runPhase("without "+busiestID, time.Second)
+	runPhase("without "+busiestID, 600*time.Millisecond)
 	if stalledID := findRelayWithMostBranches(network); *hasHostStalls {
 		network.MarkSwitchover()
 		network.DeferTimingChecks(maxHostStall+gapRecoveryTime, maxHostStall+gapRecoveryTime)
 		hosts[stalledID].setStopped(true, maxHostStall)
-		runPhase("from the stall of "+stalledID, time.Second)
+		runPhase("from the stall of "+stalledID, 800*time.Millisecond)
 	}
-	runPhase("end", time.Second)
 	checkPromises(t, network)
+	t.Logf("until every message had arrived: %+v", network.TakeExtremes())
 }
