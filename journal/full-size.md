@@ -81,6 +81,7 @@ their threads waited for 0.2 to 1.0 cores while five were idle. Stalls start det
 | --- | --- | --- |
 | Bundling cost a lock, a clock reading and five lookups for each datagram | 16% of the busiest relays' samples, without the sends | One record for each batch: 7%. `BenchmarkSendToAnotherHost` went from 435 and 505 ns to 212 and 256 |
 | No memory was touched on several hosts | Cold huge pages took 2.5 s for each GiB on 18 of 24 hosts, and 0.3 to 0.4 cores of each relay while the load rose | Each host touches memory before its nodes start |
+| The touched memory was freed as the free memory fell, which it also does while the kernel reports free pages. That caused further reports | Some hosts' networks stalled for 100 to 140 ms every 2 s in runs b4, b7 and c1. In a test on four hosts that had just freed memory, 239 to 607 MiB were freed in excess | It is freed as the processes' memory grows: none in excess on four other hosts |
 | A gap of 20 s had the cause `stall` | Stalls of 5 to 30 ms cover all of the time on a long path with a saturated relay | The three longest must cover half. Otherwise the cause is `overload` |
 | A host's rate was three times too high | It summed a tunnel and the two interfaces below it | Only the interface with the host's address counts |
 | The hosts were measured one after another | By reading the code | All at once |

@@ -7,13 +7,17 @@
 package prefault
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -49,8 +53,13 @@ func ReserveMemory(size int) (release func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var polling sync.WaitGroup
 	polling.Go(func() {
-		for current := (reserve{memory: touched}); len(current.memory) > 0 && ctxtime.Sleep(ctx, pollInterval) == nil; {
-			current.replaceAllocatedMemory(readFreeBytes())
+		current := reserve{memory: touched, minUsedBytes: math.MaxInt}
+		for len(current.memory) > 0 && ctxtime.Sleep(ctx, pollInterval) == nil {
+			usedBytes, err := readAnonymousBytes()
+			if err != nil {
+				return // The reserve only saves time.
+			}
+			current.replaceAllocatedMemory(usedBytes)
 		}
 	})
 	return func() {
@@ -85,16 +94,30 @@ func touchPages(memory []byte) []byte {
 // reserve is the touched memory that has not been freed.
 type reserve struct {
 	memory       []byte
-	maxFreeBytes int
+	minUsedBytes int
 }
 
-// replaceAllocatedMemory frees as many whole chunks as freeBytes lies below its highest value.
-func (r *reserve) replaceAllocatedMemory(freeBytes int) {
-	r.maxFreeBytes = max(r.maxFreeBytes, freeBytes)
-	if size := min((r.maxFreeBytes-freeBytes)/chunkSize*chunkSize, len(r.memory)); size > 0 {
+// replaceAllocatedMemory frees as many whole chunks as usedBytes, which includes the reserve, lies above its lowest value.
+func (r *reserve) replaceAllocatedMemory(usedBytes int) {
+	r.minUsedBytes = min(r.minUsedBytes, usedBytes)
+	if size := min((usedBytes-r.minUsedBytes)/chunkSize*chunkSize, len(r.memory)); size > 0 {
 		_ = unix.Madvise(r.memory[:size], unix.MADV_DONTNEED) // It fails only for an invalid range.
 		r.memory = r.memory[size:]
 	}
+}
+
+// readAnonymousBytes returns the memory of all processes. The free memory is no measure of
+// that, because it also drops while the kernel reports free pages to the hypervisor.
+func readAnonymousBytes() (int, error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	counters, err := fileSystem.Meminfo()
+	if err != nil || counters.AnonPagesBytes == nil {
+		return 0, cmp.Or(err, errors.New("/proc/meminfo has no AnonPages"))
+	}
+	return int(*counters.AnonPagesBytes), nil
 }
 
 func readFreeBytes() int {

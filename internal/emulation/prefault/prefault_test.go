@@ -1,6 +1,7 @@
 package prefault
 
 import (
+	"math"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -28,15 +29,15 @@ func TestReserveShrinksByWhatTheHostAllocates(t *testing.T) {
 	for index := range chunkCount {
 		memory[index*chunkSize] = 1 // A freed page reads as zero.
 	}
-	tested := reserve{memory: memory}
-	for _, step := range []struct{ freeChunkCount, expectedCount int }{{10, 4}, {9, 3}, {10, 3}, {20, 3}, {18, 1}, {0, 0}} {
-		tested.replaceAllocatedMemory(step.freeChunkCount * chunkSize)
+	tested := reserve{memory: memory, minUsedBytes: math.MaxInt}
+	for _, step := range []struct{ usedChunkCount, expectedCount int }{{10, 4}, {11, 3}, {10, 3}, {0, 3}, {2, 1}, {20, 0}} {
+		tested.replaceAllocatedMemory(step.usedChunkCount * chunkSize)
 		count := 0
 		for index := range chunkCount {
 			count += int(memory[index*chunkSize])
 		}
 		if count != step.expectedCount {
-			t.Errorf("with %d chunks free, %d are reserved, expected %d", step.freeChunkCount, count, step.expectedCount)
+			t.Errorf("with %d chunks used, %d are reserved, expected %d", step.usedChunkCount, count, step.expectedCount)
 		}
 	}
 }
