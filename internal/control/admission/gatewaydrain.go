@@ -223,6 +223,9 @@ func checkSourcePairLink(graph *topology.Graph, request planner.Request) error {
 // gateway's own measurements can be missing, or older than the handover that gave it the lease, so the partner must report the lease too.
 func assessHandover(current *state.State, health *Health, gateway topology.NodeIndex, stream *state.Stream) (isMoving, isBlocked bool) {
 	gatewayID := current.Graph().NodeID(gateway)
+	if current.IsRevoked(gatewayID) { // It has no table.
+		return false, false
+	}
 	entry := current.ViewTable(gatewayID).BuildEntry(stream)
 	if health == nil || entry.Partner == nil || stream.Phase != state.PhaseStarted || current.Outage().ContainsNode(gateway) {
 		return false, false

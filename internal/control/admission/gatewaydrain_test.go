@@ -330,3 +330,13 @@ func TestGatewayDrainWaitsForAnOutputThatMovesToTheSite(t *testing.T) {
 		t.Error("safe_to_power_off is false although each output of A is standby")
 	}
 }
+
+func TestDrainOfARevokedGatewayCanBeRead(t *testing.T) {
+	c := newPairCluster(t)
+	c.createActiveStream("news", newSpec(1, "S", "P"))
+	c.mustSubmit(admission.Drain{Target: "A"})
+	c.mustSubmit(admission.RevokeNode{ID: "A", Signer: newSigner(t)})
+	if drain := c.getDrain("A"); !drain.Drained {
+		t.Errorf("the drain is %s, expected it in force", formatJSON(drain))
+	}
+}
