@@ -65,6 +65,8 @@ const (
 	AlarmCertificateExpiring AlarmKind = "certificate-expiring"
 	// AlarmNodeUnreachable means that a node runs, but all its links are down.
 	AlarmNodeUnreachable AlarmKind = "node-unreachable"
+	// AlarmNodeBusy means that one of a node's event loops exceeds MaxLoopUtilization.
+	AlarmNodeBusy AlarmKind = "node-busy"
 	// AlarmHistoryFailed means that a manager cannot write its history, for example because the disk is full.
 	AlarmHistoryFailed AlarmKind = "history-failed"
 	// AlarmHistoryTruncated means that a manager's history_max_mb holds less than HistoryRetention.
@@ -72,6 +74,9 @@ const (
 	// AlarmNoReport means that the replica has no recent report of a node, whose streams may therefore have further faults.
 	AlarmNoReport AlarmKind = "no-report"
 )
+
+// MaxLoopUtilization is the share of the time that a node's event loop may be busy, with room left for a failover.
+const MaxLoopUtilization = 0.7
 
 // Severity ranks alarms.
 type Severity string

@@ -108,6 +108,10 @@ func runServices(ctx context.Context, options Options, history *historyRecorder,
 		return nil
 	})
 	group.Go(func() error {
+		history.loopAlarm.run(ctx, dataPlane)
+		return nil
+	})
+	group.Go(func() error {
 		managerAgent.Run(ctx)
 		return nil
 	})

@@ -37,7 +37,7 @@ const (
 	clockTolerance = 500 * time.Millisecond
 )
 
-// historyRecorder connects a node's event loop to its spool. It is also the agent.Node that adds the input faults to each report.
+// historyRecorder connects a node's event loop to its spool. It is also the agent.Node that adds the input faults and the alarms to each report.
 type historyRecorder struct {
 	*node.Node
 	agent *agent.Agent
@@ -47,6 +47,7 @@ type historyRecorder struct {
 	// samples leads from the event loop to run, and clockError, a time.Duration, back.
 	samples    chan historySample
 	clockError atomic.Int64
+	loopAlarm  loopAlarm
 
 	// Only the event loop uses the remaining fields. gateway is nil for a relay.
 	log           *recording.Log
@@ -205,6 +206,7 @@ func (h *historyRecorder) takeSample(now monotime.Time, clockError time.Duration
 // BuildReport implements agent.Node.
 func (h *historyRecorder) BuildReport(ctx context.Context, hasMeasurements bool) (*nodeapi.Report, error) {
 	report, err := h.Node.BuildReport(ctx, hasMeasurements)
+	report.Alarms = append(report.Alarms, h.loopAlarm.listAlarms()...)
 	if faults := h.faults.Load(); faults != nil {
 		report.InputFaults, report.InputSwitches = faults.InputFaults, faults.InputSwitches
 	}
