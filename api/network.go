@@ -93,6 +93,8 @@ type Node struct {
 	ShedStreams []string `json:"shed_streams,omitempty"`
 	// ReservedBps sums the primary and spare reservations of the node's outgoing arcs.
 	ReservedBps int64 `json:"reserved_bps"`
+	// PeakBps is set for a node with throughput_mbps. It is the highest reserved load that counts against that, under any one failure.
+	PeakBps int64 `json:"peak_bps,omitempty"`
 	// MeasuredBps is the wire rate that the node sends on all its links.
 	MeasuredBps  int64     `json:"measured_bps"`
 	LastReportAt time.Time `json:"last_report_at,omitzero"`

@@ -78,10 +78,12 @@ type Refusal struct {
 	Link string `json:"link,omitempty"`
 	From string `json:"from,omitempty"`
 	To   string `json:"to,omitempty"`
+	// Node, in place of Link, is the id of the node that lacks throughput.
+	Node string `json:"node,omitempty"`
 	// Failure is the node, link or risk group whose failure cannot be covered.
 	Failure      string `json:"failure,omitempty"`
 	ShortfallBps int64  `json:"shortfall_bps,omitempty"`
-	// BlockingStreams hold the capacity of Link under Failure, highest rate first.
+	// BlockingStreams hold the capacity of Link or Node under Failure, highest rate first.
 	BlockingStreams []string `json:"blocking_streams,omitempty"`
 	// Receivers are the receivers of the request that cause the refusal.
 	Receivers []string `json:"receivers,omitempty"`

@@ -28,6 +28,9 @@ type TopologyNode struct {
 	Address string `json:"address,omitempty"`
 	// RiskGroups names the groups, such as a building, with which the node fails. Those of a site apply to its gateways.
 	RiskGroups []string `json:"risk_groups,omitempty"`
+	// ThroughputMbps limits the wire rate that admission reserves, under any one failure, on the links from a relay,
+	// or from and to a gateway. That of a site applies to each gateway without its own. It needs cluster version 4.
+	ThroughputMbps *float64 `json:"throughput_mbps,omitempty"`
 	// Labels are for sites only.
 	Labels map[string]string `json:"labels,omitempty"`
 	// Gateways lists a site's one or two gateways. Without it, the site is its own gateway.

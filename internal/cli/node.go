@@ -37,7 +37,7 @@ func newNodeListCommand() *cobra.Command {
 }
 
 func writeNodeList(output io.Writer, list api.NodeList) error {
-	table := newTextTable(output, "ID", "ROLE", "STATE", "ADDRESS", "STREAMS", "RESERVED MBIT/S", "MEASURED MBIT/S", "VERSION")
+	table := newTextTable(output, "ID", "ROLE", "STATE", "ADDRESS", "STREAMS", "RESERVED MBIT/S", "MEASURED MBIT/S", "VERSION", "THROUGHPUT")
 	for _, node := range list.Nodes {
 		state := string(node.State)
 		if node.IsUnreachable {
@@ -49,7 +49,11 @@ func writeNodeList(output io.Writer, list api.NodeList) error {
 		if node.Revoked {
 			state += ", revoked"
 		}
-		table.addRow(node.ID, node.Role, state, node.Address, node.StreamCount, formatMbps(node.ReservedBps), formatMbps(node.MeasuredBps), node.Version)
+		throughput := "-"
+		if node.ThroughputMbps != nil {
+			throughput = fmt.Sprintf("%s of %v", formatMbps(node.PeakBps), *node.ThroughputMbps)
+		}
+		table.addRow(node.ID, node.Role, state, node.Address, node.StreamCount, formatMbps(node.ReservedBps), formatMbps(node.MeasuredBps), node.Version, throughput)
 	}
 	return cmp.Or(table.flush(), writeDrainsOf(output, list.Nodes, func(node api.Node) []api.DrainWindow { return node.Drains }))
 }

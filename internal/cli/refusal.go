@@ -23,9 +23,10 @@ func formatRefusal(refusal *api.Refusal) string {
 		}
 	}
 	addLine(refusal.Link != "", "link", fmt.Sprintf("%s, from %s to %s", refusal.Link, refusal.From, refusal.To))
+	addLine(refusal.Node != "", "node", refusal.Node)
 	addLine(refusal.Failure != "", "under the failure of", refusal.Failure)
 	addLine(refusal.ShortfallBps > 0, "shortfall", formatMbps(refusal.ShortfallBps)+" Mbit/s")
-	addLine(len(refusal.BlockingStreams) > 0 && refusal.Link != "", "capacity held by", formatIDList(refusal.BlockingStreams))
+	addLine(len(refusal.BlockingStreams) > 0 && refusal.Link+refusal.Node != "", "capacity held by", formatIDList(refusal.BlockingStreams))
 	addLine(len(refusal.Receivers) > 0, "receivers affected", formatIDList(refusal.Receivers))
 	addLine(refusal.MaxRateMbps > 0, "highest rate that fits", fmt.Sprintf("%g Mbit/s", refusal.MaxRateMbps))
 	addLine(!refusal.ConflictAt.IsZero(), "conflict at", formatLocalTime(refusal.ConflictAt, timeLayout))

@@ -71,6 +71,9 @@ type Graph struct {
 	nodesByPort map[uint16][]NodeIndex
 	siteTable
 	failureTable
+	throughputLimits []ThroughputLimit
+	// arcLimits is indexed by arc. It is nil without throughputLimits.
+	arcLimits [][]int
 }
 
 // NewGraph validates and indexes a topology.
@@ -95,6 +98,7 @@ func NewGraph(topology api.Topology) (*Graph, error) {
 	g.indexSites()
 	g.indexFailures()
 	g.indexPairs()
+	g.indexThroughputLimits()
 	return g, nil
 }
 

@@ -38,6 +38,7 @@ func ListGateways(sites ...api.TopologyNode) []api.TopologyNode {
 		for _, gateway := range site.Gateways {
 			gateway.Latitude, gateway.Longitude = cmp.Or(gateway.Latitude, site.Latitude), cmp.Or(gateway.Longitude, site.Longitude)
 			gateway.Labels, gateway.RiskGroups = site.Labels, slices.Concat(site.RiskGroups, gateway.RiskGroups)
+			gateway.ThroughputMbps = cmp.Or(gateway.ThroughputMbps, site.ThroughputMbps)
 			gateways = append(gateways, gateway)
 		}
 	}

@@ -143,7 +143,7 @@ func (v *validator) validateNode(section string, node api.TopologyNode) error {
 	if node.Longitude != nil && !isInRange(*node.Longitude, -180, 180) {
 		return fmt.Errorf("node %s: longitude is %v, must be from -180 to 180", node.ID, *node.Longitude)
 	}
-	return cmp.Or(validateAddress("address", node.Address), v.registerRiskGroups(node.RiskGroups))
+	return cmp.Or(validateAddress("address", node.Address), validateThroughput(node), v.registerRiskGroups(node.RiskGroups))
 }
 
 func (v *validator) validateRelay(section string, relay api.TopologyNode) error {

@@ -146,6 +146,9 @@ func (in Input) planPreferred(stream *state.Stream, avoided []topology.FailureIn
 func (in Input) planAvoiding(stream *state.Stream, avoided []topology.FailureIndex) (state.Generation, *refusedPlan) {
 	request := newPlanRequest(in.State.Graph(), stream)
 	request.Avoid = avoided
+	if stored := in.State.FindStream(stream.ID); stored != nil && !stored.IsPreempted() && stored.Period.GetReserved().Covers(stream.Period.GetReserved()) {
+		request.AdmittedBases = stored.ListBasePlans()
+	}
 	if in.clearedPlan != nil {
 		request.Previous = in.clearedPlan
 	}

@@ -107,7 +107,7 @@ func (in Input) findNearestStart(others *ledger.Ledger, request planner.Request,
 	for probeCount := 0; probeCount < maxStartProbeCount && !in.isCancelled(); probeCount++ {
 		for _, shortfall := range refusal.Shortfalls[:min(len(refusal.Shortfalls), maxTracedShortfallCount)] {
 			for _, step := range others.ListLoadSteps(ledger.Period{}, shortfall) {
-				if step.Bps+plan.ComputeReservedBps(request.PayloadBps) > others.ReservableBps(shortfall.Arc) {
+				if step.Bps+plan.ComputeReservedBps(request.PayloadBps) > others.GetLimitBps(shortfall) {
 					step.Start -= reservedLength - 1
 					excludedStarts = append(excludedStarts, step.Extend(0, nodeapi.MaxClockError))
 				}

@@ -160,10 +160,11 @@ func replaceReservations(l *ledger.Ledger, removed, added plan.Reservations) *le
 }
 
 // hasForcedArc reports whether a shortfall is at a site with at most two links, which all its streams must reserve.
+// The moves do not clear the shortfall of a node either.
 func hasForcedArc(graph *topology.Graph, shortfalls []ledger.Shortfall) bool {
 	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
 		site := max(graph.Arc(shortfall.Arc).From, graph.Arc(shortfall.Arc).To)
-		return !graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2
+		return shortfall.IsOfNode() || (!graph.IsRelay(site) && len(graph.Neighbors(site)) <= 2)
 	})
 }
 

@@ -128,7 +128,7 @@ func listExcesses(settled *ledger.Ledger, stream *state.Stream) []ledger.Shortfa
 	held, overbookedArcs := stream.NewHolding(computeSettledReservations(settled.Graph(), stream)), settled.ListOverbookedArcs()
 	others := settled.Replace(held, ledger.Holding{})
 	held.Reservations = slices.DeleteFunc(held.Reservations, func(r plan.ArcReservation) bool { return !slices.Contains(overbookedArcs, r.Arc) })
-	return others.CheckHolding(held)
+	return others.ComputePeakOnArcs(held).CheckArcs(held.Reservations)
 }
 
 // planDeratingMove is planMove for a stream that exceeds a derated link. It returns nothing for any other.

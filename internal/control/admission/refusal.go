@@ -37,7 +37,8 @@ func (in Input) defragmentOrRefuse(request Request, refused *refusedPlan) (Decis
 	if decision, isCutOff, err := in.preemptOrRefuseCutOff(request, refused); isCutOff {
 		return decision, err
 	}
-	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount {
+	if refusal.Reason == planner.ReasonCapacity && !in.Options.DisableDefragmentation && in.retryCount < maxRetryCount &&
+		!slices.ContainsFunc(refusal.Shortfalls, ledger.Shortfall.IsOfNode) {
 		if cleared, moves := in.findMoves(refused, refusal, !IsPlanningRequest(request)); cleared != nil {
 			decision, err := moveSequence{moves, in.State.TopologyVersion(), refused.streamID, in.newRetry(request, cleared)}.decide(in)
 			if !IsPlanningRequest(request) {
@@ -72,7 +73,9 @@ func listReleasingStreams(current *state.State, shortfalls []ledger.Shortfall) [
 
 func usesShortArc(graph *topology.Graph, stream *state.Stream, shortfalls []ledger.Shortfall) bool {
 	return slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
-		return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool { return coverage.UsesArc(graph, generation.Plan, shortfall.Arc) })
+		return slices.ContainsFunc(stream.Generations, func(generation state.Generation) bool {
+			return slices.ContainsFunc(shortfall.ListArcs(graph), func(arc topology.ArcIndex) bool { return coverage.UsesArc(graph, generation.Plan, arc) })
+		})
 	})
 }
 
@@ -93,10 +96,13 @@ func (in Input) explainRefusal(refused *refusedPlan, refusal *planner.Refusal) *
 	}
 
 	shortfall := refusal.Shortfalls[0]
-	arc := graph.Arc(shortfall.Arc)
-	document.Link, document.From, document.To = graph.LinkID(shortfall.Arc.Link()), graph.NodeID(arc.From), graph.NodeID(arc.To)
+	if arc := graph.Arc(shortfall.Arc); shortfall.IsOfNode() {
+		document.Node = graph.NodeID(shortfall.Throughput.Node)
+	} else {
+		document.Link, document.From, document.To = graph.LinkID(shortfall.Arc.Link()), graph.NodeID(arc.From), graph.NodeID(arc.To)
+	}
 	document.Failure, document.ShortfallBps = graph.FailureID(shortfall.Failure), shortfall.Bps
-	if derating, found := in.State.FindDerating(shortfall.Arc); found {
+	if derating, found := in.State.FindDerating(shortfall.Arc); found && !shortfall.IsOfNode() {
 		problem.Detail += fmt.Sprintf("; the link is derated to %v Mbit/s", topology.ConvertBpsToMbps(derating.CapacityBps))
 	}
 	if graph.IsBackupOnly(shortfall.Arc.Link()) {
@@ -152,10 +158,13 @@ func (in Input) suggestPreemption(problem *api.Problem, refused *refusedPlan, re
 	}
 }
 
-// listHolders returns the fastest streams, other than excludedID, that load the shortfall's arc under its failure.
+// listHolders returns the fastest streams, other than excludedID, that load the shortfall's arc or node under its failure.
 func listHolders(current *state.State, shortfall ledger.Shortfall, excludedID string) []*state.Stream {
+	arcs := shortfall.ListArcs(current.Graph())
 	holdsArc := func(generation state.Generation) bool {
-		return generation.Plan.ReservesArc(current.Graph(), shortfall.Arc, shortfall.Failure)
+		return slices.ContainsFunc(arcs, func(arc topology.ArcIndex) bool {
+			return generation.Plan.ReservesArc(current.Graph(), arc, shortfall.Failure)
+		})
 	}
 	var holders []*state.Stream
 	for _, stream := range current.ListStreams() {
@@ -204,9 +213,11 @@ func (in Input) findMaxRate(request planner.Request, refusal *planner.Refusal) i
 // computeFittingRate returns the highest multiple of rateStepBps below limitBps at which p fits beside others.
 func computeFittingRate(others *ledger.Ledger, p *plan.Plan, limitBps int64) int64 {
 	freeBps := plan.ComputeReservedBps(limitBps)
-	if shortfalls := others.Check(plan.ComputeReservations(others.Graph(), plan.Generation{Plan: p, ReservedBps: freeBps})); len(shortfalls) > 0 {
-		freeBps -= shortfalls[0].Bps
+	needed, excessBps := plan.ComputeReservations(others.Graph(), plan.Generation{Plan: p, ReservedBps: freeBps}), int64(0)
+	for _, shortfall := range others.Check(needed) {
+		excessBps = max(excessBps, shortfall.ComputeExcessOfEachArc(others.Graph(), needed))
 	}
+	freeBps -= excessBps
 	return findHighestRate(limitBps, func(payloadBps int64) bool { return plan.ComputeReservedBps(payloadBps) <= freeBps })
 }
 

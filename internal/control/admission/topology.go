@@ -61,7 +61,7 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 		return Decision{}, api.NewProblem(api.ProblemStaleVersion,
 			"the topology is at version %d, but the change is based on version %d; export it again", version, r.Topology.Version)
 	}
-	if err := cmp.Or(in.checkBackupOnlyVersion(next), checkNodeRoles(in.State.Graph(), graph), checkMovedNodes(in.State, graph)); err != nil {
+	if err := cmp.Or(in.checkBackupOnlyVersion(next), in.checkThroughputVersion(graph), checkNodeRoles(in.State.Graph(), graph), checkMovedNodes(in.State, graph)); err != nil {
 		return Decision{}, err
 	}
 	command := state.Command{TopologyVersion: version, Topology: &next, ControlShare: plan.GetControlShare()}
@@ -80,6 +80,13 @@ func (r ApplyTopology) decide(in Input) (Decision, error) {
 		}
 	}
 	return commitWithEvent(command, in.newEvent(api.EventTopologyChanged, "", "version %d: %s", version+1, summary)), nil
+}
+
+func (in Input) checkThroughputVersion(graph *topology.Graph) error {
+	if !graph.HasThroughputLimits() {
+		return nil
+	}
+	return in.RequireClusterVersion(nodeapi.ClusterVersion4, "throughput_mbps")
 }
 
 // tryTopology returns the state that command would lead to.

@@ -168,13 +168,10 @@ func (s victimSearch) selectVictims(p *plan.Plan, candidates []victim) (cheapest
 	needed := s.subject.NewHolding(plan.ComputeReservations(s.State.Graph(), plan.Generation{Plan: p, ReservedBps: plan.ComputeReservedBps(s.request.PayloadBps)}))
 	shortfalls := s.others.CheckHolding(needed)
 	needed.Reservations = slices.DeleteFunc(needed.Reservations, func(reservation plan.ArcReservation) bool {
-		return !slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return shortfall.Arc == reservation.Arc })
+		return !slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return shortfall.HasArc(reservation.Arc) })
 	})
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(v victim) bool {
-		return !slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
-			_, found := v.before.Reservations.FindArc(shortfall.Arc)
-			return found
-		})
+		return !slices.ContainsFunc(shortfalls, func(shortfall ledger.Shortfall) bool { return shortfall.IsLoadedBy(v.before.Reservations) })
 	})
 	cleared := s.buildLedgerWithout(candidates)
 	if cheapest = slices.Clone(candidates); len(cleared.CheckHolding(needed)) > 0 {

@@ -37,6 +37,8 @@ interface NetworkNode {
   shed_streams?: string[];
   reserved_bps: number;
   measured_bps: number;
+  throughput_mbps?: number;
+  peak_bps?: number;
   last_report_at?: string;
 }
 

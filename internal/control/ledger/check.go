@@ -9,13 +9,15 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
-// Shortfall is a violation of I3 on one arc.
+// Shortfall is a violation of I3 on one arc, or of the throughput limit of one node.
 type Shortfall struct {
 	Arc topology.ArcIndex
 	// Failure is the failure with the highest load on Arc, or topology.NoFailure if Arc has no spare.
 	Failure topology.FailureIndex
 	// Bps is the rate by which that load exceeds the reservable capacity.
 	Bps int64
+	// Throughput is set for a node. Arc is then one of its arcs on which the checked reservations take part.
+	Throughput *topology.ThroughputLimit
 }
 
 // Describe names the link, the direction, the failure and the missing rate.
@@ -24,14 +26,23 @@ func (s Shortfall) Describe(graph *topology.Graph) string {
 	if s.Failure != topology.NoFailure {
 		condition = "if " + graph.FailureID(s.Failure) + " fails"
 	}
+	if s.IsOfNode() {
+		return fmt.Sprintf("node %s lacks %v Mbit/s of its throughput_mbps %v %s", graph.NodeID(s.Throughput.Node),
+			topology.ConvertBpsToMbps(s.Bps), topology.ConvertBpsToMbps(s.Throughput.Bps), condition)
+	}
 	arc := graph.Arc(s.Arc)
 	return fmt.Sprintf("link %s lacks %v Mbit/s from %s to %s %s", graph.LinkID(s.Arc.Link()),
 		topology.ConvertBpsToMbps(s.Bps), graph.NodeID(arc.From), graph.NodeID(arc.To), condition)
 }
 
 // Check returns the shortfalls that reservations would take part in if they were
-// added, largest first. An empty result means that they fit.
+// added: those of arcs, largest first, and then those of nodes. An empty result means that they fit.
 func (l *Ledger) Check(reservations plan.Reservations) []Shortfall {
+	return append(l.CheckArcs(reservations), l.CheckThroughput(reservations, nil, nil)...)
+}
+
+// CheckArcs is Check without the nodes.
+func (l *Ledger) CheckArcs(reservations plan.Reservations) []Shortfall {
 	var shortfalls []Shortfall
 	for _, reservation := range reservations {
 		if shortfall := l.computeShortfall(reservation); shortfall.Bps > 0 {

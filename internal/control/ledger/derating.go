@@ -69,16 +69,16 @@ func (l *Ledger) KeepLoad(held plan.Reservations) *Ledger {
 	return kept
 }
 
-// CheckReplacement is Check for a stream whose earlier reservations, removed, have just left l. It has the tolerance of KeepLoad.
+// CheckReplacement is CheckArcs for a stream whose earlier reservations, removed, have just left l. It has the tolerance of KeepLoad.
 func (l *Ledger) CheckReplacement(reservations, removed plan.Reservations) []Shortfall {
-	if shortfalls := l.Check(reservations); len(shortfalls) == 0 || len(l.deratedArcs) == 0 {
+	if shortfalls := l.CheckArcs(reservations); len(shortfalls) == 0 || len(l.deratedArcs) == 0 {
 		return shortfalls
 	}
 	previous := l.Clone()
 	previous.Add(removed)
 	kept := previous.KeepLoad(removed)
 	kept.Remove(removed)
-	return kept.Check(reservations)
+	return kept.CheckArcs(reservations)
 }
 
 // CloneCapacities returns an empty ledger with the capacities at which the nodes pace: those of l, or the load of an overbooked arc.

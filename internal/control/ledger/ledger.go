@@ -24,6 +24,10 @@ type Ledger struct {
 	rows          []row
 	// timeline is nil without bookings.
 	timeline *timeline
+	// origin is set in a ledger of peaks on a graph with throughput limits.
+	origin *peakOrigin
+	// isBlocked, unless nil, selects the arcs that count against no throughput limit.
+	isBlocked func(topology.ArcIndex) bool
 }
 
 // New returns an empty ledger with this build's control share.

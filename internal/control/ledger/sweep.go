@@ -45,15 +45,15 @@ func (t *timeline) listLoadChanges(period Period) (changes []loadChange) {
 	}
 	for _, next := range keyed {
 		if previous := predecessors[handover{next.Period.HandoverKey, next.Period.OnAir.Start}]; previous != nil {
-			addInterval(Interval{next.Period.Reserved.Start, previous.Period.Reserved.End}, -1, computeMinimum(previous.Reservations, next.Reservations))
+			addInterval(Interval{next.Period.Reserved.Start, previous.Period.Reserved.End}, -1, ComputeMinimum(previous.Reservations, next.Reservations))
 		}
 	}
 	slices.SortFunc(changes, func(a, b loadChange) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.sign, b.sign)) })
 	return changes
 }
 
-// computeMinimum returns the lower of the loads of a and b on each arc under each failure.
-func computeMinimum(a, b plan.Reservations) (minimum plan.Reservations) {
+// ComputeMinimum returns the lower of the loads of a and b on each arc under each failure.
+func ComputeMinimum(a, b plan.Reservations) (minimum plan.Reservations) {
 	for _, first := range a {
 		second, found := b.FindArc(first.Arc)
 		if !found {
@@ -164,16 +164,22 @@ type LoadStep struct {
 	Bps int64
 }
 
-// ListLoadSteps divides period by the load of the arc of shortfall under its failure.
+// ListLoadSteps divides period by the load of the arc or the node of shortfall under its failure.
 func (l *Ledger) ListLoadSteps(period Period, shortfall Shortfall) []LoadStep {
 	window := period.GetReserved()
-	steps := []LoadStep{{window, l.PrimaryBps(shortfall.Arc) + l.SpareBps(shortfall.Arc, shortfall.Failure)}}
+	arcs, steps := shortfall.ListArcs(l.graph), []LoadStep{{Interval: window}}
+	for _, arc := range arcs {
+		steps[0].Bps += l.PrimaryBps(arc) + l.SpareBps(arc, shortfall.Failure)
+	}
 	if !l.HasBookings() {
 		return steps
 	}
 	for _, change := range l.timeline.listLoadChanges(period) {
-		reservation, _ := change.reservations.FindArc(shortfall.Arc)
-		changeBps := change.sign * (reservation.PrimaryBps + reservation.SpareBps(shortfall.Failure))
+		var changeBps int64
+		for _, arc := range arcs {
+			reservation, _ := change.reservations.FindArc(arc)
+			changeBps += change.sign * (reservation.PrimaryBps + reservation.SpareBps(shortfall.Failure))
+		}
 		if last := &steps[len(steps)-1]; change.at == last.Start {
 			last.Bps += changeBps
 		} else if changeBps != 0 {

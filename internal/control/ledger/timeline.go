@@ -118,7 +118,9 @@ func (l *Ledger) ComputePeak(period Period) *Ledger {
 	for arc := range everyArc {
 		everyArc[arc].Arc = topology.ArcIndex(arc)
 	}
-	return l.ComputePeakOnArcs(Holding{Period: period, Reservations: everyArc})
+	peak := l.ComputePeakOnArcs(Holding{Period: period, Reservations: everyArc})
+	peak.recordOrigin(l, period)
+	return peak
 }
 
 // ComputePeakOnArcs is ComputePeak for holding.Period, but its result is valid only on the arcs of holding.
@@ -145,12 +147,13 @@ func (l *Ledger) CheckHolding(holding Holding) []Shortfall {
 	return l.ComputeBound(holding).Check(holding.Reservations)
 }
 
-// ListShortfallsOf returns the shortfalls on the arcs of holding during its period. l includes holding.
+// ListShortfallsOf returns the shortfalls on the arcs of holding, and of their nodes, during its period. l includes holding.
 func (l *Ledger) ListShortfallsOf(holding Holding) []Shortfall {
-	return slices.DeleteFunc(l.ComputePeakOnArcs(holding).ListShortfalls(), func(shortfall Shortfall) bool {
-		_, isHeld := holding.Reservations.FindArc(shortfall.Arc)
-		return !isHeld
-	})
+	shortfalls := l.ComputePeakOnArcs(holding).ListShortfalls()
+	if l.graph.HasThroughputLimits() {
+		shortfalls = append(shortfalls, l.ComputeBound(holding).ListThroughputShortfalls()...)
+	}
+	return slices.DeleteFunc(shortfalls, func(shortfall Shortfall) bool { return !shortfall.IsLoadedBy(holding.Reservations) })
 }
 
 // FindFirstShortfall returns the first instant at which holding does not fit. The load rises only where a booking starts.

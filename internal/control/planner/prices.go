@@ -89,6 +89,7 @@ func (p *pricer) resetPrices(l *ledger.Ledger, request Request, method Method) {
 	p.recentPrices = resetSlice(p.recentPrices, len(p.nodes), [recentPriceCount]cachedPrice{})
 	p.slackTable.rows = p.slackTable.rows[:0]
 	p.priceLoads()
+	p.priceThroughput(request.fullNodes)
 	for e, edge := range p.edges {
 		price := 1.0 // MethodGreedy counts hops
 		if method != MethodGreedy {

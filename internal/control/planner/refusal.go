@@ -118,6 +118,17 @@ func newLatencyRefusal(timing plan.Timing, limit time.Duration) *Refusal {
 		convertToMs(timing.MaxLatency), convertToMs(limit))}
 }
 
+// newRefusalOfAllShortfalls names the receivers behind every shortfall, without which a partial plan may fit.
+func newRefusalOfAllShortfalls(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {
+	refusal := newCapacityRefusal(graph, closest, shortfalls)
+	for _, shortfall := range shortfalls[1:] {
+		refusal.Receivers = append(refusal.Receivers, closest.ListDependentReceivers(graph, shortfall.Arc)...)
+	}
+	slices.Sort(refusal.Receivers)
+	refusal.Receivers = slices.Compact(refusal.Receivers)
+	return refusal
+}
+
 func newCapacityRefusal(graph *topology.Graph, closest *plan.Plan, shortfalls []ledger.Shortfall) *Refusal {
 	return &Refusal{
 		Reason: ReasonCapacity, Message: shortfalls[0].Describe(graph),

@@ -92,11 +92,12 @@ func ListShortfalls(others *ledger.Ledger, p *plan.Plan, request Request) []ledg
 	graph, generation := others.Graph(), plan.Generation{Plan: p, ReservedBps: request.ReservedBps()}
 	needed := plan.ComputeReservations(graph, generation)
 	if request.RemoteBackup == nil {
-		return others.Check(needed)
+		return append(others.CheckArcs(needed), listThroughputShortfalls(others, generation, request)...)
 	}
-	shortfalls := others.Check(plan.ComputeReservations(graph, append(slices.Clip(request.RemoteBackup.Generations), generation)...))
-	return slices.DeleteFunc(shortfalls, func(shortfall ledger.Shortfall) bool {
+	all := plan.ComputeReservations(graph, append(slices.Clip(request.RemoteBackup.Generations), generation)...)
+	shortfalls := slices.DeleteFunc(others.CheckArcs(all), func(shortfall ledger.Shortfall) bool {
 		_, isNeeded := needed.FindArc(shortfall.Arc) // an earlier generation may be on a derated arc
 		return !isNeeded
 	})
+	return append(shortfalls, others.CheckThroughput(all, request.Held, request.computeTolerated(graph))...)
 }

@@ -164,5 +164,5 @@ func (s *solver) exportPlan() *plan.Plan {
 }
 
 func (s *solver) listShortfalls(p *plan.Plan) []ledger.Shortfall {
-	return s.ledger.Check(plan.ComputeReservations(s.graph, plan.Generation{Plan: p, ReservedBps: int64(s.reservedBps)}))
+	return s.ledger.CheckArcs(plan.ComputeReservations(s.graph, plan.Generation{Plan: p, ReservedBps: int64(s.reservedBps)}))
 }

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
 
@@ -38,11 +36,5 @@ func (s *solver) exportSingleTree() (*plan.Plan, error) {
 	if len(shortfalls) == 0 {
 		return found, nil
 	}
-	refusal := newCapacityRefusal(s.graph, found, shortfalls)
-	for _, shortfall := range shortfalls[1:] {
-		refusal.Receivers = append(refusal.Receivers, found.ListDependentReceivers(s.graph, shortfall.Arc)...)
-	}
-	slices.Sort(refusal.Receivers)
-	refusal.Receivers = slices.Compact(refusal.Receivers)
-	return nil, refusal
+	return nil, newRefusalOfAllShortfalls(s.graph, found, shortfalls)
 }

@@ -68,6 +68,11 @@ func (s *Scope) redactRefusal(current *state.State, problem *api.Problem) *api.P
 		refusal.ShortfallBps = full.ShortfallBps
 		refusal.Message += " on link " + full.Link
 	}
+	if s.hasElement(full.Node) {
+		refusal.Node = full.Node
+		refusal.ShortfallBps = full.ShortfallBps
+		refusal.Message += " at node " + full.Node
+	}
 	if len(refusal.Receivers) > 0 {
 		refusal.Message += " for " + idlist.Format(refusal.Receivers)
 	}

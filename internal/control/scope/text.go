@@ -17,7 +17,7 @@ var (
 	networkTextKinds = []string{
 		string(api.CauseOutputFailed), string(api.CauseNetworkLoss), string(api.CauseLate), string(api.CauseGatewayDown), string(api.CauseFailover),
 		string(api.AlarmReceiversDown), string(api.AlarmExposed), string(api.AlarmNodeDown), string(api.AlarmNodeUnreachable), string(api.AlarmNoReport),
-		string(api.AlarmLinkDown), string(api.AlarmLinkDegraded), string(api.AlarmLinkDerated),
+		string(api.AlarmNodeBusy), string(api.AlarmLinkDown), string(api.AlarmLinkDegraded), string(api.AlarmLinkDerated),
 		string(api.EventStreamStarted), string(api.EventStreamEnding), string(api.EventStreamEnded),
 		string(api.EventNodeUp), string(api.EventLinkUp),
 		"one-gateway", "not-connected", "scheduled", "waiting", "backup-input", "switch-pending",

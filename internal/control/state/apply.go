@@ -187,7 +187,7 @@ func (s *State) applyStreamChange(change StreamChange) error {
 	if !editsLedger {
 		return nil
 	}
-	return s.reserveCapacity(stream.buildHolding(s.graph, s.getChangedReservations(stream, change)), held, len(change.Add) > 0)
+	return s.reserveCapacity(previous, stream, stream.buildHolding(s.graph, s.getChangedReservations(stream, change)), held, len(change.Add) > 0)
 }
 
 func newVersionConflict(actual *Stream, change StreamChange) error {
@@ -196,9 +196,11 @@ func newVersionConflict(actual *Stream, change StreamChange) error {
 
 // reserveCapacity is the check on apply (I5): whichever leader planned the
 // stream, and on whichever state, I3 holds after the command. removed is what the stream has held until now.
-func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration bool) error {
+func (s *State) reserveCapacity(previous, stream *Stream, added, removed ledger.Holding, hasNewGeneration bool) error {
 	needsCheck := hasNewGeneration || added.Period != removed.Period || len(removed.Reservations) == 0
-	removed, added = s.ledger.OmitUnchanged(removed, added)
+	if !s.graph.HasThroughputLimits() { // The check of a node needs all of the stream's arcs.
+		removed, added = s.ledger.OmitUnchanged(removed, added)
+	}
 	s.editLedger().RemoveHolding(removed)
 	if !removed.Period.GetReserved().Covers(added.Period.GetReserved()) {
 		removed.Reservations = nil // A stream may stay on an overbooked arc, but not for longer.
@@ -209,7 +211,11 @@ func (s *State) reserveCapacity(added, removed ledger.Holding, hasNewGeneration 
 			if kept != nil && removed.Reduced != nil && part.Period.GetReserved().End > removed.ReducedAt {
 				kept = removed.Reduced
 			}
-			if shortfalls := s.ledger.ComputeBound(part).CheckReplacement(part.Reservations, kept); len(shortfalls) > 0 {
+			peak := s.ledger.ComputeBound(part)
+			if err := s.checkThroughput(peak, previous, stream, part, kept); err != nil {
+				return err
+			}
+			if shortfalls := peak.CheckReplacement(part.Reservations, kept); len(shortfalls) > 0 {
 				return fmt.Errorf("%w: %s", ErrConflict, shortfalls[0].Describe(s.graph))
 			}
 		}

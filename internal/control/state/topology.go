@@ -37,8 +37,12 @@ func (s *State) applyTopology(command *Command) error {
 		}
 	}
 	s.metadata.ControlShare = command.ControlShare
+	previous := s.ledger
 	if err := s.moveLedger(graph); err != nil {
 		return topologyConflict{fmt.Errorf("capacity is below the reservations: %w", err)}
+	}
+	if err := checkThroughputLimits(previous, s.ledger); err != nil {
+		return topologyConflict{fmt.Errorf("throughput_mbps is below the reservations: %w", err)}
 	}
 	s.graph, s.addresses = graph, buildAddressIndex(s.streams)
 	s.metadata.TopologyVersion++

@@ -40,7 +40,7 @@ func (v View) ListLinksAt(t time.Time) []api.Link {
 func (v View) ListNodes() []api.Node {
 	graph, streamCounts := v.State.Graph(), v.State.CountTableStreams()
 	v.State = v.State.SelectInstant(v.now)
-	nodes := make([]api.Node, graph.NodeCount())
+	nodes, peaksBps := make([]api.Node, graph.NodeCount()), v.State.ComputeNodePeaksBps()
 	for offset, streamCount := range streamCounts {
 		index := topology.NodeIndex(offset)
 		node := api.Node{TopologyNode: graph.Node(index), Role: api.NodeGateway, State: v.health.GetNodeHealth(index), StreamCount: streamCount}
@@ -59,6 +59,7 @@ func (v View) ListNodes() []api.Node {
 			node.ReservedBps += arc.PrimaryBps + arc.SpareBps
 			node.MeasuredBps += arc.MeasuredBps
 		}
+		node.PeakBps = peaksBps[index]
 		node.ShedStreams = v.health.ListShedStreams(v.State, index)
 		nodes[offset] = node
 	}

@@ -158,8 +158,8 @@ func (s scopedView) ListAlarms(Managers) []api.Alarm {
 		return v.listStreamAlarms(narrowed)
 	})...)...)
 	for _, reported := range s.whole.listReportedAlarms() {
-		if stream := s.whole.State.FindStream(reported.Stream); stream != nil && s.seesStream(stream) &&
-			s.scope.HasSite(reported.Target) && reported.Kind != api.AlarmInputLost {
+		stream := s.whole.State.FindStream(reported.Stream)
+		if (stream == nil || s.seesStream(stream)) && s.scope.HasSite(reported.Target) && reported.Kind != api.AlarmInputLost {
 			alarms.Add(reported)
 		}
 	}
@@ -195,7 +195,7 @@ func (s scopedView) ListNodes() []api.Node {
 		node.StreamCount = streamCounts[index]
 		node.ShedStreams = s.scope.SelectStreamIDs(s.whole.State, node.ShedStreams)
 		if s.scope.HasAllSites() {
-			node.ReservedBps, node.MeasuredBps = 0, 0
+			node.ReservedBps, node.MeasuredBps, node.PeakBps = 0, 0, 0
 		}
 		nodes = append(nodes, node)
 	}

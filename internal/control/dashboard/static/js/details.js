@@ -130,6 +130,7 @@ function describeNode(node, network, drains) {
       Labels: formatPairs(node.labels),
       Streams: `${node.stream_count}`,
       Outgoing: joinParts([hasRecentReport(node) && `${formatRate(node.measured_bps)} measured`, `${formatRate(node.reserved_bps)} reserved`]),
+      Throughput: node.throughput_mbps ? `${formatRate(node.peak_bps ?? 0)} of ${formatRate(node.throughput_mbps * 1e6)} under the worst failure` : "",
       "Last report": joinParts([node.last_report_at ? formatTime(node.last_report_at) : "none", node.version]),
     }),
     createDrainTable(node.id, drains),
