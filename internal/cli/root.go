@@ -101,6 +101,7 @@ func newRootCommand() *cobra.Command {
 		newRenewCommand(),
 		newCACommand(),
 		newDoctorCommand(),
+		newThroughputWorkerCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newClusterCommand(),

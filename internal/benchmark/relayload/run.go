@@ -6,10 +6,12 @@
 package relayload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"time"
@@ -33,6 +35,8 @@ const (
 type Options struct {
 	// WorkerCommand starts a process that calls RunWorker.
 	WorkerCommand []string
+	// Stderr, which defaults to os.Stderr, gets the workers' errors concurrently.
+	Stderr io.Writer
 	// Period is the relay's loop period.
 	Period time.Duration
 	// ShardCount is the relay's node.Options.ShardCount.
@@ -91,6 +95,7 @@ func Run(ctx context.Context, scenario Scenario, options Options) (Result, error
 	for id, assigned := range assignments {
 		command := exec.CommandContext(ctx, options.WorkerCommand[0], options.WorkerCommand[1:]...)
 		command.Args = append(command.Args, id) // identifies the process to a profiler
+		command.Stderr = cmp.Or[io.Writer](options.Stderr, os.Stderr)
 		commands = append(commands, command)
 		started, err := startWorker(command, identity{ID: id, Period: selectPeriod(id, assigned, options), ShardCount: options.ShardCount})
 		if err != nil {
@@ -116,7 +121,6 @@ func selectPeriod(id string, assigned *assignment, options Options) time.Duratio
 }
 
 func startWorker(command *exec.Cmd, self identity) (*worker, error) {
-	command.Stderr = os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
