@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/palomar-broadcast/treecast/api"
 )
@@ -47,9 +46,9 @@ func (g *Graph) HasThroughputLimits() bool { return len(g.throughputLimits) > 0 
 // ListArcLimits returns the indices in ListThroughputLimits of the limits against which arc counts. It needs HasThroughputLimits.
 func (g *Graph) ListArcLimits(arc ArcIndex) []int { return g.arcLimits[arc] }
 
-// ListDisablingFailures returns each failure for which DisablesArc is true.
-func (g *Graph) ListDisablingFailures(arc ArcIndex) []FailureIndex {
-	return slices.Concat(g.upstreamFailures[arc], g.containers[g.NodeFailure(g.arcs[arc].To)])
+// ListDisablingFailures returns each failure for which DisablesArc is true, in two disjoint lists.
+func (g *Graph) ListDisablingFailures(arc ArcIndex) [2][]FailureIndex {
+	return [2][]FailureIndex{g.upstreamFailures[arc], g.containers[g.NodeFailure(g.arcs[arc].To)]}
 }
 
 func validateThroughput(node api.TopologyNode) error {

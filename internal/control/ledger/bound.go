@@ -56,6 +56,6 @@ func (l *Ledger) ComputeBound(holding Holding) *Ledger {
 	for arc, boundBps := range boundsBps {
 		bound.rows[arc].primaryBps += boundBps
 	}
-	bound.recordOrigin(l, holding.Period)
+	bound.recordOrigin(l, holding.Period, false)
 	return bound
 }

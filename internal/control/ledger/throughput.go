@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -37,8 +35,10 @@ func (n *nodeLoad) addReservation(reservation plan.ArcReservation, sign int64) {
 	for _, spare := range reservation.Spare {
 		n.changesBps[spare.Failure] += sign * spare.Bps
 	}
-	for _, failure := range n.graph.ListDisablingFailures(reservation.Arc) {
-		n.changesBps[failure] -= sign * (reservation.PrimaryBps + reservation.SpareBps(failure))
+	for _, failures := range n.graph.ListDisablingFailures(reservation.Arc) {
+		for _, failure := range failures {
+			n.changesBps[failure] -= sign * (reservation.PrimaryBps + reservation.SpareBps(failure))
+		}
 	}
 }
 
@@ -66,43 +66,6 @@ func (n *nodeLoad) raiseTo(other *nodeLoad) {
 	n.primaryBps = primaryBps
 }
 
-// peakOrigin is what a ledger of peaks was computed from. Two arcs may peak at different times, so the sum of their rows is too high.
-type peakOrigin struct {
-	graph                   *topology.Graph
-	permanentRows, peakRows []row
-	listChanges             func() []loadChange
-	// corrections caches the result of computeCorrection for each limit of graph.
-	corrections []atomic.Pointer[nodeLoad]
-}
-
-// recordOrigin completes l, whose rows are at least the peaks of origin during period.
-func (l *Ledger) recordOrigin(origin *Ledger, period Period) {
-	if !l.graph.HasThroughputLimits() {
-		return
-	}
-	bookings := origin.timeline
-	l.origin = &peakOrigin{
-		graph: l.graph, permanentRows: slices.Clone(origin.rows), peakRows: slices.Clone(l.rows),
-		listChanges: sync.OnceValue(func() []loadChange { return bookings.listLoadChanges(period) }),
-		corrections: make([]atomic.Pointer[nodeLoad], len(l.graph.ListThroughputLimits())),
-	}
-}
-
-// computeCorrection returns what turns the sum of the rows of limit into its node's own peak. limit may lack arcs of the one with index.
-func (o *peakOrigin) computeCorrection(index int, limit topology.ThroughputLimit) *nodeLoad {
-	isWhole := len(limit.Arcs) == len(o.graph.ListThroughputLimits()[index].Arcs)
-	if cached := o.corrections[index].Load(); cached != nil && isWhole {
-		return cached
-	}
-	correction := computeNodePeak(o.graph, limit, o.listChanges())
-	correction.addRows(limit, o.permanentRows, 1)
-	correction.addRows(limit, o.peakRows, -1)
-	if isWhole {
-		o.corrections[index].Store(correction)
-	}
-	return correction
-}
-
 // BlockArcs returns a copy of l in which the arcs that isBlocked selects count against no node, because they carry nothing
 // during an outage. The copy shares the rows of l, so it replaces l or is only read.
 func (l *Ledger) BlockArcs(isBlocked func(topology.ArcIndex) bool) *Ledger {
@@ -120,40 +83,11 @@ func (l *Ledger) GetThroughputLimit(index int) topology.ThroughputLimit {
 	return limit
 }
 
-// computeNodePeak returns the highest load that changes put on the node of limit, under each failure.
-func computeNodePeak(graph *topology.Graph, limit topology.ThroughputLimit, changes []loadChange) *nodeLoad {
-	peak, current, hasRisen := newNodeLoad(graph), newNodeLoad(graph), false
-	for _, change := range changes {
-		if !usesLimit(limit, change.reservations) {
-			continue
-		}
-		if change.sign < 0 && hasRisen { // A peak can only precede the first decrease after an increase.
-			peak.raiseTo(current)
-		}
-		hasRisen = change.sign > 0
-		current.addReservations(limit, change.reservations, change.sign)
-	}
-	peak.raiseTo(current)
-	return peak
-}
-
 func usesLimit(limit topology.ThroughputLimit, reservations plan.Reservations) bool {
 	return slices.ContainsFunc(limit.Arcs, func(arc topology.ArcIndex) bool {
 		_, found := reservations.FindArc(arc)
 		return found
 	})
-}
-
-// computeNodeLoad returns the load of the node of the limit with the given index.
-func (l *Ledger) computeNodeLoad(limitIndex int) *nodeLoad {
-	load, limit := newNodeLoad(l.graph), l.GetThroughputLimit(limitIndex)
-	if l.origin != nil {
-		correction := l.origin.computeCorrection(limitIndex, limit)
-		load.primaryBps = correction.primaryBps
-		copy(load.changesBps, correction.changesBps)
-	}
-	load.addRows(limit, l.rows, 1)
-	return load
 }
 
 // computeNodeBoundBps returns an upper bound on the load of the node of limit under any failure.
@@ -166,6 +100,12 @@ func (l *Ledger) computeNodeBoundBps(limit topology.ThroughputLimit) (boundBps i
 
 // ComputeNodeLoadBps returns the highest load under any one failure of the node of the limit with the given index.
 func (l *Ledger) ComputeNodeLoadBps(limitIndex int) int64 {
-	load := l.computeNodeLoad(limitIndex)
+	limit := l.GetThroughputLimit(limitIndex)
+	load := newNodeLoad(l.graph)
+	load.addRows(limit, l.rows, 1)
+	if l.origin != nil {
+		load.addRows(limit, l.origin.initialRows, -1)
+		l.origin.addNodePeak(load, limit)
+	}
 	return load.primaryBps + max(0, slices.Max(load.changesBps))
 }

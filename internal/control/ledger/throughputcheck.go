@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
@@ -15,22 +14,26 @@ func (l *Ledger) CheckThroughput(added, held, tolerated plan.Reservations) (shor
 	if !l.graph.HasThroughputLimits() {
 		return nil
 	}
-	limits := l.graph.ListThroughputLimits()
+	var tight []topology.ThroughputLimit
 	addedBoundsBps, heldBoundsBps := sumByLimit(l.graph, added), sumByLimit(l.graph, held)
-	getShared := sync.OnceValue(func() plan.Reservations { return ComputeMinimum(added, held) })
-	getTolerated := sync.OnceValue(func() plan.Reservations { return ComputeMinimum(added, tolerated) })
-	for index, limit := range limits {
-		if addedBoundsBps[index] == 0 || l.computeNodeBoundBps(limit)+addedBoundsBps[index]+heldBoundsBps[index] <= limit.Bps {
-			continue
+	for index, limit := range l.graph.ListThroughputLimits() {
+		if addedBoundsBps[index] > 0 && l.computeNodeBoundBps(limit)+addedBoundsBps[index]+heldBoundsBps[index] > limit.Bps {
+			tight = append(tight, l.GetThroughputLimit(index))
 		}
-		limit = l.GetThroughputLimit(index)
-		load, counted := l.computeNodeLoad(index), newNodeLoad(l.graph)
+	}
+	if len(tight) == 0 {
+		return nil
+	}
+	arcPeaks := l.origin.computeArcPeaks(tight)
+	shared, tolerated := ComputeMinimum(added, held), ComputeMinimum(added, tolerated)
+	for _, limit := range tight {
+		load, counted := newNodeLoad(l.graph), newNodeLoad(l.graph)
 		load.addReservations(limit, held, 1)
 		load.addReservations(limit, added, 1)
-		load.addReservations(limit, getShared(), -1) // The higher of two loads is their sum less the lower.
+		load.addReservations(limit, shared, -1) // The higher of two loads is their sum less the lower.
 		counted.addReservations(limit, added, 1)
-		counted.addReservations(limit, getTolerated(), -1)
-		if shortfall := findWorstExcess(limit, load, counted); shortfall.Bps > 0 {
+		counted.addReservations(limit, tolerated, -1)
+		if shortfall := l.findNodeExcess(limit, arcPeaks, load, counted); shortfall.Bps > 0 {
 			shortfall.Arc = selectRaisedArc(l.graph, shortfall, added)
 			shortfalls = append(shortfalls, shortfall)
 		}
@@ -49,11 +52,11 @@ func sumByLimit(graph *topology.Graph, reservations plan.Reservations) []int64 {
 	return boundsBps
 }
 
-// findWorstExcess considers the failures under which counted is positive.
+// findWorstExcess considers the failures under which counted is positive, or all if it is nil.
 func findWorstExcess(limit topology.ThroughputLimit, load, counted *nodeLoad) Shortfall {
 	worst := Shortfall{Throughput: &limit}
 	for failure := topology.NoFailure; int(failure) < len(load.changesBps); failure++ {
-		if excessBps := load.getBps(failure) - limit.Bps; excessBps > worst.Bps && counted.getBps(failure) > 0 {
+		if excessBps := load.getBps(failure) - limit.Bps; excessBps > worst.Bps && (counted == nil || counted.getBps(failure) > 0) {
 			worst.Arc = limit.Arcs[0]
 			worst.Failure, worst.Bps = failure, excessBps
 		}
@@ -78,12 +81,15 @@ func selectRaisedArc(graph *topology.Graph, shortfall Shortfall, added plan.Rese
 
 // ListThroughputShortfalls returns the nodes whose load exceeds their throughput_mbps, largest shortfall first.
 func (l *Ledger) ListThroughputShortfalls() (shortfalls []Shortfall) {
+	var tight []topology.ThroughputLimit
 	for index, limit := range l.graph.ListThroughputLimits() {
-		if l.computeNodeBoundBps(limit) <= limit.Bps {
-			continue
+		if l.computeNodeBoundBps(limit) > limit.Bps {
+			tight = append(tight, l.GetThroughputLimit(index))
 		}
-		load := l.computeNodeLoad(index)
-		if shortfall := findWorstExcess(l.GetThroughputLimit(index), load, load); shortfall.Bps > 0 {
+	}
+	arcPeaks := l.origin.computeArcPeaks(tight)
+	for _, limit := range tight {
+		if shortfall := l.findNodeExcess(limit, arcPeaks, newNodeLoad(l.graph), nil); shortfall.Bps > 0 {
 			shortfalls = append(shortfalls, shortfall)
 		}
 	}

@@ -119,7 +119,7 @@ func (l *Ledger) ComputePeak(period Period) *Ledger {
 		everyArc[arc].Arc = topology.ArcIndex(arc)
 	}
 	peak := l.ComputePeakOnArcs(Holding{Period: period, Reservations: everyArc})
-	peak.recordOrigin(l, period)
+	peak.recordOrigin(l, period, true)
 	return peak
 }
 

@@ -1,7 +1,6 @@
 package scope
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -56,22 +55,20 @@ func (s *Scope) AddCharge(previous *api.StreamSpec, stream *state.Definition) {
 // RateCheck checks stream changes against max_mbps, on the state of their decision and on later ones.
 type RateCheck struct {
 	scope *Scope
-	basis *state.State
 	now   ledger.Instant
-	// charges holds those of basis, by stream id.
-	charges map[string]charge
+	// charges holds that of each stream of the state of the decision. Streams are immutable.
+	charges map[*state.Stream]charge
 }
 
-// NewRateCheck returns nil if the scope has no max_mbps. It visits every stream of basis.
+// NewRateCheck returns nil if the scope has no max_mbps. It matches every stream of basis.
 func (s *Scope) NewRateCheck(now time.Time, basis *state.State) *RateCheck {
 	if !s.hasRateLimit() {
 		return nil
 	}
-	check := &RateCheck{scope: s, basis: basis.CloneTables(), now: ledger.NewInstant(now), charges: map[string]charge{}}
-	for _, stream := range basis.ListReservedStreams() {
-		if counted := s.computeCharge(stream.ID, &stream.Definition); counted.bps > 0 && !stream.IsDeleted {
-			check.charges[stream.ID] = counted
-		}
+	streams := basis.ListStreams()
+	check := &RateCheck{scope: s, now: ledger.NewInstant(now), charges: make(map[*state.Stream]charge, len(streams))}
+	for _, stream := range streams {
+		check.charges[stream] = s.computeCharge(stream.ID, &stream.Definition)
 	}
 	return check
 }
@@ -82,56 +79,75 @@ func (c *RateCheck) CheckChanges(current *state.State, changes []state.StreamCha
 	if c == nil {
 		return nil
 	}
-	before := c.collectCharges(current)
-	after := maps.Clone(before)
+	changed := map[string]charge{}
 	for _, change := range changes {
 		if change.Definition != nil {
-			after[change.ID] = c.scope.computeCharge(change.ID, change.Definition)
+			changed[change.ID] = c.scope.computeCharge(change.ID, change.Definition)
 		} else if change.Delete || change.MarkDeleted {
-			delete(after, change.ID)
+			changed[change.ID] = charge{}
 		}
 	}
-	if !slices.ContainsFunc(changes, func(change state.StreamChange) bool { return after[change.ID].exceeds(before[change.ID]) }) {
-		return nil
+	// Charges with equal times share their steps, so permanent streams need no sorting.
+	steps := loadSteps{}
+	for _, counted := range c.listCharges(current) {
+		if _, isChanged := changed[counted.id]; isChanged {
+			steps.addCharge(counted.charge, 0, -1)
+		} else {
+			steps.addCharge(counted.charge, 1, 0)
+		}
+	}
+	for _, counted := range changed {
+		steps.addCharge(counted, 1, 1)
 	}
 	limitMbps := *c.scope.limits.MaxMbps
-	if totalBps := findHighestRaisedTotal(c.now, before, after); totalBps > topology.ConvertMbpsToBps(limitMbps) {
+	if totalBps := steps.findHighestRaisedTotal(c.now); totalBps > topology.ConvertMbpsToBps(limitMbps) {
 		return c.scope.newProblem("the token's streams would total %v Mbit/s, must be at most max_mbps %v", topology.ConvertBpsToMbps(totalBps), limitMbps)
 	}
 	return nil
 }
 
-// collectCharges returns the charges of current, and matches only the streams that have changed since the basis.
-func (c *RateCheck) collectCharges(current *state.State) map[string]charge {
-	charges := maps.Clone(c.charges)
-	for _, stream := range current.ListReplacedStreams(c.basis) {
-		charges[stream.ID] = c.scope.computeCharge(stream.ID, &stream.Definition)
+// listCharges returns the charges of current, and matches only the streams that have changed since the basis.
+func (c *RateCheck) listCharges(current *state.State) []streamCharge {
+	charges := make([]streamCharge, 0, len(c.charges))
+	for _, stream := range current.ListReservedStreams() {
+		counted, isKnown := c.charges[stream]
+		if !isKnown && !stream.IsDeleted {
+			counted = c.scope.computeCharge(stream.ID, &stream.Definition)
+		}
+		if counted.bps > 0 {
+			charges = append(charges, streamCharge{stream.ID, counted})
+		}
 	}
-	maps.DeleteFunc(charges, func(id string, counted charge) bool { return counted.bps == 0 || current.FindStream(id) == nil })
 	return charges
 }
 
-// findHighestRaisedTotal returns the highest sum of after over the instants from now on at which that exceeds the sum of before.
-func findHighestRaisedTotal(now ledger.Instant, before, after map[string]charge) (highestBps int64) {
-	type step struct {
-		at                 ledger.Instant
-		totalBps, addedBps int64
-	}
-	var steps []step
-	for _, counted := range before {
-		steps = append(steps, step{counted.Start, 0, -counted.bps}, step{counted.End, 0, counted.bps})
-	}
-	for _, counted := range after {
-		steps = append(steps, step{counted.Start, counted.bps, counted.bps}, step{counted.End, -counted.bps, -counted.bps})
-	}
-	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
-	var totalBps, addedBps int64
-	for index, current := range steps {
-		totalBps += current.totalBps
-		addedBps += current.addedBps
-		if addedBps > 0 && index+1 < len(steps) && steps[index+1].at > max(current.at, now) {
-			highestBps = max(highestBps, totalBps)
+type streamCharge struct {
+	id string
+	charge
+}
+
+// loadSteps holds, for each instant, the changes of the total rate and of the part of it that a request adds.
+type loadSteps map[ledger.Instant]loadStep
+
+type loadStep struct{ totalBps, addedBps int64 }
+
+func (s loadSteps) addCharge(counted charge, totalFactor, addedFactor int64) {
+	totalBps, addedBps := totalFactor*counted.bps, addedFactor*counted.bps
+	start := s[counted.Start]
+	s[counted.Start] = loadStep{start.totalBps + totalBps, start.addedBps + addedBps}
+	end := s[counted.End]
+	s[counted.End] = loadStep{end.totalBps - totalBps, end.addedBps - addedBps}
+}
+
+// findHighestRaisedTotal returns the highest total over the instants from now on at which the request raises it.
+func (s loadSteps) findHighestRaisedTotal(now ledger.Instant) (highestBps int64) {
+	var current loadStep
+	for _, instant := range slices.Sorted(maps.Keys(s)) {
+		if current.addedBps > 0 && instant > now {
+			highestBps = max(highestBps, current.totalBps)
 		}
+		current.totalBps += s[instant].totalBps
+		current.addedBps += s[instant].addedBps
 	}
 	return highestBps
 }
