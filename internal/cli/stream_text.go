@@ -42,6 +42,9 @@ func writeStream(output io.Writer, stream api.Stream) error {
 	}
 	addReceiverRows(table, stream)
 	addOutputRows(table, stream)
+	if stream.Plan.Primary == nil { // A scope hides the plan of a stream that has other sites.
+		return table.flush()
+	}
 	table.startSection("RECEIVER", "PRIMARY PATH", "BACKUP PATH")
 	for _, site := range listReceivingGateways(stream) {
 		table.addRow(site, formatPath(stream.Plan.Primary, stream.Plan.PrimaryLinks, site), formatPath(stream.Plan.Backup, stream.Plan.BackupLinks, site))

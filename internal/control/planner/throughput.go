@@ -61,7 +61,7 @@ func listThroughputShortfalls(others *ledger.Ledger, generation plan.Generation,
 
 // computeTolerated returns the load that the plan may keep on a node that is above its limit, as one can be during an outage.
 func (r Request) computeTolerated(graph *topology.Graph) plan.Reservations {
-	if len(r.Beside) > 0 || !graph.HasThroughputLimits() {
+	if r.IsBypass || !graph.HasThroughputLimits() {
 		return r.Held
 	}
 	return plan.ComputeReservations(graph, r.AdmittedBases...)

@@ -141,6 +141,7 @@ func (s *Scope) RedactAlarm(current *state.State, alarm api.Alarm) (api.Alarm, b
 	}
 	alarm.Message = cmp.Or(text, string(alarm.Kind))
 	alarm.Target = s.RedactElement(alarm.Target)
+	alarm.Sites = s.SelectSites(alarm.Sites)
 	return alarm, true
 }
 

@@ -130,7 +130,7 @@ func (s scopedView) BuildStatus() api.Status {
 		if !stream.IsActive {
 			status.InstallingStreamCount++
 		}
-		if s.scope.SeesExposure(current, stream) {
+		if !stream.WaivesProtection() && s.scope.SeesExposure(current, stream) {
 			status.ExposedStreamCount++
 		}
 	}
