@@ -47,7 +47,15 @@ A ten times higher price for a node that the last search exceeded admitted no mo
 
 ## Cost
 
-COST
+Without a limit, each new step is one comparison of a length. CPU time of a create in ms, from one run of
+`go test ./internal/control/admission -run XXX -bench Limits -benchtime 40x -cpu 2` for each `-limit-streams`, on a busy AMD EPYC host.
+Half of the streams are bookings with their own times. Repeated runs differ by about a fifth.
+
+| Limits | 40 streams | 4,000 streams |
+| --- | --- | --- |
+| None | 15.7 | 23 |
+| Ample, on every relay | 15.8 | 19 |
+| Every relay at 83% | 19.3 | 44 |
 
 ## Measuring a host
 

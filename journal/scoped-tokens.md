@@ -57,4 +57,16 @@ suspension. It therefore may not suspend it either, which it could not undo.
 
 ## Cost
 
-COST
+CPU time in ms, from one run of `go test ./internal/control/admission -run XXX -bench Limits -benchtime 40x -cpu 2` for each
+`-limit-streams`, on a busy AMD EPYC host. Repeated runs differ by about a fifth.
+
+| Operation | 40 streams | 4,000 streams |
+| --- | --- | --- |
+| Create | 15.7 | 23 |
+| Create under `max_mbps`, with every stream counted | 16.8 | 32; 51 while the check copied and sorted every charge |
+| The dashboard's overview, shared by all tokens without a scope | 1.8 | 68 |
+| The overview of one site, with a tenth of the streams | 1.3 | 21 |
+| The same with all streams | 1.4 | 90 |
+| Its newest 200 events | 0.03 | 1.9 to 3.7 |
+
+A scoped overview is built for each request, so each open dashboard of a partner with 400 streams takes 2% of a core.
