@@ -51,6 +51,8 @@ type combinedSchedule struct {
 type process struct {
 	*combinedSchedule
 	yield func(struct{}) bool
+	// token limits the process's requests. It is zero for an operator without a scope.
+	token api.Token
 }
 
 func TestCombinedSchedules(t *testing.T) { runSeeds(t, *combinedScheduleCount, runCombinedSchedule) }
@@ -146,7 +148,7 @@ func (s *combinedSchedule) generateWheel() (description api.Topology) {
 }
 
 func (s *combinedSchedule) startProcess(run func(*process)) {
-	next, _ := iter.Pull(func(yield func(struct{}) bool) { run(&process{s, yield}) })
+	next, _ := iter.Pull(func(yield func(struct{}) bool) { run(&process{combinedSchedule: s, yield: yield}) })
 	s.processes = append(s.processes, next)
 }
 
@@ -239,7 +241,7 @@ func (p *process) sendRequest(description string, request admission.Request) (ti
 		if times.SentAt == 0 {
 			times.SentAt = network.Elapsed()
 		}
-		if decision, err = network.execute(pending); decision.Retry != nil {
+		if decision, err = network.executeWithToken(p.token, pending); decision.Retry != nil {
 			p.yield(struct{}{})
 		}
 	}

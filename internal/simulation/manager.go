@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/control/scope"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/sealedtable"
 	"github.com/palomar-broadcast/treecast/internal/sealedtable/sealedtabletest"
@@ -91,11 +93,16 @@ func (n *Network) AreStreamsActive() bool {
 func (n *Network) readWallClock() time.Time { return time.Unix(0, int64(n.now)) }
 
 func (n *Network) execute(request admission.Request) (admission.Decision, error) {
+	return n.executeWithToken(api.Token{}, request)
+}
+
+func (n *Network) executeWithToken(token api.Token, request admission.Request) (admission.Decision, error) {
 	if n.manager == nil {
 		return admission.Decision{}, ErrNoManager
 	}
 	now := n.readWallClock()
-	decision, err := admission.Execute(admission.Input{State: n.state, Health: n.manager.monitor.AssessHealth(now, n.state), Now: now}, request)
+	in := admission.Input{State: n.state, Health: n.manager.monitor.AssessHealth(now, n.state), Now: now, Scope: scope.New(token, n.state.Graph())}
+	decision, err := admission.Execute(in, request)
 	if err == nil && decision.Command != nil {
 		n.snapshot = nil
 		n.checkLedger()

@@ -39,7 +39,7 @@ func TestAffiliateSeesAndEditsOnlyItsSite(t *testing.T) {
 		f.setFragment(c.fragment)
 		f.waitForText(c.selector, c.text)
 		text := evaluateScript[string](f.browser, "document.body.innerText")
-		for _, hidden := range []string{"rival", "west", "studio", "Map", "What if", "Relays"} {
+		for _, hidden := range []string{"rival", "west", "studio", "Map", "What if", "Relays", "Suspend"} {
 			if strings.Contains(text, hidden) {
 				t.Errorf("the page at #%s shows %q:\n%s", c.fragment, hidden, text)
 			}

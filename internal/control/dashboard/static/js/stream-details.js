@@ -16,16 +16,19 @@ const severityOrder = ["critical", "warning", "unknown", "neutral", "healthy"];
  */
 export function describeStream(assessment) {
   const { stream, row, inputs } = assessment;
+  const isShared = !stream.plan; // The token's scope lacks some of its sites, so it may only edit its own.
   const otherWarnings = (stream.warnings ?? []).filter((warning) => !row.conditions.some(({ reason }) => reason === warning));
   const suspended = [...stream.suspended_selectors ?? [], ...stream.suspended_receivers ?? []];
   return [
     createElement("p", [
       createActionButton("edit-stream", "Edit"),
-      stream.end_at ? createActionButton("extend-stream", "Extend") : "",
-      stream.backup_source && stream.source_mode !== "merge" ? createActionButton("switch-input", "Switch input") : "",
-      createActionButton("suspend", "Suspend"),
-      suspended.length > 0 ? createActionButton("resume", "Resume", suspended.join(" ")) : "",
-      createActionButton("delete-stream", "Delete"),
+      ...(isShared ? [] : [
+        stream.end_at ? createActionButton("extend-stream", "Extend") : "",
+        stream.backup_source && stream.source_mode !== "merge" ? createActionButton("switch-input", "Switch input") : "",
+        createActionButton("suspend", "Suspend"),
+        suspended.length > 0 ? createActionButton("resume", "Resume", suspended.join(" ")) : "",
+        createActionButton("delete-stream", "Delete"),
+      ]),
       createReference("stream", stream.id, "Timeline", "timeline"),
     ]),
     createPropertyList({
@@ -82,7 +85,7 @@ function createReceiverTable({ stream, row, receivers }) {
     const isSuspended = stream.suspended_receivers?.includes(site);
     const button = isSuspended ? createActionButton("resume", "Resume", site) : createActionButton("suspend", "Suspend", site);
     const gateways = (getOwnValue(stream.gateways, site) ?? [site]).map((gateway) => describeGateway(stream, site, gateway, getOwnValue(receivers, gateway)));
-    return createRow([site, createConditionList(conditions), createElement("div", gateways), button], site);
+    return createRow([site, createConditionList(conditions), createElement("div", gateways), stream.plan ? button : ""], site);
   });
   return createTable([entries.length > rows.length ? `Receiver (${rows.length} of ${entries.length})` : "Receiver", "State", "Outputs", ""], rows);
 }
