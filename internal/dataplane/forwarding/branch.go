@@ -25,8 +25,6 @@ type branch struct {
 	// isOptional is set if the branch serves only detours beside a primary path that still works.
 	isOptional bool
 	isClosed   bool
-	// awaitsPosition is set from the start of a detour over a stopped feed until the child's position or the next packet.
-	awaitsPosition bool
 	// sentAt is when the latest packet left.
 	sentAt monotime.Time
 	// rateBps is the rate of flow.
@@ -95,7 +93,6 @@ func (b *branch) startAt(now monotime.Time, sequence uint64) {
 	s.fetchRange(now, b.peer, streamlog.Range{From: sequence, To: s.log.Next()})
 	b.cursor.MoveTo(sequence)
 	b.childNext = sequence
-	b.awaitsPosition = false
 }
 
 func (b *branch) activate(now monotime.Time) {

@@ -248,6 +248,5 @@ func (b *branch) sendPacket(now monotime.Time, sequence uint64, sealed []byte) i
 	peer.scheduler.ChargeWindow(size)
 	peer.window.hasSentPackets = true
 	b.sentAt = now
-	b.awaitsPosition = false
 	return size
 }

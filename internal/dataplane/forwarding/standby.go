@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palomar-broadcast/treecast/internal/dataplane/scheduler"
+	"github.com/palomar-broadcast/treecast/internal/dataplane/wire"
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 	"github.com/palomar-broadcast/treecast/internal/plan"
 )
@@ -35,12 +36,15 @@ func (s *Stream) skipStoppedFeed(now monotime.Time, sequence uint64) {
 	}
 }
 
-// skipFeedBacklog precedes a change of the demand on a standby feed. If the feed has stopped, its cursor
-// tells nothing about the child, so a detour starts at the position that the child sends with its request.
-func (b *branch) skipFeedBacklog(now monotime.Time, isJoining bool) {
+// resumeFeed precedes a change of the demand on a standby feed. If the feed has stopped, its
+// cursor tells nothing about the child, so a detour starts at the position in its request.
+func (b *branch) resumeFeed(now monotime.Time, request wire.Subscribe) {
 	hasStopped := now.Sub(b.sentAt) > plan.MaxLateness
-	if isJoining || hasStopped {
+	if request.IsJoining || hasStopped {
 		b.skipBacklog()
+		b.childNext = 0
 	}
-	b.awaitsPosition = hasStopped && !isJoining
+	if hasStopped && !request.IsJoining && b.stream.followChildEpoch(now, request.From) {
+		b.startAt(now, request.From.Sequence)
+	}
 }

@@ -163,6 +163,10 @@ func (r *route) requestDemand(now monotime.Time, parent *subscription, demand wi
 		}
 		if parent.state == protection.Resuming {
 			request.From = stream.getPacketID(stream.log.Next())
+		} else if parent.state.IsServed() && demand.StandbyRank > 0 && !isStandbyDemand(demand) && stream.hasPosition(now) {
+			request.From = stream.getPacketID(stream.findFirstNeeded())
+		}
+		if request.From.Epoch != 0 {
 			parent.upstream.start = request.From.Sequence
 		}
 		peer.control.enqueue(now, request.Append(stream.engine.sendBuffer[:0]))
@@ -216,7 +220,7 @@ func (s *Stream) receiveSubscribe(now monotime.Time, peer *peer, request wire.Su
 	arc.serial, arc.demand, arc.isJoining = request.Serial, request.Demand, request.IsJoining
 	if branch := s.findBranch(peer); branch != nil {
 		if branch.flow.Class() == scheduler.Standby {
-			branch.skipFeedBacklog(now, request.IsJoining)
+			branch.resumeFeed(now, request)
 		}
 		branch.reconfigure()
 		branch.activate(now) // a standby feed that was not sent has a backlog

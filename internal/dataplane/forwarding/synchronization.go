@@ -117,24 +117,25 @@ func (s *Stream) hasPosition(now monotime.Time) bool {
 	return s.output != nil || (now.Sub(s.positionedAt) <= plan.MaxGap && s.engine.load.lag < plan.MaxLateness)
 }
 
+// followChildEpoch reports whether a child's position is in the node's epoch. A relay whose standby feed is not sent
+// may never have seen that epoch. It starts it, because its parent needs the position for a detour.
+func (s *Stream) followChildEpoch(now monotime.Time, position wire.PacketID) bool {
+	if position.Epoch == 0 || position.Epoch == s.epoch {
+		return position.Epoch != 0
+	}
+	if s.source != nil || s.output != nil || now.Sub(s.receivedAt) < epochTimeout || (s.epoch != 0 && position.Epoch == s.previousEpoch) {
+		return false
+	}
+	s.startEpoch(now, position)
+	return true
+}
+
 func (s *Stream) receivePosition(now monotime.Time, peer *peer, position wire.Position) {
 	branch, next := s.findBranch(peer), position.Next.Sequence
-	if branch == nil || position.Next.Epoch == 0 || next > maxSequence {
+	if branch == nil || next > maxSequence || !s.followChildEpoch(now, position.Next) {
 		return
 	}
-	if position.Next.Epoch != s.epoch {
-		// A relay whose standby feed is not sent may never have seen the epoch. It must
-		// still pass the position on, or its parent would start a detour with its whole log.
-		if s.source != nil || s.output != nil || now.Sub(s.receivedAt) < epochTimeout || (s.epoch != 0 && position.Next.Epoch == s.previousEpoch) {
-			return
-		}
-		s.startEpoch(now, position.Next)
-	}
 	s.skipStoppedFeed(now, next)
-	if branch.awaitsPosition {
-		branch.startAt(now, next)
-		branch.activate(now)
-	}
 	branch.childNext = next
 	s.requestDeferredHoles(now, streamlog.Range{From: next, To: s.log.Next()})
 	s.forwardPosition(now)
