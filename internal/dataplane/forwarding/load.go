@@ -86,6 +86,9 @@ func (e *Engine) YieldFeeds() { e.load.feedsRestoredAt = e.steppedAt.Add(feedRes
 // GetLag returns the age of the oldest work that the node had not done at the latest Step.
 func (e *Engine) GetLag() time.Duration { return e.load.lag }
 
+// GetMeanLag returns for how long datagrams have recently waited beyond the batch interval.
+func (e *Engine) GetMeanLag() time.Duration { return e.load.meanLag }
+
 func (e *Engine) updateLoad(now monotime.Time, pause time.Duration) {
 	m, elapsed := &e.load, now.Sub(e.steppedAt)
 	age := now.Sub(min(m.oldestArrival, now))

@@ -15,6 +15,9 @@ const (
 	contentionFactor   = 8
 	maxRelayInterval   = 2 * time.Millisecond
 	maxGatewayInterval = MaxPeriod
+	// From a mean lag of longBatchLag, a gateway batches twice as long. Gateways yield before relays
+	// do, because a path has only two, and each hop of a detour waits for a relay's batch twice.
+	longBatchLag = time.Millisecond
 
 	// The host is contended if an iteration takes contendedLoadPercent of that limit, and the
 	// wait for a core contendedWaitPercent. A lightly loaded node would have little to save.
@@ -34,8 +37,8 @@ type moderator struct {
 	// period is Options.Period, and maxInterval the limit for the node's role.
 	period, maxInterval time.Duration
 
-	// isDelayTolerant doubles maxInterval. A contended host then keeps the CPU time that a failover needs.
-	isDelayTolerant bool
+	// hasLongBatches doubles maxInterval.
+	hasLongBatches bool
 
 	iterationTime, wakeLatency time.Duration
 	// nextAt is the earliest start of the next iteration.
@@ -73,7 +76,7 @@ func (m *moderator) isHostContended() bool {
 // computeInterval returns the batch interval, rounded down to period times a power of two.
 func (m *moderator) computeInterval() time.Duration {
 	maxInterval := m.maxInterval
-	if m.isDelayTolerant {
+	if m.hasLongBatches {
 		maxInterval *= 2
 	}
 	target := max(min(loadFactor*m.iterationTime, m.period), min(contentionFactor*m.wakeLatency, maxInterval), minInterval)

@@ -35,10 +35,10 @@ func TestModeratorBatchesByLoad(t *testing.T) {
 	}
 }
 
-func TestDelayTolerantNodeBatchesLongerOnlyOnAContendedHost(t *testing.T) {
+func TestLongBatchesApplyOnlyOnAContendedHost(t *testing.T) {
 	for wakeLatency, expected := range map[time.Duration]time.Duration{30 * time.Microsecond: DefaultRelayPeriod, time.Millisecond: 2 * maxRelayInterval} {
 		limiter := newModerator(DefaultRelayPeriod, false)
-		limiter.isDelayTolerant, limiter.iterationTime, limiter.wakeLatency = true, 200*time.Microsecond, wakeLatency
+		limiter.hasLongBatches, limiter.iterationTime, limiter.wakeLatency = true, 200*time.Microsecond, wakeLatency
 		if interval := limiter.computeInterval(); interval != expected {
 			t.Errorf("wake latency %v: the interval is %v, expected %v", wakeLatency, interval, expected)
 		}

@@ -24,7 +24,7 @@ type LoopCounters struct {
 func (n *Node) recordIteration(startedAt monotime.Time, duration time.Duration) {
 	n.counters.IterationCount++
 	n.counters.BusyTime += duration
-	n.moderator.isDelayTolerant = !n.engine.HasLatencyLimit() && (n.gateway == nil || !n.gateway.HasPartner())
+	n.moderator.hasLongBatches = n.gateway != nil && !n.gateway.HasPartner() && !n.engine.HasLatencyLimit() && n.engine.GetMeanLag() >= longBatchLag
 	n.moderator.recordIteration(startedAt, duration, n.engine.SelectBatchInterval(n.moderator.computeInterval()))
 	if n.moderator.isHostContended() {
 		n.engine.YieldFeeds()
