@@ -36,7 +36,25 @@ Together with the gateway's event-driven step and the agent's delta reports, `si
 `TestSilentStreamsCostFewWakeUpsUpdatesAndDatagrams` guards the counts. What remains periodic: hellos, 42 a second for each link; markers, 5 a second for each stream; history samples,
 10 a second; table status, 4 a second for each neighbour; and the watch's heartbeat.
 
+## Goroutines beside the loop
+
+In `peak`, the loops made 26,000 of 80,000 context switches a second. Go's monitor thread made 33,000, because each system call of another goroutine wakes it.
+In one run each node drew every variant at random, and a regression on its traffic gave these effects, in thousandths of a core:
+
+| Variant | Relay, of 201 | Gateway, of 78 | Kept |
+| --- | --- | --- | --- |
+| One history sample a second | -2.4 | -7.0 | For relays. A gateway samples on its loop, and still saves ten a second, which date its death |
+| One table status in 4 s | -2.1 | -0.8 | While the neighbours agree |
+| A timer slack of 2 ms, which slows the monitor thread | -1.8 | -3.0 | No: it would also delay the pacing of outputs |
+| Two processors | -0.6 | -1.1 | No |
+| Hellos every 24 ms from an end that sends no packet | -1.4 | -0.2 | No |
+| A branch that yields is not scheduled (another run) | -0.1 | +0.2 | No |
+
+The same regression gave 2.4 µs for a packet into a relay, 1.1 µs for one out of it, and 2.3 µs at a gateway. An iteration costs about 100 µs at either.
+
 ## The recovery from a shortage of CPU time
+
+[stopped-feeds.md](stopped-feeds.md) found the real cause, and removed the longer log.
 
 A simulation of Palomar with 40 streams, in which the host loses half its cores for 1 s and a third of the nodes stop for up to that long. Gaps above 300 ms from 1 s after the shortage:
 

@@ -1,0 +1,50 @@
+# Why a late host stayed late
+
+## Problem
+
+With [link windows](link-window.md), `peak` still collapsed on a host that withheld 10% of its CPU time: gaps of 6 to 12 s, where `c0872c7` had 206 ms at 14%.
+Profiles of the two builds differed by less than a tenth, so the cost of a packet was not the cause. Every node therefore logged its counters each 100 ms,
+and each subscription, position, repair request and hole. Merged by the host's clock, those logs showed three feedback loops.
+
+| Loop | Evidence |
+| --- | --- |
+| A relay near an overload kept 3 s more of its logs | Within 2 s of the first overload, page faults rose from 120,000 to 730,000 a second, and the logs from 1.6 to 10 GB |
+| The children of a late relay moved to their detours | 3,000 to 14,000 detours stayed on, with 2 to 6 Gbit/s of duplicates. They oscillated, because each detour yielded as soon as its primary was dropped |
+| A relay whose standby feed had yielded kept its old position | After a stall it resumed from there. In `cpu-loss`, 87% of all requested packets were seconds old, and repairs took 8 Gbit/s |
+
+The first loop was my own remedy for the third. The simulation had shown that detours needed packets which their relays had released, and I had not asked why they wanted them.
+
+## Each change
+
+One run each on a host with 3% to 12% steal time. The gap of `cpu-loss` is the longest from 1 s after the shortage.
+
+| Variant | `peak`: gap, ms | `cpu-loss`: gap, ms |
+| --- | --- | --- |
+| Before | 2,322; 11,805; 6,235; 14,787 | |
+| No longer logs, and no detour around a late relay | 372; 281 | 4,108; 4,487 |
+| Instead, such a detour only if the neighbours have time for feeds; deferral after 1 s in place of 300 ms | | 3,456; 2,584 |
+| That, and a relay whose feed has stopped restarts its log at the first position that it hears of | | 734 |
+
+With the last row the old requests were gone. On a quiet host, and with deferral after 300 ms again, that gap was 116 and 253 ms.
+The first two changes were not measured apart.
+
+A stall still extends the relay's log by its own length. That costs no memory, because nothing arrives meanwhile.
+
+## Two regressions of the restart
+
+- The position followed the request as a separate frame, behind hundreds of other requests. A relay that got the request first passed it on without a position,
+  or with that of a detour 10 s earlier. The request now carries the position.
+- A second child that was a packet behind the first waited for a round trip at each hop, because a relay asked for no repair until its parent had delivered. It now knows where the replay starts.
+
+## A false suspicion beside a backlog
+
+A suspicion of 10 ms started a detour to the live edge of a stream whose primary path was 400 ms behind. The detour had ended when its replay arrived. The node took those
+packets, and then had nothing for 400 ms. It now takes at most four packets beyond its parent from a detour that has ended. Taking none cost a thin link a repair.
+
+## Keeping the cursors of a link that is down
+
+This was not built. A parent already holds its log for such a child, which resumes in order, so only the handshake would be saved. None of the long gaps in the logs waited for one.
+
+## What is left
+
+On a full host, the fair scheduler gives the whole shortage to the busiest relays. The one with 0.36 cores of work was runnable for 97% of the time, while 6 cores were idle.
