@@ -15,9 +15,12 @@ func TestReportsShareOneBatchInEachPeriod(t *testing.T) {
 			reportCount int
 		}
 		var sent []sentBatch
+		var sentMutex sync.Mutex
 		startedAt := time.Now()
 		batcher := &reportBatcher{getPeriod: func() time.Duration { return 20 * time.Millisecond }}
 		batcher.send = func(reports []forwardedReport) (answers []reportAnswer, _ error) {
+			sentMutex.Lock()
+			defer sentMutex.Unlock()
 			sent = append(sent, sentBatch{time.Since(startedAt), len(reports)})
 			for _, report := range reports {
 				answers = append(answers, reportAnswer{Body: []byte(report.NodeID)})
