@@ -129,12 +129,17 @@ func (c *chain) removeWindow(index int) {
 }
 
 // A neighbour of an earlier release acknowledges nothing, so only its load can protect it.
-func TestAnOverloadedPeerWithoutAWindowGetsOnlyItsGuarantees(t *testing.T) {
+func TestAnOverloadedEndLimitsALinkWithoutAWindowToItsGuarantees(t *testing.T) {
+	t.Run("sender", func(t *testing.T) { checkOverloadedEnd(t, relayIndex) })
+	t.Run("receiver", func(t *testing.T) { checkOverloadedEnd(t, receiverIndex) })
+}
+
+func checkOverloadedEnd(t *testing.T, overloadedIndex int) {
 	const duration, reservedPacketCount = 100 * time.Millisecond, 100 * reservedPacketRate
 	c := newChain(api.ModeReliable)
 	c.removeWindow(receiverIndex)
 	measureBurst := func(isOverloaded bool) int {
-		c.isOverloaded[receiverIndex] = isOverloaded
+		c.isOverloaded[overloadedIndex] = isOverloaded
 		c.run(overloadHoldTime + 3*duration)
 		c.deliveredCount = 0
 		c.publish(2 * reservedPacketCount)
