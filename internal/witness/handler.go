@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/palomar-broadcast/treecast/api/nodeapi"
@@ -117,4 +118,10 @@ func selectLater(a, b nodeapi.Position) nodeapi.Position {
 		return b
 	}
 	return a
+}
+
+// IsMember reports whether a quorum of configuration can count on this process.
+func (h *Handler) IsMember(configuration Configuration) bool {
+	isOwn := func(member Member) bool { return member.Incarnation == h.incarnation }
+	return slices.ContainsFunc(configuration.Members, isOwn)
 }

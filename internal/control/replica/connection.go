@@ -42,6 +42,8 @@ type senderState struct {
 	AppliedIndex  uint64
 	IsCurrent     bool
 	IsDiskStalled bool
+	// AwaitsWitnessChange is true while the witnesses lack the sender's process.
+	AwaitsWitnessChange bool
 	// ServesForwardedRequests is true after Replica.ServeForwardedRequests.
 	ServesForwardedRequests bool
 	Clock                   clocksync.Sample

@@ -86,6 +86,7 @@ func (n *node) buildSenderState() senderState {
 		Clock:         n.clock.read().Sample(),
 		Lateness:      n.lateness.sum,
 
+		AwaitsWitnessChange:     len(applied.Witnesses.Members) > 0 && !n.localWitness.IsMember(applied.Witnesses),
 		ServesForwardedRequests: n.forwardedHandler.Load() != nil,
 	}
 }
@@ -127,7 +128,7 @@ func (n *node) describeProcess(id string) api.ManagerStatus {
 		status.State = api.ManagerUnreachable
 	case state.IsDiskStalled:
 		status.State = api.ManagerDiskStalled
-	case !state.IsCurrent:
+	case !state.IsCurrent || state.AwaitsWitnessChange: // An election could not count on it yet.
 		status.State = api.ManagerBehind
 	}
 	return status
