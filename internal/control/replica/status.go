@@ -107,28 +107,34 @@ func (n *node) hasContactWithMajority() bool {
 	return 2*contactCount > len(voterIDs)
 }
 
-// describeMember shows a learner as behind, because it cannot replace a voter that fails.
+// describeMember shows a learner, and a process that is no witness yet, as behind, because neither can replace a voter that fails.
 func (n *node) describeMember(id string) api.ManagerStatus {
 	status, members := n.describeProcess(id), n.log.committed.Members
-	if index := members.findIndex(id); status.State == api.ManagerUp && index >= 0 && members[index].IsLearner {
+	index := members.findIndex(id)
+	isLearner := index >= 0 && members[index].IsLearner
+	if status.State == api.ManagerUp && (isLearner || n.getMemberState(id).AwaitsWitnessChange) {
 		status.State = api.ManagerBehind
 	}
 	return status
 }
 
-func (n *node) describeProcess(id string) api.ManagerStatus {
-	state, isReachable := n.buildSenderState(), true
-	if id != n.config.ID {
-		other := n.getPeer(getRaftID(id))
-		state, isReachable = other.state, n.hasContact(other)
+func (n *node) getMemberState(id string) senderState {
+	if id == n.config.ID {
+		return n.buildSenderState()
 	}
+	return n.getPeer(getRaftID(id)).state
+}
+
+func (n *node) describeProcess(id string) api.ManagerStatus {
+	state := n.getMemberState(id)
+	isReachable := id == n.config.ID || n.hasContact(n.getPeer(getRaftID(id)))
 	status := api.ManagerStatus{ID: id, State: api.ManagerUp, AppliedIndex: state.AppliedIndex}
 	switch {
 	case !isReachable:
 		status.State = api.ManagerUnreachable
 	case state.IsDiskStalled:
 		status.State = api.ManagerDiskStalled
-	case !state.IsCurrent || state.AwaitsWitnessChange: // An election could not count on it yet.
+	case !state.IsCurrent:
 		status.State = api.ManagerBehind
 	}
 	return status
