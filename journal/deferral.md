@@ -36,3 +36,7 @@ An estimate of a stream's rate from what the node received was polluted by the d
 | The hold begins once the mean has all its samples (chosen, measured with 16) | | 66%, with about 80% |
 
 An immediate hold failed 2 of 100 overload schedules: it prolonged the deferral after a shortage of 1 s. A mean of 16 samples kept 11 of 24 streams in priority seed 45, and one of 8 keeps 15.
+
+## Open fault
+
+With socket buffers fixed at 16 MiB, one stream of the highest priority loses one message in priority seed 153. With buffers that grow it loses none. The cause is not traced.

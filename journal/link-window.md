@@ -49,4 +49,3 @@ These were measured in the simulation.
 
 - The pacer finds an undeclared policer by exceeding it. `TestALinkPassesItsCarriersPolicer` expects no drop, and sees 8 to 10.
 - Without the repair throttle, `TestAnOverloadedParentGetsFewRepairRequests` sees 423 bytes of requests for each hole, against its limit of 60.
-- The simulation's socket buffer grows with the windows, as that of a privileged node does. At a fixed 16 MiB, priority seed 45 keeps 6 of 24 streams instead of 16.

@@ -52,8 +52,10 @@ type Network struct {
 	nodes   []*node     // by node index
 	arcs    []*wan.Link // by arc index
 
-	timers       timerHeap
-	packetWeight int
+	timers timerHeap
+	// lacksPrivileges keeps every socket buffer at its initial size.
+	lacksPrivileges bool
+	packetWeight    int
 
 	state    *state.State
 	snapshot *state.State // the cached result of getSnapshot

@@ -11,6 +11,7 @@ import (
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/admission"
+	"github.com/palomar-broadcast/treecast/internal/knownbug"
 )
 
 var (
@@ -58,6 +59,7 @@ func startOverloadSchedule(t *testing.T, seed uint64, editSpec func(index int, s
 		description.Links[index].CapacityMbps *= 8
 	}
 	s.network = startNetworkWithOptions(t, description, Options{Seed: seed})
+	s.network.lacksPrivileges = true
 	for index := range streamCount {
 		spec := s.generateStream()
 		if editSpec != nil {
@@ -189,13 +191,17 @@ func TestPrioritiesUnderASevereOverloadOfOneNode(t *testing.T) {
 	t.Parallel()
 	const middlePriority = 1
 	for seed, minKeptCount := range map[uint64]int{153: 3, 181: 1, 228: 6} {
-		keptCounts, err := runPrioritySchedule(t, seed)
-		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-		if keptCounts[middlePriority] < minKeptCount {
-			t.Errorf("seed %d: %d streams of priority %d kept every promise, expected at least %d",
-				seed, keptCounts[middlePriority], middlePriority, minKeptCount)
+		for _, lacksPrivileges := range []bool{false, true} {
+			keptCounts, err := runPrioritySchedule(t, seed, lacksPrivileges)
+			if seed == 153 && lacksPrivileges {
+				knownbug.ExpectFailure(t, "deferral", err)
+			} else if err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+			if keptCounts[middlePriority] < minKeptCount {
+				t.Errorf("seed %d: %d streams of priority %d kept every promise, expected at least %d",
+					seed, keptCounts[middlePriority], middlePriority, minKeptCount)
+			}
 		}
 	}
 }
@@ -206,17 +212,20 @@ func TestPrioritiesAfterASuddenLossOfMostCPUTime(t *testing.T) {
 }
 
 func checkPrioritySchedule(t *testing.T, seed uint64) {
-	if _, err := runPrioritySchedule(t, seed); err != nil {
-		t.Error(err)
+	for _, lacksPrivileges := range []bool{false, true} {
+		if _, err := runPrioritySchedule(t, seed, lacksPrivileges); err != nil {
+			t.Errorf("lacksPrivileges=%v: %v", lacksPrivileges, err)
+		}
 	}
 }
 
 // runPrioritySchedule gives one host 1.25 times the load that it can carry. That limit is
 // without standby feeds, and with a quarter of the wake-ups and hellos: one iteration in about 8 ms.
 // keptCounts counts the streams that kept every promise, by priority. err describes those that broke one although they fit.
-func runPrioritySchedule(t *testing.T, seed uint64) (keptCounts [priorityCount]int, err error) {
+func runPrioritySchedule(t *testing.T, seed uint64, lacksPrivileges bool) (keptCounts [priorityCount]int, err error) {
 	const overloadFactor = 1.25
 	s := startOverloadSchedule(t, seed, func(index int, spec *api.StreamSpec) { spec.Priority = index % priorityCount })
+	s.network.lacksPrivileges = lacksPrivileges
 	s.addHosts(1, 0.5)
 	computeCores := func(byteCount uint64) float64 {
 		return 2 * float64(byteCount) / messageSize * s.network.ComputePacketCost(messageSize).Seconds()

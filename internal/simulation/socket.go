@@ -41,8 +41,13 @@ func (n *Network) measureDatagram(data []byte) (weightedSize int, cost time.Dura
 	return n.packetWeight * len(data), n.ComputePacketCost(len(data))
 }
 
-// getBufferSize returns the weighted size of the receive buffer. A node without privileges cannot enlarge it.
-func (*node) getBufferSize() int { return realnode.SocketBufferSize }
+// getBufferSize returns the weighted size of the receive buffer, which grows as that of a real node does.
+func (n *node) getBufferSize() int {
+	if n.network.lacksPrivileges {
+		return realnode.SocketBufferSize
+	}
+	return max(realnode.SocketBufferSize, n.network.packetWeight*n.engine.ComputeReceiveBufferSize())
+}
 
 // fillSocket moves the datagrams that have arrived into the receive buffer, and drops those that do not fit.
 // Their data is valid until a peer sends.
