@@ -122,6 +122,69 @@ One run at full size, with the parsed URLs still in memory and late changes stil
 did not sustain 100 a second afterwards: 847 of 1,501 creates failed, with four elections. Its idle leader took 1.6 cores.
 I could not tell the managers' faults from the lack of CPU time there. A later run with the whole machine, which [docs/api.md](../docs/api.md#performance) has, missed the targets. Its first election came a minute after the relay's death, and the term then rose from 2 to 18 with the managers overloaded: nodes confirmed no generation within 5 s, and witnesses timed out.
 
+## The cost of a create
+
+With the whole machine that build admitted 68 streams a second. The profile of a whole phase, and not only of its first seconds, showed 125 ms of planner
+for each create, although one plan took 34 ms. Up to 192 calls waited at the followers and timed out, and the leader planned them again. The plans that did arrive waited
+behind those and became outdated. Now the requests wait at the leader, in order of arrival, and a follower has as many calls as cores. A request that finds no follower
+within 4 s is refused as an overload, and no longer joins the leader's planners.
+
+These runs had only the idle time of the busy machine, so their rates say nothing. Milliseconds of CPU time for each of 4,000 creates, including the fixed cost of that time:
+
+| Build | Leader | Both followers | Of those, the planner |
+| --- | --- | --- | --- |
+| Before | 100 | 190 | 125 |
+| The queue at the leader; reports in batches, decoded in one pass | 69 | 116 | 77 |
+| Also the planner's table, one shared assessment of the links, and cheaper checks of addresses | 51 | 95 | 44 |
+
+The changes of one row were measured together. What the profiles attribute to each of the leader's costs, in cores:
+
+| Cost | Before | After | Change |
+| --- | --- | --- | --- |
+| Forwarded reports in HTTP/2, idle | 0.20 | 0.05 | A follower sends a batch once in 50 µs times its watches, from cluster version 4 on |
+| Decoding and merging reports, idle | 0.26 | 0.11 | The JSON decoder that `internal/document` already used |
+| Assessing the links, idle | 0.08 | 0.01 | Assessments share the links' states until a report changes one |
+| Addresses, during the creates | 0.33 | 0.06 | Each create parsed the address of every node, which was a fifth of all allocated bytes |
+| Garbage collection, idle | 0.49 | 0.18 | The states that watches remember kept 88 MB of old indices of addresses alive |
+
+Not measured by themselves: a pull of the history omits the batches that the replica has stored, which were a third of the archive's time.
+A change of the network judges only the streams that it concerns. The metrics bypass the collector's checks. The heap may grow by 512 MiB.
+
+### The planner
+
+`BenchmarkGrowth` of the planner, with seed 7. A plan looks up about 25,000 spare prices, each in 400 ns, because each takes several cache misses in the ledger.
+
+| Variant | CPU time of a plan, ms | Backbone, Gbit/s | Mean expected gap, ms |
+| --- | --- | --- | --- |
+| Before | 33 to 35 | 5,549 | 37.3 |
+| No extra work for long detours | 21 | 5,599 | 42.0 |
+| Also the low limit on work for every request | 15 | 5,613 | 45.0 |
+| Huge pages for the heap | 33 | 5,549 | 37.3 |
+| Prices that ignore the failure of the protected link | 32 | 5,556 | 37.5 |
+| **Those prices from a table of 16 bits for each relay and edge, built for each request** | 21 to 25 | 5,563 | 37.0 |
+| That, with 80,000 units for long detours in place of 200,000 | 20 | 5,593 | 38.9 |
+| That table with prefetches of the ledger | 21 or 22 | 5,563 | 37.0 |
+
+Less work costs the failover gap, so I kept the work and took the table. Networks of up to 150 relays keep their plans exactly.
+
+### Bookings
+
+The peak of a booking's period took a sweep over the bookings that overlap it, and a copy of nearly every row of the ledger: on the follower, on the leader, under the leader's mutex and in each replica's apply.
+Now the rates of those bookings are first summed as if all were concurrent and shared no spare. Only an arc on which that leaves too little gets its exact peak, so every answer is the same.
+A follower also plans on that bound wherever it overstates the load by at most an eighth of the free capacity. In a week of bookings, staging fell to 0.01 cores and the apply to 0.04.
+
+### Flapping links
+
+With 145 links that are each down for 2 s in 10, every stream always crosses a link that is down, and the outage changes three times a second. Each change
+started another round of bypasses and invalidated every cached exposure, so the leader did little else. The rule for one flapping link did not help: it needs three failures, and its set changed as often.
+
+- **A backoff for each stream** would still have planned each bypass for an outage that had ended. I did not build it.
+- **No bypass at all** leaves the receivers whose path and detour fail together, by my estimate 100 streams a second. I did not build that either.
+- **Chosen:** once links fail at eight different times within 5 s, all that have failed in the last 30 s form one set. Bypasses and exposures see that set, renewed every 10 s, in place of those links' states.
+  Each stream then needs one bypass, at 64 a second. A new stream's base plan avoids the set's backbone links, which costs the leader nothing when a follower plans.
+
+The price is that a cut-off by two such links gets no reconnection of its own, but ends with one of the faults or with the stream's bypass. A relay's failure keeps its pace.
+
 ## What stands in the way
 
 - **Creates.** The planner is most of the time, and 44% of that is cache misses in the ledger's spare rates.
