@@ -47,7 +47,7 @@ func (r recordDegrades) decide(in Input) (Decision, error) {
 		started := r.health.links[link].degrade
 		ends := graph.Arc(started.arc)
 		command.Events = append(command.Events, in.newEvent(api.EventLinkDegraded, id, "from %s to %s, reason %.40q; streams whose primary tree crosses it: %d",
-			graph.NodeID(ends.From), graph.NodeID(ends.To), started.reason, len(listDetouredStreams(in.State, id))))
+			graph.NodeID(ends.From), graph.NodeID(ends.To), started.reason, len(indexDetouredStreams(in.State, id)[id])))
 	}
 	for _, id := range subtractIDs(committed, degraded) {
 		message := "no longer degraded"

@@ -40,13 +40,17 @@ func (r recordOutage) describeChanges(in Input, outage *coverage.Outage) (events
 		}
 	}
 	slices.Sort(announced[len(in.State.Outage().IDs()):])
-	for _, id := range subtractIDs(outage.IDs(), announced) {
-		events = append(events, r.describeFailure(in, id)...)
+	failedIDs := subtractIDs(outage.IDs(), announced)
+	recoveredIDs := slices.DeleteFunc(subtractIDs(announced, outage.IDs()), func(id string) bool {
+		link, isLink := graph.FindLink(id)
+		return isLink && outage.BlocksArc(link.Arcs()[0])
+	})
+	detoured := indexDetouredStreams(in.State, slices.Concat(failedIDs, recoveredIDs)...)
+	for _, id := range failedIDs {
+		events = append(events, r.describeFailure(in, id, detoured[id])...)
 	}
-	for _, id := range subtractIDs(announced, outage.IDs()) {
-		if link, isLink := graph.FindLink(id); !isLink || !outage.BlocksArc(link.Arcs()[0]) {
-			events = append(events, describeRecovery(in, id)...)
-		}
+	for _, id := range recoveredIDs {
+		events = append(events, describeRecovery(in, id, len(detoured[id]))...)
 	}
 	return events
 }
@@ -67,34 +71,44 @@ func assignUncoveredArcs(current *state.State, outage *coverage.Outage, cache *c
 	return uncovered
 }
 
-func (r recordOutage) describeFailure(in Input, id string) []api.Event {
+func (r recordOutage) describeFailure(in Input, id string, detouredIDs []string) []api.Event {
 	events := []api.Event{in.newEvent(api.EventNodeDown, id, "all live neighbours report their links to it down")}
 	if link, isLink := r.health.graph.FindLink(id); isLink {
 		_, reason := r.health.GetLinkHealth(link)
 		events[0] = in.newEvent(api.EventLinkDown, id, "reason %.40q", reason)
 	}
-	if ids := listDetouredStreams(in.State, id); len(ids) > 0 {
-		events = append(events, in.newEvent(api.EventFailover, id, "streams whose primary tree crosses it: %d (%s)", len(ids), formatIDs(ids)))
+	if len(detouredIDs) > 0 {
+		events = append(events, in.newEvent(api.EventFailover, id, "streams whose primary tree crosses it: %d (%s)", len(detouredIDs), formatIDs(detouredIDs)))
 	}
 	return events
 }
 
-func describeRecovery(in Input, id string) []api.Event {
+func describeRecovery(in Input, id string, detouredCount int) []api.Event {
 	events := []api.Event{in.newEvent(api.EventNodeUp, id, "a link to it is up again")}
 	if _, isLink := in.State.Graph().FindLink(id); isLink {
 		events[0] = in.newEvent(api.EventLinkUp, id, "up again")
 	}
-	if count := len(listDetouredStreams(in.State, id)); count > 0 {
-		events = append(events, in.newEvent(api.EventReversion, id, "streams that return to their primary tree: %d", count))
+	if detouredCount > 0 {
+		events = append(events, in.newEvent(api.EventReversion, id, "streams that return to their primary tree: %d", detouredCount))
 	}
 	return events
 }
 
-func listDetouredStreams(current *state.State, id string) (streamIDs []string) {
-	failure, found := current.Graph().FindFailure(id)
+// indexDetouredStreams returns, for each of failureIDs, the ids of the streams whose primary tree crosses it. It reads each plan from memory once.
+func indexDetouredStreams(current *state.State, failureIDs ...string) map[string][]string {
+	failures := make([]topology.FailureIndex, len(failureIDs))
+	for index, id := range failureIDs {
+		failures[index] = topology.NoFailure
+		if failure, found := current.Graph().FindFailure(id); found {
+			failures[index] = failure
+		}
+	}
+	streamIDs := map[string][]string{}
 	for _, stream := range current.ListStreams() {
-		if found && stream.Phase == state.PhaseStarted && isOnPrimaryTree(current.Graph(), stream, failure) {
-			streamIDs = append(streamIDs, stream.ID)
+		for index, failure := range failures {
+			if failure != topology.NoFailure && stream.Phase == state.PhaseStarted && isOnPrimaryTree(current.Graph(), stream, failure) {
+				streamIDs[failureIDs[index]] = append(streamIDs[failureIDs[index]], stream.ID)
+			}
 		}
 	}
 	return streamIDs

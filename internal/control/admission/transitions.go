@@ -22,7 +22,7 @@ type recordTransitions struct{}
 func (recordTransitions) decide(in Input) (Decision, error) {
 	var command state.Command
 	for _, stream := range in.State.ListReservedStreams() {
-		if !stream.IsDeleted && (stream.Phase != state.PhaseStarted || !stream.GetEndAt().IsZero()) {
+		if hasSchedule(stream) {
 			in.addStreamTransition(&command, stream)
 		}
 	}

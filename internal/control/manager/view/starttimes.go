@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palomar-broadcast/treecast/api"
@@ -21,6 +22,8 @@ func (v View) fillStartTimes(alarms []api.Alarm) {
 			changedAt[event.Subject] = event.Time
 		}
 	}
+	unavailableIDs := slices.Clone(v.State.Unavailable().IDs())
+	slices.SortFunc(unavailableIDs, func(a, b string) int { return changedAt[b].Compare(changedAt[a]) })
 	for index := range alarms {
 		active := &alarms[index]
 		for _, key := range v.listStartKeys(active) {
@@ -30,7 +33,7 @@ func (v View) fillStartTimes(alarms []api.Alarm) {
 		}
 		if active.Since.IsZero() {
 			active.Since = oldestAt
-			for _, subject := range v.listSubjects(active) {
+			for _, subject := range v.listSubjects(active, unavailableIDs) {
 				if subject != "" && changedAt[subject].After(active.Since) {
 					active.Since = changedAt[subject]
 				}
@@ -56,7 +59,8 @@ func (v View) listStartKeys(active *api.Alarm) []alarm.EventKey {
 }
 
 // listSubjects returns the ids of the stream, nodes and links whose changes can start active.
-func (v View) listSubjects(active *api.Alarm) []string {
+// Of unavailableIDs, which has the latest change first, it returns only the first that does.
+func (v View) listSubjects(active *api.Alarm, unavailableIDs []string) []string {
 	graph, subjects := v.State.Graph(), []string{active.Stream, active.Target}
 	if len(active.Sites) > 0 {
 		for _, gateway := range graph.FindGateways(active.Sites[0]) {
@@ -64,9 +68,10 @@ func (v View) listSubjects(active *api.Alarm) []string {
 		}
 	}
 	if active.Kind == api.AlarmExposed {
-		for _, id := range v.State.Unavailable().IDs() {
-			if failure, found := graph.FindFailure(id); found && coverage.UsesFailure(graph, v.State.FindStream(active.Stream).Base().Plan, failure) {
-				subjects = append(subjects, id)
+		base := v.State.FindStream(active.Stream).Base().Plan
+		for _, id := range unavailableIDs {
+			if failure, found := graph.FindFailure(id); found && coverage.UsesFailure(graph, base, failure) {
+				return append(subjects, id)
 			}
 		}
 	}
