@@ -12,9 +12,9 @@ import (
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/control/archive"
 	"github.com/palomar-broadcast/treecast/internal/control/history"
+	"github.com/palomar-broadcast/treecast/internal/control/manager/httpapi"
 	"github.com/palomar-broadcast/treecast/internal/control/state"
 	"github.com/palomar-broadcast/treecast/internal/ctxtime"
-	"github.com/palomar-broadcast/treecast/internal/pki"
 )
 
 const (
@@ -22,7 +22,6 @@ const (
 	defaultHistoryMaxMB = 16_000
 	// archiveInterval lets a burst of changes share one comparison of the streams.
 	archiveInterval = 100 * time.Millisecond
-	peerTimeout     = time.Second
 
 	// maxEventBatchSize and maxVersionWriteSize bound one write, and maxVersionBatchCount the changes that wait for a history which cannot be written.
 	maxEventBatchSize    = 5000
@@ -35,7 +34,8 @@ func (m *manager) openArchive() (err error) {
 	if m.database, err = archive.OpenDatabase(filepath.Join(m.Node.DataDirectory, historyFileName), limits, m.Logger); err != nil {
 		return err
 	}
-	transport := m.Credentials.NewTransport(pki.AnyManager, peerTimeout, peerTimeout)
+	// While this replica's disk lags, each node's upload asks the peers. With HTTP/1 most of those calls would need a TLS handshake.
+	transport := httpapi.NewReplicaTransport(m.Credentials)
 	m.archive = archive.New(archive.Config{Database: m.database, ListPeers: m.listArchivePeers, Client: &http.Client{Transport: transport}, Logger: m.Logger})
 	return nil
 }
