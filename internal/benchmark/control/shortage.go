@@ -39,7 +39,7 @@ func (b *benchmark) checkShortages(ctx context.Context, recovery *Recovery) erro
 	for _, stream := range in.State.ListStreams() {
 		if stream.ReplanRefusal != "" && in.State.Outage().Intersects(stream.Newest().Plan) {
 			refused = append(refused, stream)
-		} else if stream.Newest().IsPartial {
+		} else if stream.Newest().IsPartial && !admission.IsReconnection(stream.Newest()) {
 			partial = append(partial, stream)
 		}
 	}

@@ -49,6 +49,9 @@ func TestPartialRepairsOnAFullNetworkLowerTheExposure(t *testing.T) {
 	for _, stream := range c.ListStreams() {
 		if stream.Newest().IsPartial {
 			partialCount++
+			if searched, err := admission.SearchForBypass(c.newInput(), stream); err == nil && !searched.IsPartial {
+				t.Errorf("stream %s has a partial bypass, but a search finds a complete one", stream.ID)
+			}
 		}
 		if c.Outage().Intersects(stream.Base().Plan) && stream.Newest().Kind != state.Bypass && stream.ReplanRefusal == "" {
 			t.Errorf("stream %s has neither a bypass nor a refusal", stream.ID)

@@ -15,8 +15,8 @@ import (
 // It needs capacity only on the arcs that join them to the part of the tree that still has the stream, and takes one path search.
 // So every stream gets one before any takes capacity for protection. A full bypass replaces it later.
 
-// isReconnection reports whether generation is a result of reconnection.findGeneration.
-func isReconnection(generation state.Generation) bool {
+// IsReconnection reports whether generation is a result of reconnection.findGeneration.
+func IsReconnection(generation state.Generation) bool {
 	return generation.IsPartial && !slices.ContainsFunc(generation.Plan.Nodes, func(node plan.Node) bool {
 		return node.BackupArc != node.PrimaryArc
 	})

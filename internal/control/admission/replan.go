@@ -125,7 +125,7 @@ func (r ReplanStream) addAvailableBypass(in Input, stream *state.Stream, generat
 	base, replaced := stream.Base(), stream.Base()
 	if len(generations) > 0 {
 		base, replaced = generations[0], generations[0]
-	} else if r.isRetry && !isReconnection(stream.Newest()) {
+	} else if r.isRetry && !IsReconnection(stream.Newest()) {
 		replaced = stream.Newest()
 	}
 	if !in.State.Unavailable().Intersects(replaced.Plan) && !needsCover(stream) {

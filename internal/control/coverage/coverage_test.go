@@ -1,6 +1,7 @@
 package coverage_test
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -146,7 +147,8 @@ func TestPlanningLedgerNeverAdmitsMoreThanTheRealOne(t *testing.T) {
 	reserved, streams := fillSmallNetwork(t)
 	graph := reserved.Graph()
 	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
-		planning := coverage.NewOutage(graph, graph.FailureID(first)).BuildPlanningLedger(reserved, 30e6, slices.Values(streams))
+		outage := coverage.NewOutage(graph, graph.FailureID(first))
+		planning := outage.BuildPlanningLedger(reserved, 30e6, iterateDetours(outage, streams), nil)
 		for arc := range topology.ArcIndex(graph.ArcCount()) {
 			for failure := range topology.FailureIndex(graph.TransitFailureCount()) {
 				if planning.PrimaryBps(arc)+planning.SpareBps(arc, failure) < reserved.PrimaryBps(arc)+reserved.SpareBps(arc, failure) {
@@ -165,5 +167,39 @@ func TestLinksOfACutDuctLoadTheirDetoursOnce(t *testing.T) {
 	load := coverage.NewOutage(graph, "S:a", "R:a").ListDetourLoad(reserved)
 	if len(load) == 0 || slices.ContainsFunc(load, func(reservation plan.ArcReservation) bool { return reservation.PrimaryBps != 7 }) {
 		t.Errorf("detour load is %+v, expected 7 bit/s on each arc", load)
+	}
+}
+
+func iterateDetours(outage *coverage.Outage, streams [][]plan.Generation) iter.Seq[plan.Reservations] {
+	var detours []plan.Reservations
+	for _, generations := range streams {
+		detours = append(detours, outage.ListStreamDetours(generations))
+	}
+	return slices.Values(detours)
+}
+
+func TestRecountedDetourLoadIsTheSumOverTheStreams(t *testing.T) {
+	reserved, streams := fillSmallNetwork(t)
+	graph, correctedCount := reserved.Graph(), 0
+	for first := range topology.FailureIndex(graph.TransitFailureCount()) {
+		for second := range first {
+			outage, expected := coverage.NewOutage(graph, graph.FailureID(first), graph.FailureID(second)), ledger.New(graph)
+			for _, generations := range streams {
+				expected.Add(outage.DegradeReservations(plan.ComputeReservations(graph, generations...)))
+			}
+			upperBound, load := outage.ListDetourLoad(reserved), outage.ListDetourLoad(reserved)
+			outage.RecountDetourLoad(load, reserved, iterateDetours(outage, streams), func(plan.ArcReservation) bool { return true })
+			for offset, actual := range load {
+				if expectedBps := expected.PrimaryBps(actual.Arc) - reserved.PrimaryBps(actual.Arc); actual.PrimaryBps != expectedBps {
+					t.Fatalf("with %v down, arc %d has detours of %d bit/s, expected %d", outage.IDs(), actual.Arc, actual.PrimaryBps, expectedBps)
+				}
+				if actual.PrimaryBps < upperBound[offset].PrimaryBps {
+					correctedCount++
+				}
+			}
+		}
+	}
+	if correctedCount == 0 {
+		t.Error("no stream was counted twice, so the test checks nothing")
 	}
 }

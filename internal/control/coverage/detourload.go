@@ -10,9 +10,9 @@ import (
 )
 
 // RecountDetourLoad corrects load, the result of ListDetourLoad(reserved), on the arcs that isSelected accepts: a stream that
-// several failures detour over one arc is sent once. streams must yield the generations of every stream in reserved.
+// several failures detour over one arc is sent once. streams must yield the ListStreamDetours of every stream in reserved.
 func (o *Outage) RecountDetourLoad(
-	load plan.Reservations, reserved *ledger.Ledger, streams iter.Seq[[]plan.Generation], isSelected func(plan.ArcReservation) bool,
+	load plan.Reservations, reserved *ledger.Ledger, streams iter.Seq[plan.Reservations], isSelected func(plan.ArcReservation) bool,
 ) {
 	var offsets []int
 	for offset, reservation := range load {
@@ -23,15 +23,16 @@ func (o *Outage) RecountDetourLoad(
 	if len(offsets) == 0 {
 		return
 	}
-	sumsBps := make([]int64, len(offsets))
-	for generations := range streams {
-		for index, offset := range offsets {
-			sumsBps[index] += o.computeDetourBps(generations, load[offset].Arc)
+	sumsBps := make([]int64, o.graph.ArcCount())
+	for detours := range streams {
+		for _, detour := range detours {
+			sumsBps[detour.Arc] += detour.PrimaryBps
 		}
 	}
-	for index, offset := range offsets {
+	for _, offset := range offsets {
 		// The sum may be the higher value, because it includes bookings that are not concurrent.
-		load[offset].PrimaryBps = min(load[offset].PrimaryBps, max(sumsBps[index], o.findMaxSpareBps(reserved, load[offset].Arc)))
+		arc := load[offset].Arc
+		load[offset].PrimaryBps = min(load[offset].PrimaryBps, max(sumsBps[arc], o.findMaxSpareBps(reserved, arc)))
 	}
 }
 
@@ -43,25 +44,42 @@ func (o *Outage) findMaxSpareBps(reserved *ledger.Ledger, arc topology.ArcIndex)
 	return maxBps
 }
 
-// computeDetourBps returns the rate that the outage adds to the primary rate of one stream on arc.
-func (o *Outage) computeDetourBps(generations []plan.Generation, arc topology.ArcIndex) (detourBps int64) {
-	if slices.ContainsFunc(generations, func(generation plan.Generation) bool { return generation.Plan.RemoteBackup != nil }) {
-		// A contribution adds to the stream's own rate, which Plan.ReservesArc does not show.
-		reservation, _ := plan.ComputeReservations(o.graph, generations...).FindArc(arc)
-		for _, failure := range o.causes {
-			detourBps = max(detourBps, reservation.SpareBps(failure))
-		}
-		return detourBps
+// ListStreamDetours returns the detours of one stream that the outage activates, as primary reservations.
+func (o *Outage) ListStreamDetours(generations []plan.Generation) (detours plan.Reservations) {
+	isActivated := o.markDetourArcs(generations)
+	if isActivated == nil {
+		return nil
 	}
-	var primaryBps int64
+	for _, reservation := range plan.ComputeSelectedReservations(o.graph, isActivated, generations...) {
+		detour := plan.ArcReservation{Arc: reservation.Arc}
+		for _, failure := range o.causes {
+			detour.PrimaryBps = max(detour.PrimaryBps, reservation.SpareBps(failure))
+		}
+		if detour.PrimaryBps > 0 {
+			detours = append(detours, detour)
+		}
+	}
+	return detours
+}
+
+// markDetourArcs returns, by arc, a superset of those on which the outage activates a detour of generations, or nil if there are none.
+func (o *Outage) markDetourArcs(generations []plan.Generation) (isMarked []bool) {
 	for _, generation := range generations {
-		reservesArc := func(failure topology.FailureIndex) bool { return generation.Plan.ReservesArc(o.graph, arc, failure) }
-		if slices.ContainsFunc(o.causes, reservesArc) {
-			detourBps = max(detourBps, generation.ReservedBps)
-			if reservesArc(topology.NoFailure) {
-				primaryBps = max(primaryBps, generation.ReservedBps)
+		p := generation.Plan
+		if p.RemoteBackup != nil || o.graph.HasPartner(p.Source) { // Some of their detours are derived.
+			return slices.Repeat([]bool{true}, o.graph.ArcCount())
+		}
+		for _, failure := range o.causes {
+			for node := range p.IterateDetouredNodes(o.graph, failure) {
+				if isMarked == nil {
+					isMarked = make([]bool, o.graph.ArcCount())
+				}
+				for range node.DetourHops {
+					isMarked[node.BackupArc] = true
+					node, _ = p.FindNode(o.graph.Arc(node.BackupArc).From)
+				}
 			}
 		}
 	}
-	return detourBps - primaryBps
+	return isMarked
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palomar-broadcast/treecast/internal/control/coverage"
+	"github.com/palomar-broadcast/treecast/internal/plan"
 	"github.com/palomar-broadcast/treecast/internal/topology"
 )
 
@@ -14,6 +15,8 @@ type exposureCache struct {
 	inOutage, withAvoidedLinks atomic.Pointer[exposure]
 	// cutOff holds the last result of listCutOffReceivers.
 	cutOff atomic.Pointer[exposure]
+	// detours holds the last result of ListStreamDetours.
+	detours atomic.Pointer[exposure]
 }
 
 type exposure struct {
@@ -21,15 +24,16 @@ type exposure struct {
 	stream   *Stream
 	down     []string
 	failures []topology.FailureIndex
-	// receiverIDs is set in place of failures in exposureCache.cutOff.
+	// These are set in place of failures, in exposureCache.cutOff and exposureCache.detours.
 	receiverIDs []string
+	detours     plan.Reservations
 }
 
 // isValid ignores the changes of stream that leave its plans and its uncovered arcs as they are.
 func (e *exposure) isValid(stream *Stream, outage *coverage.Outage) bool {
 	hasSamePlan := func(a, b Generation) bool { return a.Plan == b.Plan && a.Kind == b.Kind }
-	return slices.EqualFunc(e.stream.Generations, stream.Generations, hasSamePlan) &&
-		slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs) && slices.Equal(e.down, outage.IDs())
+	return slices.Equal(e.down, outage.IDs()) && (e.stream == stream ||
+		(slices.EqualFunc(e.stream.Generations, stream.Generations, hasSamePlan) && slices.Equal(e.stream.UncoveredArcs, stream.UncoveredArcs)))
 }
 
 // SelectInstalled returns the stream without the generations that the leader has added by itself and the nodes have not confirmed.
@@ -102,6 +106,16 @@ func (s *State) listUncoveredFailures(stream *Stream, outage *coverage.Outage, c
 	}
 	cache.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), failures: failures})
 	return failures
+}
+
+// ListStreamDetours is coverage.Outage.ListStreamDetours with a cache. Callers must not modify the result.
+func (s *State) ListStreamDetours(stream *Stream, outage *coverage.Outage) plan.Reservations {
+	if cached := stream.exposure.detours.Load(); cached != nil && cached.graph == s.graph && cached.isValid(stream, outage) {
+		return cached.detours
+	}
+	detours := outage.ListStreamDetours(ListReservedPlans(stream.Generations))
+	stream.exposure.detours.Store(&exposure{graph: s.graph, stream: stream, down: outage.IDs(), detours: detours})
+	return detours
 }
 
 // listCutOffReceivers returns the ids of the receivers that no installed generation of stream reaches now.

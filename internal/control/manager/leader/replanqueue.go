@@ -76,15 +76,23 @@ func (q *replanQueue) finishTask(task *replanTask) {
 	delete(q.tasks, task.request.ID)
 }
 
+// getDecidingLimit gives cut-off receivers every worker. Protection leaves half of them for its tables and for operators' requests.
+// Optional tasks run one at a time, because each deletion makes them due again.
+func (q *replanQueue) getDecidingLimit(task *replanTask) int {
+	switch {
+	case task.request.IsCutOff:
+		return q.maxDecidingCount
+	case task.request.IsOptional:
+		return 1
+	}
+	return min(q.maxDecidingCount, max(2, q.maxDecidingCount/2))
+}
+
 // startTasks requires q.mutex.
 func (q *replanQueue) startTasks() {
-	for len(q.waiting) > 0 && len(q.deciding) < q.maxDecidingCount {
+	for len(q.waiting) > 0 && len(q.deciding) < q.getDecidingLimit(q.waiting[0]) {
 		next := q.waiting[0]
 		if slices.ContainsFunc(q.deciding, func(other *replanTask) bool { return compareHarm(other, next) < 0 }) {
-			return
-		}
-		// Each deletion makes the optional tasks due again, so they would otherwise keep every core busy.
-		if next.request.IsOptional && len(q.deciding) > 0 {
 			return
 		}
 		q.waiting[0] = nil

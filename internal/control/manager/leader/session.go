@@ -62,7 +62,6 @@ type Session struct {
 	views     view.Cache
 	committer *committer
 	// Operators and the reconciler have separate planner pools, so that re-protection never queues behind creates.
-	// The reconciler's has half of the cores, because its changes need the rest for their tables and reports.
 	// Previews of drains and deratings replan many streams, so they have a third.
 	requestPool, replanPool, previewPool *plannerPool
 
@@ -89,7 +88,7 @@ func NewSession(config Config) *Session {
 		clock:       fence.NewLeaderClock(),
 		committer:   newCommitter(config.Log, config.Store),
 		requestPool: newPlannerPool(runtime.GOMAXPROCS(0), maxRequestQueueDelay).addSlowWorkers(),
-		replanPool:  newPlannerPool(max(2, runtime.GOMAXPROCS(0)/2), maxReplanQueueDelay),
+		replanPool:  newPlannerPool(runtime.GOMAXPROCS(0), maxReplanQueueDelay),
 		previewPool: newPlannerPool(max(1, runtime.GOMAXPROCS(0)/2), planningTimeout),
 		begun:       make(chan struct{}),
 	}
