@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,7 +21,7 @@ var nameMatching = json.JoinOptions(json.MatchCaseInsensitiveNames(true), jsonv1
 // DecodeJSON decodes the single JSON value in text into destination.
 // An unknown field, a repeated key and invalid UTF-8 are errors.
 func DecodeJSON(text []byte, destination any) error {
-	return explainJSONError(text, json.Unmarshal(text, destination, nameMatching, json.RejectUnknownMembers(true)))
+	return explainJSONError(text, json.Unmarshal(text, destination, nameMatching, timeParsing, json.RejectUnknownMembers(true)))
 }
 
 // DecodeKnownJSONFields is like DecodeJSON, but skips unknown fields.
@@ -51,7 +49,7 @@ func explainJSONError(text []byte, err error) error {
 	switch {
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.200q", path)
-	case valueErr.Err != nil && len(valueErr.JSONValue) == 0 && valueErr.GoType != reflect.TypeFor[time.Time]():
+	case valueErr.Err != nil && len(valueErr.JSONValue) == 0:
 		return fmt.Errorf("%.200s: %w", path, valueErr.Err)
 	default:
 		return fmt.Errorf("%.200s is %s, must be %s", path, quoteValue(text[valueErr.ByteOffset:]), describeType(valueErr.GoType))

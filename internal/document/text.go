@@ -6,7 +6,6 @@ package document
 import (
 	"fmt"
 	"reflect"
-	"time"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -23,9 +22,6 @@ func DecodeText(data []byte) ([]byte, error) {
 
 // describeType names a Go type in the terms of a document.
 func describeType(goType reflect.Type) string {
-	if goType == reflect.TypeFor[time.Time]() {
-		return timeDescription
-	}
 	switch goType.Kind() {
 	case reflect.Pointer:
 		return describeType(goType.Elem())

@@ -18,6 +18,7 @@ import (
 const (
 	MaxYAMLDepth     = 64
 	MaxYAMLNodeCount = 4_000_000
+	MaxYAMLTextBytes = 64 << 20
 )
 
 const (
@@ -61,7 +62,7 @@ func ParseYAML(text []byte) (YAML, error) {
 		return YAML{}, fmt.Errorf("file has %d YAML or JSON documents, must have 1", len(documents))
 	}
 	root := documents[0].Content[0]
-	return YAML{root: root}, checkExpansion(root, 0, new(int))
+	return YAML{root: root}, checkExpansion(root, 0, new(expansion))
 }
 
 // Decode stores the document in the struct at destination. An unknown field and a repeated key are errors.
@@ -104,17 +105,25 @@ func checkDepth(depth int) error {
 	return nil
 }
 
+// expansion counts the nodes of a document, and the bytes of its scalars.
+type expansion struct{ nodeCount, byteCount int }
+
 // checkExpansion visits node as if each alias were a copy of its anchor. The limits
 // end the visit of aliases that multiply each other or that refer to themselves.
-func checkExpansion(node *yaml.Node, depth int, nodeCount *int) error {
+func checkExpansion(node *yaml.Node, depth int, total *expansion) error {
 	if err := checkDepth(depth); err != nil {
 		return newLineError(node.Line, "%v", err)
 	}
-	if *nodeCount++; *nodeCount > MaxYAMLNodeCount {
+	total.nodeCount++
+	total.byteCount += len(resolveAlias(node).Value)
+	if total.byteCount > MaxYAMLTextBytes {
+		return fmt.Errorf("file is too large with its aliases expanded, the limit is %d MiB", MaxYAMLTextBytes>>20)
+	}
+	if total.nodeCount > MaxYAMLNodeCount {
 		return fmt.Errorf("file has too many keys and values with its aliases expanded, the limit is %d", MaxYAMLNodeCount)
 	}
 	for _, child := range resolveAlias(node).Content {
-		if err := checkExpansion(child, depth+1, nodeCount); err != nil {
+		if err := checkExpansion(child, depth+1, total); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,12 @@ func decodeNode(node *yaml.Node, name string, destination reflect.Value) error {
 		destination.Set(reflect.New(destination.Type().Elem()))
 		return decodeNode(node, name, destination.Elem())
 	case destination.Type() == reflect.TypeFor[time.Time]():
-		return decodeTime(node, name, destination)
+		parsed, err := parseTime(node.Value)
+		if err != nil {
+			return newLineError(node.Line, "%s is %s, %v", name, describeNode(node), err)
+		}
+		destination.Set(reflect.ValueOf(parsed))
+		return nil
 	case kind == reflect.Struct && node.Kind == yaml.MappingNode:
 		return decodeStruct(node, name, destination)
 	case kind == reflect.Map && node.Kind == yaml.MappingNode:

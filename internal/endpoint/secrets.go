@@ -65,7 +65,7 @@ func RestoreSecrets(requested, stored []string) ([]string, error) {
 	unmatched := slices.DeleteFunc(slices.Clone(stored), func(url string) bool { return slices.Contains(requested, url) })
 	var pending []int
 	for index, url := range requested {
-		if !slices.Contains(stored, url) {
+		if len(url) <= MaxURLLength && !slices.Contains(stored, url) { // Parse refuses a longer one.
 			pending = append(pending, index)
 		}
 	}

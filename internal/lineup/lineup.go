@@ -2,14 +2,20 @@
 package lineup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/palomar-broadcast/treecast/api"
 	"github.com/palomar-broadcast/treecast/internal/document"
 )
+
+// maxSeparatorCount bounds the values of a file before it is parsed, because each takes up to 400 bytes of memory.
+// 500 streams with 120 outputs each have less than half as many, in either format.
+const maxSeparatorCount = 500_000
 
 // Read is Parse for the content of reader, of which it reads little more than api.MaxLineupBytes.
 func Read(name string, reader io.Reader) (api.Lineup, error) {
@@ -46,6 +52,9 @@ func decodeDocument(data []byte, lineup *api.Lineup) error {
 	if err != nil {
 		return err
 	}
+	if bytes.Count(text, []byte("\n"))+bytes.Count(text, []byte(","))+bytes.Count(text, []byte("{")) > maxSeparatorCount {
+		return fmt.Errorf("file is too large, the limit is %d lines, commas and braces; divide the lineup by label", maxSeparatorCount)
+	}
 	// The YAML library lacks some escapes of JSON, and needs several times as long.
 	if json.Valid(text) {
 		return document.DecodeJSON(text, lineup)
@@ -54,5 +63,23 @@ func decodeDocument(data []byte, lineup *api.Lineup) error {
 	if err != nil {
 		return err
 	}
-	return parsed.Decode(lineup)
+	if err := parsed.Decode(lineup); err != nil {
+		return err
+	}
+	return checkFiniteNumbers(*lineup)
+}
+
+// checkFiniteNumbers refuses the numbers that only YAML has.
+func checkFiniteNumbers(lineup api.Lineup) error {
+	for index, stream := range lineup.Streams {
+		for name, value := range map[string]*float64{
+			"rate_mbps": &stream.RateMbps, "burst_ms": stream.BurstMs, "max_delay_ms": stream.MaxDelayMs,
+			"latency_ms": stream.LatencyMs, "max_skew_ms": stream.MaxSkewMs, "max_latency_ms": stream.MaxLatencyMs,
+		} {
+			if value != nil && (math.IsNaN(*value) || math.IsInf(*value, 0)) {
+				return fmt.Errorf("streams[%d].%s is %v, must be a number", index, name, *value)
+			}
+		}
+	}
+	return nil
 }

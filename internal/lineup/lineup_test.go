@@ -3,6 +3,7 @@ package lineup_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -34,10 +35,12 @@ func TestExportIsReadBackExactly(t *testing.T) {
 }
 
 func TestTimesHaveEveryFormWithAZone(t *testing.T) {
-	for _, text := range []string{"2027-03-06T15:00:00Z", "2027-03-06 15:00:00+00:00", "2027-03-06 10:00 -05:00", `"2027-03-06t15:00:00.000z"`} {
-		parsed, err := lineup.Parse("f", []byte("streams:\n- rate_mbps: 1\n  start_at: "+text))
-		if err != nil || !parsed.Streams[0].StartAt.Equal(startAt) {
-			t.Errorf("%s gives %+v and the error %v", text, parsed, err)
+	for _, text := range []string{"2027-03-06T15:00:00Z", "2027-03-06 15:00:00+00:00", "2027-03-06 10:00 -05:00", "2027-03-06t16:00:00.000+0100"} {
+		for _, format := range []string{"streams:\n- rate_mbps: 1\n  start_at: %s", `{"streams": [{"start_at": %q, "end_at": null}]}`} {
+			parsed, err := lineup.Parse("f", fmt.Appendf(nil, format, text))
+			if err != nil || !parsed.Streams[0].StartAt.Equal(startAt) {
+				t.Errorf("%s in %q gives %+v and the error %v", text, format, parsed, err)
+			}
 		}
 	}
 }
@@ -54,10 +57,13 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		entry + "end_at: 2027-03-06 15:00:00":  "must be a time with its zone",
 		entry + "outputs: srt://a?passphrase=": "f:3: outputs is a string, must be an object",
 		`{"streams": [{"rate": 1}]}`:           `f: unknown field "streams.0.rate"`,
-		`{"streams": [{"end_at": "15:00"}]}`:   `f: streams.0.end_at is "15:00", must be a time with its zone`,
+		`{"streams": [{"end_at": "15:00"}]}`:   `f: streams.0.end_at: must be a time with its zone`,
+		entry + "burst_ms: .nan":               "streams[0].burst_ms is NaN",
+		strings.Repeat("{},", 250_001):         "the limit is 500000 lines, commas and braces",
+		"a: [&a " + strings.Repeat("x", 1<<20) + strings.Repeat(", *a", 64) + "]": "with its aliases expanded, the limit is 64 MiB",
 	} {
 		if _, err := lineup.Parse("f", []byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("%q gives the error %v, expected %q", text, err, expected)
+			t.Errorf("%.200q gives the error %v, expected %q", text, err, expected)
 		}
 	}
 }

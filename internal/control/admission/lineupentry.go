@@ -32,7 +32,7 @@ func (in Input) buildEntryRequest(entry api.LineupStream) (Request, error) {
 		return nil, err
 	}
 	spec = normalizeSpec(spec)
-	if err := cmp.Or(restoreSecrets(&spec, stored.Spec), checkFixedFields(in.State, spec, stored.Spec)); err != nil {
+	if err := cmp.Or(ValidateSite(in.State, "source", spec.Source), restoreSecrets(&spec, stored.Spec), checkFixedFields(in.State, spec, stored.Spec)); err != nil {
 		return nil, err
 	}
 	patch := diffSpecs(stored.Spec, spec)
