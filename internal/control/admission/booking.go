@@ -32,6 +32,15 @@ func (in Input) selectStream(stream *state.Stream) Input {
 	return in
 }
 
+// selectConditions is selectStream without the peak load of the bookings, which only planning needs and which takes most of the time.
+func (in Input) selectConditions(stream *state.Stream) Input {
+	in = in.selectAllTime()
+	in.allTime = in.State
+	in.subject = stream
+	in.State = in.State.SelectConditions(stream)
+	return in
+}
+
 // selectAllTime reverses selectStream.
 func (in Input) selectAllTime() Input {
 	in.State, in.allTime, in.subject = cmp.Or(in.allTime, in.State), nil, nil

@@ -95,7 +95,7 @@ func (r UpdateStream) decide(in Input) (Decision, error) {
 	}
 	needsPlan := len(planChanges) > 0 || stream.GetLatencyBudget() != previous.GetLatencyBudget()
 	in.mayPreempt, in.mustFitDeratings = r.Preempt, !previous.Period.GetReserved().Covers(stream.Period.GetReserved())
-	return r.planChange(in.selectStream(stream), change, needsPlan, changes)
+	return r.planChange(in.selectConditions(stream), change, needsPlan, changes)
 }
 
 func checkIfMatch(header string, stream *state.Stream) error {
@@ -105,10 +105,11 @@ func checkIfMatch(header string, stream *state.Stream) error {
 	return api.NewProblem(api.ProblemPrecondition, "If-Match is %.80s, but stream %s has the ETag %s; read it again", header, stream.ID, stream.FormatETag())
 }
 
-// planChange completes the change of the selected stream. A pre-empted stream is planned only when it is restored.
+// planChange completes the change of the stream that selectConditions has selected. A pre-empted stream is planned only when it is restored.
 func (r UpdateStream) planChange(in Input, change state.StreamChange, needsPlan bool, changes []string) (Decision, error) {
 	previous, stream := in.allTime.FindStream(r.ID), in.subject
 	if fits := in.fitsWithoutReplanning(); (needsPlan || !fits) && !stream.IsPreempted() {
+		in = in.selectStream(stream)
 		var limitsRateFrom ledger.Instant
 		switch {
 		case !canAddGenerations(stream):
