@@ -34,14 +34,15 @@ func (c *Client) GetLineup(ctx context.Context, selectors ...string) (api.Lineup
 }
 
 // ApplyLineup creates and updates the streams of lineup, all or none. A URL keeps the secrets that lineup omits.
-// With WithDryRun it returns the differences.
+// With WithDryRun it returns the differences. Planning can take seconds, so for this call and
+// UpdateStreams, the retry timeout starts again after the first attempt with an unknown outcome.
 func (c *Client) ApplyLineup(ctx context.Context, lineup api.Lineup, options ApplyOptions) (api.LineupDiff, error) {
 	query := buildLineupQuery(options.PruneLabels, options.Selection)
 	if len(options.PruneLabels) > 0 {
 		query.Set(api.QueryPrune, "true")
 	}
 	lineup.Streams = append([]api.LineupStream{}, lineup.Streams...) // The API refuses null.
-	return callJSON[api.LineupDiff](ctx, c, request{route: api.RouteApplyLineup, query: query, body: lineup})
+	return callJSON[api.LineupDiff](ctx, c, request{route: api.RouteApplyLineup, query: query, body: lineup, isSlow: true})
 }
 
 // UpdateStreams applies patch to the streams that options selects, all or none.
@@ -50,7 +51,7 @@ func (c *Client) UpdateStreams(ctx context.Context, patch api.StreamPatch, optio
 	if options.Extension != 0 {
 		query.Set(api.QueryExtendSeconds, strconv.FormatFloat(options.Extension.Seconds(), 'f', -1, 64))
 	}
-	return callJSON[api.LineupDiff](ctx, c, request{route: api.RouteUpdateStreams, query: query, body: patch})
+	return callJSON[api.LineupDiff](ctx, c, request{route: api.RouteUpdateStreams, query: query, body: patch, isSlow: true})
 }
 
 // WaitUntilApplied polls until no stream of diff is installing or draining, or ctx ends. It does not wait for the start of a booking.

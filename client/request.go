@@ -39,6 +39,8 @@ type request struct {
 	query url.Values
 	// body is encoded as JSON unless it is nil.
 	body any
+	// isSlow starts the retry timeout when the first attempt with an unknown outcome ends, because that alone may take longer.
+	isSlow bool
 }
 
 // callJSON sends a request and decodes its JSON response.
@@ -81,6 +83,9 @@ func (c *Client) sendRequest(ctx context.Context, call request) ([]byte, error) 
 		}
 		if result.err == nil {
 			return result.body, nil
+		}
+		if call.isSlow && result.isOutcomeUnknown && !isOutcomeUnknown {
+			deadline = time.Now().Add(c.retryTimeout)
 		}
 		isOutcomeUnknown = isOutcomeUnknown || (result.isOutcomeUnknown && call.route.Method != http.MethodGet)
 		err := result.err

@@ -267,3 +267,15 @@ func TestInterruptedRetryKeepsTheLastProblem(t *testing.T) {
 		t.Errorf("the error is %v, expected the cancellation, an unknown outcome and the late node", err)
 	}
 }
+
+func TestPlanningOfALineupDoesNotUseUpRetryTimeout(t *testing.T) {
+	const retryTimeout = 100 * time.Millisecond
+	slow := &fakeReplica{handler: func(response http.ResponseWriter, request *http.Request) {
+		time.Sleep(retryTimeout)
+		respondWith(api.NewProblem(api.ProblemUnknownOutcome, "the nodes are late"))(response, request)
+	}}
+	apiClient := startReplicas(t, slow, &fakeReplica{handler: respondWith(api.LineupDiff{})}).WithRetryTimeout(retryTimeout)
+	if _, err := apiClient.ApplyLineup(t.Context(), api.Lineup{}, client.ApplyOptions{}); err != nil {
+		t.Errorf("ApplyLineup returned %v, expected the answer of the second replica", err)
+	}
+}
