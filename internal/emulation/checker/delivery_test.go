@@ -149,6 +149,7 @@ func TestExemptionsApplyOnlyUnderTheirConditions(t *testing.T) {
 		{"second failure after a repair", hold, append(killAt(10*time.Second, "r1"), restartAt(11*time.Second, "r1"), cutBackup), nil, interrupted},
 		{"exposure that the request did not allow", hold, killAt(defectAt, "r1"), listExposed, interrupted},
 		{"allowed exposure", hold, killAt(defectAt, "r1"), func(h *history.History) { listExposed(h); h.Streams[0].Spec.AllowExposed = true }, ""},
+		{"protection none", hold, killAt(defectAt, "r1"), func(h *history.History) { listExposed(h); h.Streams[0].Spec.Protection = api.ProtectionNone }, ""},
 		{"gateway restart", hold, []history.Fault{restartAt(defectAt, "east")}, nil, ""},
 		{"no delivery after a gateway restart", historytest.DropMessages(defectAt, time.Hour), []history.Fault{restartAt(defectAt, "studio")}, nil, "P2 never-resumed, P3 lost"},
 		{"backlog of a sender above its rate", deliverAt98Percent, nil, func(h *history.History) { h.Streams[0].Overloads = []history.Interval{h.Run} }, ""},

@@ -97,7 +97,7 @@ type Stream struct {
 	// Key identifies the stream in probe records.
 	Key uint32
 	ID  string
-	// Spec is the request that created the stream, with the lowest priority that it has had, and Preemptible if it ever was.
+	// Spec is the request that created the stream, with the lowest priority that it has had, and Preemptible or without protection if it ever was.
 	// Its Source is the id of the gateway.
 	Spec api.StreamSpec
 	// Plans holds the plan of each acknowledged create and update.

@@ -28,6 +28,9 @@ func (s *streamPlayer) acceptBooking(event workload.Event, stream api.Stream) {
 		request, spec := &h.Requests[s.requestIndex], &s.traffic.record.Spec
 		request.EndAt, request.Priority = s.traffic.endAt, stream.Priority
 		spec.Priority, spec.Preemptible = min(spec.Priority, stream.Priority), spec.Preemptible || stream.Preemptible
+		if stream.Protection == api.ProtectionNone {
+			spec.Protection = api.ProtectionNone
+		}
 		latestKeys := map[string]uint32{}
 		for _, other := range h.Streams {
 			if slices.Contains(stream.PreemptedStreams, other.ID) {
