@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ func buildLineup(events []workload.Event, count int, rateMbps float64) (lineup a
 		if event := events[index%len(events)]; event.Op == workload.OpCreate {
 			number := len(lineup.Streams)
 			lineup.Streams = append(lineup.Streams, api.LineupStream{ID: fmt.Sprint("feed-", number), StreamSpec: api.StreamSpec{
-				Source: event.Spec.Source, Receivers: event.Spec.Receivers, RateMbps: min(rateMbps, event.Spec.RateMbps),
+				Source: event.Spec.Source, Receivers: event.Spec.Receivers, RateMbps: min(rateMbps, event.Spec.RateMbps), Protection: event.Spec.Protection,
 				Input: fmt.Sprintf("srt://:%d?passphrase=lineup-secret", 40000+number), OutputTemplate: fmt.Sprintf("udp://{site}.example:%d", 40000+number),
 				Labels: map[string]string{"event": "final"}, EndAt: time.Now().Add(time.Hour),
 			}})
@@ -34,8 +35,19 @@ func buildLineup(events []workload.Event, count int, rateMbps float64) (lineup a
 // BenchmarkLineup times each operation on a lineup of Palomar's streams, through the Go client and through the command.
 func BenchmarkLineup(b *testing.B) {
 	network, events := parsePalomarPeak(b)
-	for _, count := range []int{24, api.MaxLineupChangeCount} {
-		b.Run(fmt.Sprint("streams=", count), func(b *testing.B) {
+	camera := events[0]
+	camera.Spec.Receivers = camera.Spec.Receivers[:1]
+	unprotected := slices.Clone(events)
+	for index := range unprotected {
+		unprotected[index].Spec.Protection = api.ProtectionNone
+	}
+	for _, test := range []struct {
+		name   string
+		events []workload.Event
+		count  int
+	}{{"cameras", []workload.Event{camera}, 24}, {"peak", events, 24}, {"peak", events, 500}, {"unprotected", unprotected, 500}} {
+		events, count := test.events, test.count
+		b.Run(fmt.Sprint(test.name, "=", count), func(b *testing.B) {
 			c := startProcessCluster(b, managertest.Options{Topology: network, HasRelayWitnesses: true})
 			lineup, selectors := buildLineup(events, count, 4), []string{"event=final"}
 			measure := func(name string, call func() (any, error)) {
