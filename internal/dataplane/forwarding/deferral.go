@@ -23,6 +23,8 @@ const (
 	// The lowest of several priorities is deferred as soon as it falls behind. The streams of any other priority
 	// share the delay up to maxSharedDeficit, which is about what a playout latency covers.
 	maxSharedDeficit = plan.MaxGap
+	// A shortage that the neighbours have too is usually a stall of their host, which ends by itself. The highest priority then shares more.
+	maxStallDeficit = time.Second
 	// servedShare of the capacity goes to the rates of the streams that are not deferred. The rest drains their backlog.
 	servedShare = 0.95
 	// A node that is not saturated serves more streams, slowly at first, and all of them within streamRestoreTime.
@@ -38,6 +40,8 @@ type deferral struct {
 	sampleCount int
 	// deficits holds, for each priority, a CUSUM test on the time by which its streams would fall behind if all lower ones were deferred.
 	deficits map[int]time.Duration
+	// maxHighestDeficit is the deficit at which the highest priority is deferred.
+	maxHighestDeficit time.Duration
 	// restoreTime is how long the node has kept up since it last fell behind.
 	restoreTime time.Duration
 
@@ -109,6 +113,10 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		return
 	}
 	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(b.precedence, a.precedence) })
+	d.maxHighestDeficit = maxSharedDeficit
+	if e.areNeighborsContended() {
+		d.maxHighestDeficit = maxStallDeficit
+	}
 	switch {
 	case d.isSaturated:
 		var throughput float64
@@ -140,12 +148,19 @@ func (d *deferral) findMinPrecedence(streams []*Stream) wire.Precedence {
 	for _, stream := range streams[1:] {
 		load += stream.estimateLoad()
 		priority := stream.entry.Priority
-		isDue := d.deficits[priority] >= maxSharedDeficit || (d.deficits[priority] > 0 && priority == lowestPriority && priority < highestPriority)
+		isDue := d.deficits[priority] >= d.getMaxDeficit(priority == highestPriority) || (d.deficits[priority] > 0 && priority == lowestPriority && priority < highestPriority)
 		if load > d.maxLoad && isDue {
 			return stream.precedence + 1
 		}
 	}
 	return 0
+}
+
+func (d *deferral) getMaxDeficit(isHighestPriority bool) time.Duration {
+	if isHighestPriority {
+		return d.maxHighestDeficit
+	}
+	return maxSharedDeficit
 }
 
 // addShortfalls takes streams in descending order. The limit of a deficit lets a recovery show soon.
@@ -158,7 +173,8 @@ func (d *deferral) addShortfalls(streams []*Stream, throughput float64, elapsed 
 		load += stream.estimateLoad()
 		if priority := stream.entry.Priority; index+1 == len(streams) || streams[index+1].entry.Priority != priority {
 			shortfall := time.Duration((1 - throughput/load) * float64(elapsed))
-			d.deficits[priority] = min(max(d.deficits[priority]+shortfall, 0), maxSharedDeficit+capacityInterval)
+			limit := d.getMaxDeficit(priority == streams[0].entry.Priority) + capacityInterval
+			d.deficits[priority] = min(max(d.deficits[priority]+shortfall, 0), limit)
 		}
 	}
 }
