@@ -81,7 +81,7 @@ and 23 ms in the quiet runs of `peak-without-feeds` without it. Such a detour no
 
 A node that waited for a core batched for up to 2 ms, or 4 ms at a gateway. Three quiet runs of each, alternating with twice those limits:
 
-| | 2 and 4 ms | 4 and 8 ms (chosen) |
+| | 2 and 4 ms | 4 and 8 ms |
 | --- | --- | --- |
 | `peak`: longest gap, ms; cores | 166, 258, 99; 25.1 to 25.7 | 175, 177, 147; 22.4 to 22.7 |
 | `full-rate` | 206, 154, 114; 25.3 to 25.7 | 163, 159, 121; 22.9 to 23.4 |
@@ -90,6 +90,21 @@ A node that waited for a core batched for up to 2 ms, or 4 ms at a gateway. Thre
 The best gaps are with short batches, but those leave no margin: two runs of `peak` with 1.1% and 2.4% steal time collapsed, with gaps of 8.9 and 4.0 s and reliable loss.
 With long batches, one run at 7% steal time kept every promise and another did not, with a gap of 5.6 s. On a third machine, three runs at 2% to 8% had gaps of about 5 s without loss, so the margin is still too small. From 10% on, every variant collapsed, as did `dbaeebd`.
 Doubling only the gateways' limit ran only at such steal times. A node with a latency limit or a lease keeps the short batches.
+
+With the [feedback loops](stopped-feeds.md) removed, short batches no longer collapsed, so the choice was measured again. Quiet runs of `peak` on two machines, with `c0872c7` at 84 to 92 ms and 19.7 to 20.9 cores:
+
+| Relay and gateway, ms | Longest gap, ms | 99th percentile, ms | Cores |
+| --- | --- | --- | --- |
+| 4 and 8 | 209, 154, 256 | 114 to 116 | 20.5 to 20.9 |
+| 2 and 8 | 125, 108, 127, 154, 132 | 82 to 96 | 22.1 to 22.9 |
+| 2 and 4 | 98, 92, 209, 129, 100 | 75 to 106 | 23.5 to 24.5 |
+| 2 and 4, with ticks at eight different phases | 125, 104, 97 | 76 to 85 | 24.9 to 25.9 |
+
+The gaps above 125 ms that I traced were the two regressions in that entry. A relay now keeps 2 ms, and a gateway takes 8 ms from a mean lag of 1 ms.
+Letting the feeds of the longest detours flow under contention added 3 to 7 Gbit/s and a core. It gave 97, 95 and 129 ms, against 104 and 97 without, so it was dropped.
+
+At equal batches this build takes about 4 cores more than `c0872c7`. The two profiles differ by less than 0.4 cores in each function. The largest parts are the emulated links,
+the deferred copy into batches of one size, the cache misses of the send path, the gateway's step and the agent.
 
 ## The worse runs
 

@@ -28,7 +28,7 @@ One run each on a host with 3% to 12% steal time. The gap of `cpu-loss` is the l
 With the last row the old requests were gone. On a quiet host, and with deferral after 300 ms again, that gap was 116 and 253 ms.
 The first two changes were not measured apart.
 
-A stall still extends the relay's log by its own length. That costs no memory, because nothing arrives meanwhile.
+A stall still extends the relay's log by its own length. After `cpu-loss`, that and the backlog add about 1.2 GB to all logs within a second.
 
 ## Two regressions of the restart
 
@@ -43,8 +43,17 @@ packets, and then had nothing for 400 ms. It now takes at most four packets beyo
 
 ## Keeping the cursors of a link that is down
 
-This was not built. A parent already holds its log for such a child, which resumes in order, so only the handshake would be saved. None of the long gaps in the logs waited for one.
+This was not built. A parent already holds its log for such a child, which resumes in order, so only the handshake would be saved.
+One took 480 ms during the shortage, at a source gateway that then held its input until its table was confirmed. None of the traced gaps after the shortage waited for one.
+
+## Deferral during the shortage
+
+With deferral after 300 ms, 900 streams were deferred during the second of shortage, and the newest had gaps of 2 s. The highest priority now waits for 1 s if the neighbours
+have stopped their feeds too. On a slow host, one run each, the gap after the shortage was 5,088 ms before and 332 ms with that. The first of those runs also had a relay that never caught up.
+A node that is short by itself keeps 300 ms, so that the streams which fit keep every promise.
 
 ## What is left
+
+The managers bypass a link that has gone down three times, also if a stalled host was the cause. Each bypass doubles its streams for a while, on relays that have no time for it.
 
 On a full host, the fair scheduler gives the whole shortage to the busiest relays. The one with 0.36 cores of work was runnable for 97% of the time, while 6 cores were idle.

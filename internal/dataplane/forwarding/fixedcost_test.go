@@ -84,7 +84,7 @@ func TestChildSubscribesAgainAfterItsParentsTableLackedTheStream(t *testing.T) {
 	}
 }
 
-// The page faults of a growing log would sustain an overload. A stall adds nothing to the log.
+// The page faults of a growing log would sustain an overload.
 func TestRelayKeepsALongerLogOnlyAfterItsOwnStall(t *testing.T) {
 	const stallTime = 600 * time.Millisecond
 	c := newChain(api.ModeReliable)
