@@ -191,5 +191,5 @@ The price is that a cut-off by two such links gets no reconnection of its own, b
 - **Flapping links.** At 100 relays and 1,500 streams, creates fell from 63 to 16 a second. A link that is down for 2 s makes its streams replan until its third
   failure, and each change of the outage makes the reads compute every exposure again. New plans do not yet avoid such links.
 - **Bookings.** 36 a second in that run. With 1,500 bookings at growth size, the peak ledger takes the leader 35 ms for each, and 8 ms under its mutex.
-- **Cut-off receivers** come first, but still wait the 1.5 s of re-protection. With three relays down, 90% had a path or a refusal after 32 s on the six cores.
+- **Failures.** [Elections](elections-under-load.md) and [cut-off receivers](reconnection.md) have their own entries.
 - **The nodes' fixed cost.** Each report is a request of its own, which a follower forwards by itself. At full size that was a sixth of the idle leader.
