@@ -32,9 +32,15 @@ func (s *State) SelectStream(stream *Stream) *State {
 	return s.SelectConditions(stream).selectPeriod(reserved.ComputePeak(stream.Period), stream.Period)
 }
 
-// SelectNewStream is a faster SelectStream for a stream that s lacks. Its loads may be too high, but not so that reservations cease to fit.
+// SelectNewStream is a faster SelectStream for a stream that s lacks. Beside bookings it serves only for a base plan: it then
+// omits no stream, and its loads may be too high, but not so that reservations cease to fit.
 func (s *State) SelectNewStream(stream *Stream, reservations plan.Reservations) *State {
-	return s.SelectConditions(stream).selectPeriod(s.ledger.ComputeBound(stream.NewHolding(reservations)), stream.Period)
+	if !s.ledger.HasBookings() {
+		return s.SelectStream(stream)
+	}
+	selection := s.SelectConditions(stream).Clone()
+	selection.ledger = s.ledger.ComputeBound(stream.NewHolding(reservations))
+	return selection
 }
 
 func (s *State) selectPeriod(peak *ledger.Ledger, period ledger.Period) *State {
