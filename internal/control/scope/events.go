@@ -169,13 +169,14 @@ func (f *EventFilter) isOwnEvent(event api.Event) bool {
 	return event.Actor == f.scope.token.Name && !event.Time.Before(f.scope.token.CreatedAt)
 }
 
-// concernsOtherSites reports whether event is an update or an alarm that names sites, all of which are outside the scope.
+// concernsOtherSites reports whether event is an alarm that names none of the scope's sites, or an update that names only others.
 func (f *EventFilter) concernsOtherSites(event api.Event) bool {
 	if f.scope.HasAllSites() || (event.Kind != api.EventStreamUpdated && event.Kind != api.EventStreamAlarmRaised) {
 		return false
 	}
 	words := wordPattern.FindAllString(event.Message, -1)
-	return slices.ContainsFunc(words, f.scope.isHiddenSite) && !slices.ContainsFunc(words, f.scope.HasSite)
+	namesOthers := event.Kind == api.EventStreamAlarmRaised || slices.ContainsFunc(words, f.scope.isHiddenSite)
+	return namesOthers && !slices.ContainsFunc(words, f.scope.HasSite)
 }
 
 // findCreation returns a sequence number from which on every event with the subject id is about its current stream.

@@ -65,15 +65,17 @@ func (s *Scope) isHiddenSite(id string) bool {
 }
 
 // hidesElement reports whether id is a site outside the scope, or a gateway or an access link of one.
+// An id that has left the topology may have been one of those.
 func (s *Scope) hidesElement(id string) bool {
-	if s.HasAllSites() {
+	if id == "" || s.HasSite(id) {
 		return false
 	}
 	if index, isLink := s.graph.FindLink(id); isLink {
 		link := s.graph.Link(index)
 		return s.isHiddenSite(link.A) || s.isHiddenSite(link.B)
 	}
-	return s.isHiddenSite(id)
+	_, isInTopology := s.graph.FindFailure(id)
+	return !isInTopology || s.isHiddenSite(id)
 }
 
 // RedactElement returns id, which is of a node, a site or a link, or api.HiddenID if it belongs to a site outside the scope.
