@@ -43,11 +43,17 @@ and prices are in units of the typical price. A full node costs 10,000 in each r
 | 10 (exp(8 u) - 1) | 371 | 299 | 35.5 ms |
 
 Avoiding only full nodes was the first guess. It lets transit traffic fill a relay, which then refuses the sites that it is home to.
-A ten times higher price for a node that the last search exceeded admitted no more. Defragmentation does not clear a node.
+A ten times higher price for a node that the last search exceeded admitted no more. The further searches admit no more new streams either:
+376 through the whole of admission, with and without them, for 14% more time. They serve updates, whose first search only edits the old plan.
+Defragmentation does not clear a node.
 
 ## Cost
 
-Without a limit, each new step is one comparison of a length. CPU time of a create in ms, from one run of
+Without a limit, each new step is one comparison of a length: `treecast plan` gives Palomar the same plans, in 3.6 to 4.2 s of user time
+before and 3.5 to 4.0 s after, over three alternating runs. With a limit on each of the growth target's 300 relays, `BenchmarkGrowth`
+plans its 4,000 streams in 26.4 ms each instead of 24.3, in one run. A limit of 60 Gbit/s lowers the busiest relay's peak from 52 to 39 Gbit/s.
+
+CPU time of a create in ms, from one run of
 `go test ./internal/control/admission -run XXX -bench Limits -benchtime 40x -cpu 2` for each `-limit-streams`, on a busy AMD EPYC host.
 Half of the streams are bookings with their own times. Repeated runs differ by about a fifth.
 

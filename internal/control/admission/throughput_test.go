@@ -69,6 +69,18 @@ func TestPlanAvoidsAFullRelay(t *testing.T) {
 	}
 }
 
+func TestHigherRateMovesAStreamOffAFullRelay(t *testing.T) {
+	c := newCluster(t, newTransitTopology(1000))
+	c.createActiveStream("news", newSpec(10, "west", "east"))
+	transitID := c.DescribeStream(c.FindStream("news")).Plan.Primary["east"]
+	for !strings.HasPrefix(transitID, "t") {
+		transitID = c.DescribeStream(c.FindStream("news")).Plan.Primary[transitID]
+	}
+	c.mustSubmit(admission.ApplyTopology{Topology: limitThroughput(c.ExportTopology(), map[string]float64{transitID: 30})})
+	c.mustSubmit(admission.UpdateStream{ID: "news", Patch: api.StreamPatch{RateMbps: new(30.0)}})
+	c.checkNodeLoads()
+}
+
 func TestGatewayCountsAStreamOnceAlsoWithABypass(t *testing.T) {
 	c := newCluster(t, limitThroughput(topologytest.BuildTopology(t, "a:b b:c a:c S:a S:b S:c X:a X:b,100,2 X:c,100,3"), map[string]float64{"X": 12}))
 	c.mustSubmit(admission.CreateStream{ID: "first", Spec: newSpec(10, "S", "X")})
