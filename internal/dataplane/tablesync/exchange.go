@@ -11,8 +11,13 @@ import (
 	"github.com/palomar-broadcast/treecast/internal/monotime"
 )
 
-// statusInterval is how often the two ends of a link compare positions.
-const statusInterval = 250 * time.Millisecond
+const (
+	// statusInterval is how often the two ends of a link compare positions. It becomes idleStatusInterval
+	// once a node and its neighbours have agreed for statusRepeatTime, which outlasts the loss of several.
+	statusInterval     = 250 * time.Millisecond
+	statusRepeatTime   = recoverySampleCount * statusInterval
+	idleStatusInterval = 2 * statusRepeatTime
+)
 
 // neighbor is the state of one open channel. Both ends have both tables, and each fetches what the other has newer.
 type neighbor struct {
@@ -64,6 +69,19 @@ func (r *Replica) receiveStatus(now monotime.Time, sender *neighbor, received *s
 	if received.Echo == r.query.number && !sender.answer.isFinal() {
 		sender.answer = answer{now, received.ReceiverTable, received.CatchUpPosition, received.IsHeld}
 	}
+}
+
+// hasSamePositions reports whether the latest status of peer has offered both tables at the positions that the node has.
+func (r *Replica) hasSamePositions(peer *neighbor) bool {
+	return peer.own.offered == r.position && peer.held.offered == r.held[peer.id].getPosition()
+}
+
+// computeStatusDeadline returns when the node must next send its status to all neighbours.
+func (r *Replica) computeStatusDeadline(now monotime.Time) monotime.Time {
+	if now.Sub(r.disagreedAt) < statusRepeatTime {
+		return r.statusSentAt.Add(statusInterval)
+	}
+	return r.statusSentAt.Add(idleStatusInterval)
 }
 
 func (r *Replica) pollNeighbor(now monotime.Time, peer *neighbor) {

@@ -41,6 +41,7 @@ type network struct {
 	lossPercent int
 	inFlight    []sentFrame
 	chunkCount  int
+	frameCount  int
 }
 
 type sentFrame struct {
@@ -248,6 +249,7 @@ func (n *testNode) SendTable(_ monotime.Time, peerID string, body []byte) bool {
 	if limit := wire.MaxTableSize(topology.MinMTU); len(body) > limit {
 		n.network.t.Fatalf("frame has %d bytes, must have at most %d", len(body), limit)
 	}
+	n.network.frameCount++
 	if sent := new(message); cbor.Unmarshal(body, sent) == nil && sent.Chunk != nil {
 		n.network.chunkCount++
 	}

@@ -76,9 +76,10 @@ type Replica struct {
 	// neighbors has each node to which a channel is open, in the order of opening.
 	neighbors      []*neighbor
 	lastTransferID uint64
-	statusDueAt    monotime.Time
-	reachability   reachability
-	output         Output
+	// statusSentAt is when all neighbours last got a status, and disagreedAt when one last needed that.
+	statusSentAt, disagreedAt monotime.Time
+	reachability              reachability
+	output                    Output
 	// Until expediteDeadline, the node fetches a newer table without waiting for its watch.
 	expediteDeadline monotime.Time
 }
@@ -122,11 +123,14 @@ func (r *Replica) Step(now monotime.Time) Output {
 	previous := r.reachability
 	r.reachability = r.computeReachability()
 	r.output.IsCutOff = r.reachability.isCutOff
-	isStatusDue := now >= r.statusDueAt || r.reachability != previous
-	if isStatusDue {
-		r.statusDueAt = now.Add(statusInterval)
+	if r.reachability != previous || slices.ContainsFunc(r.neighbors, func(n *neighbor) bool { return n.isStatusDue || !r.hasSamePositions(n) }) {
+		r.disagreedAt = now
 	}
-	r.output.Deadline = r.statusDueAt
+	isStatusDue := now >= r.computeStatusDeadline(now) || r.reachability != previous
+	if isStatusDue {
+		r.statusSentAt = now
+	}
+	r.output.Deadline = r.computeStatusDeadline(now)
 	r.applyBookings(now)
 	for _, neighbor := range r.neighbors {
 		neighbor.isStatusDue = neighbor.isStatusDue || isStatusDue

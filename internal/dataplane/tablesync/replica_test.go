@@ -247,3 +247,20 @@ func TestGatewayIsNotHeldWhileItsRelaysHaveNoOtherNeighbour(t *testing.T) {
 		t.Error("studio is held, although both its links are up")
 	}
 }
+
+func TestNeighborsThatAgreeRarelySendTheirStatus(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.run(2 * statusRepeatTime)
+	channelCount := 0
+	for _, node := range n.nodes {
+		channelCount += len(node.neighbors)
+	}
+	n.frameCount = 0
+	n.run(idleStatusInterval)
+	if channelCount == 0 || n.frameCount != channelCount {
+		t.Errorf("%d frames in %v, expected one for each of %d channels", n.frameCount, idleStatusInterval, channelCount)
+	}
+	n.createStream("new", siteIDs[0], siteIDs[1])
+	n.updateWatches(siteIDs[1])
+	n.requireCurrentTables(maxWatchLag + 2*statusInterval)
+}
