@@ -33,9 +33,10 @@ An estimate of a stream's rate from what the node received was polluted by the d
 | No stream returns while a parent's window is full | 12 to 73, mostly near 50 | 49%, with about 60% of the rate delivered |
 | That, with a mean of 8 samples | | 55%, with about 75% |
 | No stream returns only while the node itself is saturated | | 0% |
-| The hold begins once the mean has all its samples (chosen, measured with 16) | | 66%, with about 80% |
+| The hold begins after 16 saturated samples, with a mean of 16 | | 66%, with about 80% |
 
 An immediate hold failed 2 of 100 overload schedules: it prolonged the deferral after a shortage of 1 s. A mean of 16 samples kept 11 of 24 streams in priority seed 45, and one of 8 keeps 15.
+A hold after 8 samples still failed overload seed 721. The mean now has 8 samples. The hold begins after 20, or at once if the node has several priorities, which seed 45 needs.
 
 ## Open fault
 

@@ -104,6 +104,7 @@ func TestOverloadSeedsThatFoundDefects(t *testing.T) {
 	t.Parallel()
 	checkPromises(t, runOverloadSchedule(t, 34))  // a catch-up that becomes urgent loses its queued repairs
 	checkPromises(t, runOverloadSchedule(t, 576)) // repeated requests make a third of a long repair duplicates
+	checkPromises(t, runOverloadSchedule(t, 721)) // deferred streams return too slowly after a stall
 }
 
 // runOverloadSchedule checks I14: hosts that are 50 to 70% busy lose 30 to 100% of their CPU time for up to 1 s.

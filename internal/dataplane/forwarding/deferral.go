@@ -117,6 +117,7 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 	if e.areNeighborsContended() {
 		d.maxHighestDeficit = maxStallDeficit
 	}
+	hasSeveralPriorities := streams[0].entry.Priority != streams[len(streams)-1].entry.Priority
 	switch {
 	case d.isSaturated:
 		var throughput float64
@@ -128,10 +129,10 @@ func (e *Engine) selectDeferredStreams(elapsed time.Duration) {
 		if d.minPrecedence == 0 {
 			d.sampleCount = 0
 		}
-		d.sampleCount = min(d.sampleCount+1, maxSampleCount)
-		d.maxLoad += (servedShare*throughput - d.maxLoad) / float64(d.sampleCount)
-	case d.hasBacklog && d.sampleCount == maxSampleCount:
-		// The overload has lasted, so the streams that are served catch up before more return.
+		d.sampleCount++
+		d.maxLoad += (servedShare*throughput - d.maxLoad) / float64(min(d.sampleCount, maxSampleCount))
+	case d.hasBacklog && (hasSeveralPriorities || time.Duration(d.sampleCount)*capacityInterval >= maxStallDeficit):
+		// The streams that are served catch up before more return, unless all are equals after a stall.
 		d.restoreTime = 0
 	default:
 		d.restoreTime += elapsed
